@@ -157,6 +157,90 @@ translates them.
 | [three-programs](three-programs.md) | The messenger, the server and the lab are separate programs. The messenger links 10 third-party modules, where it linked 52 |
 | [worker-heap](worker-heap.md) | Collecting garbage by hand was no faster than Go's default and saved 8% of the memory, so it is gone |
 
+## The numbered bugs
+
+Independent reviews of commit 4cd39cd found bugs 1 to 67, and the later ones were found while those were being fixed. Each page says how the bug showed, its cause, the fix, its tests and its cost.
+Several pages also say what the fix leaves. The README describes the [open ones](../README.md#known-issues).
+
+| | bug | state |
+|---|---|---|
+| 1 | [A stall that began at a commit destroyed that round's replies](bug-01-replies-lost-to-a-stall.md) | fixed |
+| 2 | [A gateway threw away replies that took over 5 s to fetch](bug-02-slow-lookups.md) | fixed |
+| 3 | [A client's own uploads and polls starved its Claims](bug-03-starved-claims.md) | fixed |
+| 4 | [A gateway on the small side of a partition kept its clients](bug-04-stalled-gateway-keeps-clients.md) | fixed |
+| 5 | [Invented Claims for a dead shard made other shards' replies expire](bug-05-claims-behind-a-dead-shard.md) | fixed |
+| 6 | [One wrong replica clock had effects](bug-06-one-wrong-clock.md) | fixed |
+| 7 | [Damaged configuration files were trusted](bug-07-configuration-files.md) | fixed |
+| 7 | [A damaged file was served as right, and hid the good copy](bug-07-damaged-files.md) | fixed |
+| 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | fixed |
+| 9 | [Two old disks committed a round without an accepted onion](bug-09-two-old-disks.md) | fixed |
+| 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | fixed |
+| 11 | [An edition that was released late made committed boards unreadable](bug-11-late-edition.md) | fixed |
+| 12 | [One stolen gateway hid every board from a desk](bug-12-stolen-gateway-hides-boards.md) | fixed |
+| 13 | [The page moved the focus under a user who was typing](bug-13-focus-moves-under-typing.md) | fixed |
+| 14 | [`deaddrop passphrase` set a passphrase that the user did not have](bug-14-passphrase-encoding.md) | fixed |
+| 15 | [A wrong clock erased disappearing messages early](bug-15-wrong-clock-erases-early.md) | fixed, except for a case that has no fix |
+| 16 | [A tip that was written with the clock ahead was never sent](bug-16-tip-with-clock-ahead.md) | fixed |
+| 17 | [`inbox --new` marked what it had not printed, and printed old messages again](bug-17-inbox-new.md) | fixed |
+| 18 | [A page without the focus marked a disappearing message as read](bug-18-read-without-the-focus.md) | fixed |
+| 19 | [One writer's failed sync dropped another writer's confirmed record](bug-19-shared-sync.md) | fixed |
+| 20 | [A passing read error destroyed intact records](bug-20-read-errors.md) | fixed |
+| 21 | [A tip was *delivered* although the desk lacked it](bug-21-tip-confirmation.md) | fixed |
+| 22 | [A flood within the documented limit filled a desk's store](bug-22-flood-fills-store.md) | fixed |
+| 23 | [The page could neither save nor restore a flooded desk's backup](bug-23-large-backups-in-the-page.md) | fixed |
+| 24 | [A page that heard nothing went on saying "Connected"](bug-24-silent-server.md) | fixed |
+| 25 | [A restored store called a delivered message cancelled, and omitted a warning](bug-25-restored-store.md) | fixed |
+| 26 | [A deleted tip came back as a new message](bug-26-deleted-tip.md) | fixed |
+| 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | fixed |
+| 28 | [A correct clock was called wrong after a pause](bug-28-right-clock-called-wrong.md) | fixed |
+| 29 | [A wrong clock that stopped messages was not reported](bug-29-wrong-clock-not-reported.md) | fixed |
+| 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | fixed |
+| 31 | [A line that started with a fast clock discarded a reply](bug-31-fast-clock-discards-reply.md) | fixed |
+| 32 | [Two corrupt operators could make a client show more noise than its rounds had](bug-32-noise-shown.md) | fixed |
+| 33 | [Gateways that fell behind collapsed, and stayed so](bug-33-overload.md) | **open in part** |
+| 34 | [With a tenth of the datagrams lost, a reply could take 15 to 37 s](bug-34-late-replies-under-loss.md) | fixed |
+| 35 | [The checker passed runs that had shown nothing, and raised two false alarms](bug-35-the-checker.md) | fixed |
+| 36 | [Nodes open many connections while a machine is silent](bug-36-dials-to-a-silent-peer.md) | **open** |
+| 37 | [A stolen issuer that the backup did not know stayed valid](bug-37-issuer-unknown-to-backup.md) | **open in part** |
+| 38 | [The thief of an issuer kept a node after the revocation](bug-38-thief-keeps-a-node.md) | fixed |
+| 39 | [`--readmit` left the network stalled](bug-39-readmit.md) | fixed |
+| 40 | [`wipe --yes` could destroy nothing](bug-40-wipe.md) | fixed |
+| 41 | [A corrupt position 1 could make a desk keep its dated keys](bug-41-desk-keeps-dated-keys.md) | **open in part** |
+| 42 | [A page that had stopped kept wiped and expired messages, and could not be locked](bug-42-stopped-page-keeps-messages.md) | fixed |
+| 43 | [Disappearing messages stayed in the store while the clock was in doubt](bug-43-messages-kept-in-doubt.md) | fixed, except for a case that has no fix |
+| 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | fixed |
+| 44 | [The list showed a disappearing message without starting its lifetime](bug-44-list-shows-disappearing-messages.md) | fixed |
+| 45 | [A corrupt position 1 could nearly triple the knocks of a tip](bug-45-uncounted-boxes.md) | fixed |
+| 46 | [A tip was called hidden after the knock budget was spent](bug-46-tip-budget.md) | fixed |
+| 47 | [A gateway that was cut off went on believing a revoked replica](bug-47-cut-off-gateway.md) | fixed |
+| 48 | [A thief kept or got the newest ticket key after a revocation](bug-48-ticket-key-after-revocation.md) | fixed |
+| 49 | [A stranger could write terminal escapes into the operator's commands](bug-49-terminal-escapes.md) | fixed |
+| 50 | [A DNS answer, or a backlog of results, made a client send while it worked on secrets](bug-50-lookups-and-backlogs.md) | fixed |
+| 51 | [A second reply, or a late timer, showed how long a client's work took](bug-51-second-reply-and-late-timers.md) | fixed |
+| 52 | [A line used round keys under a signing key that had been replaced](bug-52-keys-under-a-replaced-signing-key.md) | fixed |
+| 53 | [A Claim left one hold after its Outcome](bug-53-claim-a-hold-after-its-outcome.md) | fixed |
+| 54 | [The documented upgrade of half of the workers aborted every round](bug-54-upgrade-half.md) | the procedure is corrected |
+| 55 | [A former leader whose disk hangs kept restarted replicas out](bug-55-former-leader.md) | fixed |
+| 56 | [One slow disk kept a healthy replica out, and its attempts stalled the ledger](bug-56-slow-disk-admission.md) | fixed |
+| 57 | [A worker that answered pings but could not fetch pieces slowed every round](bug-57-half-working-workers.md) | fixed |
+| 58 | [With three workers, one that lost its replicas aborted the round](bug-58-worker-without-replicas.md) | fixed |
+| 59 | [A node with `routes` refused to start after an edition, or with an empty disk](bug-59-routes.md) | fixed |
+| 60 | [A served desk stayed up and offline after a wipe and a restore](bug-60-served-desk-after-a-wipe.md) | fixed |
+| 61 | [`doctor` crashed without a network configuration](bug-61-doctor-without-network.md) | fixed |
+| 62 | [A killed `operator enrol` stopped the renewal of the whole position](bug-62-killed-enrol.md) | fixed |
+| 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | the procedure is corrected |
+| 64 | [A leader that could not send large packets stopped the ledger for 15 s](bug-64-leader-loses-large-packets.md) | fixed |
+| 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | **open** |
+| 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | **open in part** |
+| 67 | [An export said "not delivered" of messages that may have arrived](bug-67-export-not-delivered.md) | fixed |
+| 67 | [Usage errors, exports, and a sentence for sources](bug-67-messengers-small-ones.md) | fixed |
+| 67 | [Two small mistakes that stopped operators](bug-67-operators-small-ones.md) | fixed |
+| 68 | [Clients trusted a stolen issuer for up to a year after the recovery](bug-68-clients-trust-a-stolen-issuer.md) | fixed |
+| 69 | [Replies expired while every gateway was down](bug-69-replies-lost-while-gateways-are-down.md) | fixed |
+| 70 | [A worker that cannot call the other positions slows every round](bug-70-worker-cut-off-from-other-positions.md) | **open** |
+| 71 | [A desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost](bug-71-reader-waits-for-a-lost-reset.md) | fixed |
+| 72 | [One stolen replica could make another discard its ledger](bug-72-one-replica-names-a-later-ledger.md) | fixed |
+
 ## Old names
 
 The pages above are kept as they were written. The [glossary](../docs/glossary.md) defines the current terms, and [docs/design.md](../docs/design.md#packages) lists the current packages.

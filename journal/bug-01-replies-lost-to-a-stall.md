@@ -4,7 +4,7 @@
 
 **Cause.** Workers deleted reply tables, gateways stopped looking them up, and a restarted line stopped naming its onion, all by the clock. Nobody can claim a reply during such a stall.
 
-**Fix.** Replies lapse when 24 later rounds have committed, as tickets do. ([Empty rounds do not count.](bug-new-replies-lost-while-gateways-are-down.md)) There is no limit in time, so a stall over a weekend loses nothing either.
+**Fix.** Replies lapse when 24 later rounds have committed, as tickets do. ([Empty rounds do not count.](bug-69-replies-lost-while-gateways-are-down.md)) There is no limit in time, so a stall over a weekend loses nothing either.
 
 - Workers and gateways already followed the ledger's list of commits, and now count in it (`entry.repliesLapsed`, `gateway.keeps`). A worker keeps a table while its list does not cover the round.
 - The repair loop reaches back to the oldest of those commits, even beyond a day.

@@ -18,4 +18,4 @@ We did not ask the nodes for a report, because a gateway has no port on which an
 **Cost.** The command fails, after 15 s, while any node is down. Certificates are about 125 bytes longer from then on, and a handshake that shows an unknown revocation costs one more signature check.
 
 **Limits.** A worker or gateway that later loses its disk, and is surrounded from its start, believes the thief until its first handshake with a real node. It then holds nothing that the thief could not make for itself.
-Clients do not apply the extension, because a gateway could use that to recognise them. They learn from [the next edition](bug-new-clients-trust-a-stolen-issuer.md).
+Clients do not apply the extension, because a gateway could use that to recognise them. They learn from [the next edition](bug-68-clients-trust-a-stolen-issuer.md).

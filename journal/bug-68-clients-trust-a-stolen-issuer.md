@@ -1,4 +1,4 @@
-# New bug: clients trusted a stolen issuer for up to a year after the recovery
+# Bug 68: clients trusted a stolen issuer for up to a year after the recovery
 
 **How it showed.** We found it while fixing [bug 38](bug-38-thief-keeps-a-node.md). After every step of the recovery, a client with the newest edition still accepted a gateway that the thief had certified.
 A thief on its path could then say *accepted* or *aborted* falsely, and hide boards.

@@ -1,4 +1,4 @@
-# Replies expired while every gateway was down
+# Bug 69: replies expired while every gateway was down
 
 **How it showed.** It was found by reading, while fixing [bug 1](bug-01-replies-lost-to-a-stall.md), and then reproduced in the simulator. All gateways stop just before a commit, for 28 periods. A client that keeps asking is then told *expired*.
 

@@ -1,4 +1,6 @@
-# Open: a worker that cannot call the other positions slows every round
+# Bug 70: a worker that cannot call the other positions slows every round
+
+**This bug is open.**
 
 **How it shows.** A worker reaches everyone in its own position, and answers every call, but its own calls to the other positions are dropped. A review of [bug 57](bug-57-half-working-workers.md) measured this in the simulator, with 3 and with 5 workers to a position:
 
