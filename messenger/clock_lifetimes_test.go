@@ -11,12 +11,14 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The source's clock is nine hours ahead, as with a wrong time zone, and so already in the card's
 // next day. The source writes a tip, is told that the clock is wrong, and sets it.
 func TestATipWrittenWithTheClockAheadIsPostedOnceTheClockIsSet(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		b.compress = true
 		time.Sleep(16 * time.Hour)

@@ -76,6 +76,7 @@ func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
 
 // The desk cannot tell whether its clock is ahead, or a day has passed and the gateways hide that.
 func TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		withheld := b.blackout()
 		desk := b.create(Options{Desk: "Desk"})

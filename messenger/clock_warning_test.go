@@ -11,6 +11,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -139,6 +140,7 @@ func TestAPauseDoesNotKeepADisappearingMessageInTheStore(t *testing.T) {
 // wrong for two and a half rounds". This clock is 7 s slow. The lines that upload last are refused as
 // late in every round, so their contacts get no message for as long as the messenger runs.
 func TestASlowClockThatStopsSomeLinesIsReported(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		const slow, lines, rounds = 7 * time.Second, 60, 10
 		var refusals atomic.Int64

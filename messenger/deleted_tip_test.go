@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The desk is behind with the boards, so the source hears a hello from before the tip was whole.
 // The journalist reads the tip and deletes it. It must not be shown again when the source returns.
 func TestADeletedTipDoesNotComeBack(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		var caughtUp atomic.Bool
 		b.Script = func(c *gw.Conn, f wire.Frame) bool {

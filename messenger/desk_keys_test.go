@@ -6,6 +6,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -18,6 +19,7 @@ import (
 // the desk's lines. The desk gets a tip, and the user deletes it. Ten days later the desk is
 // online again and reads all the boards that are kept. Then it is seized.
 func TestAGatewayCannotMakeADeskKeepItsOldKeys(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	lies := map[string]func(*gw.Conn, wire.Upload){
 		"honest": nil,
 		"every outcome has expired": func(c *gw.Conn, u wire.Upload) {

@@ -6,6 +6,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -13,6 +14,7 @@ import (
 // connect to it. The desk's own line sees those rounds commit, and the other gateways have their boards.
 // The desk must get the tip.
 func TestOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		const gateways, stolen = 4, 0
 		b := fixture{World: gw.New(t, gateways), T: t}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // This is what "deaddrop backup" does while no chat runs: open, back up, close.
@@ -80,6 +81,7 @@ func TestARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
 // The desk accepts a request while its tip is arriving, and is backed up. The tip then becomes
 // whole and is confirmed, and the desk is restored when the boards are gone.
 func TestATipThatARestoreHasLostIsMarkedForItsSource(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)

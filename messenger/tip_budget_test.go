@@ -3,12 +3,14 @@ package messenger
 import (
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // Promise: "The messenger offers a tip only if the budget covers that tip's worst case"
 // (docs/privacy.md), and that budget "is never refilled".
 func TestATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		const text = "The harbour's accounts for March were signed twice."
 		b.Publish(1, func(d *netconf.Configuration) { d.Noise = 100_000 })

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -17,6 +18,7 @@ import (
 
 // One machine of three is gone for good, and the others restart. The operator follows the guide.
 func TestANewMachineEndsTheStallThatADeadReplicaCauses(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	b := &fixture{Cluster: testnet.New(t, cluster.Config{Period: 3 * time.Second, Noise: 100, Clients: 10}), t: t}
 	b.must(b.EnableMetrics())
 	b.must(b.Start(t.Context()))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -19,6 +20,7 @@ import (
 // An enrolment is killed at its last step. The daily renewal must still certify the other nodes,
 // and the enrolment must work when it is run again.
 func TestAKilledEnrolmentStopsNoRenewal(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	if _, err := exec.LookPath("strace"); err != nil {
 		t.Skip("it needs strace")
 	}

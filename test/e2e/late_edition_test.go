@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -22,6 +23,7 @@ import (
 // signs last, keeps its signature to itself, and releases the edition after its first round.
 // The boards of the rounds that are over must stay readable.
 func TestAnEditionThatIsReleasedLateLeavesCommittedBoardsReadable(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 4 * time.Second, Noise: 60}), t: t}
 	b.must(b.EditInventory(1, func(i *operator.Inventory) { i.Shards = 4 }))
 	b.round = b.Net.RoundAt(time.Now()) + netconf.Notice + 1

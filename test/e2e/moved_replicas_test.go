@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -20,6 +21,7 @@ import (
 // says. A worker that ran throughout then loses its disk. The guide promises that it catches up.
 // Until the operator has copied the new network.toml to it, doctor must say so.
 func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const position = 2
 	c := testnet.New(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10})
 	must := func(err error) {

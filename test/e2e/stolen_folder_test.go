@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -121,6 +122,7 @@ func (b *fixture) surround(gateway *cluster.Node, stolen *netconf.Issuer) {
 // cuts one of them off. The operator's backup is older than the stolen issuer. The recovery in
 // docs/operating.md must not report success too early, and must shut the thief out everywhere.
 func TestTheRecoveryFromAStolenOperatorFolder(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10}), t: t}
 	node := func(name string) *cluster.Node { return b.Node(nt.Must(netconf.ParseID(name))) }
 	replicas := []*cluster.Node{node("replica0.p1"), node("replica1.p1"), node("replica2.p1")}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry"
@@ -52,6 +53,7 @@ func promisesRestartBehindFirewall(w *world, n *node, shut *atomic.Bool) {
 // firewall rule or a full table of connections stops only what is outgoing. A round is promised to
 // survive the loss of one machine in each position if it has about 5 s to spare.
 func TestAWorkerThatCannotCallCostsARoundAtMostFiveSeconds(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, machines := range []int{3, 5} {
 		t.Run(fmt.Sprint(machines, " machines"), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -112,6 +112,7 @@ func serversKeepers(w *world, id onion.ID) (log, table [2]*node) {
 // One bit changes in one of the two copies of a reply table. The other copy is good, and its worker runs.
 // The client must get its right reply.
 func TestOneDamagedReplyTableGivesNoWrongAnswer(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, field := range []string{"ID", "reply"} {
 		for copy := range 2 {
 			serversCase(t, fmt.Sprint(field, " in copy ", copy), func(t *testing.T) {
@@ -252,6 +253,7 @@ func TestTwoOldDisksNeverCommitWithoutAnAcceptedOnion(t *testing.T) {
 // Position 1's replicas lose power just as a round commits, and return after a quarter of an hour.
 // The client, the gateways and the workers run all the time, and the client keeps asking.
 func TestAReplyOutlastsAStallThatBeginsAtItsCommit(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -285,6 +287,7 @@ func TestAReplyOutlastsAStallThatBeginsAtItsCommit(t *testing.T) {
 // one other machine, which runs a worker and a gateway, comes back with an empty disk. Every desk
 // must still get the board, because other gateways have it.
 func TestABoardOutlastsARemovedWorkerAndOneEmptyDisk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{4, 2, 4}})

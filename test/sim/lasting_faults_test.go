@@ -109,6 +109,7 @@ func TestRoundsResumeWhileOneWorkerOfEachPositionLosesLargePackets(t *testing.T)
 // One worker of position 1 loses its links to the replicas while intake is open. Nothing else fails,
 // so the round must commit.
 func TestARoundCommitsWhenOneWorkerLosesItsReplicas(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, machines := range []int{3, 4, 5} {
 		t.Run(fmt.Sprint(machines, " machines"), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

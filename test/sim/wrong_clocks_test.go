@@ -20,6 +20,7 @@ func serversNode(w *world, role netconf.Role, index int) *node {
 // Replica 0's clock jumps ahead, and its machine is switched off and put right. While it is off, replica 1's
 // clock jumps ahead for a few seconds. No two clocks are ever wrong together, so rounds must go on and no board may expire.
 func TestTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -58,6 +59,7 @@ func TestTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
 // One replica's clock is slow, and another replica is down. Two of three replicas run, so the ledger works.
 // The workers are then restarted one at a time, and rounds must still commit.
 func TestOneSlowClockHasNoEffectWhileAReplicaIsDown(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})

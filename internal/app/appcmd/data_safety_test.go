@@ -15,6 +15,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	devicestore "github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -92,6 +93,7 @@ func TestAChangedPassphraseOpensTheStore(t *testing.T) {
 
 // Earlier versions made stores with any bytes as the passphrase. Every command must take those.
 func TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		flags.known = []byte("contrase\xf1a del peri\xf3dico")
@@ -115,6 +117,7 @@ func TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8(t *testing.T) {
 // A plain inbox prints a disappearing message, which stays unread and later disappears. An older
 // message must not be printed in its place.
 func TestInboxNewPrintsNoMessageTwice(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		flags := messengerNewStore(t, w, 1)
@@ -242,6 +245,7 @@ func TestLockAndWipeTellOfAProcessThatHoldsTheStore(t *testing.T) {
 
 // A message's lifetime must not start if the command's output could not be written.
 func TestAFailedOutputStartsNoLifetime(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		flags := messengerNewStore(t, w, 1)

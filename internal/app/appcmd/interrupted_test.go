@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/lockfile"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -114,6 +115,7 @@ func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
 // docs/newsroom.md: "make a backup, wipe the store and restore it". The service must then
 // run the restored desk, or end, so that systemd starts it again.
 func TestAServedDeskDoesNotStayOfflineAfterAWipeAndARestore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	flags := securityDesk(t)
 	proxy := "127.0.0.1:1" // so that the lines try no other address
 	serve := serveCommand{Listen: "127.0.0.1:0", transportFlags: transportFlags{Socks5: &proxy}, storeFlags: flags}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -104,6 +105,7 @@ func (c *knownSkewedClient) runRounds(n int) {
 // wrong for two and a half rounds". The clock jumps while the line runs. Either the line gets replies
 // again, or the user must be told why it does not.
 func TestAClockThatCostsEveryRoundIsReported(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	var unreported []time.Duration
 	for jump := -3 * period; jump <= 4*period; jump += 3 * time.Second {
 		withFixture(t, 1, 1000, func(f *fixture) {
