@@ -171,6 +171,7 @@ func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{8, 3, 3}, shards: [3]int{2, 2, 2}, gateways: gatewayLimits{boardRoom: room}})
 		w.sleepUntil(rounds*period + period/3)
+		read := 0
 		for round := uint64(1); round <= rounds; round++ {
 			askHomes := func() (errs []error) {
 				for _, home := range board.Homes(w.net.Current(), round) {
@@ -186,7 +187,9 @@ func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
 			}
 			expired := 0
 			for range 10 {
-				if _, err := session.NewReader(w.net, w.dial).Read(ctx, round); errors.Is(err, session.ErrExpired) {
+				if _, err := session.NewReader(w.net, w.dial).Read(ctx, round); err == nil {
+					read++
+				} else if errors.Is(err, session.ErrExpired) {
 					// Rounds go on while the readers back off, so the second home may have evicted it by now.
 					if now := askHomes(); errors.Is(now[0], session.ErrExpired) && errors.Is(now[1], session.ErrExpired) {
 						t.Logf("round %d: the second home has evicted the board too", round)
@@ -198,6 +201,9 @@ func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
 			if expired > 0 {
 				t.Errorf("round %d: homes answer %v; %d of 10 ordinary readers got expired", round, errs, expired)
 			}
+		}
+		if read == 0 {
+			t.Error("no board was read that only one of its homes had")
 		}
 		w.finish(t, cancel)
 	})

@@ -178,10 +178,16 @@ func TestABusyGatewayShedsNoUploadAndNoClaim(t *testing.T) {
 
 		// The share is still falling a little, so it may pass a client between two of its requests.
 		still, _ := s.letIn(clients)
+		passed := 0
 		for k := range clients {
-			if announced[k] != in[k] && announced[k] != still[k] {
+			if in[k] != still[k] {
+				passed++
+			} else if announced[k] != in[k] {
 				f.Errorf("the Polls before and after brought the next announcement: %v; Accepted did: %v", in[k], announced[k])
 			}
+		}
+		if passed > 5 { // it passes one in about every tenth run
+			f.Errorf("%d of %d clients were let in by only one of their two Polls", passed, len(clients))
 		}
 
 		f.sleepUntil(5, period/5)

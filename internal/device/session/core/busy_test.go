@@ -27,7 +27,7 @@ func (c *client) wanting(n *netconf.Network, until uint64, act func(core.Action)
 func busy(a core.Action) wire.Waiting { return wire.Waiting{Round: a.Round, State: wire.Busy} }
 
 func TestAClientThatIsTurnedAwayTriesAnotherGatewayAndThenAsksLess(t *testing.T) {
-	const clients = 200
+	const clients = 1000
 	n := network(3)
 	returned := 0
 	for range clients {
@@ -50,7 +50,8 @@ func TestAClientThatIsTurnedAwayTriesAnotherGatewayAndThenAsksLess(t *testing.T)
 		}
 	}
 	// A client shuffles its gateways once in 32 rounds, on average, and may then ask the same one again.
-	if returned > clients/4 {
+	// That happens to 60 of these clients, give or take 8.
+	if returned > clients/9 {
 		t.Errorf("%d of %d clients went straight back to a busy gateway", returned, clients)
 	}
 }
