@@ -18,10 +18,10 @@ A review found two more ways for one stolen gateway to keep boards from a desk.
 
 **Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with twelve ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
 
-**Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk makes a handshake about every six periods.
+**Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk that is behind makes a handshake about every six periods.
 A gateway makes one more call to the replicas for each round, including each round of a stall, and syncs one more small file, which `board_mib` does not count.
 
 At first a reader changed gateways every turn even while it kept up, which cost an idle desk a handshake every three minutes. `observer.TestCostOfStayingOnline` caught that. It now does so only once it is a round behind.
 
 **What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board that the other home does not supply at once.
-A reader avoids only one gateway, so for an hour after an honest one was slow, the stolen one can be nearly as slow.
+A reader avoids only one gateway, so for an hour after an honest one was slow, the stolen one can be nearly as slow. With only two gateways, that [can keep a desk behind](bug-new-one-of-two-gateways-slows-a-desk.md).

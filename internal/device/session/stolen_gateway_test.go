@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -279,6 +280,33 @@ func TestAStolenHomeCannotKeepADeskBehindInAFlood(t *testing.T) {
 			})
 		}
 	}
+}
+
+// There are two gateways, and a flood of knocks makes each board take over half a period. The desk could
+// keep up. The stolen gateway stalls for a little less than that, so it is never the slowest.
+func TestBugOneOfTwoGatewaysCannotKeepADeskBehindInAFlood(t *testing.T) {
+	if knownbug.Fails(t, "the desk is .* behind") {
+		return
+	}
+	const rounds, download = 200, gw.Period * 6 / 10
+	bubble.Test(t, func(t *testing.T) {
+		th := newTheft(2)
+		read := th.reader(t.Context(), func(*theft, wire.Fetch, io.Writer) error {
+			time.Sleep(download - time.Second)
+			return io.EOF
+		}, func(int) responder { return drips(1<<20, download) })
+
+		time.Sleep(5 * gw.Period)
+		for round := uint64(1); round <= rounds; round++ {
+			if boxes, err := read(round); err != nil || len(boxes) == 0 {
+				t.Errorf("round %d: got %d bytes and the error %v", round, len(boxes), err)
+			}
+		}
+		if behind := time.Since(th.net.Deadline(rounds)); behind > 6*time.Minute {
+			t.Errorf("after %d rounds, the desk is %v behind", rounds, behind)
+		}
+		time.Sleep(3 * gw.Period)
+	})
 }
 
 // Hostile readers crowd the honest gateways, which therefore end each connection after one chunk. The
