@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -63,6 +64,7 @@ func privacySlowDNS(t *testing.T) (asked <-chan struct{}, release func()) {
 // (docs/promises.md). A gateway has a host name, and the answer to its lookup comes just after the
 // line has shut its gate. This needs real sockets, so it runs on the real clock.
 func TestADNSAnswerProvokesNoTrafficWhileTheGateIsShut(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	probe := func(t *testing.T, w *gw.World, at net.Addr, cfg Config, arrived <-chan time.Time) {
 		asked, release := privacySlowDNS(t)
 		_, port, _ := net.SplitHostPort(at.String())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -58,6 +59,7 @@ func TestACertificateBringsBackNoMessageThatHasDisappeared(t *testing.T) {
 // Bob runs his messenger for a few rounds every 20 minutes. Position 1 shows a certificate from
 // the future in every other run. In the rest it serves the rounds' keys, and gives no outcome.
 func TestCertificatesCannotRestartATimerAgainAndAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	m := &timeMachine{t: t}
 	m.sendFleeting()
 	for i := range 6 {

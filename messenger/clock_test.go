@@ -55,6 +55,7 @@ func TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts(t *testing.T) {
 }
 
 func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		var withheld atomic.Bool
 		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch && withheld.Load() }
@@ -177,6 +178,7 @@ func TestADisputedClockErasesNothingAfterARestart(t *testing.T) {
 
 // Bob never sets his clock, and runs the messenger for 25 minutes at a time.
 func TestAClockThatStaysWrongKeepsNoMessageForEver(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, clock := range map[string]time.Duration{"behind": 0, "ahead": 300 * day} {
 		t.Run(name, func(t *testing.T) {
 			m := &timeMachine{t: t}

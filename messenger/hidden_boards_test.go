@@ -51,6 +51,7 @@ func TestOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
 // A gateway keeps the desk waiting for each of many old boards that no other gateway has. The desk
 // goes on asking for them, but new boards must not wait for that.
 func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		const stalled = 20
 		b.Script = func(_ *gw.Conn, f wire.Frame) bool {

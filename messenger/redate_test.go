@@ -28,6 +28,7 @@ func TestATipWrittenWithTheClockWeeksAheadIsPosted(t *testing.T) {
 // The desk must be able to read such a tip, although the command that wrote it has ended. It
 // spends no extra knock, and the card is not new.
 func TestATipWithAWrongDateReachesTheDesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, days := range effort.Pick([]time.Duration{30}, []time.Duration{0, 2, 3, 9, 30, 170}) {
 		t.Run(fmt.Sprint(int(days), " days ahead"), func(t *testing.T) {
 			withFixtureOver(t, false, func(b fixture) {

@@ -38,6 +38,7 @@ func TestABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
 // The backup has a message in its queue, which the original store then delivers. The restored
 // store must not say that cancelling it was certain.
 func TestARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	text := string(bytes.Repeat([]byte("the name of my source "), 20)) // more than fits in the window
 	restorers := map[string]func(b fixture, alice *user) func() string{
 		"deaddrop restore": func(b fixture, alice *user) func() string {
@@ -133,6 +134,7 @@ func TestARestoreWarnsOfAConversationFromBeforeTheMeeting(t *testing.T) {
 // The backup holds a request, which the original store then accepts. Accepting it again makes
 // other keys, so the source never hears the restored desk. A later knock needs no warning.
 func TestARestoredDeskWarnsOfARequestThatItMayHaveAccepted(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		toDesk := must(source.Knock("", must(desk.Card())))

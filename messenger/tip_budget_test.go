@@ -41,6 +41,7 @@ func TestATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent(t *testing.T) {
 
 // Tips that are written before any is sent must fit in the budget together.
 func TestQueuedTipsShareTheKnockBudget(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		b.Publish(1, func(d *netconf.Configuration) { d.Noise = 100_000 })
 		b.rounds(2)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -82,6 +83,7 @@ func (p *privacyKnockPump) script(c *gw.Conn, f wire.Frame) bool {
 // Promise: "Boxes are repeated only on a round's public outcome, and at most 16 times, so the
 // longest tip costs 81 knocks and ε = 0.17 whatever the adversary does" (docs/privacy.md).
 func TestATipCostsNoMoreKnocksThanTheUserWasTold(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, true, func(b fixture) {
 		const text = "The harbour's accounts for March were signed twice."
 		const knockRound = 2
@@ -116,6 +118,7 @@ func TestATipCostsNoMoreKnocksThanTheUserWasTold(t *testing.T) {
 // The messenger stops while boxes wait for their outcomes, and the contact is parked and resumed
 // before it runs again. Those outcomes then belong to no contact, and no history knows of the boxes.
 func TestBoxesFromBeforeARestartAreCountedThoughTheContactWasParked(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		b.Takes = func(uint64) (time.Duration, bool) { return 3 * gw.Period, false }
 		source, toDesk := b.sendTip(b.create(Options{Desk: "Desk"}), shortTip)

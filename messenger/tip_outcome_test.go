@@ -44,6 +44,7 @@ func TestATipThatARestoreHasLostIsSentAgainOrMarked(t *testing.T) {
 
 // docs/privacy.md: "The messenger offers a tip only if the budget covers that tip's worst case".
 func TestATipIsRefusedOnceTheKnockBudgetIsSpent(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		b.Publish(2, func(d *netconf.Configuration) { d.Noise = 300_000 })
 		b.rounds(2)

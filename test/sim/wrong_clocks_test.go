@@ -88,6 +88,7 @@ func TestOneSlowClockHasNoEffectWhileAReplicaIsDown(t *testing.T) {
 // A worker starts with an empty disk while the workers that have the other copies are down. One replica's clock is
 // slow, and another replica's first answer takes two seconds. The worker must not say that it has caught up.
 func TestAWorkerIsNotReadyBeforeItsRepairDespiteOneSlowClock(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})

@@ -74,6 +74,7 @@ func messengerPrinted(t *testing.T, run func() error) (texts []string, err error
 // After the command, the passphrase that it says is in force must open the store. The new one is
 // "contraseña del periódico" in a file that was saved as Latin-1 or Windows-1252.
 func TestAChangedPassphraseOpensTheStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		newFile := filepath.Join(t.TempDir(), "new")
@@ -149,6 +150,7 @@ func TestInboxNewPrintsNoMessageTwice(t *testing.T) {
 // A colleague removes one conversation while a script's inbox --new is going through them. What
 // the command then does not print must stay unread.
 func TestInboxNewMarksOnlyWhatItPrints(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		flags := messengerNewStore(t, w, 2)

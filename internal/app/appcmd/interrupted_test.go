@@ -156,6 +156,7 @@ func TestAServedDeskDoesNotStayOfflineAfterAWipeAndARestore(t *testing.T) {
 // The user presses Ctrl-Z to get a prompt, and types deaddrop wipe. The suspended chat keeps its
 // locks and its port, and answers nothing. docs/newsroom.md: wipe "destroys the store at once".
 func TestWipeDestroysTheKeyWhileTheChatIsSuspended(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	flags := securityDesk(t)
 	defer nt.Must(messenger.Open(flags.Store, flags.known)).Close()
 	port := nt.Must(net.Listen("tcp", "127.0.0.1:0"))

@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // Someone on the link answers a query with a failure just after the gate has shut, and waits for the
 // resolver's next one. The gate is the outer or the inner of two, as a line's and a messenger's are.
 // This needs real sockets, so it runs on the real clock.
 func TestAFailedLookupIsNotRepeatedWhileTheGateIsShut(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const name = "gateway.example.org:1"
 	open := Gate(func() time.Duration { return 0 })
 	for _, test := range []struct{ outer, datagram bool }{{false, false}, {false, true}, {true, false}, {true, true}} {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -212,6 +213,7 @@ func TestAReplicaTriesTheOthersLedgers(t *testing.T) {
 }
 
 func TestARouteToAnUnlistedPeerIsReported(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	n := testnet.Files(t, smallNetwork).Node(id("worker0.p1"))
 	n.Route(id("worker9.p2"), "192.0.2.7:7000")

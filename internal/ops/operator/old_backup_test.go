@@ -6,12 +6,15 @@ import (
 	"time"
 
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // docs/privacy.md: the theft of the operator folder ends "after revoke --old-issuers". Its help says
 // that it revokes "all issuers before the present one". Here the backup is older than the issuer that
 // was stolen. That issuer must stop working too.
 func TestRevokingOldIssuersEndsAnIssuerThatTheBackupDoesNotKnow(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := startPosition(t, 0)
 	ctx := t.Context()
 	backup := p.copyFolder()

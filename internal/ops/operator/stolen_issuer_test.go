@@ -169,6 +169,7 @@ func TestAStolenIssuerCannotKeepAReplicaAfterItsRevocation(t *testing.T) {
 // The backup is from before the yearly change of issuer, and the folder is stolen after it.
 // The revocation must cover the stolen issuer all the same.
 func TestRevokingOldIssuersCoversOneThatTheBackupLacks(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := securityEnrol(t)
 	ctx := t.Context()
 	p.start("replica0", "replica1", "replica2")
@@ -199,6 +200,7 @@ func TestRevokingOldIssuersCoversOneThatTheBackupLacks(t *testing.T) {
 // The thief of an operator's folder revokes all the replicas. docs/operating.md says to name them with --readmit,
 // and the other nodes must then trust them again.
 func TestReadmittedReplicasAreTrustedAgainByTheOtherNodes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := securityEnrol(t)
 	o, ctx := p.ops[0], t.Context()
 	p.start("replica0", "replica1", "replica2", "worker0")

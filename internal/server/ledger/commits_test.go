@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
@@ -131,6 +132,7 @@ func TestANewLedgerKnowsNoEarlierOutcome(t *testing.T) {
 
 // Every replica lists the empty commits that it keeps, also after a restart.
 func TestEmptyCommitsAreListed(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	ctx := c.within(patience)
@@ -155,6 +157,7 @@ func TestEmptyCommitsAreListed(t *testing.T) {
 
 // Promise: no number of empty commits deletes one whose replies are still kept, and no other is spared.
 func TestEmptyCommitsDoNotPushOutReplies(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const keep, used, last = netconf.Retention + 2, netconf.Retention + 2, 3 * (netconf.Retention + 2)
 	c := bootCluster(t)

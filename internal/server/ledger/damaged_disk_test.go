@@ -133,6 +133,7 @@ func loseCommit(c *cluster, i int, round uint64) {
 
 // Without its latest write, a database is exactly what the others' were one revision earlier.
 func TestAVanishedLatestWriteDoesNotPassForAnAbort(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.commit(0, 3)
@@ -183,6 +184,7 @@ func TestADamagedDatabaseIsNotCopiedToAReplicaThatLags(t *testing.T) {
 // Each replica decides by its own database whether a write's round is still open. One bit of that mark
 // changes while a replica runs, so that it alone refuses a commit.
 func TestDamageWhileAReplicaRunsDoesNotPassForAnAbort(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const round = 0x5a5a5a04
 	c := bootCluster(t)
@@ -212,6 +214,7 @@ func TestDamageWhileAReplicaRunsDoesNotPassForAnAbort(t *testing.T) {
 // A follower applies entries that the others have committed while it still writes them to its own log.
 // So a crash can leave a sound database ahead of its log, and that must not count as a second lost disk.
 func TestADatabaseAheadOfItsLogIsSound(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")
@@ -256,6 +259,7 @@ func TestDamageToEtcdsOwnKeysIsRepaired(t *testing.T) {
 
 // Whichever byte of a database changes, the check ends, and passes no value that was not written.
 func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	for round := range uint64(40) { // enough for a branch page
@@ -301,6 +305,7 @@ func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
 
 // A disk that cannot be read may be sound. If it counted as lost, it would be overwritten.
 func TestAnUnreadableDiskDoesNotCountAsLost(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")
@@ -320,6 +325,7 @@ func TestAnUnreadableDiskDoesNotCountAsLost(t *testing.T) {
 // After a power cut, etcd cannot open the database of the replica with the newest log. The other two
 // have every record. An empty disk in its place would cost nothing.
 func TestAColdStartSurvivesOneDamagedDatabase(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.commit(0, 1)

@@ -269,6 +269,7 @@ func TestBadStartsAreExplained(t *testing.T) {
 
 // An election costs time, and on a slow disk it may never end.
 func TestOnlyADiskThatHasForgottenCostsAnElection(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")
@@ -331,6 +332,7 @@ func TestAnEmptyDiskForcesNoElectionBesideASlowOne(t *testing.T) {
 // and comes back with a disk from before it did. If it now answered the loser's request, which was
 // delayed, the term would have two leaders.
 func TestAnAdmittedReplicaCannotVoteTwiceInATerm(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootClusterOf(t, five)
 	c.put(0, 1, "first", "first")

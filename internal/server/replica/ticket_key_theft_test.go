@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -72,6 +73,7 @@ func (c securitySlowConn) Close() error {
 // A stolen gateway polls without a break, on a connection that it opened before its revocation.
 // It must never get the key that is made to shut it out.
 func TestARevokedGatewayNeverGetsTheKeyThatFollowsItsRevocation(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	l := securitySlowListener{nt.Must(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})}
 	proceed := sync.OnceFunc(func() { close(l.proceed) })
 	n, founders := nt.Found(func(d *netconf.Configuration) { d.Positions[0].Replicas[0].Address = l.Addr().String() })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -93,6 +94,7 @@ func TestAClientLeavesAGatewayThatKeepsPuttingItOff(t *testing.T) {
 }
 
 func TestHandshakesBackOffInARealStall(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const rounds = 200
 	everywhere := func(_ int, round uint64) wire.Frame { return stalled(round) }
 	for seed := range uint64(5) {

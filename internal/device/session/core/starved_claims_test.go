@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -136,6 +137,7 @@ func overloadPlay(n *netconf.Network, seed uint64, share float64, rounds uint64,
 // The brief: "Every client that submitted to a committed round gets exactly one reply". A client gets
 // its reply here if it asks eight times in the 25 periods for which replies are kept.
 func TestAnAcceptedOnionIsClaimedWhileAnOverloadLasts(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const clients, rounds, share = 100, 20, 0.125
 	n := network(6)
 	var counts overloadCounts
