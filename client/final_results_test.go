@@ -8,6 +8,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -186,4 +187,38 @@ func TestAClockThatJumpsAheadInAnOutageGivesNoRoundTwoResults(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The same, but the run with the fast clock ends in a crash, and so does not save its state.
+func TestBugACrashAfterAFastClockGivesNoRoundTwoResults(t *testing.T) {
+	if knownbug.Fails(t, `round \d+ was reported as "missed", and later as "idle"`) {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(24 * time.Hour)
+		w := gw.New(t, 1)
+		u := newUser(t, w, nil)
+		gatewayRunLine(u, &Network{w.Net}, w.Net.Deadline(3).Add(5*time.Second))
+
+		time.AfterFunc(time.Second, func() { w.Set(0, gw.Down) }) // after the greeting's keys
+		crash := w.Net.Deadline(8).Add(-10 * time.Second)
+		u.store.around = func(land func()) error {
+			if time.Now().Before(crash) {
+				land()
+			}
+			return nil
+		}
+		gatewayRunLine(u, gatewayFastClock(w, 2*gw.Period), crash)
+		u.store.around = nil
+
+		w.Set(0, gw.Up)
+		gatewayRunLine(u, &Network{w.Net}, w.Net.Deadline(14).Add(5*time.Second))
+
+		kept := gatewayFirstResults(u)
+		for _, r := range u.results {
+			if kept[r.Round] != r.Outcome {
+				t.Errorf("round %d was reported as %q, and later as %q", r.Round, kept[r.Round], r.Outcome)
+			}
+		}
+	})
 }

@@ -172,9 +172,9 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 6 | [One wrong replica clock had effects](bug-06-one-wrong-clock.md) | fixed |
 | 7 | [Damaged configuration files were trusted](bug-07-configuration-files.md) | fixed |
 | 7 | [A damaged file was served as right, and hid the good copy](bug-07-damaged-files.md) | fixed |
-| 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | fixed |
+| 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | **open in part** |
 | 9 | [Two old disks committed a round without an accepted onion](bug-09-two-old-disks.md) | fixed |
-| 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | fixed |
+| 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | **open in part** |
 | 11 | [An edition that was released late made committed boards unreadable](bug-11-late-edition.md) | fixed |
 | 12 | [One stolen gateway hid every board from a desk](bug-12-stolen-gateway-hides-boards.md) | fixed |
 | 13 | [The page moved the focus under a user who was typing](bug-13-focus-moves-under-typing.md) | fixed |
@@ -191,10 +191,10 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 24 | [A page that heard nothing went on saying "Connected"](bug-24-silent-server.md) | fixed |
 | 25 | [A restored store called a delivered message cancelled, and omitted a warning](bug-25-restored-store.md) | fixed |
 | 26 | [A deleted tip came back as a new message](bug-26-deleted-tip.md) | fixed |
-| 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | fixed |
+| 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | **open in part** |
 | 28 | [A correct clock was called wrong after a pause](bug-28-right-clock-called-wrong.md) | fixed |
 | 29 | [A wrong clock that stopped messages was not reported](bug-29-wrong-clock-not-reported.md) | fixed |
-| 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | fixed |
+| 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | **open in part** |
 | 31 | [A line that started with a fast clock discarded a reply](bug-31-fast-clock-discards-reply.md) | fixed |
 | 32 | [Two corrupt operators could make a client show more noise than its rounds had](bug-32-noise-shown.md) | fixed |
 | 33 | [Gateways that fell behind collapsed, and stayed so](bug-33-overload.md) | **open in part** |

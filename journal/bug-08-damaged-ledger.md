@@ -33,3 +33,4 @@ The audit's plan `damage` then found that a truncated `address` file passed for 
   A database is now damaged only if it is ahead of what is committed (`TestADatabaseAheadOfItsLogIsSound`).
 
 **What remains.** A leader that no other replica can answer still sends its database, because that may be the only way to a majority. If a record has vanished from it, the two then agree. Short of a timeout at that moment, that needs a second bad disk.
+`ledger.TestBugALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted` shows the case of the second disk, as an expected failure.

@@ -16,3 +16,4 @@ We did not make the reader ask every gateway: after a flood, that would be 120 h
 A second review found that a gateway which only timed out counted as lacking the board too. It no longer does (`session.TestASilentGatewayConfirmsNoExpiry`).
 
 **What remains.** A crowded gateway hangs up just as one that lacks the board does. If both homes say *expired*, two crowded gateways therefore confirm that, although they may have the board.
+`session.TestBugACrowdedGatewayConfirmsNoExpiry` shows it, as an expected failure.

@@ -10,3 +10,6 @@ Comparing the two texts at the server would miss a draft that was corrected just
 **Tests.** `web.TestASentMessageDoesNotComeBackAsADraft` and `TestSendingDropsTheDraftWithoutThePage`, which covers tips.
 
 **Cost.** A send may wait for one save of a draft.
+
+**What remains.** A tab reads the server's drafts only when it loads or is unlocked. So a second tab that has loaded a draft goes on showing it after the first has sent it, until it is reloaded.
+`web.TestBugASentDraftLeavesASecondTab` shows it, as an expected failure.

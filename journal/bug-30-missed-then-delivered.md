@@ -18,5 +18,6 @@ That has a cost. A line that starts offline, or wakes offline, reports nothing u
 After a clock that was a few rounds fast, a line may sit out up to four rounds. The state's format is unchanged.
 
 **Left.** A missed round causes no write, so a crash forgets that it was spent. If the line restarts before that round's upload is due by the true time, the round can still get a second result. That is at most four rounds, and the first result has Talked false.
+`client.TestBugACrashAfterAFastClockGivesNoRoundTwoResults` shows it, as an expected failure.
 
 **What failed.** Reporting no round that is later than the signed keys: a line with a right clock then gave no result for the rounds of an outage, and `TestOfflineAndBack` and `TestALineWhoseKeysAreLateMissesTheRound` failed.

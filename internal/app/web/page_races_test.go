@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -330,6 +331,29 @@ func TestASentMessageDoesNotComeBackAsADraft(t *testing.T) {
 	b.sees(".mine .text", text)
 	if draft := b.eval("document.querySelector('#composer textarea').value"); draft != "" {
 		t.Errorf("a message that has been sent is in the composer again, ready to be sent twice: %q", draft)
+	}
+}
+
+// Two tabs show one draft, and the first sends it. It must leave the second tab's composer too.
+func TestBugASentDraftLeavesASecondTab(t *testing.T) {
+	chromium := browser(t) // before the mark, which takes a skip for a failure
+	if knownbug.Fails(t, "the second tab still has the sent message in its composer") {
+		return
+	}
+	const text = "I have the logs"
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	first := newTab(t, chromium, server.URL())
+	first.invite("Maya Okafor")
+	first.fill("#composer textarea", text)
+	first.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes(%q))", text)
+
+	second := newTab(t, chromium, server.URL())
+	second.until("document.querySelector('#composer textarea').value === %q", text)
+	edgeEnter(first)
+	second.sees(".mine .text", text)
+	if !edgeWithin(3*time.Second, func() bool { return second.holds("!document.querySelector('#composer textarea').value") }) {
+		t.Error("the second tab still has the sent message in its composer, ready to be sent twice")
 	}
 }
 

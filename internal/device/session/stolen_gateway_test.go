@@ -389,3 +389,31 @@ func TestASilentGatewayConfirmsNoExpiry(t *testing.T) {
 		time.Sleep(3 * gw.Period)
 	})
 }
+
+// Both homes say that a board has expired. The remaining gateways have it, but are crowded for a
+// while, and hang up before they have sent anything. The desk must ask again later.
+func TestBugACrowdedGatewayConfirmsNoExpiry(t *testing.T) {
+	if knownbug.Fails(t, "told that the board has expired, while four gateways have it") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const gateways, round = 6, 6 // its homes are gateways 0 and 1
+		th := newTheft(gateways)
+		time.Sleep(2 * round * gw.Period)
+		crowdedUntil := time.Now().Add(gw.Period)
+		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+			switch {
+			case gateway <= 1:
+				return th.serve(says(wire.Expired)), nil
+			case time.Now().Before(crowdedUntil):
+				return th.serve(func(*theft, wire.Fetch, io.Writer) error { return io.EOF }), nil
+			}
+			return th.serve(honest(gateway)), nil
+		})
+
+		if _, err := reader.Read(t.Context(), round); err == session.ErrExpired {
+			t.Error("the desk was told that the board has expired, while four gateways have it")
+		}
+		time.Sleep(3 * gw.Period)
+	})
+}

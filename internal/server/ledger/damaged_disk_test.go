@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
@@ -179,6 +180,30 @@ func TestADamagedDatabaseIsNotCopiedToAReplicaThatLags(t *testing.T) {
 	c.restore(0, "")
 	c.start(0, 1, 2)
 	c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
+}
+
+// The same, but the sound disk is lost, so no replica can dispute the leader's records. The ledger
+// may stall, but must not call the round aborted.
+func TestBugALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "round 4 committed, and the replica that lagged says that it aborted") {
+		return
+	}
+	c := bootCluster(t)
+	c.stop(2)
+	c.commit(0, 4)
+	check(t, c.node(0).Close(c.within(patience), 6, 100))
+	for round := range uint64(300) { // more than etcd keeps of its log
+		c.put(0, 10+round, "later", "later")
+	}
+	c.stop(0, 1)
+
+	loseCommit(c, 0, 4)
+	c.restore(1, "")
+	c.start(0, 1, 2)
+	if ended, answered := outcomeAt(c, 2, 4, patience); answered && !ended.Committed {
+		t.Error("round 4 committed, and the replica that lagged says that it aborted")
+	}
 }
 
 // Each replica decides by its own database whether a write's round is still open. One bit of that mark
