@@ -15,7 +15,7 @@
 **Tests.** In `bench`, with real processes: `TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts`, `TestGatewaysThatAreALittleShortStillCarryManyUploads` and `TestGatewaysRecoverFromOneSlowRound`. They measure what the gateways need in two free rounds, and then pause each whenever it has used more than its part of that.
 Each rule has a test on a fake clock, in `gateway/overload_test.go` and `core/busy_test.go`.
 
-| the gateways get | before | after |
+| the gateways get | before | after the first fix |
 |---|---|---|
 | two thirds of their need | replies lost, as above | In one of two runs, every uploader learnt its outcome, every board was read, and about a tenth of the uploads got in. **In the other, 214 accepted onions had no reply,** 5,466 other uploads no outcome, and two boards were not read. |
 | 1.14 times their need | 10% of the uploads got in | about half, in a run that includes one collapse |
@@ -26,7 +26,7 @@ The first two figures for before are from the tests' earlier form, which used a 
 **Cost.**
 
 - The protocol has a fourth state of Waiting, in version 4.
-- Shedding is coarse. After a collapse the share is near its floor for a few rounds, and everyone is back about ten rounds later, even if the gateways have a whole core again.
+- Shedding is coarse. After a collapse the share is near its floor for a few rounds, and everyone is back about ten rounds later if the gateways have little to spare.
 - Partners talk only in the rounds that both are in, which is the square of the share.
 - A busy gateway drops hedged Claims. For eight rounds after *busy*, a client that loses its Outcome claims it half a period after the deadline, and a TLS client takes up to two periods to leave a dead gateway.
 - The TLS clients of one slow gateway stay there for up to 16 rounds, although another might have room.
@@ -34,16 +34,40 @@ The first two figures for before are from the tests' earlier form, which used a 
 **Floods.** Three workloads were scaled to 5,000 clients and a 10 s period, and run once before and once after, with no violation. The honest uploads that got in were 100% and 100% for `flood`, 30.1% and 30.4% for `flood-wide`, and 41.6% and 41.5% for `flood-neighbours`.
 A gateway that is too slow for its quota can be held at its floor by a flood that keeps it behind for a part of each round. While it is busy, connections wait in the kernel's queue, which is not fair among prefixes.
 
+**A review found** three faults in that fix, by counting what each gateway did in each period.
+
+- **Claims were read, and not looked up.** Each batch of late Claims is for one round and class, and was followed by two waits. On a starved gateway each wait took hundreds of milliseconds, so it read up to 15,000 Claims in a period and answered about 2,000. Time that is lost now counts towards the next pauses (`claimPace`), and likewise for handshakes. The lasting limit on the workers' load is unchanged.
+- **The share rose in the middle of a collapse.** Hundreds of TLS connections kept the readers from running for seconds, which was taken for a pause. One gateway's share reached 1 while its datagrams waited for 28 s. Once a gateway is busy, such waits now lower the share to the floor that was last measured. It also drops Uploads and Polls that have waited for a period.
+- **Clients came back seven to ten rounds after an overload,** where the audit allows four. The first fix caused that. The share is now 1 after one whole period in which no datagram has waited for 200 ms.
+
+The tests are `TestAStarvedGatewayMakesUpForLostPauses`, `TestTheShareDoesNotRiseWhileTheReaderIsStarved`, `TestABusyGatewayAnswersOnlyClaimsAfterAPeriodInItsQueue`, `TestAnOverloadEndsWithTheFirstPeriodWithoutLag` and `TestAGatewayLetsEveryoneInSoonAfterAnOverload`. All five fail with the changes switched off.
+It has two costs. A gateway that is still short also passes the test for lag once its share is small, so at two thirds of the need the share swings between its floor and 1 about every seven rounds. And a gateway that was paused may start 80 batches of lookups at once.
+
+These are all the review's runs with real processes.
+
+| code | the gateways get | result |
+|---|---|---|
+| the first fix | 2/3 | Stopped after a minute, to add counters. |
+| the first fix | 2/3, for 10 rounds | 151 accepted onions still had no reply at the end, and the queues of Claims were full. |
+| with `claimPace` and the quick recovery only | 2/3, for 10 rounds | **Worse:** 209 still had none. The gateways hardly shed for eight rounds. |
+| the same, with a profile | 2/3, for 6 rounds | The share stayed high again. The readers had 14% of the time, TLS clients' requests 24%, and new connections to other servers 20% ([bug 36](bug-36-dials-to-a-silent-peer.md)). |
+| final | 2/3 | Passed three times, with slowest replies of 11.2, 6.8 and 10.8 periods. **The fourth run failed:** 27 accepted onions had no reply, 157 others no outcome, and boards went unread. The measured need was lowest in that run. |
+| final | 1.14 | Passed twice in two, with 62% and 76% of the uploads. |
+| final | 1.56, and 0.61 for one round | Passed twice in two, with everyone in from the fifth round after the slow one. In one run the gateways also collapsed before it, when their work became over half as costly again on a shared machine. |
+| final | 0.1; and 2/3 with only TLS | Each failed twice in two, as expected. |
+| final | the audit's plan `long`, seed 9613, with 2,000 clients | **No violation,** in one run, and so everyone was back in time. |
+
 **What is still open.** Each has a test that is marked as an expected failure.
 
 | | figures, from one run | test |
 |---|---|---|
-| Only datagrams show a gateway that it is behind, so one whose clients all use TLS never sheds. | With 12,000 such clients and two thirds of the need, 4,376 accepted onions had no reply. | `bench.TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
-| A deep overload still loses replies, and one of two thirds sometimes does. | With a tenth of the need, 337 accepted onions had no reply. The audit's plan `long` (seed 9613, 800 clients, three replicas) lets the gateways run for 0.5% of the time, for 32 periods. 150 onions had no outcome, and 49 real lines' replies expired. | `bench.TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
-| The share rises too slowly once an overload has ended. This fix caused that. | In the same run, clients were still left out in the fifth to seventh rounds after the overload, which the audit counts as a violation. | `gateway.TestBugAGatewayLetsEveryoneInSoonAfterAnOverload` |
+| Only datagrams show a gateway that it is behind, so one whose clients all use TLS never sheds. | With 12,000 such clients and two thirds of the need, 3,720 accepted onions had no reply. | `bench.TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
+| A deep overload still loses replies, and one of two thirds sometimes does. | With a tenth of the need, 236 accepted onions had no reply. | `bench.TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
 
-A gateway cannot tell that it has more processor time again without using it, and a share that rises too far brings the next collapse. No further fix has been tried for any of the three.
-Six runs at two thirds passed with earlier versions, whose readers yielded after every batch. So the present rule in `queueWatch.yield` is the first suspect for the run that failed.
+The case of two thirds neither passes nor fails reliably, so its test runs it only once a tenth passes, and **CI does not run it.** The run that failed was not traced.
+In earlier runs a starved gateway called itself cut off, its TLS clients left, and it completed almost no handshake for five periods. That is the first suspect, and bug 36 the second.
+
+No fix has been tried for TLS. The lag of TLS requests could be the signal, but a client must then be unable to fake it, or to cause work that the gateway does not count.
 
 **Attempts that failed.**
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ const (
 	pausePerClaim = 5 * time.Microsecond
 	// batchWait is the longest that the pause waits for the batch's lookups to end.
 	batchWait = 100 * time.Millisecond
+	// maxCatchUp is the most lost time that counts towards later pauses; see claimPace.
+	maxCatchUp = 2 * time.Second
 )
 
 // claimLimits holds, for each class, the most claims that wait, the most in one batch, and the most
@@ -192,11 +195,12 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 // answerClaims takes the classes in turn, until the gateway stops. Every other pass is for the
 // latest round. Otherwise one invented claim for each kept round would put 24 batches before it.
 func (g *Gateway) answerClaims() {
+	pace := claimPace{due: time.Now()}
 	for latest := true; g.ctx.Err() == nil; latest = !latest {
 		answered := 0
 		for c := range classes {
 			round, rows := g.claims.take(c, latest)
-			g.answerBatch(round, c, rows)
+			g.answerBatch(&pace, round, c, rows)
 			answered += len(rows)
 		}
 		if answered > 0 {
@@ -204,13 +208,14 @@ func (g *Gateway) answerClaims() {
 		}
 		select {
 		case <-g.claims.wake:
+			pace.due = time.Now() // time without claims is not lost time
 		case <-g.ctx.Done():
 		}
 	}
 }
 
 // answerBatch starts to answer some claims for one round, and pauses.
-func (g *Gateway) answerBatch(round uint64, c class, rows []row) {
+func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row) {
 	g.mu.Lock()
 	r := g.rounds[round]
 	g.mu.Unlock()
@@ -243,10 +248,29 @@ func (g *Gateway) answerBatch(round uint64, c class, rows []row) {
 			r.answer(claims, rows)
 		})
 	}
+	pace.pause(g.ctx, &lookups, len(rows))
+}
+
+// A claimPace makes the pauses between batches. On a gateway that is short of processor time, every
+// wait lasts many times as long as it should. Such a gateway would start only a few batches in a period,
+// and read claims faster than it answers them. So time that was lost counts towards the next pauses.
+type claimPace struct {
+	due time.Time // when the next batch should start
+}
+
+// pause follows a batch of so many claims.
+func (p *claimPace) pause(ctx context.Context, lookups *sync.WaitGroup, claims int) {
+	pause := claimPause + time.Duration(claims)*pausePerClaim
+	began := time.Now()
+	if lost := min(began.Sub(p.due), maxCatchUp); lost >= pause {
+		p.due = began.Add(pause - lost)
+		return
+	}
 
 	select {
-	case <-whenDone(&lookups):
+	case <-whenDone(lookups):
 	case <-time.After(batchWait):
 	}
-	sleep.For(g.ctx, claimPause+time.Duration(len(rows))*pausePerClaim)
+	p.due = began.Add(min(time.Since(began), batchWait) + pause)
+	sleep.For(ctx, time.Until(p.due))
 }

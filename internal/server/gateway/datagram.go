@@ -86,6 +86,9 @@ func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 		if busy && len(d.Data) < wire.ClaimDatagram {
 			continue // a hedged Claim asks only for a second copy
 		}
+		if busy && len(d.Data) > wire.ClaimDatagram && d.Age > g.Net.Period {
+			continue // an Upload has missed its round, and a Poll has been repeated or given up
+		}
 		req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
 		if err == nil && req.size >= req.Kind.MinDatagram() && d.Peer.Port() != 0 {
 			req.age = d.Age

@@ -17,7 +17,8 @@ import (
 // A gateway that is short of processor time sheds load, so that it can finish what it has begun. A client
 // that is left out of a round by chance costs more than one that is served, since it retries and claims.
 // So the gateway sheds whole clients, before they upload: it gives each round's announcement to only a
-// share of them, and tells the others that it is busy. It never sheds an upload or an ordinary Claim.
+// share of them, and tells the others that it is busy. It never sheds an ordinary Claim, or an upload that
+// could still be in its round.
 //
 // The share falls while a socket's queue is standing, which means that its reader does not keep
 // up. It rises at all other times. A flood makes queues stand too, and must not be able to keep
@@ -38,9 +39,9 @@ const (
 	streamReads    = 2
 	handshakeReads = 32
 	// A busy gateway gives handshakes a quarter of its time, and accepts at least minHandshakes a second.
+	// It may save up maxCatchUp of that, because its waits last much longer than they should.
 	handshakesDivisor = 4
 	minHandshakes     = 4
-	handshakeBurst    = 8
 
 	// The share changes like TCP's congestion window. These are rates of exponential change in a period. It
 	// falls while a queue stands. It then rises quickly to safePart of what it was before. Above that it rises
@@ -49,6 +50,10 @@ const (
 	quickRise = 1.1
 	slowRise  = 0.05
 	safePart  = 0.6
+
+	// The overload is over once no datagram has waited for lagLimit in a whole period. A gateway that is
+	// still short of processor time lags at the peaks of each round, even with a small share.
+	lagLimit = 2 * behindAfter
 
 	// While the gateway is busy, its queues hold what it can read in longestQueue, or else minQueue datagrams.
 	// It would otherwise spend its time on requests whose answers come too late.
@@ -72,14 +77,18 @@ type overload struct {
 	safe    float64   // the share up to which it rises quickly
 	lowest  float64   // the share when a queue last stood
 	stoodAt time.Time // when that was
-	speed   float64   // requests a second, as a moving average until then
+
+	laggedAt   time.Time // when a queue last stood, or a datagram had waited for lagLimit
+	speed      float64   // requests a second, as a moving average
+	measuredAt time.Time // when that had its last sample
+	floor      float64   // what follows from it
 }
 
 func newOverload(period time.Duration) *overload {
 	return &overload{
 		period:     period,
 		warning:    rate.Sometimes{Interval: 10 * period},
-		handshakes: rate.NewLimiter(minHandshakes, handshakeBurst),
+		handshakes: rate.NewLimiter(minHandshakes, minHandshakes*int(maxCatchUp.Seconds())),
 	}
 }
 
@@ -114,21 +123,49 @@ func (o *overload) stood(d time.Duration, speed float64, quota int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := time.Now()
-	if now.Sub(o.stoodAt) < o.period {
+	if now.Sub(o.measuredAt) < o.period {
 		speed = o.speed + (speed-o.speed)*min(float64(d)/float64(o.period)*2, 1)
 	}
-	floor := speed * o.period.Seconds() / readsPerClient / float64(quota)
+	o.speed = speed
+	o.measuredAt = now
+	o.floor = speed * o.period.Seconds() / readsPerClient / float64(quota)
 
+	handshakes := max(speed/handshakeReads/handshakesDivisor, minHandshakes)
+	o.handshakes.SetLimit(rate.Limit(handshakes))
+	o.handshakes.SetBurst(int(handshakes * maxCatchUp.Seconds()))
+	o.lower(now, d)
+}
+
+// lower lets the share fall for a time that has just ended. It needs o.mu.
+func (o *overload) lower(now time.Time, d time.Duration) {
 	share := o.shareAt(now)
 	if share == 1 || now.Sub(o.stoodAt) > o.period {
 		o.safe = share * safePart
 	}
 
-	o.lowest = min(max(share*math.Exp(-fall*float64(d)/float64(o.period)), floor), 1)
+	o.lowest = min(max(share*math.Exp(-fall*float64(d)/float64(o.period)), o.floor), 1)
 	o.stoodAt = now
-	o.speed = speed
-	o.handshakes.SetLimit(rate.Limit(max(speed/handshakeReads/handshakesDivisor, minHandshakes)))
+	o.laggedAt = now
 	o.busy.Store(o.lowest < 1)
+}
+
+// waited records how long the oldest datagram of a batch has waited, and may end the overload. Only
+// readers do that, because a gateway that has been paused has seen no lag either.
+func (o *overload) waited(d time.Duration) {
+	if !o.busy.Load() {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch now := time.Now(); {
+	case d > longestGap:
+		// The readers may be so starved that they take no sample. The floor then stays as it is.
+		o.lower(now, min(d, now.Sub(o.stoodAt)))
+	case d >= lagLimit:
+		o.laggedAt = now
+	case now.Sub(o.laggedAt) >= o.period:
+		o.busy.Store(false)
+	}
 }
 
 // letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
@@ -179,6 +216,9 @@ type queueWatch struct {
 // note takes each batch that has been read.
 func (w *queueWatch) note(batch []Datagram) {
 	g := w.gateway
+	if len(batch) > 0 {
+		g.overload.waited(batch[0].Age)
+	}
 	if w.limited && !g.overload.isBusy() {
 		w.limit(0)
 	}

@@ -1,11 +1,11 @@
 package gateway_test
 
 import (
+	"cmp"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
@@ -19,6 +19,7 @@ const overloadCapacity = 1000
 type backloggedSocket struct {
 	socket
 	perSecond atomic.Int64
+	age       atomic.Int64 // of its datagrams, if not 1.5 s
 	limit     atomic.Int64
 }
 
@@ -37,7 +38,7 @@ func (b *backloggedSocket) ReadBatch(datagrams []gateway.Datagram) (n int, err e
 			datagrams[k].Data = datagrams[k].Data[:0]
 			n++
 		}
-		datagrams[k].Age = 1500 * time.Millisecond
+		datagrams[k].Age = cmp.Or(time.Duration(b.age.Load()), 1500*time.Millisecond)
 	}
 	return n, err
 }
@@ -102,10 +103,7 @@ func TestASlowGatewayShedsClientsAndRecovers(t *testing.T) {
 
 // The audit demands every punctual onion from the fifth round after an overload. A client that was turned
 // away asks again two rounds later, so the gateway must let everyone in within three.
-func TestBugAGatewayLetsEveryoneInSoonAfterAnOverload(t *testing.T) {
-	if knownbug.Fails(t, "clients were let in") {
-		return
-	}
+func TestAGatewayLetsEveryoneInSoonAfterAnOverload(t *testing.T) {
 	withFixture(t, 1, overloadCapacity, func(f *fixture) {
 		s, queue := f.startBacklogged(0)
 		clients := s.newClients(200, 0, 200)
@@ -116,6 +114,86 @@ func TestBugAGatewayLetsEveryoneInSoonAfterAnOverload(t *testing.T) {
 		f.sleepUntil(8, 0)
 		if _, n := s.letIn(clients); n != len(clients) {
 			f.Errorf("three rounds after the overload, %d of 200 clients were let in", n)
+		}
+	})
+}
+
+// A gateway that lags once in each round may be as short of processor time as before.
+func TestAnOverloadEndsWithTheFirstPeriodWithoutLag(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(200, 0, 200)
+		queue.perSecond.Store(50)
+		f.sleepUntil(5, 0)
+		queue.perSecond.Store(0)
+
+		for round := uint64(5); round <= 7; round++ {
+			f.sleepUntil(round, period/2)
+			queue.perSecond.Store(600)
+			time.Sleep(200 * time.Millisecond)
+			queue.perSecond.Store(0)
+		}
+		f.sleepUntil(8, period/4)
+		if _, n := s.letIn(clients); n == len(clients) {
+			f.Error("a gateway that still lagged let everyone in")
+		}
+		f.sleepUntil(8, period/2+time.Second)
+		if _, n := s.letIn(clients); n != len(clients) {
+			f.Errorf("a period after the last lag, %d of 200 clients were let in", n)
+		}
+	})
+}
+
+// The reader gets to a batch so seldom that it cannot measure its rate.
+func TestTheShareDoesNotRiseWhileTheReaderIsStarved(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(60, 0, 60)
+		queue.perSecond.Store(133)
+		f.sleepUntil(3, 0)
+		queue.age.Store(int64(5 * time.Second))
+		queue.perSecond.Store(40)
+
+		f.sleepUntil(12, 0)
+		if _, n := s.letIn(clients); n < 1 || n > 38 { // 15, give or take 3.4
+			f.Errorf("%d of 60 clients were let in, want about a quarter", n)
+		}
+	})
+}
+
+// A flood that begins during an overload, and outlasts it, must not keep the share down.
+func TestAFloodDoesNotProlongAnOverload(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(200, 0, 200)
+		queue.age.Store(int64(10 * time.Second))
+		queue.perSecond.Store(50)
+		f.sleepUntil(5, 0)
+		queue.perSecond.Store(1200)
+
+		f.sleepUntil(6, 0)
+		if _, n := s.letIn(clients); n != len(clients) {
+			f.Errorf("a period after the gateway was fast again, %d of 200 clients were let in", n)
+		}
+	})
+}
+
+func TestABusyGatewayAnswersOnlyClaimsAfterAPeriodInItsQueue(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		c, u := s.newClient(0), upload(1)
+		c.ask(s, u)
+		queue.perSecond.Store(133)
+		f.sleepUntil(4, 0)
+		c.receive(s)
+		queue.age.Store(int64(period + time.Second))
+
+		c.send(s, wire.Poll{Round: 5})
+		c.send(s, upload(3))
+		c.send(s, claimOf(u))
+		time.Sleep(3 * time.Second)
+		if got := c.receive(s); len(got) != 1 || f.replies(got, u) != 1 {
+			f.Errorf("a Poll, an Upload and a Claim were answered with %v", got)
 		}
 	})
 }
