@@ -10,3 +10,6 @@ A dispute also lapses after two and a quarter periods. A client asks something e
 **Tests.** `client.TestARightClockIsNotCalledWrongAfterALateAnswer`, `messenger.TestACorrectClockIsNotBlamedAfterAPause`, `session.TestADisputeAboutTheClockLapsesUnlessItIsRepeated`.
 
 **Cost.** 16 bytes in each client's state. A line no longer reports a wrong clock once the gateways have been silent for a few rounds. The messenger goes on reporting a large error until the clock is changed.
+
+The messenger's audit, with seed 9531, then found that the fix of [bug 15](bug-15-wrong-clock-erases-early.md) called a right clock wrong before a network's first round. It took the network's start time for a time that had passed.
+That time no longer counts as evidence (`messenger.TestACorrectClockIsNotBlamedBeforeTheNetworkBegins`).

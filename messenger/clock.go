@@ -124,8 +124,12 @@ func (m *Messenger) over() uint64 {
 	return max(m.confirmed.Load(), max(m.net.RoundAt(m.clock.Passed), 2)-2)
 }
 
-// clockBehind reports whether the clock is certainly behind.
-func (m *Messenger) clockBehind() bool { return m.now().Add(m.periods(behindBy)).Before(m.passed()) }
+// clockBehind reports whether the clock is certainly behind. The lower bound starts at the network's
+// start time, which may be still to come, so it proves nothing until it has risen.
+func (m *Messenger) clockBehind() bool {
+	passed := m.passed()
+	return passed.After(m.net.Deadline(0)) && m.now().Add(m.periods(behindBy)).Before(passed)
+}
 
 // clockAgrees reports whether the clock is as close to the lower bound as a correct one would be.
 func (m *Messenger) clockAgrees() bool {

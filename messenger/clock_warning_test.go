@@ -228,3 +228,16 @@ func TestAClockThatIsDaysAheadIsReportedAndErasesNothing(t *testing.T) {
 		}
 	})
 }
+
+// A network is set up some time before its first round. Its start time says nothing of the true time.
+func TestACorrectClockIsNotBlamedBeforeTheNetworkBegins(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		alice := b.create(Options{})
+		alice.clockError.Store(int64(time.Until(b.Net.Genesis) - time.Hour)) // all that it has seen fits that time
+		alice.startClock()
+		check(alice.tick(clockEvidence{}))
+		if alice.clockWrong() {
+			b.Error("an hour before the first round, the clock is called wrong")
+		}
+	})
+}
