@@ -240,6 +240,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 70 | [A worker that cannot call the other positions slows every round](bug-70-worker-cut-off-from-other-positions.md) | **open** |
 | 71 | [A desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost](bug-71-reader-waits-for-a-lost-reset.md) | fixed |
 | 72 | [One stolen replica could make another discard its ledger](bug-72-one-replica-names-a-later-ledger.md) | fixed |
+| 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | **open** |
 
 ## Old names
 

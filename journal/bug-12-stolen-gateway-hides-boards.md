@@ -24,4 +24,4 @@ A gateway makes one more call to the replicas for each round, including each rou
 At first a reader changed gateways every turn even while it kept up, which cost an idle desk a handshake every three minutes. `observer.TestCostOfStayingOnline` caught that. It now does so only once it is a round behind.
 
 **What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board that the other home does not supply at once.
-A reader avoids only one gateway, so for an hour after an honest one was slow, the stolen one can be nearly as slow. With only two gateways, that [can keep a desk behind](bug-new-one-of-two-gateways-slows-a-desk.md).
+A reader avoids only one gateway, so for an hour after an honest one was slow, the stolen one can be nearly as slow. With only two gateways, that [can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md).

@@ -1,4 +1,4 @@
-# New bug: in a flood, one of two gateways can keep a desk behind
+# Bug 73: in a flood, one of two gateways can keep a desk behind
 
 **State.** Open.
 
