@@ -85,7 +85,9 @@ const (
 	Posted        = exchange.Posted        // the round committed with our knock in it
 )
 
-// Backlog is how many results a line keeps for a slow Report.
+// Backlog is how many results a line keeps for a slow Report. Beyond that it drops results of rounds
+// that carried no message. It never drops a message: once about half of the backlog is taken by
+// rounds in which it talked, it idles, without asking Compose, until Report has caught up.
 const Backlog = exchange.Backlog
 
 // Config is what a line needs. Network and Store must be set.
@@ -96,6 +98,7 @@ type Config struct {
 	// Compose is asked once a round for a message, and returns nil for none. It is
 	// not asked in a round whose keys have not come, which the line misses, or after
 	// the network's configuration has expired, when the line idles (see Status.Expiry).
+	// Nor is it asked while Report is far behind (see Backlog).
 	// It has a twentieth of a period. If it takes longer, its answer is thrown
 	// away and the line idles until it has returned. The last round's result
 	// has normally been reported by then, but need not have been.

@@ -135,18 +135,43 @@ func (e entry) isVoid() bool {
 	return e.Outcome == Missed || e.Outcome == Aborted || e.Outcome == NotIncluded
 }
 
-// add appends an entry. If the backlog is full, it drops the oldest result. It avoids dropping
-// a pending round, so that a slow Report changes nothing on the wire: when results are waiting
-// behind a pending round, as in a long stall, it drops the oldest void round instead.
+// maxTalked is how many unreported rounds may have carried a message of the application's. The
+// rest of the backlog holds a pending round and all that can overtake it, with room to spare for a late
+// result. So a full backlog always has an entry that may be dropped. The number is above maxOvertaken,
+// so withheld outcomes alone never reach it.
+const maxTalked = Backlog - maxOvertaken - 4
+
+// mayTalk reports whether there is sure to be room for the result of one more message.
+func (s *state) mayTalk() bool {
+	talked := 0
+	for _, e := range s.entries {
+		if e.Kind != idleKind && !e.isVoid() {
+			talked++
+		}
+	}
+	return talked < maxTalked
+}
+
+// spare returns the index of the oldest entry that can be dropped with no loss of a message. It
+// leaves the pending rounds and those that overtake them, which decide what the line sends.
+func (s *state) spare() int {
+	overtakes := false
+	for i, e := range s.entries {
+		overtakes = overtakes || e.Outcome == pending
+		if e.isVoid() || e.Kind == idleKind && !overtakes {
+			return i
+		}
+	}
+	return 0 // see maxTalked
+}
+
+// add appends an entry. If the backlog is full, it drops a result that carried nothing.
 func (s *state) add(e entry) {
 	// If the clock has been set back, the rounds that it had shown are still to come.
 	s.entries = slices.DeleteFunc(s.entries, func(old entry) bool { return s.unconfirmed(old) && old.Round >= e.Round })
 
 	if len(s.entries) == Backlog {
-		drop := 0
-		if s.entries[0].Outcome == pending {
-			drop = max(0, slices.IndexFunc(s.entries, entry.isVoid))
-		}
+		drop := s.spare()
 		s.entries = slices.Delete(s.entries, drop, drop+1)
 		s.Dropped++
 	}

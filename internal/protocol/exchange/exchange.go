@@ -18,7 +18,7 @@ const (
 	// BoxContentSize is how many bytes of a box follow its public key.
 	BoxContentSize = onion.BoxSize - onion.KeySize
 	// Backlog is how many unreported results a client keeps.
-	Backlog = 32
+	Backlog = 64
 )
 
 // A Message is what the application has for one round; see client.Message.
