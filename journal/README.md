@@ -160,7 +160,7 @@ translates them.
 ## The numbered bugs
 
 Independent reviews of commit 4cd39cd found bugs 1 to 67, and the later ones were found while those were being fixed. Each page says how the bug showed, its cause, the fix, its tests and its cost.
-Several pages also say what the fix leaves. The README describes the [open ones](../README.md#known-issues).
+Several pages also say what the fix leaves. The README describes the [open ones](../README.md#known-issues), and [limits](limits.md) says why the remaining limits have no fix.
 
 | | bug | state |
 |---|---|---|
@@ -241,6 +241,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 71 | [A desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost](bug-71-reader-waits-for-a-lost-reset.md) | fixed |
 | 72 | [One stolen replica could make another discard its ledger](bug-72-one-replica-names-a-later-ledger.md) | fixed |
 | 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | **open** |
+| 74 | [A line whose Report was slow dropped messages](bug-74-slow-report-drops-messages.md) | fixed |
 
 ## Old names
 
