@@ -200,7 +200,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 33 | [Gateways that fell behind collapsed, and stayed so](bug-33-overload.md) | **open in part** |
 | 34 | [With a tenth of the datagrams lost, a reply could take 15 to 37 s](bug-34-late-replies-under-loss.md) | fixed |
 | 35 | [The checker passed runs that had shown nothing, and raised two false alarms](bug-35-the-checker.md) | fixed |
-| 36 | [Nodes open many connections while a machine is silent](bug-36-dials-to-a-silent-peer.md) | **open** |
+| 36 | [Nodes opened many connections while a machine was silent](bug-36-dials-to-a-silent-peer.md) | fixed |
 | 37 | [A stolen issuer that the backup did not know stayed valid](bug-37-issuer-unknown-to-backup.md) | **open in part** |
 | 38 | [The thief of an issuer kept a node after the revocation](bug-38-thief-keeps-a-node.md) | fixed |
 | 39 | [`--readmit` left the network stalled](bug-39-readmit.md) | fixed |

@@ -1,12 +1,17 @@
-# Bug 36: nodes open many connections while a machine is silent
-
-**This bug is open.**
+# Bug 36: nodes opened many connections while a machine was silent
 
 **How it showed.** In [the audit](../docs/audit.md), nodes opened 400 to 1,700 connections in a period around a silent machine, where 55 is usual. On busy cores the handshakes cost rounds.
 
-**Cause, as far as it is known.** Each call needs a connection to itself, and `net/http` dials for every call that finds no idle one. A call to a silent peer is cancelled after 5 s, which closes its connection, and its retry dials again.
-Slow calls do the same: a gateway that was short of processor time opened 87 connections to workers and replicas in one period, and usually opens none.
+**Cause.** Each call needs a connection to itself. `net/http` dials for every call that finds no idle one, and finishes the handshake even if the call has ended or has got another connection.
+A call to a silent peer is cancelled after 5 s, and its retry dialled again.
 
-**Test.** `rpc.TestBugASilentPeerIsNotDialledForEveryCall` is an expected failure: 50 calls to a silent peer open 50 connections. It shows the connections, and not a lost round, which has not been reproduced.
+**Fix.** A pool of connections may have four unanswered dials to a peer, and begins one more every 500 ms (`rpc/dials.go`). The other calls wait. A call that ends meanwhile, or gets an idle connection, never dials.
+As soon as the peer completes or refuses one dial, all that still wait begin. Pings and pieces between positions have pools of their own, so they wait for no other call's dial.
 
-**Attempts.** Letting dials take turns (0a7b776) was removed again (703cd86), because the audit's runs did not show that it helped. No other fix has been tried.
+**Tests.** In `rpc`: `TestASilentPeerIsNotDialledForEveryCall`, in which 50 calls opened 50 connections, and those in `dials_test.go`, which cover a long outage, the peer's return, a refusal and a burst of calls on a long link.
+The tests show the connections, and not a lost round, which has not been reproduced.
+
+**Cost.** More than four calls that all need new connections take one handshake longer, which is 160 ms between positions. After an outage a new call may wait 500 ms for its turn.
+
+**An attempt that failed.** Dials once took turns, four at a time, even while the peer answered them (0a7b776). That was removed (703cd86), because one of the audit's runs with it lost a flooded round.
+When every handshake is slow, 50 calls then wait for many handshakes in a row. With this fix they wait for one.

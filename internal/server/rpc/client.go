@@ -87,10 +87,7 @@ func Connect(node *config.Node) *Client {
 	c.cutOffFor = node.CutOffFor
 	_, c.routedToSelf = node.Routes[node.ID.String()]
 	c.newPool = func() http.RoundTripper {
-		return &http.Transport{
-			DialTLSContext: func(ctx context.Context, _, host string) (net.Conn, error) {
-				return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
-			},
+		transport := &http.Transport{
 			DisableCompression: true,
 			// Two workers with five shards each have 50 calls open to each other in every round.
 			MaxIdleConnsPerHost: 64,
@@ -98,6 +95,9 @@ func Connect(node *config.Node) *Client {
 			IdleConnTimeout:        node.Net.ClientIdleTimeout(),
 			MaxResponseHeaderBytes: 4 << 10,
 		}
+		return newPool(transport, func(ctx context.Context, host string) (net.Conn, error) {
+			return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
+		})
 	}
 	return c
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -15,11 +14,8 @@ import (
 
 // Two workers have about 50 calls open to each other. If one is paused, its kernel still completes
 // connections. The other must not open one for each call: each costs it a key exchange, and the paused
-// worker has to work through them all when it resumes. Both happen again every idleTimeout.
-func TestBugASilentPeerIsNotDialledForEveryCall(t *testing.T) {
-	if knownbug.Fails(t, "connections to a peer that had answered none") {
-		return
-	}
+// worker has to work through them all when it resumes.
+func TestASilentPeerIsNotDialledForEveryCall(t *testing.T) {
 	const calls, most = 50, 10
 	paused := nt.Must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
 	defer paused.Close()
