@@ -14,3 +14,6 @@ All supply the delay on a fake clock. No attack was run on a real one.
 **Cost.** A line that wakes late has up to 150 ms less of its hold, and measures a round trip as that much longer.
 
 **What remains.** Work that keeps every core for over 150 ms still shows. A messenger's steps are meant to take under 60 ms.
+
+**A timer that is late across a deadline.** Counting from when a timer was due could take the session back into the previous round for one step. It then forgot that a gateway was busy, and asked for a round that it should have sat out, which showed that the timer had been late.
+A step back of under 150 ms now reopens no round (`Machine.advance`). `core.TestATimerThatIsLateAcrossADeadlineChangesNothing` shows it.

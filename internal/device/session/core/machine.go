@@ -266,7 +266,12 @@ func (m *Machine) advance(now time.Time) {
 		}
 	}
 
+	// A timer that was a little late is reported with the time at which it was due. That does not
+	// reopen a round, or what the client sends next would show that the timer was late.
 	round := m.net.RoundAt(now)
+	if round < m.round && m.deadline(m.round-1)-m.now < m.net.Period/200 {
+		round = m.round
+	}
 	if edition := m.net.At(round); round != m.round || edition.Edition != m.edition.Edition {
 		m.forgetBusy(round)
 		m.beginRound(round, edition)
