@@ -12,4 +12,9 @@ The two periods double with every third gateway that it leaves, up to eight. It 
 **Cost.** In a real stall each TLS client makes six handshakes in the first 24 periods, and then one in about nine. So does a TLS client whose own clock is so fast that every gateway refuses it. A stall of under two periods costs none.
 A gateway that was left in this way gets TLS clients back only as they renew their tickets, within four hours.
 
-**What remains.** A TLS client that meets seven such gateways in a row, or three just after a long stall, can still lose its reply. Doubling the wait at every gateway would have made that four.
+**Many such gateways.** With those waits, a TLS client that met seven such gateways in a row, or three just after a long stall, still lost its reply. A client that may be owed a reply now
+tries every gateway within 16 periods, plus the time for the handshakes, however many there are and however long the stall has lasted (`searching`). The tests are
+`core.TestAClientThatIsOwedAReplyTriesEveryGatewayInTime`, with 2 to 40 gateways of which one serves, and `core.TestAClientThatIsOwedAReplyDialsAGatewayAtMostOnceInTwelvePeriods`.
+
+That costs more handshakes in a real stall, in which nearly every client is waiting for an outcome. Each gateway gets one from each TLS client in about 14 periods. By arithmetic, that is about 480 a second for 200,000 TLS clients and 30 s rounds; it was not measured at that size.
+A client cannot tell a stall from a partition, so none that asks much less often can keep the promise. The slower backoff now applies only to clients that are owed no reply.

@@ -214,6 +214,8 @@ func (m *Machine) stepConnection() Action {
 		m.close(nil)
 	case c.state != dialing && m.reached(c.giveUpAt):
 		m.abandon(errNothingOffered)
+	case c.state == open && m.searching() && m.reached(c.leaveAt):
+		m.desert()
 	case c.state == open:
 		m.stepRenewal()
 	}

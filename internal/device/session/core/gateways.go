@@ -91,7 +91,8 @@ func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
 	random := m.random(opens, saltRound)
 
 	// A client that is about to reconnect keeps its order, because it has chosen its next gateway.
-	moving := m.renewAt-opens < MoveRounds*m.net.Period
+	// So does one that is trying each gateway in turn.
+	moving := m.renewAt-opens < MoveRounds*m.net.Period || m.searching()
 	switch {
 	case edition.Edition != before.Edition:
 		m.shuffle(-1)

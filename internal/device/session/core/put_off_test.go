@@ -107,3 +107,61 @@ func TestHandshakesBackOffInARealStall(t *testing.T) {
 		}
 	}
 }
+
+// playOwedReply runs a TLS client whose onion for round 1 is accepted at gateway 0. Every gateway then
+// says "stalled", except that the good one serves from a given time on. A handshake takes half a second.
+// It returns when the outcome came, or the limit, and the number of handshakes until then.
+func playOwedReply(n *netconf.Network, seed uint64, good int, from, limit time.Time) (served time.Time, dials int) {
+	c := &client{Machine: core.New(core.Config{Net: n, TLSOnly: true, Seed: seed}, n.Genesis), now: n.Genesis}
+	c.connect()
+	c.Deliver(c.now, 1, &anOnion)
+	c.answer(c.until(core.Write), wire.Accepted{Round: 1})
+
+	for c.now.Before(limit) {
+		switch a := c.Next(c.now); a.Kind {
+		case core.Wait:
+			c.now = a.Until
+		case core.Dial:
+			dials++
+			c.now = c.now.Add(500 * time.Millisecond)
+			c.Connected(c.now)
+			c.Receive(c.now, &core.Source{Stream: true, Link: a.Link}, c.newTicket())
+		case core.Write:
+			if a.Round == 1 && a.Gateway == good && !c.now.Before(from) {
+				return c.now, dials
+			}
+			c.answer(a, stalled(a.Round))
+		}
+	}
+	return limit, dials
+}
+
+// Only one gateway is on the large side of a partition, where rounds commit. The client must find it
+// while its reply is kept, also if the whole position had stalled for a long time before.
+func TestAClientThatIsOwedAReplyTriesEveryGatewayInTime(t *testing.T) {
+	for _, gateways := range []int{2, 4, 9, 40} {
+		n := network(gateways)
+		for _, stall := range []uint64{0, 5, 60} {
+			for seed := range uint64(effort.Pick(10, 200)) {
+				good := 1 + int(seed)%(gateways-1)
+				expiry := n.Deadline(stall + netconf.Retention)
+				if served, _ := playOwedReply(n, seed, good, n.Deadline(stall), expiry); !served.Before(expiry) {
+					t.Fatalf("%d gateways, a stall of %d rounds, seed %d: the reply was lost", gateways, stall, seed)
+				}
+			}
+		}
+	}
+}
+
+func TestAClientThatIsOwedAReplyDialsAGatewayAtMostOnceInTwelvePeriods(t *testing.T) {
+	const rounds = 120
+	for _, gateways := range []int{2, 9, 40} {
+		n := network(gateways)
+		if _, dials := playOwedReply(n, 1, -1, n.Genesis, n.Deadline(1)); dials > 0 {
+			t.Errorf("%d gateways: %d handshakes in a short stall", gateways, dials)
+		}
+		if _, dials := playOwedReply(n, 1, -1, n.Genesis, n.Deadline(rounds)); dials > 6+gateways*rounds/12 {
+			t.Errorf("%d gateways: %d handshakes in %d periods", gateways, dials, rounds)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -168,6 +169,10 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 // gateway, which cannot tell: it may be on the small side of a partition, or have a slow clock. So
 // the client asks another. r is the round's request that the frame answers, or nil.
 func (m *Machine) putOff(from *Source, r *request) {
+	if r != nil && from.attempt.asks == upload {
+		r.uploadPutOff = true
+	}
+
 	c := &m.conn
 	switch {
 	case !from.Stream:
@@ -178,13 +183,35 @@ func (m *Machine) putOff(from *Source, r *request) {
 	case c.state != open:
 	case c.leaveAt == never:
 		// Leaving costs a handshake, and in a real stall every TLS client leaves. So the wait doubles with
-		// every third gateway. That still lets a client try seven before a reply can expire.
+		// every third gateway, unless a reply could then expire before the client has tried them all.
 		period := m.net.Period
-		c.leaveAt = m.now + doubled(2*period, 8*period, c.desertions/3) + m.draw(m.now, period, saltDelay)
+		wait := doubled(2*period, 8*period, c.desertions/3) + m.draw(m.now, period, saltDelay)
+		if m.searching() {
+			share := searchPeriods * period / time.Duration(len(m.order))
+			wait = min(wait, share-m.draw(m.now, share/4, saltDelay))
+		}
+		c.leaveAt = m.now + wait
 	case m.now >= c.leaveAt:
-		increment(&c.desertions)
-		m.abandon(errNotServing)
+		m.desert()
 	}
+}
+
+// searchPeriods is how long a client that may be owed a reply takes to try every gateway. The rest of
+// the time for which a reply is kept allows for the first gateway, and for the handshakes.
+const searchPeriods = netconf.Retention * 2 / 3
+
+// searching reports whether the client has left a gateway that put it off, and may be owed a reply.
+func (m *Machine) searching() bool {
+	mayBeIncluded := func(r *request) bool { return r.asks == claim && (r.accepted || !r.uploadPutOff) }
+	return m.conn.desertions > 0 && m.find(mayBeIncluded) != nil
+}
+
+// desert leaves a gateway that has put the client off for too long. The client has waited there, so it
+// does not also back off before the next dial.
+func (m *Machine) desert() {
+	increment(&m.conn.desertions)
+	m.conn.resetBackoff()
+	m.abandon(errNotServing)
 }
 
 // askedAt is when the client asked for what a frame answers. The gateway wrote the frame between

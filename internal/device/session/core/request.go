@@ -51,6 +51,7 @@ type request struct {
 	misses       uint8 // sends in a row that brought no usable answer
 	waits        uint8 // times that it has been told to wait
 	uploadedLate bool  // its first upload was in the burst window
+	uploadPutOff bool  // its latest upload was answered with "stalled" or "early"
 	awaiting     bool  // an answer to the last send is expected
 	onStream     bool  // it has been sent on the present connection
 	accepted     bool
@@ -332,6 +333,7 @@ func (m *Machine) transmit(r *request) Action {
 
 	if r.asks == upload {
 		m.uploaded = m.newest
+		r.uploadPutOff = false
 		if r.uploads == 0 {
 			r.uploadedLate = m.now > m.deadline(r.round)-m.burstWindow()
 		}
