@@ -95,6 +95,14 @@ func (d *description) of(round int) *description {
 	return all[0]
 }
 
+// isHome reports whether a gateway is one of the two that keep a round's board the longest.
+func (d *description) isHome(gateway, round int) bool {
+	all := d.Position[0].Gateway
+	n := serving(all)
+	before := serving(all[:gateway])
+	return serving(all[:gateway+1]) > before && (before == round%n || before == (round+1)%n)
+}
+
 // signed is the hash that the three roots sign.
 func (d *description) signed() []byte {
 	var hashes []byte

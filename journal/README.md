@@ -174,7 +174,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 7 | [A damaged file was served as right, and hid the good copy](bug-07-damaged-files.md) | fixed |
 | 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | **open in part** |
 | 9 | [Two old disks committed a round without an accepted onion](bug-09-two-old-disks.md) | fixed |
-| 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | **open in part** |
+| 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | fixed |
 | 11 | [An edition that was released late made committed boards unreadable](bug-11-late-edition.md) | fixed |
 | 12 | [One stolen gateway hid every board from a desk](bug-12-stolen-gateway-hides-boards.md) | fixed |
 | 13 | [The page moved the focus under a user who was typing](bug-13-focus-moves-under-typing.md) | fixed |

@@ -4,16 +4,16 @@
 
 **Cause.** Any gateway said *expired* if the workers lacked a page, and a reader took that as final.
 
-**Fix.** Within a board's day, only its two home gateways say *expired*. A reader believes it only if both say so, and it has tried four gateways in all. The other two cover a home that is stolen, or new.
+**Fix.** *Expired* now means only that this gateway will never have the board. Within the board's day, a reader believes it only from both home gateways, and from four different gateways in all. The other two cover a home that is stolen, or new.
+A gateway that hangs up, is silent or cannot be reached confirms nothing. A desk asks again later, after any board that it has not tried, and stops when the board's day ends.
 
-A review found that a gateway counted as tried even if the desk could not connect to it, so a moment offline could lose the board. Now only one that says *expired* or hangs up counts.
+**What failed.** At first only the homes said *expired*, and the other gateways hung up. A reader counted any failure as lacking the board. Reviews found that a failed dial counted, then that a timeout did, and last that a crowded gateway, which hangs up too, did.
 
-**Tests.** `session.TestAGatewayThatCannotBeReachedConfirmsNoExpiry`; `sim.TestABoardOutlastsARemovedWorkerAndOneEmptyDisk`; `session.TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt`.
+**Tests.** `sim.TestABoardOutlastsARemovedWorkerAndOneEmptyDisk`; `session.TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt`; `session.TestAGatewayThatCannotBeReachedConfirmsNoExpiry`; `session.TestASilentGatewayConfirmsNoExpiry`;
+`session.TestACrowdedGatewayConfirmsNoExpiry`; `session.TestAGatewayThatSaysExpiredTwiceCountsOnce`; `session.TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver`.
 
-**Cost.** A board that really has expired takes up to four connections, where it took one to three. While one of its homes is down, or any gateway in a network of at most four, the desk keeps asking for it.
-We did not make the reader ask every gateway: after a flood, that would be 120 handshakes for each of a day's 2,880 boards.
+**Cost.** A board that really has expired takes up to four connections, where it took one to three. While one of its homes is down or will not answer, or any gateway in a network of at most four, the desk keeps asking for it, for a day at most.
+We did not make the reader ask every gateway: after a flood, that would be 120 handshakes for each of a day's 2,880 boards. So a fifth gateway's copy is not found if both homes and two others have lost theirs.
 
-A second review found that a gateway which only timed out counted as lacking the board too. It no longer does (`session.TestASilentGatewayConfirmsNoExpiry`).
-
-**What remains.** A crowded gateway hangs up just as one that lacks the board does. If both homes say *expired*, two crowded gateways therefore confirm that, although they may have the board.
-`session.TestBugACrowdedGatewayConfirmsNoExpiry` shows it, as an expected failure.
+The last change left the protocol's version alone. No frame changed, and version 4 already required a reader to accept *expired* from any gateway, and not to take it as final.
+A new reader of a gateway that still hangs up only goes on asking until the day ends.

@@ -3,12 +3,13 @@
 **How it showed.** The messenger's audit failed with seed 9521: one conversation's messages had not all arrived at the end. After position 1's ledger was replaced, the desk took 20 s for each of the rounds
 that were lost with it, and fell 49 boards behind. It met a source before it had read the last pieces of that source's tip. The tip was therefore sent again after the first renewal of the keys, 35 rounds later.
 
-**Cause.** Since [bug 10](bug-10-board-called-expired.md), a gateway that is not a lost board's home hangs up, where it used to say *expired*, and a reader must hear from it. A gateway closes its sockets with a TCP reset.
+**Cause.** After the first fix of [bug 10](bug-10-board-called-expired.md), a gateway that was not a lost board's home hung up, and a reader had to hear from it. A gateway closes its sockets with a TCP reset.
 TCP sends a reset only once, and the audit's proxy does not pass it on, so the reader waited for its timeout.
 
 **Fix.** A gateway that lacks a board first ends the connection inside TLS, with `close_notify`, and gives the reader a second to hear that. The audit is unchanged.
+Every gateway now says *expired* about a board that it has lost for good, so this is needed only for one that it lacks for the moment.
 
-**Test.** `gateway.TestALostResetDoesNotKeepAReaderWaiting`.
+**Tests.** `gateway.TestALostResetDoesNotKeepAReaderWaiting`; `gateway.TestAGatewayThatLacksABoardForNowEndsTheConnectionInsideTLS`.
 
 **Cost.** Such a connection gets one more short record, and keeps its place among the gateway's readers for up to a second more. The frames of the protocol are unchanged.
 

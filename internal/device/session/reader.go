@@ -105,8 +105,7 @@ func (in *download) done() bool { return in.summary != nil && int(in.next.Page) 
 type search struct {
 	failures uint8
 	asked    []netconf.ID
-	lacking  []netconf.ID // those that said "expired", or hung up
-	expired  []netconf.ID // those that said so
+	expired  []netconf.ID // those that said "expired"
 }
 
 // Read waits for a round to end, and returns all its boxes or an error. An aborted
@@ -137,7 +136,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			continue
 		case err == ErrExpired:
 			s.failures++
-			s.expired = append(s.expired, gateway)
+			s.expired = append(without(s.expired, gateway), gateway)
 			err = errUnconfirmed
 		case float64(len(in.boxes)-most) > minRate*time.Since(began).Seconds():
 			s = search{}
@@ -150,9 +149,6 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		if !slices.Contains(s.asked, gateway) {
 			s.asked = append(s.asked, gateway)
 		}
-		if (err == errUnconfirmed || hungUp(err)) && !slices.Contains(s.lacking, gateway) {
-			s.lacking = append(s.lacking, gateway)
-		}
 		if r.hasExpired(round, s) {
 			return nil, ErrExpired
 		}
@@ -161,7 +157,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		}
 
 		choices = r.nextChoices(round, s, gateway)
-		if len(s.expired) == 0 {
+		if err != errUnconfirmed {
 			sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, s.failures, rand.Uint64()))
 		}
 	}
@@ -169,10 +165,11 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 
 // hasExpired reports whether a board that is less than a day old is certainly gone. Each of its two
 // home gateways evicts it on its own, so both must say so. They may also have lost it, or have become
-// its homes only lately, so other gateways must lack it as well. One that cannot be reached may have it.
+// its homes only lately, so other gateways must say so as well. One that hangs up, is silent or cannot be
+// reached may have it.
 func (r *Reader) hasExpired(round uint64, s search) bool {
 	homes := board.Homes(r.net.Current(), round)
-	return len(without(homes, s.expired...)) == 0 && len(s.lacking) >= min(len(r.serving()), maxFailures)
+	return len(without(homes, s.expired...)) == 0 && len(s.expired) >= min(len(r.serving()), maxFailures)
 }
 
 // nextChoices lists the gateways of which one is tried after the gateway last has failed.

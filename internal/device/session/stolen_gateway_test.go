@@ -108,6 +108,8 @@ func says(status wire.Status) responder {
 	})
 }
 
+func hangsUp(*theft, wire.Fetch, io.Writer) error { return io.EOF }
+
 func honest(int) responder { return sends((*theft).answer) }
 
 // drips sends the right answer, in pieces with a pause before each.
@@ -202,12 +204,10 @@ func TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt(t *testing.T) {
 			time.Sleep(2 * round * gw.Period)
 			read := th.reader(t.Context(), says(wire.Expired), func(gateway int) responder {
 				switch {
-				case gateway == 1:
+				case gateway == 1 || !kept:
 					return says(wire.Expired)
-				case kept:
-					return honest(gateway)
 				default:
-					return func(*theft, wire.Fetch, io.Writer) error { return io.EOF }
+					return honest(gateway)
 				}
 			})
 
@@ -392,10 +392,7 @@ func TestASilentGatewayConfirmsNoExpiry(t *testing.T) {
 
 // Both homes say that a board has expired. The remaining gateways have it, but are crowded for a
 // while, and hang up before they have sent anything. The desk must ask again later.
-func TestBugACrowdedGatewayConfirmsNoExpiry(t *testing.T) {
-	if knownbug.Fails(t, "told that the board has expired, while four gateways have it") {
-		return
-	}
+func TestACrowdedGatewayConfirmsNoExpiry(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const gateways, round = 6, 6 // its homes are gateways 0 and 1
 		th := newTheft(gateways)
@@ -416,4 +413,57 @@ func TestBugACrowdedGatewayConfirmsNoExpiry(t *testing.T) {
 		}
 		time.Sleep(3 * gw.Period)
 	})
+}
+
+// Only one gateway has the board, and it is crowded. The others say "expired" each time they are asked.
+func TestAGatewayThatSaysExpiredTwiceCountsOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const gateways, round = 3, 6 // its homes are gateways 0 and 1
+		th := newTheft(gateways)
+		time.Sleep(2 * round * gw.Period)
+		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+			if gateway == 2 {
+				return th.serve(hangsUp), nil
+			}
+			return th.serve(says(wire.Expired)), nil
+		})
+
+		for range 20 {
+			if _, err := reader.Read(t.Context(), round); err == nil || err == session.ErrExpired {
+				t.Errorf("the reader gave the error %v", err)
+			}
+		}
+		time.Sleep(3 * gw.Period)
+	})
+}
+
+// A board is really gone, and a stolen gateway hangs up in place of saying so. If its word is not
+// needed, a few attempts confirm the expiry. If it is, the desk stops asking when the board's day ends.
+func TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver(t *testing.T) {
+	for name, round := range map[string]uint64{"it is a home": 6, "it is no home": 7} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				th := newTheft(6)
+				time.Sleep(20 * gw.Period)
+				read := th.reader(t.Context(), hangsUp, func(int) responder { return says(wire.Expired) })
+				expires := func() bool {
+					for range 40 {
+						if _, err := read(round); err == session.ErrExpired {
+							return true
+						}
+					}
+					return false
+				}
+
+				if early := expires(); early != (name == "it is no home") {
+					t.Errorf("expired within its day: %v", early)
+				}
+				time.Sleep(netconf.BoardsKept)
+				if !expires() {
+					t.Error("the board is still due after its day")
+				}
+				time.Sleep(3 * gw.Period)
+			})
+		})
+	}
 }

@@ -81,3 +81,22 @@ func TestALostResetDoesNotKeepAReaderWaiting(t *testing.T) {
 		time.Sleep(3 * period) // the reader keeps its connection a while
 	})
 }
+
+// A gateway that cannot copy a board just now hangs up. A reader must hear that without the reset.
+func TestAGatewayThatLacksABoardForNowEndsTheConnectionInsideTLS(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) { return []byte("damaged"), endpoint == "leaf" }
+		s := f.start(0, func(cfg *gateway.Config) {
+			cfg.Disk = durable.Dir(f.TempDir())
+			cfg.TLS = gateway.TLS(nt.Must(nt.Issue(f.founders.Authorities[0], cfg.Self, time.Now(), time.Hour)))
+		})
+		f.sleepUntil(3, period/2)
+
+		reader := session.NewReader(f.net, session.TLS(f.net, func(context.Context, string, string) (net.Conn, error) {
+			return s.dialLosingResets(), nil
+		}))
+		if _, err := reader.Read(f.Context(), 2); !errors.Is(err, io.EOF) {
+			f.Errorf("the reader gave the error %v", err)
+		}
+	})
+}

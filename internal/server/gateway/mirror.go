@@ -10,8 +10,8 @@ package gateway
 // In a flood of knocks a board can take longer than a period, and newest first would finish none.
 // So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
-// A round that is not in the store is unknown, never absent. It counts as expired only if this
-// gateway is its home, and has had to evict it or can no longer find it. Readers ask both homes.
+// A round that is not in the store is unknown, never absent. It counts as expired here only if this
+// gateway has had to evict it, or can no longer find it. Readers ask both homes, and other gateways too.
 
 import (
 	"cmp"
@@ -391,11 +391,10 @@ func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
 type availability int
 
 const (
-	stored    availability = iota // the summary is here, with every page that it lists
-	expired                       // nobody keeps it any more
-	coming                        // the round has not ended, or its board is on its way here
-	delayed                       // other gateways probably have it sooner
-	elsewhere                     // it will not come here, but its home gateways may have it
+	stored  availability = iota // the summary is here, with every page that it lists
+	expired                     // it will never be here, although other gateways may have it
+	coming                      // the round has not ended, or its board is on its way here
+	delayed                     // other gateways probably have it sooner
 )
 
 // look says what there is of a round, and gives its summary if its board is stored. The
@@ -410,16 +409,13 @@ func (m *mirror) look(round uint64) (_ availability, summary board.Summary, chan
 
 	summary, whole := m.whole(round)
 	_, waiting := m.followed(round)
-	onlyAtHomes := m.crowdedOut(round) || b.end.Status == wire.Expired || b.gone
 	switch {
 	case round < g.Net.OldestBoard(g.Relay.Now()):
 		return expired, summary, nil
 	case whole:
 		return stored, summary, nil
-	case onlyAtHomes && m.isHome(round):
+	case m.crowdedOut(round) || b.end.Status == wire.Expired || b.gone:
 		return expired, summary, nil
-	case onlyAtHomes:
-		return elsewhere, summary, nil
 	case waiting || (round >= m.firstRecent() && b.failures == 0):
 		return coming, summary, changed
 	default:

@@ -120,7 +120,7 @@ type reader struct {
 	place *list.Element
 }
 
-var errNotHere = errors.New("this gateway does not have the board")
+var errNotHere = errors.New("this gateway does not have the board yet")
 
 // serveReader answers Fetches, of which the first is given, until the connection ends.
 func (s *stream) serveReader(f wire.Fetch) {
@@ -210,7 +210,7 @@ func (r *reader) awaitBoard(round uint64) (availability, board.Summary, error) {
 		switch {
 		case state == stored || state == expired:
 			return state, summary, nil
-		case state == elsewhere || (state == delayed && reminded >= 2):
+		case state == delayed && reminded >= 2:
 			return state, summary, errNotHere
 		}
 
