@@ -172,7 +172,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 6 | [One wrong replica clock had effects](bug-06-one-wrong-clock.md) | fixed |
 | 7 | [Damaged configuration files were trusted](bug-07-configuration-files.md) | fixed |
 | 7 | [A damaged file was served as right, and hid the good copy](bug-07-damaged-files.md) | fixed |
-| 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | **open in part** |
+| 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | fixed |
 | 9 | [Two old disks committed a round without an accepted onion](bug-09-two-old-disks.md) | fixed |
 | 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | fixed |
 | 11 | [An edition that was released late made committed boards unreadable](bug-11-late-edition.md) | fixed |

@@ -32,5 +32,22 @@ The audit's plan `damage` then found that a truncated `address` file passed for 
 - A follower applies entries while it still logs them. A replica with slow writes that was killed had a database ahead of its log, and counted as lost, which used up the one loss that three replicas can bear.
   A database is now damaged only if it is ahead of what is committed (`TestADatabaseAheadOfItsLogIsSound`).
 
-**What remains.** A leader that no other replica can answer still sends its database, because that may be the only way to a majority. If a record has vanished from it, the two then agree. Short of a timeout at that moment, that needs a second bad disk.
-`ledger.TestBugALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted` shows the case of the second disk, as an expected failure.
+**A second review found** that comparing replicas cannot be enough. A leader that no other replica could answer passed its loss on to one that lagged, and two of five disks that had lost the same record confirmed each other.
+So the database now checks itself (`ledger/tally.go`):
+
+- Each transaction of the database also stores a tally: the latest revision, and a sum of hashes over the keys that should exist, under a checksum that covers the applied index too. The tally is updated from the new writes alone, so later writes do not hide a loss.
+- The check before a start counts the keys again. The same check now runs on the very bytes of a copy, before it is sent to another replica.
+
+That review also found two more wrong answers from damage to one running replica.
+
+- With one bit of a record's creation revision changed, etcd took the record for absent, and that replica alone replaced it with a rival's late proposal. A record that was written twice now counts as damage.
+- A view that lagged read its writes from the database, and skipped one that had vanished. The view now accepts only consecutive revisions.
+
+The tests are `TestALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted`, `TestTwoOfFiveDisksThatLoseOneCommitDoNotConfirmEachOther`, `TestACommitThatVanishesWhileAReplicaRunsIsNoticed`, `TestAnAppliedIndexThatSkipsACommitIsNoticed`,
+`TestDamageWhileAReplicaRunsLetsNoRecordBeReplaced`, `TestAViewThatLagsSkipsNoVanishedCommit` and `TestASoundDatabaseMatchesItsTally`.
+The comparison between replicas stays, for a write that etcd wrongly makes or refuses. Its tests now also forge the tally, or they would no longer reach it.
+
+**What the tally cost.** The format is now v4, so a v3 folder is refused and the position needs `ledger replace`. The ledger replaces one more of etcd's private fields, and refuses to start if an upgrade moves it. A leader holds a copy of its database in memory while it sends it.
+A position whose only complete database has lost a record now stalls until its ledger is replaced.
+
+**Where else the tally could have been.** As an ordinary key, it would lie beside the latest writes, and one changed count in a page's header can take them all together. Every write would also have had to wait for the one before.

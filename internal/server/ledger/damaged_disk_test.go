@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +15,14 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
@@ -116,20 +118,120 @@ func TestAVanishedCommitDoesNotPassForAnAbort(t *testing.T) {
 			c.wantOutcomes(5, map[uint64]string{4: committed})
 
 			c.stop(stopped...)
-			loseCommit(c, 0, 4)
+			loseCommitAndFitTally(c, 0, 4)
 			c.start(stopped...)
 			c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
 		})
 	}
 }
 
+func deleteCommit(tx backend.UnsafeReadWriter, round uint64) {
+	revisions, writes := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+	k := slices.IndexFunc(writes, func(w []byte) bool { return bytes.Contains(w, []byte(ordered(round)+outcomeKind)) })
+	tx.UnsafeDelete(schema.Key, revisions[k])
+}
+
 // loseCommit removes a round's outcome from a stopped replica's database.
 func loseCommit(c *cluster, i int, round uint64) {
+	edit(c, i, func(tx backend.UnsafeReadWriter) { deleteCommit(tx, round) })
+}
+
+// loseCommitAndFitTally also changes the tally, so that only another replica can show the loss.
+func loseCommitAndFitTally(c *cluster, i int, round uint64) {
 	edit(c, i, func(tx backend.UnsafeReadWriter) {
-		revisions, writes := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
-		k := slices.IndexFunc(writes, func(w []byte) bool { return bytes.Contains(w, []byte(ordered(round)+outcomeKind)) })
-		tx.UnsafeDelete(schema.Key, revisions[k])
+		deleteCommit(tx, round)
+		var fitted tally
+		check(c.t, fitted.addWrites(tx))
+		fitted.store(tx)
 	})
+	if d, err := inspectDisk(c.cfg[i]); err != nil || !d.Valid {
+		c.t.Fatalf("the replica notices the loss by itself: %v", err)
+	}
+}
+
+// loseCommitWhileRunning removes a round's outcome from under etcd, whose index in memory still has it.
+func loseCommitWhileRunning(m *member, round uint64) {
+	m.server.Backend().ForceCommit()
+	tx := m.server.Backend().BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	deleteCommit(tx, round)
+}
+
+// The writes that follow a loss must not make the database look whole again, on its disk or in a copy.
+func TestACommitThatVanishesWhileAReplicaRunsIsNoticed(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(0, 4)
+	m := c.node(0).runningMember()
+	loseCommitWhileRunning(m, 4)
+	c.commit(0, 5)
+
+	copied := bytes.NewBufferString(ordered(0))
+	m.server.Backend().ForceCommit()
+	snapshot := m.server.Backend().Snapshot()
+	_, err := snapshot.WriteTo(copied)
+	check(t, errors.Join(err, snapshot.Close()))
+	if _, err := c.node(0).checkCopy(t.Context(), copied); !errors.Is(err, errTally) {
+		t.Errorf("the check of a copy returned %v", err)
+	}
+
+	c.eventually("the replica has copied the ledger", func() bool { return c.node(0).runningMember() != m && c.node(0).Healthy() })
+	check(t, c.node(0).Close(c.within(patience), 7, 100))
+	c.wantOutcomes(6, map[uint64]string{4: committed, 5: committed, 6: aborted})
+}
+
+// A view that has fallen behind reads the writes from the database, where one has vanished.
+func TestAViewThatLagsSkipsNoVanishedCommit(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(0, 4)
+	check(t, c.node(0).Close(c.within(patience), 6, 100))
+	m := c.node(0).runningMember()
+	loseCommitWhileRunning(m, 4)
+
+	lagging, err := New(c.cfg[0])
+	check(t, err)
+	lagging.watch(c.within(quiet), m, 2) // from etcd's first write
+	if lagging.allCommits().Aborted(4) {
+		t.Error("round 4 committed, and the view says that it aborted")
+	}
+}
+
+// Deletions, compaction and copies between replicas all leave a database that matches its tally.
+func TestASoundDatabaseMatchesItsTally(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.stop(2)
+	l := c.node(0)
+	for round := uint64(10); round < 110; round++ { // more writes than etcd keeps of its log
+		c.put(0, round, "first", "first")
+		c.commit(0, round)
+		check(t, l.Close(c.within(patience), round, 5))
+		check(t, l.Forget(c.within(patience), round-5))
+
+		m := l.runningMember()
+		if round%7 == 0 {
+			check(t, m.compact(c.within(patience), c.store(0).Rev()))
+		}
+		var file bytes.Buffer
+		snapshot := m.server.Backend().Snapshot()
+		_, err := snapshot.WriteTo(&file)
+		check(t, errors.Join(err, snapshot.Close()))
+		_, err = checkDatabaseFile(file.Bytes(), m.cluster)
+		check(t, err)
+	}
+	c.start(2)
+	c.put(2, 200, "later", "later")
+	c.stop(c.all...)
+	for i := range c.all {
+		if d, err := inspectDisk(c.cfg[i]); err != nil || !d.Valid {
+			t.Errorf("replica %d's disk counts as lost: %v", i, err)
+		}
+	}
 }
 
 // Without its latest write, a database is exactly what the others' were one revision earlier.
@@ -140,7 +242,7 @@ func TestAVanishedLatestWriteDoesNotPassForAnAbort(t *testing.T) {
 	c.commit(0, 3)
 	c.commit(0, 4)
 	c.stop(0)
-	loseCommit(c, 0, 4)
+	loseCommitAndFitTally(c, 0, 4)
 	c.start(0)
 	c.joined(0)
 	check(t, c.node(1).Close(c.within(patience), 6, 100))
@@ -162,7 +264,7 @@ func TestADamagedDatabaseIsNotCopiedToAReplicaThatLags(t *testing.T) {
 	c.put(1, 309, "a second draw", "later")
 	c.stop(0, 1)
 
-	loseCommit(c, 0, 4)
+	loseCommitAndFitTally(c, 0, 4)
 	c.start(0, 1, 2)
 	// The sound replica may win the election, which would show nothing.
 	c.eventually("replica 0 leads", func() bool {
@@ -184,11 +286,9 @@ func TestADamagedDatabaseIsNotCopiedToAReplicaThatLags(t *testing.T) {
 
 // The same, but the sound disk is lost, so no replica can dispute the leader's records. The ledger
 // may stall, but must not call the round aborted.
-func TestBugALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted(t *testing.T) {
+func TestALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "round 4 committed, and the replica that lagged says that it aborted") {
-		return
-	}
+	t.Parallel()
 	c := bootCluster(t)
 	c.stop(2)
 	c.commit(0, 4)
@@ -203,6 +303,74 @@ func TestBugALeaderThatNobodyCanCheckCallsNoCommittedRoundAborted(t *testing.T) 
 	c.start(0, 1, 2)
 	if ended, answered := outcomeAt(c, 2, 4, patience); answered && !ended.Committed {
 		t.Error("round 4 committed, and the replica that lagged says that it aborted")
+	}
+}
+
+// Two of five disks lose the same record, and would confirm each other.
+func TestTwoOfFiveDisksThatLoseOneCommitDoNotConfirmEachOther(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootClusterOf(t, netconf.MaxReplicas)
+	c.commit(0, 4)
+	check(t, c.node(0).Close(c.within(patience), 6, 100))
+	c.wantOutcomes(5, map[uint64]string{4: committed})
+
+	c.stop(0, 1)
+	loseCommit(c, 0, 4)
+	loseCommit(c, 1, 4)
+	c.start(0, 1)
+	c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
+}
+
+// overwrite changes a running replica's database, wherever it has the given bytes.
+func overwrite(c *cluster, i int, old, with []byte) {
+	c.node(i).runningMember().server.Backend().ForceCommit()
+	b, err := os.ReadFile(databaseOf(c, i))
+	check(c.t, err)
+	if !bytes.Contains(b, old) {
+		c.t.Fatal("the database does not have those bytes")
+	}
+	f, err := os.OpenFile(databaseOf(c, i), os.O_WRONLY, 0)
+	check(c.t, err)
+	defer f.Close()
+	for at := range b {
+		if bytes.HasPrefix(b[at:], old) {
+			_, err := f.WriteAt(with, int64(at))
+			check(c.t, err)
+		}
+	}
+}
+
+// Each replica decides by its own database whether a record exists, from the revision that created it.
+// One bit of that number changes while a replica runs, so that it alone accepts a rival's late proposal.
+func TestDamageWhileAReplicaRunsLetsNoRecordBeReplaced(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	key := name{1, "plan"}.key()
+	overwrite(c, 0, []byte(key+"\x10\x02"), []byte(key+"\x10\x00")) // the field after the key
+
+	_, err := c.node(1).runningMember().client.Do(c.within(patience), putOp(name{1, "plan"}, []byte("a rival")))
+	check(t, err)
+	c.put(0, 2, "second", "second")
+	c.holds(1, "first")
+}
+
+// The applied index grows by less than the log has, so that etcd would skip a commit.
+func TestAnAppliedIndexThatSkipsACommitIsNoticed(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.stop(0)
+	edit(c, 0, func(tx backend.UnsafeReadWriter) {
+		applied, term := schema.UnsafeReadConsistentIndex(tx)
+		schema.UnsafeUpdateConsistentIndex(tx, applied+2, term)
+	})
+	if d, err := inspectDisk(c.cfg[0]); err != nil || d.Valid {
+		t.Errorf("the disk passed for %+v, %v", d, err)
 	}
 }
 
@@ -264,6 +432,14 @@ func TestDamageToEtcdsOwnKeysIsRepaired(t *testing.T) {
 		"the applied index": func(tx backend.UnsafeReadWriter) {
 			tx.UnsafePut(schema.Meta, schema.MetaConsistentIndexKeyName, []byte(ordered(1<<20)))
 		},
+		"the applied index, with a tally that fits": func(tx backend.UnsafeReadWriter) {
+			before, _ := storedTally(tx)
+			tx.UnsafePut(schema.Meta, schema.MetaConsistentIndexKeyName, []byte(ordered(1<<20)))
+			before.store(tx)
+		},
+		"the revision of the last compaction": func(tx backend.UnsafeReadWriter) {
+			mvcc.UnsafeSetFinishedCompact(tx, 1<<20)
+		},
 		"the version": func(tx backend.UnsafeReadWriter) {
 			tx.UnsafePut(schema.Cluster, schema.ClusterClusterVersionKeyName, []byte("3.'.0"))
 		},
@@ -282,7 +458,7 @@ func TestDamageToEtcdsOwnKeysIsRepaired(t *testing.T) {
 	}
 }
 
-// Whichever byte of a database changes, the check ends, and passes no value that was not written.
+// Whichever byte of a database changes, the check ends, and passes no value that was not written, and no loss of one.
 func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -309,7 +485,8 @@ func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
 		return found
 	}
 	written := records()
-	if _, err := checkDatabaseFile(file, members); err != nil || len(written) != 40 {
+	latest, err := checkDatabaseFile(file, members)
+	if err != nil || len(written) != 40 {
 		t.Fatalf("the sound database has %d records: %v", len(written), err)
 	}
 
@@ -317,8 +494,13 @@ func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
 	for at := 0; at < end; at += effort.Pick(37, 3) {
 		bit := byte(1) << (at % 8)
 		file[at] ^= bit
-		if _, err := checkDatabaseFile(file, members); err == nil {
-			for record := range records() {
+		if applied, err := checkDatabaseFile(file, members); err == nil {
+			passed := records()
+			// Damage to the first pages can bring back the transaction before, and etcd applies the rest again.
+			if applied == latest && len(passed) != len(written) {
+				t.Fatalf("with byte %d changed, %d of the %d records passed", at, len(passed), len(written))
+			}
+			for record := range passed {
 				if !written[record] {
 					t.Fatalf("with byte %d changed, the record %q passed", at, record)
 				}

@@ -1,8 +1,9 @@
 package ledger
 
 // etcd has checksums in its log, but none in its database. A replica therefore checks the database
-// before etcd opens it (this file), and compares its records with another replica's before it answers
-// from them (verify.go). A database that fails either check counts as a lost disk.
+// before etcd opens it or sends it to another replica (this file, and tally.go). It also compares its
+// records with another replica's before it answers from them (verify.go). A database that fails either
+// check counts as a lost disk.
 //
 // This file reads the pages of the database itself. bbolt, the library that writes them, follows
 // their pointers unchecked and on goroutines of its own, so damage would end the process.
@@ -20,13 +21,10 @@ import (
 	"slices"
 	"syscall"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/proto"
 )
 
 // isSystemError reports whether the operating system refused a read or a write. That may pass, and
@@ -67,35 +65,31 @@ func checkDatabaseFile(file []byte, cluster *membership.RaftCluster) (applied ui
 	}()
 
 	members := 0
+	history := recount{versions: map[string]int64{}}
+	meta := map[string][]byte{}
 	err = walkDatabase(file, func(bucket, key, value []byte) error {
 		switch {
 		case bytes.Equal(bucket, schema.Key.Name()):
-			return checkRevision(key, value)
+			return history.add(key, value)
 		case bytes.Equal(bucket, schema.Members.Name()):
 			members++
 			return checkMember(cluster, key, value)
-		case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
-			applied = binary.BigEndian.Uint64(value)
+		case bytes.Equal(bucket, schema.Meta.Name()):
+			meta[string(key)] = value
 		}
 		return nil
 	})
-	if want := len(cluster.Members()); err == nil && applied >= uint64(want) && members != want {
+	if err != nil {
+		return 0, err
+	}
+
+	if index, found := meta[string(schema.MetaConsistentIndexKeyName)]; found {
+		applied = binary.BigEndian.Uint64(index)
+	}
+	if want := len(cluster.Members()); applied >= uint64(want) && members != want {
 		return 0, fmt.Errorf("the database has %d of the %d members", members, want)
 	}
-	return applied, err
-}
-
-// checkRevision checks one write or deletion in etcd's history.
-func checkRevision(revision, stored []byte) error {
-	at := mvcc.BytesToBucketKey(revision)
-	var kv mvccpb.KeyValue
-	if err := proto.Unmarshal(stored, &kv); err != nil || mvcc.IsTombstone(revision) {
-		return err
-	}
-	if !intact(&kv) || kv.ModRevision != at.Main || kv.CreateRevision <= 0 || kv.Lease != 0 {
-		return errChanged
-	}
-	return nil
+	return applied, history.check(meta, applied)
 }
 
 func checkMember(cluster *membership.RaftCluster, key, stored []byte) error {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,16 +21,16 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 )
 
-// A replica's folder holds one etcd data folder, named v3-from-N. N is the ledger's epoch: the
+// A replica's folder holds one etcd data folder, named v4-from-N. N is the ledger's epoch: the
 // low-water mark with which it began. Only Init creates that folder, or a replica that learns the
 // epoch from replicas that are running it. If the folder has no log, the member has not yet
 // acknowledged anything.
 //
-// A folder in an earlier format, from-N or v2-from-N, is refused, and members with different formats
-// cannot join each other. The earlier formats have no checksums.
+// A folder in an earlier format, from-N, v2-from-N or v3-from-N, is refused, and members with different
+// formats cannot join each other. The earlier formats have no tally.
 
 const (
-	format       = "v3"
+	format       = "v4"
 	epochPrefix  = format + "-from-"
 	trashName    = "trash"
 	probeName    = "probe"
@@ -68,12 +69,13 @@ func epochs(dir string) (found []uint64, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if strings.HasPrefix(strings.TrimPrefix(entry.Name(), "v2-"), "from-") {
+		isEarlier := func(prefix string) bool { return strings.HasPrefix(entry.Name(), prefix) }
+		if slices.ContainsFunc([]string{"from-", "v2-from-", "v3-from-"}, isEarlier) {
 			const remedy = "move it away on every replica, and start a new ledger with \"deaddrop-server ledger replace\""
 			return nil, fmt.Errorf("%s is a ledger in an earlier format; %s", filepath.Join(dir, entry.Name()), remedy)
 		}
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
-			// A stray folder v3-from-007 must not count as evidence for epoch 7.
+			// A stray folder v4-from-007 must not count as evidence for epoch 7.
 			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
 				found = append(found, epoch)
 			}

@@ -141,6 +141,9 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, ter
 	if err := syncDirs(settings.SnapDir(), settings.MemberDir(), settings.DataDir); err != nil {
 		return err
 	}
+	if err := keepTally(m.server, m.fail); err != nil {
+		return err
+	}
 	if err := m.enterTerm(term); err != nil {
 		return err
 	}

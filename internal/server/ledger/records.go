@@ -206,10 +206,10 @@ func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
 }
 
 // watch returns when ctx ends, when compaction has overtaken it, or when it cannot check a write.
-func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
+func (l *Ledger) watch(ctx context.Context, m *member, next int64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for batch := range m.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithFilterDelete()) {
+	for batch := range m.client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(next), clientv3.WithFilterDelete()) {
 		if batch.Err() != nil {
 			return
 		}
@@ -218,6 +218,12 @@ func (l *Ledger) watch(ctx context.Context, m *member, from int64) {
 				m.fail(errChanged)
 				return
 			}
+			// A watch that lags reads from the database, and skips a write that has vanished there.
+			// Every revision writes some key.
+			if event.Kv.ModRevision > next {
+				return
+			}
+			next = event.Kv.ModRevision + 1
 			if m.checkMarks(ctx, event.Kv.ModRevision) != nil {
 				return
 			}

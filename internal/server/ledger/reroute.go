@@ -20,6 +20,8 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 )
 
@@ -37,6 +39,25 @@ func raftOf(server *etcdserver.EtcdServer) (raft.Node, *raft.MemoryStorage, erro
 		}
 	}
 	return nil, nil, errors.New("this version of etcd keeps its Raft node elsewhere")
+}
+
+// keepTally makes etcd update the tally in every transaction of its database, and of any copy that
+// replaces it. etcd has a hook for that moment, and no setting for it.
+func keepTally(server *etcdserver.EtcdServer, fail func(error)) error {
+	v := reflect.ValueOf(server).Elem().FieldByName("beHooks")
+	if v.IsValid() && v.Type() == reflect.TypeFor[*storage.BackendHooks]() {
+		v = v.Elem().FieldByName("indexer")
+	}
+	if !v.IsValid() || v.Type() != reflect.TypeFor[cindex.ConsistentIndexer]() {
+		return errors.New("this version of etcd keeps its database's hooks elsewhere")
+	}
+
+	tx := server.Backend().BatchTx()
+	tx.LockOutsideApply() // the hook runs under this lock
+	defer tx.Unlock()
+	indexer := (*cindex.ConsistentIndexer)(v.Addr().UnsafePointer())
+	*indexer = tallyKeeper{*indexer, fail}
+	return nil
 }
 
 // reroute makes etcd send all its requests through peers.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -99,16 +100,21 @@ func (c *peerTransport) CloseIdleConnections() {
 }
 
 func (c *peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path == rafthttp.RaftSnapshotPrefix && !c.ledger.mayBeCopied(r.Context()) {
+	r = r.Clone(r.Context())
+	if r.URL.Path == rafthttp.RaftSnapshotPrefix {
+		checked, err := c.ledger.checkCopy(r.Context(), r.Body)
 		r.Body.Close()
-		return nil, errors.New("this replica's records are in doubt")
+		if err != nil {
+			return nil, err
+		}
+		r.Body = io.NopCloser(bytes.NewReader(checked))
 	}
+
 	cfg := c.ledger.cfg
 	for i, address := range cfg.peers() {
 		if r.URL.Host != placeholderAddress(i) {
 			continue
 		}
-		r = r.Clone(r.Context())
 		r.URL.Host = address
 		r.Header.Set(addressHeader, c.ledger.address)
 		resp, err := c.pools[i].RoundTrip(r)

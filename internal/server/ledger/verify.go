@@ -1,16 +1,19 @@
 package ledger
 
 // Every value in etcd ends with a checksum of its key and itself, so a replica can tell by itself
-// that a record has changed. It cannot tell that one has vanished, and a missing outcome would pass
-// for an abort. So it also compares its records with another replica's before it loads them.
+// that a record has changed, and the tally shows that one has vanished. Neither shows a write that etcd
+// wrongly made or refused, after it had read something damaged. So a replica also compares its records
+// with another replica's before it loads them.
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -41,7 +44,14 @@ func checkedPut(key, value string) clientv3.Op {
 // valueOf returns a stored value without its checksum.
 func valueOf(kv *mvccpb.KeyValue) []byte { return kv.Value[:max(len(kv.Value)-crc32.Size, 0)] }
 
+// intact also refuses a record that was written twice. etcd does that if damage hides the first write
+// from the comparison in putOp.
 func intact(kv *mvccpb.KeyValue) bool {
+	isRecord := bytes.HasPrefix(kv.Key, []byte(recordPrefix)) || bytes.HasPrefix(kv.Key, []byte(commitPrefix))
+	if isRecord && kv.Version != 1 {
+		return false
+	}
+
 	value := valueOf(kv)
 	return string(kv.Value[len(value):]) == checksum(string(kv.Key), string(value))
 }
@@ -156,22 +166,34 @@ func (m *member) countCommits(ctx context.Context) int64 {
 	return resp.Count
 }
 
-// mayBeCopied reports whether a replica that lags may be sent this one's database. The copy would
-// confirm any damage in it, and the two would outvote a sound disk. If no other replica can
-// be asked, the copy may be the only way to a majority, so it is allowed.
-func (l *Ledger) mayBeCopied(ctx context.Context) bool {
+// checkCopy reads the request in which etcd sends its database to a replica that lags, and returns it
+// unless the database is in doubt. The copy would confirm any damage in it, and the two would outvote a
+// sound disk. If no other replica can be asked, the copy may be the only way to a majority, so the
+// database's own checks must do.
+func (l *Ledger) checkCopy(ctx context.Context, body io.Reader) ([]byte, error) {
 	l.mu.Lock()
 	m, joined := l.member, l.joined
 	l.mu.Unlock()
 	if m == nil {
-		return false
+		return nil, errStopped
 	}
-	if joined { // etcd's index in memory knows the confirmed records, so a read notices any damage since
-		_, err := m.read(ctx, "", clientv3.WithPrefix(), clientv3.WithSerializable())
-		return err == nil
+	if !joined {
+		l.confirmedRecords(ctx, m)
 	}
-	l.confirmedRecords(ctx, m)
-	return !m.disputed.Load() && m.ctx.Err() == nil
+	if (!joined && m.disputed.Load()) || m.ctx.Err() != nil {
+		return nil, errors.New("this replica's records are in doubt")
+	}
+
+	request, err := io.ReadAll(body) // the quota of the database limits it
+	if err != nil {
+		return nil, err
+	}
+	file := request[8+binary.BigEndian.Uint64(request):] // after Raft's message and its length
+	if _, err := checkDatabaseFile(file, m.cluster); err != nil {
+		m.fail(fmt.Errorf("%w: %w", errDamaged, err))
+		return nil, err
+	}
+	return request, nil
 }
 
 // checkMarks reads the marks as they were just before a revision. etcd compared them with every write
