@@ -201,7 +201,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 34 | [With a tenth of the datagrams lost, a reply could take 15 to 37 s](bug-34-late-replies-under-loss.md) | fixed |
 | 35 | [The checker passed runs that had shown nothing, and raised two false alarms](bug-35-the-checker.md) | fixed |
 | 36 | [Nodes opened many connections while a machine was silent](bug-36-dials-to-a-silent-peer.md) | fixed |
-| 37 | [A stolen issuer that the backup did not know stayed valid](bug-37-issuer-unknown-to-backup.md) | **open in part** |
+| 37 | [A stolen issuer that the backup did not know stayed valid](bug-37-issuer-unknown-to-backup.md) | fixed |
 | 38 | [The thief of an issuer kept a node after the revocation](bug-38-thief-keeps-a-node.md) | fixed |
 | 39 | [`--readmit` left the network stalled](bug-39-readmit.md) | fixed |
 | 40 | [`wipe --yes` could destroy nothing](bug-40-wipe.md) | fixed |

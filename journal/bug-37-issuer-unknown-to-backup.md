@@ -4,16 +4,27 @@
 
 **Cause.** The command revoked, by name, the issuers in the folder's `retired/`.
 
-**Fix.** The root now signs one statement: every issuer made until this second is revoked, except the one with this key (`Authority.RevokeOldIssuers`).
-It names the issuer to keep, and is dated when it is made, because a cut-off at the new issuer's date would miss an issuer from the same second. `issuer` dates the next issuer after the statement.
-Known issuers are still revoked by name too, in case a wrong clock dated one in the future.
+**A first fix failed.** The root signed "every issuer made until this second is revoked, except this one". A review broke that with an issuer that a clock an hour fast had dated: the command succeeded, and servers and clients still trusted the thief.
 
-**Tests.** `operator.TestRevokingOldIssuersCoversOneThatTheBackupLacks`, `operator.TestRevokingOldIssuersEndsAnIssuerThatTheBackupDoesNotKnow`, `netconf.TestRevokingOldIssuers` and `e2e.TestTheRecoveryFromAStolenOperatorFolder`.
+**Fix.** Issuers are ordered by a counter, their *generation*, which the root signs into the issuer's certificate (`netconf.Generation`). No clock takes part.
 
-**Cost.** A revocation has a new flag, so the configuration sync message is now version 4, and version 3 is refused. Between nodes of the two versions no edition, revocation or renewal passes,
-so upgrade all nodes of all three positions before the next edition or renewal is due. Files on disk are read as before.
+- The root signs "every issuer up to generation G is revoked, except the one with this key". An issuer without a counter ranks below every counter.
+- Only when a majority of the replicas has stored that does the root certify the kept key again, with G + 1. Later issuers inherit the number, and [`issuers_from`](bug-68-clients-trust-a-stolen-issuer.md) gives it to clients.
+- So no issuer is ever ahead of what a majority knows. `revoke --old-issuers` asks a majority, and refuses if the folder is behind.
+- `issuer` brings an old backup up to date. It asks the replicas with a certificate from the root itself, because the backup's issuer may be revoked.
+  It has a majority store what it learnt before it uses the number.
+- `rekey` refuses while a revocation has not reached a majority.
 
-**Limit.** The statement is dated by the operator's machine. It misses an issuer that the backup does not know of if that issuer's date is later, which takes a wrong clock and an issuer that is younger than the error. The guide says to check the clock.
+We rejected two other designs. A list of the valid issuers in each revocation would need an order among revocations, which is the same problem. Giving the issuer its new generation at once would
+let an interrupted command leave an issuer whose number no replica knows, and the next recovery would then pick the same number.
 
-A review reproduced that limit, with an issuer that a clock an hour fast had dated: the revocation succeeded, and the replicas still served the thief. The expected failure is `operator.TestBugRevokingOldIssuersCoversOneThatAFastClockDated`. Clients miss such an issuer too, since `issuers_from` is also a date.
-No fix has been tried. Dating the statement later only moves the limit. A full fix must order issuers without a clock: each new issuer's certificate would name the last revocation, and an edition would name the issuer that was kept.
+**Tests.** `operator.TestRevokingOldIssuersCoversOneThatTheBackupLacks`, `…EndsAnIssuerThatTheBackupDoesNotKnow`, `…CoversOneThatAFastClockDated`, `operator.TestNoIssuerOfTheStolenFolderOutlastsTheRecovery`,
+`operator.TestAWithheldRevocationDoesNotUndoTheRecovery`, `operator.TestNoGenerationBeginsUntilAMajorityHasTheRevocation` and `netconf.TestRevokingOldIssuers`.
+On real processes: `e2e.TestTheRecoveryFromAStolenOperatorFolder` and `e2e.TestTheRecoveryFromAStolenFolderWhoseClockWasFast`.
+`netconf.TestRevokingOldIssuers` demanded that an issuer with a later date stays valid, which was this bug. It now demands that of a later generation.
+
+**Cost.** `revoke --old-issuers` publishes twice, and `issuer` asks the replicas first. Each of those can take 10 s more while a replica is silent.
+The configuration sync message is version 5, and earlier ones are refused, so upgrade all nodes of all three positions before the next edition or renewal is due.
+Stored revocations and editions that hold a date keep their meaning. A client of the previous release reads a generation as a date far ahead, so it refuses position 1's gateways after a recovery there until it is upgraded.
+
+**Limit.** An earlier recovery goes unseen if the backup, the newest edition and a majority of the replicas all lack it. Replicas that lose their disks learn it again from `signing.pem` and from any handshake.

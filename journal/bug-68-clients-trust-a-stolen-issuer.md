@@ -5,17 +5,17 @@ A thief on its path could then say *accepted* or *aborted* falsely, and hide boa
 
 **Cause.** Clients hear of no revocation. For one stolen gateway that lasts a week, or until an edition removes it. A stolen issuer can certify any gateway again, until it expires.
 
-**Fix.** A position's part has an optional key, `issuers_from`. Whoever has that edition refuses every issuer that was made earlier. `rekey` sets it if the earlier issuers are revoked, so the edition that the recovery already needs carries it.
+**Fix.** A position's part has an optional key, `issuers_from`. Whoever has that edition refuses every issuer of an earlier [generation](bug-37-issuer-unknown-to-backup.md). `rekey` sets it if the earlier issuers are revoked, so the edition that the recovery already needs carries it.
 A later part keeps the value of the newest edition, so an old backup cannot undo it.
 
 **Tests.** `netconf.TestAnEditionEndsTrustInEarlierIssuers`, and the client's check in `e2e.TestTheRecoveryFromAStolenOperatorFolder`.
 
 **Cost.** A file without the key has the same encoding and signatures as before. An earlier release refuses a file with it, as it does any unknown key.
 
-**Limits.** A connection or ticket that a client already has from the thief lasts until its next handshake, because a client must not react to an edition. The date has a resolution of one second.
+**Limits.** A connection or ticket that a client already has from the thief lasts until its next handshake, because a client must not react to an edition.
 
 **A review found** two gaps, which are fixed.
 
-- If the operator made one more issuer between the revocation and `rekey`, `rekey` silently left the key out. It now uses the date of the issuer that the revocation kept (`operator.TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey`).
-- One damaged digit of `issuers_from` in `operator.toml` went into the next edition. That would have shut out the whole position, and no later part could lower the date.
-  No part is now made with a date later than the folder's issuer (`operator.TestADamagedDateOfIssuersGetsIntoNoPart`).
+- If the operator made one more issuer between the revocation and `rekey`, `rekey` silently left the key out. It now goes by the revocation (`operator.TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey`).
+- One damaged digit of `issuers_from` in `operator.toml` went into the next edition. That would have shut out the whole position, and no later part could lower the value.
+  No part is now made with a generation later than that of the folder's issuer (`operator.TestADamagedDateOfIssuersGetsIntoNoPart`).

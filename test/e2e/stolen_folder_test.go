@@ -122,6 +122,24 @@ func (b *fixture) surround(gateway *cluster.Node, stolen *netconf.Issuer) {
 // cuts one of them off. The operator's backup is older than the stolen issuer. The recovery in
 // docs/operating.md must not report success too early, and must shut the thief out everywhere.
 func TestTheRecoveryFromAStolenOperatorFolder(t *testing.T) {
+	recoverFromTheft(t, 0, func(dir string) { nt.Must(server(t, dir, "operator issuer")) })
+}
+
+// The same, but the backup also lacks an earlier revocation of old issuers, and the clock was an hour fast
+// when each issuer that it lacks was made.
+func TestTheRecoveryFromAStolenFolderWhoseClockWasFast(t *testing.T) {
+	recoverFromTheft(t, 2, func(dir string) {
+		for _, command := range []string{"operator revoke --old-issuers", "operator renew"} {
+			if err := nt.Must(operator.Open(dir)).NewIssuer(time.Now().Add(time.Hour)); err != nil {
+				t.Fatal(err)
+			}
+			nt.Must(server(t, dir, command))
+		}
+	})
+}
+
+// recoverFromTheft calls sinceBackup between the backup and the theft. That makes the given number of revocations.
+func recoverFromTheft(t *testing.T, revocations int, sinceBackup func(dir string)) {
 	effort.SkipUnlessFull(t)
 	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10}), t: t}
 	node := func(name string) *cluster.Node { return b.Node(nt.Must(netconf.ParseID(name))) }
@@ -129,7 +147,7 @@ func TestTheRecoveryFromAStolenOperatorFolder(t *testing.T) {
 	gateway := node("gateway1.p1")
 
 	office := b.copyFolder(b.Operators[0].Dir)
-	nt.Must(server(t, b.Operators[0].Dir, "operator issuer"))
+	sinceBackup(b.Operators[0].Dir)
 	loot := b.copyFolder(b.Operators[0].Dir)
 	stolen := nt.Must(nt.Must(operator.Open(loot)).Issuer())
 
@@ -157,7 +175,7 @@ func TestTheRecoveryFromAStolenOperatorFolder(t *testing.T) {
 	for _, name := range []string{"replica2.p1", "worker0.p1", "gateway0.p1", "replica0.p2", "worker0.p3"} {
 		b.within(time.Minute, name+" has stored the thief's revocations", func() bool {
 			text, _ := os.ReadFile(filepath.Join(node(name).Data(), "revoked.toml"))
-			return strings.Count(string(text), "[[revoked]]") == len(replicas)
+			return strings.Count(string(text), "[[revoked]]") == revocations+len(replicas)
 		})
 	}
 	b.must(replicas[2].Pause())

@@ -99,7 +99,7 @@ func TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey(t *testi
 	for issuer, want := range map[*netconf.Issuer]bool{stolen: false, kept: true, nt.Must(o.Issuer()): true} {
 		chain := nt.Must(netconf.Chain(nt.Must(issuer.Issue(p.nodes["gateway0"].ID, p.now, day))))
 		if _, err := client.Identify(chain...); (err == nil) != want {
-			t.Errorf("the issuer of %v should be accepted: %v; got %v", netconf.Made(issuer.Cert), want, err)
+			t.Errorf("the issuer of generation %d should be accepted: %v; got %v", netconf.Generation(issuer.Cert), want, err)
 		}
 	}
 }

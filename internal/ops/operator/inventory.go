@@ -62,8 +62,8 @@ func (o *Operator) Part(now time.Time) (Part, error) {
 		return Part{}, err
 	}
 
-	// A date that is too late would shut the position out. A copy of the folder without keys cannot check it.
-	if issuer, err := o.Issuer(); err == nil && o.IssuersFrom > uint64(netconf.Made(issuer.Cert).Unix()) {
+	// A generation that is too late would shut the position out. A copy of the folder without keys cannot check it.
+	if issuer, err := o.Issuer(); err == nil && o.IssuersFrom > uint64(netconf.Generation(issuer.Cert)) {
 		return Part{}, fmt.Errorf("issuers_from in %s is later than your issuer, so one of them is damaged or out of date; restore it from the folder's backup", o.path(settingsFile))
 	}
 

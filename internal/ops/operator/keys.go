@@ -48,12 +48,19 @@ func (o *Operator) delegate(root *netconf.Authority, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	return o.writeIssuer(issuer)
+}
+
+func (o *Operator) writeIssuer(issuer *netconf.Issuer) error {
 	return o.write(issuerFile, append(config.CertPEM(issuer.Cert.Raw), keyPEM(issuer.Key)...))
 }
 
-// NewIssuer replaces the issuer. The old issuer's certificates stay valid until they
-// expire, or until RevokeIssuers is called.
-func (o *Operator) NewIssuer(now time.Time) error {
+// NewIssuer replaces the issuer with one of the same generation. The old issuer's certificates stay
+// valid until they expire, or until RevokeIssuers is called. Use ReplaceIssuer if the folder may be a backup.
+func (o *Operator) NewIssuer(now time.Time) error { return o.newIssuer(0, now) }
+
+// newIssuer is NewIssuer with at least the given generation.
+func (o *Operator) newIssuer(generation int64, now time.Time) error {
 	root, err := o.Root()
 	if err != nil {
 		return err
@@ -62,17 +69,23 @@ func (o *Operator) NewIssuer(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	revoked, err := o.revocations()
+
+	issuer, err := root.Delegate(now, netconf.IssuerLife)
+	generation = max(generation, netconf.Generation(old.Cert))
+	if err == nil && generation > netconf.Generation(issuer.Cert) {
+		issuer, err = root.Promote(issuer, generation)
+	}
 	if err != nil {
 		return err
 	}
-	if r, ok := netconf.NewestOldIssuers(revoked); ok && now.Unix() <= r.Unix {
-		now = time.Unix(r.Unix+1, 0) // or it would be revoked from the start
+	if _, err := o.oldestGeneration(issuer); err != nil {
+		return err
 	}
+
 	if err := replaceFile(o.retiredIssuer(netconf.KeyHash(old.Cert)), config.CertPEM(old.Cert.Raw)); err != nil {
 		return err
 	}
-	return o.delegate(root, now)
+	return o.writeIssuer(issuer)
 }
 
 // retiredIssuer is the path of an earlier issuer's certificate.
@@ -88,12 +101,16 @@ func (o *Operator) NewSigningKey() error {
 	if err != nil {
 		return err
 	}
-	kept, err := o.keptIssuer()
+	issuer, err := o.Issuer()
 	if err != nil {
 		return err
 	}
-	if kept != nil {
-		o.IssuersFrom = uint64(netconf.Made(kept).Unix())
+	oldest, err := o.oldestGeneration(issuer)
+	if err != nil {
+		return err
+	}
+	if oldest > 0 {
+		o.IssuersFrom = uint64(oldest)
 	}
 
 	public, key, _ := ed25519.GenerateKey(nil)

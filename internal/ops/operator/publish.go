@@ -53,38 +53,39 @@ func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
 		return nil
 	}
 	if errors.Is(err, rpc.ErrConflict) {
-		if revoked, _ := o.revokedElsewhere(ctx, renewals, now); len(revoked) > 0 {
+		if _, revoked, _ := o.revokedElsewhere(ctx, renewals, now); len(revoked) > 0 {
 			return revokedElsewhereError(revoked)
 		}
+		err = fmt.Errorf("%w\nThey may hold certificates from another issuer. If your folder was stolen and you have a new issuer, go on with deaddrop-server operator revoke --old-issuers", err)
 	}
 	return fmt.Errorf("the nodes may not get their new certificates; check that the replicas run, and run deaddrop-server operator renew again: %w", errors.Join(err, unread))
 }
 
 // revokedElsewhere lists the nodes whose keys this folder renews although the replicas hold a
 // revocation of them. Either the folder is an old backup, or a thief has used the issuer.
-// With an error, the list may be incomplete.
-func (o *Operator) revokedElsewhere(ctx context.Context, renewals []netconf.Bytes, now time.Time) (ids []netconf.ID, err error) {
+// It also returns the network with all their revocations. With an error, some may be missing.
+func (o *Operator) revokedElsewhere(ctx context.Context, renewals []netconf.Bytes, now time.Time) (theirs *netconf.Network, ids []netconf.ID, err error) {
 	cfg, _, err := o.credentials(renewals, now)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	theirs, err := o.Network() // a second copy, so that a thief's revocations do not cut us off from the replicas
+	theirs, err = o.Network() // a second copy, so that a thief's revocations do not cut us off from the replicas
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	incomplete := configsync.LearnRevocations(ctx, rpc.Connect(cfg), theirs, o.Position)
 
 	for _, der := range renewals {
 		chain, err := x509.ParseCertificates(der)
 		if err != nil || len(chain) == 0 {
-			return nil, fmt.Errorf("a certificate in %s is damaged; restore it from the folder's backup", o.path(certsDir))
+			return nil, nil, fmt.Errorf("a certificate in %s is damaged; restore it from the folder's backup", o.path(certsDir))
 		}
 		id, _ := netconf.Named(chain[0])
 		if errors.Is(theirs.CheckStillValid(id, chain[:1]), netconf.ErrRevoked) {
 			ids = append(ids, id)
 		}
 	}
-	return ids, incomplete
+	return theirs, ids, incomplete
 }
 
 func revokedElsewhereError(ids []netconf.ID) error {
@@ -141,15 +142,8 @@ func (o *Operator) credentials(renewals []netconf.Bytes, now time.Time) (cfg *co
 	if cfg, err = config.Load(o.path(NodeFile)); err != nil {
 		return nil, nil, err
 	}
-
-	revoked, err := o.revocations()
-	if err != nil {
+	if err := o.applyRevocations(cfg.Net); err != nil {
 		return nil, nil, err
-	}
-	for some := range slices.Chunk(revoked, netconf.MaxRevocations) {
-		if err := cfg.Net.Revoke(some...); err != nil {
-			return nil, nil, err
-		}
 	}
 
 	// Once the operator holds a replica's renewal, it knows that replica by its key.
@@ -159,6 +153,20 @@ func (o *Operator) credentials(renewals []netconf.Bytes, now time.Time) (cfg *co
 		}
 	}
 	return cfg, listed, nil
+}
+
+// applyRevocations gives n the folder's revocations.
+func (o *Operator) applyRevocations(n *netconf.Network) error {
+	revoked, err := o.revocations()
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(revoked, netconf.MaxRevocations) {
+		if err := n.Revoke(some...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // revocations reads and verifies the folder's revocations.

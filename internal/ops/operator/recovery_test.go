@@ -83,7 +83,7 @@ func (p *position) ids(names ...string) (ids []netconf.ID) {
 // replaceIssuer does what the issuer command does.
 func (p *position) replaceIssuer(ctx context.Context, o *operator.Operator) error {
 	p.now = time.Now()
-	p.check(o.NewIssuer(p.now))
+	p.check(o.ReplaceIssuer(ctx, p.now))
 	nt.Must(o.Renew(p.now, day))
 	return o.PublishRenewals(ctx, p.now)
 }

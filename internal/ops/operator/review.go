@@ -86,7 +86,7 @@ func partFacts(position int, p netconf.Position) []Fact {
 	of := fmt.Sprint(".p", position)
 	facts := []Fact{fact("root"+of, keyFingerprint(p.CA)), fact("signing key"+of, keyFingerprint(p.SigningKey)), fact("shards"+of, p.Shards)}
 	if p.IssuersFrom != 0 {
-		facts = append(facts, fact("issuers from"+of, fmt.Sprintf("%s (%d)", formatTime(time.Unix(int64(p.IssuersFrom), 0)), p.IssuersFrom)))
+		facts = append(facts, fact("issuers from"+of, fmt.Sprint("generation ", p.IssuersFrom)))
 	}
 	for _, role := range roles {
 		for i, n := range *(&Part{Position: p}).list(role) {

@@ -3,6 +3,10 @@ package operator
 // This file is the recovery from the theft of an issuer. RevokeIssuers publishes the revocation, and
 // ConfirmIssuers shows that every node has it. A majority of the replicas is not enough, because
 // the thief can pose as that majority to any node whose links it controls.
+//
+// An issuer gets a generation only after a majority of the replicas has stored the revocation of the one
+// before. So whatever a backup lacks, and whatever any clock said, a majority can tell a generation that
+// no issuer exceeds.
 
 import (
 	"bytes"
@@ -56,39 +60,145 @@ func (o *Operator) RevokeIssuers(ctx context.Context, readmit []netconf.ID, now 
 	// A crash in NewIssuer can leave the present one among them.
 	retired = slices.DeleteFunc(retired, func(path string) bool {
 		cert, err := o.readCert(path)
-		return err == nil && bytes.Equal(cert.Raw, issuer.Cert.Raw)
+		return err == nil && bytes.Equal(netconf.KeyHash(cert), netconf.KeyHash(issuer.Cert))
 	})
 
 	// If the revocation exists, an earlier call has passed the checks, and this one only publishes it again.
-	if _, err := o.oldIssuersRevocation(issuer); errors.Is(err, errNotRevoked) {
+	r, err := o.oldIssuersRevocation(issuer)
+	if errors.Is(err, errNotRevoked) {
 		if len(retired) == 0 {
 			return errors.New("there is no earlier issuer; make a new one first")
 		}
-		if err := o.checkReadmitted(ctx, readmit, now); err != nil {
-			return fmt.Errorf("nothing is revoked yet: %w", err)
+		generation, unsafe := o.checkReplicas(ctx, issuer, readmit, now)
+		if unsafe != nil {
+			return fmt.Errorf("nothing is revoked yet: %w", unsafe)
 		}
-		r := root.RevokeOldIssuers(issuer.Cert, now)
-		text, err := toml.Marshal(r)
-		if err == nil {
-			err = replaceFile(o.path(revokedDir, fmt.Sprintf("issuers-before.%x.toml", r.Key[:8])), text)
-		}
-		if err != nil {
-			return err
-		}
-	} else if err != nil {
-		return err
+		r = root.RevokeOldIssuers(issuer.Cert, generation)
+		err = o.writeOldIssuers(r)
 	}
-
-	noShorter := func(old *x509.Certificate) time.Duration { return max(netconf.NodeLife, old.NotAfter.Sub(now)) }
-	if _, err := o.renew(now, noShorter); err != nil {
-		return err
-	}
-	renewals, err := o.certificates()
 	if err != nil {
 		return err
 	}
-	// The known issuers are revoked by name as well, in case a wrong clock dated one in the future.
-	return o.revoke(ctx, (*netconf.Issuer)(root), retired, renewals, now)
+
+	renewals, err := o.renewNoShorter(now)
+	if err != nil {
+		return err
+	}
+	// Revoking the known issuers by name as well takes them out of retiredDir.
+	if err := o.revoke(ctx, (*netconf.Issuer)(root), retired, renewals, now); err != nil {
+		return err
+	}
+	if netconf.Generation(issuer.Cert) > r.Unix {
+		return nil
+	}
+
+	// A majority has the revocation, so the next generation may begin. Clients will know the issuer by it.
+	if issuer, err = root.Promote(issuer, r.Unix+1); err != nil {
+		return err
+	}
+	if err := o.writeIssuer(issuer); err != nil {
+		return err
+	}
+	if renewals, err = o.renewNoShorter(now); err != nil {
+		return err
+	}
+	if err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now); err != nil {
+		return fmt.Errorf("the revocation is published, but not the nodes' newest certificates, so run this again: %w", err)
+	}
+	return nil
+}
+
+func (o *Operator) writeOldIssuers(r netconf.Revocation) error {
+	text, err := toml.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return replaceFile(o.path(revokedDir, fmt.Sprintf("issuers-before.%x.toml", r.Key[:8])), text)
+}
+
+// renewNoShorter renews every node for at least as long as its present certificate lasts, and returns the chains.
+func (o *Operator) renewNoShorter(now time.Time) ([]netconf.Bytes, error) {
+	life := func(old *x509.Certificate) time.Duration { return max(netconf.NodeLife, old.NotAfter.Sub(now)) }
+	if _, err := o.renew(now, life); err != nil {
+		return nil, err
+	}
+	return o.certificates()
+}
+
+// ReplaceIssuer is NewIssuer for a folder that may be older than the last revocation of old issuers. It
+// first asks the replicas for that. If they do not answer, it goes by the folder and its edition.
+func (o *Operator) ReplaceIssuer(ctx context.Context, now time.Time) error {
+	old, err := o.Issuer()
+	if err != nil {
+		return err
+	}
+	cfg, err := o.rootCredentials(now)
+	if err != nil {
+		return err
+	}
+	theirs, err := o.ownRevocations() // a second copy, so that a thief's revocations do not cut us off from the replicas
+	if err != nil {
+		return err
+	}
+	client := rpc.Connect(cfg)
+	configsync.LearnRevocations(ctx, client, theirs, o.Position) // whatever it has learnt is signed
+
+	generation := int64(theirs.Newest().Positions[o.Position-1].IssuersFrom)
+	if r, ok := o.newestOldIssuers(theirs); ok && r.Unix >= netconf.Generation(old.Cert) {
+		// It may have reached only a minority so far.
+		if err := configsync.Publish(ctx, client, cfg.Net, o.Position, configsync.Update{Revocations: []netconf.Revocation{r}}); err != nil {
+			return fmt.Errorf("the replicas must first store the last revocation of old issuers, so run this again: %w", err)
+		}
+		if err := o.writeOldIssuers(r); err != nil {
+			return err
+		}
+		generation = max(generation, r.Unix+1)
+	}
+	return o.newIssuer(generation, now)
+}
+
+// rootCredentials is like credentials, but works although the folder's issuer is revoked. The root certifies
+// the operator and the replicas' keys itself, and nothing of that is written down.
+func (o *Operator) rootCredentials(now time.Time) (*config.Node, error) {
+	root, err := o.Root()
+	if err != nil {
+		return nil, err
+	}
+	cfg := &config.Node{ID: o.self()}
+	if cfg.Net, err = o.ownRevocations(); err != nil {
+		return nil, err
+	}
+	signer := (*netconf.Issuer)(root)
+	if cfg.TLS, err = signer.Issue(o.self(), now, netconf.NodeLife); err != nil {
+		return nil, err
+	}
+
+	for _, id := range cfg.Net.All(o.Position, netconf.Replica) {
+		cert, err := o.readCert(o.Cert(id))
+		if err != nil {
+			continue // that replica is judged by the certificate that it presents
+		}
+		chain, err := signer.Renew(cert, now, netconf.NodeLife)
+		if err != nil {
+			return nil, err
+		}
+		cfg.AdoptRenewal(chain[0]) // likewise if this fails
+	}
+	return cfg, nil
+}
+
+// ownRevocations returns the folder's network, with the folder's revocations applied.
+func (o *Operator) ownRevocations() (*netconf.Network, error) {
+	n, err := o.Network()
+	if err != nil {
+		return nil, err
+	}
+	return n, o.applyRevocations(n)
+}
+
+// newestOldIssuers returns this position's newest revocation of old issuers that n holds.
+func (o *Operator) newestOldIssuers(n *netconf.Network) (netconf.Revocation, bool) {
+	return netconf.NewestOldIssuers(slices.DeleteFunc(n.Revocations(), func(r netconf.Revocation) bool { return r.Position != o.Position }))
 }
 
 var errNotRevoked = errors.New("the issuers before the present one are not revoked; run deaddrop-server operator revoke --old-issuers")
@@ -100,43 +210,51 @@ func (o *Operator) oldIssuersRevocation(present *netconf.Issuer) (netconf.Revoca
 		return netconf.Revocation{}, err
 	}
 	r, ok := netconf.NewestOldIssuers(revoked)
-	if !ok || !bytes.Equal(r.Key, netconf.KeyHash(present.Cert)) {
+	if !ok || r.Unix < netconf.BaseGeneration || !bytes.Equal(r.Key, netconf.KeyHash(present.Cert)) {
 		return r, errNotRevoked
 	}
 	return r, nil
 }
 
-// keptIssuer returns the issuer that the newest revocation of old issuers left valid, which need not
-// be the present one any more. It returns nil if there is no such revocation.
-func (o *Operator) keptIssuer() (*x509.Certificate, error) {
-	present, err := o.Issuer()
+// oldestGeneration returns the first generation that the folder has not revoked, or zero if it has
+// revoked none. It fails if the given issuer is of an earlier one.
+func (o *Operator) oldestGeneration(issuer *netconf.Issuer) (int64, error) {
+	revoked, err := o.revocations()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	switch r, err := o.oldIssuersRevocation(present); {
-	case err == nil:
-		return present.Cert, nil
-	case !errors.Is(err, errNotRevoked):
-		return nil, err
-	case r.OldIssuers:
-		return o.readCert(o.retiredIssuer(r.Key))
+	r, ok := netconf.NewestOldIssuers(revoked)
+	if !ok {
+		return 0, nil
 	}
-	return nil, nil
+	if netconf.Generation(issuer.Cert) <= r.Unix {
+		return 0, errors.New("the revocation of the old issuers is not finished; run deaddrop-server operator revoke --old-issuers again")
+	}
+	return r.Unix + 1, nil
 }
 
-// checkReadmitted returns an error if the replicas may hold a revocation of a key that this
-// folder renews, unless its node is in readmit.
-func (o *Operator) checkReadmitted(ctx context.Context, readmit []netconf.ID, now time.Time) error {
+// checkReplicas returns a generation that no issuer exceeds. It fails if the replicas may hold a revocation
+// of a key that this folder renews, unless its node is in readmit.
+func (o *Operator) checkReplicas(ctx context.Context, present *netconf.Issuer, readmit []netconf.ID, now time.Time) (generation int64, err error) {
 	renewals, err := o.certificates()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	revoked, err := o.revokedElsewhere(ctx, renewals, now)
+	theirs, revoked, err := o.revokedElsewhere(ctx, renewals, now)
 	revoked = slices.DeleteFunc(revoked, func(id netconf.ID) bool { return slices.Contains(readmit, id) })
 	if len(revoked) > 0 {
-		return revokedElsewhereError(revoked)
+		return 0, revokedElsewhereError(revoked)
 	}
-	return err
+	if err != nil {
+		return 0, fmt.Errorf("%w\nIf they run, they may have revoked this folder's issuer; run deaddrop-server operator issuer first", err)
+	}
+
+	// The present issuer's generation is the latest, unless a replica knows of a revocation that covers it.
+	generation = netconf.Generation(present.Cert)
+	if r, ok := o.newestOldIssuers(theirs); ok && r.Unix >= max(generation, netconf.BaseGeneration) {
+		return 0, errors.New("the replicas hold a later revocation of old issuers than this folder; run deaddrop-server operator issuer first")
+	}
+	return generation, nil
 }
 
 // ConfirmIssuers waits until every node of the position presents a certificate that carries the

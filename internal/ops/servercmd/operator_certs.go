@@ -122,10 +122,7 @@ func (operatorIssuerCommand) Help() string {
 func (c operatorIssuerCommand) Run(ctx context.Context) error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
-		if _, err := o.Network(); err != nil {
-			return cli.Answer{}, err
-		}
-		if err := o.NewIssuer(time.Now()); err != nil {
+		if err := o.ReplaceIssuer(ctx, time.Now()); err != nil {
 			return cli.Answer{}, err
 		}
 		return renew(ctx, o, c.Life)

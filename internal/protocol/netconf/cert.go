@@ -195,7 +195,7 @@ func (n *Network) CheckStillValid(id ID, chain []*x509.Certificate) error {
 	if _, listed := n.Node(id); !listed && id.Role != Operator {
 		return fmt.Errorf("%v is %w; use the edition that lists it", id, ErrNotListed)
 	}
-	issuerTooOld := len(chain) > 1 && Made(chain[1]).Unix() < int64(n.Newest().Positions[id.Position-1].IssuersFrom)
+	issuerTooOld := len(chain) > 1 && Generation(chain[1]) < int64(n.Newest().Positions[id.Position-1].IssuersFrom)
 	if issuerTooOld || n.trust.isRevoked(id.Position, chain) {
 		if n.trust.isRevoked(id.Position, chain[:1]) {
 			return fmt.Errorf("the key of %v is %w; enrol the node again with a new key", id, ErrRevoked)

@@ -58,7 +58,7 @@ type Position struct {
 	CA         Bytes // the root certificate, DER
 	SigningKey Bytes // Ed25519; signs each round's key set
 	Shards     int   // about one a worker
-	// IssuersFrom, in seconds of Unix time, ends all trust in issuers that were made earlier. It is how
+	// IssuersFrom ends all trust in issuers of an earlier Generation. It is how
 	// clients, who hear of no revocation, learn that an issuer was stolen. Only the newest edition's counts.
 	IssuersFrom uint64
 	Replicas    []Node

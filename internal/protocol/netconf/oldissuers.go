@@ -11,29 +11,60 @@ package netconf
 //   - Any server learns of it from one handshake with such a node, even one that the thief has revoked.
 //
 // Clients learn of the theft from the next edition instead. See Position.IssuersFrom.
+//
+// "Old" is decided by a counter that the root signs into an issuer's certificate, its generation. A date
+// would not do, because the stolen issuer may have been made on a machine whose clock was ahead.
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/binary"
+	"fmt"
 	"slices"
-	"time"
 )
 
 // oldIssuersOID names the certificate extension. It is under the arc for examples (RFC 5612), because no
-// other program reads it. The extension's value is u64(time) key signature.
+// other program reads it. The extension's value is u64(generation) key signature.
 var oldIssuersOID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 32473, 1}
 
-// Made is when a certificate was made, by its signer's clock.
-func Made(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdate) }
+// generationOID names the extension of an issuer's certificate that holds u64(generation).
+var generationOID = asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 32473, 2}
 
-// RevokeOldIssuers revokes every issuer made until now except one, including those that the
-// caller has no record of. The next issuer must be made in a later second.
-func (a *Authority) RevokeOldIssuers(keep *x509.Certificate, now time.Time) Revocation {
-	r := Revocation{Position: a.Position, Key: KeyHash(keep), Unix: max(now.Unix(), Made(keep).Unix()), OldIssuers: true}
+// BaseGeneration is where the counter starts. As a time, it is later than any date that a certificate can hold.
+const BaseGeneration = 1_000_000_000_000
+
+// Generation orders the issuers of a position. Until the first revocation of old issuers it is under
+// BaseGeneration: for a certificate without the extension, it is the Unix time at which that was made.
+func Generation(issuer *x509.Certificate) int64 {
+	for _, e := range issuer.Extensions {
+		if e.Id.Equal(generationOID) && len(e.Value) == 8 {
+			return int64(binary.BigEndian.Uint64(e.Value))
+		}
+	}
+	return issuer.NotBefore.Add(backdate).Unix()
+}
+
+// Promote certifies an issuer's key again, with the same dates and the given generation.
+func (a *Authority) Promote(i *Issuer, generation int64) (*Issuer, error) {
+	template := *i.Cert
+	template.SerialNumber = nil
+	template.ExtraExtensions = []pkix.Extension{{Id: generationOID, Value: binary.BigEndian.AppendUint64(nil, uint64(generation))}}
+	der, err := x509.CreateCertificate(rand.Reader, &template, a.Cert, i.Cert.PublicKey, a.Key)
+	if err != nil {
+		return nil, fmt.Errorf("make issuer certificate: %w", err)
+	}
+	cert, err := x509.ParseCertificate(der)
+	return &Issuer{i.Position, cert, i.Key}, err
+}
+
+// RevokeOldIssuers revokes every issuer of the given generation or an earlier one, except keep. That
+// includes all under BaseGeneration, and any that the caller has no record of.
+func (a *Authority) RevokeOldIssuers(keep *x509.Certificate, generation int64) Revocation {
+	r := Revocation{Position: a.Position, Key: KeyHash(keep), Unix: max(generation, BaseGeneration), OldIssuers: true}
 	r.Signature = ed25519.Sign(a.Key, r.message())
 	return r
 }

@@ -39,8 +39,8 @@ type Revocation struct {
 	Issuer    Bytes `toml:"issuer,omitempty"` // the signer's certificate; empty for the root
 	Signature Bytes `toml:"signature"`
 
-	// OldIssuers reverses the meaning of Key: every issuer made until Unix is revoked, except the
-	// one with that key. Only the root can sign this. See oldissuers.go.
+	// OldIssuers reverses the meaning of Key: every issuer up to a generation is revoked, except the one
+	// with that key. Unix holds that generation. Only the root can sign this. See oldissuers.go.
 	OldIssuers bool `toml:"old_issuers,omitempty"`
 }
 
@@ -126,7 +126,7 @@ func rootRevokes(list []verifiedRevocation, cert *x509.Certificate) bool {
 	key := KeyHash(cert)
 	return slices.ContainsFunc(list, func(v verifiedRevocation) bool {
 		if v.OldIssuers {
-			return cert.IsCA && Made(cert).Unix() <= v.Unix && !bytes.Equal(v.Key, key)
+			return cert.IsCA && Generation(cert) <= v.Unix && !bytes.Equal(v.Key, key)
 		}
 		return v.byRoot() && bytes.Equal(v.Key, key)
 	})
@@ -275,7 +275,9 @@ func levelOf(list []verifiedRevocation) int64 {
 	const timeBits = 39 // 17,000 years
 	var byRoot, latest int64
 	for _, r := range list {
-		latest = max(latest, min(r.Unix, 1<<timeBits-1))
+		if !r.OldIssuers {
+			latest = max(latest, min(r.Unix, 1<<timeBits-1))
+		}
 		if r.byRoot() {
 			byRoot++
 		}

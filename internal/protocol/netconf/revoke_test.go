@@ -152,8 +152,9 @@ func TestRevokingOldIssuers(t *testing.T) {
 	root := f.Authorities[0]
 	stolen := nt.Must(root.Delegate(now, netconf.IssuerLife))
 	kept := nt.Must(root.Delegate(now, netconf.IssuerLife))
-	next := nt.Must(root.Delegate(now.Add(time.Second), netconf.IssuerLife))
-	old := root.RevokeOldIssuers(kept.Cert, now)
+	ahead := nt.Must(root.Delegate(now.Add(time.Hour), netconf.IssuerLife))
+	old := root.RevokeOldIssuers(kept.Cert, netconf.Generation(kept.Cert))
+	next := nt.Must(root.Promote(nt.Must(root.Delegate(now.Add(-time.Hour), netconf.IssuerLife)), old.Unix+1))
 	carrying := func(r netconf.Revocation) []*x509.Certificate {
 		return nt.Must(netconf.Chain(nt.Must(kept.Issue(id("replica0.p1"), now, time.Hour, r))))
 	}
@@ -161,10 +162,10 @@ func TestRevokingOldIssuers(t *testing.T) {
 	// Neither an issuer nor another root can make one, and a plain revocation cannot be turned into one.
 	relabelled := root.Revoke(stolen.Cert, now)
 	relabelled.OldIssuers = true
-	byIssuer := (*netconf.Authority)(stolen).RevokeOldIssuers(stolen.Cert, now)
+	byIssuer := (*netconf.Authority)(stolen).RevokeOldIssuers(stolen.Cert, old.Unix)
 	named := byIssuer
 	named.Issuer = stolen.Cert.Raw
-	byNeighbour := (&netconf.Authority{Position: 1, Key: f.Authorities[1].Key}).RevokeOldIssuers(stolen.Cert, now)
+	byNeighbour := (&netconf.Authority{Position: 1, Key: f.Authorities[1].Key}).RevokeOldIssuers(stolen.Cert, old.Unix)
 	for _, forged := range []netconf.Revocation{relabelled, byIssuer, named, byNeighbour} {
 		n.LearnFrom(carrying(forged))
 		if n.Revoke(forged) == nil || len(n.Revocations()) > 0 {
@@ -179,6 +180,12 @@ func TestRevokingOldIssuers(t *testing.T) {
 	n.LearnFrom(replica)
 	if admits(n, enrol(stolen, "worker0.p1")) {
 		t.Error("an issuer from the same second as the present one is still valid")
+	}
+	if admits(n, enrol(ahead, "worker0.p1")) {
+		t.Error("an issuer that a fast clock dated is still valid")
+	}
+	if admits(n, enrol(nt.Must((*netconf.Authority)(stolen).Promote(stolen, old.Unix+1)), "worker0.p1")) {
+		t.Error("an issuer can raise its own generation")
 	}
 	if !admits(n, replica) || !admits(n, enrol(next, "worker0.p1")) || !admits(n, enrol(issuer(f, 2), "worker0.p2")) {
 		t.Error("the present issuer, a later one or another position's is refused")

@@ -28,11 +28,12 @@ type renewals struct {
 	chains map[netconf.ID][]*x509.Certificate // each has passed Identify
 }
 
-// newer reports whether chain a was issued after chain b. The issuers' dates count first,
-// because only the root can set those. So nothing from a stolen issuer can displace
-// what its successor has issued.
+// newer reports whether chain a was issued after chain b. The issuers' generations and dates
+// count first, because only the root can set those. So nothing from a stolen issuer can displace
+// what a later generation has issued.
 func newer(a, b []*x509.Certificate) bool {
 	return cmp.Or(
+		cmp.Compare(netconf.Generation(a[len(a)-1]), netconf.Generation(b[len(b)-1])),
 		a[len(a)-1].NotBefore.Compare(b[len(b)-1].NotBefore),
 		a[0].NotBefore.Compare(b[0].NotBefore),
 		cmp.Compare(carriedAt(a[0]), carriedAt(b[0])),
@@ -41,7 +42,7 @@ func newer(a, b []*x509.Certificate) bool {
 	) > 0
 }
 
-// carriedAt is the time of the revocation that a certificate carries, or zero.
+// carriedAt is the generation in the revocation that a certificate carries, or zero.
 func carriedAt(cert *x509.Certificate) int64 {
 	r, _ := netconf.Carried(cert)
 	return r.Unix

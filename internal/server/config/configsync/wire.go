@@ -22,11 +22,11 @@ import (
 //
 // and then, for each revocation,
 //
-//	u8(position) u8(old issuers) u64(time) u16(length) key u16(length) issuer u16(length) signature
+//	u8(position) u8(old issuers) u64(time or generation) u16(length) key u16(length) issuer u16(length) signature
 //
 // A corrupt position writes these bytes, so decoding them must be cheap. Version 1
 // was JSON, in which three bytes made the decoder allocate a whole revocation.
-const version = 4
+const version = 5
 
 // maxRenewal is two certificates of the greatest size that a handshake accepts.
 const maxRenewal = 2 * 768
@@ -68,7 +68,7 @@ func (a *syncResponse) decode(body []byte) error {
 	s := cryptobyte.String(body)
 	var got, stale uint8
 	if !s.ReadUint8(&got) || got != version {
-		return errors.New("the configuration sync message is not of version 4; upgrade the older of the two programs")
+		return errors.New("the configuration sync message is not of version 5; upgrade the older of the two programs")
 	}
 	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Configuration)) {
 		return errMalformed
