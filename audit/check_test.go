@@ -209,3 +209,38 @@ func TestRealFaultsStayWithinTheFaultModel(t *testing.T) {
 		}
 	}
 }
+
+// An overload has been tested only if an outcome was late, and if starving the gateways did some harm by itself.
+func TestAnOverloadMustShow(t *testing.T) {
+	outcome := func(round int, delay int64) []Event {
+		deadline := int64(round * 1000)
+		return []Event{
+			{Time: deadline - 400, Kind: "built", Round: round, Onion: "a"},
+			{Time: deadline - 300, Kind: "upload", Round: round, Onion: "a"},
+			{Time: deadline - 200, Kind: "accepted", Round: round, Onion: "a"},
+			{Time: deadline + delay, Kind: "outcome", Round: round, Onion: "a", Status: replied},
+		}
+	}
+	shed := func(round int) []Event { return []Event{{Time: int64(round * 1000), Kind: "missed", Round: round}} }
+	for name, want := range map[string]struct {
+		events      []Event
+		late, signs bool
+	}{
+		"a prompt outcome":              {outcome(8, 900), false, false},
+		"a late one, before":            {outcome(5, 1100), false, false},
+		"only the withheld one is late": {outcome(6, 1100), true, false},
+		"a later one is late":           {outcome(8, 1100), true, true},
+		"shed during the withholding":   {shed(7), false, false},
+		"shed later":                    {shed(8), false, true},
+		"shed after the overload":       {shed(13), false, false},
+	} {
+		p := &Plan{Genesis: time.UnixMilli(0), Period: time.Second, Last: 14, Flood: 15, Replicas: 3,
+			Steps:  []Step{{At: 5.5, Do: "withhold", Round: 6}, {At: 6.05, Do: "starve"}, {At: 12.05, Do: "feed"}},
+			Faults: []Fault{{Start: 1, End: 2, Severe: true}}}
+		tested := strings.Join(slices.Collect(maps.Keys(check(p, want.events).tally)), "\n")
+		late, signs := strings.Contains(tested, "outcome took over a period"), strings.Contains(tested, "signs of the overload itself")
+		if late != want.late || signs != want.signs {
+			t.Errorf("%s: late is %t, and signs is %t", name, late, signs)
+		}
+	}
+}
