@@ -13,5 +13,9 @@ The tests show the connections, and not a lost round, which has not been reprodu
 
 **Cost.** More than four calls that all need new connections take one handshake longer, which is 160 ms between positions. After an outage a new call may wait 500 ms for its turn.
 
+**A caller that is starved** dialled often even with that limit, because it cancelled calls whose answers it had not yet read, which closes their connections. Two causes are removed.
+A ping is no longer cancelled when the request that wanted it ends. And if the timer of 5 s itself runs late, the peer gets another 5 s, at most twice (`rpc/idle.go`). So a starved node may need 15 s to give up on a dead connection.
+The tests are in `starved_test.go`. In one run each, three gateways with 0.55 of the time that they needed made 911 dials in the first eight periods before this change, and 589 after it. Calls that the gateway itself cancels still close their connections.
+
 **An attempt that failed.** Dials once took turns, four at a time, even while the peer answered them (0a7b776). That was removed (703cd86), because one of the audit's runs with it lost a flooded round.
 When every handshake is slow, 50 calls then wait for many handshakes in a row. With this fix they wait for one.

@@ -75,7 +75,7 @@ func NewClient(transport http.RoundTripper) *Client {
 	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
 	c.warming = make(chan struct{}, 1)
 	// Pings have their own connections, so that they never wait for a handshake behind other calls.
-	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.ping(ctx, id, "pings") })
+	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.pingToTheEnd(ctx, id, "pings") })
 	return c
 }
 
@@ -167,11 +167,11 @@ func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err
 func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
-	defer idleTimer.Stop()
+	silence := newIdleTimer(func() { cancel(errSilent) })
+	defer silence.stop()
 
 	body, err := c.roundTrip(ctx, call, late, func(heartbeat bool) {
-		idleTimer.Reset(idleTimeout)
+		silence.reset()
 		if !heartbeat {
 			c.detector.heard(call.To)
 		}

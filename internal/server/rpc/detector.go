@@ -28,6 +28,9 @@ const (
 	minPingTimeout    = 300 * time.Millisecond
 	maxPingTimeout    = 1300 * time.Millisecond
 	roundTripHalfLife = time.Minute
+
+	// A timer that runs this late shows that this node was paused, or is short of processor time.
+	starvedAfter = minPingTimeout / 2
 )
 
 // A detector is a node's failure detector. It suspects a peer that has answered nothing, not even
@@ -228,7 +231,7 @@ func (d *detector) check(p *peerState) {
 
 	// If this timer is late, this node was paused or starved, and may have answers that it has
 	// not read yet. So the peer gets a whole new timeout.
-	if now.Sub(p.due) > minPingTimeout/2 {
+	if now.Sub(p.due) > starvedAfter {
 		p.quietSince = now
 	}
 
@@ -292,12 +295,26 @@ func (c *Client) ping(ctx context.Context, id netconf.ID, dedicated string) erro
 	return err
 }
 
+// pingToTheEnd is ping, but the end of ctx does not cut it short over TCP. Cancelling a call closes its
+// connection, so a node that is slow to read its answers would pay a handshake for nearly every ping.
+func (c *Client) pingToTheEnd(ctx context.Context, id netconf.ID, dedicated string) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if c.overTCP {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), maxIdleTimeouts*idleTimeout)
+		defer cancel()
+	}
+	return c.ping(ctx, id, dedicated)
+}
+
 // probe returns nil once a call's node has answered a ping in time. It pings on the call's own
 // connection, which is then open when the call is made.
 func (c *Client) probe(ctx context.Context, call Call) error {
 	for {
 		deadline := time.Now().Add(minPingTimeout + c.detector.allowance(call.To))
-		err := c.ping(ctx, call.To, call.Dedicated)
+		err := c.pingToTheEnd(ctx, call.To, call.Dedicated)
 		if errors.Is(err, ErrImpaired) {
 			err = nil // it may be wrong about that, or have the answer already
 		}

@@ -28,6 +28,8 @@ type dialledPeer struct {
 	silent   atomic.Bool // dials that begin now are lost
 	refusing atomic.Bool
 	hangUp   atomic.Bool // the next request finds its connection stale
+
+	pingsTake atomic.Int64 // a time.Duration
 }
 
 func withDialledPeer(t *testing.T, test func(*testing.T, *dialledPeer)) {
@@ -61,6 +63,9 @@ func (p *dialledPeer) dial(context.Context, string) (net.Conn, error) {
 				return
 			}
 			delay, _ := time.ParseDuration(req.URL.Path[1:])
+			if req.URL.Path == PingPath {
+				delay = time.Duration(p.pingsTake.Load())
+			}
 			time.Sleep(delay)
 			io.WriteString(server, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
 		}
