@@ -237,7 +237,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 67 | [Two small mistakes that stopped operators](bug-67-operators-small-ones.md) | fixed |
 | 68 | [Clients trusted a stolen issuer for up to a year after the recovery](bug-68-clients-trust-a-stolen-issuer.md) | fixed |
 | 69 | [Replies expired while every gateway was down](bug-69-replies-lost-while-gateways-are-down.md) | fixed |
-| 70 | [A worker that cannot call the other positions slows every round](bug-70-worker-cut-off-from-other-positions.md) | **open** |
+| 70 | [A worker that could not call the other positions slowed every round](bug-70-worker-cut-off-from-other-positions.md) | fixed |
 | 71 | [A desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost](bug-71-reader-waits-for-a-lost-reset.md) | fixed |
 | 72 | [One stolen replica could make another discard its ledger](bug-72-one-replica-names-a-later-ledger.md) | fixed |
 | 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | **open** |

@@ -40,6 +40,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/board/R/0":   {{Position: 1, Role: worker}},
 		"/filler/1":    {{Position: p + 1, Role: worker}, {Position: p - 1, Role: worker}},
 		"/selftest":    own(worker),
+		"/linktest":    {{Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 

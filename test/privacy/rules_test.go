@@ -39,7 +39,7 @@ var (
 	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
 	syncFields = strings.Fields("Edition Digest Renewals")
 	// These have one length of request and of answer; a share has two.
-	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout selftest")
+	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout selftest linktest")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.

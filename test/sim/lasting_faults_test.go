@@ -15,7 +15,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -176,11 +175,8 @@ func TestRoundsCommitWhileHalfOfTheWorkersAreUpgraded(t *testing.T) {
 
 // One worker of each position can no longer call the other positions. It reaches everyone in its own, and still
 // answers. A round is promised to survive the loss of one machine in each position if it has about 5 s to spare.
-func TestBugAWorkerThatCannotCallOtherPositionsCostsARoundAtMostFiveSeconds(t *testing.T) {
+func TestAWorkerThatCannotCallOtherPositionsCostsARoundAtMostFiveSeconds(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "and a round with no fault") {
-		return
-	}
 	var shut atomic.Bool
 	dropCallsToOtherPositions := func(p *process, req *http.Request) (*http.Response, error) {
 		if shut.Load() && nt.Must(netconf.ParseID(req.Host)).Position != p.id.Position {

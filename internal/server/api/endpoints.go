@@ -45,8 +45,13 @@ var (
 var Filler = define[int]("/filler/{bytes}", 0, Varies, Caller{netconf.Worker, Next}, Caller{netconf.Worker, Previous})
 
 // SelfTest lets a worker find out whether it can fetch pieces. The answer's first byte is 1 if the
-// worker that answers reaches a replica with a working ledger, and the rest are zero.
+// worker that answers reaches a replica with a working ledger. Byte p is 1 if it has just had an answer
+// from position p. The rest are zero.
 var SelfTest = define[None]("/selftest", 0, SelfTestSize, workers)
+
+// LinkTest lets a worker find out whether it can fetch pieces from another position. The answer is
+// zeros, and counts towards that position's limit on Filler.
+var LinkTest = define[None]("/linktest", 0, SelfTestSize, Caller{netconf.Worker, Any})
 
 // SelfTestSize is more than fits in one packet of any link.
 const SelfTestSize = 10 << 10

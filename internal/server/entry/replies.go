@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -64,7 +65,7 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 	step := worker.Step{Name: "keep", Index: args.Shard}
 	r.MarkLate(step, req.Late)
 	r.MarkLate(worker.Step{Name: "page", Index: step.Index}, req.Late)
-	return worker.Once(r.Round, step, func() ([]byte, error) {
+	kept := worker.Once(r.Round, step, func() ([]byte, error) {
 		page := r.storePage(step.Index)
 		order, err := r.ShardOrder(step.Index)
 		if err != nil {
@@ -89,7 +90,11 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		close(fetched.ready)
 
 		return page.Wait(r.Ctx)
-	}).Wait(ctx)
+	})
+	if err := r.AwaitFetch(ctx, onion.Positions, r.fetchPage(step.Index).Done); err != nil {
+		return nil, err
+	}
+	return kept.Wait(ctx)
 }
 
 func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i int) rpc.Call {

@@ -23,6 +23,15 @@ func (r *Round) AskPosition(position, piece int, call rpc.Call, late <-chan stru
 	hash := keys.Hash()
 	call.Body = hash[:]
 
+	// A piece that fills the link may hold up the link's test.
+	arriving := call.Arriving
+	call.Arriving = func(prefix []byte) {
+		r.links[position].noteReached()
+		if arriving != nil {
+			arriving(prefix)
+		}
+	}
+
 	hedge := rpc.Hedge{Calls: call.Each(r.Edition.Order(position, piece)), Late: late, Final: rpc.ErrConflict}
 	answer, err := r.Client.First(r.Ctx, hedge)
 	if errors.Is(err, rpc.ErrConflict) {

@@ -31,17 +31,29 @@ const (
 
 // notePing is the worker's rpc.Mux.Impaired.
 func (w *Worker) notePing() (impaired bool) {
-	select {
-	case w.pinged <- struct{}{}:
-	default:
+	askForTest(w.pinged)
+	for _, l := range w.links {
+		askForTest(l.pinged)
 	}
 	return w.impaired.Load()
+}
+
+func askForTest(pinged chan<- struct{}) {
+	select {
+	case pinged <- struct{}{}:
+	default:
+	}
 }
 
 func (w *Worker) serveSelfTest(context.Context, rpc.Request, api.None) ([]byte, error) {
 	answer := make([]byte, api.SelfTestSize)
 	if _, healthy := w.Clock.Contact(); healthy {
 		answer[0] = 1
+	}
+	for position, l := range w.links {
+		if l.reachedWithin(justReached) {
+			answer[position] = 1
+		}
 	}
 	return answer, nil
 }
@@ -85,11 +97,7 @@ func (w *Worker) selfTest(ctx context.Context, count int) error {
 	defer cancel()
 	answers, errs := w.Client.BroadcastAll(ctx, api.SelfTest.Call(api.None{}, nil).Each(peers))
 
-	reached := func(err error) bool {
-		_, refused := errors.AsType[rpc.Status](err)
-		return err == nil || refused
-	}
-	if len(peers) > 0 && !slices.ContainsFunc(errs, reached) {
+	if len(peers) > 0 && !slices.ContainsFunc(errs, answered) {
 		return errs[0]
 	}
 
@@ -98,4 +106,10 @@ func (w *Worker) selfTest(ctx context.Context, count int) error {
 		return errors.New("other workers reach the replicas, and this one does not")
 	}
 	return nil
+}
+
+// answered reports whether a call that ended with err reached its node.
+func answered(err error) bool {
+	_, refused := errors.AsType[rpc.Status](err)
+	return err == nil || refused
 }

@@ -60,6 +60,14 @@ func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Rou
 	return r, shape, nil
 }
 
+// awaitInput is AwaitFetch for an input shard. At position 1 it returns at once.
+func (r *Round) awaitInput(ctx context.Context, shape mix.Shape, i int) error {
+	if shape.Position == 1 {
+		return nil
+	}
+	return r.AwaitFetch(ctx, shape.Position-1, r.received(shape, i).Done)
+}
+
 // serveReceived tells a replica what this worker has received as an input shard.
 func (w *Worker) serveReceived(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
 	r, shape, err := w.Admit(ctx, PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
@@ -69,6 +77,9 @@ func (w *Worker) serveReceived(ctx context.Context, req rpc.Request, args api.Sh
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
 	r.peeled(args.Shard) // a backup worker will be asked for the cells next
+	if err := r.awaitInput(ctx, shape, args.Shard); err != nil {
+		return nil, err
+	}
 	shard, err := r.received(shape, args.Shard).Wait(ctx)
 	if err != nil {
 		return nil, err
@@ -77,13 +88,17 @@ func (w *Worker) serveReceived(ctx context.Context, req rpc.Request, args api.Sh
 }
 
 func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellArgs) ([]byte, error) {
-	r, _, err := w.Admit(ctx, PeelShard, args)
+	r, shape, err := w.Admit(ctx, PeelShard, args)
 	if err != nil {
 		return nil, err
 	}
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
-	peeled, err := r.peeled(args.Shard).Wait(ctx)
+	pending := r.peeled(args.Shard)
+	if err := r.awaitInput(ctx, shape, args.Shard); err != nil {
+		return nil, err
+	}
+	peeled, err := pending.Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +155,13 @@ func (w *Worker) serveBackCell(ctx context.Context, req rpc.Request, args api.Ce
 	}
 
 	r.MarkLate(Step{Name: "return", Index: args.Bucket}, req.Late)
-	back, err := r.returned(shape, args.Bucket).Wait(ctx)
+	pending := r.returned(shape, args.Bucket)
+	if !shape.Last() {
+		if err := r.AwaitFetch(ctx, shape.Position+1, pending.Done); err != nil {
+			return nil, err
+		}
+	}
+	back, err := pending.Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -154,5 +175,9 @@ func (w *Worker) serveReplies(ctx context.Context, req rpc.Request, args api.Sha
 	}
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
-	return r.Replies(shape, args.Shard).Wait(ctx)
+	pending := r.Replies(shape, args.Shard)
+	if err := r.awaitInput(ctx, shape, args.Shard); err != nil {
+		return nil, err
+	}
+	return pending.Wait(ctx)
 }

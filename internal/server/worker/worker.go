@@ -80,6 +80,7 @@ type Worker struct {
 	lastPeel atomic.Int64  // how long the last shard took, as a time.Duration
 	pinged   chan struct{} // asks for a self-test
 	impaired atomic.Bool
+	links    map[int]*link // by position
 
 	mu     sync.Mutex
 	rounds map[uint64]*Round
@@ -95,12 +96,17 @@ func New(cfg Config) *Worker {
 		Records: replicaclient.New(cfg.Net, p, cfg.Client),
 		started: time.Now(),
 		pinged:  make(chan struct{}, 1),
+		links:   newLinks(p),
 		rounds:  map[uint64]*Round{},
 	}
 
 	api.Cell.Serve(w.Mux, Timed(w, health.Scattered, w.serveCell))
 	api.Back.Serve(w.Mux, Timed(w, health.Returned, w.serveBackCell))
-	api.Filler.Serve(w.Mux, newFillerHandler(cfg.Net.Period))
+	serveFiller := newFillerHandler(cfg.Net.Period)
+	api.Filler.Serve(w.Mux, serveFiller)
+	api.LinkTest.Serve(w.Mux, func(ctx context.Context, req rpc.Request, _ api.None) ([]byte, error) {
+		return serveFiller(ctx, req, api.SelfTestSize)
+	})
 	api.SelfTest.Serve(w.Mux, w.serveSelfTest)
 	w.Mux.Impaired = w.notePing
 	if p < onion.Positions {
@@ -129,6 +135,9 @@ func (w *Worker) Run(ctx context.Context) {
 		w.CatchUp(ctx) // otherwise the store might believe a revoked replica
 	}
 	wg.Go(func() { w.testSelf(ctx) })
+	for _, l := range w.links {
+		wg.Go(func() { w.testLink(ctx, l) })
+	}
 	if w.store != nil {
 		wg.Go(func() { w.store.Run(ctx) })
 	}
