@@ -27,6 +27,8 @@ The effect on a round's latency was not measured.
 
 **A review found** that a file with a lasting read error, which is how a bad sector shows, was never repaired. The loss of the other worker's disk then lost the knock and the reply, and neither worker became ready.
 A worker now stores a spare beside such a file, and leaves the file alone (`sim.TestAnUnreadablePageIsCopiedAgainBeforeTheOtherCopyIsLost`, `sim.TestOneUnreadableDiskCostsNoReplyAndNoBoard`).
-That costs one more `open` call for each read and write. A spare that cannot be read either is not replaced. Nor is a gateway's unreadable file, since a gateway's boards are copies of the workers'.
+That costs one more `open` call for each read and write. A spare that cannot be read either is not replaced.
+
+[A gateway's unreadable files](bug-new-unreadable-boards-on-gateways.md) were a bug of their own.
 
 **Attempts that failed.** At first each step of a lookup read and checked a whole block anew, which took 13.5 µs for each ID. An open file now keeps the last blocks that it has checked.

@@ -51,10 +51,14 @@ type file struct {
 	// header is nil if the file is damaged or temporary. Such a file only takes room, until it is
 	// replaced or its round is removed.
 	header header
-	// unread is set if reading the file failed. It may be intact, so it is not replaced, and
-	// the next Sweep tries again.
-	unread bool
+	// failedReads counts the tries in a row to read the file, if they failed. It may be intact, so it is
+	// not replaced, and the next Sweep tries again.
+	failedReads int
+	// doubted asks the next Scrub to read the file, because a reader could not.
+	doubted bool
 }
+
+func (f *file) unread() bool { return f.failedReads > 0 }
 
 func (f *file) aborted() bool { return f.header != nil && len(f.header) == 0 }
 
@@ -74,21 +78,26 @@ func New(folder durable.Folder, room int64) *Store {
 }
 
 // Put syncs some pages, by number, of a board that has total pages. A total of 0 records that
-// the round aborted.
+// the round aborted. If a file of that name has twice failed to be read, Put stores a spare beside it, which
+// only a folder from durable.WithSpares will read.
 func (s *Store) Put(round uint64, total int, pages map[int][]byte) error {
 	h, content := encodeFile(total, pages)
 	name := h.fileName(round)
-	if slices.ContainsFunc(s.filesOf(round), func(f *file) bool { return f.name == name && f.unread }) {
-		return fmt.Errorf("%s cannot be read; delete it if that lasts", name)
-	}
-
 	data := durable.WithSums(name, content)
-	f := &file{name: name, size: int64(len(data)), header: h}
-	if err := s.folder.Write(f.name, data); err != nil {
-		return err
+
+	var err error
+	switch old := named(s.filesOf(round), name); {
+	case old == nil || !old.unread():
+		err = s.folder.Write(name, data)
+	case old.failedReads > 1 && durable.MayAddSpare(s.folder, name):
+		err = durable.WriteSpare(s.folder, name, content)
+	default:
+		err = fmt.Errorf("%s cannot be read; delete it if that lasts", name)
 	}
-	s.add(round, f)
-	return nil
+	if err == nil {
+		s.add(round, &file{name: name, size: int64(len(data)), header: h})
+	}
+	return err
 }
 
 // PutSpare syncs a new copy of a page that was Put alone, and whose file cannot be read. It leaves that
@@ -138,6 +147,21 @@ func (s *Store) filesOf(round uint64) []*file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index[round]
+}
+
+// named returns the file that has a name, or nil.
+func named(files []*file, name string) *file {
+	for _, f := range files {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+// Unread reports whether a round has a file that could not be read, and that may have its missing pages.
+func (s *Store) Unread(round uint64) bool {
+	return slices.ContainsFunc(s.filesOf(round), (*file).unread)
 }
 
 // indexed returns the file in which the index has a page, or nil.
@@ -202,8 +226,23 @@ func (s *Store) load(round uint64, name string) (*file, error) {
 	if errors.Is(err, durable.ErrDamaged) {
 		err = nil
 	}
-	entry.unread = err != nil
+	if err != nil {
+		entry.failedReads = 1
+	}
 	return entry, err
+}
+
+// loadAgain is load for a file that could not be read. It reads all of it, since a bad sector may be anywhere.
+func (s *Store) loadAgain(round uint64, old *file) (*file, error) {
+	err := durable.Verify(s.folder, old.name)
+	switch {
+	case err == nil:
+		return s.load(round, old.name)
+	case errors.Is(err, durable.ErrDamaged):
+		return &file{name: old.name, size: old.size}, nil
+	default:
+		return &file{name: old.name, size: old.size, failedReads: old.failedReads + 1}, err
+	}
 }
 
 // Page returns a page, which holds no file open between reads. The error is fs.ErrNotExist if the
@@ -267,6 +306,10 @@ func (r pageReader) ReadAt(b []byte, offset int64) (int, error) {
 	})
 	if errors.Is(err, durable.ErrDamaged) {
 		r.store.markDamaged(r.round, r.file)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		doubted := *r.file
+		doubted.doubted = true
+		r.store.replace(r.round, r.file, &doubted)
 	}
 	if err != nil {
 		return 0, err
@@ -323,13 +366,17 @@ func (s *Store) Sweep(first uint64) error {
 
 	for _, name := range names {
 		round, ours := durable.RoundOf(name, PageFile)
-		switch {
+		switch old := named(known[round], name); {
 		case !ours:
 		case round < first:
 			err = errors.Join(err, s.remove(round, name))
-		case !slices.ContainsFunc(known[round], func(f *file) bool { return f.name == name && !f.unread }):
+		case old == nil:
 			if f, failed := s.load(round, name); !errors.Is(failed, fs.ErrNotExist) {
 				s.add(round, f)
+			}
+		case old.unread():
+			if f, failed := s.loadAgain(round, old); !errors.Is(failed, fs.ErrNotExist) {
+				s.replace(round, old, f)
 			}
 		}
 	}
@@ -346,21 +393,25 @@ func ScrubDue(round, open uint64) bool {
 }
 
 // Scrub reads the whole of each file that is due, so that damage is found before a reader needs
-// the file. Call it once in each round.
+// the file. It also reads those that a reader could not. Call it once in each round.
 func (s *Store) Scrub(open uint64) (err error) {
 	s.mu.Lock()
-	due := maps.Clone(s.index)
+	index := maps.Clone(s.index)
 	s.mu.Unlock()
-	maps.DeleteFunc(due, func(round uint64, _ []*file) bool { return !ScrubDue(round, open) })
 
-	for round, files := range due {
+	for round, files := range index {
 		for _, f := range files {
-			if f.header == nil {
+			if f.header == nil || !(f.doubted || ScrubDue(round, open)) {
 				continue
 			}
 			failed := durable.Verify(s.folder, f.name)
-			if errors.Is(failed, durable.ErrDamaged) {
+			switch {
+			case failed == nil && f.doubted:
+				s.replace(round, f, &file{name: f.name, size: f.size, header: f.header})
+			case errors.Is(failed, durable.ErrDamaged):
 				s.markDamaged(round, f)
+			case failed != nil && !errors.Is(failed, fs.ErrNotExist):
+				s.replace(round, f, &file{name: f.name, size: f.size, failedReads: 1})
 			}
 			err = errors.Join(err, failed)
 		}

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -70,14 +71,22 @@ type missingBoard struct {
 	end      relay.Ending
 	gone     bool // the workers no longer have the board
 	owed     bool // this gateway is its home, and was running in the period after its deadline
+	unread   int  // for how many rounds in a row a file that may hold the board could not be read
 	failures int
 	retryAt  time.Time
+}
+
+// isLost reports whether a board can no longer be fetched, and is not on this disk either. A read error may
+// pass, so it leaves that in doubt, but only for a while, because a desk waits for the answer.
+func (b missingBoard) isLost() bool {
+	inDoubt := b.unread > 0 && b.unread <= netconf.Retention
+	return (b.gone || b.end.Status == wire.Expired) && !inDoubt
 }
 
 func newMirror(g *Gateway) *mirror {
 	return &mirror{
 		gateway:   g,
-		store:     boardstore.New(g.Disk, cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
+		store:     boardstore.New(durable.WithSpares(g.Disk), cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
 		summaries: &summaryStore{net: g.Net, disk: g.Disk, valid: map[uint64]board.Summary{}},
 		calls:     rate.NewLimiter(callsPerSecond, callBurst),
 		missing:   map[uint64]missingBoard{},
@@ -127,8 +136,9 @@ func (m *mirror) run(ctx context.Context) {
 func (m *mirror) listMissing(open uint64) {
 	g := m.gateway
 	oldest := g.Net.OldestBoard(g.Relay.Now())
-	if err := errors.Join(m.store.Sweep(oldest), m.summaries.sweep(oldest)); err != nil {
-		g.Log.Warn("could not remove old boards", "err", err)
+	unswept := errors.Join(m.store.Sweep(oldest), m.summaries.sweep(oldest))
+	if unswept != nil {
+		g.Log.Warn("could not remove old boards", "err", unswept)
 	}
 	if err := m.store.Scrub(open); err != nil {
 		g.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
@@ -139,6 +149,10 @@ func (m *mirror) listMissing(open uint64) {
 		if _, whole := m.whole(round); !whole {
 			b := m.missing[round]
 			b.owed = b.owed || (round+1 == open && m.isHome(round))
+			b.unread++
+			if unswept == nil && !m.store.Unread(round) {
+				b.unread = 0
+			}
 			missing[round] = b
 		}
 	}
@@ -258,7 +272,9 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	switch {
 	case errors.Is(err, rpc.ErrGone):
 		b.gone = true
-		m.store.DropRound(round) // if this fails, the pages only take room until their day is over
+		if b.unread == 0 {
+			m.store.DropRound(round) // if this fails, the pages only take room until their day is over
+		}
 	case err != nil:
 		b.failures++
 		b.retryAt = time.Now().Add(g.Net.Period / 30 * time.Duration(min(b.failures, 10)))
@@ -414,7 +430,7 @@ func (m *mirror) look(round uint64) (_ availability, summary board.Summary, chan
 		return expired, summary, nil
 	case whole:
 		return stored, summary, nil
-	case m.crowdedOut(round) || b.end.Status == wire.Expired || b.gone:
+	case m.crowdedOut(round) || b.isLost():
 		return expired, summary, nil
 	case waiting || (round >= m.firstRecent() && b.failures == 0):
 		return coming, summary, changed
