@@ -8,4 +8,8 @@
 
 **Tests.** `appcmd.TestAChangedPassphraseOpensTheStore` and `appcmd.TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8`.
 
+**A review found** the same loss with valid UTF-8. Some Windows programs begin a UTF-8 file with a byte order mark, which became part of the passphrase. Once the file was deleted, typing the passphrase did not open the store.
+So did a carriage return in `DEADDROP_PASSPHRASE`, the zero bytes of UTF-16, and spaces that a web page had made nonbreaking. A new passphrase may now have no invisible character (`appcmd.TestANewPassphraseCanBeTyped`).
+Removing them would have locked out the stores that have one already. Passphrases are still not normalised, so "ñ" as one character differs from "n" with a combining tilde.
+
 **Cost.** `init` and `passphrase` refuse a file of random bytes. Encode those as base64 first.

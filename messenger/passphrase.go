@@ -17,6 +17,8 @@ var ErrTrivial = errors.New("that passphrase is too easy to guess; use several r
 
 var errNotUTF8 = errors.New("the new passphrase is not text in UTF-8; save its file as UTF-8, or set the terminal to UTF-8")
 
+var errInvisible = errors.New("the new passphrase has an invisible character that you could not type again; type it afresh, or save its file as UTF-8 without a byte order mark")
+
 const (
 	shortestPassphrase = 10 // characters
 	shortestNumber     = 16 // characters, if none is a letter
@@ -34,10 +36,13 @@ func SuggestPassphrase() string { return strings.Join(diceware.MustGenerate(6), 
 
 // CheckNewPassphrase returns ErrTrivial for a passphrase that is short, a very common
 // password, or mostly repetition and sequences. Passing this check does not make one strong.
-// It also refuses one that is not UTF-8, which nobody could type on the page.
+// It also refuses one that its user could not type: one that is not UTF-8, or has an invisible character.
 func CheckNewPassphrase(passphrase []byte) error {
 	if !utf8.Valid(passphrase) {
 		return errNotUTF8
+	}
+	if strings.ContainsFunc(string(passphrase), invisible) {
+		return errInvisible
 	}
 
 	text := strings.ToLower(strings.TrimSpace(string(passphrase)))
@@ -52,6 +57,12 @@ func CheckNewPassphrase(passphrase []byte) error {
 		return ErrTrivial
 	}
 	return nil
+}
+
+// invisible reports whether a character is one that editors, scripts and web pages add unseen. Some
+// keyboards type the ideographic space and the zero-width joiners, so those are allowed.
+func invisible(r rune) bool {
+	return !unicode.IsPrint(r) && !strings.ContainsRune("\u3000\u200c\u200d", r)
 }
 
 // unpredictable counts the characters that neither continue a sequence, in either direction,

@@ -279,3 +279,35 @@ func TestAFailedOutputStartsNoLifetime(t *testing.T) {
 		}
 	})
 }
+
+// An editor or a script can add characters that the user cannot see. Whatever the command then does,
+// the user must be able to type the passphrase that is in force.
+func TestANewPassphraseCanBeTyped(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	const next = "tango sierra walnut"
+	for name, content := range map[string]string{
+		"a byte order mark":   "\ufeff" + next + "\r\n",
+		"UTF-16":              strings.Join(strings.Split(next+"\n", ""), "\x00") + "\x00",
+		"two returns":         next + "\r\r\n",
+		"a zero-width space":  next + "\u200b\n",
+		"a nonbreaking space": strings.ReplaceAll(next, " ", "\u00a0") + "\n",
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			flags := messengerNewStore(t, gw.New(t, 1), 1)
+			newFile := filepath.Join(t.TempDir(), "new")
+			messengerMust(0, os.WriteFile(newFile, []byte(content), 0o600))
+
+			typed := messengerPassphrase
+			change := passphraseCommand{NewFile: newFile, storeFlags: flags}
+			if _, err := messengerPrinted(t, func() error { return change.Run(t.Context()) }); err == nil {
+				typed = next
+			}
+			m, err := messenger.Open(flags.Store, []byte(typed))
+			if err != nil {
+				t.Errorf("after a file with %s, typing %q gives: %v", name, typed, err)
+				return
+			}
+			m.Close()
+		})
+	}
+}
