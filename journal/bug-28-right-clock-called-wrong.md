@@ -13,3 +13,5 @@ A dispute also lapses after two and a quarter periods. A client asks something e
 
 The messenger's audit, with seed 9531, then found that the fix of [bug 15](bug-15-wrong-clock-erases-early.md) called a right clock wrong before a network's first round. It took the network's start time for a time that had passed.
 That time no longer counts as evidence (`messenger.TestACorrectClockIsNotBlamedBeforeTheNetworkBegins`).
+A review found that the running time still counted from it. Hours of running before the first round, with a clock that was past it, made the corrected clock look slow, and let the messenger erase the keys of rounds to come.
+The count now begins only once a round has raised the bound (`messenger.TestRunningBeforeTheNetworkBeginsEndsNoRound`).

@@ -284,16 +284,25 @@ func (m *Messenger) advanceClock(signed uint64) {
 	c.tickedAt = tickedAt
 	c.Ran += ran
 
-	// The monotonic clock can run fast, as while a time service corrects a slow machine. So it
-	// never carries the bound past the machine's time.
-	counted := earlier(c.Passed.Add(ran), now)
-	c.Passed = later(c.Passed, later(counted, known)).UTC()
+	c.Passed = later(m.passedAfter(ran), known).UTC()
 
 	if now.Sub(c.reading).Abs() > m.net.Period() {
 		c.steadySince = now
 		c.disputed = false
 	}
 	c.reading = now
+}
+
+// passedAfter returns the lower bound once the monotonic clock has advanced. The caller must hold m.clock.mu.
+func (m *Messenger) passedAfter(elapsed time.Duration) time.Time {
+	passed := m.clock.Passed
+	if !passed.After(m.net.Deadline(0)) {
+		return passed // the network's start may be still to come, so there is no date to count from
+	}
+
+	// The monotonic clock can run fast, as while a time service corrects a slow machine. So it
+	// never carries the bound past the machine's time.
+	return later(passed, earlier(passed.Add(elapsed), m.now().Round(0))).UTC()
 }
 
 // warnOfKeptKeys tells a desk's user when the lower bound is so old that dated keys outlive their boards.

@@ -241,3 +241,23 @@ func TestACorrectClockIsNotBlamedBeforeTheNetworkBegins(t *testing.T) {
 		}
 	})
 }
+
+// The messenger runs before the network's first round, with a clock that is past it, and the clock is
+// then set. That running time began at no known date, so it shows no round to be over.
+func TestRunningBeforeTheNetworkBeginsEndsNoRound(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		alice := b.create(Options{})
+		alice.clockError.Store(int64(5 * time.Hour))
+		alice.startClock()
+		for range 3 {
+			time.Sleep(time.Hour)
+			check(alice.tick(clockEvidence{}))
+		}
+
+		alice.clockError.Store(int64(time.Until(b.Net.Genesis) - time.Hour))
+		check(alice.tick(clockEvidence{}))
+		if alice.clockWrong() || alice.over() > 0 {
+			b.Errorf("an hour before the first round, the clock is called wrong: %v; the keys up to round %d may be erased", alice.clockWrong(), alice.over())
+		}
+	})
+}
