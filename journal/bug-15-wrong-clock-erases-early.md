@@ -23,4 +23,8 @@ No timer starts from a clock that is behind, and timers that began since the clo
 No fix is possible. A store that is opened after a week offline, and one that is opened after a minute with the clock a week ahead, have the same inputs. The first must erase a message and the second must not.
 Waiting for a gateway only moves the fault: an offline store, or one whose gateways are blocked, would keep its messages for ever. A slow clock that is set before any gateway is reached looks the same as time spent off, too.
 
+The system's uptime seems to tell the two cases apart if the machine has not restarted, but it gives only a lower bound on the time that has passed, and keeping a message needs an upper one. A virtual machine that is paused for a week, as when
+its host sleeps, can resume with the same boot ID and the same uptime, even one that counts sleep, and then have its clock stepped to the true time. That is exactly what a wrong step looks like. Disbelieving such steps would keep, and show, expired messages
+on the systems that careful sources use.
+
 A second review found that saving a certificate's date could crash the messenger: with a time zone, it can lie in the year 10000, which JSON cannot hold. That needs a root that position 1 made for the purpose. The date is now limited to a century ahead (`messenger.TestACertificatesDateCannotCrashTheMessenger`).

@@ -12,12 +12,20 @@ does the same writes. Boards that expire unread end the tips that waited for the
 
 **A review found** that the clock was checked when the progress was saved, and not when it was made. If the clock was set in between, the desk erased the key of boards that it had skipped. The reader now checks it (`TestProgressMadeWithAWrongClockErasesNoKeyOnceTheClockIsSet`).
 
-**Cost.** One write for each line every 20 rounds, while no outcomes come.
+**A second review found** a gap in the argument below. It holds for a machine that was off, but gateways could also hide the time for which only the messenger was stopped, although the system's monotonic clock had counted it.
+On Linux the `clock` record now holds that clock's reading and the boot's ID, and the next run or command in the same boot adds the difference to the bound, less a thousandth for drift (`TestWithheldKeysCannotHideTheTimeThatADeskWasStopped`).
+macOS and Windows could do the same. That is not built, because we could not test it.
+
+**Cost.** One write for each line every 20 rounds, while no outcomes come. Whoever has a store and its passphrase learns the ID of the boot in which it last ran, and can find that in the machine's logs. Backups leave it out (`TestABackupNamesNoBoot`).
 
 **Left, because the desk cannot tell the cases apart.**
 
 - Time for which the desk was off counts only once signed keys come, and a desk that never had any keeps its keys. Until then it sees the same as a desk whose clock has jumped ahead, and erasing would destroy the keys of days to come, which its published card names. The user is warned.
+  There is no third source of time: a messenger talks only to gateways, so position 1 can withhold whatever the others sign. Erasing only the past days' keys is no safer, since a clock that is ahead calls today a past day.
   A clock that counts sleep would not help: the system takes that time from the hardware clock, which may be the wrong one. The expected failure is `TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff`.
 - A withheld board keeps its day's key until that board expires, which is at most a day. The board may as well be on a gateway that is down, and only that key opens its knocks.
   Whatever can open the missing board can open the day's others, so no fix is possible with one X25519 key a day. Erasing the key would lose knocks whenever a gateway is down at midnight, and a key for each round would make a card 17 MB.
+  The desk cannot prepare for the missing board and then erase the key, because each knock's secret depends on an ephemeral key that only that board shows.
+  This proves nothing about other designs. Shorter key periods shorten the exposure and lengthen the card in proportion, but keep the fault. Forward-secure or puncturable encryption would remove it, but the known compact schemes
+  need pairings and much longer ciphertexts than X25519's 32 bytes, for which a knock has no room.
   The expected failure is `TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards`.

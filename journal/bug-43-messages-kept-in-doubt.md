@@ -8,6 +8,9 @@
 
 **Tests.** In `messenger`: `TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt`, `TestAPauseDoesNotKeepADisappearingMessageInTheStore`, `TestAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore` and `TestAClockThatStaysWrongKeepsNoMessageForEver`.
 
+**A review found** that the gateways could also hide the time for which only the messenger was stopped. On Linux that time now raises the bound, as [bug 41](bug-41-desk-keeps-dated-keys.md) describes (`TestADisputeCannotHideTheTimeThatAMessengerWasStopped`).
+It does not count for the second timer: a command starts timers without saving the clock, so a store that moved between two machines would lose messages early.
+
 **Cost.** One more field in each disappearing message. Messages in an existing store get it when the store is next opened.
 
 **Left.** Gateways that dispute the clock and withhold all keys delay erasure by the time for which the device is off or asleep. An honest gateway says the same to a clock that has jumped ahead, and then erasing would lose the message. The user is told that the clock is wrong.

@@ -42,6 +42,13 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 
 		dropExpired(records, m.now())
 
+		// A boot's ID would tie the backup to the logs of this machine.
+		var clock clockState
+		if json.Unmarshal(records[clockRecord], &clock) == nil {
+			clock.Uptime = uptime{}
+			records[clockRecord] = encode(clock)
+		}
+
 		// A line keeps only its budget use. Its state holds its latest onions, which would tie
 		// the backup to a recording of the network.
 		m.mu.Lock()

@@ -8,8 +8,9 @@ package messenger
 //   - A round's keys are signed by all three positions, and an honest one signs only shortly
 //     before the round. So signed keys, and the outcome of an onion that was built with them, give
 //     a lower bound on the true time. Gateways can withhold them, but cannot forge them.
-//   - The monotonic clock measures how long the messenger has run. It misses the time for which
-//     the machine was off or asleep, so it also gives only a lower bound.
+//   - The monotonic clock measures how long the messenger has run, and on Linux also the time between
+//     two runs in one boot. It misses the time for which the machine was off or asleep, so it also
+//     gives only a lower bound.
 //
 // Keys are erased only by the sum of the two, which is saved. A disappearing message is erased
 // once the messenger has run for its lifetime, or once its expiry has come. For that the machine's
@@ -44,7 +45,7 @@ const (
 	// that one stray answer raises no warning.
 	clockGraceTicks = 25
 
-	clockRecordSize = 200
+	clockRecordSize = 300
 )
 
 // clockState is what the store remembers about time. A store without it starts from zero, which
@@ -58,9 +59,17 @@ type clockState struct {
 	// NotBefore is when a gateway's certificate begins, if the clock was before that and has not
 	// been shown right since. It proves nothing, because position 1 chooses the dates.
 	NotBefore time.Time `json:",omitzero"`
+	// Uptime is when Passed was last brought up to date.
+	Uptime uptime `json:",omitzero"`
 }
 
-// A clock is the messenger's knowledge of the time. Only Run changes it.
+// An uptime is a reading of the monotonic clock that another process can compare with its own.
+type uptime struct {
+	Boot  string // identifies one boot of one machine; empty if the system does not say
+	Awake time.Duration
+}
+
+// A clock is the messenger's knowledge of the time. Only Run and Close change it.
 type clock struct {
 	mu sync.Mutex // never held across a write
 	clockState
@@ -215,8 +224,23 @@ func (now moment) timed(e entry) entry {
 	return e
 }
 
+// countUptime adds the time for which the messenger was stopped to the lower bound, if the machine
+// has not been restarted since.
+func (m *Messenger) countUptime() {
+	now := m.uptime()
+	c := &m.clock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Boot != "" && now.Boot == c.Uptime.Boot {
+		stopped := now.Awake - c.Uptime.Awake
+		c.Passed = m.passedAfter(stopped - stopped/1000) // over weeks, a fast crystal gains many rounds
+	}
+	c.Uptime = now
+}
+
 // startClock begins to count running time.
 func (m *Messenger) startClock() {
+	m.countUptime()
 	c := &m.clock
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -283,7 +307,7 @@ func (m *Messenger) advanceClock(signed uint64) {
 	ran := tickedAt.Sub(c.tickedAt)
 	c.tickedAt = tickedAt
 	c.Ran += ran
-
+	c.Uptime.Awake += ran
 	c.Passed = later(m.passedAfter(ran), known).UTC()
 
 	if now.Sub(c.reading).Abs() > m.net.Period() {

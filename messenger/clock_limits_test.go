@@ -29,7 +29,7 @@ func TestBugAnOfflineClockThatIsAheadErasesNoMessageEarly(t *testing.T) {
 	})
 }
 
-// Bug 41. The desk is off for three days, and then gets no round's keys.
+// Bug 41. The desk's machine is off for three days, and then gets no round's keys.
 func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 	if knownbug.Fails(t, "still has the first day's key") {
 		return

@@ -153,6 +153,7 @@ func (u *user) reopen() *user {
 	}
 	u.disk = new(disk)
 	u.Messenger = must(open(u.dir, secret, u.disk.tap, cryptorand.Reader))
+	u.uptime = func() uptime { return uptime{} } // as if the machine were off between two runs
 	if !u.fixture.compress {
 		u.pack = func(text string) []byte { return []byte(text) }
 	}

@@ -109,6 +109,7 @@ type Messenger struct {
 	net    *client.Network
 	random io.Reader
 	pack   func(text string) []byte // convo.Pack, except in tests that need messages of a known length
+	uptime func() uptime            // systemUptime, except in tests
 	origin origin
 	desk   *desk // nil unless this messenger is a desk
 
@@ -213,6 +214,7 @@ func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Me
 	}
 	m := &Messenger{dir: dir, store: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
 	m.pack = convo.Pack
+	m.uptime = systemUptime
 	m.writers = make(chan struct{}, maxWriters)
 	m.changed.Store(new(make(chan struct{})))
 	if err := m.load(contents); err != nil {
@@ -232,6 +234,7 @@ func (m *Messenger) Close() error {
 	}
 	m.halt()
 	if !m.ran {
+		m.countUptime()
 		m.cleanUp(m.erasable())
 	}
 	m.forget()

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package messenger
+
+func systemUptime() uptime { return uptime{} }
