@@ -22,6 +22,9 @@ const (
 
 	// budgetBuckets is large enough that two busy accounts seldom use the same one.
 	budgetBuckets = 1 << 20
+	// prefixBuckets more are for prefixes alone. A sender with many ports could otherwise replace its
+	// prefix's empty bucket.
+	prefixBuckets = 1 << 19
 	// ownerMask selects the low bits of a bucket, which identify its account. They cost the time
 	// in the other bits 65 µs of precision.
 	ownerMask = 1<<16 - 1
@@ -54,11 +57,19 @@ type account struct {
 	round uint64
 }
 
+// place returns the index of an account's bucket.
+func (a account) place(hash uint64) uint64 {
+	if a == (account{prefix: a.prefix}) {
+		return budgetBuckets + hash%prefixBuckets
+	}
+	return hash % budgetBuckets
+}
+
 func newBudget() *budget {
 	return &budget{
 		seed:      maphash.MakeSeed(),
 		started:   time.Now(),
-		fullAt:    make([]atomic.Int64, budgetBuckets),
+		fullAt:    make([]atomic.Int64, budgetBuckets+prefixBuckets),
 		allowance: rate.NewLimiter(0, 0),
 	}
 }
@@ -74,7 +85,7 @@ func (b *budget) setAllowance(quota int, period time.Duration) {
 // take reports whether an account had a token. It gains one in each interval, and holds at most burst.
 func (b *budget) take(a account, interval time.Duration, burst int) bool {
 	hash := maphash.Comparable(b.seed, a)
-	bucket := &b.fullAt[hash%budgetBuckets]
+	bucket := &b.fullAt[a.place(hash)]
 	owner := int64(hash / budgetBuckets & ownerMask)
 
 	now := time.Since(b.started)
@@ -96,13 +107,14 @@ func senderOf(req *request) account {
 // preload brings the buckets of up to batchSize requests into the processor's cache. Reads that
 // follow each other closely wait for memory together, while take would wait for each in turn.
 func (b *budget) preload(requests []request) {
-	hashes := make([]uint64, 0, 2*batchSize)
+	places := make([]uint64, 0, 2*batchSize)
 	for k := range requests {
-		hashes = append(hashes, maphash.Comparable(b.seed, senderOf(&requests[k])))
-		hashes = append(hashes, maphash.Comparable(b.seed, account{prefix: requests[k].requester.ticket.Prefix}))
+		for _, a := range [...]account{senderOf(&requests[k]), {prefix: requests[k].requester.ticket.Prefix}} {
+			places = append(places, a.place(maphash.Comparable(b.seed, a)))
+		}
 	}
-	for _, hash := range hashes {
-		b.fullAt[hash%budgetBuckets].Load()
+	for _, place := range places {
+		b.fullAt[place].Load()
 	}
 }
 

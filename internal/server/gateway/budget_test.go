@@ -67,3 +67,30 @@ func TestOneTicketDoesNotSpendAClientsBudget(t *testing.T) {
 		}
 	})
 }
+
+// Each port is an account, and an account replaces the one whose bucket it finds.
+func TestASenderWithManyPortsCannotRefillItsPrefixsBucket(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newBudget()
+		const prefixes = 100
+		take := func(a account) bool { return b.take(a, time.Second, 1) }
+		var emptied []account
+		for k := range prefixes {
+			emptied = append(emptied, account{prefix: ticket.Prefix(1 + k)})
+			take(emptied[k])
+		}
+		for round := range uint64(budgetBuckets / 4) {
+			take(account{serial: ticket.Serial{1}, kind: wire.ClaimRequest, round: round})
+		}
+
+		refilled := 0
+		for _, a := range emptied {
+			if take(a) {
+				refilled++
+			}
+		}
+		if refilled > 4 { // two prefixes share a bucket in one run of a hundred
+			t.Errorf("%d of %d prefixes had tokens again", refilled, prefixes)
+		}
+	})
+}
