@@ -3,6 +3,8 @@ package core
 import (
 	"math"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // A gateway that is short of processor time says that it is busy. It then gives each round's announcement
@@ -35,6 +37,20 @@ func (m *Machine) idleTime() time.Duration {
 		return busyIdlePeriods * m.net.Period
 	}
 	return idlePeriods * m.net.Period
+}
+
+// owedByBusyGateway reports whether an outcome is owed on a connection while gateways are busy. Such a gateway
+// sends that in the end, and a new connection would come later still.
+func (m *Machine) owedByBusyGateway() bool {
+	return m.sparing() && m.find(func(r *request) bool { return r.forOnion() && r.onStream }) != nil
+}
+
+// maxPostponed is for how many rounds a renewal may wait. A busy gateway may not grant the new connection.
+func (m *Machine) maxPostponed() uint8 {
+	if m.sparing() {
+		return netconf.Retention
+	}
+	return MoveRounds
 }
 
 // sitsOut reports whether the client does not ask for a round's announcement. It has just been turned

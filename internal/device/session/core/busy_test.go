@@ -165,3 +165,66 @@ func TestAClientThatBusyGatewaysOweAnOutcomeAsksForNothingElse(t *testing.T) {
 		t.Errorf("afterwards it asked for round %d, after %v", a.Round, c.now.Sub(began))
 	}
 }
+
+// toldBusy returns a TLS client whose onion for round 1 a busy gateway has accepted.
+func toldBusy(n *netconf.Network) *client {
+	c := newClient(n, true)
+	c.connect()
+	c.Deliver(c.now, 1, &anOnion)
+	c.answer(c.until(core.Write), wire.Accepted{Round: 1}, wire.Waiting{Round: 2, State: wire.Busy})
+	return c
+}
+
+// The gateway answers nothing more for eight periods, and no handshake succeeds.
+func TestATLSClientKeepsTheConnectionOnWhichABusyGatewayOwesItsOutcome(t *testing.T) {
+	n := network(3)
+	c := toldBusy(n)
+	var claimed, dialed time.Time
+	var outcome []byte
+	for c.now.Before(n.Deadline(8)) {
+		switch a := c.Next(c.now); {
+		case a.Kind == core.Wait:
+			c.now = a.Until
+		case a.Kind == core.Write && claimed.IsZero():
+			claimed = c.now
+			outcome = c.seal(a, nil).answer(wire.Outcome{Round: 1, Status: wire.Replied})
+		case a.Kind == core.Dial && dialed.IsZero():
+			dialed = c.now
+		case a.Kind == core.HangUp && a.Link == 0:
+			t.Fatalf("it hung up %v after the deadline", c.now.Sub(n.Deadline(1)))
+		}
+	}
+	if waited := dialed.Sub(claimed); waited < 2*gw.Period || waited > 4*gw.Period {
+		t.Errorf("it dialed %v after its Claim, want two to four periods", waited)
+	}
+	if c.take(outcome) != 1 {
+		t.Error("it did not take the outcome")
+	}
+}
+
+func TestATLSClientDoesNotLeaveABusyGatewayForAnsweringPollsTooLate(t *testing.T) {
+	n := network(3)
+	c := toldBusy(n)
+	c.answer(c.until(core.Write), wire.Outcome{Round: 1, Status: wire.Replied})
+	c.wanting(n, 9, func(a core.Action) {
+		if a.Kind != core.Write {
+			t.Fatalf("in round %d it did more than poll: %+v", n.RoundAt(c.now), a)
+		}
+		c.answer(a, c.newTicket())
+	})
+}
+
+// Going back begins by closing a connection that works.
+func TestATLSClientDoesNotGoBackToItsFirstGatewayWhileGatewaysAreBusy(t *testing.T) {
+	n := network(3)
+	c := newClient(n, true)
+	c.connect()
+	c.Disconnected(c.now, 0)
+	c.connect()
+	c.wanting(n, 12, func(a core.Action) {
+		if a.Kind != core.Write {
+			t.Fatalf("in round %d it did more than poll: %+v", n.RoundAt(c.now), a)
+		}
+		c.answer(a, c.newTicket(), busy(a))
+	})
+}

@@ -228,11 +228,13 @@ func (m *Machine) stepConnection() Action {
 }
 
 // stepRenewal replaces a working connection. It picks a moment when nothing is about to be sent,
-// and waits for a few rounds if outcomes are owed then.
+// and waits for a few rounds if outcomes are owed then. Going back to an earlier gateway can also wait
+// while gateways are busy.
 func (m *Machine) stepRenewal() {
 	c := &m.conn
 	for m.reached(m.quietMoment(m.renewAt)) {
-		if c.postponed >= MoveRounds || m.find((*request).forOnion) == nil {
+		canWait := m.find((*request).forOnion) != nil || (m.sparing() && c.departures > 0)
+		if !canWait || c.postponed >= m.maxPostponed() {
 			m.moveToEnd(func(g uint16) bool { return c.departures > 0 && g != c.origin })
 			c.resetBackoff()
 			m.close(nil)

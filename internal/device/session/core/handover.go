@@ -39,6 +39,9 @@ func (m *Machine) beginHandover() {
 	m.abandon(nil)
 	c.link = 1 - c.link
 	c.state = closed
+	if m.sparing() { // the answer is probably on its way, and a handshake would delay everyone's
+		c.notBefore = max(c.notBefore, m.now+m.net.Period+m.draw(m.now, 2*m.net.Period, saltDelay))
+	}
 }
 
 // callOffHandover goes back to the old connection, which has answered.
@@ -55,6 +58,7 @@ func (m *Machine) callOffHandover() {
 	c.gateway = kept.gateway
 	c.since = kept.since
 	c.giveUpAt = never
+	c.notBefore = m.now
 	c.dialFailed = false
 	m.startProbe(probeTries) // one may have ended meanwhile, for lack of a connection
 }
@@ -70,7 +74,7 @@ func (m *Machine) closeOld() {
 // stepOld hangs up the old connection once it has no use. It comes before the steps of the
 // requests, so that the link is free if one of them begins a handover.
 func (m *Machine) stepOld() Action {
-	if m.handingOver() && (m.datagramsWork || m.reached(m.old.giveUpAt)) {
+	if m.handingOver() && (m.datagramsWork || (m.reached(m.old.giveUpAt) && !m.owedByBusyGateway())) {
 		m.closeOld()
 	}
 	if m.old.state != closing {

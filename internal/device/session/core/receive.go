@@ -342,7 +342,7 @@ func (m *Machine) receiveRenew(from *Source, f wire.Refused) {
 		// It is about a ticket that has been replaced already.
 	case f.Round == 0:
 		m.renewWithin(retry)
-		m.conn.postponed = max(m.conn.postponed, MoveRounds-1) // the ticket will soon be refused
+		m.conn.postponed = max(m.conn.postponed, m.maxPostponed()-1) // the ticket will soon be refused
 	case !from.attempt.answered || from.Stream:
 		m.dropTicket()
 		if m.conn.state == open {

@@ -158,7 +158,7 @@ func (m *Machine) expireWant() {
 
 	deadline := m.deadline(r.round)
 	increment(&m.unannounced)
-	if m.unannounced >= maxUnannounced && !m.stalled && m.conn.state == open { // putOff deals with a stall
+	if m.unannounced >= maxUnannounced && !m.stalled && !m.sparing() && m.conn.state == open { // see putOff and receiveBusy
 		m.conn.giveUpAt = min(m.conn.giveUpAt, deadline+m.draw(deadline, m.net.Period, saltDelay)) // all clients may lack it
 	}
 
