@@ -12,7 +12,7 @@
 - **The share has a floor that a flood cannot move.** It follows from the rate at which the gateway reads while it is behind, and from its quota. At the reference size, a gateway that reads 46,000 to 95,000 requests a second (with 30 or 15 gateways) never sheds anyone.
 - Nothing in it depends on whether a client talks.
 
-**Tests.** In `bench`, with real processes: `TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts`, `TestGatewaysThatAreALittleShortStillCarryManyUploads` and `TestGatewaysRecoverFromOneSlowRound`. They measure what the gateways need in two free rounds, and then pause each whenever it has used more than its part of that.
+**Tests.** In `bench`, with real processes: `TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts`, `TestGatewaysThatAreALittleShortStillCarryManyUploads` and `TestGatewaysRecoverFromOneSlowRound`. They measure what the gateways need in two free rounds, and then pause each whenever it has used more than its part of that.
 Each rule has a test on a fake clock, in `gateway/overload_test.go` and `core/busy_test.go`.
 
 | the gateways get | before | after the first fix |
@@ -57,19 +57,33 @@ These are all the review's runs with real processes.
 | final | 0.1; and 2/3 with only TLS | Each failed twice in two, as expected. |
 | final | the audit's plan `long`, seed 9613, with 2,000 clients | **No violation,** in one run, and so everyone was back in time. |
 
-**What is still open.** Each has a test that is marked as an expected failure.
+## The third fix: what is owed comes first
 
-| | figures, from one run | test |
-|---|---|---|
-| Only datagrams show a gateway that it is behind, so one whose clients all use TLS never sheds. | With 12,000 such clients and two thirds of the need, 3,720 accepted onions had no reply. | `bench.TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
-| A deep overload still loses replies, and one of two thirds sometimes does. | With a tenth of the need, 236 accepted onions had no reply. | `bench.TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` |
+**Tracing the lost replies** showed that the share was not the trouble. Nearly all of their clients had had no answer at all: they had given up the connection, or the gateway could not fetch them.
 
-The case of two thirds neither passes nor fails reliably, so its test runs it only once a tenth passes, and **CI does not run it.** The run that failed was not traced.
-In earlier runs a starved gateway called itself cut off, its TLS clients left, and it completed almost no handshake for five periods. That is the first suspect, and bug 36 the second.
+- **The gateway starved its own calls.** Go gives every goroutine a turn, and thousands of TLS connections and the readers of datagrams were always ready. The calls to replicas and workers timed out, and each retry cost a handshake.
+- **It then said that it was cut off,** so all its TLS clients hung up. With only TLS clients, 4,000 connections fell to 18 in four periods, and the gateway then completed about 30 handshakes in a period.
+- **Only datagrams showed it that it was behind.**
 
-No fix has been tried for TLS. The lag of TLS requests could be the signal, but a client must then be unable to fake it, or to cause work that the gateway does not count.
+**Fix.**
 
-**Attempts that failed.**
+- TLS input that stands makes a gateway busy too (`streamwatch.go`). The signal is how long the gateway's own poller waits for the connections that it has woken.
+- A busy gateway wakes few connections at a time. After each batch of datagrams, of connections, or each accepted connection, its other goroutines get 16 turns (`giveWay`). It looks up Claims in fewer, larger batches.
+- A busy gateway never says *cut off* or *stalled*. It lets nobody in while it cannot reach its position, or is behind and cannot read one request for each client in a period. Empty rounds make no reply expire, so that stops the clock.
+- Accepted says *busy* in place of an announcement that is withheld. A client that has heard *busy* keeps a connection on which it is owed an outcome, waits before it dials, and puts off renewals. A gateway closes no connection as idle while its input waits.
+- Work that is no request, such as tiny TLS records, could lower the floor. The floor now also follows from the processor time that the gateway gets, which a flood can only raise.
+- Each client's four-round turns began in rounds that two bits of its serial chose. An observer could read those bits from the lengths of answers, for as long as the serial lasted. All turns now begin together.
+
+No frame changes, so the protocol's version stays.
+
+**Tests.** `bench.TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` is the original case of two thirds, and CI runs it again. `TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` has only TLS clients. `TestADeepOverloadDelaysOutcomesAndLosesNone` gives the gateways a tenth for longer than replies are usually kept.
+Each rule has a test of its own, in `gateway/streamwatch_test.go`, `gateway/overload_test.go` and `core/busy_test.go`.
+
+**Cost.** A TLS client that has heard *busy* takes up to four periods to leave a dead gateway. The clients of a busy gateway are not told of a stall. A gateway that is over 16 times too slow for its quota can be kept closed by a flood, which could already keep out 15 clients in 16.
+
+**What is still open.** With a tenth of their need, gateways send almost no outcome while that lasts. Nearly all of their time goes on their own calls, which time out and dial again. `bench.TestBugEveryUploaderLearnsItsOutcomeInADeepOverload` shows it, and is marked as an expected failure.
+
+## Attempts that failed
 
 - Turning away all but a fixed number of Polls once a queue has stood. It recovers, but a flood of half a second in each period would keep honest clients out of any gateway.
 - Calling a queue standing only if it never empties. A shortened queue empties often while the kernel drops most datagrams, so the share rose in the middle of a collapse.

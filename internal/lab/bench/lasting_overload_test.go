@@ -253,37 +253,51 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n
 	}
 }
 
-// The brief: "Every client that submitted to a committed round gets exactly one reply". The gateways get a
-// tenth of the processor time of an ordinary round, and in a second run two thirds. The first fails every
-// time, and the second only in some runs. Each takes four minutes.
-func TestBugEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
-	if knownbug.Fails(t, "never got their replies|never learnt whether") {
-		return
-	}
-	everyUploaderLearnsItsOutcome(t, 0.1)
-	if !t.Failed() {
-		t.Run("two thirds", func(t *testing.T) { everyUploaderLearnsItsOutcome(t, 2.0/3) })
-	}
+// The brief: "Every client that submitted to a committed round gets exactly one reply". The gateways get two
+// thirds of the processor time of an ordinary round. It takes four minutes.
+func TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
+	everyUploaderLearnsItsOutcome(t, 2.0/3)
 }
 
 // The same, with two thirds of what the gateways need for clients that all use TLS.
-func TestBugEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
-	if knownbug.Fails(t, "never got their replies|never learnt whether") {
-		return
-	}
+func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	everyUploaderLearnsItsOutcome(t, 2.0/3, func(w *workload.Workload) {
 		w.Clients = 12000
 		w.TLSShare = 1
 	})
 }
 
+// The same as the first, with a tenth.
+func TestBugEveryUploaderLearnsItsOutcomeInADeepOverload(t *testing.T) {
+	if knownbug.Fails(t, "never got their replies|never learnt whether") {
+		return
+	}
+	everyUploaderLearnsItsOutcome(t, 0.1)
+}
+
+// The gateways get a tenth of their need for longer than replies are usually kept, and then a whole core.
+func TestADeepOverloadDelaysOutcomesAndLosesNone(t *testing.T) {
+	const deep, after = netconf.Retention + 4, 14
+	_, rounds := overloadRun(t, deep+after, func(round int) float64 {
+		if round < deep {
+			return 0.1
+		}
+		return 20
+	})
+	requireOutcomes(t, rounds[:deep])
+}
+
 // everyUploaderLearnsItsOutcome judges only the rounds whose replies expire before the run ends, so
 // nothing is merely outstanding.
 func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*workload.Workload)) {
 	const judged = 10
-	var lost, uninformed, boards int
 	_, rounds := overloadRun(t, judged+netconf.Retention+2, func(int) float64 { return grant }, edits...)
-	for _, r := range rounds[:judged] {
+	requireOutcomes(t, rounds[:judged])
+}
+
+func requireOutcomes(t *testing.T, rounds []overloadRound) {
+	var lost, uninformed, boards int
+	for _, r := range rounds {
 		lost += r.lost
 		uninformed += r.uninformed
 		if !r.boardWasFound {
@@ -297,7 +311,7 @@ func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*w
 		t.Errorf("the senders of %d other onions never learnt whether those were in their rounds", uninformed)
 	}
 	if boards > 0 {
-		t.Errorf("the desk could not read %d of %d boards in %d periods", boards, judged, netconf.Retention+2)
+		t.Errorf("the desk could not read %d of %d boards", boards, len(rounds))
 	}
 }
 

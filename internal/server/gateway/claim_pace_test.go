@@ -46,3 +46,17 @@ func TestALongPauseAllowsOnlyABoundedBurstOfBatches(t *testing.T) {
 		}
 	})
 }
+
+// Each batch costs a call for each shard, which a busy gateway cannot afford forty times a second.
+func TestABusyGatewayLooksUpClaimsInFewBatches(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		pace := claimPace{due: time.Now(), sparing: true}
+		batches := 0
+		for began := time.Now(); time.Since(began) < time.Second; batches++ {
+			pace.pause(t.Context(), new(sync.WaitGroup), 1)
+		}
+		if batches != 5 {
+			t.Errorf("%d batches started in a second", batches)
+		}
+	})
+}

@@ -25,6 +25,8 @@ const (
 	// A batch of claims is followed by a pause of claimPause, and pausePerClaim more for each claim.
 	claimPause    = 25 * time.Millisecond
 	pausePerClaim = 5 * time.Microsecond
+	// sparingPause is added while the gateway is busy.
+	sparingPause = 175 * time.Millisecond
 	// batchWait is the longest that the pause waits for the batch's lookups to end.
 	batchWait = 100 * time.Millisecond
 	// maxCatchUp is the most lost time that counts towards later pauses; see claimPace.
@@ -248,6 +250,7 @@ func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row
 			r.answer(claims, rows)
 		})
 	}
+	pace.sparing = g.overload.isBusy()
 	pace.pause(g.ctx, &lookups, len(rows))
 }
 
@@ -256,11 +259,16 @@ func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row
 // and read claims faster than it answers them. So time that was lost counts towards the next pauses.
 type claimPace struct {
 	due time.Time // when the next batch should start
+	// sparing makes the batches fewer and larger. A call costs a gateway as much as dozens of claims.
+	sparing bool
 }
 
 // pause follows a batch of so many claims.
 func (p *claimPace) pause(ctx context.Context, lookups *sync.WaitGroup, claims int) {
 	pause := claimPause + time.Duration(claims)*pausePerClaim
+	if p.sparing {
+		pause += sparingPause
+	}
 	began := time.Now()
 	if lost := min(began.Sub(p.due), maxCatchUp); lost >= pause {
 		p.due = began.Add(pause - lost)

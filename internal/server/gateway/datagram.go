@@ -72,7 +72,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if n < batchSize {
 			g.pauseReading()
 		} else {
-			queue.yield()
+			g.giveWay()
 		}
 	}
 }

@@ -72,6 +72,8 @@ type Config struct {
 	BoardRoom int64
 	// BoardRate is the most bytes a second to all readers together; defaultBoardRate if zero.
 	BoardRate int
+	// ProcessorTime, if set, returns how much the process has used.
+	ProcessorTime func() time.Duration
 	// Stop, once closed, ends Serve at the next moment that costs no client its round.
 	Stop <-chan struct{}
 }
@@ -150,7 +152,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		readers:      newReaders(cfg.BoardRate),
 		rounds:       map[uint64]*round{},
 	}
-	g.poller = tcp.NewPoller(g.pauseReading)
+	g.poller = tcp.NewPoller(newStreamWatch(g).pace)
 	if cfg.TLS != nil {
 		g.secure = connlimit.NewPublicServer(cfg.TLS)
 	}

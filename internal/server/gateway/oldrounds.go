@@ -54,10 +54,10 @@ func (g *Gateway) whileKept(round uint64) (context.Context, context.CancelFunc) 
 }
 
 // answerOldClaim answers for a round whose replies are no longer kept.
-func (g *Gateway) answerOldClaim(out *outbox, req *request) {
+func (g *Gateway) answerOldClaim(out *outbox, req *request, open uint64) {
 	switch list := g.committed.Load(); {
 	case !list.Covers(req.Round):
-		g.sendAnswer(out, req, answer{waiting: true}, 0)
+		g.sendAnswer(out, req, answer{waiting: true}, open)
 	case list.Aborted(req.Round):
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Aborted})
 	case list.IsEmpty(req.Round) && list.UsedAfter(req.Round) < netconf.Retention:

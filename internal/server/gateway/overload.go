@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A gateway that is short of processor time sheds load, so that it can finish what it has begun. A client
@@ -38,6 +39,9 @@ const (
 	// A request over TLS, and a handshake, cost about as much as so many datagrams.
 	streamReads    = 2
 	handshakeReads = 32
+	// A gateway that uses this much processor time could have read a request, whatever it did instead.
+	// That takes about half as long.
+	readCost = 20 * time.Microsecond
 	// A busy gateway gives handshakes a quarter of its time, and accepts at least minHandshakes a second.
 	// It may save up maxCatchUp of that, because its waits last much longer than they should.
 	handshakesDivisor = 4
@@ -60,6 +64,14 @@ const (
 	longestQueue = time.Second
 	minQueue     = 4 * batchSize
 
+	// swampedPeriods is how long a gateway counts as behind after a queue has stood. Claims are repeated sooner.
+	swampedPeriods = 2
+	// busyPatience is for how many periods after a deadline a busy gateway tells a Claim to wait.
+	busyPatience = 4
+
+	// ownTurns is how many turns a busy gateway's other goroutines get for each batch of new requests.
+	ownTurns = 16
+
 	// turnRounds is for how many rounds in a row a client is let in or turned away.
 	turnRounds = 4
 )
@@ -72,6 +84,7 @@ type overload struct {
 
 	busy        atomic.Bool  // the share is below 1
 	streamReads atomic.Int64 // counts the work of TLS connections, in requests
+	datagrams   atomic.Int64 // counts those that have been read
 
 	mu      sync.Mutex
 	safe    float64   // the share up to which it rises quickly
@@ -168,17 +181,40 @@ func (o *overload) waited(d time.Duration) {
 	}
 }
 
+// swamped reports whether a busy gateway is behind, and too slow to read even one request in a period for
+// each client of its quota. It then loses most Claims, and cannot tell what it owes. Only rounds that take
+// onions make replies expire, so a gateway that lets nobody in has as long as it needs to answer them.
+func (o *overload) swamped() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.floor*readsPerClient < 1 && time.Since(o.stoodAt) < swampedPeriods*o.period
+}
+
 // letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
 // asking several gains a client only the largest of their shares. The draw is new every turnRounds
-// rounds, or two partners might never be in the same round.
-func (o *overload) letsIn(serial ticket.Serial, round uint64) bool {
-	share := o.share()
+// rounds, or two partners might never be in the same round. It changes for all clients at once, since an
+// observer could recognise a client by a rhythm of its own.
+func (g *Gateway) letsIn(serial ticket.Serial, round uint64) bool {
+	share := g.overload.share()
 	if share == 1 {
 		return true
 	}
-	turn := (round + uint64(serial[0])) / turnRounds
-	draw := sha256.Sum256(binary.BigEndian.AppendUint64(serial[:], turn))
+	if wire.State(g.state.Load()) != wire.Slow || g.overload.swamped() {
+		return false // it could not answer for more onions
+	}
+	draw := sha256.Sum256(binary.BigEndian.AppendUint64(serial[:], round/turnRounds))
 	return float64(binary.BigEndian.Uint32(draw[:])) < share*(1<<32)
+}
+
+// giveWay is called between batches of new requests. A busy gateway first gets on with the work that it has
+// taken on already. That has many short steps, such as those of a call to a worker, and Go would give
+// each of them only as many turns as it gives to reading more.
+func (g *Gateway) giveWay() {
+	if g.overload.isBusy() {
+		for range ownTurns {
+			runtime.Gosched()
+		}
+	}
 }
 
 // paceHandshakes is called between accepting one connection and the next. Clients whose datagrams go
@@ -202,7 +238,6 @@ type queueWatch struct {
 	socket  Socket
 	limited bool
 
-	yieldAt   time.Time
 	lastBatch time.Time
 	paused    bool // after the last batch
 
@@ -211,6 +246,7 @@ type queueWatch struct {
 	behind      time.Duration // for how long requests waited for the reader
 	reads       int           // in that time
 	streamReads int64         // the gateway's count at the start
+	used        time.Duration // and its processor time
 }
 
 // note takes each batch that has been read.
@@ -218,6 +254,7 @@ func (w *queueWatch) note(batch []Datagram) {
 	g := w.gateway
 	if len(batch) > 0 {
 		g.overload.waited(batch[0].Age)
+		g.overload.datagrams.Add(int64(len(batch)))
 	}
 	if w.limited && !g.overload.isBusy() {
 		w.limit(0)
@@ -251,24 +288,33 @@ func (w *queueWatch) report() {
 	g := w.gateway
 	sockets := len(g.Sockets) // they share the processors, and the senders, about equally
 	reads := float64(w.reads*sockets) + float64(g.overload.streamReads.Load()-w.streamReads)
-	g.overload.stood(w.behind/time.Duration(sockets), reads/w.behind.Seconds(), g.Net.Newest().GatewayQuota())
-	if !g.overload.isBusy() {
-		return
+	g.stood(w.behind/time.Duration(sockets), reads/w.behind.Seconds(), g.coresSince(w.from, w.used))
+	if g.overload.isBusy() {
+		w.limit(max(int(float64(w.reads)*float64(longestQueue)/float64(w.behind)), minQueue))
 	}
-
-	g.overload.warning.Do(func() {
-		g.Log.Warn("this gateway is short of processor time, and lets only some clients into each round; give it more, or add gateways")
-	})
-	w.limit(max(int(float64(w.reads)*float64(longestQueue)/float64(w.behind)), minQueue))
 }
 
-// yield lets a busy gateway's other goroutines run between batches, or the lookups for the Claims that it
-// reads would hardly get a turn. They may be thousands, so the reader then goes on for as long as they took.
-func (w *queueWatch) yield() {
-	if began := time.Now(); w.limited && !began.Before(w.yieldAt) {
-		runtime.Gosched()
-		w.yieldAt = time.Now().Add(min(time.Since(began), longestGap))
+// stood records that a queue has stood for a time, while the gateway read so many requests a second
+// on so many cores. Strangers can cause work that is no request, but they cannot take cores away.
+func (g *Gateway) stood(d time.Duration, speed, cores float64) {
+	g.overload.stood(d, max(speed, cores/readCost.Seconds()), g.Net.Newest().GatewayQuota())
+	if g.overload.isBusy() {
+		g.overload.warning.Do(func() {
+			g.Log.Warn("this gateway is short of processor time, and lets only some clients into each round; give it more, or add gateways")
+		})
 	}
+}
+
+func (g *Gateway) processorTime() time.Duration {
+	if g.ProcessorTime == nil {
+		return 0
+	}
+	return g.ProcessorTime()
+}
+
+// coresSince returns how many cores the gateway has kept busy since a time, when it had used so much.
+func (g *Gateway) coresSince(from time.Time, used time.Duration) float64 {
+	return float64(g.processorTime()-used) / float64(time.Since(from))
 }
 
 func (w *queueWatch) restart(now time.Time) {
@@ -276,6 +322,7 @@ func (w *queueWatch) restart(now time.Time) {
 	w.behind = 0
 	w.reads = 0
 	w.streamReads = w.gateway.overload.streamReads.Load()
+	w.used = w.gateway.processorTime()
 }
 
 func (w *queueWatch) limit(datagrams int) {

@@ -338,3 +338,102 @@ func TestABusyGatewayPacesHandshakes(t *testing.T) {
 		}
 	})
 }
+
+// silencePosition makes every call to position 1 fail, as they do when a gateway reads their answers too late.
+func (f *fixture) silencePosition() {
+	f.change(func() { f.override = func(string, uint64) ([]byte, bool) { return nil, true } })
+}
+
+// "Cut off" would make a TLS client give up the connection on which it is owed its outcome. The gateway
+// must not keep that client waiting for ever either, since it may really be cut off.
+func TestABusyGatewayThatLosesItsPositionKeepsItsClientsAndTakesNoMore(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(100, 0, 100)
+		queue.perSecond.Store(266)
+		f.sleepUntil(3, time.Second)
+		u := upload(4)
+		c := s.connect(u)
+		listen(c, 3*time.Second)
+		f.silencePosition()
+
+		f.sleepUntil(4, -period/4)
+		if _, n := s.letIn(clients); n != 0 {
+			f.Errorf("%d clients were let in", n)
+		}
+		for round := uint64(4); round <= 9; round++ {
+			f.sleepUntil(round, period/2)
+			c.request(claimOf(u))
+			got := listen(c, time.Second)
+			if patient := round < 8; patient != isBusy(got) || (!patient && len(got) > 0) {
+				f.Errorf("%d.5 periods after its deadline, a Claim was answered with %v", round-4, got)
+			}
+		}
+	})
+}
+
+// Rounds without onions make no reply expire, so such a gateway's debts can wait until it has paid them.
+func TestAGatewayThatCannotReadEveryClientOnceInAPeriodLetsNobodyIn(t *testing.T) {
+	withFixture(t, 1, 4*overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(300, 0, 300)
+		queue.perSecond.Store(128) // its floor is 0.06
+
+		f.sleepUntil(5, time.Second)
+		if _, n := s.letIn(clients); n != 0 {
+			f.Errorf("%d clients were let in", n)
+		}
+		queue.perSecond.Store(0)
+		f.sleepUntil(7, 0)
+		if _, n := s.letIn(clients); n != len(clients) {
+			f.Errorf("two rounds after it had caught up, %d clients were let in", n)
+		}
+	})
+}
+
+// A client that had to ask before it heard this would meanwhile take silence as a reason for a handshake.
+func TestAcceptedSaysBusyInPlaceOfTheNextAnnouncement(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(50, 0, 50)
+		queue.perSecond.Store(133)
+
+		f.sleepUntil(4, period/2)
+		for _, c := range clients {
+			c.send(s, upload(5))
+		}
+		time.Sleep(3 * time.Second)
+		for _, c := range clients {
+			if got := c.receive(s); isBusy(got) == (len(all[wire.Announce](got)) == 1) {
+				f.Fatalf("an upload was answered with %v", got)
+			}
+		}
+	})
+}
+
+// An observer sees who is let in. If each client's turns began in rounds of its own, that would be a mark
+// which lasts as long as its serial.
+func TestAllClientsTurnsBeginInTheSameRounds(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(100, 0, 100)
+		queue.perSecond.Store(266)
+
+		var before []bool
+		for round := uint64(7); round <= 12; round++ {
+			f.sleepUntil(round-2, period/2)
+			in, _ := s.letIn(clients)
+			changed := 0
+			for k := range before {
+				if in[k] != before[k] {
+					changed++
+				}
+			}
+			// A new draw changes 50, give or take 5. The share itself moves by less than a hundredth.
+			if before != nil && (changed > 8) != (round%4 == 0) {
+				f.Errorf("in round %d, %d of 100 clients were newly let in or turned away", round, changed)
+			}
+			before = in
+		}
+	})
+}

@@ -75,7 +75,7 @@ func (g *Gateway) handle(out *outbox, req *request) {
 	case req.Round > open:
 		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
 	case !g.keeps(req.Round, now):
-		g.answerOldClaim(out, req)
+		g.answerOldClaim(out, req, open)
 	default:
 		g.handleClaim(out, req, open)
 	}
@@ -95,6 +95,8 @@ func (g *Gateway) sendAnswer(out *outbox, req *request, a answer, open uint64) {
 		g.sendAccepted(out, &req.requester, req.Round)
 	case a.refusal != 0:
 		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: a.refusal, Open: open})
+	case a.waiting && req.Round+busyPatience < open && g.overload.isBusy():
+		// Silence makes a client try another gateway, without giving up this one.
 	case a.waiting && req.size >= wire.ClaimDatagram: // a hedged Claim is only long enough for an Outcome
 		respond(out, &req.requester, g.waiting(req.Round))
 	}
@@ -129,7 +131,7 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 	switch {
 	case !soon || ahead:
 		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
-	case !g.overload.letsIn(req.requester.ticket.Serial, req.Round):
+	case !g.letsIn(req.requester.ticket.Serial, req.Round):
 		frames = wire.Append(frames, g.waiting(req.Round))
 	case g.announcement(req.Round) != nil:
 		frames = append(frames, g.announcement(req.Round)...)
@@ -147,16 +149,19 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 func (g *Gateway) sendAccepted(out *outbox, to *requester, round uint64) {
 	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: millis(g.askAfter(round))})
 	frames = g.appendSuccessor(frames, to, round, round)
-	if g.overload.letsIn(to.ticket.Serial, round+1) {
+	if g.letsIn(to.ticket.Serial, round+1) {
 		frames = append(frames, g.announcement(round+1)...)
+	} else {
+		frames = wire.Append(frames, wire.Waiting{Round: round + 1, State: wire.Busy})
 	}
 	out.sendWithTicket(to, frames)
 }
 
-// waiting says "busy" only in place of "slow", since the other states matter more to a client.
+// waiting says "busy" in place of any other state. Those follow from timeouts, which on a busy gateway
+// may show only its own delays, and they make clients give up the connections on which they are owed outcomes.
 func (g *Gateway) waiting(round uint64) wire.Waiting {
 	state := wire.State(g.state.Load())
-	if state == wire.Slow && g.overload.isBusy() {
+	if g.overload.isBusy() {
 		state = wire.Busy
 	}
 	return wire.Waiting{Round: round, State: state}

@@ -65,6 +65,7 @@ func (g *Gateway) accept(l net.Listener) error {
 			sleep.For(g.ctx, 100*time.Millisecond)
 		default:
 			g.startStream(raw)
+			g.giveWay()
 		}
 	}
 	return nil
@@ -162,7 +163,7 @@ func (s *stream) greet(prefix ticket.Prefix) bool {
 	// Closed rounds are left out. Their keys linger in a stall, and would tell the
 	// client that its clock is ahead.
 	for round := open; round <= open+2; round++ {
-		if g.overload.letsIn(contents.Serial, round) {
+		if g.letsIn(contents.Serial, round) {
 			frames = append(frames, g.announcement(round)...)
 		}
 	}

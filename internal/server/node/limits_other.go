@@ -2,6 +2,8 @@
 
 package node
 
+import "time"
+
 import "errors"
 
 func forbidCoreDumps() error { return errors.New("servers run on Unix systems only") }
@@ -9,3 +11,6 @@ func forbidCoreDumps() error { return errors.New("servers run on Unix systems on
 func openFileLimit() int { return 1024 }
 
 func diskFree(string) (int64, bool) { return 0, false }
+
+// processorTime is not known on this system.
+func processorTime() time.Duration { return 0 }

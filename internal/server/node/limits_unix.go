@@ -2,7 +2,10 @@
 
 package node
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // forbidCoreDumps keeps a crash from writing round secrets to disk.
 func forbidCoreDumps() error { return syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}) }
@@ -22,4 +25,11 @@ func diskFree(dir string) (int64, bool) {
 		return 0, false
 	}
 	return int64(fs.Bavail) * int64(fs.Bsize), true
+}
+
+// processorTime returns how much the process has used.
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -170,16 +170,17 @@ func (s server) runGateway(stop context.Context) error {
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
 		Net: s.cfg.Net, Relay: position, TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
-		Sync:       s.follower.Sync,
-		Sockets:    sockets,
-		Writes:     int(s.cfg.PaceWrites),
-		Datagrams:  int(s.cfg.PaceDatagrams),
-		Self:       s.cfg.ID,
-		Disk:       durable.Dir(s.cfg.Data),
-		BoardRoom:  int64(s.cfg.BoardMiB) << 20,
-		BoardRate:  int(s.cfg.BoardMbit) * 1_000_000 / 8,
-		Stop:       stop.Done(),
-		MaxConns:   files - reserve,
-		Handshakes: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
+		Sync:          s.follower.Sync,
+		Sockets:       sockets,
+		Writes:        int(s.cfg.PaceWrites),
+		Datagrams:     int(s.cfg.PaceDatagrams),
+		Self:          s.cfg.ID,
+		Disk:          durable.Dir(s.cfg.Data),
+		BoardRoom:     int64(s.cfg.BoardMiB) << 20,
+		BoardRate:     int(s.cfg.BoardMbit) * 1_000_000 / 8,
+		ProcessorTime: processorTime,
+		Stop:          stop.Done(),
+		MaxConns:      files - reserve,
+		Handshakes:    min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
 	}, s.listener)
 }

@@ -28,6 +28,13 @@ type Conn interface {
 	Age() time.Duration
 }
 
+// A Pace is called after each of a poller's passes, with how many readers that woke, and whether more may
+// have input. It waits until the next pass is due, and returns the most readers to wake then, from 1 to MaxPass.
+type Pace func(woken int, more bool) (limit int)
+
+// MaxPass is the most readers that a poller wakes together.
+const MaxPass = 1024
+
 const (
 	// maxUnsent is how much the kernel holds for a peer that does not read, before writes wait.
 	maxUnsent = 8 << 10

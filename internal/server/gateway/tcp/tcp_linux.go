@@ -15,7 +15,7 @@ import (
 
 // A Poller wakes the readers of batched connections. It is safe for concurrent use.
 type Poller struct {
-	pause  func()
+	pace   Pace
 	epoll  func() (int, error) // starts the polling goroutine at its first call
 	closed atomic.Bool
 
@@ -23,9 +23,9 @@ type Poller struct {
 	readers map[int32]chan struct{} // by descriptor
 }
 
-// NewPoller returns a Poller that calls pause whenever it has found all the input there is.
-func NewPoller(pause func()) *Poller {
-	p := &Poller{pause: pause, readers: map[int32]chan struct{}{}}
+// NewPoller returns a Poller that calls pace after each pass.
+func NewPoller(pace Pace) *Poller {
+	p := &Poller{pace: pace, readers: map[int32]chan struct{}{}}
 	p.epoll = sync.OnceValues(func() (int, error) {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err == nil {
@@ -45,7 +45,7 @@ const idleAfter = time.Second
 
 func (p *Poller) run(epoll int) {
 	defer unix.Close(epoll)
-	events := make([]unix.EpollEvent, 1024)
+	events := make([]unix.EpollEvent, MaxPass)
 	var lastInput time.Time
 	for !p.closed.Load() {
 		n, _ := instant(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&events[0]), len(events), 0)
@@ -62,9 +62,7 @@ func (p *Poller) run(epoll int) {
 		}
 		p.mu.Unlock()
 
-		if n < len(events) {
-			p.pause()
-		}
+		events = events[:p.pace(max(n, 0), n == len(events))]
 	}
 }
 
@@ -197,7 +195,7 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	if c.ready == nil {
 		return c.Conn.Read(b)
 	}
-	for {
+	for expired := false; ; {
 		err = net.ErrClosed
 		c.control(func(fd int) { n, err = instant(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b), 0) })
 		if n == 0 && err == nil {
@@ -205,6 +203,9 @@ func (c *conn) Read(b []byte) (n int, err error) {
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			return max(n, 0), err
+		}
+		if expired {
+			return 0, os.ErrDeadlineExceeded
 		}
 
 		c.timer.Stop()
@@ -214,7 +215,7 @@ func (c *conn) Read(b []byte) (n int, err error) {
 		select {
 		case <-c.ready:
 		case <-c.timer.C:
-			return 0, os.ErrDeadlineExceeded
+			expired = true // but the poller may be behind, and input be waiting
 		}
 	}
 }

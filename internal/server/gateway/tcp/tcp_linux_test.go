@@ -24,7 +24,10 @@ func eachMode(t *testing.T, test func(t *testing.T, c Conn, peer net.Conn)) {
 			defer peer.Close()
 			peer.SetDeadline(time.Now().Add(time.Minute))
 
-			p := NewPoller(func() { time.Sleep(time.Millisecond) })
+			p := NewPoller(func(int, bool) int {
+				time.Sleep(time.Millisecond)
+				return MaxPass
+			})
 			defer p.Close()
 			c := p.Wrap(nt.Must(l.AcceptTCP()))
 			defer c.Close()
@@ -164,4 +167,32 @@ func TestAPeerThatHasHungUpIsNoticedBeforeAnyRead(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A gateway closes a connection whose read times out. That must not be because its own poller is behind.
+func TestAReadDoesNotTimeOutWhileInputWaitsForThePoller(t *testing.T) {
+	l := nt.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer l.Close()
+	peer := nt.Must(net.Dial("tcp", l.Addr().String()))
+	defer peer.Close()
+
+	stuck := make(chan struct{})
+	p := NewPoller(func(int, bool) int {
+		close(stuck)
+		<-t.Context().Done()
+		return MaxPass
+	})
+	defer p.Close()
+	c := p.Wrap(nt.Must(l.AcceptTCP()))
+	defer c.Close()
+	c.Batch()
+	peer.Write([]byte{1})
+	<-stuck
+	c.Read(make([]byte, 1))
+
+	c.SetReadDeadline(time.Now().Add(2 * time.Second))
+	time.AfterFunc(50*time.Millisecond, func() { peer.Write([]byte{2}) })
+	if _, err := c.Read(make([]byte, 1)); err != nil {
+		t.Error(err)
+	}
 }

@@ -11,7 +11,7 @@ import (
 type Poller struct{}
 
 // NewPoller returns a Poller.
-func NewPoller(func()) *Poller { return new(Poller) }
+func NewPoller(Pace) *Poller { return new(Poller) }
 
 // Close does nothing.
 func (*Poller) Close() {}
