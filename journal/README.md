@@ -228,7 +228,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 60 | [A served desk stayed up and offline after a wipe and a restore](bug-60-served-desk-after-a-wipe.md) | fixed |
 | 61 | [`doctor` crashed without a network configuration](bug-61-doctor-without-network.md) | fixed |
 | 62 | [A killed `operator enrol` stopped the renewal of the whole position](bug-62-killed-enrol.md) | fixed |
-| 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | the procedure is corrected |
+| 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | fixed |
 | 64 | [A leader that could not send large packets stopped the ledger for 15 s](bug-64-leader-loses-large-packets.md) | fixed |
 | 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | **open** |
 | 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | **open in part** |

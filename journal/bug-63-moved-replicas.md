@@ -2,12 +2,17 @@
 
 **How it showed.** Over time, every replica of a position got a new address. A worker then lost its data folder, and waited "for a majority of the replicas" for good.
 
-**Cause.** The procedure. A node stores later editions in its data folder. Without that it has only the `network.toml` of its enrolment, and it may call only the replicas listed there.
+**Cause.** A node stores later editions in its data folder. Without that it has only the `network.toml` of its enrolment, and it called only the replicas listed there.
 
-**Fix.** The steps for moving a replica now include copying `network.toml` to every node of the position. `doctor` warns if a node's file has an old address for any replica, and fails if it has for all.
+**A first fix** was only a manual step: copy `network.toml` to every node after a move, with a warning in `doctor`. Both remain as a precaution.
 
-The node does not update that file itself, because its folder of keys is read-only in every deployment. It does not ask other nodes either, because a node that may have missed revocations must trust as few peers as it can.
+**Fix.** A node that is still stale after 10 s reads the newest edition from a gateway's greeting, as any client does. It tries one gateway every 10 s (`configsync.askGateways`).
+It sends nothing and shows no certificate, it takes only an edition that all three roots have signed, and it stays stale until a majority of its replicas has answered. So a corrupt or revoked gateway can only withhold the edition.
 
-**Test.** `e2e.TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved`, which now takes that step because the guide says so, and runs `doctor` before and after it.
+Asking other servers would not work, because the certificate in the node's folder has long expired, and only its own replicas hold the renewal. Nor can the node update its file, because its folder of keys is read-only in every deployment.
 
-**Cost.** One more manual step for each move. If it is left out every time, the node still fails to join, until the file is copied.
+**Tests.** `e2e.TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved`, which copies no file before the worker has joined, and `configsync.TestAStaleNodeTakesOnlyASignedEditionFromAGateway`.
+
+**Cost.** A node that starts while its position has no majority makes one handshake with a gateway every 10 s.
+
+**Limit.** If every replica and every gateway in the node's file has moved, it knows no address that could help, and needs a newer file, as a client would.

@@ -19,7 +19,7 @@ import (
 
 // An operator has moved each of its replicas to a new machine, one at a time, as docs/operating.md
 // says. A worker that ran throughout then loses its disk. The guide promises that it catches up.
-// Until the operator has copied the new network.toml to it, doctor must say so.
+// It must do so although nobody has copied the new network.toml to it, of which doctor warns.
 func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	const position = 2
@@ -46,11 +46,6 @@ func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) 
 		return caughtUp(worker)
 	}
 
-	warned := func() bool {
-		out, _ := server(t, worker.Dir, "doctor node.toml")
-		return strings.Contains(out, "has an old address")
-	}
-
 	for k, id := range c.Net.All(position, netconf.Replica) {
 		if k == c.Net.Replicas(position)-1 {
 			must(loseDisk()) // it works while one replica is where it was
@@ -65,21 +60,28 @@ func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) 
 		must(err)
 		must(caughtUp(moved))
 		time.Sleep(time.Until(c.Net.Deadline(from)))
-
-		if !warned() {
-			t.Error("doctor does not warn that the worker's file has a replica's old address")
-		}
-		readGuide(t, "**Replacing a replica's machine.**").says("copy the new `network.toml` into the folder of every node of your position")
-		for _, n := range c.Position(position) {
-			must(n.InstallFile(filepath.Join(c.Operators[position-1].Dir, operator.NetworkFile), operator.NetworkFile))
-		}
-		if warned() {
-			t.Error("doctor still warns after the copy")
-		}
 	}
 
 	must(caughtUp(worker))
 	if err := loseDisk(); err != nil {
 		t.Errorf("a minute after its start with an empty data folder: %v", err)
+	}
+
+	// doctor reads the edition from the data folder, where the worker stores it within a second.
+	(&fixture{t: t}).within(10*time.Second, "the worker has stored the newest edition", func() bool {
+		stored, err := netconf.Load(filepath.Join(worker.Data(), operator.NetworkFile))
+		return err == nil && stored.Newest().Edition == c.Net.Newest().Edition
+	})
+	warned := func() bool {
+		out, _ := server(t, worker.Dir, "doctor node.toml")
+		return strings.Contains(out, "has an old address")
+	}
+	if !warned() {
+		t.Error("doctor does not warn that the worker's file has a replica's old address")
+	}
+	readGuide(t, "**Replacing a replica's machine.**").says("copy the new `network.toml` into the folder of every node of your position")
+	must(worker.InstallFile(filepath.Join(c.Operators[position-1].Dir, operator.NetworkFile), operator.NetworkFile))
+	if warned() {
+		t.Error("doctor still warns after the copy")
 	}
 }

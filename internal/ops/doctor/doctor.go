@@ -153,7 +153,7 @@ func (r *Report) replicasInFile(n *config.Node) {
 		}
 	}
 	if moved > 0 {
-		r.add("network", grade(true, moved == len(replicas)), "copy the newest network.toml over it, or this node may never join after it loses its data folder",
+		r.add("network", Warn, "copy the newest network.toml over it, or this node may need a gateway in that file to join after it loses its data folder",
 			"%s has an old address for %d of the %d replicas", n.Network, moved, len(replicas))
 	}
 }

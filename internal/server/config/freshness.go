@@ -47,7 +47,8 @@ func (n *Node) IgnoreStaleness() { n.freshness.stale.Store(false) }
 func (n *Node) Stale() bool { return n.freshness.stale.Load() }
 
 // MayDial reports whether the node may connect to a peer. While it is stale, it may
-// connect only to the replicas that can bring it up to date.
+// connect only to the replicas that can bring it up to date. Package configsync also reads the
+// gateways' public greeting then, as an anonymous client.
 func (n *Node) MayDial(to netconf.ID) bool {
 	return !n.Stale() || (to.Position == n.ID.Position && to.Role == netconf.Replica)
 }

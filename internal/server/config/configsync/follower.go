@@ -6,7 +6,7 @@
 // replicas brings a digest of what they hold, and the node fetches an update if its own digest
 // differs. Replicas also ask the replicas of other positions each second. Only a position's own
 // operator pushes anything, so each node controls its own load. Renewals stay within
-// their position.
+// their position. A node that cannot find its replicas asks the gateways for the newest edition.
 //
 // This package only moves updates. Package config decides whether a node is stale.
 package configsync
@@ -77,6 +77,8 @@ func (f *Follower) CatchUp(ctx context.Context) {
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	wg.Go(func() { f.askGateways(ctx) })
+
 	self := f.node.ID
 	for position := 1; position <= onion.Positions; position++ {
 		if self.Role != netconf.Replica || position == self.Position {
