@@ -166,7 +166,8 @@ func (o *Operator) checkEntries(inv Inventory) (ids []netconf.ID, err error) {
 	return ids, nil
 }
 
-// checkRemoval refuses to remove a node until everything that it stores has expired since it was drained.
+// checkRemoval refuses to remove a node until its rounds are over and its boards have expired.
+// Replies can outlast both: see ConfirmRemovals.
 func checkRemoval(n *netconf.Network, id netconf.ID, now time.Time) error {
 	needed := n.RoundAt(now) - 1
 	wait := "a round"

@@ -1,6 +1,7 @@
 package servercmd
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -109,8 +110,11 @@ func (operatorPartCommand) Help() string {
 		"No node is affected until all three operators have signed an edition with the new part.", "part")
 }
 
-func (c operatorPartCommand) Run() error {
+func (c operatorPartCommand) Run(ctx context.Context) error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		if err := o.ConfirmRemovals(ctx, time.Now()); err != nil {
+			return cli.Answer{}, err
+		}
 		changes, err := o.WritePart(time.Now())
 		part := filepath.Join(o.Dir, operator.PartFile(o.Position))
 		text := strings.Join(append(changes, "Wrote "+part+". Draft an edition, or send that file to whoever does."), "\n")

@@ -45,7 +45,7 @@ func (operatorDraftCommand) Help() string {
 		"draft edition2.toml --noise 400000 --from 90000")
 }
 
-func (c operatorDraftCommand) Run() error {
+func (c operatorDraftCommand) Run(ctx context.Context) error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
 		var parts []operator.Part
 		for _, path := range c.Part {
@@ -57,6 +57,9 @@ func (c operatorDraftCommand) Run() error {
 		}
 		terms := operator.Terms{Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Begin: c.Begin.Time, From: c.From, Expires: c.Expires.Time, Edition: c.Edition}
 		d, err := o.Draft(terms, parts, time.Now())
+		if err == nil {
+			err = o.ConfirmRemovals(ctx, time.Now())
+		}
 		if err != nil {
 			return cli.Answer{}, err
 		}
@@ -92,7 +95,7 @@ type operatorSignCommand struct {
 }
 
 func (operatorSignCommand) Help() string {
-	return examples("It needs the root key, and no network. It refuses noise under your floor, a part of yours that is not as you wrote it, "+
+	return examples("It needs the root key, and no network unless you remove a worker and have not run part. It refuses noise under your floor, a part of yours that is not as you wrote it, "+
 		"a changed past, a beginning that is too soon or over 90 days away, an expiry over two years away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
 }
 
@@ -104,6 +107,9 @@ func (c operatorSignCommand) Run(ctx context.Context) error {
 			return cli.Answer{}, err
 		}
 		r, err := o.Review(d, time.Now())
+		if err == nil {
+			err = o.ConfirmRemovals(ctx, time.Now())
+		}
 		if err != nil {
 			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
 		}
