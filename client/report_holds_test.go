@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// Promise: "A client sends nothing while it handles a reply, even if it is provoked"
+// (docs/promises.md), if Report takes under a twentieth of a period.
+//
+// A gateway keeps one outcome back, so that the next 24 results wait behind it. It lets that
+// outcome go 5 s before an upload. All 25 are then ready, and each takes a sixth of
+// what is allowed, so they do not fit in one hold.
+func TestABacklogOfReportsKeepsClearOfTraffic(t *testing.T) {
+	onBothTransports(t, func(t *testing.T, datagrams bool) {
+		bubble.Test(t, func(t *testing.T) {
+			const withheld, released = 2, 27
+			const takes = gw.Period / 20 / 6
+			w := gw.New(t, 1)
+			p := &processor{t: t, w: w}
+			reports := 0
+			line, err := New(Config{
+				Network: &Network{w.Net}, Store: new(memoryStore), Dial: p.dial, Listen: p.listen, TLSOnly: !datagrams,
+				Report: func(Result) {
+					reports++
+					p.mu.Lock()
+					p.tasks = append(p.tasks, span{time.Now(), time.Now().Add(takes)})
+					p.mu.Unlock()
+					time.Sleep(takes)
+				},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			line.phase = 0
+
+			w.Takes = func(round uint64) (time.Duration, bool) {
+				if round == withheld {
+					return line.sendAt(released).Sub(w.Net.Deadline(round)) - 5*time.Second, false
+				}
+				return gw.Latency, false
+			}
+			ctx, cancel := context.WithDeadline(t.Context(), w.Net.Opens(released+30))
+			defer cancel()
+			line.Run(ctx)
+
+			if uploads := len(gw.Seen[wire.Upload](w)); uploads < released || reports < released {
+				t.Fatalf("only %d uploads and %d results", uploads, reports)
+			}
+			p.check()
+		})
+	})
+}
