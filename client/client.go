@@ -112,7 +112,8 @@ type Config struct {
 	//
 	// Rounds that have come only by a clock that the gateways dispute get no result. A line that
 	// is offline counts the rounds from the last keys that it got. If it has got none since it started,
-	// or the machine has slept since, it reports its missed rounds only when keys come again.
+	// or the machine has slept since, it reports its missed rounds only when keys come again. A missed
+	// round is stored before it is reported, so that no later run sends in it.
 	//
 	// A line stops its traffic about twice a round, and starts Report only at the beginning of such
 	// a pause. So slow work on a backlog of results is spread over the next rounds.
@@ -229,6 +230,7 @@ func New(cfg Config) (*Line, error) {
 		net:     n,
 		phase:   timing.Phase,
 		state:   s,
+		stored:  s.givenUp(),
 		giveUp:  map[uint64]context.CancelFunc{},
 		changed: make(chan struct{}, 1),
 		held:    make(chan struct{}),

@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -190,10 +191,7 @@ func TestAClockThatJumpsAheadInAnOutageGivesNoRoundTwoResults(t *testing.T) {
 }
 
 // The same, but the run with the fast clock ends in a crash, and so does not save its state.
-func TestBugACrashAfterAFastClockGivesNoRoundTwoResults(t *testing.T) {
-	if knownbug.Fails(t, `round \d+ was reported as "missed", and later as "idle"`) {
-		return
-	}
+func TestACrashAfterAFastClockGivesNoRoundTwoResults(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(24 * time.Hour)
 		w := gw.New(t, 1)
@@ -221,4 +219,75 @@ func TestBugACrashAfterAFastClockGivesNoRoundTwoResults(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A clock that is a little fast still gets keys, so the line stores onions, which are refused as early.
+// Whenever that run crashes, the next one, with the right clock, must not send an onion that was reported as missed.
+func TestACrashNeverResumesAnOnionThatWasReportedMissed(t *testing.T) {
+	step := effort.Pick(6*time.Second, time.Second)
+	for _, fast := range []time.Duration{gw.Period * 3 / 4, gw.Period} {
+		for after := time.Duration(0); after < gw.Period; after += step {
+			bubble.Test(t, func(t *testing.T) {
+				time.Sleep(24 * time.Hour)
+				w := gw.New(t, 1)
+				w.Script = func(c *gw.Conn, f wire.Frame) bool {
+					upload, ok := f.(wire.Upload)
+					open := w.Net.RoundAt(time.Now())
+					if ok && upload.Round > open {
+						c.Send(wire.Refused{Round: upload.Round, Reason: wire.Early, Open: open})
+					}
+					return ok && upload.Round > open
+				}
+				u := newUser(t, w, nil)
+				crash := w.Net.Deadline(4).Add(after)
+				u.store.around = func(land func()) error {
+					if time.Now().Before(crash) {
+						land()
+					}
+					return nil
+				}
+				gatewayRunLine(u, gatewayFastClock(w, fast), crash)
+				u.store.around = nil
+				gatewayRunLine(u, &Network{w.Net}, w.Net.Deadline(9).Add(5*time.Second))
+
+				kept := gatewayFirstResults(u)
+				for _, r := range u.results {
+					if kept[r.Round] != r.Outcome || kept[4] != Missed || kept[9] != Idle {
+						t.Fatalf("with the clock %v fast and a crash %v into a round, the results are %v", fast, after, gatewayOutcomes(u))
+					}
+				}
+			})
+		}
+	}
+}
+
+// A missed round waits for the store, and must then still be reported at the beginning of a hold.
+func TestAMissedRoundIsReportedInAHoldHoweverSlowTheDisk(t *testing.T) {
+	for _, takes := range []time.Duration{0, time.Second, 2900 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			w := gw.New(t, 1)
+			store := &memoryStore{around: func(land func()) error {
+				time.Sleep(takes)
+				land()
+				return nil
+			}}
+			var line *Line
+			var rounds []uint64
+			line = nt.Must(New(Config{Network: &Network{w.Net}, Store: store, Dial: w.Dial, Report: func(r Result) {
+				rounds = append(rounds, r.Round)
+				if !line.holdJustBegun() {
+					t.Errorf("with saves of %v, round %d was reported outside a hold", takes, r.Round)
+				}
+			}}))
+			time.AfterFunc(time.Until(w.Net.Deadline(3).Add(5*time.Second)), func() { w.Set(0, gw.Down) })
+			time.AfterFunc(time.Until(w.Net.Deadline(7)), func() { w.Set(0, gw.Up) })
+			ctx, cancel := context.WithDeadline(t.Context(), w.Net.Deadline(10).Add(5*time.Second))
+			defer cancel()
+			line.Run(ctx)
+
+			if want := []uint64{2, 3, 4, 5, 6, 7, 8, 9, 10}; !slices.Equal(rounds, want) {
+				t.Errorf("with saves of %v, the rounds %v were reported", takes, rounds)
+			}
+		})
+	}
 }

@@ -52,8 +52,13 @@ type Line struct {
 	changed    chan struct{} // wakes the goroutine that calls Report
 	held       chan struct{} // wakes it if it is waiting for a hold; it has no buffer
 
+	saving sync.Mutex // held across a write, so that an older state never replaces a newer one
+
 	mu    sync.Mutex
 	state *state
+	// stored lists the missed rounds that the store is known to have as given up. No other is reported,
+	// because after a crash, and with a clock that has been set back, the line could still send in it.
+	stored []uint64
 	// giveUp ends the wait for a pending round's outcome.
 	giveUp map[uint64]context.CancelFunc
 }
@@ -174,13 +179,12 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		return nil // the round may be still to come, and would then get a second result
 	}
 	if route == nil {
-		l.update(func(s *state) { // so that it is reported during the hold
+		l.update(func(s *state) {
 			s.add(missed)
 			s.confirm(reached)
 		})
-		return nil
+		return l.saveMissed()
 	}
-	l.confirmBefore(round)
 	composed := l.startCompose(round)
 	l.sleepUntil(ctx, l.buildAt(round))
 	if ctx.Err() != nil {
@@ -210,7 +214,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 			s.add(missed)
 			s.confirm(round)
 		})
-		return nil
+		return nil // the next round's save lets it be reported
 	}
 
 	e, err := build(route, m, l.cfg.Rand)
@@ -256,17 +260,6 @@ func (l *Line) reached(signed uint64) uint64 {
 		return 0
 	}
 	return counted + 1 // a round's keys may come just too late
-}
-
-// confirmBefore releases the results that a round's keys have confirmed. It wakes the goroutine that
-// calls Report only if there are any.
-func (l *Line) confirmBefore(round uint64) {
-	l.mu.Lock()
-	waiting := slices.ContainsFunc(l.state.entries, l.state.unconfirmed)
-	l.mu.Unlock()
-	if waiting {
-		l.update(func(s *state) { s.confirm(round - 1) })
-	}
 }
 
 // route returns a round's keys, or nil if they have not come when Compose is due. Waiting for
@@ -405,7 +398,9 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 
 	// A failure at the deadline comes from a timer, so its hold counts from the deadline.
 	deadline := l.net.Deadline(e.Round)
-	if late := time.Since(deadline); err != nil && late >= 0 && late < l.net.Period/200 {
+	late := time.Since(deadline)
+	atDeadline := err != nil && late >= 0 && late < l.net.Period/200
+	if atDeadline {
 		l.holdFrom(deadline)
 	}
 	l.awaitUpload(running)
@@ -420,6 +415,12 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 		done.Outcome = Missed
 	}
 	l.update(func(s *state) { s.finish(done) })
+
+	// A gateway must not choose the time of a write, so a later failure waits for the next round's save.
+	// That one also stops the line if the store has failed.
+	if atDeadline {
+		l.saveMissed()
+	}
 }
 
 // awaitUpload returns once a result can be handled without delaying anything that is sent.
@@ -494,15 +495,18 @@ func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 
 // report hands results to the application, oldest first. A result that it was waiting for has just
 // started a hold. One that had to wait behind another is a backlog, whose hold may be long over.
+// So is a missed round, which had to wait for the store.
 func (l *Line) report(ctx context.Context) {
 	oldest := func() (Result, bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return l.state.oldest()
+		r, ok := l.state.oldest()
+		return r, ok && !(r.Outcome == Missed && l.unstored(r.Round))
 	}
 
 	for backlog := true; ctx.Err() == nil; {
-		if _, ok := oldest(); !ok {
+		next, ok := oldest()
+		if !ok {
 			select {
 			case <-l.changed:
 			case <-ctx.Done():
@@ -511,6 +515,7 @@ func (l *Line) report(ctx context.Context) {
 			continue
 		}
 
+		backlog = backlog || next.Outcome == Missed
 		if l.cfg.AwaitQuiet != nil {
 			l.cfg.AwaitQuiet(ctx)
 		} else if backlog && !l.awaitHold(ctx) {
@@ -549,14 +554,37 @@ func (l *Line) update(change func(*state)) {
 	}
 }
 
-// save writes the state. Only Run's own goroutine calls it, once a round, so the application's
-// activity never keeps the disk busy when an onion must be stored.
+// save writes the state, and so lets its missed rounds be reported. It is called only at fixed times
+// in a round, so the application's activity never keeps the disk busy when an onion must be stored.
 func (l *Line) save() error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
 	l.mu.Lock()
 	data := l.state.encode()
+	givenUp := l.state.givenUp()
 	l.mu.Unlock()
-	return saveState(l.cfg.Store, data)
+
+	if err := saveState(l.cfg.Store, data); err != nil {
+		return err
+	}
+	l.update(func(*state) { l.stored = givenUp })
+	return nil
 }
+
+// saveMissed saves the state if a missed round is waiting for that. Which rounds are missed depends
+// only on the network and the clock.
+func (l *Line) saveMissed() error {
+	l.mu.Lock()
+	waiting := slices.ContainsFunc(l.state.givenUp(), l.unstored)
+	l.mu.Unlock()
+	if !waiting {
+		return nil
+	}
+	return l.save()
+}
+
+// unstored reports whether a missed round is still waiting for a save. The caller must hold l.mu.
+func (l *Line) unstored(round uint64) bool { return !slices.Contains(l.stored, round) }
 
 // sleepUntil reports whether the wall clock reached t. Timers stop while a laptop sleeps, so
 // it checks the clock every few seconds. The clock can also be set back, so it gives up after

@@ -185,7 +185,7 @@ func (s *state) add(e entry) {
 // is held back, because that round could still get an onion, and a second result.
 func (s *state) unconfirmed(e entry) bool { return e.Outcome == Missed && e.Round > s.Spent }
 
-// confirm lets the missed rounds up to this one be reported, and so gives them up for good. The wall
+// confirm gives up the missed rounds up to this one for good, so that they can be stored and reported. The wall
 // clock alone must not choose the round, or one that was a year fast would silence the line for a year.
 func (s *state) confirm(round uint64) {
 	for _, e := range s.entries {
@@ -193,6 +193,16 @@ func (s *state) confirm(round uint64) {
 			s.Spent = e.Round
 		}
 	}
+}
+
+// givenUp lists the missed rounds that are confirmed.
+func (s *state) givenUp() (rounds []uint64) {
+	for _, e := range s.entries {
+		if e.Outcome == Missed && !s.unconfirmed(e) {
+			rounds = append(rounds, e.Round)
+		}
+	}
+	return rounds
 }
 
 // finish replaces a pending round's entry with its result.

@@ -194,7 +194,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | **open in part** |
 | 28 | [A correct clock was called wrong after a pause](bug-28-right-clock-called-wrong.md) | fixed |
 | 29 | [A wrong clock that stopped messages was not reported](bug-29-wrong-clock-not-reported.md) | fixed |
-| 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | **open in part** |
+| 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | fixed |
 | 31 | [A line that started with a fast clock discarded a reply](bug-31-fast-clock-discards-reply.md) | fixed |
 | 32 | [Two corrupt operators could make a client show more noise than its rounds had](bug-32-noise-shown.md) | fixed |
 | 33 | [Gateways that fell behind collapsed, and stayed so](bug-33-overload.md) | **open in part** |

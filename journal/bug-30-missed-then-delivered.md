@@ -17,7 +17,11 @@ The tests are `client.TestAClockThatWasFastOfflineGivesNoRoundTwoResults`, `clie
 That has a cost. A line that starts offline, or wakes offline, reports nothing until keys come; its status still says that it is offline. It keeps `Backlog` such results, and counts the others as dropped, for which a messenger that is knocking may count up to three knocks that it did not send ([bug 45](bug-45-uncounted-boxes.md)).
 After a clock that was a few rounds fast, a line may sit out up to four rounds. The state's format is unchanged.
 
-**Left.** A missed round causes no write, so a crash forgets that it was spent. If the line restarts before that round's upload is due by the true time, the round can still get a second result. That is at most four rounds, and the first result has Talked false.
-`client.TestBugACrashAfterAFastClockGivesNoRoundTwoResults` shows it, as an expected failure.
+**A crash.** A missed round caused no write, so a crash forgot that it was spent, and up to four rounds could still get a second result. And an onion that a slightly fast clock had sent too early
+was reported as missed while the store still had it as pending, so a restart with the right clock sent it again. Now one rule covers both: Missed is reported only once the store has it.
+A round without keys is stored when `Compose` would have been due, and a failed onion at its deadline. Any other waits for the next of the line's writes. The report then waits for the beginning of a hold.
+The tests are `client.TestACrashAfterAFastClockGivesNoRoundTwoResults`, `TestACrashNeverResumesAnOnionThatWasReportedMissed` and `TestAMissedRoundIsReportedInAHoldHoweverSlowTheDisk`.
+
+That costs one write for each missed round, at a fixed time. Which rounds are missed depends only on the network and the clock. If the write takes over 150 ms, a direct user of `client` gets the result up to a period later.
 
 **What failed.** Reporting no round that is later than the signed keys: a line with a right clock then gave no result for the rounds of an outage, and `TestOfflineAndBack` and `TestALineWhoseKeysAreLateMissesTheRound` failed.
