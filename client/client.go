@@ -116,7 +116,8 @@ type Config struct {
 	// round is stored before it is reported, so that no later run sends in it.
 	//
 	// A line stops its traffic about twice a round, and starts Report only at the beginning of such
-	// a pause. So slow work on a backlog of results is spread over the next rounds.
+	// a pause. So slow work on a backlog of results is spread over the next rounds. Only after a
+	// Report that has outlasted its pause and run into another does the next one start at once.
 	Report func(Result)
 	// AwaitQuiet is for a program that has pauses of its own, in which Dial and Listen pass no
 	// traffic. It must return when one begins, or when ctx ends. The line then calls it before each

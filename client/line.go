@@ -504,6 +504,7 @@ func (l *Line) report(ctx context.Context) {
 		return r, ok && !(r.Outcome == Missed && l.unstored(r.Round))
 	}
 
+	overran := false
 	for backlog := true; ctx.Err() == nil; {
 		next, ok := oldest()
 		if !ok {
@@ -512,21 +513,33 @@ func (l *Line) report(ctx context.Context) {
 			case <-ctx.Done():
 			}
 			backlog = false
+			overran = false
 			continue
 		}
 
 		backlog = backlog || next.Outcome == Missed
 		if l.cfg.AwaitQuiet != nil {
 			l.cfg.AwaitQuiet(ctx)
-		} else if backlog && !l.awaitHold(ctx) {
+		} else if backlog && !overran && !l.awaitHold(ctx) {
 			return
 		}
+		began := time.Now()
 		if r, ok := oldest(); ok { // the wait may have been long enough to drop the first one
 			l.cfg.Report(r)
 			l.update(func(s *state) { s.reported(r) })
 		}
 		backlog = true
+		overran = l.ranIntoNextHold(began)
 	}
+}
+
+// ranIntoNextHold reports whether a Report that began at the given time has outlasted a whole hold, and
+// the beginning of a later one. No hold can hide such a Report. The next one takes that later hold's
+// turn at once, or a program that is this slow would get one result a round and never catch up.
+func (l *Line) ranIntoNextHold(began time.Time) bool {
+	length := l.net.Period / 20
+	latestBegan := time.Now().Add(l.holdLeft() - length)
+	return latestBegan.Sub(began) > length
 }
 
 // awaitHold waits for the beginning of a hold, and reports whether that came before ctx ended. It

@@ -56,3 +56,41 @@ func TestABacklogOfReportsKeepsClearOfTraffic(t *testing.T) {
 		})
 	})
 }
+
+// A Report that takes much of a period runs through some of the line's holds. It must still catch up
+// with a backlog, as long as it is quicker than the rounds.
+func TestASlowReportCatchesUp(t *testing.T) {
+	for _, takes := range []time.Duration{10 * time.Second, 20 * time.Second} {
+		for _, phase := range []uint16{0, 1 << 15, 1<<16 - 1} {
+			bubble.Test(t, func(t *testing.T) {
+				const withheld, released, last = 2, 10, 35
+				w := gw.New(t, 1)
+				w.Takes = func(round uint64) (time.Duration, bool) {
+					if round == withheld {
+						return (released - withheld) * gw.Period, false
+					}
+					return gw.Latency, false
+				}
+				var reported uint64
+				line, err := New(Config{
+					Network: &Network{w.Net}, Store: new(memoryStore), Dial: w.Dial,
+					Report: func(r Result) {
+						reported = r.Round
+						time.Sleep(takes)
+					},
+				})
+				if err != nil {
+					t.Fatal(err)
+				}
+				line.phase = phase
+				ctx, cancel := context.WithDeadline(t.Context(), w.Net.Deadline(last).Add(gw.Period/4))
+				defer cancel()
+				line.Run(ctx)
+
+				if reported != last {
+					t.Errorf("a Report of %v, at phase %d, is still %d rounds behind", takes, phase, last-reported)
+				}
+			})
+		}
+	}
+}

@@ -25,4 +25,7 @@ Starting a hold for each `Report` is no cure, because the wire would then depend
 
 **Test.** `client.TestABacklogOfReportsKeepsClearOfTraffic`.
 
-**Cost.** A program whose `Report` takes over 150 ms catches up by only one result a round. A review found that one which always takes 10 s may stay behind, though it loses no result. After a restart, stored results come with the line's first hold, up to two periods later.
+**Cost.** A program whose `Report` takes over 150 ms catches up by only one result a round. After a restart, stored results come with the line's first hold, up to two periods later.
+
+**A very slow program.** One whose `Report` always took 10 s ran through the beginning of every second hold, and so never caught up. After a `Report` that has outlasted a whole hold and run into another, the next one now starts at once.
+Such a program has already worked while the line was sending. Nothing changes for one that keeps to a twentieth of a period, or for the messenger. `client.TestASlowReportCatchesUp` shows it.
