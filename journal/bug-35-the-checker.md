@@ -12,3 +12,6 @@
 Three cases of `TestWhatIsNoViolation` had a sender who never learnt its outcome. They are now `TestAnOnionInDoubtMayHaveBeenInOrOut`, which demands *never told* for that sender, and nothing else.
 
 **Cost.** An outcome takes 16 more bytes in the record, so a record must be judged by the build that wrote it. A run fails if it ends in a stall that began between a commit and its replies, since those could not be checked.
+
+**The library's word.** The checker then believed the client library when it called a refusal final, so a library that gave up wrongly passed. Now that excuses a missing outcome only if the record shows that the library
+had uploaded the onion exactly once, and that the same gateway had then refused it over TLS. Uploads that the generator adds, and refusals in datagrams, are marked for this. `check.TestAFinalRefusalMustShowOnTheWire` shows it.

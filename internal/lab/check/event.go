@@ -19,7 +19,7 @@ type Event struct {
 	Kind    Kind
 	Status  wire.Status // Outcome only
 	Reason  wire.Reason // Refused: the one given. Built: the one that the protocol demands, if any
-	Marks   Marks       // Built; and Raw on an Outcome
+	Marks   Marks       // Built; Raw on an Uploaded, a Refused or an Outcome; Datagram on a Refused
 	Gateway uint16      // or any other number that tells a client's connections apart
 	Client  uint32
 	At      int64 // Unix nanoseconds
@@ -72,7 +72,7 @@ const (
 	MaybeCopied                   // another client may send the same bytes, so a reply does not prove that these were taken
 	Knock                         // its mailbox is the board
 	Datagram                      // it is sent by datagram, so no refusal is final
-	Raw                           // the Outcome came to a request that bypassed the client library
+	Raw                           // the request, or the one that was answered, bypassed the client library
 )
 
 // A Digest stands for a body.

@@ -32,6 +32,31 @@ type client struct {
 	full                                           bool // a gateway refused it as full
 	rejected                                       bool // the client library told the application that a refusal was final
 	owedToApplication                              bool // the client library received an outcome
+
+	own ownUploads
+}
+
+// ownUploads is what the wire shows of the uploads that the client library made itself. It lets the
+// checker judge a refusal without believing the library.
+type ownUploads struct {
+	count    uint16
+	gateway  uint16 // of the latest
+	refused  bool   // that gateway has since refused the client over TLS
+	rejected bool   // the library called a refusal final, and by then the wire had shown that it was
+}
+
+func (u *ownUploads) note(e Event) {
+	switch {
+	case e.Marks&Raw != 0:
+	case e.Kind == Uploaded:
+		u.count++
+		u.gateway = e.Gateway
+		u.refused = false
+	case e.Kind == Refused && e.Marks&Datagram == 0 && e.Gateway == u.gateway:
+		u.refused = true
+	case e.Kind == Rejected:
+		u.rejected = u.refused && u.count == 1
+	}
 }
 
 // finallyRefused reports whether the client may conclude that its onion is in no round.
@@ -44,14 +69,14 @@ func (s *client) finallyRefused() bool {
 // mustBeTold reports whether the sender of an onion that was not accepted still needs an outcome, to
 // know whether the onion was in its round. A hostile client is owed one only if it asked.
 func (s *client) mustBeTold() bool {
-	knows := s.finallyRefused() || (s.rejected && s.uploads == 1) || s.demanded != 0
+	knows := s.finallyRefused() || (s.own.rejected && s.uploads == 1) || s.demanded != 0
 	return s.uploads > 0 && !knows && (s.marks&Hostile == 0 || s.claims > 0)
 }
 
 // undelivered reports whether the client library kept an outcome from its application. One that follows
 // a final refusal is no news to the application, unless it is a reply.
 func (s *client) undelivered() bool {
-	known := s.rejected && s.status != wire.Replied
+	known := s.own.rejected && s.status != wire.Replied
 	return s.handed != 0 && s.owedToApplication && s.deliveries == 0 && !known
 }
 
@@ -80,6 +105,7 @@ func (c *checker) read(round uint64, record Record) error {
 			return fmt.Errorf("round %d of the record names client %d, of %d", round, e.Client, len(c.clients))
 		}
 		s := &c.clients[e.Client]
+		s.own.note(e)
 		switch s.id = e.Client; e.Kind {
 		case Built:
 			if s.built {

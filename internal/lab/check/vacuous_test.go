@@ -98,6 +98,45 @@ func TestOnlyAFinalRefusalExcusesAnUndeliveredOutcome(t *testing.T) {
 	}
 }
 
+// The client library is under test, so its word that a refusal is final excuses nothing by itself.
+func TestAFinalRefusalMustShowOnTheWire(t *testing.T) {
+	uploaded := Event{Kind: Uploaded, Client: alone}
+	claimed := Event{Kind: Claimed, Client: alone}
+	refused := Event{Kind: Refused, Client: alone, Reason: wire.Late}
+	rejected := Event{Kind: Rejected, Client: alone}
+	for _, tc := range []struct {
+		name   string
+		marks  Marks
+		events []Event
+		final  bool
+	}{
+		{"refused over TLS", 0, []Event{claimed, refused, rejected}, true},
+		{"refused over TLS, while datagrams were blocked", Datagram, []Event{refused, rejected}, true},
+		{"never refused", 0, []Event{rejected}, false},
+		{"refused only afterwards", 0, []Event{rejected, claimed, refused}, false},
+		{"refused by datagram", Datagram, []Event{{Kind: Refused, Client: alone, Marks: Datagram}, rejected}, false},
+		{"refused by another gateway", 0, []Event{claimed, {Kind: Refused, Client: alone, Gateway: 9}, rejected}, false},
+		{"refused for one upload of two", 0, []Event{uploaded, refused, rejected}, false},
+	} {
+		for _, kind := range []ViolationKind{NeverTold, Undelivered} {
+			s := correctRun()
+			s.drop(alone, Accepted)
+			s.tell(alone, wire.NotIncluded, empty)
+			if kind == NeverTold {
+				s.drop(alone, Outcome)
+			}
+			s.event(alone, Built).Marks = tc.marks
+			s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)})
+			s.add(2, tc.events...)
+			want := map[ViolationKind]int{}
+			if !tc.final {
+				want[kind] = 1
+			}
+			expect(t, tc.name, run, s, want)
+		}
+	}
+}
+
 func TestACopyThatCannotBeOpenedIsComparedAsItCame(t *testing.T) {
 	for name, sealed := range map[string]Digest{"the same bytes": {1}, "other bytes": {2}} {
 		s := correctRun()

@@ -249,7 +249,11 @@ func (l *loop) receiveFrame(c *client, from *core.Source, gateway int, f wire.Fr
 		}
 		c.told.add(announce.Keys.Round)
 	}
-	event := l.g.recorder.saw(int(c.number), gateway, f, at)
+	var marks check.Marks
+	if !from.Stream {
+		marks = check.Datagram
+	}
+	event := l.g.recorder.sawMarked(int(c.number), gateway, f, at, marks)
 
 	done := c.machine.Receive(at, from, f)
 	switch f := f.(type) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -99,10 +100,10 @@ func (l *loop) scheduleRetries(c *client, p pendingOnion, first core.Action, req
 			case group.RetryElsewhere:
 				l.sendRaw(c, l.pool.nth(rand.Int()), rawStream+k, first.Round, wire.Append(nil, upload))
 			case first.Kind == core.Send:
-				l.g.recorder.saw(int(c.number), first.Gateway, upload, time.Now())
+				l.g.recorder.sawMarked(int(c.number), first.Gateway, upload, time.Now(), check.Raw)
 				l.transmit(c, l.socketOf(c), first.Gateway, repeat)
 			case conn.current():
-				l.g.recorder.saw(int(c.number), first.Gateway, upload, time.Now())
+				l.g.recorder.sawMarked(int(c.number), first.Gateway, upload, time.Now(), check.Raw)
 				conn.write(repeat)
 			}
 		})

@@ -97,6 +97,15 @@ func (r *recorder) quote(client int) quote {
 // saw records a frame that a client is about to write, or has read. It returns the event, which
 // is zero for a frame that the checker does not need.
 func (r *recorder) saw(client, stream int, f wire.Frame, at time.Time) check.Event {
+	return r.sawMarked(client, stream, f, at, 0)
+}
+
+// sawMarked is like saw. Its marks go on an Upload or a Refused, to say that it bypassed the client
+// library, or came by datagram.
+func (r *recorder) sawMarked(client, stream int, f wire.Frame, at time.Time, marks check.Marks) check.Event {
+	if stream >= rawStream {
+		marks |= check.Raw
+	}
 	if client < r.numbers.regular {
 		r.milestones.saw(f)
 	}
@@ -105,13 +114,13 @@ func (r *recorder) saw(client, stream int, f wire.Frame, at time.Time) check.Eve
 	var e check.Event
 	switch f := f.(type) {
 	case wire.Upload:
-		round, e = f.Round, check.Event{Kind: check.Uploaded}
+		round, e = f.Round, check.Event{Kind: check.Uploaded, Marks: marks}
 	case wire.Claim:
 		round, e = f.Round, check.Event{Kind: check.Claimed}
 	case wire.Accepted:
 		round, e = f.Round, check.Event{Kind: check.Accepted}
 	case wire.Refused:
-		round, e = f.Round, check.Event{Kind: check.Refused, Reason: f.Reason}
+		round, e = f.Round, check.Event{Kind: check.Refused, Reason: f.Reason, Marks: marks}
 	case wire.Waiting:
 		if f.State != wire.Stalled {
 			return e
