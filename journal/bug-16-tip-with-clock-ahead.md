@@ -13,4 +13,4 @@ The card's record is deleted only with the contact, so no write shows when the k
 **Cost.** A source can knock again for 30 days instead of 32. Each knock stores about 50 KB more, unless the card is under three days old. Choosing again costs one ML-KEM encapsulation, once, and only after a wrong clock. The store's format is not raised.
 
 **Left.** If the card's record is missing, because an earlier version wrote the tip or the disk was full, the first outcome fails the tip, and the user is told that nothing was sent and what to do (`messenger.TestATipWrittenWithTheClockWeeksAheadIsReportedAsNotSent`).
-Two copies of a store that each encrypt the tip again make different pieces. A desk that gets some of each calls the tip damaged, and it then arrives as the conversation's first message.
+Two copies of a store that each encrypt the tip again make different pieces. A desk that gets some of each calls the tip damaged, and it then arrives as the conversation's first message (`messenger.TestATipThatTwoCopiesEncryptedAgainIsNotLost`).

@@ -2,6 +2,7 @@ package messenger
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -49,6 +50,41 @@ func TestATipWithAWrongDateReachesTheDesk(t *testing.T) {
 				if c := source.sees(toDesk); c.Tip.State != TipPosted || c.Knocks != cost.Knocks || c.Problem != "" {
 					b.Errorf("the tip is %q after %d of %d knocks, with the problem %q", c.Tip.State, c.Knocks, cost.Knocks, c.Problem)
 				}
+			})
+		})
+	}
+}
+
+// A store is copied before the clock is set, and each copy encrypts the tip again. The first posts some
+// pieces, and the second the rest. They give no text together, but the tip must still arrive, and once.
+func TestATipThatTwoCopiesEncryptedAgainIsNotLost(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	for _, pieces := range []int{1, 10} {
+		t.Run(fmt.Sprint(pieces, " pieces from the first"), func(t *testing.T) {
+			withFixtureOver(t, false, func(b fixture) {
+				desk, first := b.create(Options{Desk: "Desk"}), b.create(Options{})
+				card := must(desk.Card())
+				time.Sleep(4 * day)
+				first.clockError.Store(int64(30 * day))
+				toDesk := must(first.KnockWithTip("", card, shortTip))
+				check(first.Close())
+				dir := b.TempDir()
+				check(os.CopyFS(dir, os.DirFS(first.dir)))
+
+				desk.start()
+				first = b.open(first.dir).start()
+				b.until("some pieces are posted", func() bool { return first.sees(toDesk).Tip.Pieces >= pieces })
+				check(first.Close())
+				second := b.open(dir).start()
+				b.until("the copy has posted it", func() bool { return second.tipState(toDesk) == TipPosted })
+				b.rounds(2)
+
+				requests := desk.requests()
+				if len(requests) != 1 || desk.sees(requests[0]).Tip.State != TipDamaged {
+					b.Fatalf("the desk has %+v", desk.Contacts())
+				}
+				check(desk.Accept(requests[0], ""))
+				b.meetAfterTip(desk, second, requests[0], toDesk, shortTip)
 			})
 		})
 	}
