@@ -191,7 +191,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 24 | [A page that heard nothing went on saying "Connected"](bug-24-silent-server.md) | fixed |
 | 25 | [A restored store called a delivered message cancelled, and omitted a warning](bug-25-restored-store.md) | fixed |
 | 26 | [A deleted tip came back as a new message](bug-26-deleted-tip.md) | fixed |
-| 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | **open in part** |
+| 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | fixed |
 | 28 | [A correct clock was called wrong after a pause](bug-28-right-clock-called-wrong.md) | fixed |
 | 29 | [A wrong clock that stopped messages was not reported](bug-29-wrong-clock-not-reported.md) | fixed |
 | 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | fixed |

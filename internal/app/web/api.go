@@ -7,7 +7,7 @@ package web
 //	                                                         and brief shortens the last message of the other contacts
 //	GET    api/card                                          {"card","fingerprint"}
 //	GET    api/drafts                                        {ID: text}
-//	POST   api/drafts/ID               {"text"}              {"rounds"} that it would take to send
+//	POST   api/drafts/ID               {"text","copy"}       {"rounds"} that it would take to send, and the draft's {"revision"}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
@@ -29,7 +29,7 @@ package web
 //
 //	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional; "draft" is as for send
 //	POST   api/tipcost                 {"text"}              TipCost
-//	POST   api/drafts/tip              {"text"}              {"tip"}, a TipCost, or {"refusal"}
+//	POST   api/drafts/tip              {"text","copy"}       {"tip"}, a TipCost, and {"revision"}; or {"refusal"}
 //	POST   api/contacts/ID/knock
 //	POST   api/lines                   {"lines"}
 //	POST   api/journalists/add         {"name"}              {"token"}
@@ -87,6 +87,7 @@ type Request struct {
 	Card       string `json:"card,omitempty"`
 	Text       string `json:"text,omitempty"`
 	Draft      bool   `json:"draft,omitempty"` // Text is the final form of the user's draft
+	Copy       bool   `json:"copy,omitempty"`  // Text is a draft as the page loaded it, so it is not saved again
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
@@ -158,7 +159,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/send": func(r Request) (any, error) {
 			number, err := m.SendAs(r.journalist, r.id, r.Text)
 			if err == nil && r.Draft {
-				a.drafts.put(draftKey{r.journalist, r.id}, "")
+				a.drafts.markSent(draftKey{r.journalist, r.id}, r.Text)
 			}
 			return map[string]uint64{"number": number}, err
 		},
@@ -223,7 +224,7 @@ func (a *api) knock(r Request) (any, error) {
 	}
 	id, err := a.m.KnockWithTip(r.Name, card, r.Text)
 	if err == nil && r.Draft {
-		a.drafts.put(draftKey{contact: tipDraft}, "")
+		a.drafts.markSent(draftKey{contact: tipDraft}, r.Text)
 	}
 	return a.made(id, err)
 }

@@ -20,7 +20,24 @@ const tipDraft = "tip"
 // the disk.
 type drafts struct {
 	mu    sync.Mutex
-	texts map[draftKey]string
+	texts map[draftKey]draft
+	saves uint64 // numbers the revisions
+
+	sent map[draftKey]SentDrafts
+	wake chan struct{} // closed when a draft is sent
+}
+
+type draft struct {
+	text     string
+	revision uint64
+}
+
+// SentDrafts tells a user's other tabs that a conversation's draft has been sent. It says nothing
+// of the text, because it outlasts a disappearing message.
+type SentDrafts struct {
+	Count uint64 `json:"count"`
+	// Revision is that of the saved draft whose text was sent last, or zero if another text was sent.
+	Revision uint64 `json:"revision"`
 }
 
 type draftKey struct {
@@ -35,10 +52,10 @@ func (a *api) saveDraft(r Request) (any, error) {
 	if len(r.Text) > maxDraft {
 		return nil, messenger.ErrTooLong
 	}
-	a.drafts.put(draftKey{r.journalist, r.id}, r.Text)
+	revision := a.drafts.put(draftKey{r.journalist, r.id}, r)
 
 	rounds, _ := a.m.Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
-	return map[string]int{"rounds": rounds}, nil
+	return map[string]any{"rounds": rounds, "revision": revision}, nil
 }
 
 // saveTip keeps the draft of a tip, which has no contact yet, and answers with what it would cost.
@@ -46,25 +63,78 @@ func (a *api) saveTip(r Request) (any, error) {
 	if len(r.Text) > maxDraft {
 		return nil, messenger.ErrTipTooLong
 	}
-	a.drafts.put(draftKey{contact: tipDraft}, r.Text)
+	revision := a.drafts.put(draftKey{contact: tipDraft}, r)
 
 	cost, err := a.m.TipCost(r.Text)
 	if err != nil {
 		return map[string]string{"refusal": err.Error()}, nil
 	}
-	return map[string]messenger.TipCost{"tip": cost}, nil
+	return map[string]any{"tip": cost, "revision": revision}, nil
 }
 
-func (d *drafts) put(key draftKey, text string) {
+// put saves a request's text, and returns its revision. It saves no copy of an earlier draft, which
+// another tab may have changed or sent since.
+func (d *drafts) put(key draftKey, r Request) (revision uint64) {
+	if r.Copy {
+		return 0
+	}
+
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.texts == nil {
-		d.texts = map[draftKey]string{}
+		d.texts = map[draftKey]draft{}
 	}
-	d.texts[key] = text
-	if text == "" {
+	d.saves++
+	if d.texts[key].text != r.Text {
+		d.texts[key] = draft{r.Text, d.saves}
+	}
+	if r.Text == "" {
 		delete(d.texts, key)
 	}
+	return d.texts[key].revision
+}
+
+// markSent drops a draft whose final form has been sent.
+func (d *drafts) markSent(key draftKey, text string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	sent := SentDrafts{Count: d.sent[key].Count + 1}
+	if d.texts[key].text == text {
+		sent.Revision = d.texts[key].revision
+	}
+	delete(d.texts, key)
+
+	if d.sent == nil {
+		d.sent = map[draftKey]SentDrafts{}
+	}
+	d.sent[key] = sent
+	if d.wake != nil {
+		close(d.wake)
+		d.wake = nil
+	}
+}
+
+// nextSent returns a channel that is closed when a draft is sent.
+func (d *drafts) nextSent() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.wake == nil {
+		d.wake = make(chan struct{})
+	}
+	return d.wake
+}
+
+// sentBy returns which drafts one user has sent.
+func (d *drafts) sentBy(journalist string) map[messenger.ID]SentDrafts {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	own := map[messenger.ID]SentDrafts{}
+	for key, sent := range d.sent {
+		if key.journalist == journalist {
+			own[key.contact] = sent
+		}
+	}
+	return own
 }
 
 // of returns one user's drafts.
@@ -72,9 +142,9 @@ func (d *drafts) of(journalist string) map[messenger.ID]string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	own := map[messenger.ID]string{}
-	for key, text := range d.texts {
+	for key, draft := range d.texts {
 		if key.journalist == journalist {
-			own[key.contact] = text
+			own[key.contact] = draft.text
 		}
 	}
 	return own
@@ -104,5 +174,6 @@ func (d *drafts) dropContact(contact messenger.ID) {
 func (d *drafts) drop(unwanted func(draftKey) bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.texts, func(key draftKey, _ string) bool { return unwanted(key) })
+	maps.DeleteFunc(d.texts, func(key draftKey, _ draft) bool { return unwanted(key) })
+	maps.DeleteFunc(d.sent, func(key draftKey, _ SentDrafts) bool { return unwanted(key) })
 }

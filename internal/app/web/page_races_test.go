@@ -16,7 +16,6 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -335,11 +334,8 @@ func TestASentMessageDoesNotComeBackAsADraft(t *testing.T) {
 }
 
 // Two tabs show one draft, and the first sends it. It must leave the second tab's composer too.
-func TestBugASentDraftLeavesASecondTab(t *testing.T) {
-	chromium := browser(t) // before the mark, which takes a skip for a failure
-	if knownbug.Fails(t, "the second tab still has the sent message in its composer") {
-		return
-	}
+func TestASentDraftLeavesASecondTab(t *testing.T) {
+	chromium := browser(t)
 	const text = "I have the logs"
 	_, network := newNetwork(t, "")
 	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
@@ -355,6 +351,44 @@ func TestBugASentDraftLeavesASecondTab(t *testing.T) {
 	if !edgeWithin(3*time.Second, func() bool { return second.holds("!document.querySelector('#composer textarea').value") }) {
 		t.Error("the second tab still has the sent message in its composer, ready to be sent twice")
 	}
+}
+
+// A send in one tab must take its own text from the other, and nothing else that the user has typed there.
+func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
+	const composer = "#composer textarea"
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	owner := caller{t, server.URL()}
+	awaitSaved := func(text string) {
+		t.Helper()
+		if !edgeWithin(patience, func() bool { return strings.Contains(owner.expect(200, "GET", "drafts", Request{}), text) }) {
+			t.Fatalf("the server has no draft %q", text)
+		}
+	}
+	first := newTab(t, chromium, server.URL())
+	first.invite("Maya Okafor")
+	first.fill(composer, "I have the logs")
+	awaitSaved("I have the logs")
+
+	// The tab in which the text was typed is not the one that sends it.
+	second := newTab(t, chromium, server.URL())
+	second.until("document.querySelector(%q).value === 'I have the logs'", composer)
+	edgeEnter(second)
+	first.until("!document.querySelector(%q).value", composer)
+	second.until("!document.querySelector(%q).value && !document.querySelector('#composer').ariaBusy", composer)
+
+	first.fill(composer, "Meet me at noon")
+	awaitSaved("Meet me at noon")
+	second.fill(composer, "Meet me at noon, and bring the key")
+	awaitSaved("bring the key")
+	edgeEnter(first)
+	second.until("document.querySelectorAll('.mine .text').length === 2")
+	time.Sleep(time.Second)
+	if !second.holds("document.querySelector('#composer textarea').value === 'Meet me at noon, and bring the key'") {
+		t.Error("a send in the first tab took what was typed in the second")
+	}
+	awaitSaved("bring the key")
 }
 
 // The answer to "Make invitation" is slow. The user closes the dialog, and writes to Jonas meanwhile.

@@ -46,6 +46,8 @@ type State struct {
 	// Found has, for each contact with a message that holds the text searched for, an excerpt
 	// of the newest such message.
 	Found map[messenger.ID]string `json:"found"`
+	// Sent has the conversations in which this user has sent a draft, from any tab.
+	Sent map[messenger.ID]SentDrafts `json:"sent,omitempty"`
 
 	Version string `json:"version"` // a digest of the rest
 }
@@ -64,11 +66,14 @@ func (a *api) watchChanges(w http.ResponseWriter, r *http.Request) {
 	limit := time.After(longestWatch)
 	for r.Context().Err() == nil {
 		changed := a.m.Changed()
+		sent := a.drafts.nextSent()
 		s := a.state(r)
 		if s.Version == r.FormValue("seen") {
 			select {
 			case <-changed:
 				time.Sleep(watchGap)
+				continue
+			case <-sent:
 				continue
 			case <-r.Context().Done():
 				continue
@@ -164,6 +169,7 @@ func (a *api) state(r *http.Request) State {
 		Period:      a.m.Network().Period(),
 		Messages:    append([]messenger.Message{}, a.m.Messages(open)...),
 		Writing:     a.drafts.otherAuthors(userOf(r).journalist, open),
+		Sent:        a.drafts.sentBy(userOf(r).journalist),
 	}
 	s.Found = a.search(s.Contacts, r.FormValue("find"))
 	for _, c := range s.Contacts {

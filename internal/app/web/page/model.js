@@ -9,6 +9,7 @@ export const model = {
   setup: null, // from api/setup
   state: null, // from api/state, while the store is open and unlocked
   drafts: new Map(), // by conversation
+  copies: new Set(), // the conversations whose drafts came from the server, and have not been changed in this tab
   costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
   loaded: "", // the conversation that state.messages belongs to
@@ -62,7 +63,7 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), costs: new Map(), open: "", loaded: "", query: "", unsent: [] });
+  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), costs: new Map(), open: "", loaded: "", query: "", unsent: [] });
 }
 
 // end stops the page and empties it, as after a wipe or a revocation.
@@ -153,12 +154,40 @@ function inTurn(action) {
 export const sendDraft = (id, path, body) => inTurn(async () => {
   const answer = await post(path, { ...body, draft: true });
   const draft = model.drafts.get(id) ?? "";
-  if (draft) keepDraft(id, draft.startsWith(body.text) ? draft.slice(body.text.length) : draft);
+  const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
+  forgetDraft(id);
+  if (rest) keepDraft(id, rest);
   return answer;
 });
 
+function forgetDraft(id) {
+  model.drafts.delete(id);
+  model.copies.delete(id);
+  model.costs.delete(id);
+}
+
+const dropListeners = [];
+
+// onDraftDropped has a field told when another tab has sent its draft.
+export const onDraftDropped = listener => dropListeners.push(listener);
+
+// settleDraft follows a send, which may have been another tab's. It drops a draft that was only loaded
+// here, or whose very text was sent. Any other is the user's own work, and the send took it off the server.
+function settleDraft(id, sent) {
+  const text = model.drafts.get(id);
+  if (!text) return;
+  const saved = model.costs.get(id);
+  const wasSent = sent.revision > 0 && saved?.revision === sent.revision && saved.text === text;
+  if (!wasSent && !model.copies.has(id)) return void keepDraft(id, text);
+
+  forgetDraft(id);
+  for (const listener of dropListeners) listener(id, text);
+  draw();
+}
+
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
+  if (text !== model.drafts.get(id)) model.copies.delete(id);
   model.drafts.set(id, text);
   unsaved.add(id);
   if (saving) return;
@@ -186,10 +215,16 @@ export function lock() {
 export const unlock = passphrase => inTurn(() => post("unlock", { passphrase }));
 
 async function saveDraft(id, text) {
-  const cost = await send(`drafts/${encodeURIComponent(id)}`, { text }).catch(() => null); // the text is still in its field
+  const copy = model.copies.has(id);
+  const cost = await send(`drafts/${encodeURIComponent(id)}`, { text, copy }).catch(() => null); // the text is still in its field
   if (!cost || !model.state) return;
   model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
   draw();
+}
+
+async function loadDrafts(signal) {
+  model.drafts = new Map(Object.entries(await call("drafts", { signal })));
+  model.copies = new Set(model.drafts.keys());
 }
 
 async function refresh(signal) {
@@ -199,13 +234,17 @@ async function refresh(signal) {
     if (!model.setup.open) return forget();
   }
   if (!model.state) {
-    model.drafts = new Map(Object.entries(await call("drafts", { signal })));
+    await loadDrafts(signal);
     model.open ||= [...model.drafts.keys()].find(id => id !== "tip") ?? "";
     seen = "";
   }
   const open = model.open;
   const state = await call("state?" + new URLSearchParams({ open, find: model.query, seen, brief: 1 }), { signal });
+  if (!model.state && state.sent) await loadDrafts(signal); // one may have been sent since they were loaded
   signal.throwIfAborted();
+  for (const [id, sent] of Object.entries(state.sent ?? {})) {
+    if (model.state && sent.count !== model.state.sent?.[id]?.count) inTurn(() => settleDraft(id, sent));
+  }
   model.state = state;
   model.loaded = open;
   seen = state.version;

@@ -2,7 +2,7 @@
 
 import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
 import { t } from "./language.js";
-import { current, keepDraft, model, sendDraft, tell } from "./model.js";
+import { current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const composer = $("#composer");
@@ -165,6 +165,12 @@ function drawCost() {
 field.addEventListener("input", () => {
   fit();
   keepDraft(shown, field.value);
+});
+
+onDraftDropped((id, text) => {
+  if (id !== shown || field.value !== text) return;
+  field.value = "";
+  fit();
 });
 
 for (const type of ["pointerdown", "keydown"]) {

@@ -3,7 +3,7 @@
 
 import { $, complain, put } from "./dom.js";
 import { locale, t } from "./language.js";
-import { keepDraft, model, post, prefer, send, sendDraft } from "./model.js";
+import { keepDraft, model, onDraftDropped, post, prefer, send, sendDraft } from "./model.js";
 import * as words from "./words.js";
 
 const tipDraft = "tip"; // the key of the tip among the drafts
@@ -112,4 +112,8 @@ $("#knock [name=file]").addEventListener("change", async ({ target }) => {
 textField.addEventListener("input", () => {
   complain(textField.form, "");
   keepDraft(tipDraft, textField.value);
+});
+
+onDraftDropped((id, text) => {
+  if (id === tipDraft && textField.value === text) textField.value = "";
 });
