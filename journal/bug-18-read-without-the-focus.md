@@ -11,4 +11,7 @@ when the text is first shown. A journalist's page, which marks nothing until the
 
 **Cost.** A journalist needs one click to read a disappearing message that arrives in an open conversation.
 
+**A message between two readings.** The server read the contacts and then the messages. One that arrived in between was not counted as unread, so the page did not withhold it. The state now leaves out
+messages that are newer than their contact's entry, and the next state has them. `web.TestAStateHoldsNoMessageThatIsNewerThanItsContact` shows it.
+
 **What remains.** A page cannot tell that its user has walked away from a window that has the focus. There the message is shown, and its lifetime runs.

@@ -171,6 +171,7 @@ func (a *api) state(r *http.Request) State {
 		Writing:     a.drafts.otherAuthors(userOf(r).journalist, open),
 		Sent:        a.drafts.sentBy(userOf(r).journalist),
 	}
+	s.Messages = slices.DeleteFunc(s.Messages, newerThan(s.Contacts, open))
 	s.Found = a.search(s.Contacts, r.FormValue("find"))
 	for _, c := range s.Contacts {
 		if r.FormValue("brief") != "" && c.ID != open && c.Last != nil {
@@ -182,6 +183,18 @@ func (a *api) state(r *http.Request) State {
 	json.NewEncoder(digest).Encode(s)
 	s.Version = hex.EncodeToString(digest.Sum(nil)[:12])
 	return s
+}
+
+// newerThan matches the messages that have come since a contact's entry was read. They wait for the
+// next state, because the page withholds a disappearing message only if the entry counts it as unread.
+func newerThan(contacts []messenger.Contact, id messenger.ID) func(messenger.Message) bool {
+	var last uint64
+	for _, c := range contacts {
+		if c.ID == id && c.Last != nil {
+			last = c.Last.Number
+		}
+	}
+	return func(m messenger.Message) bool { return m.Number > last }
 }
 
 // search looks through the stored messages, ignoring case. It leaves out a disappearing message that
