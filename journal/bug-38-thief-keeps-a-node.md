@@ -6,7 +6,7 @@
 
 **Fix.** No message can reach a node that is surrounded, so the operator has to be told.
 
-- `revoke --old-issuers` renews every certificate, and puts the revocation inside it as an X.509 extension. A node applies it before it presents that certificate.
+- `revoke --old-issuers` renews every certificate, and puts the revocation inside it as an X.509 extension. A node applies it, and [stores it](bug-75-revocation-confirmed-before-it-was-stored.md), before it presents that certificate.
 - The command then makes a handshake with every node of the replicas' newest edition, gateways included, and fails with the name of each that does not present it.
   Only nodes that the folder has revoked are left out, and the command lists them.
 - `rekey` and `enrol` put the revocation into `signing.pem`, and a replica applies it before it uses a key from that file. That covers a replica that later loses its disk.

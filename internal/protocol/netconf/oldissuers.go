@@ -6,7 +6,7 @@ package netconf
 // So the root's revocation of the old issuers also travels inside every node certificate that is
 // issued after it. That has three effects:
 //
-//   - A node applies the revocation before it presents such a certificate.
+//   - A node applies and stores the revocation before it presents such a certificate.
 //   - So the operator can tell from a handshake whether a node has it. That works for gateways too.
 //   - Any server learns of it from one handshake with such a node, even one that the thief has revoked.
 //

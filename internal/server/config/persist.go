@@ -56,6 +56,8 @@ func (n *Node) persist(all bool) error {
 	}
 	n.files.Lock()
 	defer n.files.Unlock()
+	waiting := n.unstoredRenewal() // read first, so that the files below include it
+	all = all || waiting != nil
 	revoked, err := toml.Marshal(revokedFile{n.Net.Revocations()})
 	if err != nil {
 		return err
@@ -74,6 +76,9 @@ func (n *Node) persist(all bool) error {
 			return err
 		}
 		n.lastSeen[path] = text
+	}
+	if waiting != nil {
+		n.presentStored(waiting)
 	}
 	return nil
 }
@@ -136,7 +141,7 @@ func (n *Node) loadRenewals(text []byte) (intact bool, err error) {
 	for line := range bytes.FieldsSeq(text) {
 		var chain netconf.Bytes
 		if chain.UnmarshalText(line) == nil {
-			n.AdoptRenewal(chain)
+			n.adoptRenewal(chain, true)
 		}
 	}
 	return true, nil

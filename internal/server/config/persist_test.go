@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,5 +64,47 @@ func TestANodeDoesNotStartOverAFileThatItCannotRead(t *testing.T) {
 		if _, err := f.load(); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("with an unreadable %s: %v", name, err)
 		}
+	}
+}
+
+// The operator takes a certificate that carries a revocation as proof that the node has it for good.
+func TestANodePresentsARevocationOnlyOnceItIsStored(t *testing.T) {
+	for name, diskFails := range map[string]bool{"a sound disk": false, "a failing disk": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFolder(t, netconf.Worker)
+			n := nt.Must(f.load())
+			root := f.founders.Authorities[0]
+			stolen := nt.Must(root.Delegate(time.Now(), netconf.IssuerLife))
+			thief := nt.Must(netconf.Chain(nt.Must(stolen.Issue(n.ID, time.Now(), time.Hour))))
+			kept := nt.Must(root.Delegate(time.Now().Add(time.Second), netconf.IssuerLife))
+			old := root.RevokeOldIssuers(kept.Cert, netconf.Generation(kept.Cert))
+			renewal := nt.Must(kept.Renew(n.Certificate().Leaf, time.Now(), time.Hour, old))
+			presents := func(n *Node) bool {
+				_, ok := netconf.Carried(n.Certificate().Leaf)
+				return ok
+			}
+
+			if diskFails {
+				f.check(os.Rename(n.Data, n.Data+".away"))
+				f.put("data", "")
+			}
+			f.check(n.AdoptRenewal(bytes.Join(renewal, nil)))
+			if diskFails {
+				if n.Persist() == nil || presents(n) {
+					t.Error("the node presents a revocation that it could not store")
+				}
+				f.check(os.Remove(n.Data))
+				f.check(os.Rename(n.Data+".away", n.Data))
+				f.check(n.Persist())
+			}
+			if !presents(n) {
+				t.Fatal("the node does not present its new certificate")
+			}
+
+			restarted := nt.Must(f.load())
+			if _, err := restarted.Net.Identify(thief...); err == nil || !presents(restarted) {
+				t.Errorf("after a restart, the thief's certificate gives the error %v; the node presents its new one: %v", err, presents(restarted))
+			}
+		})
 	}
 }

@@ -26,6 +26,8 @@ const MaxRenewals = 1024
 type renewals struct {
 	mu     sync.Mutex                         // also held while the node's own certificate changes
 	chains map[netconf.ID][]*x509.Certificate // each has passed Identify
+	// unstored is the node's own renewal, while that waits for the revocation in it to be stored.
+	unstored []*x509.Certificate
 }
 
 // newer reports whether chain a was issued after chain b. The issuers' generations and dates
@@ -96,7 +98,20 @@ var ErrForged = errors.New("the renewal is not genuine")
 // AdoptRenewal verifies a chain of DER certificates, and keeps it unless a newer one is held
 // for the same node. If it is for this node's own key, new connections present it.
 // It returns an error unless that key is now certified for at least as long as the chain says.
+//
+// The operator takes a certificate that carries a revocation as proof that the node has it for good. So
+// one that brings a new revocation is presented only once that is stored, here or by a later Persist.
 func (n *Node) AdoptRenewal(der []byte) error {
+	waiting := n.unstoredRenewal()
+	err := n.adoptRenewal(der, n.Data == "")
+	if now := n.unstoredRenewal(); now != nil && (waiting == nil || now[0] != waiting[0]) {
+		n.Persist() // if this fails, the next call reports why
+	}
+	return err
+}
+
+// adoptRenewal is AdoptRenewal without any write. If stored is true, the chain need not wait for one.
+func (n *Node) adoptRenewal(der []byte, stored bool) error {
 	chain, err := parseRenewal(der)
 	if err != nil {
 		return err
@@ -135,10 +150,46 @@ func (n *Node) AdoptRenewal(der []byte) error {
 		return fmt.Errorf("%v has a later certificate, with another key or an earlier end; check the operator's clock and issuer", id)
 	}
 
-	if id == n.ID {
+	if id != n.ID {
+		return nil
+	}
+	r.unstored = nil
+	if stored || !n.bringsRevocation(chain) {
 		n.presentIfBetter(chain)
+	} else {
+		r.unstored = chain
 	}
 	return nil
+}
+
+// bringsRevocation reports whether a chain carries a revocation that the node's present certificate does not.
+func (n *Node) bringsRevocation(chain []*x509.Certificate) bool {
+	r, carries := netconf.Carried(chain[0])
+	current, err := netconf.Chain(*n.Certificate())
+	if !carries || err != nil {
+		return carries
+	}
+	presented, _ := netconf.Carried(current[0])
+	return !bytes.Equal(r.Signature, presented.Signature)
+}
+
+func (n *Node) unstoredRenewal() []*x509.Certificate {
+	n.renewals.mu.Lock()
+	defer n.renewals.mu.Unlock()
+	return n.renewals.unstored
+}
+
+// presentStored presents a result of unstoredRenewal, unless another has replaced it meanwhile.
+func (n *Node) presentStored(chain []*x509.Certificate) {
+	r := &n.renewals
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unstored != nil && r.unstored[0] == chain[0] {
+		r.unstored = nil
+		if n.validRenewal(n.ID) != nil {
+			n.presentIfBetter(chain)
+		}
+	}
 }
 
 func (n *Node) presentIfBetter(chain []*x509.Certificate) {
