@@ -240,7 +240,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 70 | [A worker that could not call the other positions slowed every round](bug-70-worker-cut-off-from-other-positions.md) | fixed |
 | 71 | [A desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost](bug-71-reader-waits-for-a-lost-reset.md) | fixed |
 | 72 | [One stolen replica could make another discard its ledger](bug-72-one-replica-names-a-later-ledger.md) | fixed |
-| 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | **open** |
+| 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | fixed |
 | 74 | [A line whose Report was slow dropped messages](bug-74-slow-report-drops-messages.md) | fixed |
 | 75 | [A revocation of old issuers was confirmed before the nodes had stored it](bug-75-revocation-confirmed-before-it-was-stored.md) | fixed |
 

@@ -13,7 +13,7 @@ The signature is not part of the outcome record, because an abort has no record,
 Each page has its own digest, so that a wrong page does not spoil a large download that has passed through several gateways.
 
 A review found two more ways for one stolen gateway to keep boards from a desk.
-- In a flood of knocks, it stalled at each board whose home it was. With three gateways a board then took 77 s, and with five 41 s, so the desk fell behind for good. A reader now avoids, for 120 periods, the gateway that has kept it longest.
+- In a flood of knocks, it stalled at each board whose home it was. With three gateways a board then took 77 s, and with five 41 s, so the desk fell behind for good. A reader now avoids the gateways that have put it behind ([bug 73](bug-73-one-of-two-gateways-slows-a-desk.md)).
 - While hostile readers crowded the other gateways, each large page came from many of them, and the stolen one spoiled every attempt. After a wrong page, a reader now returns to the same gateway for a turn.
 
 **Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with twelve ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
@@ -24,4 +24,4 @@ A gateway makes one more call to the replicas for each round, including each rou
 At first a reader changed gateways every turn even while it kept up, which cost an idle desk a handshake every three minutes. `observer.TestCostOfStayingOnline` caught that. It now does so only once it is a round behind.
 
 **What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board that the other home does not supply at once.
-A reader avoids only one gateway, so for an hour after an honest one was slow, the stolen one can be nearly as slow. With only two gateways, that [can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md).
+If one page takes an honest gateway longer than a turn to send, a stolen one can spoil it every time; a desk that is so slow is losing most boards already.

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -26,7 +28,6 @@ const (
 	readTimeout = 20 * time.Second // for a connection, or for one leaf
 	maxFailures = 4                // in a row, with nothing gained
 	turnPeriods = 5                // see turn
-	shunPeriods = 120              // see slowest
 
 	// A connection that brings fewer bytes a second than this counts as having gained nothing. It
 	// is a fifth of what it takes to keep up with normal boards.
@@ -45,8 +46,9 @@ var (
 //
 // It believes no single gateway. A board, or the news that a round aborted, must match a summary
 // that position 1 has signed, which also limits what the reader holds in memory. An expiry needs
-// several gateways' word, and a gateway that stalls keeps the reader for at most two turns. What the
-// reader sends depends only on the clock and on what the gateways send, for it opens no box.
+// several gateways' word, and a gateway that stalls keeps the reader for at most two turns, and is then
+// avoided (debts.go). What the reader sends depends only on the clock and on what the gateways send,
+// for it opens no box.
 type Reader struct {
 	net  *netconf.Network
 	dial func(ctx context.Context, gateway int) (net.Conn, error)
@@ -54,16 +56,8 @@ type Reader struct {
 	mu     sync.Mutex
 	idle   *link
 	expiry *time.Timer // closes idle
-	// slowest is the longest attempt of the last shunPeriods. Its gateway is used only if there is no
-	// other choice. In a flood of knocks, a stolen one could otherwise stall at each board whose home it is.
-	slowest attempt
-}
 
-// An attempt is one gateway's work on one board.
-type attempt struct {
-	gateway netconf.ID
-	took    time.Duration
-	ended   time.Time
+	debts debts
 }
 
 // A link is a reader's connection.
@@ -75,7 +69,9 @@ type link struct {
 
 // NewReader connects to nothing until Read. dial is as in Config.
 func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
-	return &Reader{net: n, dial: dial}
+	r := &Reader{net: n, dial: dial}
+	r.debts = debts{tolerated: n.Period, limit: n.Period + r.turn(), forgiven: map[netconf.ID]time.Time{}}
+	return r
 }
 
 // turn is how long one connection may work on one board, and for how long it is given late boards.
@@ -93,10 +89,25 @@ func (r *Reader) isLate(in *download) bool {
 type download struct {
 	next    wire.Fetch
 	summary *board.Summary // nil until it has been verified
+	entries []byte         // of the first summary that was verified
 	boxes   []byte         // only those of the pages before next.Page have been checked
-	source  netconf.ID     // the gateway that sent the latest leaf
-	mixed   bool           // another gateway brought part of the page next.Page
 	spoiled bool           // some page has been wrong
+
+	runs     []run // who sent the boxes of the page next.Page
+	suspects []run // the same, for the last copy of that page that was wrong
+
+	// owed is what this download adds to each gateway's debt. A right board takes credit off that,
+	// in proportion to the boxes that each gateway sent, and a wrong page adds penalty.
+	owed    map[netconf.ID]time.Duration
+	credit  time.Duration
+	penalty time.Duration
+}
+
+// A run is consecutive boxes of a page that came from one gateway.
+type run struct {
+	gateway  netconf.ID
+	from, to int               // in bytes
+	digest   [sha256.Size]byte // set only for a suspect
 }
 
 func (in *download) done() bool { return in.summary != nil && int(in.next.Page) == in.summary.Pages() }
@@ -118,19 +129,39 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 		}
 	}
 
-	in := download{next: wire.Fetch{Round: round}}
+	in := download{next: wire.Fetch{Round: round}, owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, penalty: r.turn()}
+	err := r.fetch(ctx, &in)
+	// If no gateway could answer, or the desk is still up to date, nobody has held it back.
+	if (err == nil || err == ErrExpired) && r.isLate(&in) {
+		r.debts.add(in.owed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return in.boxes, nil
+}
+
+// fetch goes from gateway to gateway until a download is done, or has failed too often.
+func (r *Reader) fetch(ctx context.Context, in *download) error {
+	round := in.next.Round
 	choices := r.serving()
 	var s search
 	for most := 0; ; most = max(most, len(in.boxes)) {
 		began := time.Now()
-		gateway, err := r.visit(ctx, choices, &in)
+		gateway, err := r.visit(ctx, r.debts.least(choices, in.owed), in)
+		took := time.Since(began)
+		in.owed[gateway] += took
+
 		switch {
+		case err == nil && in.summary.Size() == 0:
+			in.owed[gateway] -= in.credit
+			return nil
 		case err == nil:
-			return in.boxes, nil
+			return nil
 		case ctx.Err() != nil:
-			return nil, ctx.Err()
+			return ctx.Err()
 		case err == ErrExpired && round < r.net.OldestBoard(time.Now()):
-			return nil, err
+			return err
 		case err == errMixedPage: // this gateway may be the honest one, so it sends the page again
 			choices = []netconf.ID{gateway}
 			continue
@@ -138,7 +169,7 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			s.failures++
 			s.expired = append(without(s.expired, gateway), gateway)
 			err = errUnconfirmed
-		case float64(len(in.boxes)-most) > minRate*time.Since(began).Seconds():
+		case float64(len(in.boxes)-most) > minRate*took.Seconds():
 			s = search{}
 		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
 			s = search{failures: 1} // a crowded gateway ends the connections that are waiting for the round's end
@@ -146,20 +177,22 @@ func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
 			s.failures++
 		}
 
-		if !slices.Contains(s.asked, gateway) {
+		if s.failures > 0 {
 			s.asked = append(s.asked, gateway)
 		}
 		if r.hasExpired(round, s) {
-			return nil, ErrExpired
+			return ErrExpired
 		}
 		if s.failures == maxFailures {
-			return nil, err
+			return err
 		}
 
-		choices = r.nextChoices(round, s, gateway)
 		if err != errUnconfirmed {
-			sleep.For(ctx, core.Backoff(r.net.Period/60, r.net.Period/5, s.failures, rand.Uint64()))
+			pause := core.Backoff(r.net.Period/60, r.net.Period/5, s.failures, rand.Uint64())
+			in.owed[gateway] += pause
+			sleep.For(ctx, pause)
 		}
+		choices = r.nextChoices(in, s, gateway)
 	}
 }
 
@@ -172,15 +205,20 @@ func (r *Reader) hasExpired(round uint64, s search) bool {
 	return len(without(homes, s.expired...)) == 0 && len(s.expired) >= min(len(r.serving()), maxFailures)
 }
 
-// nextChoices lists the gateways of which one is tried after the gateway last has failed.
-func (r *Reader) nextChoices(round uint64, s search, last netconf.ID) []netconf.ID {
+// nextChoices lists the gateways of which one is tried after a connection to the gateway last has ended.
+func (r *Reader) nextChoices(in *download, s search, last netconf.ID) []netconf.ID {
+	serving := r.serving()
+	if s.failures == 0 { // last made progress, so it is better than a gateway with more debt
+		serving = r.debts.least(serving, in.owed)
+	}
+
+	round := in.next.Round
 	// After a flood of knocks, an old board's home gateways may be the only ones that still have it.
 	var homes []netconf.ID
 	if len(s.expired) > 0 || (s.failures > 0 && round+board.Recent < r.net.RoundAt(time.Now())) {
 		homes = board.Homes(r.net.Current(), round)
 	}
 
-	serving := r.serving()
 	for _, choices := range [][]netconf.ID{without(homes, s.asked...), without(serving, s.asked...), without(serving, last)} {
 		if len(choices) > 0 {
 			return choices
@@ -208,12 +246,6 @@ func hungUp(err error) bool {
 // boxes and its turn lasts. If each page came from many crowded gateways, a stolen one could spoil them all.
 func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	began := time.Now()
-	defer func() {
-		if r.isLate(in) {
-			r.noteAttempt(attempt{gateway, time.Since(began), time.Now()})
-		}
-	}()
-
 	had := len(in.boxes)
 	gateway, err = r.try(ctx, choices, in)
 	turn, cancel := context.WithDeadline(ctx, began.Add(r.turn()))
@@ -225,34 +257,12 @@ func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) 
 	return gateway, err
 }
 
-// noteAttempt updates r.slowest. It ignores attempts that leave a desk ample time.
-func (r *Reader) noteAttempt(a attempt) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if a.took > r.net.Period/3 && (a.took >= r.slowest.took || !r.shuns()) {
-		r.slowest = a
-	}
-}
-
-// shuns reports whether r.slowest still counts. The caller holds r.mu.
-func (r *Reader) shuns() bool { return time.Since(r.slowest.ended) < shunPeriods*r.net.Period }
-
-func (r *Reader) withoutSlowest(choices []netconf.ID) []netconf.ID {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(choices) > 1 && r.shuns() {
-		return without(choices, r.slowest.gateway)
-	}
-	return choices
-}
-
 // try continues a download at one of the given gateways, for as long as one connection lasts.
 func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	l := r.swapIdle(nil)
 	if l != nil && r.isLate(in) && time.Since(l.dialed) > r.turn() && len(choices) > 1 {
 		choices = without(choices, l.gateway)
 	}
-	choices = r.withoutSlowest(choices)
 	if l != nil && !slices.Contains(choices, l.gateway) {
 		closeSocketOf(l.Conn)
 		l = nil
@@ -359,7 +369,13 @@ func (in *download) takeSummary(conn io.Reader, n *netconf.Network, f wire.Summa
 		return err
 	}
 
+	// Position 1 may sign a summary again with a new key, but its pages are final.
+	if in.entries != nil && !bytes.Equal(in.entries, summary.Entries) {
+		return errors.New("position 1 signed two different boards for one round")
+	}
+
 	in.summary = &summary
+	in.entries = summary.Entries
 	in.boxes = slices.Grow(in.boxes, int(summary.Size()))
 	return nil
 }
@@ -377,35 +393,72 @@ func (in *download) takeLeaf(conn *link, f wire.Leaf) error {
 		return core.ErrProtocol
 	}
 
-	in.mixed = at.Box > 0 && (in.mixed || in.source != conn.gateway)
-	in.source = conn.gateway
-
 	had := len(in.boxes)
 	arrived, err := io.ReadFull(conn, in.boxes[had:had+int(f.Boxes)*onion.BoxSize])
 	whole := arrived / onion.BoxSize
 	in.boxes = in.boxes[:had+whole*onion.BoxSize]
+	in.noteRun(conn.gateway, int(at.Box)*onion.BoxSize, whole*onion.BoxSize)
 	at.Box += uint32(whole)
 
 	if err != nil || f.Boxes == board.LeafBoxes {
 		return err
 	}
-	return in.endPage()
+	return in.endPage(conn.gateway)
 }
 
-// endPage checks the page that has just arrived, and discards it if it is wrong.
-func (in *download) endPage() error {
+func (in *download) noteRun(gateway netconf.ID, from, size int) {
+	if last := len(in.runs) - 1; last >= 0 && in.runs[last].gateway == gateway {
+		in.runs[last].to += size
+	} else if size > 0 {
+		in.runs = append(in.runs, run{gateway: gateway, from: from, to: from + size})
+	}
+}
+
+// endPage checks the page that a gateway has just ended, and discards it if it is wrong.
+func (in *download) endPage(gateway netconf.ID) error {
 	at := &in.next
 	start := len(in.boxes) - int(at.Box)*onion.BoxSize
+	page := in.boxes[start:]
 	at.Box = 0
-	if in.summary.Matches(int(at.Page), in.boxes[start:]) {
+	if in.summary.Matches(int(at.Page), page) {
+		in.judge(page)
 		at.Page++
 		return nil
 	}
 
 	in.boxes = in.boxes[:start]
-	in.spoiled = true
-	if in.mixed {
-		return errMixedPage
+	return in.reject(page, gateway)
+}
+
+// judge credits the gateways that sent a right page. The page also shows who spoiled an earlier copy.
+func (in *download) judge(page []byte) {
+	for _, r := range in.runs {
+		share := float64(r.to-r.from) / float64(in.summary.Size())
+		in.owed[r.gateway] -= time.Duration(share * float64(in.credit))
 	}
-	return errWrongPage
+	for _, r := range in.suspects {
+		if sha256.Sum256(page[r.from:r.to]) != r.digest {
+			in.owed[r.gateway] += in.penalty
+		}
+	}
+	in.runs = nil
+	in.suspects = nil
+}
+
+// reject returns the error for a wrong page. If the gateway that ended it sent only part of it, nobody
+// can be blamed until the right page has come.
+func (in *download) reject(page []byte, gateway netconf.ID) error {
+	runs := in.runs
+	in.runs = nil
+	in.spoiled = true
+	if !slices.ContainsFunc(runs, func(r run) bool { return r.gateway != gateway }) {
+		in.owed[gateway] += in.penalty
+		return errWrongPage
+	}
+
+	for i, r := range runs {
+		runs[i].digest = sha256.Sum256(page[r.from:r.to])
+	}
+	in.suspects = runs
+	return errMixedPage
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -282,12 +281,9 @@ func TestAStolenHomeCannotKeepADeskBehindInAFlood(t *testing.T) {
 	}
 }
 
-// There are two gateways, and a flood of knocks makes each board take over half a period. The desk could
-// keep up. The stolen gateway stalls for a little less than that, so it is never the slowest.
-func TestBugOneOfTwoGatewaysCannotKeepADeskBehindInAFlood(t *testing.T) {
-	if knownbug.Fails(t, "the desk is .* behind") {
-		return
-	}
+// There are two gateways, and a flood of knocks makes each board take over half a period. The stolen
+// gateway stalls for a little less than that, so it is never the slowest. The desk must keep up.
+func TestOneOfTwoGatewaysCannotKeepADeskBehindInAFlood(t *testing.T) {
 	const rounds, download = 200, gw.Period * 6 / 10
 	bubble.Test(t, func(t *testing.T) {
 		th := newTheft(2)
