@@ -18,15 +18,19 @@ const BoardsKept = netconf.BoardsKept
 // push a board out before BoardsKept has passed.
 var ErrExpired = session.ErrExpired
 
-// A Board is every knock of one round, real and fake.
+// A Board is every knock of one round, real and fake, or one section of those. See ReadInSections.
 type Board struct {
 	network [32]byte
 	round   uint64
 	boxes   []byte
+	total   int
 }
 
 // Len is the number of knocks. It is zero if the round aborted or never ran.
 func (b Board) Len() int { return len(b.boxes) / onion.BoxSize }
+
+// Total is the number of knocks on the whole board, of which b may be a section.
+func (b Board) Total() int { return b.total }
 
 // Open returns the notes that were sent to an X25519 key. It does the same
 // cryptography on every knock. Anyone can knock, so a note may hold anything.
@@ -61,11 +65,29 @@ func NewBoards(n *Network, dial func(ctx context.Context, network, address strin
 
 // Read waits for a round to end, and returns its whole board or an error. After
 // any error but ErrExpired, wait a little and ask again. It is safe for
-// concurrent use.
+// concurrent use. A corrupt position 1 can make a board take gigabytes, so a
+// program that must keep running should use ReadInSections.
 func (b *Boards) Read(ctx context.Context, round uint64) (Board, error) {
 	boxes, err := b.reader.Read(ctx, round)
-	if err != nil && !errors.Is(err, ErrExpired) {
-		err = fmt.Errorf("read the board of round %d: %w", round, err)
+	return Board{b.net.ID, round, boxes, len(boxes) / onion.BoxSize}, readError(round, err)
+}
+
+// ReadInSections is like Read, but divides a board of more than 32 MiB into sections no larger than
+// that, and leaves out repeated knocks. It gives earlier each section but the last, which it returns.
+// Position 1 has signed every section, even if an error follows it.
+//
+// A gateway can see when earlier returns, so that must not depend on what a section holds. After an
+// error, the next call gives the same sections again. Open each only once, or a gateway could time
+// that work as often as it liked.
+func (b *Boards) ReadInSections(ctx context.Context, round uint64, earlier func(Board)) (last Board, err error) {
+	board := func(s session.Section) Board { return Board{b.net.ID, round, s.Boxes, s.Total} }
+	section, err := b.reader.ReadInSections(ctx, round, func(s session.Section) { earlier(board(s)) })
+	return board(section), readError(round, err)
+}
+
+func readError(round uint64, err error) error {
+	if err == nil || errors.Is(err, ErrExpired) {
+		return err
 	}
-	return Board{b.net.ID, round, boxes}, err
+	return fmt.Errorf("read the board of round %d: %w", round, err)
 }

@@ -334,7 +334,7 @@ func TestAKnockIsPostedThroughACrash(t *testing.T) {
 		for round, o := range onions(t, w) {
 			core, _ := w.Peel(wire.Upload{Round: round, Onion: o})
 			route, _ := w.Net.Route(w.Announce(round).Announcement)
-			notes := Board{w.Net.ID, round, core[onion.MailboxSize:]}.Open(desk)
+			notes := Board{network: w.Net.ID, round: round, boxes: core[onion.MailboxSize:]}.Open(desk)
 			if [onion.MailboxSize]byte(core[:]) != route.Board() || !slices.Equal(notes, [][NoteSize]byte{{7}}) {
 				t.Errorf("round %d's onion is no knock to the desk", round)
 			}
@@ -356,7 +356,7 @@ func TestABoxsContentFollowsAFreshKey(t *testing.T) {
 
 		keys := map[onion.PublicKey]bool{}
 		for round := range onions(t, w) {
-			board := Board{w.Net.ID, round, w.Board(round)}
+			board := Board{network: w.Net.ID, round: round, boxes: w.Board(round)}
 			key := onion.PublicKey(board.boxes)
 			if !slices.Equal(board.Contents(), []BoxContent{{1, 2, 3}}) || key.Validate() != nil || keys[key] {
 				t.Errorf("round %d's board is %x", round, board.boxes)

@@ -231,7 +231,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | fixed |
 | 64 | [A leader that could not send large packets stopped the ledger for 15 s](bug-64-leader-loses-large-packets.md) | fixed |
 | 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | **open** |
-| 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | **open in part** |
+| 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | fixed |
 | 67 | [An export said "not delivered" of messages that may have arrived](bug-67-export-not-delivered.md) | fixed |
 | 67 | [Usage errors, exports, and a sentence for sources](bug-67-messengers-small-ones.md) | fixed |
 | 67 | [Two small mistakes that stopped operators](bug-67-operators-small-ones.md) | fixed |

@@ -6,13 +6,20 @@ Separately, reading a board of 506 MiB took a reader 1.8 GB, and any gateway cou
 **Cause.** A server kept an unread answer for two minutes, which is four rounds. A reader took the size of a board from the gateway, and grew its buffer leaf by leaf. The desk then copied the board twice.
 
 **Fix.** A worker gives a caller from another position only until the round's cutoff to take an answer. In the same attack, the worker now levels off, and peaked at 1,511 MiB.
-A reader allocates once, the size that position 1 has [signed](bug-12-stolen-gateway-hides-boards.md). The desk removes duplicates a batch at a time, and no longer copies a board that is too large to be searched for tips.
+A reader takes the size from what position 1 has [signed](bug-12-stolen-gateway-hides-boards.md). The desk removes duplicates a batch at a time, and no longer copies a board that is too large to be searched for tips.
 
-A review ran the largest board, of 20,000,000 boxes and 1,850 MiB. The table that finds duplicates raised the heap to 3,663 MiB. It now holds indexes in place of digests, and the heap reaches 1,995 MiB.
+That was not enough against a corrupt position 1. The largest board has 20,000,000 boxes, and holding it whole took the heap to 1,995 MiB, even after we had shrunk the table that finds duplicates.
+A desk now reads a board in sections of at most 32 MiB (`session/sections.go`). Reading that board, as six pages or as one, peaked at 520 MiB of resident memory. That run did not open the boxes.
+- Opening it page by page would not do, because position 1 can sign one page that is the whole board. A page larger than a section is fetched twice. The first pass checks the signed digest and notes each section's, against which the second pass is checked. So no box is opened before it has been checked.
+- No connection is open while a section is opened, and the reader waits for that in the same coarse steps as between boards.
+- A table of keyed hashes, at 10 bytes a box, removes duplicates across sections. After a failed download, the desk does not open the same sections again. Either would let a gateway time one box many times.
 
-**Tests.** `onion.TestFindingDuplicatesTakesLittleMemory`; `worker.TestAnUnreadAnswerEndsAtTheCutoff`; `adversary.TestCorruptNeighboursCannotExhaustAPilotsWorker`; `session.TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard`.
+We did not put the board in a temporary file, which would need 2 GB of disk, and would compete with the lines' writes.
 
-**Cost.** None that we know of: an answer after the cutoff is of no use.
+**Tests.** `session.TestTheLargestBoardFitsInAGibibyte`; `session.TestTheSectionsOfABoardAreTheBoard`; `session.TestNoSectionHasABoxThatAGatewayChanged`; `session.TestNoBoxIsInTwoSections`; `messenger.TestATipOnVeryLargeBoardsIsRead`; `messenger.TestARetriedBoardHasNoSectionOpenedTwice`;
+`onion.TestFindingDuplicatesTakesLittleMemory`; `worker.TestAnUnreadAnswerEndsAtTheCutoff`; `adversary.TestCorruptNeighboursCannotExhaustAPilotsWorker`; `session.TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard`.
 
-**What remains.** A corrupt position 1 can still sign a board of about 2 GB at a capacity of 2,500,000. A desk then needs that much, and up to twice as much if it reads the next board before the last is collected.
-`session.TestBugTheLargestBoardFitsInAGibibyte` shows this, and is expected to fail. A reader cannot refuse such a board, because an honest intake admits as much in a flood. A fix must open a board in parts, without letting a gateway time that work. We have not tried that.
+**Cost.** A desk makes a new connection for each section, and downloads a page of over 32 MiB twice. An answer after the cutoff was of no use anyway.
+
+**Limits.** `client.Boards.Read` still returns a whole board; a program that must keep running uses `ReadInSections`. Boards of up to 4,000,000 boxes are kept to be searched for tips, in at most four buffers of 256 MB.
+A corrupt position 1 that signs another board for each attempt can have one box opened once for each section, which is about 120 times at most.

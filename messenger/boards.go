@@ -5,6 +5,9 @@ package messenger
 // time the reader, so the reader never waits for saveLoop, and waits for the opener only in
 // coarse steps. What saveLoop writes depends only on the sizes of the boards, because its
 // writes can delay those of the lines.
+//
+// A very large board goes to the opener in sections, as if each were a board. Only the last section
+// counts as having read it.
 
 import (
 	"context"
@@ -34,14 +37,25 @@ const (
 	maxBoxes = 4_000_000
 )
 
-// fetched is a board on its way to the opener.
+// fetched is a board, or a section of one, on its way to the opener.
 type fetched struct {
 	client.Board
-	round   uint64
-	through uint64    // every board up to this round has been read
-	key     *[32]byte // nil if it has been erased
-	missed  bool      // this board, or one just before, was no longer kept
-	unsure  bool      // the clock may have been ahead, so through may include boards that are unread
+	round    uint64
+	contents []client.BoxContent // of the whole board, if this ends it and it has at most maxBoxes
+	key      *[32]byte           // nil if it has been erased
+
+	early   bool   // more sections follow, and the fields below are not set
+	through uint64 // every board up to this round has been read
+	missed  bool   // this board, or one just before, was no longer kept
+	unsure  bool   // the clock may have been ahead, so through may include boards that are unread
+}
+
+// size is how many boxes there are to open or to search, counting repeats.
+func (f fetched) size() int {
+	if len(f.contents) > 0 {
+		return f.Total()
+	}
+	return f.Len()
 }
 
 // A foundNote is a note for this desk, and the round of its board.
@@ -52,8 +66,9 @@ type foundNote struct {
 
 // A batch is some boards, and the notes that they held for the desk, each once.
 type batch struct {
-	count        int // of boards
+	count        int // of boards and sections
 	boxes        int
+	searchable   int // how many boxes the field boards holds
 	boards       []convo.TipBoard
 	through      uint64 // from the last board
 	unsure       bool   // likewise
@@ -69,21 +84,21 @@ type batchBuffer struct {
 }
 
 func (t *batchBuffer) add(f fetched, notes []convo.Note) {
-	var board convo.TipBoard
-	if f.Len() <= maxBoxes { // a larger one is not kept, and copying it would take gigabytes
-		board = convo.NewTipBoard(f.round, f.Contents())
-	}
+	board := convo.NewTipBoard(f.round, f.contents)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.count++
-	t.boxes += f.Len()
-	if f.Len() > 0 && t.boxes <= maxBoxes {
+	t.boxes += f.size()
+	if len(f.contents) > 0 && t.searchable+len(f.contents) <= maxBoxes {
+		t.searchable += len(f.contents)
 		t.boards = append(t.boards, board)
 	}
-	t.through = f.through
-	t.unsure = f.unsure
-	t.missed = t.missed || f.missed
+	if !f.early {
+		t.through = f.through
+		t.unsure = f.unsure
+		t.missed = t.missed || f.missed
+	}
 	if t.seen == nil {
 		t.seen = map[convo.Note]bool{}
 	}
@@ -127,12 +142,12 @@ func (d *desk) run(r *run) {
 				clear(f.key[:])
 			}
 			found.add(f, notes)
-			unopened.Add(-int64(f.Len()))
+			unopened.Add(-int64(f.size()))
 		}
 	})
 	tasks.Go(func() { d.saveLoop(r, &found) })
 	d.read(ctx, client.NewBoards(d.m.net, r.dial), func(f fetched) {
-		unopened.Add(int64(f.Len()))
+		unopened.Add(int64(f.size()))
 		queue <- f
 		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep(ctx, d.m.net.Period()/100) {
 		}
@@ -144,8 +159,8 @@ func (d *desk) run(r *run) {
 func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetched)) {
 	n := d.m.net
 	next := d.progress.Load().Next
-	var due []uint64            // rounds that have ended and are unread; a day's worth at most
-	failed := map[uint64]bool{} // those of them that have been tried
+	var due []uint64           // rounds that have ended and are unread; a day's worth at most
+	failed := map[uint64]int{} // those of them that have been tried, and how many sections of each were opened
 	for missed := false; ctx.Err() == nil; {
 		open := d.m.round()
 		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
@@ -154,7 +169,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			due = nil
 			clear(failed)
 		}
-		maps.DeleteFunc(failed, func(round uint64, _ bool) bool { return round < oldest })
+		maps.DeleteFunc(failed, func(round uint64, _ int) bool { return round < oldest })
 		had := len(due)
 		due = slices.DeleteFunc(due, func(round uint64) bool { return round < oldest })
 		missed = missed || next < oldest || len(due) < had
@@ -166,9 +181,12 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			continue
 		}
 
-		first := max(0, slices.IndexFunc(due, func(round uint64) bool { return !failed[round] }))
+		first := max(0, slices.IndexFunc(due, func(round uint64) bool {
+			_, tried := failed[round]
+			return !tried
+		}))
 		round := due[first]
-		board, err := boards.Read(ctx, round)
+		f, opened, err := d.fetch(ctx, boards, round, failed[round], emit)
 		unsure := !d.m.clockAgrees() // first, in case the clock is set between the two checks
 		if next > d.m.round()+1 {
 			continue // the clock has been set back, so boards that were skipped may still be kept
@@ -176,7 +194,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		due = slices.Delete(due, first, first+1)
 		delete(failed, round)
 		if err != nil && !errors.Is(err, client.ErrExpired) {
-			failed[round] = true
+			failed[round] = opened
 			due = append(due, round)
 			if missed { // saveLoop must give up old tips and erase their keys, even if no board ever comes
 				emit(fetched{missed: true, unsure: unsure, through: slices.Min(due) - 1})
@@ -185,15 +203,46 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			sleep(ctx, n.Period()/4)
 			continue
 		}
-		f := fetched{round: round, missed: missed || err != nil, unsure: unsure, through: slices.Min(append(due, next)) - 1}
-		if key, kept := d.keys.Load().Key(round); kept {
-			f.Board = board
-			f.key = &key
-		}
+		f.missed = missed || err != nil
+		f.unsure = unsure
+		f.through = slices.Min(append(due, next)) - 1
 		emit(f)
 		missed = false
 		d.counted.Store(next - uint64(len(due)))
 	}
+}
+
+// fetch reads a board, emits all its sections but the last, and returns that one. It leaves out the
+// sections that an earlier attempt has emitted, or a gateway could time their opening again and again.
+// It also returns how many have been emitted by now.
+func (d *desk) fetch(ctx context.Context, boards *client.Boards, round uint64, emitted int, emit func(fetched)) (fetched, int, error) {
+	var contents []client.BoxContent
+	collect := func(section client.Board) {
+		if section.Total() <= maxBoxes { // a larger board is not searched, and copying it would take gigabytes
+			contents = append(slices.Grow(contents, section.Total()-len(contents)), section.Contents()...)
+		}
+	}
+
+	sections := 0
+	last, err := boards.ReadInSections(ctx, round, func(section client.Board) {
+		collect(section)
+		sections++
+		if sections <= emitted {
+			return
+		}
+		if key, kept := d.keys.Load().Key(round); kept {
+			emit(fetched{Board: section, round: round, key: &key, early: true})
+		}
+	})
+
+	f := fetched{round: round}
+	if err == nil {
+		if key, kept := d.keys.Load().Key(round); kept {
+			collect(last)
+			f = fetched{Board: last, round: round, contents: contents, key: &key}
+		}
+	}
+	return f, max(emitted, sections), err
 }
 
 // A saver is the state of saveLoop.

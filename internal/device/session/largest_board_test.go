@@ -1,13 +1,19 @@
 package session_test
 
 import (
-	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"io"
+	"net"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -15,40 +21,102 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Position 1 is corrupt, and signs as large a board as intake could hold. At a capacity of 2,500,000,
-// a desk should not need more than 1 GiB to read it. The test runs at a tenth of both.
-func TestBugTheLargestBoardFitsInAGibibyte(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "the reader held [0-9]+ MiB") {
-		return
+// numbered returns count boxes, which begin with their numbers on the board.
+func numbered(first, count int) []byte {
+	boxes := make([]byte, count*onion.BoxSize)
+	for i := range count {
+		binary.BigEndian.PutUint64(boxes[i*onion.BoxSize:], uint64(first+i))
 	}
-	const pages = 6
+	return boxes
+}
+
+// Position 1 is corrupt, and signs as large a board as intake could hold. At a capacity of 2,500,000,
+// a desk must not need more than 1 GiB to read it, even if it is all one page. The test runs at a tenth of both.
+func TestTheLargestBoardFitsInAGibibyte(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	const shards = 6
 	n, founders := nt.Found(func(d *netconf.Configuration) {
 		d.Capacity = 250_000
-		d.Positions[0].Shards = pages
+		d.Positions[0].Shards = shards
 	})
-	leaves := n.Newest().ShardLimit(1) / board.LeafBoxes
-	summary := summaryOf(n, founders, bytes.Repeat(board.Entries(make([]byte, leaves*board.LeafSize)), pages))
-	full := leaf(make([]byte, board.LeafSize))
+	total := shards * (n.Newest().ShardLimit(1) / board.LeafBoxes) * board.LeafBoxes
 
-	var held runtime.MemStats
-	_, err := readFrom(t, n, func(_ wire.Fetch, w io.Writer) {
-		w.Write(summary)
-		for page := range pages {
-			for range leaves {
-				w.Write(full)
+	for _, pages := range []int{shards, 1} {
+		t.Run(fmt.Sprint(pages, " pages"), func(t *testing.T) {
+			size := total / pages
+			var entries []byte
+			for page := range pages {
+				digest := sha256.New()
+				for box := 0; box < size; box += board.LeafBoxes {
+					digest.Write(numbered(page*size+box, board.LeafBoxes))
+				}
+				entries = board.AppendEntry(entries, digest.Sum(nil), size)
 			}
-			if page == pages-1 {
+			summary := summaryOf(n, founders, entries)
+
+			held := make(chan uint64, 1000)
+			measure := func() {
+				var stats runtime.MemStats
 				runtime.GC()
-				runtime.ReadMemStats(&held)
+				runtime.ReadMemStats(&stats)
+				held <- stats.HeapAlloc
 			}
-			w.Write(leaf(nil))
-		}
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if held.HeapAlloc > (1<<30)/10 {
-		t.Errorf("for a board of %d boxes, the reader held %d MiB", pages*leaves*board.LeafSize/onion.BoxSize, held.HeapAlloc>>20)
+			answer := func(f wire.Fetch, w io.Writer) {
+				if f.IsFirst() {
+					w.Write(summary)
+				}
+				for page, box := int(f.Page), int(f.Box); page < pages; {
+					count := min(size-box, board.LeafBoxes)
+					if count < board.LeafBoxes {
+						measure()
+					}
+					if _, err := w.Write(leaf(numbered(page*size+box, count))); err != nil {
+						return
+					}
+					box += count
+					if count < board.LeafBoxes {
+						page++
+						box = 0
+					}
+				}
+			}
+
+			got := 0
+			take := func(s session.Section) {
+				measure()
+				for box := range len(s.Boxes) / onion.BoxSize {
+					if number := binary.BigEndian.Uint64(s.Boxes[box*onion.BoxSize:]); number != uint64(got) {
+						t.Errorf("box %d came in place of box %d", number, got)
+						return
+					}
+					got++
+				}
+			}
+			bubble.Test(t, func(t *testing.T) {
+				last, err := session.NewReader(n, func(context.Context, int) (net.Conn, error) {
+					near, far := net.Pipe()
+					go func() {
+						defer far.Close()
+						f, _ := wire.Read(far)
+						answer(f.(wire.Fetch), far)
+					}()
+					return near, nil
+				}).ReadInSections(t.Context(), 1, take)
+				if take(last); err != nil || got != total {
+					t.Errorf("got %d boxes of %d, and the error %v", got, total, err)
+				}
+				time.Sleep(time.Minute) // the connection is kept a while
+			})
+
+			close(held)
+			var most uint64
+			for bytes := range held {
+				most = max(most, bytes)
+			}
+			t.Logf("for a board of %d boxes, the reader held %d MiB", total, most>>20)
+			if most > (1<<30)/10 {
+				t.Error("that is over a tenth of 1 GiB")
+			}
+		})
 	}
 }

@@ -1,12 +1,10 @@
 package session
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -17,7 +15,6 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -38,6 +35,8 @@ var (
 	errUnconfirmed = errors.New("a gateway says that the board has expired, but the others have not confirmed that")
 	errWrongPage   = errors.New("a gateway sent a page that position 1 did not sign")
 	errMixedPage   = errors.New("one of the gateways that sent parts of a page sent a wrong part")
+	errSurveyEnd   = errors.New("the reader has surveyed a page, and must fetch it again")
+	errSectionEnd  = errors.New("the reader has a whole section")
 	errSlow        = errors.New("a gateway took too long to send the board")
 )
 
@@ -85,33 +84,6 @@ func (r *Reader) isLate(in *download) bool {
 	return time.Now().After(r.net.Deadline(in.next.Round + 1))
 }
 
-// A download is a board that has been partly read.
-type download struct {
-	next    wire.Fetch
-	summary *board.Summary // nil until it has been verified
-	entries []byte         // of the first summary that was verified
-	boxes   []byte         // only those of the pages before next.Page have been checked
-	spoiled bool           // some page has been wrong
-
-	runs     []run // who sent the boxes of the page next.Page
-	suspects []run // the same, for the last copy of that page that was wrong
-
-	// owed is what this download adds to each gateway's debt. A right board takes credit off that,
-	// in proportion to the boxes that each gateway sent, and a wrong page adds penalty.
-	owed    map[netconf.ID]time.Duration
-	credit  time.Duration
-	penalty time.Duration
-}
-
-// A run is consecutive boxes of a page that came from one gateway.
-type run struct {
-	gateway  netconf.ID
-	from, to int               // in bytes
-	digest   [sha256.Size]byte // set only for a suspect
-}
-
-func (in *download) done() bool { return in.summary != nil && int(in.next.Page) == in.summary.Pages() }
-
 // A search is the failed attempts at a board since the last one that gained something.
 type search struct {
 	failures uint8
@@ -120,33 +92,43 @@ type search struct {
 }
 
 // Read waits for a round to end, and returns all its boxes or an error. An aborted
-// round has none.
+// round has none. It holds the whole board, however large that is; see ReadInSections.
 func (r *Reader) Read(ctx context.Context, round uint64) ([]byte, error) {
+	whole, err := r.read(ctx, round, math.MaxUint32, nil)
+	return whole.Boxes, err
+}
+
+// read gives earlier each section but the last, which it returns. A section has at most limit boxes.
+// Once earlier has returned, its section is overwritten.
+func (r *Reader) read(ctx context.Context, round uint64, limit int64, earlier func(Section)) (Section, error) {
 	// Timers stand still while a laptop sleeps.
 	for deadline := r.net.Deadline(round); time.Now().Before(deadline); {
 		if !sleep.For(ctx, min(time.Until(deadline), maxSleep)) {
-			return nil, ctx.Err()
+			return Section{}, ctx.Err()
 		}
 	}
 
-	in := download{next: wire.Fetch{Round: round}, owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, penalty: r.turn()}
-	err := r.fetch(ctx, &in)
+	in := download{
+		next: wire.Fetch{Round: round}, limit: limit,
+		owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, penalty: r.turn(),
+	}
+	err := r.fetch(ctx, &in, earlier)
 	// If no gateway could answer, or the desk is still up to date, nobody has held it back.
 	if (err == nil || err == ErrExpired) && r.isLate(&in) {
 		r.debts.add(in.owed)
 	}
 	if err != nil {
-		return nil, err
+		return Section{}, err
 	}
-	return in.boxes, nil
+	return in.takeSection(), nil
 }
 
 // fetch goes from gateway to gateway until a download is done, or has failed too often.
-func (r *Reader) fetch(ctx context.Context, in *download) error {
+func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section)) error {
 	round := in.next.Round
 	choices := r.serving()
 	var s search
-	for most := 0; ; most = max(most, len(in.boxes)) {
+	for most := int64(0); ; most = max(most, in.progress) {
 		began := time.Now()
 		gateway, err := r.visit(ctx, r.debts.least(choices, in.owed), in)
 		took := time.Since(began)
@@ -160,6 +142,11 @@ func (r *Reader) fetch(ctx context.Context, in *download) error {
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case err == errSurveyEnd:
+			s = search{}
+		case err == errSectionEnd:
+			earlier(in.takeSection())
+			s = search{}
 		case err == ErrExpired && round < r.net.OldestBoard(time.Now()):
 			return err
 		case err == errMixedPage: // this gateway may be the honest one, so it sends the page again
@@ -169,7 +156,7 @@ func (r *Reader) fetch(ctx context.Context, in *download) error {
 			s.failures++
 			s.expired = append(without(s.expired, gateway), gateway)
 			err = errUnconfirmed
-		case float64(len(in.boxes)-most) > minRate*took.Seconds():
+		case float64(in.progress-most) > minRate*took.Seconds():
 			s = search{}
 		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
 			s = search{failures: 1} // a crowded gateway ends the connections that are waiting for the round's end
@@ -246,12 +233,12 @@ func hungUp(err error) bool {
 // boxes and its turn lasts. If each page came from many crowded gateways, a stolen one could spoil them all.
 func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
 	began := time.Now()
-	had := len(in.boxes)
+	had := in.progress
 	gateway, err = r.try(ctx, choices, in)
 	turn, cancel := context.WithDeadline(ctx, began.Add(r.turn()))
 	defer cancel()
-	for in.spoiled && hungUp(err) && len(in.boxes) > had && sleep.For(turn, r.net.Period/60) {
-		had = len(in.boxes)
+	for in.spoiled && hungUp(err) && in.progress > had && sleep.For(turn, r.net.Period/60) {
+		had = in.progress
 		_, err = r.try(turn, []netconf.ID{gateway}, in)
 	}
 	return gateway, err
@@ -280,7 +267,7 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 	defer cancel()
 	stop := context.AfterFunc(turn, func() { closeSocketOf(l.Conn) })
 	err = in.readFrom(l, r.net)
-	if err != nil && turn.Err() != nil {
+	if err != nil && err != errSectionEnd && turn.Err() != nil {
 		err = errSlow
 	}
 
@@ -306,159 +293,4 @@ func (r *Reader) swapIdle(l *link) (kept *link) {
 		r.expiry = time.AfterFunc(2*r.net.Period, func() { closeSocketOf(l.Conn) })
 	}
 	return kept
-}
-
-func (in *download) readFrom(conn *link, n *netconf.Network) error {
-	conn.SetWriteDeadline(time.Now().Add(readTimeout))
-	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
-		return err
-	}
-	if in.next.IsFirst() {
-		in.summary = nil
-	}
-
-	var editions editionReceiver
-	slicesLeft := 2 * wire.MaxSlices // one edition on connecting, and one before the board
-	// An honest gateway sends Waiting ten times a period, until the cutoff.
-	for idle := 0; !in.done(); {
-		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
-		f, err := wire.Read(conn)
-		if err != nil {
-			return err
-		}
-		switch f := f.(type) {
-		case wire.Ticket, wire.Announce, wire.Waiting:
-			if w, _ := f.(wire.Waiting); w.State == wire.CutOff {
-				return core.ErrCutOff
-			}
-			if idle++; idle > 32 {
-				return errors.New("the round has no outcome yet; the network may be stalled")
-			}
-		case wire.Edition:
-			if slicesLeft--; slicesLeft < 0 {
-				return core.ErrProtocol
-			}
-			editions.take(n, f)
-		case wire.Refused:
-			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{Refused: f})
-		case wire.Summary:
-			if err := in.takeSummary(conn, n, f); err != nil {
-				return err
-			}
-		case wire.Leaf:
-			if err := in.takeLeaf(conn, f); err != nil {
-				return err
-			}
-		default:
-			return core.ErrProtocol
-		}
-	}
-	return nil
-}
-
-// takeSummary reads and verifies a summary, and makes room for its board.
-func (in *download) takeSummary(conn io.Reader, n *netconf.Network, f wire.Summary) error {
-	if in.summary != nil || f.Round != in.next.Round || f.Pages > onion.MaxShards {
-		return core.ErrProtocol
-	}
-	summary := board.Summary{Round: f.Round, Signature: f.Signature, Entries: make([]byte, int(f.Pages)*board.EntrySize)}
-	if _, err := io.ReadFull(conn, summary.Entries); err != nil {
-		return err
-	}
-	if err := summary.Verify(n); err != nil {
-		return err
-	}
-
-	// Position 1 may sign a summary again with a new key, but its pages are final.
-	if in.entries != nil && !bytes.Equal(in.entries, summary.Entries) {
-		return errors.New("position 1 signed two different boards for one round")
-	}
-
-	in.summary = &summary
-	in.entries = summary.Entries
-	in.boxes = slices.Grow(in.boxes, int(summary.Size()))
-	return nil
-}
-
-// takeLeaf adds a leaf to the download. If the connection breaks, it keeps the boxes that arrived
-// whole, because a crowded gateway may end every connection in the middle of a leaf.
-func (in *download) takeLeaf(conn *link, f wire.Leaf) error {
-	at := &in.next
-	switch {
-	case f == wire.Leaf{Round: at.Round, Status: wire.Expired}:
-		return ErrExpired
-	case f.Round != at.Round, f.Status != wire.Replied, in.summary == nil:
-		return core.ErrProtocol
-	case int64(f.Boxes) != min(in.summary.Boxes(int(at.Page))-int64(at.Box), board.LeafBoxes):
-		return core.ErrProtocol
-	}
-
-	had := len(in.boxes)
-	arrived, err := io.ReadFull(conn, in.boxes[had:had+int(f.Boxes)*onion.BoxSize])
-	whole := arrived / onion.BoxSize
-	in.boxes = in.boxes[:had+whole*onion.BoxSize]
-	in.noteRun(conn.gateway, int(at.Box)*onion.BoxSize, whole*onion.BoxSize)
-	at.Box += uint32(whole)
-
-	if err != nil || f.Boxes == board.LeafBoxes {
-		return err
-	}
-	return in.endPage(conn.gateway)
-}
-
-func (in *download) noteRun(gateway netconf.ID, from, size int) {
-	if last := len(in.runs) - 1; last >= 0 && in.runs[last].gateway == gateway {
-		in.runs[last].to += size
-	} else if size > 0 {
-		in.runs = append(in.runs, run{gateway: gateway, from: from, to: from + size})
-	}
-}
-
-// endPage checks the page that a gateway has just ended, and discards it if it is wrong.
-func (in *download) endPage(gateway netconf.ID) error {
-	at := &in.next
-	start := len(in.boxes) - int(at.Box)*onion.BoxSize
-	page := in.boxes[start:]
-	at.Box = 0
-	if in.summary.Matches(int(at.Page), page) {
-		in.judge(page)
-		at.Page++
-		return nil
-	}
-
-	in.boxes = in.boxes[:start]
-	return in.reject(page, gateway)
-}
-
-// judge credits the gateways that sent a right page. The page also shows who spoiled an earlier copy.
-func (in *download) judge(page []byte) {
-	for _, r := range in.runs {
-		share := float64(r.to-r.from) / float64(in.summary.Size())
-		in.owed[r.gateway] -= time.Duration(share * float64(in.credit))
-	}
-	for _, r := range in.suspects {
-		if sha256.Sum256(page[r.from:r.to]) != r.digest {
-			in.owed[r.gateway] += in.penalty
-		}
-	}
-	in.runs = nil
-	in.suspects = nil
-}
-
-// reject returns the error for a wrong page. If the gateway that ended it sent only part of it, nobody
-// can be blamed until the right page has come.
-func (in *download) reject(page []byte, gateway netconf.ID) error {
-	runs := in.runs
-	in.runs = nil
-	in.spoiled = true
-	if !slices.ContainsFunc(runs, func(r run) bool { return r.gateway != gateway }) {
-		in.owed[gateway] += in.penalty
-		return errWrongPage
-	}
-
-	for i, r := range runs {
-		runs[i].digest = sha256.Sum256(page[r.from:r.to])
-	}
-	in.suspects = runs
-	return errMixedPage
 }

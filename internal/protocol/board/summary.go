@@ -95,6 +95,9 @@ func (s Summary) Boxes(page int) int64 {
 	return int64(binary.BigEndian.Uint32(s.entry(page)[sha256.Size:]))
 }
 
+// Digest is a page's SHA-256 digest.
+func (s Summary) Digest(page int) [sha256.Size]byte { return [sha256.Size]byte(s.entry(page)) }
+
 // Size is the length of the board in bytes.
 func (s Summary) Size() (size int64) {
 	for page := range s.Pages() {

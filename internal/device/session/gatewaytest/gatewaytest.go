@@ -226,10 +226,15 @@ func (c *Conn) SendBoard(round uint64, boxes []byte) {
 }
 
 func (c *Conn) sendPages(round uint64, pages [][]byte) {
-	c.w.mu.Lock()
-	key := c.w.signers[string(c.w.Net.At(round).Positions[0].SigningKey)]
-	c.w.mu.Unlock()
-	c.SendBytes(Answer(board.Sign(key, c.w.Net, round, board.Entries(pages...)), pages, wire.Fetch{Round: round}))
+	c.SendBytes(Answer(c.w.Summary(round, pages), pages, wire.Fetch{Round: round}))
+}
+
+// Summary has position 1 sign any pages as a round's board.
+func (w *World) Summary(round uint64, pages [][]byte) board.Summary {
+	w.mu.Lock()
+	key := w.signers[string(w.Net.At(round).Positions[0].SigningKey)]
+	w.mu.Unlock()
+	return board.Sign(key, w.Net, round, board.Entries(pages...))
 }
 
 // SendBytes sends anything on a connection. A gateway that is not up sends nothing.

@@ -1,0 +1,113 @@
+package messenger
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// allowLargeBoards raises the network's capacity.
+func (b fixture) allowLargeBoards() {
+	b.Publish(1+netconf.Notice, func(d *netconf.Configuration) { d.Capacity = 100_000 })
+}
+
+// sendLargeBoard answers with a board of three sections, and the round's real boxes in the first. While
+// withhold is set, it refuses the last section.
+func (b fixture) sendLargeBoard(c *gw.Conn, f wire.Fetch, withhold bool) {
+	time.Sleep(time.Until(b.Net.Deadline(f.Round).Add(gw.Latency)))
+	if f.Page == 2 && withhold {
+		c.Send(wire.Waiting{Round: f.Round, State: wire.CutOff})
+		return
+	}
+
+	filler := make([]byte, 180_000*onion.BoxSize) // two of these do not fit in a section
+	pages := [][]byte{append(b.Board(f.Round), filler...), filler, filler}
+	c.SendBytes(gw.Answer(b.Summary(f.Round, pages), pages[:f.Page+1], f))
+}
+
+// A tip's knock, and so many of its pieces that it cannot do without them, are each on a board of
+// several sections. The desk must get the whole tip.
+func TestATipOnVeryLargeBoardsIsRead(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		b.allowLargeBoards()
+		const largeTipBoards = 1 + 2 + 1 // the knock, and more pieces than are spare
+		var withBoxes atomic.Int32
+		var last atomic.Uint64
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			if !isFetch {
+				return false
+			}
+			time.Sleep(time.Until(b.Net.Deadline(fetch.Round).Add(gw.Latency)))
+			if len(b.Board(fetch.Round)) > 0 && last.Swap(fetch.Round) != fetch.Round {
+				withBoxes.Add(1)
+			}
+			if last.Load() != fetch.Round || withBoxes.Load() > largeTipBoards {
+				return false
+			}
+			b.sendLargeBoard(c, fetch, false)
+			return true
+		}
+
+		const text = "The ferries are not inspected."
+		desk := b.create(Options{Desk: "Desk"}).start()
+		source := b.create(Options{}).start()
+		toDesk := must(source.KnockWithTip("", must(desk.Card()), text))
+		b.until("the tip is posted", func() bool { return source.sees(toDesk).Last.State == Posted })
+		b.rounds(2)
+
+		if requests := desk.requests(); len(requests) != 1 || len(desk.texts(requests[0], false)) != 1 {
+			t.Errorf("the desk has %d requests, and no whole tip", len(requests))
+		}
+	})
+}
+
+// A gateway lets a desk have all but the last section of a board, again and again. The desk must open each
+// section once, or the gateway could time that work as often as it liked. The board must stay unread meanwhile.
+func TestARetriedBoardHasNoSectionOpenedTwice(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		const round = 2
+		b.allowLargeBoards()
+		var attempts atomic.Int32
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			if !isFetch || fetch.Round != round {
+				return false
+			}
+			if fetch.IsFirst() {
+				attempts.Add(1)
+			}
+			b.sendLargeBoard(c, fetch, attempts.Load() < 3)
+			return true
+		}
+
+		desk := b.create(Options{Desk: "Desk"})
+		ctx, cancel := context.WithTimeout(b.T.Context(), 6*gw.Period)
+		defer cancel()
+		var early, whole int
+		desk.desk.read(ctx, client.NewBoards(desk.net, b.Dial), func(f fetched) {
+			switch {
+			case f.round == round && f.early:
+				early++
+			case f.round == round:
+				whole++
+			case whole == 0 && f.through >= round:
+				t.Errorf("the boards up to round %d count as read", f.through)
+			}
+		})
+		if early != 2 || whole != 1 || attempts.Load() != 3 {
+			t.Errorf("in %d attempts, %d early sections were opened, and the last %d times", attempts.Load(), early, whole)
+		}
+		time.Sleep(3 * gw.Period) // the reader keeps its connection a while
+	})
+}
