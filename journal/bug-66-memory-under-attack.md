@@ -14,6 +14,9 @@ A desk now reads a board in sections of at most 32 MiB (`session/sections.go`). 
 - No connection is open while a section is opened, and the reader waits for that in the same coarse steps as between boards.
 - A table of keyed hashes, at 10 bytes a box, removes duplicates across sections. After a failed download, the desk does not open the same sections again. Either would let a gateway time one box many times.
 
+A desk also keeps the boards that come after one that it could not read, up to 4,000,000 different boxes. A board full of copies counted as one box, but kept all its memory, so a corrupt position 1 that withheld one board could add 256 MB with each later one.
+That memory is now given up (`convo.TestATipBoardKeepsNoRoomForItsDuplicates`).
+
 We did not put the board in a temporary file, which would need 2 GB of disk, and would compete with the lines' writes.
 
 **Tests.** `session.TestTheLargestBoardFitsInAGibibyte`; `session.TestTheSectionsOfABoardAreTheBoard`; `session.TestNoSectionHasABoxThatAGatewayChanged`; `session.TestNoBoxIsInTwoSections`; `messenger.TestATipOnVeryLargeBoardsIsRead`; `messenger.TestARetriedBoardHasNoSectionOpenedTwice`;

@@ -147,7 +147,13 @@ type TipBoard struct {
 // NewTipBoard takes over the contents of a round's boxes. Its work depends on no secret.
 func NewTipBoard(round uint64, boxes []exchange.BoxContent) TipBoard {
 	slices.SortFunc(boxes, func(a, b exchange.BoxContent) int { return bytes.Compare(a[:], b[:]) })
-	return TipBoard{round: round, boxes: slices.Compact(boxes)}
+	boxes = slices.Compact(boxes)
+
+	// Callers limit their memory by Len, and a hostile board can be all duplicates.
+	if cap(boxes) > len(boxes)+len(boxes)/4 {
+		boxes = slices.Clone(boxes)
+	}
+	return TipBoard{round: round, boxes: boxes}
 }
 
 // Round is the board's round.
