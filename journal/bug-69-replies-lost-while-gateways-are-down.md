@@ -21,4 +21,7 @@ It costs up to 25 more records, and the ledger's mark of deleted commits holds a
 A gateway now answers *not included* for an empty round without asking a worker, and a line does not count a round that left its onion out. Such a result may be dropped from a full backlog, as an aborted one may.
 The tests are `sim.TestAnEmptyRoundIsAnsweredWithoutTheWorkers` and `client.TestALineWaitsForAReplyWhileLaterRoundsAreEmpty`.
 
+**A later review found** a race. A gateway read its list of commits once to find a claim's round old, and again to answer it. If the list arrived in between, as it does when a long outage or stall ends, a reply that was kept was called *expired*.
+The answer is now Waiting (`gateway.TestAListOfCommitsThatArrivesDuringAClaimExpiresNoReply`). The race was found by reading, and the test makes its steps by hand.
+
 **What remains.** A round counts if anyone at all got an onion into it.

@@ -56,7 +56,7 @@ func (g *Gateway) whileKept(round uint64) (context.Context, context.CancelFunc) 
 // answerOldClaim answers for a round whose replies are no longer kept.
 func (g *Gateway) answerOldClaim(out *outbox, req *request, open uint64) {
 	switch list := g.committed.Load(); {
-	case !list.Covers(req.Round):
+	case !list.Covers(req.Round), list.AmongLatest(req.Round, netconf.Retention): // the list may have changed since keeps read it
 		g.sendAnswer(out, req, answer{waiting: true}, open)
 	case list.Aborted(req.Round):
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Aborted})
