@@ -59,27 +59,31 @@ func (g *Gateway) readDatagrams(socket Socket) {
 	out := &outbox{gateway: g}
 	queue := &queueWatch{gateway: g, socket: socket}
 
-	for g.ctx.Err() == nil {
+	for work := 0; g.ctx.Err() == nil; {
 		n, err := socket.ReadBatch(datagrams)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		queue.note(datagrams[:n])
-		g.handleDatagrams(out, datagrams[:n])
+		opened := g.handleDatagrams(out, datagrams[:n])
+		work += opened + (n-opened)/dropsPerRead
 		out.flush()
 		g.datagramPace.charge(min(out.flushed, batchSize))
 		out.flushed = 0
 		if n < batchSize {
 			g.pauseReading()
-		} else {
+			work = 0
+		} else if work >= batchSize {
 			g.giveWay()
+			work = 0
 		}
 	}
 }
 
 // handleDatagrams handles up to batchSize datagrams. It ignores any that fails authentication or is
-// shorter than its answers, because its source address may be a victim's.
-func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
+// shorter than its answers, because its source address may be a victim's. It returns how many it
+// tried to open.
+func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) (opened int) {
 	requests := make([]request, 0, batchSize)
 	busy := g.overload.isBusy()
 	for _, d := range datagrams {
@@ -89,6 +93,7 @@ func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 		if busy && len(d.Data) > wire.ClaimDatagram && d.Age > g.Net.Period {
 			continue // an Upload has missed its round, and a Poll has been repeated or given up
 		}
+		opened++
 		req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
 		if err == nil && req.size >= req.Kind.MinDatagram() && d.Peer.Port() != 0 {
 			req.age = d.Age
@@ -100,6 +105,7 @@ func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) {
 	for k := range requests {
 		g.handle(out, &requests[k])
 	}
+	return opened
 }
 
 // writeDatagrams sends a batch on the next socket in turn.

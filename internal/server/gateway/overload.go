@@ -71,6 +71,10 @@ const (
 
 	// ownTurns is how many turns a busy gateway's other goroutines get for each batch of new requests.
 	ownTurns = 16
+	// So many datagrams that are dropped unopened cost as much as one request, and so many accepted
+	// connections as much as one batch. Most of those have been given up, and the handshakes have their own pace.
+	dropsPerRead    = 8
+	acceptsPerBatch = 16
 
 	// turnRounds is for how many rounds in a row a client is let in or turned away.
 	turnRounds = 4

@@ -383,6 +383,13 @@ func TestAGatewayThatCannotReadEveryClientOnceInAPeriodLetsNobodyIn(t *testing.T
 		if _, n := s.letIn(clients); n != 0 {
 			f.Errorf("%d clients were let in", n)
 		}
+		// Such a gateway reads many Polls after their round has closed.
+		clients[0].send(s, wire.Poll{Round: 5})
+		time.Sleep(3 * time.Second)
+		if got := clients[0].receive(s); !isBusy(got) || len(all[wire.Announce](got)) > 0 {
+			f.Errorf("a late Poll was answered with %v", got)
+		}
+
 		queue.perSecond.Store(0)
 		f.sleepUntil(7, 0)
 		if _, n := s.letIn(clients); n != len(clients) {

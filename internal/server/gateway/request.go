@@ -129,6 +129,8 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 	// Only a client whose clock is ahead lacks keys that far ahead, and Waiting would not tell it so.
 	ahead := req.Round == open+2 && g.announcement(req.Round) == nil && g.announcement(open) != nil
 	switch {
+	case (!soon || ahead) && !g.letsIn(req.requester.ticket.Serial, open):
+		frames = wire.Append(frames, g.waiting(req.Round)) // a busy gateway reads many Polls after their round
 	case !soon || ahead:
 		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
 	case !g.letsIn(req.requester.ticket.Serial, req.Round):

@@ -54,7 +54,10 @@ type stream struct {
 }
 
 func (g *Gateway) accept(l net.Listener) error {
-	for g.ctx.Err() == nil {
+	for count := 1; g.ctx.Err() == nil; count++ {
+		if count%acceptsPerBatch == 0 {
+			g.giveWay()
+		}
 		raw, err := l.Accept()
 		switch {
 		case g.ctx.Err() != nil && err != nil:
@@ -65,7 +68,6 @@ func (g *Gateway) accept(l net.Listener) error {
 			sleep.For(g.ctx, 100*time.Millisecond)
 		default:
 			g.startStream(raw)
-			g.giveWay()
 		}
 	}
 	return nil
