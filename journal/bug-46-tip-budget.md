@@ -8,4 +8,7 @@
 
 **Tests.** In `messenger`: `TestATipIsNotCalledHiddenOnceTheKnockBudgetIsSpent`, `TestATipIsRefusedOnceTheKnockBudgetIsSpent` and `TestQueuedTipsShareTheKnockBudget`.
 
+**A review found** that damage could refill the budget: each line's record held the only count of its knocks. A lost line is now charged with the knocks that the contacts have counted, including removed contacts (`TestALostLineRecordDoesNotRefillTheKnockBudget`).
+That misses up to three that were waiting for their results when the record was lost or a contact was removed, and those of contacts that an earlier version removed. A restore still takes the count back to the backup's.
+
 **Cost.** A source whose budget is spent can only knock without a tip, and write once the desk has answered.

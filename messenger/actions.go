@@ -371,6 +371,9 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		for _, id := range ids {
 			s.Removed[id] = time.Now().UTC().Truncate(time.Hour).Add(time.Hour)
 		}
+		for _, c := range gone {
+			s.RemovedKnocks += c.now.Load().Knocks
+		}
 	})
 	if err != nil {
 		return err

@@ -62,6 +62,8 @@ type settings struct {
 	LostAt  time.Time        `json:",omitzero"`
 	// RestoredAt is when Restore made the store. Another copy may have accepted any earlier knock.
 	RestoredAt time.Time `json:",omitzero"`
+	// RemovedKnocks were sent to contacts that have been removed; see recountKnocks.
+	RemovedKnocks int `json:",omitzero"`
 }
 
 const (
@@ -180,6 +182,7 @@ func (m *Messenger) load(c store.Contents) (err error) {
 	if err := m.loadContacts(names, c.Records); err != nil {
 		return err
 	}
+	m.recountKnocks(c.Records)
 	if m.origin.Desk != "" {
 		m.loadDesk(has, c.Records)
 		has(journalistsRecord, &m.newsroom.grants) // if it is lost, no journalist has access
@@ -223,6 +226,24 @@ func (m *Messenger) loadLines(records map[string][]byte) {
 		}
 		m.lines = append(m.lines, l)
 	}
+}
+
+// recountKnocks keeps the loss of a line's record from refilling the knock budget. The contacts count
+// their knocks too, so the lost line is charged with those that no other line has counted.
+func (m *Messenger) recountKnocks(records map[string][]byte) {
+	lost := slices.IndexFunc(m.lines, func(l *line) bool { return records[lineRecord(l.number)] == nil })
+	if lost < 0 {
+		return
+	}
+
+	uncounted := m.settings.RemovedKnocks - m.settings.Knocks
+	for _, c := range m.contacts {
+		uncounted += c.now.Load().Knocks
+	}
+	for _, l := range m.lines {
+		uncounted -= int(l.spent.Knocks)
+	}
+	m.lines[lost].spent.Knocks = uint64(max(uncounted, 0))
 }
 
 func (m *Messenger) loadContacts(names []string, records map[string][]byte) error {

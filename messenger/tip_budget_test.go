@@ -56,3 +56,34 @@ func TestQueuedTipsShareTheKnockBudget(t *testing.T) {
 		b.want(errorOf(source.KnockWithTip("", card, shortTip)), ErrTipOverBudget)
 	})
 }
+
+// A line's record holds its count of knocks. Damage to it must not refill the budget, although one
+// of the contacts that spent it has been removed.
+func TestALostLineRecordDoesNotRefillTheKnockBudget(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		b.Publish(1, func(d *netconf.Configuration) { d.Noise = 100_000 })
+		card := must(b.create(Options{Desk: "Desk"}).Card())
+		source := b.create(Options{}).start()
+		b.rounds(1)
+		for i := range 3 {
+			id := must(source.KnockWithTip("", card, shortTip))
+			b.until("the tip is posted", func() bool { return source.tipState(id) == TipPosted })
+			if i < 2 {
+				check(source.Remove(id))
+			}
+		}
+		used := source.Status().KnocksUsed
+		b.want(errorOf(source.TipCost(shortTip)), ErrTipOverBudget)
+
+		check(source.reopen().store.Delete(lineRecord(1)))
+		for range 2 {
+			if now := source.reopen().Status().KnocksUsed; now != used {
+				b.Errorf("%d knocks were used, and now %d", used, now)
+			}
+			b.want(errorOf(source.TipCost(shortTip)), ErrTipOverBudget)
+			source.start()
+			b.rounds(3)
+		}
+	})
+}
