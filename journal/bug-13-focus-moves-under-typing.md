@@ -10,7 +10,7 @@ conversation was open, the tip's dialog could open over the composer, and `deadd
 A dialog's answer changes the conversation, or opens the next dialog, only if that dialog is still open. The two dialogs that only report a result (a changed passphrase, a journalist's address) still open.
 
 A review found that a late answer showed a journalist's address even on a page that had been locked meanwhile. The page now discards it, so the owner must revoke that journalist and add them again
-(`web.TestALateAnswerShowsNoAddressOnALockedPage`).
+(`web.TestALateAnswerShowsNoAddressOnALockedPage`). A second review found the same with the dialog of the desk's card, which opened over a locked or wiped page (`web.TestALateAnswerShowsNoCardOnALockedPage`).
 
 **Tests.** `web.TestAPrivateNameIsNeverSentToTheSource`, `TestALateAnswerDoesNotRedirectWhatIsBeingTyped`, `TestTheComposerTakesTheFocusOnlyFromAnIdleUser` and `TestALateAnswerLeavesTheComposerAlone`.
 

@@ -279,3 +279,30 @@ func TestAServerThatIsStoppingIsNotTakenForALockedOne(t *testing.T) {
 		t.Errorf("the draft is gone, and the page says:\n%s", b.eval("document.body.innerText"))
 	}
 }
+
+// The command lock hides the page while its user is waiting for a dialog.
+func TestALateAnswerShowsNoCardOnALockedPage(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Harbor", Lines: 1}})
+	b := newTab(t, chromium, server.URL())
+	b.sees("#home", "Start a conversation")
+
+	// The card has been read from the server, and only its use is late.
+	b.eval(`const json = Response.prototype.json, held = new Promise(done => (window.release = done));
+		Response.prototype.json = async function () {
+			const answer = await json.call(this);
+			if (answer.card) await ((window.delayed = true), held);
+			return answer;
+		};
+		import("./dialogs.js").then(dialogs => dialogs.openDialog("card")).then(() => (window.finished = true)); ""`)
+	b.until("window.delayed")
+	caller{t, server.URL()}.post("lock", Request{}, nil)
+	b.until("document.querySelector('#app').hidden")
+
+	b.eval(`release(); ""`)
+	b.until("window.finished")
+	if b.holds("document.querySelector('dialog[open]') || document.querySelector('#card-fingerprint').textContent") {
+		t.Errorf("the locked page says:\n%s", b.eval("document.body.innerText"))
+	}
+}

@@ -45,6 +45,7 @@ const dialogs = {
   card: {
     async fill() {
       const { card, fingerprint } = await get("card");
+      if (!model.state) return;
       cardFile = card;
       put($("#card-fingerprint"), fingerprint);
     },
@@ -115,6 +116,7 @@ export async function openDialog(name, values = {}) {
   const form = $("form", dialog);
   const opening = ++openings;
   const idle = idleFromNow();
+  const hadState = !!model.state;
   subject = current();
   form.reset();
   for (const field of $$("[type=hidden]", form)) field.value = ""; // a reset leaves these alone
@@ -125,6 +127,7 @@ export async function openDialog(name, values = {}) {
   } catch (error) {
     complain(form, error.message);
   }
+  if (hadState && !model.state) return; // the page has been locked or wiped meanwhile
   if (opening === openings && idle()) dialog.showModal();
 }
 
