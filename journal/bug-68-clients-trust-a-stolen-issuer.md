@@ -19,3 +19,5 @@ A later part keeps the value of the newest edition, so an old backup cannot undo
 - If the operator made one more issuer between the revocation and `rekey`, `rekey` silently left the key out. It now goes by the revocation (`operator.TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey`).
 - One damaged digit of `issuers_from` in `operator.toml` went into the next edition. That would have shut out the whole position, and no later part could lower the value.
   No part is now made with a generation later than that of the folder's issuer (`operator.TestADamagedDateOfIssuersGetsIntoNoPart`).
+
+A later review found that a digit damaged downwards went unnoticed, and left clients trusting the thief. The value is now also compared with the revocation in `signing.pem` (the same test).

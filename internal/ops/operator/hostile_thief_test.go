@@ -105,7 +105,7 @@ func TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey(t *testi
 }
 
 // One changed digit in operator.toml would have every node and client refuse the whole position,
-// and no later part could lower the date again.
+// and no later part could lower the value again. A lower value would leave clients trusting the thief.
 func TestADamagedDateOfIssuersGetsIntoNoPart(t *testing.T) {
 	t.Parallel()
 	p, _ := recovered(t)
@@ -115,7 +115,7 @@ func TestADamagedDateOfIssuersGetsIntoNoPart(t *testing.T) {
 
 	path := filepath.Join(o.Dir, "operator.toml")
 	text := nt.Must(os.ReadFile(path))
-	for _, wrong := range []uint64{o.IssuersFrom + 1, o.IssuersFrom + 2e9} {
+	for _, wrong := range []uint64{o.IssuersFrom + 1, o.IssuersFrom + 2e9, o.IssuersFrom - 1, o.IssuersFrom / 1e6} {
 		p.check(os.WriteFile(path, bytes.Replace(text, fmt.Append(nil, o.IssuersFrom), fmt.Append(nil, wrong), 1), 0o600))
 		_, err := nt.Must(operator.Open(o.Dir)).Part(p.now)
 		p.refused(err, "issuers_from")

@@ -71,6 +71,9 @@ func (o *Operator) Part(now time.Time) (Part, error) {
 	if n != nil { // the folder may be an old backup
 		p.IssuersFrom = max(p.IssuersFrom, n.Newest().Positions[o.Position-1].IssuersFrom)
 	}
+	if p.IssuersFrom < o.rekeyedGeneration() {
+		return Part{}, fmt.Errorf("issuers_from in %s is damaged or out of date, so clients would trust a revoked issuer; run deaddrop-server operator rekey", o.path(settingsFile))
+	}
 	if err := o.fill(&p, inv, n, now); err != nil {
 		return Part{}, fmt.Errorf("correct the inventory: %w", err)
 	}

@@ -146,6 +146,21 @@ func (o *Operator) signingKeys() ([]byte, error) {
 	return text, err
 }
 
+// rekeyedGeneration returns what NewSigningKey put into IssuersFrom, if it has run since the newest
+// revocation of old issuers. Otherwise, or in a copy of the folder without keys, it returns zero.
+func (o *Operator) rekeyedGeneration() uint64 {
+	revoked, _ := o.revocations()
+	r, ok := netconf.NewestOldIssuers(revoked)
+	if !ok || r.Unix < netconf.BaseGeneration {
+		return 0
+	}
+	stored, _ := os.ReadFile(o.path(SigningFile))
+	if withRevocation, err := o.signingKeys(); err != nil || !bytes.Equal(stored, withRevocation) {
+		return 0
+	}
+	return uint64(r.Unix) + 1
+}
+
 func (o *Operator) self() netconf.ID { return netconf.ID{Position: o.Position, Role: netconf.Operator} }
 
 // withKeys names the files that every node's folder has.
