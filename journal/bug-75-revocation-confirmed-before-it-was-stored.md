@@ -9,3 +9,6 @@
 **Tests.** `config.TestANodePresentsARevocationOnlyOnceItIsStored` failed before the fix, with a sound disk and with a failing one. The audit's run `commands` has the original case.
 
 **Cost.** A node whose disk is full or hung during the recovery has no valid certificate until the disk works. Ordinary renewals do not wait for the disk.
+
+**A review found** that the thief could still make a node confirm early. It first gave the node a certificate with the real revocation's signature beside another key, and the real one then did not count as new.
+The node now compares the whole revocation (`config.TestAnImitationOfARevocationDoesNotCountAsStoringIt`).

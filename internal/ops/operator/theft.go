@@ -310,9 +310,9 @@ func awaitRevocation(ctx context.Context, from *config.Node, id netconf.ID, want
 			if r, _ := netconf.Carried(cert); bytes.Equal(r.Signature, want.Signature) {
 				return ""
 			}
-			problem = "it has not heard of the revocation"
+			problem = "it has not heard of the revocation, or cannot store it"
 		case errors.Is(err, netconf.ErrRevoked):
-			problem = "it has a revoked certificate, so it has not heard of the revocation, or the thief answers in its place"
+			problem = "it has a revoked certificate, so it has not stored the revocation, or the thief answers in its place"
 		case ctx.Err() == nil:
 			problem = sanitize(err.Error())
 		}
@@ -334,6 +334,6 @@ func unconfirmedError(ids []netconf.ID, problems []string, unlisted error) error
 		return nil
 	}
 	return fmt.Errorf("the revocation is published, but these nodes may still trust the old issuers:\n  %s\n"+
-		"Start each one, or restore its links to the replicas and to this machine, and run this again. "+
+		"Start each one, check its disk, or restore its links to the replicas and to this machine, and run this again. "+
 		"If you cannot, switch it off and revoke it", strings.Join(lines, "\n  "))
 }

@@ -108,3 +108,27 @@ func TestANodePresentsARevocationOnlyOnceItIsStored(t *testing.T) {
 		})
 	}
 }
+
+// The thief first gives the node a certificate that carries the real revocation's signature beside
+// another key. The node must not take that to mean that it has stored the real one.
+func TestAnImitationOfARevocationDoesNotCountAsStoringIt(t *testing.T) {
+	f := newFolder(t, netconf.Worker)
+	n := nt.Must(f.load())
+	root := f.founders.Authorities[0]
+	stolen := nt.Must(root.Delegate(time.Now().Add(time.Minute), netconf.IssuerLife))
+	kept := nt.Must(root.Delegate(time.Now(), netconf.IssuerLife))
+	old := root.RevokeOldIssuers(kept.Cert, netconf.Generation(kept.Cert))
+	imitation := old
+	imitation.Key = netconf.KeyHash(stolen.Cert)
+
+	f.check(n.AdoptRenewal(bytes.Join(nt.Must(stolen.Renew(n.Certificate().Leaf, time.Now(), time.Hour, imitation)), nil)))
+	f.check(n.AdoptRenewal(bytes.Join(nt.Must(kept.Renew(n.Certificate().Leaf, time.Now(), time.Hour, old)), nil)))
+	if presented, _ := netconf.Carried(n.Certificate().Leaf); !bytes.Equal(presented.Key, old.Key) {
+		t.Fatal("the node does not present its new certificate")
+	}
+
+	thief := nt.Must(netconf.Chain(nt.Must(stolen.Issue(n.ID, time.Now(), time.Hour))))
+	if _, err := nt.Must(f.load()).Net.Identify(thief...); err == nil {
+		t.Error("the node has confirmed the revocation, and trusts the thief after a restart")
+	}
+}

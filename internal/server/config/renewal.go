@@ -170,7 +170,8 @@ func (n *Node) bringsRevocation(chain []*x509.Certificate) bool {
 		return carries
 	}
 	presented, _ := netconf.Carried(current[0])
-	return !bytes.Equal(r.Signature, presented.Signature)
+	// All three fields count, because the thief of an issuer can put the real signature beside other values.
+	return r.Unix != presented.Unix || !bytes.Equal(r.Key, presented.Key) || !bytes.Equal(r.Signature, presented.Signature)
 }
 
 func (n *Node) unstoredRenewal() []*x509.Certificate {
