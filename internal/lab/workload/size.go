@@ -108,8 +108,14 @@ func (w Workload) Uploads() int {
 
 // mostInRounds is the greatest sum of f over n consecutive rounds.
 func (w Workload) mostInRounds(n int, f func(Traffic) float64) float64 {
+	// After the last phase all rounds are alike, and a run that has no end has billions of them.
+	varies := 0
+	for _, p := range w.Phases {
+		varies = max(varies, p.Last)
+	}
+
 	most := 0.0
-	for last := 1 - w.Warmup; last <= w.Rounds; last++ {
+	for last := 1 - w.Warmup; last <= min(w.Rounds, varies+n); last++ {
 		sum := 0.0
 		for round := max(last-n+1, 1-w.Warmup); round <= last; round++ {
 			sum += f(w.At(round))

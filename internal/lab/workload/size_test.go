@@ -66,3 +66,20 @@ func TestBadTransportKeysAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// The dev command plays a workload that has no end. Sizing it must not take a step for each round.
+func TestAnEndlessWorkloadIsSizedLikeAShortOne(t *testing.T) {
+	w := Default()
+	w.Phases = []Phase{{First: 2, Last: 3, Traffic: w.Traffic}}
+	w.Rounds = math.MaxInt32 - w.Warmup
+	steps := 0
+	most := w.mostInRounds(6, func(Traffic) float64 {
+		if steps++; steps > 1000 {
+			t.Fatal("it goes through every round")
+		}
+		return 1
+	})
+	if most != 6 {
+		t.Errorf("the most in six rounds is %v", most)
+	}
+}
