@@ -64,13 +64,15 @@ const (
 	longestQueue = time.Second
 	minQueue     = 4 * batchSize
 
-	// swampedPeriods is how long a gateway counts as behind after a queue has stood. Claims are repeated sooner.
+	// swampedPeriods is how long a standing queue or a Claim counts towards swamped. Claims are repeated sooner.
 	swampedPeriods = 2
 	// busyPatience is for how many periods after a deadline a busy gateway tells a Claim to wait.
 	busyPatience = 4
 
 	// ownTurns is how many turns a busy gateway's other goroutines get for each batch of new requests.
-	ownTurns = 16
+	// They get no more after longestWay, because only reading shows the gateway that it is still behind.
+	ownTurns   = 16
+	longestWay = time.Second
 	// So many datagrams that are dropped unopened cost as much as one request, and so many accepted
 	// connections as much as one batch. Most of those have been given up, and the handshakes have their own pace.
 	dropsPerRead    = 8
@@ -94,6 +96,8 @@ type overload struct {
 	safe    float64   // the share up to which it rises quickly
 	lowest  float64   // the share when a queue last stood
 	stoodAt time.Time // when that was
+
+	claimedAt time.Time // when a Claim for a closed round was last read
 
 	laggedAt   time.Time // when a queue last stood, or a datagram had waited for lagLimit
 	speed      float64   // requests a second, as a moving average
@@ -185,13 +189,23 @@ func (o *overload) waited(d time.Duration) {
 	}
 }
 
-// swamped reports whether a busy gateway is behind, and too slow to read even one request in a period for
-// each client of its quota. It then loses most Claims, and cannot tell what it owes. Only rounds that take
-// onions make replies expire, so a gateway that lets nobody in has as long as it needs to answer them.
+// swamped reports whether a busy gateway is in debt, is behind, and is too slow to read even one request in a
+// period for each client of its quota. It then loses most Claims. Only rounds that take onions make replies
+// expire, so a gateway that lets nobody in has as long as it needs to answer them.
 func (o *overload) swamped() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.floor*readsPerClient < 1 && time.Since(o.stoodAt) < swampedPeriods*o.period
+	lately := func(t time.Time) bool { return time.Since(t) < swampedPeriods*o.period }
+	return o.floor*readsPerClient < 1 && lately(o.stoodAt) && lately(o.claimedAt)
+}
+
+// claimed records that a client still lacks the outcome of a round that has closed.
+func (o *overload) claimed() {
+	if o.busy.Load() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.claimedAt = time.Now()
+	}
 }
 
 // letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
@@ -214,10 +228,12 @@ func (g *Gateway) letsIn(serial ticket.Serial, round uint64) bool {
 // taken on already. That has many short steps, such as those of a call to a worker, and Go would give
 // each of them only as many turns as it gives to reading more.
 func (g *Gateway) giveWay() {
-	if g.overload.isBusy() {
-		for range ownTurns {
-			runtime.Gosched()
-		}
+	if !g.overload.isBusy() {
+		return
+	}
+	began := time.Now()
+	for turn := 0; turn < ownTurns && time.Since(began) < longestWay; turn++ {
+		runtime.Gosched()
 	}
 }
 

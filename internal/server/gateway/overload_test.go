@@ -373,12 +373,19 @@ func TestABusyGatewayThatLosesItsPositionKeepsItsClientsAndTakesNoMore(t *testin
 }
 
 // Rounds without onions make no reply expire, so such a gateway's debts can wait until it has paid them.
-func TestAGatewayThatCannotReadEveryClientOnceInAPeriodLetsNobodyIn(t *testing.T) {
+func TestAVerySlowGatewayLetsNobodyInWhileItOwesOutcomes(t *testing.T) {
 	withFixture(t, 1, 4*overloadCapacity, func(f *fixture) {
 		s, queue := f.startBacklogged(0)
 		clients := s.newClients(300, 0, 300)
 		queue.perSecond.Store(128) // its floor is 0.06
 
+		f.sleepUntil(4, time.Second)
+		if _, n := s.letIn(clients); n == 0 { // 18, give or take 4
+			f.Error("nobody was let in, although nobody had asked for an outcome")
+		}
+
+		owed := s.newClient(300)
+		owed.send(s, claimOf(upload(3)))
 		f.sleepUntil(5, time.Second)
 		if _, n := s.letIn(clients); n != 0 {
 			f.Errorf("%d clients were let in", n)
@@ -390,8 +397,12 @@ func TestAGatewayThatCannotReadEveryClientOnceInAPeriodLetsNobodyIn(t *testing.T
 			f.Errorf("a late Poll was answered with %v", got)
 		}
 
-		queue.perSecond.Store(0)
 		f.sleepUntil(7, 0)
+		if _, n := s.letIn(clients); n == 0 {
+			f.Error("nobody was let in, two periods after the last Claim")
+		}
+		queue.perSecond.Store(0)
+		f.sleepUntil(9, 0)
 		if _, n := s.letIn(clients); n != len(clients) {
 			f.Errorf("two rounds after it had caught up, %d clients were let in", n)
 		}

@@ -211,6 +211,7 @@ func TestATLSClientDoesNotLeaveABusyGatewayForAnsweringPollsTooLate(t *testing.T
 			t.Fatalf("in round %d it did more than poll: %+v", n.RoundAt(c.now), a)
 		}
 		c.answer(a, c.newTicket())
+		c.Want(c.now, n.RoundAt(c.now))
 	})
 }
 
