@@ -15,8 +15,9 @@ Each page has its own digest, so that a wrong page does not spoil a large downlo
 A review found two more ways for one stolen gateway to keep boards from a desk.
 - In a flood of knocks, it stalled at each board whose home it was. With three gateways a board then took 77 s, and with five 41 s, so the desk fell behind for good. A reader now avoids the gateways that have put it behind ([bug 73](bug-73-one-of-two-gateways-slows-a-desk.md)).
 - While hostile readers crowded the other gateways, each large page came from many of them, and the stolen one spoiled every attempt. After a wrong page, a reader now returns to the same gateway for a turn.
+  A later review got round that, because the reader left as soon as one connection brought nothing, which is common at a crowded gateway. It now leaves only after a period without a box.
 
-**Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with twelve ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
+**Tests.** `session.TestAStolenHomeCannotKeepADeskBehindInAFlood`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded`; `session.TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersOftenSendNothing`; `messenger.TestOneGatewayCannotSilentlyHideEveryBoard`; `session.TestOneGatewayCannotHideOrAlterABoard`, with twelve ways to lie or stall; `messenger.TestBoardsThatStallDoNotDelayNewOnes`; `docs/vectors/summaries.json`.
 
 **Cost.** The client protocol is now version 4, and boards from before the upgrade count as expired. A board grows by 77 bytes, and 36 for each page. A desk that is behind makes a handshake about every six periods.
 A gateway makes one more call to the replicas for each round, including each round of a stall, and syncs one more small file, which `board_mib` does not count.

@@ -229,16 +229,23 @@ func hungUp(err error) bool {
 }
 
 // visit continues a download at one of the given gateways. That normally ends with its connection. But
-// once a page has been wrong, the reader returns to a gateway that hangs up, for as long as it sends
-// boxes and its turn lasts. If each page came from many crowded gateways, a stolen one could spoil them all.
+// once a page has been wrong, the reader returns to a gateway that hangs up, until its turn ends or it has
+// sent no box for a period. If each page came from many crowded gateways, a stolen one could spoil them all.
 func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
-	began := time.Now()
+	turn, cancel := context.WithTimeout(ctx, r.turn())
+	defer cancel()
+	gained := time.Now()
 	had := in.progress
 	gateway, err = r.try(ctx, choices, in)
-	turn, cancel := context.WithDeadline(ctx, began.Add(r.turn()))
-	defer cancel()
-	for in.spoiled && hungUp(err) && in.progress > had && sleep.For(turn, r.net.Period/60) {
-		had = in.progress
+
+	for in.spoiled && hungUp(err) {
+		if in.progress > had {
+			gained = time.Now()
+			had = in.progress
+		}
+		if time.Since(gained) > r.net.Period || !sleep.For(turn, r.net.Period/60) {
+			break
+		}
 		_, err = r.try(turn, []netconf.ID{gateway}, in)
 	}
 	return gateway, err

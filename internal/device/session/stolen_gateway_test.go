@@ -463,3 +463,27 @@ func TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver(t *testing.T) {
 		})
 	}
 }
+
+// The honest gateway is so crowded that it ends every third connection before it has sent anything. The stolen
+// gateway adds one wrong box to a page whenever it is asked, and never ends one, so nothing proves it a liar.
+func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersOftenSendNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		th := newTheft(2)
+		th.pages = [][]byte{bytes.Repeat([]byte{1}, floodBoxes*onion.BoxSize)}
+		time.Sleep(10 * gw.Period)
+		connections := 0
+		read := th.reader(t.Context(), sendsWrongBoxes(1), func(int) responder {
+			if connections++; connections%3 == 0 {
+				return hangsUp
+			}
+			return cutsAfter(8 << 10)
+		})
+
+		for round := uint64(1); round <= 3; round++ {
+			if boxes, err := read(round); err != nil || !bytes.Equal(boxes, th.pages[0]) {
+				t.Errorf("round %d: got %d bytes and the error %v", round, len(boxes), err)
+			}
+		}
+		time.Sleep(3 * gw.Period)
+	})
+}
