@@ -14,3 +14,6 @@ We did not make a client refuse a round whose edition it lacks. A client that wa
 **Cost.** The Announce frame has four more bytes, in version 4 of the client protocol. No request had to grow. The signed message has changed, so all three positions must upgrade together.
 
 **A review found** that the client also noted the noise of rounds far from the open one. One gateway could replay keys from before the noise was raised, and so lower the figure shown, and the budgets, for good. Such rounds no longer count (`messenger.TestReplayedKeysCannotLowerTheNoiseShown`).
+
+**Another found** that the messenger stored the lower noise only while most lines were connected. Gateways that hung up on each connection at once could take its onions, and after a restart it showed the higher noise again.
+It now stores the noise once any line has had a round's keys (`messenger.TestBriefConnectionsCannotHideLessNoise`).

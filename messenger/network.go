@@ -69,12 +69,18 @@ func (m *Messenger) keepNetwork() error {
 	return nil
 }
 
-// trackNetwork updates the lowest noise and the warning about unreachable gateways. It returns
-// when a gateway was last reached.
+// trackNoise updates the lowest noise, once any line may have sent. A line that has had a round's keys may
+// have, even if the gateways hang up too quickly for it ever to be seen as connected.
+func (m *Messenger) trackNoise(s Status) {
+	if s.heard.signed > 0 || (s.State != client.Offline && s.State != client.Connecting) {
+		m.leastNoise.Store(int64(m.noise()))
+	}
+}
+
+// trackNetwork updates the warning about unreachable gateways. It returns when a gateway was last reached.
 func (m *Messenger) trackNetwork(s Status, reached time.Time) time.Time {
 	if s.State != client.Offline && s.State != client.Connecting {
 		reached = time.Now()
-		m.leastNoise.Store(int64(m.noise()))
 	}
 	if time.Since(reached) < unreachableAfter*m.net.Period() {
 		m.warn("unreachable", "")

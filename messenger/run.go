@@ -118,6 +118,7 @@ func (m *Messenger) maintain(r *run) {
 			m.notify()
 		}
 		was = s
+		m.trackNoise(s)
 		reached = m.trackNetwork(s, reached)
 
 		m.tick(s.heard) // if its write fails, it is repeated within a period

@@ -49,3 +49,31 @@ func TestReplayedKeysCannotLowerTheNoiseShown(t *testing.T) {
 		}
 	})
 }
+
+// The gateways also hang up on every connection at once, so the client never sees itself as connected,
+// although its onions are taken. It must remember those rounds' noise all the same.
+func TestBriefConnectionsCannotHideLessNoise(t *testing.T) {
+	withFixtureOver(t, true, func(b fixture) {
+		b.WithholdEditions = true
+		b.Greet = func(*gw.Conn) bool {
+			time.AfterFunc(time.Millisecond, func() {
+				b.Set(0, gw.Down)
+				b.Set(0, gw.Up)
+			})
+			return false
+		}
+		alice := b.create(Options{Lines: 5})
+		less := alice.Status().Noise / 2
+		b.Publish(1+netconf.Notice, func(d *netconf.Configuration) { d.Noise = less })
+		b.rounds(netconf.Notice + 1)
+
+		alice.start()
+		b.rounds(3)
+		if len(b.onions()) == 0 {
+			b.Fatal("the client sent nothing")
+		}
+		if shown := alice.reopen().Status().Noise; shown != less {
+			b.Errorf("after a restart, the client shows a noise of %d, and its rounds had %d", shown, less)
+		}
+	})
+}
