@@ -18,6 +18,10 @@ const BoardsKept = netconf.BoardsKept
 // push a board out before BoardsKept has passed.
 var ErrExpired = session.ErrExpired
 
+// ErrProbablyExpired marks a failure to read a board that one gateway has lost, and that another
+// may still have. Ask again later. Older boards are likely to fail too, and each may take minutes.
+var ErrProbablyExpired = session.ErrProbablyExpired
+
 // A Board is every knock of one round, real and fake, or one section of those. See ReadInSections.
 type Board struct {
 	network [32]byte

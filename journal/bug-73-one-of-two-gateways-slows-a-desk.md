@@ -17,4 +17,4 @@ The old reader failed about half of its 66 cases. In five runs of each, the new 
 
 **Cost.** A gateway that was slow once is avoided for up to about an hour, as before, but several now can be.
 
-**What remains.** A stolen gateway can still take about a twentieth of a desk's time, which matters if boards take nearly a whole period. It is also asked whenever the others fail without sending anything.
+**What remains.** A stolen gateway can still take about a twentieth of a desk's time, which matters if boards take nearly a whole period. It is also asked whenever the others fail without sending anything, and when its word is needed to confirm an [expiry](bug-10-board-called-expired.md).

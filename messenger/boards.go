@@ -154,13 +154,14 @@ func (d *desk) run(r *run) {
 	})
 }
 
-// read fetches the oldest boards first, because they expire first. A board that cannot be read
+// read fetches the oldest boards first, because they expire first, unless they seem to be gone. A board that cannot be read
 // is tried again only while no untried board waits, because each failure can take minutes.
 func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetched)) {
 	n := d.m.net
 	next := d.progress.Load().Next
 	var due []uint64           // rounds that have ended and are unread; a day's worth at most
 	failed := map[uint64]int{} // those of them that have been tried, and how many sections of each were opened
+	var edge evictionEdge
 	for missed := false; ctx.Err() == nil; {
 		open := d.m.round()
 		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
@@ -168,6 +169,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			next = oldest
 			due = nil
 			clear(failed)
+			edge = evictionEdge{}
 		}
 		maps.DeleteFunc(failed, func(round uint64, _ int) bool { return round < oldest })
 		had := len(due)
@@ -181,16 +183,14 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			continue
 		}
 
-		first := max(0, slices.IndexFunc(due, func(round uint64) bool {
-			_, tried := failed[round]
-			return !tried
-		}))
+		first := edge.choose(due, failed)
 		round := due[first]
 		f, opened, err := d.fetch(ctx, boards, round, failed[round], emit)
 		unsure := !d.m.clockAgrees() // first, in case the clock is set between the two checks
 		if next > d.m.round()+1 {
 			continue // the clock has been set back, so boards that were skipped may still be kept
 		}
+		edge.note(round, err)
 		due = slices.Delete(due, first, first+1)
 		delete(failed, round)
 		if err != nil && !errors.Is(err, client.ErrExpired) {
@@ -209,6 +209,64 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		emit(f)
 		missed = false
 		d.counted.Store(next - uint64(len(due)))
+	}
+}
+
+// An evictionEdge is a binary search for the oldest board that a flood of knocks has left. While one
+// gateway does not answer, each evicted board can take over a period to fail. A desk that tried them all in
+// order would never reach the rest.
+type evictionEdge struct {
+	gone uint64 // the latest board that has probably been evicted
+	kept uint64 // the search goes on among the boards between gone and this one
+
+	retriedLast bool // see choose
+}
+
+// choose returns the index in due of the board to read next. The boards after one that was kept go before
+// the search, because the edge moves on while each of its steps fails. When those are done, the
+// untried boards before the edge take turns with the failed ones after it. Other failed boards go last.
+func (e *evictionEdge) choose(due []uint64, failed map[uint64]int) int {
+	var before, within, after, retries []int
+	for i, round := range due {
+		switch _, tried := failed[round]; {
+		case tried && round > e.gone:
+			retries = append(retries, i)
+		case tried:
+		case round <= e.gone:
+			before = append(before, i)
+		case round < e.kept:
+			within = append(within, i)
+		default:
+			after = append(after, i)
+		}
+	}
+
+	switch {
+	case len(after) > 0:
+		return after[0]
+	case len(within) > 0:
+		return within[len(within)/2]
+	case len(before) > 0 && len(retries) > 0 && !e.retriedLast:
+		e.retriedLast = true
+		return retries[0]
+	case len(before) > 0:
+		e.retriedLast = false
+		return before[0]
+	}
+	return 0
+}
+
+// note takes the result of reading a board.
+func (e *evictionEdge) note(round uint64, err error) {
+	searching := e.gone < round && round < e.kept
+	probablyGone := errors.Is(err, client.ErrProbablyExpired)
+	switch {
+	case searching && err == nil:
+		e.kept = round
+	case searching && (probablyGone || errors.Is(err, client.ErrExpired)):
+		e.gone = round
+	case probablyGone && round > e.gone:
+		*e = evictionEdge{gone: round, kept: math.MaxUint64}
 	}
 }
 

@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +65,53 @@ func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
 		b.knock(desk, randomNotes(1)...)
 		if b.rounds(6); len(desk.requests()) != 1 {
 			t.Errorf("six rounds after a knock, the desk has %d requests", len(desk.requests()))
+		}
+	})
+}
+
+// In a flood of knocks, the gateways keep only the last hour's boards. A desk comes back after six hours.
+// One of two gateways says nothing about the boards that are gone, so each takes over a period to fail.
+// The desk must still reach those that are left before they are evicted.
+func TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		const kept, absence = 120, 720
+		b := fixture{World: gw.New(t, 2), T: t}
+		var crowded atomic.Uint64 // a round whose board cannot be had for its first four periods
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+4)) {
+				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
+				return true
+			}
+			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
+				return false
+			}
+			if c.Gateway == 1 {
+				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+			}
+			return true
+		}
+
+		desk := b.create(Options{Desk: "Desk"})
+		b.rounds(absence - kept*3/4)
+		b.knock(desk, randomNotes(1)...)
+		b.rounds(kept * 3 / 4)
+		desk.start()
+		b.rounds(kept / 2)
+		if got := len(desk.requests()); got != 1 {
+			t.Errorf("the desk has %d requests from the boards that were left", got)
+		}
+
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(8); len(desk.requests()) != 2 {
+			t.Errorf("eight rounds after a new knock, the desk has %d requests", len(desk.requests()))
+		}
+
+		crowded.Store(desk.round())
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(16); len(desk.requests()) != 3 {
+			t.Errorf("after a knock whose board failed at first, the desk has %d requests", len(desk.requests()))
 		}
 	})
 }
