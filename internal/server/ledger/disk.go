@@ -163,12 +163,12 @@ func inspectDisk(cfg Config) (disk, error) {
 	}
 	if log.index <= uint64(cfg.replicas()) {
 		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
-		return disk{Valid: true, Epoch: epoch}, nil
+		return disk{Valid: true, Epoch: epoch, Entered: log.entered}, nil
 	}
 	if err := checkDatabase(dataDir(cfg.Dir, epoch), cluster, log); err != nil {
 		return lost(err)
 	}
-	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index}, nil
+	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index, Entered: log.entered}, nil
 }
 
 // logEnds says whose a log is, and where it begins and ends.
@@ -176,6 +176,7 @@ type logEnds struct {
 	owner       uint64
 	snapshot    uint64 // the index at which it begins
 	term, index uint64 // of its last entry
+	entered     uint64 // the member's own term, which may be later
 }
 
 // readLog finds a log's member and last entry as etcd will, leaving out a torn tail.
@@ -193,7 +194,7 @@ func readLog(walDir string) (logEnds, error) {
 		return logEnds{}, err
 	}
 	defer log.Close()
-	header, _, entries, err := log.ReadAll()
+	header, state, entries, err := log.ReadAll()
 	if err != nil {
 		return logEnds{}, err
 	}
@@ -202,10 +203,10 @@ func readLog(walDir string) (logEnds, error) {
 		return logEnds{}, err
 	}
 	if len(entries) == 0 {
-		return logEnds{metadata.GetNodeID(), start.GetIndex(), start.GetTerm(), start.GetIndex()}, nil
+		return logEnds{metadata.GetNodeID(), start.GetIndex(), start.GetTerm(), start.GetIndex(), state.GetTerm()}, nil
 	}
 	last := entries[len(entries)-1]
-	return logEnds{metadata.GetNodeID(), start.GetIndex(), last.GetTerm(), last.GetIndex()}, nil
+	return logEnds{metadata.GetNodeID(), start.GetIndex(), last.GetTerm(), last.GetIndex(), state.GetTerm()}, nil
 }
 
 func checkFreeSpace(dir string) error {

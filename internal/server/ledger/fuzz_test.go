@@ -34,7 +34,7 @@ func FuzzRejoinMessages(f *testing.F) {
 			cfg: Config{Node: node, Call: func(_ context.Context, peer int, _ []byte) ([]byte, error) {
 				return [][]byte{nil, second, third}[peer], nil
 			}},
-			status:      status{Phase: waiting, ID: "a", Disk: disk{true, 1, 2, 9}},
+			status:      status{Phase: waiting, ID: "a", Disk: disk{Valid: true, Epoch: 1, Term: 2, Index: 9}},
 			measureDisk: func() (time.Duration, error) { return 0, nil },
 		}
 		var r request

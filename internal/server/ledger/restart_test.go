@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -363,6 +364,80 @@ func TestAnAdmittedReplicaCannotVoteTwiceInATerm(t *testing.T) {
 	if s := m.raft.Status(); s.GetTerm() != term || s.GetVote() == rival {
 		t.Errorf("the replica was admitted in term %d, and has voted for %x in term %d", term, s.GetVote(), s.GetTerm())
 	}
+}
+
+// winsUnheard has stopped replica 0 win an election with replica 1's vote, and log proposals for
+// the given round that reach nobody.
+func (c *cluster) winsUnheard(round uint64, value string) {
+	t := c.t
+	var members [2]*member
+	for i := range members {
+		m, err := startMember(c.cfg[i], http.NewFileTransport(http.Dir(t.TempDir())), 0, 0, true)
+		check(t, err)
+		defer m.stop(func() {})
+		members[i] = m
+	}
+	winner, voter := members[0], members[1]
+	term := winner.raft.Status().GetTerm() + 1
+	deliver := func(from, to *member, kind raftpb.MessageType) {
+		check(t, to.server.Process(t.Context(), &raftpb.Message{
+			Type: kind.Enum(), From: new(uint64(from.server.MemberID())), To: new(uint64(to.server.MemberID())),
+			Term: &term, LogTerm: new(term - 1), Index: new(uint64(1 << 20)),
+		}))
+	}
+
+	deliver(winner, voter, raftpb.MsgVote)
+	c.eventually("replica 0 leads", func() bool {
+		switch winner.raft.Status().RaftState {
+		case raft.StateFollower:
+			winner.campaign(t.Context())
+		case raft.StatePreCandidate:
+			deliver(voter, winner, raftpb.MsgPreVoteResp)
+		case raft.StateCandidate:
+			deliver(voter, winner, raftpb.MsgVoteResp)
+		}
+		return winner.leads()
+	})
+	for range 30 {
+		winner.client.Do(c.within(10*time.Millisecond), putOp(name{round, "plan"}, []byte(value)))
+	}
+}
+
+// One replica comes back with a disk from before it won an election, and later with one from just after.
+// If it had won that term a second time, Raft would take the two logs of the term for the same.
+func TestAColdStartLetsNoReplicaLeadATermTwice(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	c.stop(2)
+	c.put(0, 2, "second", "second")
+	c.put(1, 2, "a second draw", "second")
+	c.stop(0, 1)
+
+	before := c.backup(0)
+	c.winsUnheard(3, "never committed")
+	after := c.backup(0)
+
+	c.restore(0, before)
+	c.start(0, 1, 2)
+	c.eventually("two run", func() bool { return c.node(0).runningMember() != nil && c.node(1).runningMember() != nil })
+	c.stop(2)
+	c.eventually("there is a leader", func() bool {
+		if !c.node(0).Leads() {
+			c.node(0).runningMember().campaign(t.Context())
+			time.Sleep(200 * time.Millisecond)
+		}
+		return c.node(0).Leads() || c.node(1).Leads()
+	})
+	c.put(0, 3, "third", "third")
+	c.put(1, 3, "a second draw", "third")
+
+	c.stop(0, 1)
+	c.restore(0, after)
+	c.start(0, 1, 2)
+	c.holds(3, "third")
 }
 
 // A later ledger replaces the one on the disk, and no command can lower its first round again.

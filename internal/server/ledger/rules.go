@@ -20,6 +20,9 @@ import (
 //     majority, so no leader is elected without its vote, and it votes for no log older than its
 //     own. The rest stay out until that majority admits them.
 //
+// First and second also enter the latest term that any disk has. A term that had a leader is on a
+// majority of the disks, so even a leader that has forgotten it cannot lead it again with other entries.
+//
 // A minority that nobody may join stops, which is always safe, so that all the logs can be compared.
 // That comparison never goes ahead without a silent replica, which may still be running and
 // counting on a vote that another has forgotten.
@@ -50,6 +53,7 @@ type disk struct {
 	Valid       bool   // false if the folder is empty or damaged
 	Epoch       uint64 // the low-water mark given to Init, which tells one ledger from the next
 	Term, Index uint64 // of the log's last entry; zero before the first
+	Entered     uint64 // the latest term in which it may have voted; for one that runs, the term that it began in
 }
 
 type action int
@@ -67,11 +71,12 @@ type move struct {
 	peer    int    // whom to ask, or who named us
 	seconds []int  // whom to name
 	epoch   uint64 // the ledger to start in
+	term    uint64 // first and second: the term to enter, so that every election is for a later one
 	why     string // for the operator, when the action is wait
 }
 
 func (m move) equal(o move) bool {
-	return m.action == o.action && m.peer == o.peer && m.epoch == o.epoch && slices.Equal(m.seconds, o.seconds)
+	return m.action == o.action && m.peer == o.peer && m.epoch == o.epoch && m.term == o.term && slices.Equal(m.seconds, o.seconds)
 }
 
 // mayRun reports whether the replica's etcd is running, for all that we know.
@@ -101,7 +106,7 @@ func next(self int, all []status) move {
 		case p.Disk.Epoch > me.Disk.Epoch && !mostHold(all, p.Disk.Epoch):
 			// Joining would destroy our ledger, so one replica's word is not enough.
 		case slices.Contains(p.Seconds, me.ID):
-			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch}
+			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch, term: p.Disk.Entered}
 		case p.Leader && !replaced(p) && mayRun >= netconf.Majority(len(all)):
 			return move{action: askAdmission, peer: i, epoch: p.Disk.Epoch}
 		}
@@ -137,9 +142,11 @@ func coldStart(self int, all []status) move {
 		epoch = max(epoch, p.Disk.Epoch)
 	}
 	var order []int // the replicas with a disk of the latest ledger, newest first
+	var term uint64
 	for i, p := range all {
 		if p.Disk.Valid && p.Disk.Epoch == epoch {
 			order = append(order, i)
+			term = max(term, p.Disk.Entered)
 		}
 	}
 	slices.SortStableFunc(order, func(i, j int) int {
@@ -154,7 +161,7 @@ func coldStart(self int, all []status) move {
 	case order[0] != self:
 		return move{why: "the others are not ready"}
 	}
-	return move{action: startFirst, seconds: order[1:majority], epoch: epoch}
+	return move{action: startFirst, seconds: order[1:majority], epoch: epoch, term: term}
 }
 
 // stranded reports whether the replicas that may be running are a minority, even with those that

@@ -106,8 +106,8 @@ func (l *Ledger) giveUpDisk(cause error) {
 	l.update(func() { l.status = status{} })
 }
 
-// awaitTurn blocks until this replica may start etcd, and leaves its status at running. If the
-// replica was admitted, it also returns the term in which that happened.
+// awaitTurn blocks until this replica may start etcd, and leaves its status at running. It also
+// returns the term that the replica must enter before it hears any peer.
 func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
 	var why string
 	for began := time.Now(); ; {
@@ -143,6 +143,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term ui
 		// The peers answer at different times. If two passes agree, there was one moment at which
 		// all their answers were true.
 		after := l.collect(ctx)
+		term = mv.term
 		ok = next(l.cfg.Self, after).equal(mv)
 		for i := range after {
 			ok = ok && after[i].ID == before[i].ID
@@ -154,7 +155,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term ui
 			return
 		}
 		l.status.Phase = running
-		l.status.Disk = disk{Epoch: mv.epoch}
+		l.status.Disk = disk{Epoch: mv.epoch, Entered: term}
 		for _, second := range mv.seconds {
 			l.status.Seconds = append(l.status.Seconds, before[second].ID)
 		}
