@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
@@ -65,5 +67,50 @@ func TestANewMachineEndsTheStallThatADeadReplicaCauses(t *testing.T) {
 	b.within(time.Minute, "rounds resume", aRoundCommits)
 	if !commits(before) {
 		t.Errorf("round %d, which committed before the stall, is no longer known to have", before)
+	}
+}
+
+// A replica is stolen and revoked. Another, which stored the revocation, comes back with a disk from a time
+// when the third was long dead, and reaches only the thief. All that it sees is as after a power cut at that time,
+// so whatever let those two restart by themselves would also undo the revocation.
+func TestAReplicaWithAnOldDiskDoesNotCarryOnWithARevokedOne(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	b := &fixture{Cluster: testnet.New(t, cluster.Config{Period: 3 * time.Second, Noise: 100, Clients: 10}), t: t}
+	b.must(b.EnableMetrics())
+	b.must(b.Start(t.Context()))
+	replicas := b.Net.All(1, netconf.Replica)
+	stolen, restored, third := b.Node(replicas[0]), b.Node(replicas[1]), b.Node(replicas[2])
+	pair := []*cluster.Node{stolen, restored}
+
+	third.Kill()
+	time.Sleep(15 * time.Second)
+	cluster.Kill(pair...)
+	copies := map[*cluster.Node]string{}
+	for _, n := range pair {
+		copies[n] = t.TempDir()
+		b.must(os.CopyFS(copies[n], os.DirFS(n.Data())))
+	}
+	b.restart([]*cluster.Node{stolen, restored, third})
+	b.must(restored.AwaitCaughtUp(t.Context()))
+	b.must(third.AwaitCaughtUp(t.Context()))
+
+	stolen.Kill()
+	b.must(b.Operators[0].Revoke(t.Context(), []netconf.ID{stolen.ID}, time.Now()))
+	cluster.Kill(restored, third)
+	for position := 2; position <= onion.Positions; position++ { // the thief blocks these too
+		for _, id := range b.Net.All(position, netconf.Replica) {
+			b.Node(id).Kill()
+		}
+	}
+	for n, old := range copies {
+		b.must(os.RemoveAll(n.Data()))
+		b.must(os.CopyFS(n.Data(), os.DirFS(old)))
+	}
+	b.restart(pair)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if restored.AwaitCaughtUp(ctx) == nil {
+		t.Error("the replica runs a ledger with one that is revoked")
 	}
 }
