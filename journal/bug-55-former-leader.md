@@ -10,3 +10,5 @@ Believing a leader only after recent contact with a majority would also have wor
 **Test.** `ledger.TestAReplicaRejoinsWhileAFormerLeadersDiskHangs`, which needs `strace`.
 
 **Cost.** None.
+
+**A review** restarted each of the other four replicas twice beside the hung leader, with their own disks and with empty ones. Each rejoined within 2.5 s.

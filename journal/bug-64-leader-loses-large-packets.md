@@ -12,3 +12,5 @@ That follower refuses if its own disk is too slow for one. An election is always
 **Test.** `ledger.TestTheLedgerSoonReplacesALeaderWhoseWritesDoNotArrive`, with three and five replicas.
 
 **Cost.** The fault still stops writes for a little over 3 s. An idle ledger writes nothing more than before.
+
+**A review** also lost the large packets towards the leader, and in both directions, with three replicas and with five, of which another was dead or had the same fault. No write took more than 3.1 s.
