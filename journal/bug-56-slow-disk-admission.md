@@ -14,6 +14,9 @@ An acknowledgement from before the restart may still be on its way. Because the 
 With five replicas that can make two leaders of one term. An admitted replica now spends its vote in that term on itself, before it hears any peer (`TestAnAdmittedReplicaCannotVoteTwiceInATerm`).
 A forgotten vote in a later term is harmless as before, because that candidate lacks the write of the admission.
 
+**A second review** delivered such a late acknowledgement to real processes, 16 times. The replica exited 13 times, rejoined each time, and had every record.
+It also found that [a cold start could repeat a term](bug-new-a-term-led-twice.md), which the test for a prefix assumes never happens.
+
 **What was rejected.** Skipping the election whenever the leader has heard nothing from the replica in its term. The log may then have forked, and a late acknowledgement could make the replica commit its own version.
 
 **Tests.** `TestAReplicaRejoinsWhileAnotherHasASlowDisk`, `TestOnlyADiskThatHasForgottenCostsAnElection` and `TestAnEmptyDiskForcesNoElectionBesideASlowOne`, in `ledger`.
