@@ -10,6 +10,8 @@ The backlog now has 64 places, because up to 27 rounds can wait behind a withhel
 
 **Tests.** `client.TestAStuckReportLosesNoMessage`, which also compares the line's traffic with an idle one's, and `client.TestAFullBacklogDropsAnEmptyResultFirst`. Both failed before the fix.
 
-**Cost.** A line's stored state can be twice as large, after a long stall. Existing states are read as before. An earlier version of the program refuses a state with more than 32 results.
+**A review found** that the messenger still set aside room for only 41 results. On a full disk, a longer outage stopped the line. The room now follows from `Backlog` (`messenger.TestAFullBacklogFitsOnAFullDisk`).
+
+**Cost.** A line's stored state can be twice as large, after a long stall, and a messenger reserves three more pages for each line. Existing states are read as before. An earlier version of the program refuses a state with more than 32 results.
 
 **Rejected.** Sending no onion while the backlog is full is simpler, but the wire would then show how fast the application is.

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// lineRecordSize is the space reserved for a line's record, which is never larger.
-	lineRecordSize = 19000
+	// lineRecordSize is the space reserved for a line's record, which is never larger. An unreported
+	// round takes 474 bytes.
+	lineRecordSize = 480 * client.Backlog
 	// paddedRecordSize is the least size of the record of a contact that has a line. It is
 	// exceeded only while a long message is on its way.
 	paddedRecordSize = 11900
