@@ -8,4 +8,8 @@
 
 **Tests.** `store.TestAPutThatSucceedsSurvivesAnotherWritersFailedSync` and `store.TestAWriteFailsWithAnOverlappingSyncThatReturnsLater`.
 
+**A review found** two older ways in which repeated failures made the next opening report lost pages, although no record was lost. The user was then told of damage beyond repair.
+If the write of the store's new size failed but reached the disk, further attempts to grow could tear the same free page in both mirrors. And after a failed `Delete`, a new value could begin in the second mirror, where a part of it looked like the remains of a whole one.
+Growth now keeps the pages that it has synced, and a `Put` first finishes the erasure (`store.TestFailedSyncsAreNotTakenForDamage`).
+
 **Cost.** In each mirror, a write also waits for the syncs that were running when its own ended. On one virtual disk, `BenchmarkPut` was unchanged for one line, and rose from about 80 ms to 106 ms for 500 lines at once.

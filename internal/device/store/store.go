@@ -90,6 +90,7 @@ type Store struct {
 	opening uint64        // see stamp
 
 	growing      sync.Mutex // held across writes
+	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing
 	keying       sync.Mutex // held while the key file is read or rewritten
 	snapshotting sync.Mutex // held for the whole of a Snapshot
 
@@ -105,6 +106,8 @@ type record struct {
 	pages []int      // the pages that it owns, with the spare ones last
 	dirty int        // how many of them may hold anything
 	first int        // the mirror to write first, since the other is whole
+	// erasing says that a Delete failed while it was overwriting the pages.
+	erasing bool
 }
 
 func (v *Store) record(name string) *record {
@@ -128,6 +131,11 @@ func (v *Store) Put(name string, data []byte) error {
 }
 
 func (v *Store) put(r *record, name string, data []byte) error {
+	if r.erasing {
+		if err := v.erase(r); err != nil {
+			return err
+		}
+	}
 	need := pagesFor(len(data))
 	if err := v.reserve(r, need); err != nil {
 		return err
@@ -175,8 +183,7 @@ func (v *Store) Delete(name string) error {
 		if err := v.put(r, name, nil); err != nil {
 			return err
 		}
-		freed := page{stamp: v.newStamp()}
-		if err := v.write(r, func(int) page { return freed }); err != nil {
+		if err := v.erase(r); err != nil {
 			return err
 		}
 	}
@@ -184,6 +191,20 @@ func (v *Store) Delete(name string) error {
 	defer v.mu.Unlock()
 	v.free = append(v.free, r.pages...)
 	delete(v.records, name)
+	return nil
+}
+
+// erase overwrites a record's pages with free ones. Its next write then begins in the first mirror, as a new
+// record's must: recovery takes pieces in the second to mean that the record was once whole.
+func (v *Store) erase(r *record) error {
+	freed := page{stamp: v.newStamp()}
+	r.erasing = true
+	if err := v.write(r, func(int) page { return freed }); err != nil {
+		return err
+	}
+	r.erasing = false
+	r.dirty = 0
+	r.first = 0
 	return nil
 }
 
@@ -241,8 +262,9 @@ func (v *Store) double(from int, pace func()) error {
 	if to > maxPages {
 		return fmt.Errorf("the store has reached %d MiB; remove some conversations", maxPages*pageSize>>20)
 	}
+	// A size record whose write failed may be on the disk. The new pages then count, so they must not be torn again.
 	for m, f := range v.mirrors {
-		for start := from; start < to; start += growStep {
+		for start := max(from, v.blanked); start < to; start += growStep {
 			pace()
 			blank := make([]byte, 0, growStep*pageSize)
 			for at := start; at < start+growStep; at++ {
@@ -257,6 +279,7 @@ func (v *Store) double(from int, pace func()) error {
 			}
 		}
 	}
+	v.blanked = to
 	if r := v.record(sizeRecord); len(r.pages) == 0 {
 		r.pages = []int{from} // the store is new, or this record was lost
 	}
