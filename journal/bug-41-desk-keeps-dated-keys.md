@@ -16,6 +16,9 @@ does the same writes. Boards that expire unread end the tips that waited for the
 On Linux the `clock` record now holds that clock's reading and the boot's ID, and the next run or command in the same boot adds the difference to the bound, less a thousandth for drift (`TestWithheldKeysCannotHideTheTimeThatADeskWasStopped`).
 macOS and Windows could do the same. That is not built, because we could not test it.
 
+**A third review found** that a container's time namespace shifts the monotonic clock under the same boot ID. A store that moved into one took the shift for time that had passed, so a clock that was ahead could erase keys early.
+Readings are now compared only if their shifts are equal (`TestAShiftedClockIsNotTakenForTimeThatHasPassed`). Two running clones of one virtual machine still look like one boot, and nothing that we read tells them apart.
+
 **Cost.** One write for each line every 20 rounds, while no outcomes come. Whoever has a store and its passphrase learns the ID of the boot in which it last ran, and can find that in the machine's logs. Backups leave it out (`TestABackupNamesNoBoot`).
 
 **Left, because the desk cannot tell the cases apart.**

@@ -45,7 +45,7 @@ const (
 	// that one stray answer raises no warning.
 	clockGraceTicks = 25
 
-	clockRecordSize = 300
+	clockRecordSize = 400
 )
 
 // clockState is what the store remembers about time. A store without it starts from zero, which
@@ -65,7 +65,7 @@ type clockState struct {
 
 // An uptime is a reading of the monotonic clock that another process can compare with its own.
 type uptime struct {
-	Boot  string // identifies one boot of one machine; empty if the system does not say
+	Boot  string // identifies one boot of one machine, and any shift of its clock; empty if the system does not say
 	Awake time.Duration
 }
 

@@ -1,6 +1,8 @@
 package messenger
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -10,11 +12,19 @@ import (
 
 // systemUptime reads the clock that Go's monotonic readings come from. It leaves out sleep, which the
 // system measures with the hardware clock, and that may be the wrong one.
-func systemUptime() uptime {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+func systemUptime() uptime { return readUptime(os.DirFS("/proc")) }
+
+func readUptime(proc fs.FS) uptime {
+	boot, err := fs.ReadFile(proc, "sys/kernel/random/boot_id")
 	var awake unix.Timespec
 	if err != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {
 		return uptime{}
 	}
-	return uptime{Boot: strings.TrimSpace(string(boot)), Awake: time.Duration(awake.Nano())}
+
+	// A container's time namespace shifts the clock and keeps the boot's ID. Only readings with the same shift can be compared.
+	shift, err := fs.ReadFile(proc, "self/timens_offsets")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return uptime{}
+	}
+	return uptime{Boot: strings.Join(strings.Fields(string(boot)+" "+string(shift)), " "), Awake: time.Duration(awake.Nano())}
 }
