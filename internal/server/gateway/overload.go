@@ -66,6 +66,8 @@ const (
 
 	// swampedPeriods is how long a standing queue or a Claim counts towards swamped. Claims are repeated sooner.
 	swampedPeriods = 2
+	// swampedShare is how far the share must have fallen first. One short pause can make the floor seem low.
+	swampedShare = 0.25
 	// busyPatience is for how many periods after a deadline a busy gateway tells a Claim to wait.
 	busyPatience = 4
 
@@ -196,7 +198,7 @@ func (o *overload) swamped() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	lately := func(t time.Time) bool { return time.Since(t) < swampedPeriods*o.period }
-	return o.floor*readsPerClient < 1 && lately(o.stoodAt) && lately(o.claimedAt)
+	return o.floor*readsPerClient < 1 && o.lowest < swampedShare && lately(o.stoodAt) && lately(o.claimedAt)
 }
 
 // claimed records that a client still lacks the outcome of a round that has closed.

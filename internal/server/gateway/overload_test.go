@@ -455,3 +455,25 @@ func TestAllClientsTurnsBeginInTheSameRounds(t *testing.T) {
 		}
 	})
 }
+
+// One pause that is too short to be recognised makes the gateway seem very slow.
+func TestAShortPauseDoesNotCloseAGateway(t *testing.T) {
+	withFixture(t, 1, 4*overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		clients := s.newClients(100, 0, 100)
+		owed := s.newClient(100)
+		f.sleepUntil(4, time.Second)
+		queue.perSecond.Store(50) // one batch takes 1.3 s
+		time.Sleep(time.Second)
+		queue.perSecond.Store(0)
+		time.Sleep(time.Second)
+		if queue.limit.Load() == 0 {
+			f.Fatal("the pause went unnoticed, so this test shows nothing")
+		}
+
+		owed.ask(s, claimOf(upload(3)))
+		if _, n := s.letIn(clients); n < 70 { // 92, give or take 3
+			f.Errorf("%d of 100 clients were let in", n)
+		}
+	})
+}
