@@ -135,6 +135,12 @@ type Config struct {
 	// uses a proxy.
 	Listen func() (Socket, error)
 	// TLSOnly turns datagrams off.
+	//
+	// It is off by default, because TLS clients cost the servers more: before datagrams, their connections
+	// took two thirds of the processor time and four fifths of the memory. Turn it on if UDP is unwanted,
+	// or known to be blocked. It then saves the attempts at datagrams, which was not measured, and a line
+	// uses 178 MB a month in place of 193. See journal/tickets-and-datagrams.md and
+	// journal/gateway-second-pass.md.
 	TLSOnly bool
 
 	// Rand is the source of the line's keys and timing. It must be cryptographically

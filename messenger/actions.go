@@ -339,6 +339,10 @@ func (m *Messenger) SetVerified(id ID, verified bool) error {
 // are delivered or read. Zero keeps them. Either side can change the setting, and the later
 // choice wins. A message keeps the lifetime that it was written with. Nothing makes a partner
 // honour it.
+//
+// It is off by default, because a message that has disappeared cannot be had back. Turn it on if
+// either device may be seized: the thief then finds fewer messages. That gain was not measured. See
+// journal/lifetimes.md.
 func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
 	return m.edit(id, func(s *snapshot) error {
 		if err := s.usable(); err != nil {

@@ -84,6 +84,10 @@ var (
 type Options struct {
 	Network []byte // the text of the network's configuration
 	// Fingerprint, if set, is the one that the network must have.
+	//
+	// It is off by default, because the fingerprint must reach the user by another way than the
+	// configuration. Set it whenever the operators publish one, so that a forged configuration is refused.
+	// Its gain was not measured. See journal/set-up.md.
 	Fingerprint string
 	Lines       int    // 1 if zero
 	Desk        string // a desk's name, or empty
@@ -97,7 +101,9 @@ type Transport struct {
 	// messenger sends no datagram and looks up no name.
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	Listen func() (client.Socket, error)
-	// TLSOnly turns datagrams off.
+	// TLSOnly turns datagrams off. It is off by default, because datagrams cost the servers less. Turn it
+	// on if UDP is unwanted or blocked. client.Config has the figures, from
+	// journal/tickets-and-datagrams.md and journal/gateway-second-pass.md.
 	TLSOnly bool
 }
 

@@ -16,7 +16,10 @@ import (
 
 // newStoreFlags are the settings that a store is made with.
 type newStoreFlags struct {
-	Network     string  `placeholder:"FILE" help:"The network's signed configuration. A new store needs it or --card, and one that exists adopts it if it is newer."`
+	Network string `placeholder:"FILE" help:"The network's signed configuration. A new store needs it or --card, and one that exists adopts it if it is newer."`
+	// Fingerprint keeps out a forged configuration; that gain was not measured. It is off by default,
+	// because the user must get it from the operators by another way. Give it whenever they publish one.
+	// See journal/set-up.md.
 	Fingerprint *string `placeholder:"TEXT" help:"Refuse any network but the one with this fingerprint, which its operators publish."`
 	Desk        string  `placeholder:"NAME" help:"For a new store: make it a desk of this name, at which sources can knock."`
 	Lines       *int    `placeholder:"N" help:"For a new store: how many conversations it can hold at once (1, or 32 for a desk). Every line always sends."`
@@ -53,9 +56,19 @@ var errNoNetwork = errors.New("a new store needs --network, the configuration th
 
 // transportFlags say how the lines reach the network.
 type transportFlags struct {
-	Socks5  *string `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
-	Direct  bool    `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
-	TLSOnly bool    `name:"tls-only" help:"Send no UDP datagrams, and keep a TLS connection for each line. A proxy implies this, and so does a network that blocks UDP."`
+	// Socks5 hides the user's address from the gateways, and the use of deaddrop from the local network.
+	// It is off by default, because it needs a proxy that the user runs, and a slow circuit may cost a
+	// round. Turn it on if merely using deaddrop is a risk. Its gain was not measured, and it was tested
+	// against a SOCKS5 server, not against Tor. See journal/watching-a-messenger.md.
+	Socks5 *string `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	// Direct lets a store that requires a proxy connect while it has none; that gain was not measured. It
+	// is off by default, because one such start ties the user's address to their sessions through Tor.
+	// Turn it on only if that link does no harm. See journal/privacy-review.md.
+	Direct bool `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
+	// TLSOnly saves a line about 15 MB a month. It is off by default, because datagrams cost the servers
+	// less. Turn it on if UDP is unwanted or blocked. client.Config has the figures, from
+	// journal/tickets-and-datagrams.md and journal/gateway-second-pass.md.
+	TLSOnly bool `name:"tls-only" help:"Send no UDP datagrams, and keep a TLS connection for each line. A proxy implies this, and so does a network that blocks UDP."`
 }
 
 func (f *transportFlags) config() (web.Config, error) {
@@ -79,7 +92,10 @@ type chatCommand struct {
 	newStoreFlags
 	Card   []string `placeholder:"FILE" sep:"none" help:"A newsroom's card file, for the page to offer. It also brings a new store its network. May be repeated."`
 	Listen string   `placeholder:"HOST:PORT" help:"Where to serve the page, on loopback only. The default, a new address each time, is safest: another user of this machine can lie in wait at a fixed one."`
-	Ask    bool     `help:"Ask for the passphrase on the terminal, and not on the page."`
+	// Ask keeps the passphrase out of the browser at the start; that gain was not measured. It is off by
+	// default, because it needs a terminal, and the page can guide a new user. Turn it on if the browser
+	// has extensions, or offers to save passphrases. See journal/page.md.
+	Ask bool `help:"Ask for the passphrase on the terminal, and not on the page."`
 	transportFlags
 	storeFlags
 }

@@ -51,9 +51,13 @@ type Config struct {
 	Listen string
 	// Dial reaches the network through a proxy, such as Tor. It may be nil. A
 	// store that has once had one refuses to open without, unless Direct is set.
-	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Direct lets a store that requires a proxy connect while it has none; that gain was not measured. It
+	// is off by default, because one such start ties the user's address to their sessions through Tor.
+	// Turn it on only if that link does no harm. See journal/privacy-review.md.
 	Direct bool
-	// TLSOnly turns datagrams off. They are never used if Dial is set.
+	// TLSOnly turns datagrams off. They are never used if Dial is set. client.Config says what that
+	// gains, why it is off by default and when to turn it on, from journal/tickets-and-datagrams.md.
 	TLSOnly bool
 	// Passphrase opens the store at once, and creates it if there is none. If it
 	// is nil the page asks.
@@ -70,6 +74,10 @@ type Config struct {
 	Cards []string
 	// Service says that nobody is at the page to open another store. A wipe then stops the server,
 	// so that whatever runs it starts it again, or reports that it is down.
+	//
+	// It is off by default, because a user at the page can open another store after a wipe. Turn it on for
+	// a desk that runs unattended. Its gain was not measured. See
+	// journal/bug-60-served-desk-after-a-wipe.md.
 	Service bool
 }
 

@@ -24,9 +24,16 @@ type benchCommand struct {
 	Noise    *int           `placeholder:"M" help:"Mean noise onions a position (3000)."`
 	Knocks   *float64       `placeholder:"S" help:"Share of clients that knock in each round (0.001, or what the file says)."`
 	TLSShare *float64       `name:"tls-share" placeholder:"S" help:"Share of clients that use TLS; the others use datagrams (0.1)."`
-	Direct   *bool          `help:"Have the load generator play the gateways, so that millions of onions fit on one machine."`
-	JSON     bool           `help:"End standard output with one JSON object."`
-	Keep     bool           `help:"Keep the folder of logs and records even if all went well."`
+	// Direct saves the gateways' and the clients' share of one machine. It is off by default, because it
+	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
+	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
+	// journal/earlier-runs.md and journal/datagram-load.md.
+	Direct *bool `help:"Have the load generator play the gateways, so that millions of onions fit on one machine."`
+	JSON   bool  `help:"End standard output with one JSON object."`
+	// Keep leaves the evidence of a good run. It is off by default, because the folder can be large. Turn
+	// it on to study such a run. Its gain was not measured, and it has no journal entry;
+	// journal/checker.md says how the records are judged.
+	Keep bool `help:"Keep the folder of logs and records even if all went well."`
 }
 
 func (*benchCommand) Help() string {

@@ -28,7 +28,11 @@ type Links struct {
 	Delay  time.Duration `toml:"delay"`
 	Jitter time.Duration `toml:"jitter"` // up to this much more
 	Mbit   float64       `toml:"mbit_s"` // shared by all their machines; 0 is no limit
-	Watch  bool          `toml:"watch"`  // even if the run is otherwise fault-free
+	// Watch lets the checker see what passes between positions, such as the noise and any second output.
+	// It is off by default, because the taps take time from a run that is being timed. Turn it on when
+	// those checks matter more than the latency. Its gain was not measured. See
+	// journal/fault-injection.md.
+	Watch bool `toml:"watch"` // even if the run is otherwise fault-free
 }
 
 // A Skew sets a replica's clock wrong for the whole run.

@@ -27,7 +27,11 @@ type Workload struct {
 	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
 	Gateways int           `toml:"gateways"` // the fewest; one for each machine if zero
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
-	Direct   bool          `toml:"direct"`   // the generator plays the gateways
+	// Direct saves the gateways' and the clients' share of one machine. It is off by default, because it
+	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
+	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
+	// journal/earlier-runs.md and journal/datagram-load.md.
+	Direct bool `toml:"direct"` // the generator plays the gateways
 	Traffic
 	Disruptions
 	Phases []Phase `toml:"-"`

@@ -26,8 +26,15 @@ type Entry struct {
 	Address string `toml:"address"`
 	Ledger  string `toml:"ledger,omitempty"`  // a replica's second address
 	Metrics string `toml:"metrics,omitempty"` // goes into the node's own file, and into no edition
-	Drained bool   `toml:"drained,omitempty"`
-	Lost    bool   `toml:"lost,omitempty"` // its machine is gone, so it is removed without being drained
+	// Drained takes new work from a node, which still serves what it holds. It is off by default, because
+	// a drained node adds no capacity. Turn it on one edition before removing the node. In a run that
+	// drained and removed nodes under load, no client lost a reply; a removal without it was not measured.
+	// See journal/changes-under-load.md.
+	Drained bool `toml:"drained,omitempty"`
+	// Lost saves the edition and the wait that draining takes; that gain was not measured. It is off by
+	// default, because whatever only that node holds is given up. Turn it on only if the machine is gone.
+	// See journal/inventory.md.
+	Lost bool `toml:"lost,omitempty"` // its machine is gone, so it is removed without being drained
 }
 
 // ShortName is a node's name without its position, as an Inventory has it.

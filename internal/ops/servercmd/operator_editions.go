@@ -89,7 +89,10 @@ func (c operatorShowCommand) Run() error {
 type operatorSignCommand struct {
 	File    string `arg:"" help:"The draft. A signed copy is written beside it, with your position in its name."`
 	Approve string `placeholder:"DRAFT" help:"Do not ask: you have read the draft that has this \"draft\" line."`
-	Abandon bool   `help:"An edition that you signed was never published, and this one may skip it."`
+	// Abandon lets editions go on after one that was signed and never published; that gain was not
+	// measured. It is off by default, because another operator could use such a gap to rewrite the past.
+	// Give it only after checking that the edition was never published. See journal/set-up.md.
+	Abandon bool `help:"An edition that you signed was never published, and this one may skip it."`
 	rootFlag
 	folderFlags
 }

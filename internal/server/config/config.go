@@ -45,15 +45,29 @@ type File struct {
 	// sends at most this many megabits a second, and has buffers for that rate. A burst
 	// would overflow queues, and each loss costs round trips. Set it a little under the
 	// link's capacity. See docs/performance.md for the kernel settings that it needs.
+	//
+	// It is off by default, because the right value is the link's, and on loopback any limit only costs
+	// time. Turn it on if the positions are far apart. Over 80 ms, a test program's transfer took 0.12 s
+	// every time with pacing, and 0.14 to 0.8 s without. A whole round was not measured with only this
+	// setting changed. See journal/long-links.md.
 	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
 	// PaceWrites is the most writes a second that a gateway makes to its TLS clients.
 	// A round's replies are one packet each. Sent all at once they overflow the
 	// machine's queue, and each one lost waits 200 ms or more to be sent again.
+	//
+	// It is off by default, because the right value is the machine's, and one that is too low delays every
+	// reply. Turn it on if a gateway has tens of thousands of TLS clients, or its interface drops packets.
+	// At full size the slowest machine sent its replies in 2.89 s without a limit, and in about 2 s at
+	// 12,000 to 21,000. See journal/full-size.md.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
 	// PaceDatagrams is the same limit for Accepted frames and replies by datagram. A client that
 	// loses both copies of its reply waits seconds before it asks for it. Replies over TLS
 	// count against this limit too, so set it to what the machine can send in all. If several
 	// gateways share a machine, divide that among them.
+	//
+	// It is off by default for the same reason. Turn it on for any large network whose clients are on
+	// other machines. With 120,000 clients a gateway, the last outcome came after 7.52 s without a limit,
+	// and after 3.61 s at 170,000. See journal/gateways-on-real-machines.md.
 	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
 	// BoardMiB is the most disk space that a gateway, or a worker of position 1, uses
 	// for boards; 2048 if zero. In a flood of knocks, the oldest boards are deleted
@@ -69,9 +83,17 @@ type File struct {
 
 	// Metrics is the address at which to serve /metrics, /healthz and /readyz, in
 	// plain HTTP. Keep it from other organisations and the public (docs/alerts.md).
+	//
+	// It is off by default, because it has no authentication, and only the operator knows an address that
+	// is private. Turn it on in production: alerts and health checks need it. Its gain was not measured.
+	// See journal/seeing.md.
 	Metrics string `toml:"metrics,omitempty"`
 	// Profile is a loopback address at which to serve /debug/pprof/. Leave it unset
 	// while real people use the network: profiles can show round secrets.
+	//
+	// That is why it is off by default. Turn it on in a test network, to find where a node's time or
+	// memory goes. Its gain was not measured. It has no journal entry of its own; journal/seeing.md says
+	// why a node shows so little.
 	Profile   string `toml:"profile,omitempty"`
 	LogLevel  string `toml:"log_level,omitempty"`  // debug, info (if empty), warn or error
 	LogFormat string `toml:"log_format,omitempty"` // text (if empty) or json

@@ -27,7 +27,8 @@ type Config struct {
 	Net *netconf.Network
 	// Gateway is the first one to try. If there is no such gateway, one is picked at random.
 	Gateway int
-	// TLSOnly forbids datagrams.
+	// TLSOnly forbids datagrams. client.Config says what that gains, why it is off by default and
+	// when to turn it on, from journal/tickets-and-datagrams.md.
 	TLSOnly bool
 	// Seed drives timing jitter and the choice of gateways. It should be random.
 	Seed uint64
