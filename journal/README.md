@@ -159,7 +159,7 @@ translates them.
 
 ## The numbered bugs
 
-Independent reviews of commit 4cd39cd found bugs 1 to 67, and the later ones were found while those were being fixed. Each page says how the bug showed, its cause, the fix, its tests and its cost.
+Independent reviews of commit 4cd39cd found bugs 1 to 67, and the later ones were found while those were being fixed. Each page says who found the bug, how it showed, its cause, the fix, its tests and its cost.
 Several pages also say what the fix leaves. The README describes the [open ones](../README.md#known-issues), and [limits](limits.md) says why the remaining limits have no fix.
 
 | | bug | state |
@@ -243,6 +243,10 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | fixed |
 | 74 | [A line whose Report was slow dropped messages](bug-74-slow-report-drops-messages.md) | fixed |
 | 75 | [A revocation of old issuers was confirmed before the nodes had stored it](bug-75-revocation-confirmed-before-it-was-stored.md) | fixed |
+| 76 | [A replica with an old disk could lead one term twice, and a record changed](bug-76-a-term-led-twice.md) | fixed |
+| 77 | [Removing workers as the guide said could destroy replies that were still kept](bug-77-removal-loses-replies.md) | fixed |
+| 78 | [A gateway lost a board whose file it could not read](bug-78-unreadable-boards-on-gateways.md) | fixed |
+| 79 | [`deaddrop-lab dev` kept a core busy, and its crowd did not start](bug-79-dev-spins-and-has-no-crowd.md) | fixed |
 
 ## Old names
 

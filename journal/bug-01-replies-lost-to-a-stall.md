@@ -1,5 +1,7 @@
 # Bug 1: a stall that began at a commit destroyed that round's replies
 
+**Found by** the independent reviews of the servers and of the promises at commit 4cd39cd.
+
 **How it showed.** A round committed, and position 1 lost its majority for over 25 periods before the clients had their replies. They kept asking, and were told *expired*. In the audit's plan `long`, seed 9613, that was all 1,923 onions of round 6.
 
 **Cause.** Workers deleted reply tables, gateways stopped looking them up, and a restarted line stopped naming its onion, all by the clock. Nobody can claim a reply during such a stall.

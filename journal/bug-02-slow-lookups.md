@@ -1,5 +1,7 @@
 # Bug 2: a gateway threw away replies that took over 5 s to fetch
 
+**Found by** the independent review of overload at commit 4cd39cd.
+
 **How it showed.** An onion was accepted, its round committed, and 25 periods later its sender was told *expired*. A gateway that is short of processor time makes its own fetches that slow, and one timeout dropped 4,804 rows.
 
 **Cause.** Every fetch of replies had one attempt of 5 s, after which the round's table was erased. Each later Claim got the same 5 s, so while fetches stayed slow none ever succeeded.

@@ -1,5 +1,7 @@
 # Bug 3: a client's own uploads and polls starved its Claims
 
+**Found by** the independent review of overload at commit 4cd39cd.
+
 **How it showed.** In a model of gateways that read one request in eight, the replies to 268 of 988 accepted onions expired. One went unclaimed for 24.8 periods.
 
 **Cause.** All retries draw on one token bucket (`core/budget.go`). A Claim needed the bucket to be over half full, while uploads and polls took each token as it came.

@@ -1,5 +1,7 @@
 # Bug 4: a gateway on the small side of a partition kept its clients
 
+**Found by** the independent review of the gateway and the client at commit 4cd39cd.
+
 **How it showed.** Two machines of position 1 were cut off together, and every round committed without them. Their gateways said *stalled*. A TLS client stayed, missed all 17 rounds that were checked, and lost the reply that it was owed. A datagram client lost 8.
 
 **Cause.** A gateway that reaches a few workers and no healthy replica cannot tell a stall from being in the minority. The client believed it without limit. It also stayed at a gateway that refused every upload as *early*, as one with a slow clock does.

@@ -1,5 +1,7 @@
 # Bug 5: invented Claims for a dead shard made other shards' replies expire
 
+**Found by** the independent review of the gateway and the client at commit 4cd39cd.
+
 **How it showed.** Both workers of one shard were down, and a stranger sent each gateway 128 invented Claims a second. A TLS client whose reply was in a healthy shard asked for 11.5 minutes, and the reply expired.
 
 **Cause.** One goroutine answered all late Claims, and waited for each whole batch. One ID in the dead shard made a batch take 5 s, so the queue drained at about 100 Claims a second.

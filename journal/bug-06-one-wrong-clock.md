@@ -1,5 +1,7 @@
 # Bug 6: one wrong replica clock had effects
 
+**Found by** the independent reviews of the servers and of the gateway and the client at commit 4cd39cd.
+
 **How it showed.** With one of three replicas down and another's clock slow, every worker or gateway that started took the slow time. Rounds stopped, or the gateway refused its clients as *early*.
 A worker that heard the slow clock first said that it had caught up with an empty disk. Two clocks that were ahead in turn, never together, deleted every board and closed two days of rounds.
 

@@ -1,5 +1,7 @@
 # Bug 7, in part: damaged configuration files were trusted
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** In a test with power cuts and a weakened build, replicas started without their revocations, and nothing said so. Reading the code for that cause found more.
 
 | file | what happened | now |

@@ -1,5 +1,7 @@
 # Bug 7: a damaged file was served as right, and hid the good copy
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** With one changed bit on one disk, desks got a board without a knock and no error, and a client was told *not included* or got a garbled reply.
 An accepted onion was left out of a round after both workers of its log restarted. A worker never repaired a damaged page, so the loss of the other copy lost the board.
 
@@ -29,6 +31,6 @@ The effect on a round's latency was not measured.
 A worker now stores a spare beside such a file, and leaves the file alone (`sim.TestAnUnreadablePageIsCopiedAgainBeforeTheOtherCopyIsLost`, `sim.TestOneUnreadableDiskCostsNoReplyAndNoBoard`).
 That costs one more `open` call for each read and write. A spare that cannot be read either is not replaced.
 
-[A gateway's unreadable files](bug-new-unreadable-boards-on-gateways.md) were a bug of their own.
+[A gateway's unreadable files](bug-78-unreadable-boards-on-gateways.md) were a bug of their own.
 
 **Attempts that failed.** At first each step of a lookup read and checked a whole block anew, which took 13.5 µs for each ID. An open file now keeps the last blocks that it has checked.

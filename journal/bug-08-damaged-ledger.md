@@ -1,5 +1,7 @@
 # Bug 8: one damaged ledger database gave wrong answers, or stopped a position
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** With one bit changed in a replica's database, that replica said that a committed round had aborted. If the replica with the newest log could not open its database after a power cut,
 it exited, was chosen to start first again, and so kept the whole ledger down. With one block zeroed, it panicked at every start.
 

@@ -1,5 +1,7 @@
 # Bug 9: two old disks committed a round without an accepted onion
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** All of position 1 lost power after an onion was accepted, and both workers of its intake log came back with old disks. The round committed, and the client was told *not included*.
 
 **Cause.** Two old disks look like a log that never grew. The gateways' reports of accepted lengths could show the loss, but a missing report counted as no objection, and a restart loses them.

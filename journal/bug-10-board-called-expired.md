@@ -1,5 +1,7 @@
 # Bug 10: desks were told that a board had expired while three gateways had it
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** One worker with a page was removed. The other came back with an empty disk, and so did one gateway. In the simulator, 11 of 40 desks were then told that the board was no longer kept.
 
 **Cause.** Any gateway said *expired* if the workers lacked a page, and a reader took that as final.

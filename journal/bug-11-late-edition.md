@@ -1,5 +1,7 @@
 # Bug 11: an edition that was released late made committed boards unreadable
 
+**Found by** the independent review of security at commit 4cd39cd.
+
 **How it showed.** A corrupt operator signed an edition last, and released it after its first round. The edition changed position 1's shards. No gateway would then serve the boards of the rounds in between.
 
 **Cause.** Gateways, readers and the workers' repair took a board's number of pages, and their largest size, from the round's edition. Nodes adopt a late edition for rounds that are over.

@@ -1,5 +1,7 @@
 # Bug 12: one stolen gateway hid every board from a desk
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** A gateway told a desk's reader that every round had aborted. The desk said that it was connected and up to date, and never got a tip that its source saw as posted.
 
 **Cause.** Nothing about a board was authenticated, and a reader kept its connection for as long as answers came. An empty or altered board, *expired*, or very slow answers would have worked as well.

@@ -1,5 +1,7 @@
 # Bug 13: the page moved the focus under a user who was typing
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** A journalist was typing a private name for a request when a colleague accepted it. The rest of the name, and the Enter, went to the source as a message.
 And a late answer to *Make invitation*, *Join* or a tip switched to the new conversation while the user was writing to someone else.
 

@@ -1,5 +1,7 @@
 # Bug 14: `deaddrop passphrase` set a passphrase that the user did not have
 
+**Found by** the independent review of the messenger at commit 4cd39cd.
+
 **How it showed.** With a new passphrase that was not UTF-8, such as a Latin-1 file with "ñ", the command reported success. Afterwards neither passphrase opened the store. `init` accepted such bytes, and `backup` then refused them.
 
 **Cause.** The commands pass passphrases to the messenger as JSON strings. Encoding replaces each invalid byte with U+FFFD.

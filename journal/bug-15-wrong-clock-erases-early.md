@@ -1,5 +1,7 @@
 # Bug 15: a wrong clock erased disappearing messages early
 
+**Found by** the independent reviews of the messenger and of the recorded defects at commit 4cd39cd.
+
 **How it showed.** With a clock more than a week ahead, the messenger said only *offline*, and erased messages within minutes. With a clock some hours behind, a message that was read went as soon as the clock was set.
 
 **Cause.** Several places each had their own idea of the time. A failed handshake was no reason for doubt, signed keys were not used as evidence, and a doubt was forgotten at a restart, so the next command erased by the wrong clock.

@@ -1,5 +1,7 @@
 # Bug 16: a tip that was written with the clock ahead was never sent
 
+**Found by** the independent review of the messenger at commit 4cd39cd.
+
 **How it showed.** The tip stayed *sending*, with "13m left" and no problem, until the day that the wrong clock had shown.
 
 **Cause.** A source keeps 32 of a card's daily keys, from the clock's day on. With no key for the true day it sent nothing, and it gave up only on a card that had expired.

@@ -1,5 +1,7 @@
 # Bug 17: `inbox --new` marked what it had not printed, and printed old messages again
 
+**Found by** the independent reviews of the messenger and of security at commit 4cd39cd.
+
 **How it showed.** If the output could not be written, or a later contact had just been removed, the command failed after it had marked messages as read. Disappearing ones were then erased unseen. Separately, if an unread message had disappeared, an older one was printed in its place.
 
 **Cause.** Each contact was marked as it was fetched, and the answer was printed last. The unread messages were taken to be the last `unread` ones, and that count included messages that were hidden but not yet erased.

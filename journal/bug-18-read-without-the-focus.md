@@ -1,5 +1,7 @@
 # Bug 18: a page without the focus marked a disappearing message as read
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** The page was behind another window, with a conversation open. It notified its user of a new message, and also started the message's lifetime. A user who came back later found nothing.
 
 **Cause.** Notifications went by `document.hasFocus()`, and marking as read by `document.hidden`, which most browsers leave false for a covered window.

@@ -1,5 +1,7 @@
 # Bug 19: one writer's failed sync dropped another writer's confirmed record
 
+**Found by** the independent review of commit 4cd39cd that went through the defects which the project had recorded.
+
 **How it showed.** On a model of Linux's `fsync`, `Put` returned nil, and after a restart the record had its old value, with no damage reported.
 
 **Cause.** All writers share one descriptor for each mirror. When writing back fails, Linux drops every writer's dirty pages, and reports the error to only one call.

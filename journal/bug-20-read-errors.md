@@ -1,5 +1,7 @@
 # Bug 20: a passing read error destroyed intact records
 
+**Found by** the independent review of the messenger at commit 4cd39cd.
+
 **How it showed.** If reads failed in both mirrors while the store opened, as during a reset of a USB disk, the store overwrote those pages with zeros and reported "damage beyond repair". An error in one mirror did the same if the other was half written, damaged or old.
 
 **Cause.** Recovery took a page that could not be read for one that had failed its check.

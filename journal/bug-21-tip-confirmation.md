@@ -1,5 +1,7 @@
 # Bug 21: a tip was *delivered* although the desk lacked it
 
+**Found by** the independent reviews of the messenger and of the recorded defects at commit 4cd39cd.
+
 **How it showed.** A desk that was restored from a backup made between accepting a source and receiving its whole tip lost the tip. The source still showed it as delivered, and nobody was told. Separately, if two copies of a desk answered one knock, position 3 could mark a tip as delivered by flipping two bits.
 
 **Cause.** The desk confirmed a tip with a byte in its hello. A hello is not enciphered, and is outside both streams, whose positions are all that reveals a restore.

@@ -1,5 +1,7 @@
 # Bug 22: a flood within the documented limit filled a desk's store
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** A stranger put one piece of a late tip into every part of the desk's log. After the desk had declined 95,000 earlier tips and the stranger had replaced them, the store reached 1 GiB with 96,200 requests. Declining then failed, and freed nothing.
 
 **Cause.** A part took 13 pages for as long as it had one entry. Empty parts were deleted only after every write had succeeded, and never if they were already empty when the store was opened.

@@ -1,5 +1,7 @@
 # Bug 23: the page could neither save nor restore a flooded desk's backup
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** With about 200 MB of records, which anybody can cause with 36,000 long tips, *Save the backup* said that deaddrop had stopped. Restoring a good backup said "This file is not a deaddrop backup."
 
 **Cause.** A backup travelled as base64 inside JSON. At 512 MiB, that is longer than the longest string that Chromium allows.

@@ -1,5 +1,7 @@
 # Bug 24: a page that heard nothing went on saying "Connected"
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** A desk lost its power, or a tunnel died without a reset, or the chat was suspended. The page said "Connected", and counted down to the next round, for ever.
 
 **Cause.** The page's requests had no time limit, and the countdown repeated by itself.

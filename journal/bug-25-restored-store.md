@@ -1,5 +1,7 @@
 # Bug 25: a restored store called a delivered message cancelled, and omitted a warning
 
+**Found by** the independent review of the messenger at commit 4cd39cd.
+
 **How it showed.** A backup held a queued message, which the original store then delivered. Cancelling it after a restore was shown as certain. Separately, `restore` put no notice on a conversation whose partners had not met when the backup was made, although that one usually cannot go on.
 
 **Cause.** Cancelling trusted this copy's progress. `restore` marked only active conversations.

@@ -1,5 +1,7 @@
 # Bug 26: a deleted tip came back as a new message
 
+**Found by** the independent review of the messenger at commit 4cd39cd.
+
 **How it showed.** A desk was behind with the boards when the source heard its hello. The journalist then read the tip and deleted it, and it arrived again.
 
 **Cause.** Only a hello could confirm a tip, so the source sent the text again. The desk recognised the repeat by comparing it with the stored message, which was gone.

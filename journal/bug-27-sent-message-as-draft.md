@@ -1,5 +1,7 @@
 # Bug 27: a sent message came back as a draft
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** A user locked or closed the page within about 0.4 s of sending. The message, or the tip, was in its field again afterwards, ready to be sent twice. The draft also outlived a disappearing message.
 
 **Cause.** Only the page's next save cleared the draft that the server keeps.

@@ -1,5 +1,7 @@
 # Bug 28: a correct clock was called wrong after a pause
 
+**Found by** the independent reviews of the recorded defects and of the promises at commit 4cd39cd.
+
 **How it showed.** A messenger that was paused for three rounds, and then got no keys, told its user that the clock was wrong until its next accepted upload. The messenger's audit met it with seed 9523.
 
 **Cause.** The client compared an announcement, or a refusal as *early*, with the time at which it read the frame. The frame had waited in the socket. Only Accepted ended the suspicion, so a clock that had been set was also blamed throughout a stall.

@@ -1,5 +1,7 @@
 # Bug 29: a wrong clock that stopped messages was not reported
 
+**Found by** the independent review of commit 4cd39cd that went through the defects which the project had recorded.
+
 **How it showed.** At 7 s slow, a fifth of a desk's lines were refused as late in every round, and the status said *connected*. After a jump ahead of 60 to 70 s, a line missed every round and gave no reason.
 
 **Cause.** The warning needed a majority of the lines. And a gateway answered a Poll for the second round after the open one with Waiting, which says nothing about the time.

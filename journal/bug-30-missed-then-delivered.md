@@ -1,5 +1,7 @@
 # Bug 30: a round was reported as missed, and later as delivered
 
+**Found by** the independent review of the gateway and the client at commit 4cd39cd.
+
 **How it showed.** A program that recognises results by their round discarded a partner's message.
 
 **Cause.** There were two. A refusal was reported at once, while the store still had the onion as pending, so a restart before the deadline sent it again. And a line with a fast clock reported rounds that were still to come.

@@ -1,5 +1,7 @@
 # Bug 31: a line that started with a fast clock discarded a reply
 
+**Found by** the independent review of the gateway and the client at commit 4cd39cd.
+
 **How it showed.** A line stopped while it was owed a reply, and started again with its clock an hour fast. It reported *expired* for a round that had just ended.
 
 **Cause.** Over 26 periods after the deadline, by its own clock, a restarted line claims with an id of zeros, so that the gateway cannot link its two runs. It took *not included* for *expired*, although that answer shows that the replies are still kept.

@@ -1,5 +1,7 @@
 # Bug 32: two corrupt operators could make a client show more noise than its rounds had
 
+**Found by** the independent review of commit 4cd39cd that went through the defects which the project had recorded.
+
 **How it showed.** It was known from reading the code, and we then reproduced it. The gateways withheld an edition that halved the noise. The client went on talking, and showed a noise of 3,000 while its rounds had 1,500.
 
 **Cause.** A client took the noise from its own copy of the network configuration. Nothing that the positions signed for a round said which edition the round ran under.

@@ -1,5 +1,7 @@
 # Bug 33: gateways that fell behind collapsed, and stayed so
 
+**Found by** the independent reviews of overload and of the promises at commit 4cd39cd.
+
 **This bug is fixed only in part;** the end of this page says what is still open.
 
 **How it showed.** With 20,000 clients and two thirds of the processor time that they need, three gateways left up to 1,168 accepted onions without a reply for good, and about 100,000 other uploads without an outcome. With half as much again as they need, one slow round left them at a tenth to a fifth of the uploads, and they did not recover.

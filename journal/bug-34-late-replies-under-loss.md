@@ -1,5 +1,7 @@
 # Bug 34: with a tenth of the datagrams lost, a reply could take 15 to 37 s
 
+**Found by** the independent review of unreliable tests at commit 4cd39cd.
+
 **How it showed.** `sim.TestLargeFloodSchedules` failed in about one run in a hundred of seeds 55, 56 and 60, because an accepted onion's outcome came over 15 s after the deadline.
 
 **Cause.** The client asked too seldom. The gateways were not at fault: with the simulator instrumented, they answered all 1,017 Claims that reached them in 19 runs of seed 56.

@@ -1,5 +1,7 @@
 # Bug 35: the checker passed runs that had shown nothing, and raised two false alarms
 
+**Found by** the independent reviews of the recorded defects and of overload at commit 4cd39cd.
+
 | how it showed | cause | fix |
 |---|---|---|
 | Gateways sent no outcome and said *stalled*, while every round committed. `bench` exited 0. | The checker took the gateways' word for a stall. | A round that position 1's ledger committed counts as committed, so each missing reply is *no outcome*, and each *aborted* is *split outcome*. |

@@ -1,5 +1,7 @@
 # Bug 36: nodes opened many connections while a machine was silent
 
+**Found by** the independent review of commit 4cd39cd that went through the defects which the project had recorded.
+
 **How it showed.** In [the audit](../docs/audit.md), nodes opened 400 to 1,700 connections in a period around a silent machine, where 55 is usual. On busy cores the handshakes cost rounds.
 
 **Cause.** Each call needs a connection to itself. `net/http` dials for every call that finds no idle one, and finishes the handshake even if the call has ended or has got another connection.

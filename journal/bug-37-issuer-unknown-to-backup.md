@@ -1,5 +1,7 @@
 # Bug 37: a stolen issuer that the backup did not know stayed valid
 
+**Found by** the independent reviews of security and of the recorded defects at commit 4cd39cd.
+
 **How it showed.** `revoke --old-issuers` printed "The earlier issuers are revoked", and every node went on serving the thief's worker. The restored backup was older than the stolen issuer.
 
 **Cause.** The command revoked, by name, the issuers in the folder's `retired/`.

@@ -1,5 +1,7 @@
 # Bug 38: the thief of an issuer kept a node after the revocation
 
+**Found by** the independent review of security at commit 4cd39cd.
+
 **How it showed.** Every step of the recovery succeeded. A replica whose links the thief controlled never heard of the revocation, counted itself up to date, got the new signing key, and served the thief's worker.
 
 **Cause.** A node is up to date if a majority of its replicas answer, and a publication succeeds on a majority. Both assume that a thief has only a minority of the replicas' keys, but an issuer can certify them all.

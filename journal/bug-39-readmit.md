@@ -1,5 +1,7 @@
 # Bug 39: `--readmit` left the network stalled
 
+**Found by** the independent review of security at commit 4cd39cd.
+
 **How it showed.** The thief of an issuer revoked all the replicas. `revoke --old-issuers --readmit` reported success, and every round still aborted, even after restarts.
 
 **Cause.** The other nodes had stored the thief's revocations. They could learn that those were undone only from the replicas, which they refused. A replica that had stored its own revocation also refused to start.

@@ -1,5 +1,7 @@
 # Bug 40: `wipe --yes` could destroy nothing
 
+**Found by** the independent reviews of the messenger and of security at commit 4cd39cd.
+
 **How it showed.** With a suspended chat, the command waited a minute and left the store intact. It refused at once if the holder of the store had not been able to write its address. After an interrupted `restore` it said that there was no store, and left the key and the pages. In the first two cases `deaddrop lock` said that the store was "locked already".
 
 **Cause.** The key was destroyed only by the running chat, or under the store's lock. The command also did not count `key.new` as a store.

@@ -1,5 +1,7 @@
 # Bug 41: a corrupt position 1 could make a desk keep its dated keys
 
+**Found by** the independent reviews of privacy and of the recorded defects at commit 4cd39cd.
+
 **How it showed.** Gateways served the boards, and called every outcome expired, or refused every upload, or withheld the rounds' keys. A desk that was seized ten days later gave away a deleted tip.
 
 **Cause.** All erasure waited for an outcome, which position 1 chooses. The same held for conversations' keys, and the key of an unfinished tip waited for a board.

@@ -1,5 +1,7 @@
 # Bug 42: a page that had stopped kept wiped and expired messages, and could not be locked
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** After a desk was wiped, each journalist's page kept the list and the open conversation. After Ctrl-C, a disappearing message stayed on the page, and the padlock did nothing.
 
 **Cause.** A page that loses its server stops for good, because another program may take the port. It kept its last state, and only the server could tell it to drop that. A wiped desk no longer knows a journalist's address, so that page only stopped.

@@ -1,5 +1,7 @@
 # Bug 43: disappearing messages stayed in the store while the clock was in doubt
 
+**Found by** the independent reviews of the messenger and of the recorded defects at commit 4cd39cd.
+
 **How it showed.** After one old announcement and no further outcome, a message with a lifetime of ten minutes was hidden, but still in the store six hours later.
 
 **Cause.** While the clock was in doubt, time stopped at the last confirmed round.

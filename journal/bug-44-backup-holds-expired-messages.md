@@ -1,5 +1,7 @@
 # Bug 44, in backups: a new backup held messages that had disappeared
 
+**Found by** the independent reviews of the messenger and of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** `deaddrop backup`, while no chat ran, wrote a message that had expired a month before.
 
 **Cause.** A store that is not running erases only when it is closed, which is after the backup.

@@ -1,5 +1,7 @@
 # Bug 45: a corrupt position 1 could nearly triple the knocks of a tip
 
+**Found by** the independent review of privacy at commit 4cd39cd.
+
 **How it showed.** A tip that was priced at 81 knocks at most put 226 on the boards, and the contact showed 79. The gateway made the line drop the results of three boxes at a time, and the news of that came with an *expired* result of an idle round.
 
 **Cause.** Boxes whose results were dropped were charged from `Result.Dropped`, and `HandleResult` returned early for that result. Three boxes then cost one try.

@@ -1,5 +1,7 @@
 # Bug 46: a tip was called hidden after the knock budget was spent
 
+**Found by** the independent reviews of privacy and of the recorded defects at commit 4cd39cd.
+
 **How it showed.** With 135 of 109 knocks used, another tip of up to 45 was offered as hidden, and sent.
 
 **Cause.** A tip's worst case was compared with the whole budget.

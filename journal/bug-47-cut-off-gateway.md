@@ -1,5 +1,7 @@
 # Bug 47: a gateway that was cut off went on believing a revoked replica
 
+**Found by** the independent review of security at commit 4cd39cd.
+
 **How it showed.** The thief of a replica cut a gateway off from the other replicas. After the revocation, the gateway still took *aborted* from the thief, and would have told its clients so until the stolen certificate expired.
 
 **Cause.** Replicas and workers check before each round that a majority of the replicas has answered in the last 10 s. A gateway checked only when it started.

@@ -1,5 +1,7 @@
 # Bug 48: a thief kept or got the newest ticket key after a revocation
 
+**Found by** the independent review of security at commit 4cd39cd.
+
 **How it showed.** In two ways. An hour after a stolen issuer was revoked, its thief still had the newest ticket key. And a revoked gateway that polled without a break could fetch the key that was made to shut it out.
 
 **Cause.** Replicas replace the key when the *revocation level* rises. The level was the latest revocation's time and their count. A thief could date a revocation in the future, and the level then fell when the root undid it.

@@ -1,5 +1,7 @@
 # Bug 50: a DNS answer, or a backlog of results, made a client send while it worked on secrets
 
+**Found by** the independent review of privacy at commit 4cd39cd.
+
 ## A DNS answer
 
 **How it showed.** Someone on the link kept back the answer for a gateway's name, and released it during the work on a reply. The SYN, or the first datagram, left at once, and its delay measured the work. A failure made the resolver's next query do the same.

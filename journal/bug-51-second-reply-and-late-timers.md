@@ -1,5 +1,7 @@
 # Bug 51: a second reply, or a late timer, showed how long a client's work took
 
+**Found by** the independent review of privacy at commit 4cd39cd.
+
 **How it showed.** A gateway aimed two outcomes at the moment 1.5 s before an upload. The work on the first decided whether the second was opened before or after the upload, which turned 7 µs of work into 1.5 s of silence.
 And a timer that fired during a messenger's work ran late, so the next retry, or the end of the hold before `Compose`, was late by exactly as much.
 

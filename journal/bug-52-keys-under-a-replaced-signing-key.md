@@ -1,5 +1,7 @@
 # Bug 52: a line used round keys under a signing key that had been replaced
 
+**Found by** the independent review of privacy at commit 4cd39cd.
+
 **How it showed.** A thief with a stolen signing key and the other two positions announced five rounds to a client that was an edition behind. The client then got the edition that replaced the key, and still used those rounds' keys.
 
 **Cause.** A session kept each verified announcement whatever editions came later, and ignored the true one for a round that it knew.

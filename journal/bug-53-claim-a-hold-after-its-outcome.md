@@ -1,5 +1,7 @@
 # Bug 53: a Claim left one hold after its Outcome
 
+**Found by** the independent review of commit 4cd39cd that went through the defects which the project had recorded.
+
 **How it showed.** The messenger's audit failed its check of equal traffic now and then: a Claim left a twentieth of a period after the line had its Outcome. It did not depend on who talked.
 
 **Cause.** There were two. The line and its session each computed the end of a hold, and the line's could be later, so the session chose a Claim that the line's gate then kept.

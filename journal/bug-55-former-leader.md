@@ -1,5 +1,7 @@
 # Bug 55: a former leader whose disk hangs kept restarted replicas out
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** The leader's syncs blocked, and the other four replicas elected a new leader. A replica that then restarted never rejoined, so the position ran on a bare majority.
 
 **Cause.** Raft cannot step down while it waits for its disk, so the old leader went on reporting that it led. A restarted replica always asked the first such peer for admission.

@@ -1,5 +1,7 @@
 # Bug 56: one slow disk kept a healthy replica out, and its attempts stalled the ledger
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **How it showed.** One of three replicas took 1.5 s for each sync. Another restarted, with its disk as it had left it, and had not rejoined after a minute. With syncs of 3 s, its attempts also stopped all writes.
 
 **Cause.** Every admission forced an election, so that the leader would forget how much of the log the replica had acknowledged. With three replicas the only possible successor was the slow one, and the guard against slow disks measured only the leader.
@@ -15,7 +17,7 @@ With five replicas that can make two leaders of one term. An admitted replica no
 A forgotten vote in a later term is harmless as before, because that candidate lacks the write of the admission.
 
 **A second review** delivered such a late acknowledgement to real processes, 16 times. The replica exited 13 times, rejoined each time, and had every record.
-It also found that [a cold start could repeat a term](bug-new-a-term-led-twice.md), which the test for a prefix assumes never happens.
+It also found that [a cold start could repeat a term](bug-76-a-term-led-twice.md), which the test for a prefix assumes never happens.
 
 **What was rejected.** Skipping the election whenever the leader has heard nothing from the replica in its term. The log may then have forked, and a late acknowledgement could make the replica commit its own version.
 

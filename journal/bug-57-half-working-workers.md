@@ -1,5 +1,7 @@
 # Bug 57: a worker that answered pings but could not fetch pieces slowed every round
 
+**Found by** the independent reviews of lasting faults and procedures and of the promises at commit 4cd39cd.
+
 **How it showed.** With one worker in each position whose own calls were dropped, every round took 12 s and not 1.2 s. If those workers still reached their replicas, or lost only large packets, every round aborted.
 
 **Cause.** The failure detector never suspects a worker that answers pings. Each stage of each round had to find anew that the worker was late, and healthy workers that waited for it were blamed too.

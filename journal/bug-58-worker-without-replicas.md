@@ -1,5 +1,7 @@
 # Bug 58: with three workers, one that lost its replicas aborted the round
 
+**Found by** the independent review of lasting faults and procedures at commit 4cd39cd.
+
 **How it showed.** One of position 1's three workers lost its links to the replicas while intake was open, and kept those to the other workers. The round aborted.
 
 **Cause.** The other two waited until the cutoff for its reply table, because it answered their pings. They would have hedged on a call that was marked as late, but the replicas had already asked them both.

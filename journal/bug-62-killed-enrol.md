@@ -1,5 +1,7 @@
 # Bug 62: a killed `operator enrol` stopped the renewal of the whole position
 
+**Found by** the independent review of lasting faults and procedures at commit 4cd39cd.
+
 **How it showed.** After a kill at the last step of `enrol`, `renew` failed every day and published nothing. `enrol` said to revoke the node first, and `revoke` failed too.
 
 **Cause.** To reserve the name, `enrol` first made an empty file in `certs/`, and then replaced it. `renew` stopped at the first file that held no certificate.

@@ -1,5 +1,7 @@
 # Bug 63: a worker with an empty disk never joined once all its replicas had moved
 
+**Found by** the independent review of lasting faults and procedures at commit 4cd39cd.
+
 **How it showed.** Over time, every replica of a position got a new address. A worker then lost its data folder, and waited "for a majority of the replicas" for good.
 
 **Cause.** A node stores later editions in its data folder. Without that it has only the `network.toml` of its enrolment, and it called only the replicas listed there.

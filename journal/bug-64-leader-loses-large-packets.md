@@ -1,5 +1,7 @@
 # Bug 64: a leader that could not send large packets stopped the ledger for 15 s
 
+**Found by** the independent review of lasting faults and procedures at commit 4cd39cd.
+
 **How it showed.** The leader's machine began to lose packets of over 1,400 bytes. No record was logged for 15 s, and with a period of 10 s two rounds aborted.
 
 **Cause.** Raft's heartbeats, the pings and the probe for a quorum are all small, so they passed. Nothing checked that writes were committed.

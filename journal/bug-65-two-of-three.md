@@ -1,5 +1,7 @@
 # Bug 65: two of three replicas run, and the position stalls
 
+**Found by** the independent review of the servers at commit 4cd39cd.
+
 **This bug is open.** The documents now give a safe way out, but the position does not recover by itself.
 
 **How it shows.** One machine of three dies for good. Later a second replica restarts, with its disk intact. No round commits until the third is back.

@@ -1,5 +1,7 @@
 # Bug 66: corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's
 
+**Found by** the independent review of the page and hostile peers at commit 4cd39cd.
+
 **How it showed.** For five rounds, two corrupt positions sent the largest shards, asked one worker for every piece, and left the replies unread. That worker grew by about 200 MiB a round, to between 1,920 and 2,300 MiB, on a machine that is documented to need 2 GB.
 Separately, reading a board of 506 MiB took a reader 1.8 GB, and any gateway could send one of 2,469 MiB.
 

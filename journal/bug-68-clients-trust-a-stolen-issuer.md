@@ -1,5 +1,7 @@
 # Bug 68: clients trusted a stolen issuer for up to a year after the recovery
 
+**Found by** the developer who fixed bug 38.
+
 **How it showed.** We found it while fixing [bug 38](bug-38-thief-keeps-a-node.md). After every step of the recovery, a client with the newest edition still accepted a gateway that the thief had certified.
 A thief on its path could then say *accepted* or *aborted* falsely, and hide boards.
 

@@ -1,5 +1,7 @@
 # Bug 69: replies expired while every gateway was down
 
+**Found by** the developer who fixed bug 1.
+
 **How it showed.** It was found by reading, while fixing [bug 1](bug-01-replies-lost-to-a-stall.md), and then reproduced in the simulator. All gateways stop just before a commit, for 28 periods. A client that keeps asking is then told *expired*.
 
 **Cause.** Rounds need no gateway to commit. They went on committing with no onions, and those commits counted towards the 24 after which a reply lapses, although nobody could claim one.

@@ -1,5 +1,7 @@
 # Bug 70: a worker that could not call the other positions slowed every round
 
+**Found by** the reviewer who tried to break the fix of bug 57.
+
 **How it showed.** A worker reached everyone in its own position, and answered every call, but its own calls to the other positions were dropped. In the simulator, where a round takes 1.3 s, one such worker made every round take 2.3 to 4.6 s.
 With one in each position every round took 13.5 s, which is far more than the 5 s that a lost machine may cost.
 

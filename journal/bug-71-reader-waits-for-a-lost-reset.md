@@ -1,5 +1,7 @@
 # Bug 71: a desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost
 
+**Found by** a developer, in a run of the messenger's audit.
+
 **How it showed.** The messenger's audit failed with seed 9521: one conversation's messages had not all arrived at the end. After position 1's ledger was replaced, the desk took 20 s for each of the rounds
 that were lost with it, and fell 49 boards behind. It met a source before it had read the last pieces of that source's tip. The tip was therefore sent again after the first renewal of the keys, 35 rounds later.
 

@@ -1,5 +1,7 @@
 # Bug 72: one stolen replica could make another discard its ledger
 
+**Found by** the reviewer who tried to break the ledger's fixes.
+
 **How it showed.** A replica restarted, and one peer claimed to lead a ledger that begins at round 2^40. The replica deleted its own ledger and joined that one.
 It then refused the honest replicas for good, and `ledger replace`, which the guide prescribes after a theft, refused its folder.
 

@@ -1,5 +1,7 @@
 # Bug 73: in a flood, one of two gateways could keep a desk behind
 
+**Found by** the reviewer who tried to break the fix of bug 12.
+
 **How it showed.** A review of [bug 12](bug-12-stolen-gateway-hides-boards.md) tried 20 ways to stall, on a fake clock. With two gateways, and boards that take 18 s of a 30 s period to download, a desk was 60 periods behind after 300 rounds.
 It got every board, but in a real flood the gateways may evict them first.
 

@@ -1,5 +1,7 @@
 # Bug 74: a line whose Report was slow dropped messages
 
+**Found by** the lead developer, who went through the limits that the documents admitted.
+
 **How it showed.** A program that uses `client` directly was stuck in `Report` for 67 rounds. Its line went on talking, its partner met it in each round, and 35 of the partner's messages never reached the program.
 A backlog that a stall had filled with aborted rounds could likewise push out a message that was waiting to be reported. The messenger repeats what is not acknowledged, so its users lost only time.
 

@@ -1,5 +1,7 @@
 # Bug 75: a revocation of old issuers was confirmed before the nodes had stored it
 
+**Found by** the independent auditor.
+
 **How it showed.** The audit cut the power just as `revoke --old-issuers` reported success. A worker then answered the thief's key again, and a gateway was back on its earlier certificate. A thief who surrounds such a node keeps it, as in bug 38.
 
 **Cause.** The command takes a node's new certificate as its confirmation. Workers and gateways presented that from memory at once, and wrote it up to a second later, or never if their disk was full.

@@ -1,4 +1,6 @@
-# A gateway lost a board whose file it could not read
+# Bug 78: a gateway lost a board whose file it could not read
+
+**Found by** the reviewer who tried to break the fix of bug 7.
 
 **How it showed.** A review of [bug 7](bug-07-damaged-files.md) reproduced two faults in the simulator.
 

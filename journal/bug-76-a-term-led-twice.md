@@ -1,4 +1,6 @@
-# New bug: a replica with an old disk could lead one term twice, and a record changed
+# Bug 76: a replica with an old disk could lead one term twice, and a record changed
+
+**Found by** the developer who reviewed the ledger's fixes a second time.
 
 **How it showed.** A replica won an election and logged a proposal that reached nobody. All the replicas stopped, and it came back with a disk from before the election. It won the same term again, and another value was committed for that record.
 After a second cold start, with a disk from just after the first election, its uncommitted value replaced the committed one. Only one machine ever had an old disk.

@@ -1,4 +1,6 @@
-# Bug: removing workers as the guide said could destroy replies that were still kept
+# Bug 77: removing workers as the guide said could destroy replies that were still kept
+
+**Found by** the developer who went through the operators' procedures.
 
 **How it showed.** Two workers of position 1 are drained, and rounds stall, or every gateway is down, for the next day. `part` then agreed to remove them, although they held the only copies of replies that clients were still waiting for.
 In the simulator, such a client never got its reply.

@@ -1,4 +1,6 @@
-# `deaddrop-lab dev` kept a core busy, and its crowd did not start
+# Bug 79: `deaddrop-lab dev` kept a core busy, and its crowd did not start
+
+**Found by** the developer who traced a test's occasional failure.
 
 **How it showed.** `TestNetworkScripts/tip` failed once with "the knock may not have reached the desk", when two `dev` networks shared two busy cores. While tracing that we saw that `dev` printed no round,
 and that its own process used most of a core.
