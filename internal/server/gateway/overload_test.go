@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -463,6 +464,7 @@ func TestAShortPauseDoesNotCloseAGateway(t *testing.T) {
 		clients := s.newClients(100, 0, 100)
 		owed := s.newClient(100)
 		f.sleepUntil(4, time.Second)
+		synctest.Wait()           // the reader wakes at this instant too, and begins a sample
 		queue.perSecond.Store(50) // one batch takes 1.3 s
 		time.Sleep(time.Second)
 		queue.perSecond.Store(0)
