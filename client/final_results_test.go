@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,9 +28,18 @@ func gatewayFastClock(w *gw.World, fast time.Duration) *Network {
 
 // gatewayRunLine runs a user's line, over TLS, until a moment by the true clock.
 func gatewayRunLine(u *user, n *Network, until time.Time) {
+	gatewayRunLineUnless(u, n, until, new(atomic.Bool))
+}
+
+// gatewayRunLineUnless is the same, but the application gets no more results once dead is set.
+func gatewayRunLineUnless(u *user, n *Network, until time.Time, dead *atomic.Bool) {
 	line := nt.Must(New(Config{
 		Network: n, Store: &u.store, Compose: u.compose, Dial: u.w.Dial,
-		Report: func(r Result) { u.results = append(u.results, r) },
+		Report: func(r Result) {
+			if !dead.Load() {
+				u.results = append(u.results, r)
+			}
+		},
 	}))
 	line.phase = line.state.Phase
 	ctx, cancel := context.WithDeadline(u.t.Context(), until)
@@ -240,13 +250,16 @@ func TestACrashNeverResumesAnOnionThatWasReportedMissed(t *testing.T) {
 				}
 				u := newUser(t, w, nil)
 				crash := w.Net.Deadline(4).Add(after)
+				var dead atomic.Bool // a program does not run on after the write that its crash has lost
 				u.store.around = func(land func()) error {
 					if time.Now().Before(crash) {
 						land()
+					} else {
+						dead.Store(true)
 					}
 					return nil
 				}
-				gatewayRunLine(u, gatewayFastClock(w, fast), crash)
+				gatewayRunLineUnless(u, gatewayFastClock(w, fast), crash, &dead)
 				u.store.around = nil
 				gatewayRunLine(u, &Network{w.Net}, w.Net.Deadline(9).Add(5*time.Second))
 

@@ -24,6 +24,9 @@ was reported as missed while the store still had it as pending, so a restart wit
 A round without keys is stored when `Compose` would have been due, and a failed onion at its deadline. Any other waits for the next of the line's writes. The report then waits for the beginning of a hold.
 The tests are `client.TestACrashAfterAFastClockGivesNoRoundTwoResults`, `TestACrashNeverResumesAnOnionThatWasReportedMissed` and `TestAMissedRoundIsReportedInAHoldHoweverSlowTheDisk`.
 
+The second of those tests failed in a third of its runs, by its own mistake. When the crash fell exactly on a deadline, its store dropped that deadline's write and said that it had succeeded, and the line then reported the round.
+No program runs on after its crash, so the test now ignores what is reported after the first lost write. Its cases and its demands are unchanged, and it still fails if a missed round is reported before it is stored.
+
 That costs one write for each missed round, at a fixed time. Which rounds are missed depends only on the network and the clock. If the write takes over 150 ms, a direct user of `client` gets the result up to a period later.
 
 **What failed.** Reporting no round that is later than the signed keys: a line with a right clock then gave no result for the rounds of an outage, and `TestOfflineAndBack` and `TestALineWhoseKeysAreLateMissesTheRound` failed.
