@@ -27,4 +27,4 @@ A gateway makes one more call to the replicas for each round, including each rou
 At first a reader changed gateways every turn even while it kept up, which cost an idle desk a handshake every three minutes. `observer.TestCostOfStayingOnline` caught that. It now does so only once it is a round behind.
 
 **What remains.** A corrupt position 1 can sign anything. In a flood of knocks, a stolen gateway can withhold a board of which it has the last copy, and can delay the desk at each board that the other home does not supply at once.
-If one page takes an honest gateway longer than a turn to send, a stolen one can spoil it every time; a desk that is so slow is losing most boards already.
+A page that takes an honest gateway longer than a turn to send was [bug 80](bug-80-slow-page-spoiled.md).

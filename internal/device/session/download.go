@@ -37,11 +37,14 @@ type download struct {
 	runs     []run // who sent the boxes that have not been checked
 	suspects []run // the same, for the last copy of them that was wrong
 
+	since    time.Time     // when the reader began on the boxes that have not been checked
+	longStay time.Duration // see Reader.stay; zero once those boxes have proved right
+
 	// owed is what this download adds to each gateway's debt. A right board takes credit off that,
-	// in proportion to the boxes that each gateway sent, and a wrong page adds penalty.
-	owed    map[netconf.ID]time.Duration
-	credit  time.Duration
-	penalty time.Duration
+	// in proportion to the boxes that each gateway sent, and a wrong page adds a turn.
+	owed   map[netconf.ID]time.Duration
+	credit time.Duration
+	turn   time.Duration
 }
 
 // A run is consecutive boxes that came from one gateway.
@@ -201,6 +204,7 @@ func (in *download) endSurvey(gateway netconf.ID) error {
 	}
 	in.runs = nil
 	in.next.Box = 0
+	in.begin(0)
 	return errSurveyEnd
 }
 
@@ -223,6 +227,7 @@ func (in *download) check(gateway netconf.ID, endsPage bool) error {
 	}
 
 	in.judge(boxes)
+	in.begin(0)
 	if !endsPage {
 		in.start = at.Box
 		return errSectionEnd
@@ -253,11 +258,17 @@ func (in *download) judge(boxes []byte) {
 	}
 	for _, r := range in.suspects {
 		if sha256.Sum256(boxes[r.from:r.to]) != r.digest {
-			in.owed[r.gateway] += in.penalty
+			in.owed[r.gateway] += in.turn
 		}
 	}
 	in.runs = nil
 	in.suspects = nil
+}
+
+// begin notes that the reader starts on boxes that will be checked together.
+func (in *download) begin(longStay time.Duration) {
+	in.since = time.Now()
+	in.longStay = longStay
 }
 
 // isMixed reports whether any other gateway sent some of the boxes that have not been checked.
@@ -281,9 +292,16 @@ func (in *download) reject(gateway netconf.ID) error {
 	in.progress -= in.unchecked()
 	in.next.Box = in.start
 
+	// If one turn is too short for these boxes, the stolen gateway would get a part in every copy.
+	if took := time.Since(in.since); mixed && took > in.turn {
+		in.begin(max(in.longStay, 2*took))
+	} else {
+		in.begin(in.longStay)
+	}
+
 	if mixed {
 		return errMixedPage
 	}
-	in.owed[gateway] += in.penalty
+	in.owed[gateway] += in.turn
 	return errWrongPage
 }

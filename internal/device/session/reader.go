@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -50,8 +51,8 @@ var (
 // It believes no single gateway. A board, or the news that a round aborted, must match a summary
 // that position 1 has signed, which also limits what the reader holds in memory. An expiry needs
 // several gateways' word, and a gateway that stalls keeps the reader for at most two turns, and is then
-// avoided (debts.go). What the reader sends depends only on the clock and on what the gateways send,
-// for it opens no box.
+// avoided (debts.go); stay has the one exception. What the reader sends depends only on the clock and on
+// what the gateways send, for it opens no box.
 type Reader struct {
 	net  *netconf.Network
 	dial func(ctx context.Context, gateway int) (net.Conn, error)
@@ -81,6 +82,11 @@ func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (
 // Without the second limit, a gateway that sent each board just in time would keep a desk from
 // ever catching up.
 func (r *Reader) turn() time.Duration { return readTimeout + turnPeriods*r.net.Period }
+
+// stay is how long a visit to one gateway may last. That is one turn, unless a page was wrong that came
+// from several gateways and took longer than that. Then it is twice the time that the wrong copy took,
+// so that an honest gateway on a slow link can send the whole page alone.
+func (r *Reader) stay(in *download) time.Duration { return max(r.turn(), in.longStay) }
 
 // isLate reports whether the reader has fallen behind: the round after this board's has closed too.
 // Until then no gateway has cost it anything, so it keeps its connection.
@@ -113,8 +119,8 @@ func (r *Reader) read(ctx context.Context, round uint64, limit int64, earlier fu
 	}
 
 	in := download{
-		next: wire.Fetch{Round: round}, limit: limit,
-		owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, penalty: r.turn(),
+		next: wire.Fetch{Round: round}, limit: limit, since: time.Now(),
+		owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, turn: r.turn(),
 	}
 	err := r.fetch(ctx, &in, earlier)
 	// If no gateway could answer, or the desk is still up to date, nobody has held it back.
@@ -238,14 +244,15 @@ func hungUp(err error) bool {
 // visit continues a download at one of the given gateways. That normally ends with its connection. But
 // once a page has been wrong, the reader returns to a gateway that hangs up, until its turn ends or it has
 // sent no box for a period. If each page came from many crowded gateways, a stolen one could spoil them all.
+// A leaf that is too slow to finish counts as a hang-up here.
 func (r *Reader) visit(ctx context.Context, choices []netconf.ID, in *download) (gateway netconf.ID, err error) {
-	turn, cancel := context.WithTimeout(ctx, r.turn())
+	turn, cancel := context.WithTimeout(ctx, r.stay(in))
 	defer cancel()
 	gained := time.Now()
 	had := in.progress
 	gateway, err = r.try(ctx, choices, in)
 
-	for in.spoiled && hungUp(err) {
+	for in.spoiled && (hungUp(err) || errors.Is(err, os.ErrDeadlineExceeded)) {
 		if in.progress > had {
 			gained = time.Now()
 			had = in.progress
@@ -277,7 +284,7 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 		}
 	}
 
-	turn, cancel := context.WithTimeout(ctx, r.turn())
+	turn, cancel := context.WithTimeout(ctx, r.stay(in))
 	defer cancel()
 	stop := context.AfterFunc(turn, func() { closeSocketOf(l.Conn) })
 	err = in.readFrom(l, r.net)
