@@ -14,6 +14,6 @@ Comparing the two texts at the server would miss a draft that was corrected just
 **Cost.** A send may wait for one save of a draft.
 
 **A second tab.** A tab read the server's drafts only when it loaded, so it went on showing one that another tab had sent. The state now counts a user's sent drafts for each conversation, tips included.
-When that count changes, a tab drops its draft if it had only loaded it, or if that very text was sent. It recognises the text by a revision number, because a digest would outlast a disappearing message.
+When that count changes, a tab drops its draft if it had only loaded it and that draft was sent in some form ([bug 81](bug-81-send-destroys-another-draft.md)), or if that very text was sent. It recognises the text by a revision number, because a digest would outlast a disappearing message.
 Anything else was typed in that tab, so it stays, and is saved again. A tab no longer saves a draft that it has only loaded, which could have brought a sent one back.
 The tests are `web.TestASentDraftLeavesASecondTab` and `TestASendKeepsWhatWasTypedInAnotherTab`. A journalist's other tab follows within about 3 s, with its next state.

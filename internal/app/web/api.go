@@ -6,8 +6,8 @@ package web
 //	GET    api/state?open=ID&find=TEXT&seen=VERSION&brief=1  State, once it differs from VERSION; all four are optional,
 //	                                                         and brief shortens the last message of the other contacts
 //	GET    api/card                                          {"card","fingerprint"}
-//	GET    api/drafts                                        {ID: text}
-//	POST   api/drafts/ID               {"text","copy"}       {"rounds"} that it would take to send, and the draft's {"revision"}
+//	GET    api/drafts                                        {ID: {"text","origin"}}
+//	POST   api/drafts/ID      {"text","copy","origin"}       {"rounds"} that it would take to send, and the draft's {"revision"}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
@@ -29,7 +29,7 @@ package web
 //
 //	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional; "draft" is as for send
 //	POST   api/tipcost                 {"text"}              TipCost
-//	POST   api/drafts/tip              {"text","copy"}       {"tip"}, a TipCost, and {"revision"}; or {"refusal"}
+//	POST   api/drafts/tip     {"text","copy","origin"}       {"tip"}, a TipCost, and {"revision"}; or {"refusal"}
 //	POST   api/contacts/ID/knock
 //	POST   api/lines                   {"lines"}
 //	POST   api/journalists/add         {"name"}              {"token"}
@@ -86,8 +86,9 @@ type Request struct {
 	Invitation string `json:"invitation,omitempty"`
 	Card       string `json:"card,omitempty"`
 	Text       string `json:"text,omitempty"`
-	Draft      bool   `json:"draft,omitempty"` // Text is the final form of the user's draft
-	Copy       bool   `json:"copy,omitempty"`  // Text is a draft as the page loaded it, so it is not saved again
+	Draft      bool   `json:"draft,omitempty"`  // Text is the final form of the user's draft
+	Copy       bool   `json:"copy,omitempty"`   // Text is a draft as the page loaded it, so it is not saved again
+	Origin     uint32 `json:"origin,omitempty"` // of a draft
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
@@ -159,7 +160,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/send": func(r Request) (any, error) {
 			number, err := m.SendAs(r.journalist, r.id, r.Text)
 			if err == nil && r.Draft {
-				a.drafts.markSent(draftKey{r.journalist, r.id}, r.Text)
+				a.drafts.markSent(draftKey{r.journalist, r.id}, r)
 			}
 			return map[string]uint64{"number": number}, err
 		},
@@ -224,7 +225,7 @@ func (a *api) knock(r Request) (any, error) {
 	}
 	id, err := a.m.KnockWithTip(r.Name, card, r.Text)
 	if err == nil && r.Draft {
-		a.drafts.markSent(draftKey{contact: tipDraft}, r.Text)
+		a.drafts.markSent(draftKey{contact: tipDraft}, r)
 	}
 	return a.made(id, err)
 }

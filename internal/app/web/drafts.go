@@ -28,7 +28,10 @@ type drafts struct {
 }
 
 type draft struct {
-	text     string
+	Text string `json:"text"`
+	// Origin is a random number that a page gives a draft when the user begins it. Edits keep it.
+	Origin uint32 `json:"origin"`
+
 	revision uint64
 }
 
@@ -38,6 +41,8 @@ type SentDrafts struct {
 	Count uint64 `json:"count"`
 	// Revision is that of the saved draft whose text was sent last, or zero if another text was sent.
 	Revision uint64 `json:"revision"`
+	// Origin is that of the draft that was sent last.
+	Origin uint32 `json:"origin"`
 }
 
 type draftKey struct {
@@ -85,8 +90,8 @@ func (d *drafts) put(key draftKey, r Request) (revision uint64) {
 		d.texts = map[draftKey]draft{}
 	}
 	d.saves++
-	if d.texts[key].text != r.Text {
-		d.texts[key] = draft{r.Text, d.saves}
+	if d.texts[key].Text != r.Text {
+		d.texts[key] = draft{Text: r.Text, Origin: r.Origin, revision: d.saves}
 	}
 	if r.Text == "" {
 		delete(d.texts, key)
@@ -95,11 +100,11 @@ func (d *drafts) put(key draftKey, r Request) (revision uint64) {
 }
 
 // markSent drops a draft whose final form has been sent.
-func (d *drafts) markSent(key draftKey, text string) {
+func (d *drafts) markSent(key draftKey, r Request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	sent := SentDrafts{Count: d.sent[key].Count + 1}
-	if d.texts[key].text == text {
+	sent := SentDrafts{Count: d.sent[key].Count + 1, Origin: r.Origin}
+	if d.texts[key].Text == r.Text {
 		sent.Revision = d.texts[key].revision
 	}
 	delete(d.texts, key)
@@ -138,13 +143,13 @@ func (d *drafts) sentBy(journalist string) map[messenger.ID]SentDrafts {
 }
 
 // of returns one user's drafts.
-func (d *drafts) of(journalist string) map[messenger.ID]string {
+func (d *drafts) of(journalist string) map[messenger.ID]draft {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	own := map[messenger.ID]string{}
+	own := map[messenger.ID]draft{}
 	for key, draft := range d.texts {
 		if key.journalist == journalist {
-			own[key.contact] = draft.text
+			own[key.contact] = draft
 		}
 	}
 	return own

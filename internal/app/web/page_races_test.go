@@ -391,6 +391,34 @@ func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
 	awaitSaved("bring the key")
 }
 
+// A tab that has been reloaded holds a draft that it only loaded. Another tab then sends something else.
+func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
+	const composer, text = "#composer textarea", "A long account of what I saw"
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	owner := caller{t, server.URL()}
+	isSaved := func() bool { return strings.Contains(owner.expect(200, "GET", "drafts", Request{}), text) }
+	sender := newTab(t, chromium, server.URL())
+	sender.invite("Maya Okafor")
+	sender.until("(fetch('api/state').then(r => r.json()).then(s => window.id = s.contacts[0].id), !!window.id)")
+	id := sender.eval("window.id")
+	owner.expect(200, "POST", "drafts/"+id, Request{Text: text, Origin: 1})
+
+	loaded := newTab(t, chromium, server.URL())
+	loaded.until("document.querySelector(%q).value === %q", composer, text)
+	sender.fill(composer, "ok")
+	edgeEnter(sender)
+	loaded.sees(".mine .text", "ok")
+	time.Sleep(time.Second)
+	if !loaded.holds("document.querySelector('#composer textarea').value === '" + text + "'") {
+		t.Fatal("a send of another text took the draft")
+	}
+	if !edgeWithin(patience, isSaved) {
+		t.Error("the draft would not survive a reload")
+	}
+}
+
 // The answer to "Make invitation" is slow. The user closes the dialog, and writes to Jonas meanwhile.
 // The page must stay with Jonas.
 func TestALateAnswerDoesNotRedirectWhatIsBeingTyped(t *testing.T) {

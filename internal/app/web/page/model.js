@@ -10,6 +10,7 @@ export const model = {
   state: null, // from api/state, while the store is open and unlocked
   drafts: new Map(), // by conversation
   copies: new Set(), // the conversations whose drafts came from the server, and have not been changed in this tab
+  origins: new Map(), // by conversation: a random number that stays with a draft through its edits, in every tab
   costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
   loaded: "", // the conversation that state.messages belongs to
@@ -63,7 +64,7 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), costs: new Map(), open: "", loaded: "", query: "", unsent: [] });
+  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), costs: new Map(), open: "", loaded: "", query: "", unsent: [] });
 }
 
 // end stops the page and empties it, as after a wipe or a revocation.
@@ -152,7 +153,7 @@ function inTurn(action) {
 // sendDraft posts a draft's text. The server drops the draft in the same step, because the page may
 // be locked or closed before it can say more. What the user has typed since stays a draft.
 export const sendDraft = (id, path, body) => inTurn(async () => {
-  const answer = await post(path, { ...body, draft: true });
+  const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id) });
   const draft = model.drafts.get(id) ?? "";
   const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
   forgetDraft(id);
@@ -163,6 +164,7 @@ export const sendDraft = (id, path, body) => inTurn(async () => {
 function forgetDraft(id) {
   model.drafts.delete(id);
   model.copies.delete(id);
+  model.origins.delete(id);
   model.costs.delete(id);
 }
 
@@ -171,14 +173,18 @@ const dropListeners = [];
 // onDraftDropped has a field told when another tab has sent its draft.
 export const onDraftDropped = listener => dropListeners.push(listener);
 
-// settleDraft follows a send, which may have been another tab's. It drops a draft that was only loaded
-// here, or whose very text was sent. Any other is the user's own work, and the send took it off the server.
-function settleDraft(id, sent) {
+// settleDraft follows a send, which may have been another tab's. It drops a draft whose very text was sent,
+// or that was only loaded here and has been sent in some form. Any other may now exist nowhere else.
+function settleDraft(id, sent, sends) {
   const text = model.drafts.get(id);
   if (!text) return;
   const saved = model.costs.get(id);
   const wasSent = sent.revision > 0 && saved?.revision === sent.revision && saved.text === text;
-  if (!wasSent && !model.copies.has(id)) return void keepDraft(id, text);
+  const isStale = model.copies.has(id) && model.origins.get(id) === sent.origin;
+  if (!wasSent && !isStale) {
+    if (sends === 1) model.copies.delete(id); // after more sends it may have been one of them, so a copy is not saved again
+    return void keepDraft(id, text);
+  }
 
   forgetDraft(id);
   for (const listener of dropListeners) listener(id, text);
@@ -188,6 +194,7 @@ function settleDraft(id, sent) {
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
   if (text !== model.drafts.get(id)) model.copies.delete(id);
+  if (!model.drafts.get(id)) model.origins.set(id, crypto.getRandomValues(new Uint32Array(1))[0]);
   model.drafts.set(id, text);
   unsaved.add(id);
   if (saving) return;
@@ -216,14 +223,16 @@ export const unlock = passphrase => inTurn(() => post("unlock", { passphrase }))
 
 async function saveDraft(id, text) {
   const copy = model.copies.has(id);
-  const cost = await send(`drafts/${encodeURIComponent(id)}`, { text, copy }).catch(() => null); // the text is still in its field
+  const cost = await send(`drafts/${encodeURIComponent(id)}`, { text, copy, origin: model.origins.get(id) }).catch(() => null); // the text is still in its field
   if (!cost || !model.state) return;
   model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
   draw();
 }
 
 async function loadDrafts(signal) {
-  model.drafts = new Map(Object.entries(await call("drafts", { signal })));
+  const drafts = Object.entries(await call("drafts", { signal }));
+  model.drafts = new Map(drafts.map(([id, draft]) => [id, draft.text]));
+  model.origins = new Map(drafts.map(([id, draft]) => [id, draft.origin]));
   model.copies = new Set(model.drafts.keys());
 }
 
@@ -243,7 +252,8 @@ async function refresh(signal) {
   if (!model.state && state.sent) await loadDrafts(signal); // one may have been sent since they were loaded
   signal.throwIfAborted();
   for (const [id, sent] of Object.entries(state.sent ?? {})) {
-    if (model.state && sent.count !== model.state.sent?.[id]?.count) inTurn(() => settleDraft(id, sent));
+    const sends = sent.count - (model.state?.sent?.[id]?.count ?? 0);
+    if (model.state && sends !== 0) inTurn(() => settleDraft(id, sent, sends));
   }
   model.state = state;
   model.loaded = open;
