@@ -53,13 +53,13 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 	wanted := func(k messenger.Contact) bool {
 		return (only.ID == "" || k.ID == only.ID) && (!c.Requests || k.State == messenger.Request)
 	}
-	state, err := s.await("", c.Wait, func(state web.State) bool {
+	state, err := c.await(s, func(state web.State) bool {
 		return slices.ContainsFunc(state.Contacts, func(k messenger.Contact) bool {
 			return wanted(k) && (k.Unread > 0 || k.State == messenger.Request)
 		})
 	})
 	if err != nil {
-		return cli.Answer{}, fmt.Errorf("nothing new: %w", err)
+		return cli.Answer{}, err
 	}
 	box := inbox{state.Status, []conversation{}}
 	for _, k := range state.Contacts {
@@ -80,6 +80,32 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 		box.Contacts = append(box.Contacts, shown)
 	}
 	return cli.Answer{Value: box, Text: box.String()}, nil
+}
+
+// await returns the state once it is ready. With --new, no other command can then take its unread messages.
+func (c *inboxCommand) await(s *store, ready func(web.State) bool) (web.State, error) {
+	start := time.Now()
+	for left := c.Wait; ; {
+		state, err := s.await("", left, ready)
+		if err != nil {
+			return state, fmt.Errorf("nothing new: %w", err)
+		}
+		if !c.New || s.chatDir == "" {
+			return state, nil
+		}
+
+		if err := s.lockUnread(); err != nil {
+			return state, err
+		}
+		if state, err = s.await("", 0, ready); err != nil || c.Wait <= 0 || ready(state) {
+			return state, err
+		}
+
+		s.unlockUnread() // the other command has taken them
+		if left = c.Wait - time.Since(start).Round(time.Millisecond); left <= 0 {
+			return state, fmt.Errorf("nothing new: gave up after %v", c.Wait)
+		}
+	}
 }
 
 // showAll returns a contact's messages, whose lifetimes start once they are printed. They still

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/host/lockfile"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -109,6 +110,35 @@ func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
 				t.Error("a message is marked as read, and neither run of inbox --new printed it")
 			}
 		})
+	}
+}
+
+// A second inbox --new starts while the first has fetched a message, and has yet to print and mark it.
+func TestTwoInboxesThatOverlapPrintAMessageOnce(t *testing.T) {
+	c := inboxCommand{New: true, storeFlags: securityDesk(t)}
+	chat := httptest.NewServer(&securityChat{unread: map[string]int{"ana": 1}})
+	defer chat.Close()
+	defer nt.Must(lockfile.Exclusive(filepath.Join(c.Store, "chat-address.lock"))).Remove()
+	securityCheck(t, os.WriteFile(filepath.Join(c.Store, "chat-address"), []byte(chat.URL+"/"), 0o600))
+
+	c.JSON = true
+	first := nt.Must(c.open(t.Context()))
+	second := nt.Must(c.open(t.Context()))
+	defer second.close()
+	answer := nt.Must(c.read(first))
+	done := make(chan error)
+	go func() {
+		_, err := c.read(second)
+		done <- err
+	}()
+	time.Sleep(300 * time.Millisecond)
+
+	printed := nt.Must(messengerPrinted(t, func() error {
+		return c.runOn(first, func(*store) (cli.Answer, error) { return answer, nil })
+	}))
+	securityCheck(t, <-done)
+	if len(printed) != 1 || len(second.marks) > 0 {
+		t.Errorf("the first command printed %q, and the second took %v", printed, second.marks)
 	}
 }
 

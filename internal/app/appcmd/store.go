@@ -21,6 +21,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -138,6 +139,7 @@ func runningChat(ctx context.Context, dir string) *store {
 		return nil
 	}
 	if s := chatAt(ctx, url); s.get("setup", nil) == nil {
+		s.chatDir = dir
 		return s
 	}
 	return nil
@@ -155,6 +157,9 @@ type store struct {
 	transport http.RoundTripper
 	own       *messenger.Messenger // nil if a chat has it
 	marks     []mark               // to be made once the command's answer is printed
+
+	chatDir string         // the store's folder, if a chat has it
+	unread  *lockfile.Lock // see lockUnread
 }
 
 // A mark says that a contact's messages, up to a number, have been "shown" or "read". Both start
@@ -171,7 +176,37 @@ func (s *store) markOncePrinted(c messenger.Contact, verb string, messages []mes
 	}
 }
 
+// lockUnread keeps another inbox --new from printing what this one has yet to mark, until the store is
+// closed. Without a chat, the store's own lock does that.
+func (s *store) lockUnread() error {
+	if s.chatDir == "" {
+		return nil
+	}
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		var err error
+		s.unread, err = web.LockUnread(s.chatDir)
+		switch {
+		case err == nil:
+			return nil
+		case !errors.Is(err, lockfile.ErrHeld) && !errors.Is(err, lockfile.ErrRemoved):
+			// A full disk must not keep the user from their messages.
+			cli.Notice("Another inbox --new that runs now may print the same messages: %v.", err)
+			return nil
+		case time.Since(start) > web.BusyLimit || s.ctx.Err() != nil:
+			return errors.New("another inbox --new is still printing; try again once its output has been read")
+		}
+	}
+}
+
+func (s *store) unlockUnread() {
+	if s.unread != nil {
+		s.unread.Remove()
+		s.unread = nil
+	}
+}
+
 func (s *store) close() error {
+	s.unlockUnread()
 	if s.own == nil {
 		return nil
 	}

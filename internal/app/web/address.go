@@ -18,6 +18,7 @@ import (
 const (
 	addressFile = "chat-address"
 	addressLock = "chat-address.lock" // a file of its own, since nobody can read a locked file on Windows
+	readerLock  = "chat-reader.lock"  // see LockUnread
 	lockLimit   = 5 * time.Second     // how long to wait for callers of Address to release the lock
 )
 
@@ -69,10 +70,18 @@ func writeAddress(dir, url string) (*lockfile.Lock, error) {
 	return lock, nil
 }
 
-// removeAddress deletes the address file and its lock. It may be called twice, or with nil.
+// LockUnread keeps out the other commands that take unread messages from the chat that has the store
+// in dir open. It never waits. The caller must Remove the lock.
+func LockUnread(dir string) (*lockfile.Lock, error) {
+	return lockfile.Exclusive(filepath.Join(dir, readerLock))
+}
+
+// removeAddress deletes the address file, its lock, and any lock that a killed reader has left.
+// It may be called twice, or with nil.
 func removeAddress(dir string, lock *lockfile.Lock) {
 	if lock != nil && lock.Held() {
 		os.Remove(filepath.Join(dir, addressFile))
+		os.Remove(filepath.Join(dir, readerLock))
 		lock.Remove()
 	}
 }
