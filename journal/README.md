@@ -250,6 +250,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 80 | [A stolen gateway could spoil every copy of a page that came slowly](bug-80-slow-page-spoiled.md) | fixed |
 | 81 | [A send in one tab destroyed another tab's draft](bug-81-send-destroys-another-draft.md) | fixed |
 | 85 | [Two `inbox --new` that overlapped both printed a message](bug-85-overlapping-inboxes.md) | fixed |
+| 86 | [`send` silently changed an argument that was not UTF-8](bug-86-arguments-that-are-not-utf-8.md) | fixed |
 
 ## Old names
 

@@ -35,6 +35,7 @@ func scriptCommands(t *testing.T) map[string]func(*testscript.TestScript, bool, 
 	for name, f := range map[string]func(*testscript.TestScript, []string){
 		"until": until, "capture": capture, "field": field, "repeat": repeat, "scramble": scramble, "typo": typo,
 		"start": start, "signal": sendSignal, "proxy": proxy, "oldnetwork": oldNetwork, "hostile": hostile, "hidden": hidden,
+		"latin1": func(ts *testscript.TestScript, args []string) { ts.Setenv(args[0], "Mu\xf1oz") },
 		"skewed": func(ts *testscript.TestScript, args []string) { skewed(t, ts, args[0]) },
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/term"
@@ -31,6 +32,9 @@ func Run(program, description string, commands any) {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command, err := parser.Parse(os.Args[1:])
+	if err == nil {
+		err = checkEncoding(os.Args[1:])
+	}
 	switch {
 	case err == nil:
 		err = command.Run()
@@ -43,6 +47,14 @@ func Run(program, description string, commands any) {
 		Notice("%s: %v", program, err)
 		os.Exit(1)
 	}
+}
+
+// checkEncoding refuses an argument that is not UTF-8, in which the parser silently replaces bytes.
+func checkEncoding(args []string) error {
+	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {
+		return fmt.Errorf("argument %d is not text in UTF-8; set your terminal to UTF-8, or convert the text or rename the file", i+1)
+	}
+	return nil
 }
 
 // asksForJSON looks for --json in arguments that could not be parsed.
