@@ -251,6 +251,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 81 | [A send in one tab destroyed another tab's draft](bug-81-send-destroys-another-draft.md) | fixed |
 | 85 | [Two `inbox --new` that overlapped both printed a message](bug-85-overlapping-inboxes.md) | fixed |
 | 86 | [`send` silently changed an argument that was not UTF-8](bug-86-arguments-that-are-not-utf-8.md) | fixed |
+| 87 | [`park` printed an unread disappearing message without starting its lifetime](bug-87-park-prints-a-disappearing-message.md) | fixed |
 
 ## Old names
 

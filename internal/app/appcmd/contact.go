@@ -39,6 +39,10 @@ func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
 	if c, err = s.find(string(c.ID)); err == nil && verb != "park" {
 		s.warnIfOffline(c)
 	}
+	// Only a command that starts a message's lifetime may print it.
+	if m := c.Last; m != nil && !m.Mine && m.Lifetime > 0 && m.Expires.IsZero() {
+		m.Text = ""
+	}
 	return cli.Answer{Value: c, Text: describe(c)}, err
 }
 

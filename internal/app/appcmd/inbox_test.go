@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
@@ -47,6 +48,21 @@ func TestInboxMarksWhatItPrints(t *testing.T) {
 		s := &store{ctx: t.Context(), url: "http://store/", transport: inProcess{api}}
 		if _, err := messengerPrinted(t, func() error { return c.runOn(s, c.read) }); err != nil || marked != want {
 			t.Errorf("got %q and %v, want %q", marked, err, want)
+		}
+	}
+}
+
+// docs/scripts.md: "Printing a message starts its lifetime", and these commands start none.
+func TestAChangeToAContactPrintsNoUnreadDisappearingMessage(t *testing.T) {
+	for _, lifetime := range []time.Duration{0, time.Hour} {
+		api := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			last := messenger.Message{Number: 7, Text: "burn after reading", Lifetime: lifetime}
+			json.NewEncoder(w).Encode(web.State{Contacts: []messenger.Contact{{ID: "6ee1", Unread: 1, Last: &last}}})
+		})
+		s := &store{ctx: t.Context(), url: "http://store/", transport: inProcess{api}}
+		printed := messengerMust(json.Marshal(messengerMust(s.change("6ee1", "park", web.Request{})).Value))
+		if strings.Contains(string(printed), "burn after reading") != (lifetime == 0) {
+			t.Errorf("with a lifetime of %v, park printed %s", lifetime, printed)
 		}
 	}
 }
