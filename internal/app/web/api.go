@@ -38,6 +38,8 @@ package web
 //	POST   api/passphrase              {"passphrase","next"}
 //	POST   api/wipe
 //
+// A POST to any of those may have an Idempotency-Key header; see repeats.go.
+//
 // A Server answers all of those with 423 while its store is closed or locked, and adds:
 //
 //	GET    api/alive                                         {}
@@ -136,7 +138,7 @@ func API(m *messenger.Messenger) http.Handler {
 			fail(w, http.StatusNotFound, err)
 		}
 	})
-	return mux
+	return new(repeats).once(mux)
 }
 
 // sharedEndpoints are those that a journalist may use. None of them changes anything that an

@@ -220,6 +220,39 @@ func TestAWipeClearsTheJournalistsPages(t *testing.T) {
 	}
 }
 
+// A page opens the conversation that has a draft. That is no sign that the journalist is there.
+func TestAJournalistsPageThatOpensADraftReadsNothing(t *testing.T) {
+	chromium := browser(t)
+	_, network := runningNetwork(t)
+	server, desk := edgeDesk(t, network)
+	source := serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).open.Load().m
+	id, err := desk.Invite("Ferry source")
+	must(t, err)
+	invited, err := desk.Contact(id)
+	must(t, err)
+	toDesk, err := source.Join("Desk", invited.Invitation)
+	must(t, err)
+	_, err = source.Send(toDesk, "The meeting is at pier 9")
+	must(t, err)
+	unread := func() bool { c, _ := desk.Contact(id); return c.Unread > 0 }
+	if !edgeWithin(patience, unread) {
+		t.Fatal("the message never arrived")
+	}
+
+	journalist := caller{t, server.URL()}.addJournalist("Ana")
+	journalist.post("drafts/"+string(id), Request{Text: "Half an answer"}, nil)
+	ana := newTab(t, chromium, journalist.url)
+	ana.sees(".text", "pier 9")
+	if edgeWithin(2*time.Second, func() bool { return !unread() }) {
+		t.Fatal("the page marked the message as read, with no click and no key")
+	}
+
+	ana.press("Ferry source")
+	if !edgeWithin(patience, func() bool { return !unread() }) {
+		t.Error("choosing the conversation did not mark it as read")
+	}
+}
+
 // docs/messenger.md: "A disappearing message is hidden on time."
 func TestAMessageDisappearsFromAPageThatHasStopped(t *testing.T) {
 	const text, lifetime = "Meet me at the north gate", 8 * time.Second

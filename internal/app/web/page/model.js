@@ -13,6 +13,7 @@ export const model = {
   origins: new Map(), // by conversation: a random number that stays with a draft through its edits, in every tab
   costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
+  chosen: false, // the user has opened that conversation, and it has yet to be drawn
   loaded: "", // the conversation that state.messages belongs to
   query: "", // what the user is searching for
   mayFocus: idleFromNow(), // whether the conversation may take the focus when it, or its composer, appears
@@ -64,7 +65,7 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), costs: new Map(), open: "", loaded: "", query: "", unsent: [] });
+  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
 }
 
 // end stops the page and empties it, as after a wipe or a revocation.
@@ -97,9 +98,9 @@ async function call(path, options) {
 export const get = path => call(path);
 
 // send makes a call that changes nothing that the page shows.
-export async function send(path, body = {}) {
+export async function send(path, body = {}, headers = {}) {
   await call("alive"); // the port may have changed hands since the last answer
-  return call(path, { method: "POST", body: body instanceof Blob ? body : JSON.stringify(body) });
+  return call(path, { method: "POST", headers, body: body instanceof Blob ? body : JSON.stringify(body) });
 }
 
 // reload asks for the state at once, without waiting for a change.
@@ -108,8 +109,14 @@ function reload() {
   watching.abort();
 }
 
+// sendOnce makes a call that must not take effect twice, although the browser may repeat it.
+export function sendOnce(path, body) {
+  const key = Array.from(crypto.getRandomValues(new Uint8Array(16)), byte => byte.toString(16).padStart(2, "0")).join("");
+  return send(path, body, { "Idempotency-Key": key });
+}
+
 export async function post(path, body) {
-  const answer = await send(path, body);
+  const answer = await sendOnce(path, body);
   reload();
   return answer;
 }
@@ -119,6 +126,7 @@ export const tell = (id, verb, body) => post(`contacts/${encodeURIComponent(id)}
 // select shows a conversation, or with no id the ways to start one.
 export function select(id = "", mayFocus = idleFromNow()) {
   model.open = id;
+  model.chosen = id !== "";
   model.mayFocus = mayFocus;
   reload();
   draw();

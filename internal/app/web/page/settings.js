@@ -2,7 +2,7 @@
 
 import { $, $$, clone, complain, put, reconcile, saveFile } from "./dom.js";
 import { t } from "./language.js";
-import { end, lock, model, post, prefer, send } from "./model.js";
+import { end, lock, model, post, prefer, send, sendOnce } from "./model.js";
 import { requireSame } from "./start.js";
 import * as words from "./words.js";
 
@@ -29,7 +29,7 @@ export const settingsDialogs = {
   passphrase: {
     async submit({ passphrase, next, again }) {
       requireSame(next, again);
-      await send("passphrase", { passphrase, next });
+      await sendOnce("passphrase", { passphrase, next });
       return { next: "changed" };
     },
   },

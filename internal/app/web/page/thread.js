@@ -20,6 +20,8 @@ export function drawThread() {
   const arrived = shown !== (c?.id ?? "");
   if (arrived) switchTo(c?.id ?? "");
   if (!c) return;
+  if (model.chosen) looked = true; // and not if the page opened it for its draft
+  model.chosen = false;
   const messages = model.loaded === c.id ? model.state.messages : [];
   const { status } = model.state;
 
@@ -97,7 +99,7 @@ function switchTo(id) {
   shown = id;
   readTo = 0;
   wasReading = false;
-  looked = true;
+  looked = false;
   field.value = model.drafts.get(id) ?? "";
   if (field.value && !model.costs.has(id)) keepDraft(id, field.value); // it comes from before a reload
   $("#messages").replaceChildren();
