@@ -6,7 +6,6 @@ package web
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -51,7 +50,7 @@ func (p *repeats) once(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		case len(key) > maxKey:
-			fail(w, http.StatusBadRequest, errors.New("the request's idempotency key is too long"))
+			fail(w, http.StatusBadRequest, errBadBody)
 			return
 		}
 
