@@ -254,6 +254,8 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 85 | [Two `inbox --new` that overlapped both printed a message](bug-85-overlapping-inboxes.md) | fixed |
 | 86 | [`send` silently changed an argument that was not UTF-8](bug-86-arguments-that-are-not-utf-8.md) | fixed |
 | 87 | [`park` printed an unread disappearing message without starting its lifetime](bug-87-park-prints-a-disappearing-message.md) | fixed |
+| 88 | [A node that was cut off while its replicas moved never came back](bug-88-running-node-misses-its-replicas-move.md) | fixed |
+| 89 | ["Decline all" destroyed a request that the user had never seen](bug-89-decline-all-takes-a-later-request.md) | fixed |
 
 ## Old names
 

@@ -2,7 +2,7 @@ package configsync
 
 // A node that has lost its data folder knows only the edition of its enrolment. All its replicas may have
 // moved since, and its certificate will have expired, so no other server would answer it. It then gets the
-// newest edition as a client does, from a gateway.
+// newest edition as a client does, from a gateway. So does a running node that was cut off while they moved.
 //
 // The gateway may be corrupt or revoked. It is sent nothing, and only an edition that all three roots have
 // signed is taken from it. The node stays stale until a majority of its replicas has answered.
@@ -23,11 +23,11 @@ import (
 // gatewayInterval is the pause before each call to a gateway. A node that finds its replicas makes none.
 const gatewayInterval = 10 * time.Second
 
-// askGateways calls the gateways in turn, for as long as the node is stale.
+// askGateways calls the gateways in turn, whenever the node is not fresh.
 func (f *Follower) askGateways(ctx context.Context) {
-	for turn := f.node.ID.Index; sleep.For(ctx, gatewayInterval) && f.node.Stale(); turn++ {
+	for turn := f.node.ID.Index; sleep.For(ctx, gatewayInterval); turn++ {
 		gateways := f.node.Net.All(1, netconf.Gateway)
-		if id := gateways[turn%len(gateways)]; id != f.node.ID {
+		if id := gateways[turn%len(gateways)]; id != f.node.ID && !f.node.Fresh() {
 			f.askGateway(ctx, id) // maintain reports that the node still waits
 		}
 	}

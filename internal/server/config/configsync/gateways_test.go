@@ -2,12 +2,14 @@ package configsync
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -56,5 +58,45 @@ func TestAStaleNodeTakesOnlyASignedEditionFromAGateway(t *testing.T) {
 		if want := name == "genuine"; adopted != want || !node.Stale() {
 			t.Errorf("%s: adopted: %v, stale: %v, error: %v", name, adopted, node.Stale(), err)
 		}
+	}
+}
+
+// A node had heard from its replicas, and was then cut off while all of them moved.
+func TestARunningNodeThatHasLostItsReplicasAsksAGateway(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	w := newWorld(t)
+	next := w.net.Newest().Next(w.net.RoundAt(time.Now())+100, time.Now())
+	signed := nt.Sign(next, w.founders)
+	node := w.enrol("worker0.p2")
+	follower := Follow(node, slog.New(slog.DiscardHandler))
+	for _, replica := range w.net.All(2, netconf.Replica) {
+		node.RecordSync(replica, time.Now().Add(-time.Hour), false)
+	}
+	if node.Stale() || node.Fresh() {
+		t.Fatal("the node is not cut off")
+	}
+
+	node.Routes = map[string]string{}
+	for _, id := range w.net.All(1, netconf.Gateway) {
+		cert := nt.Must(nt.Issue(w.founders.Authorities[0], id, time.Now(), time.Hour))
+		l := nt.Must(tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{wire.ALPN}}))
+		defer l.Close()
+		node.Routes[id.String()] = l.Addr().String()
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				conn.Write(nt.Must(wire.Pack(uint64(next.Edition), nt.Must(signed.Marshal()))))
+				conn.Close()
+			}
+		}()
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 6*gatewayInterval)
+	defer cancel()
+	go follower.askGateways(ctx)
+	for node.Net.Newest().Edition != next.Edition {
+		if ctx.Err() != nil {
+			t.Fatal("the node never got the edition")
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
