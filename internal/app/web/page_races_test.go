@@ -81,6 +81,42 @@ func edgePair(t *testing.T, lifetime time.Duration) (reader *Server, toSender me
 	}
 }
 
+// A knock arrives while the user reads the question of "Decline all". They have never seen that request.
+func TestDeclineAllSparesARequestThatCameLater(t *testing.T) {
+	chromium := browser(t)
+	_, network := runningNetwork(t)
+	server, desk := edgeDesk(t, network)
+	card, err := desk.Card()
+	must(t, err)
+	knock := func(requests int) {
+		source := serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).open.Load().m
+		toDesk, err := source.Knock("", card)
+		must(t, err)
+		if !edgeWithin(patience, func() bool {
+			if c, _ := source.Contact(toDesk); c.State == messenger.Waiting && c.Problem != "" {
+				source.KnockAgain(toDesk)
+			}
+			return len(desk.Contacts()) == requests
+		}) {
+			t.Fatal("no knock arrived")
+		}
+	}
+
+	b := newTab(t, chromium, server.URL())
+	knock(1)
+	junk := desk.Contacts()[0].ID
+	b.sees("#inbox-title", "1 request")
+	b.eval(`document.querySelector("#clear-button").click(); ""`) // the button shows only from five requests on
+	b.sees("dialog#clear", "")
+	knock(2)
+	b.until("document.querySelector('#inbox-title').textContent.includes('2 requests')")
+	b.finish("Decline all")
+
+	if left := desk.Contacts(); len(left) != 1 || left[0].ID == junk {
+		t.Errorf("%d requests are left, want only the later one", len(left))
+	}
+}
+
 // Two journalists open one new request. Ana is typing the name "which only you see" when Ben accepts.
 // The rest of it must not go to the composer.
 func TestAPrivateNameIsNeverSentToTheSource(t *testing.T) {

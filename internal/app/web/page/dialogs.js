@@ -10,6 +10,9 @@ import { settingsDialogs } from "./settings.js";
 import { tipDialogs } from "./tip.js";
 import * as words from "./words.js";
 
+const requests = () => model.state.contacts.filter(c => c.state === "request");
+let listed; // the requests that the user saw before "Decline all"; a later one may be a real source
+
 const start = endpoint => async values => ({ conversation: (await post(endpoint, values)).id });
 
 const end = verb => async (_, c) => {
@@ -52,8 +55,11 @@ const dialogs = {
   },
 
   clear: {
+    fill() {
+      listed = new Set(requests().map(c => c.id));
+    },
     async submit() {
-      for (const c of model.state.contacts) if (c.state === "request") await tell(c.id, "decline");
+      for (const c of requests()) if (listed.has(c.id)) await tell(c.id, "decline");
     },
   },
 
