@@ -257,6 +257,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 87 | [`park` printed an unread disappearing message without starting its lifetime](bug-87-park-prints-a-disappearing-message.md) | fixed |
 | 88 | [A node that was cut off while its replicas moved never came back](bug-88-running-node-misses-its-replicas-move.md) | fixed |
 | 89 | ["Decline all" destroyed a request that the user had never seen](bug-89-decline-all-takes-a-later-request.md) | fixed |
+| 90 | [A desk lost a tip because its retry waited behind evicted boards](bug-90-retry-waits-behind-evicted-boards.md) | fixed |
 
 ## Old names
 

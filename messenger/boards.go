@@ -224,7 +224,7 @@ type evictionEdge struct {
 
 // choose returns the index in due of the board to read next. The boards after one that was kept go before
 // the search, because the edge moves on while each of its steps fails. When those are done, the
-// untried boards before the edge take turns with the failed ones after it. Other failed boards go last.
+// boards before the edge, untried ones first, take turns with the failed ones after it.
 func (e *evictionEdge) choose(due []uint64, failed map[uint64]int) int {
 	var before, within, after, retries []int
 	for i, round := range due {
@@ -246,11 +246,13 @@ func (e *evictionEdge) choose(due []uint64, failed map[uint64]int) int {
 		return after[0]
 	case len(within) > 0:
 		return within[len(within)/2]
-	case len(before) > 0 && len(retries) > 0 && !e.retriedLast:
+	case len(retries) > 0 && !e.retriedLast:
 		e.retriedLast = true
 		return retries[0]
-	case len(before) > 0:
-		e.retriedLast = false
+	}
+
+	e.retriedLast = false
+	if len(before) > 0 {
 		return before[0]
 	}
 	return 0

@@ -115,3 +115,38 @@ func TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest(t *testing.T) {
 		}
 	})
 }
+
+// The same, but the desk has by now tried every evicted board once. A new board that fails must not queue behind them.
+func TestAFailedBoardIsRetriedBeforeItIsEvicted(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		const kept, absence = 30, 90
+		b := fixture{World: gw.New(t, 2), T: t}
+		var crowded atomic.Uint64 // a round whose board cannot be had for its first six periods
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+6)) {
+				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
+				return true
+			}
+			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
+				return false
+			}
+			if c.Gateway == 1 {
+				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+			}
+			return true
+		}
+
+		desk := b.create(Options{Desk: "Desk"})
+		b.rounds(absence)
+		desk.start()
+		b.rounds(4 * absence)
+
+		crowded.Store(desk.round())
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(kept); len(desk.requests()) != 1 {
+			t.Error("the knock's board was evicted before the desk tried it again")
+		}
+	})
+}
