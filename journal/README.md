@@ -258,6 +258,8 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 88 | [A node that was cut off while its replicas moved never came back](bug-88-running-node-misses-its-replicas-move.md) | fixed |
 | 89 | ["Decline all" destroyed a request that the user had never seen](bug-89-decline-all-takes-a-later-request.md) | fixed |
 | 90 | [A desk lost a tip because its retry waited behind evicted boards](bug-90-retry-waits-behind-evicted-boards.md) | fixed |
+| 91 | [A backup silently left out messages if one file of the store had gone back](bug-91-backup-believes-an-old-file.md) | fixed |
+| 92 | [A store whose files came from two copies dropped a queued message](bug-92-mixed-files-lose-a-message.md) | fixed |
 
 ## Old names
 

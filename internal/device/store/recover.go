@@ -171,9 +171,10 @@ func (v *Store) recover() (Contents, error) {
 	if err != nil {
 		return c, err
 	}
-	if s.mixed() {
+	if s.mixed() || s.forked() {
 		return c, ErrMixed
 	}
+	v.ancestry = s.nextAncestry()
 	for at := range s[0] {
 		if p := s.newest(at); p != nil {
 			v.version.Store(max(v.version.Load(), p.version))
@@ -186,7 +187,7 @@ func (v *Store) recover() (Contents, error) {
 	}
 	needed := 0
 	for _, d := range chosen {
-		v.records[d.name] = &record{pages: d.at, dirty: len(d.at)}
+		v.records[d.name] = &record{pages: d.at, dirty: len(d.at), confirmed: d.stamp}
 		c.Records[d.name] = slices.Concat(d.pieces...)
 		needed = max(needed, slices.Max(d.at)+1)
 	}

@@ -67,17 +67,17 @@ func (v *Store) read(r *record, name string) ([]byte, error) {
 
 	// After a failed write, only the mirror that would be written second is certain to be whole.
 	for _, mirror := range []int{1 - r.first, r.first} {
-		if data, whole := v.readMirror(v.mirrors[mirror], name, r.pages[:r.dirty]); whole {
+		if data, whole := v.readMirror(v.mirrors[mirror], name, r); whole {
 			return data, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: a record is unreadable in both copies; restart deaddrop to see what is lost", ErrDamaged)
 }
 
-func (v *Store) readMirror(f File, name string, pages []int) (data []byte, whole bool) {
+func (v *Store) readMirror(f File, name string, r *record) (data []byte, whole bool) {
 	sealed := make([]byte, pageSize)
 	var version uint64
-	for index, at := range pages {
+	for index, at := range r.pages[:r.dirty] {
 		if _, err := f.ReadAt(sealed, int64(at)*pageSize); err != nil {
 			return nil, false
 		}
@@ -86,6 +86,10 @@ func (v *Store) readMirror(f File, name string, pages []int) (data []byte, whole
 			return nil, false
 		}
 		if index == 0 {
+			isLater := p.opening == v.opening && p.version > r.confirmed.version
+			if r.confirmed != (stamp{}) && p.stamp != r.confirmed && !isLater {
+				return nil, false // the file has been replaced, or has lost the write
+			}
 			if p.free() {
 				return nil, true // its first write failed
 			}

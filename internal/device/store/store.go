@@ -23,7 +23,6 @@ package store
 
 import (
 	"crypto/cipher"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -41,7 +40,7 @@ const (
 	firstPages = 256     // a new mirror is 1 MiB
 	maxPages   = 1 << 18 // and none passes 1 GiB
 	growStep   = 256     // pages written between two syncs, which other writes may have to wait for
-	sizeRecord = "\x00"  // how many pages there should be, so that truncation shows
+	sizeRecord = "\x00"  // how many pages there should be, so that truncation shows; and the ancestry
 )
 
 // Errors from Create, Open and Wipe.
@@ -89,6 +88,8 @@ type Store struct {
 	version atomic.Uint64 // the last version number that was assigned
 	opening uint64        // see stamp
 
+	ancestry []byte // encoded; nil for a new store
+
 	growing      sync.Mutex // held across writes
 	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing
 	keying       sync.Mutex // held while the key file is read or rewritten
@@ -106,6 +107,8 @@ type record struct {
 	pages []int      // the pages that it owns, with the spare ones last
 	dirty int        // how many of them may hold anything
 	first int        // the mirror to write first, since the other is whole
+	// confirmed is the stamp of its last write that reached both mirrors. An older page is not believed.
+	confirmed stamp
 	// erasing says that a Delete failed while it was overwriting the pages.
 	erasing bool
 }
@@ -145,6 +148,7 @@ func (v *Store) put(r *record, name string, data []byte) error {
 	err := v.write(r, func(i int) page { return pageOf(name, s, data, i) })
 	if err == nil {
 		r.dirty = need
+		r.confirmed = s
 		v.noteWritten(name, data)
 	}
 	return err
@@ -283,7 +287,7 @@ func (v *Store) double(from int, pace func()) error {
 	if r := v.record(sizeRecord); len(r.pages) == 0 {
 		r.pages = []int{from} // the store is new, or this record was lost
 	}
-	if err := v.Put(sizeRecord, binary.BigEndian.AppendUint32(nil, uint32(to))); err != nil {
+	if err := v.putSize(to); err != nil {
 		return err
 	}
 	v.mu.Lock()

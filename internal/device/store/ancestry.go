@@ -1,0 +1,86 @@
+package store
+
+// Two copies of a store both count on from the version at which they parted. So versions alone
+// cannot tell a mirror that is merely old from one that belongs to a copy with a shorter history.
+// Each opening therefore writes a version vector, its ancestry, after the size in the size record.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+)
+
+// maxAncestors is how many openings fit in the size record's one page.
+const maxAncestors = (pieceSize - 4 - 8) / 16
+
+// An ancestry has the last version that this copy of the store got from each earlier opening. On disk
+// it is u64(forgotten), and then u64(opening) u64(version) for each. Older programs ignore it.
+type ancestry struct {
+	last      map[uint64]uint64
+	forgotten uint64 // no opening that has been left out wrote a later version
+}
+
+// ancestry returns the newest ancestry in either mirror, and the stamp of its page. It is empty if there is none.
+func (s scan) ancestry() (a ancestry, written stamp) {
+	var data []byte
+	for _, p := range slices.Concat(s[0], s[1]) {
+		if p != nil && p.name == sizeRecord && p.version > written.version {
+			written = p.stamp
+			data = p.piece
+		}
+	}
+
+	a.last = map[uint64]uint64{}
+	if len(data) < 4+8 {
+		return a, stamp{}
+	}
+	a.forgotten = binary.BigEndian.Uint64(data[4:])
+	for data = data[4+8:]; len(data) >= 16; data = data[16:] {
+		a.last[binary.BigEndian.Uint64(data)] = binary.BigEndian.Uint64(data[8:])
+	}
+	return a, written
+}
+
+// forked reports whether any page has a write that the newest ancestry should cover, and does not.
+// An opening that came after that ancestry, and wrote none of its own, is given the benefit of the doubt.
+func (s scan) forked() bool {
+	a, written := s.ancestry()
+	return slices.ContainsFunc(slices.Concat(s[0], s[1]), func(p *page) bool {
+		if p == nil || p.opening == written.opening {
+			return false
+		}
+		if last, known := a.last[p.opening]; known {
+			return p.version > last
+		}
+		return a.forgotten < p.version && p.version <= written.version
+	})
+}
+
+// nextAncestry encodes the ancestry of an opening that has found these pages.
+func (s scan) nextAncestry() []byte {
+	a, _ := s.ancestry()
+	for _, p := range slices.Concat(s[0], s[1]) {
+		if p != nil && p.version > 0 {
+			a.last[p.opening] = max(a.last[p.opening], p.version)
+		}
+	}
+
+	openings := slices.SortedFunc(maps.Keys(a.last), func(x, y uint64) int { return cmp.Compare(a.last[y], a.last[x]) })
+	if len(openings) > maxAncestors {
+		a.forgotten = max(a.forgotten, a.last[openings[maxAncestors]])
+		openings = openings[:maxAncestors]
+	}
+
+	data := binary.BigEndian.AppendUint64(nil, a.forgotten)
+	for _, opening := range openings {
+		data = binary.BigEndian.AppendUint64(data, opening)
+		data = binary.BigEndian.AppendUint64(data, a.last[opening])
+	}
+	return data
+}
+
+// putSize writes the size record.
+func (v *Store) putSize(pages int) error {
+	return v.Put(sizeRecord, append(binary.BigEndian.AppendUint32(nil, uint32(pages)), v.ancestry...))
+}

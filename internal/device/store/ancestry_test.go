@@ -1,0 +1,127 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
+)
+
+var mirrorNames = []string{"pages.1", "pages.2"}
+
+func copyFile(t *testing.T, from, to, name string) {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(from, name))
+	if err = errors.Join(err, os.WriteFile(filepath.Join(to, name), data, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func copyFolder(t *testing.T, from string) string {
+	to := t.TempDir()
+	for _, name := range append([]string{keyFile}, mirrorNames...) {
+		copyFile(t, from, to, name)
+	}
+	return to
+}
+
+// rewrite replaces the record "message" so many times, and returns its last value.
+func rewrite(t *testing.T, v *Store, word string, times int) (value []byte) {
+	t.Helper()
+	for i := range times {
+		value = fmt.Append(nil, word, i)
+		if err := v.Put("message", value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return value
+}
+
+// Both copies rewrite the same page, and the original does so more often. The copy's write must not pass for an older one.
+func TestAMirrorFromACopyWithAShorterHistoryIsRefused(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	for _, reopened := range []bool{false, true} {
+		original := created(t)
+		v, _ := mustOpen(t, original)
+		rewrite(t, v, "first", 1)
+		restored := copyFolder(t, original)
+		rewrite(t, v, "running", 20)
+		if reopened {
+			v.Close()
+			v, _ = mustOpen(t, original)
+		}
+		v.Close()
+
+		v, _ = mustOpen(t, restored)
+		rewrite(t, v, "queued", 1)
+		v.Close()
+
+		for _, name := range mirrorNames {
+			mixed := copyFolder(t, restored)
+			copyFile(t, original, mixed, name)
+			wantOpenError(t, mixed, passphrase, ErrMixed)
+		}
+	}
+}
+
+// A mirror that is only old is never refused, even if its openings have been forgotten.
+func TestAnOldMirrorIsNoFork(t *testing.T) {
+	m, _ := started(t)
+	rewriteAfterOpening := func(times int) []byte {
+		v := m.attach()
+		if _, err := v.recover(); err != nil {
+			t.Fatal(err)
+		}
+		v.putSize(v.pages)
+		return rewrite(t, v, "value", times)
+	}
+	rewriteAfterOpening(1)
+	old := m.clone()
+
+	openings := effort.Pick(3, maxAncestors+3)
+	for opening := range openings {
+		want := rewriteAfterOpening(opening%3 + 1)
+		if 3 <= opening && opening < openings-6 {
+			continue
+		}
+		for mirror := range m.files {
+			mixed := m.clone()
+			mixed.files[mirror].cache = old.clone().files[mirror].cache
+			if c, err := mixed.attach().recover(); err != nil || !bytes.Equal(c.Records["message"], want) {
+				t.Fatalf("after %d openings: %q, %v", opening+1, c.Records["message"], err)
+			}
+		}
+	}
+}
+
+// One mirror is overwritten with an older copy of itself while the store is open.
+func TestASnapshotBelievesNoOldMirror(t *testing.T) {
+	for _, name := range mirrorNames {
+		dir := created(t)
+		v, _ := mustOpen(t, dir)
+		defer v.Close()
+		rewrite(t, v, "first", 1)
+		old := copyFolder(t, dir)
+		changed := rewrite(t, v, "changed", 1)
+		if err := v.Put("added", secret); err != nil {
+			t.Fatal(err)
+		}
+
+		copyFile(t, old, dir, name)
+		snapshot, err := v.Snapshot(func(string) bool { return true })
+		if err != nil || !bytes.Equal(snapshot["message"], changed) || !bytes.Equal(snapshot["added"], secret) {
+			t.Errorf("with an old %s, the snapshot is %q (%v)", name, snapshot, err)
+		}
+
+		for _, name := range mirrorNames {
+			copyFile(t, old, dir, name)
+		}
+		if _, err := v.Snapshot(func(string) bool { return true }); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with two old mirrors, the snapshot's error is %v", err)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# Bug 92: a store whose files came from two copies dropped a queued message
+
+**Found by** a tester of the clients, on the real programs.
+
+
+**How it showed.** A folder was restored from a copy, and a message was queued. Then `pages.1` was put back from the original, which had run on for five rounds. The store opened, overwrote the message, and said that nothing was lost.
+
+**Cause.** The store refused a mixture only if each file had some page with a higher version than the other's. Both copies count on from the same version, so the shorter history looked like an ancestor of the longer.
+
+**Fix.** Each opening writes a version vector into the size record: the last version that this copy got from each earlier opening (`store/ancestry.go`). A page that the newest vector should cover, and does not, belongs to another copy.
+The store then refuses to open, and changes nothing.
+
+**Tests.** `store.TestAMirrorFromACopyWithAShorterHistoryIsRefused`, and `TestAnOldMirrorIsNoFork` against false alarms.
+
+**Cost.** Each opening writes one page to each file, and a copy that was only opened now counts as used. Whoever has the passphrase learns how often the store was opened, up to 248 times, and how many writes each opening made.
+The format's version stays, because an older program reads only the start of that record, and a store without a vector opens as before.
+
+**What remains.** The vector holds 248 openings. If a copy has been opened more often than that since the two parted, only the earlier check applies.
