@@ -260,6 +260,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 90 | [A desk lost a tip because its retry waited behind evicted boards](bug-90-retry-waits-behind-evicted-boards.md) | fixed |
 | 91 | [A backup silently left out messages if one file of the store had gone back](bug-91-backup-believes-an-old-file.md) | fixed |
 | 92 | [A store whose files came from two copies dropped a queued message](bug-92-mixed-files-lose-a-message.md) | fixed |
+| 93 | [An export still said "not delivered" of a message that the partner had](bug-93-export-denies-a-queued-message.md) | fixed |
 
 ## Old names
 

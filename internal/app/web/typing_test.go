@@ -215,10 +215,11 @@ func TestAnExportDoesNotDenyWhatMayHaveArrived(t *testing.T) {
 		`state: "delivered", mayBeMissing: true`:   "possibly missing",
 		`state: "posted"`:                          "Posted, and not yet confirmed",
 		`state: "sending"`:                         "not confirmed yet",
+		`state: "queued"`:                          "not confirmed yet",
 		`state: "cancelled", mayHaveArrived: true`: "may already have arrived",
 		`state: "cancelled"`:                       "not delivered",
 	} {
-		got := b.await(`import("./words.js").then(words => words.transcript({name: "Maya"}, [{mine: true, at: "", text: "", ` + message + `}]))`)
+		got := b.await(`import("./words.js").then(words => words.transcript({name: "Maya", state: "active"}, [{mine: true, at: "", text: "", ` + message + `}]))`)
 		if !strings.Contains(got, want) {
 			t.Errorf("a message with %s is exported as %q", message, got)
 		}

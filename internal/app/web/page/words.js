@@ -189,11 +189,12 @@ export function incoming({ left }, moving) {
 }
 
 // doubt says what is known of one of our messages, unless the other side certainly has it.
-function doubt(m) {
+function doubt(m, c) {
   if (!m.mine) return "";
   if (m.state === "delivered") return m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : "";
   if (m.state === "posted") return t("Posted, and not yet confirmed by the newsroom");
-  if (m.state === "sending") return t("not confirmed yet");
+  // A message is queued again while its partner is away, even if all of it has left.
+  if (m.state === "sending" || (m.state === "queued" && c.state === "active")) return t("not confirmed yet");
   return m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("not delivered");
 }
 
@@ -201,7 +202,7 @@ function doubt(m) {
 // a source was online can identify them. The bars keep a message from passing for a heading.
 export function transcript(c, messages) {
   const entries = messages.map(m => {
-    const unsent = doubt(m) ? ` (${doubt(m)})` : "";
+    const unsent = doubt(m, c) ? ` (${doubt(m, c)})` : "";
     return `${m.at.slice(0, 10)}, ${m.mine ? m.by ?? t("You") : c.name}${unsent}\n| ${m.text.replaceAll("\n", "\n| ")}`;
   });
   return [t("Conversation with {name}", c), ...entries].join("\n\n") + "\n";
