@@ -12,7 +12,7 @@ import (
 )
 
 // A Store keeps one line's state, which is replaced once a round, or twice if an onion is refused. The state is normally about
-// 1 KB, and at most 18 KB. Whoever reads it learns the line's last upload time, and for the
+// 1 KB, and at most about 30 KB. Whoever reads it learns the line's last upload time, and for the
 // last few rounds whether it talked and what it received. It never holds a pair's secret.
 //
 // One store must serve one line at a time, across all processes and machines.
