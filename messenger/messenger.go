@@ -261,10 +261,15 @@ func DestroyKey(dir string) error { return store.DestroyKey(dir) }
 func (m *Messenger) Wipe() error {
 	m.closing.Lock()
 	defer m.closing.Unlock()
-	if m.life.Err() != nil {
+	moved := m.store.Moved() // m.dir may then name another store
+	switch {
+	case m.life.Err() != nil && moved && Remains(m.dir):
+		return store.ErrMoved
+	case m.life.Err() != nil:
 		return Wipe(m.dir)
+	case !moved:
+		store.DestroyKey(m.dir) // if this fails, the store's Wipe tries again and says so
 	}
-	store.DestroyKey(m.dir) // if this fails, the store's Wipe tries again and says so
 	m.halt()
 	m.forget()
 	return m.store.Wipe()

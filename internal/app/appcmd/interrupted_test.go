@@ -113,6 +113,46 @@ func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
 	}
 }
 
+// The user renames the folder of a running chat, makes a new store under the old name, and wipes the renamed one.
+func TestWipingARenamedStoreSparesTheOneInItsPlace(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	flags := securityDesk(t)
+	secret := nt.Must(flags.passphrase(t.Context(), false))
+	offline := func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	ctx, stop := context.WithCancel(t.Context())
+	chat := nt.Must(web.Start(ctx, web.Config{Dir: flags.Store, Passphrase: secret, Dial: offline}))
+	defer chat.Wait()
+	defer stop()
+
+	renamed := flags
+	renamed.Store = filepath.Join(t.TempDir(), "old")
+	securityCheck(t, os.Rename(flags.Store, renamed.Store))
+	securityCheck(t, os.Rename(securityDesk(t).Store, flags.Store))
+	second := nt.Must(web.Start(ctx, web.Config{Dir: flags.Store, Passphrase: secret, Dial: offline}))
+	defer second.Wait()
+	defer stop()
+
+	if chatAt(ctx, chat.URL()).post("passphrase", web.Request{Passphrase: string(secret), Next: "another one"}, nil) == nil {
+		t.Error("the first chat changed the passphrase of the other store")
+	}
+	wipe := wipeCommand{Yes: true, storeFlags: renamed}
+	securityCheck(t, wipe.wipe(ctx))
+	if left, _ := os.ReadDir(renamed.Store); len(left) > 0 {
+		t.Errorf("the renamed folder still has %v", left)
+	}
+	if url, _ := web.Address(flags.Store); url != second.URL() {
+		t.Error("the other store's chat has lost its address")
+	}
+
+	stop()
+	second.Wait()
+	other, err := messenger.Open(flags.Store, secret)
+	if err != nil {
+		t.Fatalf("the other store does not open: %v", err)
+	}
+	other.Close()
+}
+
 // A second inbox --new starts while the first has fetched a message, and has yet to print and mark it.
 func TestTwoInboxesThatOverlapPrintAMessageOnce(t *testing.T) {
 	c := inboxCommand{New: true, storeFlags: securityDesk(t)}

@@ -90,6 +90,7 @@ func (c *wipeCommand) removeFiles() error {
 			return messenger.ErrInMemory
 		}
 	}
+	web.Address(c.Store) // deletes the address of a chat that has let go of the store and could not remove it
 	if err := messenger.Wipe(c.Store); !errors.Is(err, messenger.ErrNoStore) {
 		return err
 	}

@@ -79,7 +79,9 @@ func LockUnread(dir string) (*lockfile.Lock, error) {
 // removeAddress deletes the address file, its lock, and any lock that a killed reader has left.
 // It may be called twice, or with nil.
 func removeAddress(dir string, lock *lockfile.Lock) {
-	if lock != nil && lock.Held() {
+	if lock != nil && !lock.InPlace() {
+		lock.Close() // any files at these paths are another chat's
+	} else if lock != nil {
 		os.Remove(filepath.Join(dir, addressFile))
 		os.Remove(filepath.Join(dir, readerLock))
 		lock.Remove()

@@ -171,7 +171,12 @@ func readKeyPages(f io.ReaderAt) (copies [2][]byte, failed error) {
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.
 func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Store, error) {
-	v := &Store{dir: dir, aead: aead, opening: newOpening(), records: map[string]*record{}}
+	folder, err := os.Stat(dir)
+	if err != nil {
+		return nil, err
+	}
+
+	v := &Store{dir: dir, folder: folder, aead: aead, opening: newOpening(), records: map[string]*record{}}
 	for m, name := range mirrorFiles {
 		f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
 		if err != nil {
@@ -217,8 +222,19 @@ func Wipe(dir string) error {
 	return errors.Join(cmp.Or(keyErr, DestroyKey(dir)), removeAll(dir, lock))
 }
 
-// Wipe closes the store and destroys it. No write may be under way.
+// Moved reports whether the store's path is known to name another folder now, which may hold another store, or none.
+func (v *Store) Moved() bool {
+	now, err := os.Stat(v.dir)
+	return errors.Is(err, fs.ErrNotExist) || (err == nil && !os.SameFile(v.folder, now))
+}
+
+// Wipe closes the store and destroys it. No write may be under way. If the folder has moved, it can
+// reach only the files that it has open. It overwrites those, and returns ErrMoved.
 func (v *Store) Wipe() error {
+	if v.Moved() {
+		return errors.Join(ErrMoved, overwriteOpen(v.mirrors[0]), overwriteOpen(v.mirrors[1]), v.Close())
+	}
+
 	err := DestroyKey(v.dir)
 	v.closeMirrors()
 	return errors.Join(err, removeAll(v.dir, v.lock))
@@ -285,6 +301,17 @@ func overwrite(path string, size int64) error {
 		at = end
 	}
 	return nil
+}
+
+// overwriteOpen replaces all of an open file with noise.
+func overwriteOpen(f File) error {
+	info, err := f.Stat()
+	noise := make([]byte, growStep*pageSize)
+	for at := int64(0); err == nil && at < info.Size(); at += int64(len(noise)) {
+		rand.Read(noise)
+		_, err = f.WriteAt(noise[:min(int64(len(noise)), info.Size()-at)], at)
+	}
+	return errors.Join(err, f.Sync())
 }
 
 // lockFolder keeps other processes out until Close, or until this one dies.

@@ -40,6 +40,9 @@ func (v *Store) ChangeSecret(old, next Secret) error {
 }
 
 func (v *Store) readMaster(secret Secret) ([]byte, error) {
+	if v.Moved() {
+		return nil, ErrMoved
+	}
 	copies, readErr := readKey(filepath.Join(v.dir, keyFile))
 	master, _, err := openKey(copies, readErr, secret)
 	return master, err

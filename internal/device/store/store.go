@@ -54,6 +54,7 @@ var (
 		"if only one of pages.1 and pages.2 fails, you can instead move that file out of the folder, and go on with the other")
 	ErrLocked  = errors.New("the store is in use by another process; stop that one first")
 	ErrMissing = errors.New("there is no store here")
+	ErrMoved   = errors.New("the store's folder has been moved since it was opened; stop deaddrop, and run the command on the folder's new name")
 	ErrExists  = errors.New("there is a store here already")
 
 	ErrInMemory error = inMemoryError{}
@@ -81,6 +82,7 @@ type File interface {
 // A Store is an open folder. It is safe for concurrent use.
 type Store struct {
 	dir     string
+	folder  os.FileInfo // what dir named when the store was opened
 	lock    *lockfile.Lock
 	aead    cipher.AEAD
 	mirrors [2]File

@@ -46,6 +46,13 @@ func acquire(path string, try func(*flock.Flock) (bool, error)) (*Lock, error) {
 // Held reports whether the lock has not been released.
 func (l *Lock) Held() bool { return l.file.Locked() || l.file.RLocked() }
 
+// InPlace reports whether the lock is held, and its path still names its file. A folder may have been renamed.
+func (l *Lock) InPlace() bool {
+	ours, _ := l.file.Stat()
+	named, _ := os.Stat(l.file.Path())
+	return l.Held() && os.SameFile(ours, named)
+}
+
 // Close releases the lock, and leaves the file.
 func (l *Lock) Close() error { return l.file.Close() }
 
