@@ -122,7 +122,7 @@ type knockCommand struct {
 	Name  string        `help:"What to call the desk. The default is the name on its card."`
 	Check bool          `xor:"check" help:"Only show the card's name and fingerprint."`
 	Again string        `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
-	Tip   string        `placeholder:"FILE" help:"Post the text in this file, or - for standard input, as a tip of up to 4,000 characters. With --check, only show its cost."`
+	Tip   string        `nonempty:"" placeholder:"FILE" help:"Post the text in this file, or - for standard input, as a tip of up to 4,000 characters. With --check, only show its cost."`
 	Wait  time.Duration `placeholder:"TIME" help:"Wait this long for all of the tip to be posted, and fail if it is not. Posting goes on when the time runs out."`
 	storeFlags
 }

@@ -32,7 +32,7 @@ const (
 
 // storeFlags are the flags of every command that uses a store.
 type storeFlags struct {
-	Store          string `env:"DEADDROP_STORE" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder, or in %LocalAppData% on Windows."`
+	Store          string `env:"DEADDROP_STORE" nonempty:"" placeholder:"DIR" help:"The store's folder. The default is deaddrop in your configuration folder, or in %LocalAppData% on Windows."`
 	PassphraseFile string `env:"DEADDROP_PASSPHRASE_FILE" placeholder:"FILE" help:"A file whose first line is the passphrase. Otherwise it is DEADDROP_PASSPHRASE, or is asked for."`
 	cli.JSONFlag
 

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,7 +34,7 @@ func Run(program, description string, commands any) {
 	)
 	command, err := parser.Parse(os.Args[1:])
 	if err == nil {
-		err = checkEncoding(os.Args[1:])
+		err = cmp.Or(checkEncoding(os.Args[1:]), checkNonempty(command))
 	}
 	switch {
 	case err == nil:
@@ -53,6 +54,30 @@ func Run(program, description string, commands any) {
 func checkEncoding(args []string) error {
 	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {
 		return fmt.Errorf("argument %d is not text in UTF-8; set your terminal to UTF-8, or convert the text or rename the file", i+1)
+	}
+	return nil
+}
+
+// checkNonempty refuses an empty value for a flag with the tag "nonempty". That is more likely an unset
+// variable in a script than a wish for the flag's default.
+func checkNonempty(command *kong.Context) error {
+	given := map[*kong.Flag]bool{}
+	for _, step := range command.Path {
+		given[step.Flag] = true
+	}
+
+	for _, flag := range command.Flags() {
+		if !flag.Tag.Has("nonempty") {
+			continue
+		}
+		if given[flag] && command.FlagValue(flag) == "" {
+			return fmt.Errorf("--%s is empty; give it a value, or leave it out", flag.Name)
+		}
+		for _, name := range flag.Envs {
+			if value, set := os.LookupEnv(name); set && value == "" && !given[flag] {
+				return fmt.Errorf("%s is empty; give it a value, or unset it", name)
+			}
+		}
 	}
 	return nil
 }
