@@ -261,6 +261,9 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 91 | [A backup silently left out messages if one file of the store had gone back](bug-91-backup-believes-an-old-file.md) | fixed |
 | 92 | [A store whose files came from two copies dropped a queued message](bug-92-mixed-files-lose-a-message.md) | fixed |
 | 93 | [An export still said "not delivered" of a message that the partner had](bug-93-export-denies-a-queued-message.md) | fixed |
+| 94 | [Wiping a renamed store destroyed the one that had taken its place](bug-94-wipe-destroys-another-store.md) | fixed |
+| 95 | [`wipe --store ""` destroyed the default store](bug-95-empty-flags.md) | fixed |
+| 96 | [A restored store forgets that it needs a proxy](bug-96-restore-forgets-the-proxy.md) | **open** |
 
 ## Old names
 

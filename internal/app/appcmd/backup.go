@@ -78,7 +78,8 @@ Example:
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again."
+	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again. " +
+		"If you began to use Tor after the backup was made, give --socks5 at the next start: this store does not know that it needs a proxy."
 	return c.Print(cli.Answer{Value: map[string]string{"store": c.Store}, Text: text}, c.restore(ctx))
 }
 
