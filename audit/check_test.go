@@ -244,3 +244,41 @@ func TestAnOverloadMustShow(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that restarts between a line's two onions takes the second for the first, and then truly refuses
+// the first as a second. Every other such refusal of a first onion is false.
+func TestAFirstOnionIsSecondOnlyAfterARestart(t *testing.T) {
+	type record = map[string]*Event
+	for name, c := range map[string]struct {
+		change func(*Step, record)
+		untrue bool
+	}{
+		"a restart between the two":    {func(*Step, record) {}, false},
+		"no restart":                   {func(s *Step, _ record) { s.Do = "resume" }, true},
+		"another gateway restarts":     {func(s *Step, _ record) { s.Nodes = []string{"gateway1.p1"} }, true},
+		"a restart before both":        {func(s *Step, _ record) { s.At = 2.5 }, true},
+		"a restart after both":         {func(s *Step, _ record) { s.At = 2.9 }, true},
+		"the second is never sent":     {func(_ *Step, r record) { delete(r, "extra upload") }, true},
+		"the second goes elsewhere":    {func(_ *Step, r record) { r["extra upload"].Gateway = 1 }, true},
+		"the second is another line's": {func(_ *Step, r record) { r["extra upload"].Chain = 1 }, true},
+		"the second is late":           {func(_ *Step, r record) { r["extra upload"].Time = 3050 }, true},
+		"the second is refused too": {func(_ *Step, r record) {
+			r["too"] = &Event{Time: 2820, Kind: "refused", Round: 3, Onion: "extra", Status: second}
+		}, true},
+	} {
+		p, r := sound()
+		restart := Step{At: 2.75, Do: "start", Nodes: []string{"gateway0.p1"}}
+		delete(r, "extra refused")
+		r["replay answer"].Status = second
+		c.change(&restart, r)
+		p.Steps = append(p.Steps, restart)
+
+		var events []Event
+		for _, e := range r {
+			events = append(events, *e)
+		}
+		if got := check(p, events).violations["false refusal"]; (len(got) > 0) != c.untrue {
+			t.Errorf("%s: the false refusals are %q", name, got)
+		}
+	}
+}
