@@ -355,7 +355,7 @@ export default {
     "the disk failed to read the store, and nothing has been changed; try again, and if that keeps failing, copy the store's files to a good disk with a tool that skips unreadable blocks, such as ddrescue; if only one of pages.1 and pages.2 fails, you can instead move that file out of the folder, and go on with the other": "el disco no pudo leer el almacén, y no se ha cambiado nada; inténtelo de nuevo y, si sigue fallando, copie los archivos del almacén a un disco sano con una herramienta que omita los bloques ilegibles, como ddrescue; si solo falla uno de los archivos pages.1 y pages.2, también puede sacarlo de la carpeta y continuar con el otro",
     "the store is in use by another process; stop that one first": "otro proceso está usando el almacén; deténgalo primero",
     "there is no store here": "aquí no hay ningún almacén",
-    "the store's folder has been moved since it was opened; stop deaddrop, and run the command on the folder's new name": "la carpeta del almacén se ha movido desde que se abrió; detén deaddrop y ejecuta la orden con el nuevo nombre de la carpeta",
+    "the store's folder has been moved since it was opened; stop deaddrop, and run the command on the folder's new name": "la carpeta del almacén se ha movido desde que se abrió; detenga deaddrop y ejecute la orden con el nuevo nombre de la carpeta",
     "there is a store here already": "aquí ya hay un almacén",
     "the store has reached %s MiB; remove some conversations": "el almacén ha llegado a %s MiB; elimine algunas conversaciones",
     "accept this request first": "acepte primero esta solicitud",
