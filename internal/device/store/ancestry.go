@@ -2,7 +2,8 @@ package store
 
 // Two copies of a store both count on from the version at which they parted. So versions alone
 // cannot tell a mirror that is merely old from one that belongs to a copy with a shorter history.
-// Each opening therefore writes a version vector, its ancestry, after the size in the size record.
+// Each opening that writes at all therefore begins with a version vector, its ancestry, which follows
+// the size in the size record.
 
 import (
 	"cmp"
@@ -78,6 +79,17 @@ func (s scan) nextAncestry() []byte {
 		data = binary.BigEndian.AppendUint64(data, a.last[opening])
 	}
 	return data
+}
+
+// writeAncestry is an opening's first write. It makes no other write wait or fail.
+func (v *Store) writeAncestry() {
+	if !v.ancestryDue.Swap(false) || !v.growing.TryLock() {
+		return // growth writes the size record itself
+	}
+	defer v.growing.Unlock()
+	if r := v.record(sizeRecord); len(r.pages) > 0 { // or else the record is lost, until the next growth
+		v.putSize(v.pages)
+	}
 }
 
 // putSize writes the size record.

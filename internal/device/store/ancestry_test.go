@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
-var mirrorNames = []string{"pages.1", "pages.2"}
+var mirrorNames = mirrorFiles[:]
 
 func copyFile(t *testing.T, from, to, name string) {
 	t.Helper()
@@ -53,6 +53,7 @@ func TestAMirrorFromACopyWithAShorterHistoryIsRefused(t *testing.T) {
 		if reopened {
 			v.Close()
 			v, _ = mustOpen(t, original)
+			rewrite(t, v, "reopened", 1)
 		}
 		v.Close()
 
@@ -95,6 +96,17 @@ func TestAnOldMirrorIsNoFork(t *testing.T) {
 				t.Fatalf("after %d openings: %q, %v", opening+1, c.Records["message"], err)
 			}
 		}
+	}
+}
+
+func TestMerelyOpeningAStoreWritesNothing(t *testing.T) {
+	dir := created(t)
+	path := filepath.Join(dir, mirrorFiles[0])
+	before, _ := os.ReadFile(path)
+	v, _ := mustOpen(t, dir)
+	v.Close()
+	if after, _ := os.ReadFile(path); !bytes.Equal(before, after) {
+		t.Error("the mirror has changed")
 	}
 }
 

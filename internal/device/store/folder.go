@@ -122,7 +122,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 		v.closeMirrors()
 		return nil, c, err
 	}
-	v.putSize(v.pages) // for the ancestry; a store that cannot be written must still open
+	v.ancestryDue.Store(true)
 	v.lock = lock
 	c.Repaired += repaired
 	return v, c, nil

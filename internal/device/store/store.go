@@ -90,7 +90,8 @@ type Store struct {
 	version atomic.Uint64 // the last version number that was assigned
 	opening uint64        // see stamp
 
-	ancestry []byte // encoded; nil for a new store
+	ancestry    []byte      // encoded; nil for a new store
+	ancestryDue atomic.Bool // this opening has yet to write it
 
 	growing      sync.Mutex // held across writes
 	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing
@@ -129,6 +130,7 @@ func (v *Store) record(name string) *record {
 
 // Put replaces a record. The data must not be empty.
 func (v *Store) Put(name string, data []byte) error {
+	v.writeAncestry()
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -181,6 +183,7 @@ func (v *Store) write(r *record, content func(index int) page) error {
 // Delete overwrites a record, if there is one, and frees its pages. It must not
 // run at the same time as another call for that name.
 func (v *Store) Delete(name string) error {
+	v.writeAncestry()
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
