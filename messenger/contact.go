@@ -100,6 +100,7 @@ type entry struct {
 	Failed         bool          `json:",omitzero"`
 	Cancelled      bool          `json:",omitzero"`
 	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
+	Resent         bool          `json:",omitzero"` // it was queued when the partner turned out to have been restored
 	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
 	Keep           time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires        time.Time     `json:",omitzero"`

@@ -36,6 +36,11 @@ func (s *snapshot) noteRestore(events convo.Events) {
 	if events.Restored&convo.RestoredHere != 0 {
 		s.AfterRestore = s.Count + 1
 	}
+	for i := range s.Recent {
+		if e := &s.Recent[i]; e.Item != 0 && events.Restored&convo.RestoredThere != 0 {
+			e.Resent = true // the partner's abandoned copy may have shown it
+		}
+	}
 	if events.PartnerHas == nil {
 		return
 	}

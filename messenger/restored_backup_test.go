@@ -163,3 +163,27 @@ func TestARestoredDeskWarnsOfARequestThatItMayHaveAccepted(t *testing.T) {
 		}
 	})
 }
+
+// Bob reads a message, and dies before he has acknowledged it. He restores a backup, so Alice starts the message again, and cancels it.
+func TestAMessageThatARestoredPartnerHadReadIsNotCertainlyCancelled(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		alice, bob, toBob, toAlice := b.settledPair()
+		backup := b.copyStore(bob.dir)
+		number := must(alice.Send(toBob, strings.Repeat("the name of my source ", 60)))
+		for start := time.Now(); len(bob.Messages(toAlice)) == 0; time.Sleep(100 * time.Millisecond) {
+			if time.Since(start) > time.Hour {
+				b.Fatal("the message never arrived")
+			}
+		}
+		check(bob.Close())
+
+		b.open(backup).start()
+		b.until("Alice starts the message again", func() bool { m := alice.Messages(toBob)[0]; return m.Sent < m.Total/2 })
+		check(alice.Cancel(toBob, number))
+		b.rounds(20)
+		if m := alice.Messages(toBob)[0]; m.State != Cancelled || !m.MayHaveArrived {
+			b.Errorf("Bob has read the message, and Alice sees it as %s; may have arrived: %v", m.State, m.MayHaveArrived)
+		}
+	})
+}

@@ -306,7 +306,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		v.State = Delivered
 		v.Sent = len(e.Text)
 		v.Total = len(e.Text)
-		v.MayHaveArrived = e.MayHaveArrived || (e.Cancelled && e.Number < s.AfterRestore)
+		v.MayHaveArrived = e.MayHaveArrived || (e.Cancelled && (e.Resent || e.Number < s.AfterRestore))
 
 		at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item })
 		switch {
