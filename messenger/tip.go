@@ -180,6 +180,10 @@ func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
 	if left > 0 && !p.Sending {
 		return // it waits for the conversation
 	}
+	if p.Stuck {
+		v.Left = 0 // it waits for the user, as the contact's Problem says
+		return
+	}
 	v.State = Posted
 	v.Sent = v.Total * p.Posted / p.Pieces
 	v.Left = time.Duration(left) * m.net.Period()

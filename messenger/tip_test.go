@@ -478,3 +478,26 @@ func (u *user) holdsEncoded(text string) bool {
 	}
 	return false
 }
+
+// Every try of the knock falls in a round that aborts. The tip then waits for the user, and must not seem to be on its way.
+func TestATipWhoseKnockHasFailedIsNotShownAsSending(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		var aborting atomic.Bool
+		aborting.Store(true)
+		b.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, aborting.Load() }
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{}).start()
+		id := must(source.KnockWithTip("", must(desk.Card()), "the logs were signed at home"))
+		b.rounds(10)
+		aborting.Store(false)
+		b.rounds(3)
+		if m := source.Messages(id)[0]; m.State != Queued || m.Left != 0 || source.sees(id).Problem == "" {
+			b.Errorf("the tip is %s, with %v left", m.State, m.Left)
+		}
+
+		check(source.KnockAgain(id))
+		if m := source.Messages(id)[0]; m.State != Sending {
+			b.Errorf("after another knock, the tip is %s", m.State)
+		}
+		b.until("it is posted", func() bool { return source.Messages(id)[0].State == Posted })
+	})
+}

@@ -307,3 +307,16 @@ func TestALateAnswerShowsNoCardOnALockedPage(t *testing.T) {
 		t.Errorf("the locked page says:\n%s", b.eval("document.body.innerText"))
 	}
 }
+
+func TestThePageDoesNotSayThatAStuckTipIsBeingPosted(t *testing.T) {
+	b, _ := alone(t)
+	for contact, want := range map[string]string{
+		`state: "knocking"`:                     "Your tip is being posted",
+		`state: "waiting", problem: "no knock"`: "Your knock may not have arrived",
+	} {
+		got := b.await(`import("./words.js").then(words => words.stage({tip: {state: "sending", pieces: 0}, ` + contact + `}, {})[0])`)
+		if got != want {
+			t.Errorf("with %s, the heading is %q", contact, got)
+		}
+	}
+}

@@ -107,6 +107,8 @@ func (t *tip) encrypt(desk *Card, packed []byte, round uint64) {
 type TipProgress struct {
 	Posted, Pieces int
 	Sending        bool
+	// Stuck says that no piece can go, because the first knock has used up its tries. KnockAgain ends that.
+	Stuck bool
 }
 
 // Tip reports on the tip, if there is one, until the desk has answered.
@@ -116,7 +118,7 @@ func (c *Conversation) Tip() (TipProgress, bool) {
 		return TipProgress{}, false
 	}
 	t := &m.Tip
-	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending()}, true
+	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Stuck: !m.Posted && c.s.Tries <= 0}, true
 }
 
 func (s *saved) tipQueued() bool {
