@@ -175,7 +175,10 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	missed := entry{Round: round, Outcome: Missed}
 	status := l.session.Status()
 	reached := l.reached(status.Signed)
-	if route == nil && status.ClockWrong && round > status.Signed {
+	// A certificate that seems to have expired may really have, so that round is kept until keys confirm it.
+	dates, outdated := errors.AsType[*DatesError](status.Err)
+	expired := outdated && time.Now().After(dates.NotAfter)
+	if route == nil && status.ClockWrong && !expired && round > status.Signed {
 		return nil // the round may be still to come, and would then get a second result
 	}
 	if route == nil {

@@ -182,7 +182,7 @@ func explain(s messenger.Status) []string {
 		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
 	}
 	if s.ClockWrong {
-		lines = append(lines, "This machine's clock looks wrong. Set it, or you will miss rounds.")
+		lines = append(lines, "This machine's clock looks wrong. Set it, or you will miss rounds. If it is right, the gateways' certificates may have expired.")
 	}
 	return append(lines, s.Warnings...)
 }

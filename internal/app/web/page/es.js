@@ -221,7 +221,7 @@ export default {
     "Close this tab. To start afresh, paste the address that deaddrop printed into a new one.": "Cierre esta pestaña. Para empezar de cero, pegue en otra la dirección que mostró deaddrop.",
     "Your access has been revoked": "Se ha revocado su acceso",
     "This address no longer opens the desk. Your earlier answers stay there. If this is a mistake, ask the person who runs the desk for a new address.": "Esta dirección ya no abre la mesa. Sus respuestas anteriores siguen allí. Si es un error, pida una dirección nueva a quien administra la mesa.",
-    "This computer's clock is wrong, so it misses rounds. Set the date and time, and messages will move again.": "El reloj de este equipo está mal, y por eso pierde rondas. Ajuste la fecha y la hora, y los mensajes volverán a circular.",
+    "This computer's clock looks wrong, so it misses rounds. Set the date and time, and messages will move again. If they are right, the fault is in the network's servers.": "El reloj de este equipo parece estar mal, y por eso pierde rondas. Ajuste la fecha y la hora, y los mensajes volverán a circular. Si son correctas, el fallo está en los servidores de la red.",
     "This network hides nothing. Use it only to try things out.": "Esta red no oculta nada. Úsela solo para hacer pruebas.",
     "Parked": "En pausa",
     "Accepted, and not heard from yet": "Aceptada, aún sin noticias",

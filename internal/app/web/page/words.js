@@ -69,7 +69,7 @@ export function banners({ gone, silent, ended, setup, state }) {
   if (silent) return [t("deaddrop is not answering, so this page may be out of date, and messages may not be moving.")];
   const { status } = state;
   return [
-    status.clockWrong && t("This computer's clock is wrong, so it misses rounds. Set the date and time, and messages will move again."),
+    status.clockWrong && t("This computer's clock looks wrong, so it misses rounds. Set the date and time, and messages will move again. If they are right, the fault is in the network's servers."),
     ...(status.warnings ?? []).map(fromProgram),
     trouble(status.state),
     hidesNothing(setup.level, state) && t("This network hides nothing. Use it only to try things out."),
@@ -124,7 +124,9 @@ export function preview(c, draft, journalist) {
 
 // stage explains each state before a conversation is under way, with a title and a text.
 export function stage(c, status) {
-  if (c.tip?.state === "sending") {
+  // A tip goes no further while its knock has used up its tries.
+  const stuck = c.state === "waiting" && c.problem && !c.tip?.pieces;
+  if (c.tip?.state === "sending" && !stuck) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
   if (c.tip?.state === "posted") {

@@ -126,6 +126,14 @@ func (w *World) certificate(gateway int) tls.Certificate {
 	return w.certificates[gateway]
 }
 
+// RenewCertificates replaces the gateways' certificates at once, with ones that are so far ahead.
+func (w *World) RenewCertificates(ahead time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.CertificatesAhead = ahead
+	clear(w.certificates)
+}
+
 // Connections counts the TLS connections that are open.
 func (w *World) Connections() (count int) {
 	w.mu.Lock()
