@@ -25,7 +25,13 @@ import (
 // erasing the file erases the key. Any replica may draw a salt, and the others copy it.
 // So neither a restart of the whole position nor a lost disk forces clients into handshakes.
 
-const ticketKeyFile = "ticketkey"
+const (
+	ticketKeyFile = "ticketkey"
+
+	// See copyFirst.
+	firstSaltsWait = 50 * time.Millisecond
+	laterSaltsWait = 3 * replicaclient.PollInterval
+)
 
 // A ticketSalt is what replicas store of a key, and send one another.
 type ticketSalt struct {
@@ -65,6 +71,7 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 		return
 	}
 	s.load()
+	s.copyFirst(ctx)
 
 	var swept uint64
 	for ctx.Err() == nil {
@@ -83,8 +90,7 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 			}
 		}
 
-		current := func(k record.TicketKey) bool { return k.Revoked >= revoked && !r.Net.TicketKeyDue(k.Round, open) }
-		if !slices.ContainsFunc(s.list(), current) {
+		if !s.hasCurrent(open, revoked) {
 			salt := ticketSalt{Round: open, Revoked: revoked}
 			if _, err := io.ReadFull(r.Random, salt.Salt[:]); err == nil {
 				s.store(salt)
@@ -96,6 +102,34 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 			s.adopt(answer.salts, answer.revoked)
 		case <-time.After(time.Second):
 		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *ticketKeyStore) hasCurrent(open uint64, revoked int64) bool {
+	current := func(k record.TicketKey) bool {
+		return k.Revoked >= revoked && !s.replica.Net.TicketKeyDue(k.Round, open)
+	}
+	return slices.ContainsFunc(s.list(), current)
+}
+
+// copyFirst gives a replica that has lost its disk time to copy a current key. If each such start drew a new
+// one, the list would fill up, and the others could not copy the newest. The first salts come with the
+// polls that agree the clock. If they are refused, a later poll may follow a revocation that this replica has yet to learn.
+func (s *ticketKeyStore) copyFirst(ctx context.Context) {
+	r := s.replica
+	wait := firstSaltsWait
+	for limit := time.Now().Add(laterSaltsWait); wait > 0; wait = time.Until(limit) {
+		if s.hasCurrent(r.Net.RoundAt(r.clock.Now()), r.Net.RevocationLevel(1)) {
+			return
+		}
+		select {
+		case answer := <-s.copied:
+			s.adopt(answer.salts, answer.revoked)
+		case <-time.After(wait):
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }

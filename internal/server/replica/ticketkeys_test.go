@@ -180,6 +180,22 @@ func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
 	})
 }
 
+// If each lost disk added a key, the list would fill up, and the next key would be on one replica only.
+func TestALostDiskAddsNoTicketKey(t *testing.T) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		before := f.keys(1)
+		salts := f.poll(netconf.Replica).Salts
+		f.stop()
+		f.peerSalts = salts
+		f.disk = durable.Dir(t.TempDir())
+		f.restartAfter(time.Minute)
+		time.Sleep(time.Minute)
+		if !slices.Equal(f.keys(1), before) {
+			t.Error("the replica has drawn a key of its own")
+		}
+	})
+}
+
 // A stolen replica answers, after its revocation, a poll that was sent before it.
 func TestASaltFromAPollThatSpansARevocationIsRefused(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
