@@ -268,6 +268,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 103 | [A tip that could not move was shown as being posted](bug-103-stuck-tip-shown-as-sending.md) | fixed |
 | 104 | [Expired certificates cost a line its results, and a right clock is called wrong](bug-104-expired-certificates.md) | **open in part** |
 | 112 | [Many lost disks filled the list of ticket keys, and tickets were lost](bug-112-lost-disks-fill-the-ticket-keys.md) | fixed |
+| 113 | [After `ledger replace`, uploads were refused as late before their deadline](bug-113-late-before-the-deadline.md) | fixed |
 
 ## Old names
 

@@ -37,6 +37,9 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.table == nil && g.Relay.Now().Before(g.Net.Deadline(r.number)) {
+		return answer{refusal: wire.Closed} // a new ledger that begins later has ended the round early
+	}
 	if r.table == nil {
 		return answer{refusal: wire.Late}
 	}
