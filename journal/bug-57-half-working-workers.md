@@ -22,7 +22,7 @@ In an overload it added no duplicate work. With 24 nodes and the load on one cor
 | 120,000 | 6.3 | 6.5 | 3.8 s | 4.4 s |
 | 230,000 | 6.7 | 6.8 | 18.3 s | 18.1 s |
 
-**What is left.** The test covers the links inside a position. [Bug 70](bug-70-worker-cut-off-from-other-positions.md) covers those to other positions. The verdict takes up to 3 s from the first ping.
+**What is left.** The test covers the links inside a position. [Bug 70](bug-70-worker-cut-off-from-other-positions.md) covers those to other positions. The verdict took up to 4 s, until [bug 114](bug-114-slow-self-test.md).
 
 **Rejected.** Callers could remember a worker that its backup overtook, and ask both from the start. But an overload makes workers late too, and would then double their work.
 A worker could hold back its pings when it hears no replica. That misses the other two faults, and silences every worker in a stall.

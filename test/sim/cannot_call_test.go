@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -83,4 +84,41 @@ func TestAWorkerThatCannotCallCostsARoundAtMostFiveSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A round at a period of 5 s has under 4 s from the mixing to its cutoff, and its backups need part of that.
+func TestAWorkerThatCannotCallSaysSoWithinThreeSeconds(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 3, 3}})
+		id := netconf.ID{Position: 2, Role: netconf.Worker}
+		shut := new(atomic.Bool)
+		var pinger *rpc.Client
+		w.change(func() {
+			promisesRestartBehindFirewall(w, w.nodes[id], shut)
+			pinger = rpc.NewClient(w.nodes[netconf.ID{Position: 2, Role: netconf.Worker, Index: 1}].process)
+		})
+		// pingUntil returns how long it took until the worker said that it was impaired.
+		pingUntil := func(limit time.Duration) time.Duration {
+			start := time.Now()
+			for ; time.Since(start) < limit; time.Sleep(20 * time.Millisecond) {
+				if _, err := pinger.Do(ctx, rpc.Call{To: id, Path: rpc.PingPath}); shut.Load() && errors.Is(err, rpc.ErrImpaired) {
+					break
+				}
+			}
+			return time.Since(start)
+		}
+
+		for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
+			pingUntil(10*time.Second + phase)
+			shut.Store(true)
+			if took := pingUntil(10 * time.Second); took > 3*time.Second {
+				t.Errorf("the worker needed %v", took)
+			}
+			shut.Store(false)
+		}
+		cancel()
+		w.running.Wait()
+	})
 }

@@ -25,6 +25,8 @@ const (
 	// selfTestTimeout is longer than any ping's. So an overload that fails the test has made the
 	// worker suspected already, and the test adds no work to it.
 	selfTestTimeout = 1500 * time.Millisecond
+	// selfTestOverlap is how long the second test waits for a first one that has got no answer yet.
+	selfTestOverlap = 400 * time.Millisecond
 	// After a failure the test asks this many workers, since the fault may be the first one's.
 	selfTestPeers = 4
 )
@@ -61,9 +63,7 @@ func (w *Worker) serveSelfTest(context.Context, rpc.Request, api.None) ([]byte, 
 // testSelf runs until ctx ends. The worker is impaired while its last two tests have failed.
 func (w *Worker) testSelf(ctx context.Context) {
 	for failed := false; ctx.Err() == nil; {
-		peers := selfTestPeers
 		if !failed {
-			peers = 1
 			select {
 			case <-w.pinged:
 			case <-ctx.Done():
@@ -72,7 +72,12 @@ func (w *Worker) testSelf(ctx context.Context) {
 		}
 
 		next := time.Now().Add(selfTestInterval)
-		err := w.selfTest(ctx, peers)
+		var err error
+		if failed {
+			err = w.selfTest(ctx, selfTestPeers)
+		} else {
+			failed, err = w.firstTest(ctx)
+		}
 		impaired := failed && err != nil && ctx.Err() == nil
 		if was := w.impaired.Swap(impaired); impaired && !was {
 			w.Log.Warn("this worker cannot do its work, so its backup workers will; check its firewall and its links", "err", err)
@@ -80,6 +85,21 @@ func (w *Worker) testSelf(ctx context.Context) {
 		failed = err != nil
 		sleep.For(ctx, time.Until(next))
 	}
+}
+
+// firstTest asks one worker. If that is slow to answer, it starts the second test meanwhile, and returns
+// its result too. A round of a few seconds cannot wait for two timeouts in a row.
+func (w *Worker) firstTest(ctx context.Context) (failedBefore bool, last error) {
+	first := make(chan error, 1)
+	go func() { first <- w.selfTest(ctx, 1) }()
+	select {
+	case err := <-first:
+		return false, err
+	case <-time.After(selfTestOverlap):
+	}
+
+	last = w.selfTest(ctx, selfTestPeers)
+	return <-first != nil, last
 }
 
 // selfTest calls the workers that follow this one in the list. It fails if none answers, or if they reach
