@@ -50,6 +50,7 @@ type ledgerReplaceCommand struct {
 func (ledgerReplaceCommand) Help() string {
 	return "Stop all the replicas, check their clocks, and run this on each with the same --from. " +
 		"The new ledger refuses every earlier round, since the lost one may have opened it. " +
+		"It keeps the commits of a ledger that is still there, and so the boards and replies. " +
 		"Without --from, it says which round to choose.\n\n" +
 		"Example:\n\n\tdeaddrop-server ledger replace replica0/node.toml --from 90210"
 }
@@ -70,10 +71,7 @@ func (c ledgerReplaceCommand) Run() error {
 	if c.From > safeIn(time.Hour) {
 		return fmt.Errorf("round %d is more than an hour away, and no round would run before it; %s", c.From, advice)
 	}
-	if err := ledger.Init(node.LedgerDir(cfg), c.From); err != nil {
-		return fmt.Errorf("%w. If that ledger begins far in the future, by a mistake or a thief's doing, delete its folder on every replica and run this again", err)
-	}
-	return nil
+	return ledger.Replace(node.LedgerDir(cfg), c.From, cfg.Net.RoundAt(now), cfg.Net.CommitsKept())
 }
 
 func loadReplica(path string) (*config.Node, error) {

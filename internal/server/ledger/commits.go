@@ -56,10 +56,18 @@ func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 // Commits blocks until this replica knows the final outcome of the round next, and returns
 // the update for a list that ends there.
 func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
+	var spareEarlier bool
 	err = l.await(ctx, func() bool {
-		update = l.allCommits().Update(next)
+		all := l.allCommits()
+		update = all.Update(next)
+		spareEarlier = l.inherits() && all.UsedAfter(0) <= netconf.Retention
 		return update.Covers(next)
 	})
+	if err == nil && spareEarlier { // an earlier ledger's replies can still be claimed
+		var spared []uint64
+		_, spared, err = l.askInherited(ctx, 0)
+		update.Rounds = append(spared, update.Rounds...)
+	}
 	return update, err
 }
 

@@ -40,7 +40,7 @@ const (
 )
 
 // Init starts a new ledger that refuses rounds below lowWater, and discards any earlier one in dir.
-// Run it on each stopped replica with the same value: at first boot, or when most disks are lost.
+// Run it on each stopped replica with the same value: at first boot, or through Replace.
 //
 // lowWater also identifies the ledger. It must be higher than that of any earlier ledger, and above
 // every round that an earlier ledger could have opened. Init can check only what dir still shows.
@@ -70,8 +70,11 @@ func epochs(dir string) (found []uint64, err error) {
 	}
 	for _, entry := range entries {
 		isEarlier := func(prefix string) bool { return strings.HasPrefix(entry.Name(), prefix) }
-		if slices.ContainsFunc([]string{"from-", "v2-from-", "v3-from-"}, isEarlier) {
-			const remedy = "move it away on every replica, and start a new ledger with \"deaddrop-server ledger replace\""
+		if slices.ContainsFunc([]string{"from-", "v2-from-", previousPrefix}, isEarlier) {
+			remedy := "move it away on every replica, and start a new ledger with \"deaddrop-server ledger replace\""
+			if isEarlier(previousPrefix) {
+				remedy = "leave it in place, and run \"deaddrop-server ledger replace\" on every replica, which keeps its commits"
+			}
 			return nil, fmt.Errorf("%s is a ledger in an earlier format; %s", filepath.Join(dir, entry.Name()), remedy)
 		}
 		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {

@@ -37,6 +37,8 @@ type Config struct {
 	Log            *slog.Logger
 }
 
+func (c Config) openRound() uint64 { return c.Node.Net.RoundAt(time.Now()) }
+
 // A Ledger is one replica's handle on the records. Its methods are safe for concurrent use.
 type Ledger struct {
 	cfg         Config
@@ -58,6 +60,11 @@ type Ledger struct {
 	keptFrom uint64   // earlier rounds' commits are deleted unless spared, or belonged to an earlier ledger
 	commits  []uint64 // the rounds that have an outcome record, in order
 	empty    []uint64 // those of them that had no onion
+
+	// These fields are what this replica has from earlier ledgers; see inherited.go.
+	epoch           uint64
+	inherited       inheritance // nil until etcd first starts
+	inheritedLatest []uint64
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

@@ -24,12 +24,13 @@ const (
 )
 
 const (
-	opStatus   = "status"
-	opAdmit    = "admit"
-	opCheck    = "check"
-	opTimeDisk = "time-disk"
-	opDigest   = "digest"
-	opTakeOver = "take-over"
+	opStatus    = "status"
+	opAdmit     = "admit"
+	opCheck     = "check"
+	opTimeDisk  = "time-disk"
+	opDigest    = "digest"
+	opTakeOver  = "take-over"
+	opInherited = "inherited"
 )
 
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
@@ -37,7 +38,8 @@ var errAddressesDiffer = errors.New("the replicas' addresses differ")
 type request struct {
 	Op      string
 	Waiting bool     // status: the sender's etcd is not running
-	Epoch   uint64   // admit, digest and take-over: the ledger that is meant
+	Epoch   uint64   // admit, digest, take-over and inherited: the ledger that is meant
+	Round   uint64   `json:",omitzero"` // inherited
 	Address string   // the sender's own; see transport.go
 	Peers   []string // admit and check: where the sender believes the replicas are
 	Disk    disk     // admit: what the sender will start from
@@ -49,6 +51,8 @@ type response struct {
 	Term     uint64            // admit
 	Revision int64             `json:",omitzero"` // digest
 	Digest   [sha256.Size]byte `json:",omitzero"`
+	Commit   []byte            `json:",omitempty"` // inherited: the round's record
+	Latest   []uint64          `json:",omitempty"` // inherited: see inheritance.latest
 }
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
@@ -88,6 +92,8 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 		err = l.takeOver(ctx, from, r.Epoch)
 	case opDigest:
 		resp, err = l.digest(ctx, r.Epoch)
+	case opInherited:
+		resp, err = l.serveInherited(r.Epoch, r.Round)
 	default:
 		err = errors.New("unknown request")
 	}

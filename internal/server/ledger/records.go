@@ -92,15 +92,22 @@ func putOp(n name, value []byte) clientv3.Op {
 func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, error) {
 	n := name{round, kind}
 	var value []byte
-	var found bool
+	var found, earlier bool
 	if err := l.await(ctx, func() bool {
 		value, found = l.records[n]
 		if kind == outcomeKind && l.allCommits().Aborted(round) {
 			value, found = record.Outcome.Encode(record.Ended{}), true
 		}
+		earlier = kind == outcomeKind && l.inherits() && round < l.epoch
 		return l.knows(n)
 	}); err != nil {
 		return nil, err
+	}
+	if earlier {
+		commit, _, err := l.askInherited(ctx, round)
+		if commit != nil || err != nil {
+			return commit, err
+		}
 	}
 	if !found {
 		return nil, ErrGone

@@ -71,6 +71,9 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	if !ok {
 		return nil
 	}
+	if err := l.loadInheritance(d, mv.epoch); err != nil {
+		return err
+	}
 	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
 	peers := l.dialPeers()
 	defer peers.CloseIdleConnections()

@@ -1,0 +1,247 @@
+package ledger
+
+// A commit record is the only way to a round's board and replies, so replacing a ledger must not lose it.
+// Before a replica discards a ledger, it saves the commit records in a file, and the next ledger answers
+// from those for the rounds before its epoch.
+//
+// The replicas stop at different moments, and some may have lost their disks, so their files differ. A
+// commit in any one of them is final. A replica that lacks a round therefore asks all the others. If none has
+// it, the round's outcome is unknown, and is never called an abort.
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+)
+
+const (
+	inheritedFile = "commits1" // a checked file (durable.WithSums) that holds an inheritance in JSON
+
+	// The keys and values of a ledger in this format are the present ones, although etcd cannot run on it.
+	previousPrefix = "v3-from-"
+	replacedPrefix = "replaced-"
+)
+
+// An inheritance is the commit records of earlier ledgers, by round.
+type inheritance map[uint64][]byte
+
+// Replace is Init for a folder that may hold a ledger. It keeps that ledger's commits from before the round
+// open, which is open now, so any later ones are forged. It keeps at most the newest keep of them.
+func Replace(dir string, lowWater, open uint64, keep int) error {
+	if err := inherit(dir, open, keep); err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	for _, name := range foldersOf(dir, previousPrefix) {
+		if err := os.Rename(filepath.Join(dir, name), filepath.Join(dir, replacedPrefix+name)); err != nil {
+			return fmt.Errorf("ledger: %w", err)
+		}
+	}
+	if err := Init(dir, lowWater); err != nil {
+		return fmt.Errorf("%w. If that ledger begins far in the future, by a mistake or a thief's doing, delete its folder on every replica and run this again", err)
+	}
+	return nil
+}
+
+// foldersOf lists the names in dir that have a prefix.
+func foldersOf(dir, prefix string) []string {
+	names, _ := fs.Glob(os.DirFS(dir), prefix+"*")
+	return names
+}
+
+// inherit adds the commits of the ledgers in dir to inheritedFile. It may be repeated.
+func inherit(dir string, open uint64, keep int) error {
+	all, err := readInheritance(dir)
+	if isSystemError(err) {
+		return fmt.Errorf("cannot read the commits of an earlier ledger; check the disk: %w", err)
+	}
+	for _, name := range slices.Concat(foldersOf(dir, previousPrefix), foldersOf(dir, epochPrefix)) {
+		data := filepath.Join(dir, name)
+		if isInUse(data) {
+			return errors.New("the replica is still running; stop it first")
+		}
+		file, err := os.ReadFile(datadir.ToBackendFileName(data))
+		if isSystemError(err) {
+			return fmt.Errorf("cannot read the old ledger's commits; if that lasts, move %s away: %w", data, err)
+		}
+		maps.Copy(all, commitsIn(file))
+	}
+
+	maps.DeleteFunc(all, func(round uint64, _ []byte) bool { return round >= open })
+	spared := all.latest()
+	for _, round := range slices.Sorted(maps.Keys(all))[:max(len(all)-keep, 0)] {
+		if !slices.Contains(spared, round) {
+			delete(all, round)
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(all)
+	return durable.WriteChecked(durable.Dir(dir), inheritedFile, text)
+}
+
+// isInUse reports whether an etcd runs on a data folder. It holds a lock on the last file of its log.
+func isInUse(data string) bool {
+	walDir := datadir.ToWALDir(data)
+	names, _ := fileutil.ReadDir(walDir, fileutil.WithExt(".wal"))
+	if len(names) == 0 {
+		return false
+	}
+	f, err := fileutil.TryLockFile(filepath.Join(walDir, names[len(names)-1]), os.O_WRONLY, fileutil.PrivateFileMode)
+	if err == nil {
+		f.Close()
+	}
+	return errors.Is(err, fileutil.ErrLocked)
+}
+
+// commitsIn returns the commit records in a database. If the database is damaged, it returns those that
+// it can reach and that match their checksums.
+func commitsIn(file []byte) (found inheritance) {
+	found = inheritance{}
+	defer func() { recover() }() // see walkDatabase
+	walkDatabase(file, func(bucket, revision, stored []byte) error {
+		var kv mvccpb.KeyValue
+		if !bytes.Equal(bucket, schema.Key.Name()) || mvcc.IsTombstone(revision) || proto.Unmarshal(stored, &kv) != nil {
+			return nil
+		}
+		if key, ok := bytes.CutPrefix(kv.Key, []byte(commitPrefix)); ok && len(key) >= 8 && intact(&kv) {
+			found[binary.BigEndian.Uint64(key)] = valueOf(&kv)
+		}
+		return nil
+	})
+	return found
+}
+
+// readInheritance returns an empty inheritance if there is none, or with an error.
+func readInheritance(dir string) (inheritance, error) {
+	all := inheritance{}
+	text, err := durable.ReadChecked(durable.Dir(dir), inheritedFile)
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+		return all, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &all)
+	}
+	return all, err
+}
+
+// latest returns, in order, the commits whose replies may still be kept.
+func (all inheritance) latest() (rounds []uint64) {
+	for _, round := range slices.Backward(slices.Sorted(maps.Keys(all))) {
+		if len(rounds) > netconf.Retention {
+			break
+		}
+		if ended, err := record.Outcome.Decode(all[round]); err == nil && !ended.Empty {
+			rounds = append(rounds, round)
+		}
+	}
+	slices.Reverse(rounds)
+	return rounds
+}
+
+// loadInheritance prepares the answers about the rounds before an epoch. It first saves the commits of
+// an earlier ledger on the disk d, which a replica still has if Replace was run only on the others.
+func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
+	if d.Epoch < epoch {
+		if err := inherit(l.cfg.Dir, min(epoch, l.cfg.openRound()), l.cfg.Node.Net.CommitsKept()); err != nil {
+			return err
+		}
+	}
+	all, err := readInheritance(l.cfg.Dir)
+	if err != nil {
+		l.cfg.Log.Warn("cannot read the commits of the earlier ledger, so the other replicas must answer for them", "err", err)
+	}
+	maps.DeleteFunc(all, func(round uint64, _ []byte) bool { return round >= epoch })
+	latest := all.latest()
+	l.update(func() { l.epoch, l.inherited, l.inheritedLatest = epoch, all, latest })
+	return nil
+}
+
+// inherits reports whether earlier ledgers' commits still count. They do until this ledger
+// deletes one of its own. The lock must be held.
+func (l *Ledger) inherits() bool { return l.epoch > 0 && l.keptFrom == l.epoch }
+
+// serveInherited says what this replica has inherited.
+func (l *Ledger) serveInherited(epoch, round uint64) (response, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.inherited == nil || l.epoch != epoch {
+		return response{}, errors.New("not running that ledger")
+	}
+	return response{Commit: l.inherited[round], Latest: l.inheritedLatest}, nil
+}
+
+// askInherited returns the commit record of a round before the epoch, if any replica has it. Otherwise it
+// returns the latest of all the replicas' inherited commits. In the first netconf.Retention rounds of a
+// ledger it waits for every replica, and after that a dead one no longer holds it up.
+func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte, latest []uint64, err error) {
+	l.mu.Lock()
+	commit, latest = bytes.Clone(l.inherited[round]), slices.Clone(l.inheritedLatest)
+	ask := request{Op: opInherited, Epoch: l.epoch, Round: round}
+	l.mu.Unlock()
+
+	answers := make([]*response, l.cfg.replicas())
+	answers[l.cfg.Self] = new(response)
+	for commit == nil && slices.Contains(answers, nil) {
+		l.mu.Lock()
+		patient := l.firstOpen() < ask.Epoch+netconf.Retention
+		l.mu.Unlock()
+		timeout := retryAfter
+		if patient {
+			timeout = peerTimeout
+		}
+
+		var calls sync.WaitGroup
+		for peer := range answers {
+			if answers[peer] == nil {
+				calls.Go(func() {
+					if resp, err := l.call(ctx, peer, ask, timeout); err == nil {
+						answers[peer] = &resp
+					}
+				})
+			}
+		}
+		calls.Wait()
+		for _, a := range answers {
+			if a != nil && a.Commit != nil {
+				commit = a.Commit
+			}
+		}
+		if !patient || commit != nil || !slices.Contains(answers, nil) {
+			break
+		}
+		if !sleep.For(ctx, pollEvery) {
+			break
+		}
+	}
+
+	for _, a := range answers {
+		if a != nil {
+			latest = append(latest, a.Latest...)
+		}
+	}
+	latest = slices.DeleteFunc(latest, func(round uint64) bool { return round >= ask.Epoch })
+	latest = slices.Compact(slices.Sorted(slices.Values(latest)))
+	return commit, latest[max(len(latest)-netconf.Retention-1, 0):], ctx.Err()
+}

@@ -1,0 +1,21 @@
+# Bug 97: replacing a ledger destroyed boards whose knocks were confirmed
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** An operator stopped position 1's replicas within a second of a commit, and ran `ledger replace`, as the guide demands for an upgrade and after a theft. That round's sources had been told *posted*.
+Every gateway then said that the board was no longer kept, although both copies of each page were on the workers' disks. The replies that had not been claimed were lost too.
+
+**Cause.** Only a round's commit record says which workers store its pages and replies, and a replica needs it to sign the board's summary. `ledger replace` discarded the records even of an intact ledger.
+
+**Fix.** A replica now saves the commit records in a file before it discards a ledger, and the new ledger answers from that file (`ledger/inherited.go`). The replicas' files differ, so one that lacks a round asks the others.
+The list of commits includes the last 25 with onions, so their replies are kept as usual. Records for rounds that have not closed are left out, because only a thief can have written them.
+The command refuses to run beside a running replica. It also reads a ledger of format 3, whose keys and values are the present ones.
+
+**Tests.** `e2e.TestReplacingTheLedgerKeepsBoardsAndReplies`, `ledger.TestAReplacedLedgersCommitsAreKept` and `ledger.TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor`.
+
+**Cost.** Each replica has one more file, with up to a day of commit records, and there is one more request between replicas. In a new ledger's first 24 rounds, a replica that is down delays the list of commits, and the answers about earlier rounds that the others lack.
+
+**What remains.** The records are read from the database, and not from the log, whose last entries may not be committed. So a commit is still lost if every replica that had it is killed within about 0.1 s, and the ledger is replaced before it has run again.
+The guide says to stop the replicas with SIGTERM. An earlier round that did not commit is still called *expired*.
+
+**Rejected.** The command could refuse until the gateways have copied every board. That saves no replies, and cannot be satisfied when the old ledger no longer starts.

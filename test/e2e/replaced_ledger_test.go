@@ -1,0 +1,70 @@
+//go:build cluster
+
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// Promise: a knock that was confirmed stays on its board for a day, and its reply can be claimed until 24
+// later rounds have committed. The operator replaces the ledger as docs/operating.md says, right after a
+// commit. No gateway has a copy of the board, and the workers restart too, as in an upgrade.
+func TestReplacingTheLedgerKeepsBoardsAndReplies(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10}), t: t}
+
+	desk, note := &onion.PrivateKey{1: 1}, onion.Note{1}
+	connect := func() *session.Session {
+		s := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
+		go s.Run(t.Context())
+		return s
+	}
+
+	b.round = b.Net.RoundAt(time.Now()) + 3
+	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
+	source := connect()
+	knock, _ := b.wrapKnock(nt.Must(source.Route(t.Context(), b.round)), desk.Public(), note)
+	posted := nt.Must(source.Deliver(t.Context(), b.round, &knock))
+	if posted.Status != wire.Replied {
+		t.Fatalf("the knock ended %v", posted.Status)
+	}
+
+	g := readGuide(t, "### When most replicas have lost their disks")
+	g.says("Stop all the replicas")
+	for _, id := range b.Net.All(1, netconf.Replica) {
+		b.must(b.Node(id).Stop())
+	}
+	cluster.Kill(b.Position(1)...)
+	for _, id := range b.Net.All(1, netconf.Gateway) {
+		b.must(os.RemoveAll(b.Node(id).Data()))
+		b.must(os.Mkdir(b.Node(id).Data(), 0o700))
+	}
+
+	// By then the round is too old for its replies to be kept for their age alone.
+	time.Sleep(time.Until(b.Net.Expiry(b.round + 2)))
+	g.says("deaddrop-server ledger replace")
+	first := b.Net.RoundAt(time.Now()) + 7
+	for _, id := range b.Net.All(1, netconf.Replica) {
+		nt.Must(server(t, b.Node(id).Dir, fmt.Sprint("ledger replace node.toml --from ", first)))
+	}
+	b.restart(b.Position(1))
+	time.Sleep(time.Until(b.Net.Opens(first)))
+
+	b.checkNotes(b.read(), desk, []onion.Note{note})
+	if again := nt.Must(connect().Claim(t.Context(), b.round, knock.ID())); again != posted {
+		t.Errorf("a second claim ended %v, or has another reply", again.Status)
+	}
+}
