@@ -272,6 +272,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 114 | [A worker took 4 s to find that it could not call, which cost a short round](bug-114-slow-self-test.md) | fixed |
 | 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |
 | 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | fixed |
+| 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
 
 ## Old names
 

@@ -77,6 +77,9 @@ func (o *Operator) Part(now time.Time) (Part, error) {
 	p := Part{o.Position, netconf.Position{CA: o.CA, SigningKey: o.SigningKey, IssuersFrom: o.IssuersFrom}}
 	if n != nil { // the folder may be an old backup
 		p.IssuersFrom = max(p.IssuersFrom, n.Newest().Positions[o.Position-1].IssuersFrom)
+		if p.SigningKey, err = o.nextSigningKey(n.Newest().Positions[o.Position-1].SigningKey); err != nil {
+			return Part{}, err
+		}
 	}
 	if p.IssuersFrom < o.rekeyedGeneration() {
 		return Part{}, fmt.Errorf("issuers_from in %s is damaged or out of date, so clients would trust a revoked issuer; run deaddrop-server operator rekey", o.path(settingsFile))

@@ -113,12 +113,35 @@ func (o *Operator) NewSigningKey() error {
 		o.IssuersFrom = uint64(oldest)
 	}
 
+	if n, err := o.Network(); err == nil {
+		o.ReplacedKey = n.Newest().Positions[o.Position-1].SigningKey
+	} else if !errors.Is(err, ErrNoNetwork) {
+		return err
+	}
+
 	public, key, _ := ed25519.GenerateKey(nil)
 	if err := o.write(SigningFile, append(keys, keyPEM(key)...)); err != nil {
 		return err
 	}
 	o.SigningKey = netconf.Bytes(public)
 	return o.writeSettings()
+}
+
+// nextSigningKey returns the key for the edition that follows one which names inForce. The folder may be
+// an old backup, so its own key counts only if it is known to be the later of the two.
+func (o *Operator) nextSigningKey(inForce netconf.Bytes) (netconf.Bytes, error) {
+	text, _ := os.ReadFile(o.path(SigningFile)) // a copy of the folder may have no keys
+	ours, theirs := config.SigningKeyIndex(text, o.SigningKey), config.SigningKeyIndex(text, inForce)
+	switch {
+	case bytes.Equal(o.SigningKey, inForce), bytes.Equal(o.ReplacedKey, inForce):
+		return o.SigningKey, nil
+	case ours < 0 || theirs < 0:
+		return nil, fmt.Errorf("the newest edition names another signing key than %s, which may be out of date; take %s from a replica, or run deaddrop-server operator rekey",
+			o.path(settingsFile), SigningFile)
+	case ours < theirs:
+		return inForce, nil
+	}
+	return o.SigningKey, nil
 }
 
 // signingKeys returns the text of SigningFile, with the newest revocation of old issuers added.

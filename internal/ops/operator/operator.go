@@ -51,6 +51,9 @@ type Settings struct {
 	CA         netconf.Bytes `toml:"ca"`
 	SigningKey netconf.Bytes `toml:"signing_key"`
 
+	// ReplacedKey is the signing key that the newest edition named when NewSigningKey last ran.
+	ReplacedKey netconf.Bytes `toml:"replaced_key,omitempty"`
+
 	// IssuersFrom goes into the part too. NewSigningKey sets it.
 	IssuersFrom uint64 `toml:"issuers_from,omitzero"`
 }

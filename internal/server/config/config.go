@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -268,6 +269,11 @@ var errDamagedSigning = errors.New("the file of signing keys is damaged; copy it
 
 // HasSigningKey reports whether the text of a file of signing keys holds the private half of a key.
 func HasSigningKey(text, public []byte) bool { return keyFor(parseKeys(text), public) != nil }
+
+// SigningKeyIndex returns the place of a key in the text of a file of signing keys, or -1.
+func SigningKeyIndex(text, public []byte) int {
+	return slices.IndexFunc(parseKeys(text), func(key ed25519.PrivateKey) bool { return ed25519.PublicKey(public).Equal(key.Public()) })
+}
 
 func parseKeys(text []byte) (keys []ed25519.PrivateKey) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
