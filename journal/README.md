@@ -273,6 +273,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |
 | 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | fixed |
 | 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
+| 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
 
 ## Old names
 

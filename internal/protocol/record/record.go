@@ -156,13 +156,28 @@ func Workers(indexes ...int) []netconf.ID {
 	return ids
 }
 
-// Remaining returns those of a shard's two storing workers that no later edition has removed.
-// A worker that the round's own edition does not list is kept, because that means n is out of
-// date.
-func Remaining(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
+// Holders returns the workers that should now store a shard's replies and its page of the board. Those are
+// the two that the outcome names, but another takes the place of each that a later edition has removed.
+// A worker that the round's own edition does not list is kept, because that means n is out of date.
+//
+// Successors come in an order that depends only on the round. So one that has fetched its copies stays a
+// holder until it is removed itself.
+func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
 	served := n.At(round).Serving(1, netconf.Worker)
-	return slices.DeleteFunc(Workers(replyReplicas[:]...), func(id netconf.ID) bool {
+	isListed := func(id netconf.ID) bool {
 		_, listed := n.Node(id)
-		return !listed && slices.Contains(served, id)
-	})
+		return listed
+	}
+	holders := slices.DeleteFunc(Workers(replyReplicas[:]...), func(id netconf.ID) bool { return !isListed(id) && slices.Contains(served, id) })
+	if len(holders) == len(replyReplicas) {
+		return holders
+	}
+
+	first := round % uint64(len(served))
+	for _, id := range slices.Concat(served[first:], served[:first], n.Newest().Serving(1, netconf.Worker)) {
+		if len(holders) < len(replyReplicas) && isListed(id) && !slices.Contains(holders, id) {
+			holders = append(holders, id)
+		}
+	}
+	return holders
 }

@@ -1,9 +1,11 @@
 package entry
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 )
@@ -15,7 +17,8 @@ import (
 type rechecks struct {
 	mu       sync.Mutex
 	rounds   map[uint64]*recheck
-	scrubbed uint64 // the open round at the last scheduled pass
+	scrubbed uint64       // the open round at the last scheduled pass
+	workers  []netconf.ID // those that were listed at the last pass
 }
 
 type recheck struct {
@@ -46,6 +49,30 @@ func (c *rechecks) note(round uint64, err error) {
 	if r := c.rounds[round]; r != nil {
 		r.due = true
 	}
+}
+
+// dueAsSuccessor takes out the rounds in which this worker holds a removed worker's place, if the
+// set of workers has changed since the last call.
+func (s *store) dueAsSuccessor() (due []repair) {
+	workers := s.Net.All(1, netconf.Worker)
+
+	c := &s.rechecks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.Equal(workers, c.workers) {
+		return nil
+	}
+	c.workers = workers
+	for round, r := range c.rounds {
+		succeeds := func(named [2]int) bool {
+			return !slices.Contains(named[:], s.Self.Index) && slices.Contains(record.Holders(s.Net, round, named), s.Self)
+		}
+		if slices.ContainsFunc(r.ended.ReplyReplicas, succeeds) {
+			due = append(due, repair{round: round, ended: r.ended, again: true, succeeds: true})
+			delete(c.rounds, round)
+		}
+	}
+	return due
 }
 
 // dueAgain takes out the rounds whose files should be read now.

@@ -27,7 +27,7 @@ import (
 // those any more. The loop goes through every round that may have files once, as the ledger's list
 // of commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
 // on a new machine. It reads the whole of each file, and a damaged one counts as missing. Rounds
-// come back to it later, to be read again (recheck.go).
+// come back to it later, to be read again, or because this worker succeeds a removed one (recheck.go).
 
 // maxConcurrentRepairs also limits the calls that one worker has waiting at the replicas.
 const maxConcurrentRepairs = 8
@@ -38,6 +38,8 @@ type repair struct {
 	ended *record.Ended // nil until it has been read from the ledger
 	done  bool
 	again bool // it has been repaired once
+	// succeeds is set if this worker has taken a removed worker's place in the round since then.
+	succeeds bool
 	// unreadable is set once a read has failed. If it fails again, the file gets a spare.
 	unreadable bool
 }
@@ -74,6 +76,10 @@ func (s *store) Run(ctx context.Context) {
 			}
 		}
 
+		if succeeded := s.dueAsSuccessor(); len(succeeded) > 0 {
+			s.caughtUp.Store(false)
+			queue = append(queue, succeeded...)
+		}
 		queue = append(queue, s.dueAgain(now)...)
 		slices.SortFunc(queue, func(a, b repair) int { return cmp.Compare(a.round, b.round) })
 
@@ -90,7 +96,7 @@ func (s *store) Run(ctx context.Context) {
 		}
 		g.Wait()
 		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || r.round < oldest })
-		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.round < started && !r.again }))
+		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.succeeds || (r.round < started && !r.again) }))
 
 		select {
 		case <-tick:
@@ -157,14 +163,18 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	recent := number >= s.Net.Oldest(now)
 	claimable := recent || s.commits.Load().AmongLatest(number, netconf.Retention)
 	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
-		if i >= len(ended.ReplyReplicas) || !slices.Contains(ended.ReplyReplicas[i][:], s.Self.Index) {
+		var holders []netconf.ID
+		if i < len(ended.ReplyReplicas) {
+			holders = record.Holders(s.Net, number, ended.ReplyReplicas[i])
+		}
+		if !slices.Contains(holders, s.Self) {
 			if s.boards.Has(number, i) { // the round aborted, or two other workers stored the page first
 				err = errors.Join(err, s.boards.Drop(number, i))
 			}
 			continue
 		}
 
-		others := slices.DeleteFunc(record.Remaining(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
+		others := slices.DeleteFunc(holders, func(id netconf.ID) bool { return id == s.Self })
 		if table := durable.Name(RepliesFile, number, i); claimable {
 			err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
 				name:      table,

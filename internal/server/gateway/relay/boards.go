@@ -33,10 +33,10 @@ func (r *Relay) Summary(ctx context.Context, round uint64) (board.Summary, error
 }
 
 // Page downloads a page of a committed round's board, and checks it against the board's summary.
-// It calls awaitTurn before each leaf. It returns rpc.ErrGone if each of the workers that stored
-// the page has been removed, or says that it no longer has it.
+// It calls awaitTurn before each leaf. It returns rpc.ErrGone if each of the page's holders
+// says that it does not have it.
 func (r *Relay) Page(ctx context.Context, end Ending, summary board.Summary, page int, awaitTurn func(context.Context) error) ([]byte, error) {
-	storedBy := record.Remaining(r.net, end.Round, end.storedBy[page])
+	storedBy := record.Holders(r.net, end.Round, end.storedBy[page])
 	if len(storedBy) == 0 {
 		return nil, rpc.ErrGone
 	}

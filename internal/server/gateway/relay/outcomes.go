@@ -227,7 +227,7 @@ func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *P
 const prefetchGrace = 300 * time.Millisecond
 
 // find returns the prefetch's result if that comes in time, and otherwise asks the workers
-// that the outcome record names.
+// that hold the shard.
 func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error) {
 	if l.prefetched != nil {
 		select {
@@ -238,6 +238,6 @@ func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error)
 		case <-time.After(prefetchGrace):
 		}
 	}
-	calls := l.call(api.Lookup, end.Round).Each(record.Workers(end.storedBy[l.shard][:]...))
+	calls := l.call(api.Lookup, end.Round).Each(record.Holders(r.net, end.Round, end.storedBy[l.shard]))
 	return r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true})
 }
