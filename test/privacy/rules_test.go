@@ -36,8 +36,8 @@ var (
 	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
 		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Logs UpstreamKey`)
-	// These are for /config alone: the caller's edition, and digests of its revocations and renewals.
-	syncFields = strings.Fields("Edition Digest Renewals")
+	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
+	syncFields = strings.Fields("Edition Digest Renewals Version")
 	// These have one length of request and of answer; a share has two.
 	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout selftest linktest")
 

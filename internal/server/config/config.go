@@ -15,8 +15,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"path/filepath"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )

@@ -131,6 +131,7 @@ type Recorder struct {
 	rounds  map[uint64]*Round
 	now     func() time.Time // nil until the server runs
 	sources []func(*Report)
+	cause   func() string // see SetCause
 }
 
 // NewRecorder returns the recorder of a node that is starting.
@@ -150,6 +151,12 @@ func (d *Recorder) SetServer(now func() time.Time, f func(*Report)) {
 		d.now = now
 		d.sources = append(d.sources, f)
 	})
+}
+
+// SetCause registers a function that may know the root cause of a node's waiting. Unless its result is empty,
+// it replaces what the sources say. It must not block.
+func (d *Recorder) SetCause(f func() string) {
+	d.locked(func() { d.cause = f })
 }
 
 func (d *Recorder) locked(f func()) {
@@ -211,7 +218,7 @@ func (d *Recorder) Report() Report {
 	d.mu.Lock()
 	report := d.totals
 	now := d.now
-	sources := d.sources
+	sources, cause := d.sources, d.cause
 	for _, r := range d.rounds {
 		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.BackupFor)})
 	}
@@ -230,6 +237,9 @@ func (d *Recorder) Report() Report {
 	report.Skew = float64(time.Now().Round(0).Sub(at).Round(Step).Milliseconds()) / 1000
 	for _, fill := range sources {
 		fill(&report)
+	}
+	if cause != nil {
+		report.Waiting = cmp.Or(cause(), report.Waiting)
 	}
 	if !report.Majority && report.Waiting == "" {
 		report.Waiting = "a majority of the replicas"

@@ -76,6 +76,7 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	}
 	log.Info("listening", "address", cfg.Listen)
 	follower := configsync.Follow(cfg, log)
+	recorder.SetCause(follower.Waiting)
 	go follower.Run(ctx)
 	return run(server{cfg, l, follower, recorder, log}, stop)
 }

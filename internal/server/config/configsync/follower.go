@@ -47,6 +47,7 @@ type syncRequest struct {
 	Edition  int
 	Digest   []byte // of its revocations
 	Renewals []byte // a digest of those that it holds
+	Version  int    // of the message; see version.go
 }
 
 type syncResponse struct {
@@ -59,6 +60,8 @@ type Follower struct {
 	node   *config.Node
 	client *rpc.Client
 	log    *slog.Logger
+
+	mismatches mismatches
 }
 
 // Follow marks the node as stale. Call it before the node serves or makes any call.
@@ -97,7 +100,7 @@ func (f *Follower) held(other netconf.ID) syncRequest {
 	for _, r := range f.node.Net.Revocations() {
 		digest.Write(r.Signature)
 	}
-	return syncRequest{f.node.Net.Newest().Edition, digest.Sum(nil), digestOf(f.node.RenewalsFor(other))}
+	return syncRequest{Edition: f.node.Net.Newest().Edition, Digest: digest.Sum(nil), Renewals: digestOf(f.node.RenewalsFor(other)), Version: version}
 }
 
 // Describe returns the fields Config and Stale of a replica's api.PollAnswer.
@@ -157,7 +160,11 @@ func (f *Follower) fetch(ctx context.Context, from netconf.ID) time.Duration {
 
 	began := time.Now()
 	var a syncResponse
-	if err == nil && a.decode(body) == nil && f.apply(a.Update) == nil {
+	if err == nil {
+		err = a.decode(body)
+		f.mismatches.note(from, err)
+	}
+	if err == nil && f.apply(a.Update) == nil {
 		if from.Position == f.node.ID.Position {
 			f.adoptRenewals(a.Renewals) // a replica that is behind offers some that are out of date
 		}
@@ -205,7 +212,7 @@ func (f *Follower) maintain(ctx context.Context) {
 	for first := true; first || sleep.UntilTick(ctx, pollInterval); first = false {
 		problem := f.node.Reload()
 		f.node.Net.Recheck()
-		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate())
+		problem = errors.Join(problem, f.node.Persist(), f.node.CheckCertificate(), f.mismatches.err())
 		if !first && !f.node.Fresh() {
 			problem = errors.Join(problem, errors.New("waiting to hear from a majority of the position's replicas"))
 		}
@@ -256,6 +263,12 @@ func (f *Follower) respond(to netconf.ID, body []byte) ([]byte, error) {
 	if json.Unmarshal(body, &theirs) != nil {
 		return nil, rpc.ErrBadRequest
 	}
+	var mismatch error // the caller refuses the answer itself, but an earlier release does so silently
+	if theirs.Version != version {
+		mismatch = errVersion
+	}
+	f.mismatches.note(to, mismatch)
+
 	a := syncResponse{Stale: f.node.Stale()} // read first, so that the data below is at least as new as this flag
 	ours := f.held(to)
 	if ours.Edition > theirs.Edition {

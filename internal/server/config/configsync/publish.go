@@ -78,13 +78,16 @@ func LearnEdition(ctx context.Context, client *rpc.Client, n *netconf.Network, p
 func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position, edition int, renewal func([]byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, _ := json.Marshal(syncRequest{Edition: edition})
+	body, _ := json.Marshal(syncRequest{Edition: edition, Version: version})
 
 	var answered, current atomic.Int32
 	call := api.ConfigSync.Call(api.None{}, body)
 	call.Check = func(b []byte) error {
 		var a syncResponse
-		if a.decode(b) != nil || n.Revoke(a.Revocations...) != nil {
+		if err := a.decode(b); err != nil {
+			return err
+		}
+		if n.Revoke(a.Revocations...) != nil {
 			return errors.New("the answer is malformed")
 		}
 		if len(a.Configuration) > 0 && edition < math.MaxInt32 {

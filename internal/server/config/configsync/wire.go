@@ -68,7 +68,7 @@ func (a *syncResponse) decode(body []byte) error {
 	s := cryptobyte.String(body)
 	var got, stale uint8
 	if !s.ReadUint8(&got) || got != version {
-		return errors.New("the configuration sync message is not of version 5; upgrade the older of the two programs")
+		return errVersion
 	}
 	if !s.ReadUint8(&stale) || stale > 1 || !s.ReadUint24LengthPrefixed((*cryptobyte.String)(&a.Configuration)) {
 		return errMalformed
