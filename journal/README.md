@@ -275,6 +275,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
 | 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
 | 100 | [A partly upgraded position looked ready, and stopped at the next renewal](bug-100-mixed-releases-stop-at-a-renewal.md) | fixed |
+| 101 | [After a restore, `revoke` reported success and left the stolen node in](bug-101-restored-folder-revokes-an-old-key.md) | fixed |
 
 ## Old names
 

@@ -82,6 +82,15 @@ func askServer(ctx context.Context, from *config.Node, client *rpc.Client, id ne
 // Certificate returns the certificate that a node of any role presents, once a handshake has
 // shown that it is valid and that the node has its key.
 func Certificate(ctx context.Context, from *config.Node, id netconf.ID) (*x509.Certificate, error) {
+	chain, err := Chain(ctx, from, id)
+	if err != nil {
+		return nil, err
+	}
+	return chain[0], nil
+}
+
+// Chain is Certificate with the issuer's certificate too.
+func Chain(ctx context.Context, from *config.Node, id netconf.ID) ([]*x509.Certificate, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	conn, err := handshake(ctx, from, id)
@@ -89,7 +98,7 @@ func Certificate(ctx context.Context, from *config.Node, id netconf.ID) (*x509.C
 		return nil, err
 	}
 	defer conn.Close()
-	return conn.ConnectionState().PeerCertificates[0], nil
+	return conn.ConnectionState().PeerCertificates, nil
 }
 
 // handshake connects to a gateway as a client would, and to any other node as from.

@@ -48,6 +48,9 @@ type syncRequest struct {
 	Digest   []byte // of its revocations
 	Renewals []byte // a digest of those that it holds
 	Version  int    // of the message; see version.go
+
+	// Of lets an operator ask for that node's renewal, in place of its own.
+	Of string `json:",omitempty"`
 }
 
 type syncResponse struct {
@@ -268,6 +271,10 @@ func (f *Follower) respond(to netconf.ID, body []byte) ([]byte, error) {
 		mismatch = errVersion
 	}
 	f.mismatches.note(to, mismatch)
+
+	if of, err := netconf.ParseID(theirs.Of); err == nil && to.Role == netconf.Operator {
+		to = of
+	}
 
 	a := syncResponse{Stale: f.node.Stale()} // read first, so that the data below is at least as new as this flag
 	ours := f.held(to)

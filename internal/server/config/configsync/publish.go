@@ -2,6 +2,7 @@ package configsync
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, positi
 // renewal of its own certificate. It returns once a majority has answered, since any majority
 // has all that was published. It returns with what it has if too few answer or ctx ends.
 func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
-	ask(ctx, client, node.Net, node.ID.Position, math.MaxInt32, func(chain []byte) {
+	ask(ctx, client, node.Net, node.ID.Position, syncRequest{Edition: math.MaxInt32}, func(chain []byte) {
 		node.AdoptRenewal(chain) // a bad one leaves the certificate that it has
 	})
 }
@@ -62,23 +63,40 @@ func Learn(ctx context.Context, client *rpc.Client, node *config.Node) {
 func LearnRevocations(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return ask(ctx, client, n, position, math.MaxInt32, func([]byte) {})
+	return ask(ctx, client, n, position, syncRequest{Edition: math.MaxInt32}, func([]byte) {})
 }
 
 // LearnEdition is like LearnRevocations, but also gives n the replicas' newest edition.
 func LearnEdition(ctx context.Context, client *rpc.Client, n *netconf.Network, position int) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return ask(ctx, client, n, position, n.Newest().Edition, func([]byte) {})
+	return ask(ctx, client, n, position, syncRequest{Edition: n.Newest().Edition}, func([]byte) {})
 }
 
-// ask applies the replicas' revocations to n, with any edition later than the given one, and passes on
-// the caller's renewals. It returns an error unless it has heard from a majority that is not stale,
+// LearnRenewal is like LearnRevocations, but also returns a valid renewal of a node, if a replica holds one.
+// Only an operator may call it.
+func LearnRenewal(ctx context.Context, client *rpc.Client, n *netconf.Network, id netconf.ID) ([]*x509.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	var found atomic.Pointer[[]*x509.Certificate]
+	found.Store(new([]*x509.Certificate))
+	err := ask(ctx, client, n, id.Position, syncRequest{Edition: math.MaxInt32, Of: id.String()}, func(der []byte) {
+		chain, _ := x509.ParseCertificates(der)
+		if named, err := n.Identify(chain...); err == nil && named == id {
+			found.Store(&chain)
+		}
+	})
+	return *found.Load(), err
+}
+
+// ask applies the replicas' revocations to n, with any edition later than the request's, and passes on
+// the renewals that it asks for. It returns an error unless it has heard from a majority that is not stale,
 // or from every replica.
-func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position, edition int, renewal func([]byte)) error {
+func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, request syncRequest, renewal func([]byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, _ := json.Marshal(syncRequest{Edition: edition, Version: version})
+	request.Version = version
+	body, _ := json.Marshal(request)
 
 	var answered, current atomic.Int32
 	call := api.ConfigSync.Call(api.None{}, body)
@@ -90,7 +108,7 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position, 
 		if n.Revoke(a.Revocations...) != nil {
 			return errors.New("the answer is malformed")
 		}
-		if len(a.Configuration) > 0 && edition < math.MaxInt32 {
+		if len(a.Configuration) > 0 && request.Edition < math.MaxInt32 {
 			if _, err := n.Adopt(a.Configuration); err != nil {
 				return err
 			}
