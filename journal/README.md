@@ -276,6 +276,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
 | 100 | [A partly upgraded position looked ready, and stopped at the next renewal](bug-100-mixed-releases-stop-at-a-renewal.md) | fixed |
 | 101 | [After a restore, `revoke` reported success and left the stolen node in](bug-101-restored-folder-revokes-an-old-key.md) | fixed |
+| 107 | [The recovery from a theft never ended if most replicas were newer than the backup](bug-107-recovery-with-replicas-enrolled-again.md) | fixed |
 
 ## Old names
 

@@ -140,12 +140,15 @@ func datesOf(chain []*x509.Certificate, err error) *DatesError {
 	return dates
 }
 
+// ErrOtherKey is wrapped in the error of PinnedClient if the server has another key than the pinned one.
+var ErrOtherKey = errors.New("the server does not have the key that was certified for it")
+
 // PinnedClient is Client for a caller that already has a verified certificate of the server.
 // The server must have that certificate's key, whichever certificate it presents for it.
 func PinnedClient(ctx context.Context, raw net.Conn, config *tls.Config, pinned *x509.Certificate) (*Conn, error) {
 	restricted := restrict(config, func(chain []*x509.Certificate) error {
 		if len(chain) == 0 || !bytes.Equal(chain[0].RawSubjectPublicKeyInfo, pinned.RawSubjectPublicKeyInfo) {
-			return errors.New("the server does not have the key that was certified for it")
+			return ErrOtherKey
 		}
 		return nil
 	})

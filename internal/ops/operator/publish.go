@@ -94,6 +94,7 @@ func revokedElsewhereError(ids []netconf.ID) error {
 		names = append(names, ShortName(id))
 	}
 	return fmt.Errorf("the replicas hold revocations of keys that this folder still renews, and those end with the issuer that signed them. "+
+		"If you have enrolled such a node again since, and its machine is safe, copy its cert.pem over its file in certs. "+
 		"If you made them after this folder was backed up, run deaddrop-server operator revoke %s. "+
 		"If a thief made them and you have a new issuer, run deaddrop-server operator revoke --old-issuers --readmit %s",
 		strings.Join(names, " "), strings.Join(names, ","))
@@ -126,7 +127,18 @@ func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update,
 	}
 	update.Renewals = listed
 	update.Revocations = cfg.Net.Revocations()
-	return configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
+	err = configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
+
+	var keyless []string
+	for _, id := range cfg.Net.All(o.Position, netconf.Replica) {
+		if _, missing := os.Stat(o.Cert(id)); missing != nil {
+			keyless = append(keyless, ShortName(id))
+		}
+	}
+	if err != nil && len(keyless) > 0 {
+		return fmt.Errorf("%w\nThis folder has no key for %s. If too few replicas are left, enrol them now, and start each with its data folder", err, strings.Join(keyless, " and "))
+	}
+	return err
 }
 
 // credentials returns what the operator calls its replicas with, which includes the folder's

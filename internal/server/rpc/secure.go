@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -51,6 +53,9 @@ func dial(ctx context.Context, node *config.Node, to netconf.ID, address string,
 	if renewal := node.Renewal(to); renewal != nil && node.ID.Role == netconf.Operator {
 		cfg.VerifyConnection = nil // Watch checks the renewal in place of what is presented
 		conn, err := connlimit.PinnedClient(ctx, raw, cfg, renewal[0])
+		if errors.Is(err, connlimit.ErrOtherKey) {
+			err = fmt.Errorf("%w; if it was enrolled after this folder's backup, copy cert.pem from its machine to certs/%v.pem", err, to)
+		}
 		if err != nil {
 			return nil, err
 		}
