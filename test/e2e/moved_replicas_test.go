@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // An operator has moved each of its replicas to a new machine, one at a time, as docs/operating.md
@@ -46,6 +47,37 @@ func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) 
 		return caughtUp(worker)
 	}
 
+	file := filepath.Join(worker.Dir, operator.NetworkFile)
+	warned := func() bool {
+		out, _ := server(t, worker.Dir, "doctor node.toml")
+		return strings.Contains(out, "has an old address")
+	}
+
+	// warnsUntilCopied checks doctor with the given file, and after the copy. It then puts the worker's own file back.
+	warnsUntilCopied := func(held []byte) (copied []byte) {
+		t.Helper()
+		// doctor reads the edition from the data folder, where the worker stores it within a second.
+		(&fixture{t: t}).within(10*time.Second, "the worker has stored the newest edition", func() bool {
+			stored, err := netconf.Load(filepath.Join(worker.Data(), operator.NetworkFile))
+			return err == nil && stored.Newest().Edition == c.Net.Newest().Edition
+		})
+		own := nt.Must(os.ReadFile(file))
+		defer func() { must(os.WriteFile(file, own, 0o600)) }()
+
+		must(os.WriteFile(file, held, 0o600))
+		if !warned() {
+			t.Error("doctor does not warn that the worker's file has a replica's old address")
+		}
+		readGuide(t, "**Replacing a replica's machine.**").says("copy the new `network.toml` into the folder of every node of your position")
+		must(worker.InstallFile(filepath.Join(c.Operators[position-1].Dir, operator.NetworkFile), operator.NetworkFile))
+		if warned() {
+			t.Error("doctor still warns after the copy")
+		}
+		return nt.Must(os.ReadFile(file))
+	}
+
+	first := nt.Must(os.ReadFile(file))
+	previous := first
 	for k, id := range c.Net.All(position, netconf.Replica) {
 		if k == c.Net.Replicas(position)-1 {
 			must(loseDisk()) // it works while one replica is where it was
@@ -60,28 +92,12 @@ func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) 
 		must(err)
 		must(caughtUp(moved))
 		time.Sleep(time.Until(c.Net.Deadline(from)))
+		previous = warnsUntilCopied(previous) // a file that lacks only this move
 	}
 
 	must(caughtUp(worker))
 	if err := loseDisk(); err != nil {
 		t.Errorf("a minute after its start with an empty data folder: %v", err)
 	}
-
-	// doctor reads the edition from the data folder, where the worker stores it within a second.
-	(&fixture{t: t}).within(10*time.Second, "the worker has stored the newest edition", func() bool {
-		stored, err := netconf.Load(filepath.Join(worker.Data(), operator.NetworkFile))
-		return err == nil && stored.Newest().Edition == c.Net.Newest().Edition
-	})
-	warned := func() bool {
-		out, _ := server(t, worker.Dir, "doctor node.toml")
-		return strings.Contains(out, "has an old address")
-	}
-	if !warned() {
-		t.Error("doctor does not warn that the worker's file has a replica's old address")
-	}
-	readGuide(t, "**Replacing a replica's machine.**").says("copy the new `network.toml` into the folder of every node of your position")
-	must(worker.InstallFile(filepath.Join(c.Operators[position-1].Dir, operator.NetworkFile), operator.NetworkFile))
-	if warned() {
-		t.Error("doctor still warns after the copy")
-	}
+	warnsUntilCopied(first)
 }
