@@ -42,6 +42,7 @@ type store struct {
 	rechecks  rechecks
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
+	readOnly  atomic.Bool  // the last write of ProbeFile failed
 	lastShard atomic.Int64 // how many onions the last intake shard had
 }
 
@@ -69,6 +70,11 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 		wake:   make(chan struct{}, 1),
 	}
 	s.commits.Store(new(record.Commits))
+	w.Recorder.AddSource(func(r *health.Report) {
+		if s.readOnly.Load() {
+			r.Waiting = "a data folder that takes writes"
+		}
+	})
 
 	api.Boot.Serve(w.Mux, s.serveBoot)
 	api.Append.Serve(w.Mux, s.serveAppend)

@@ -41,7 +41,9 @@ func (s *store) expectedShardLen() int { return int(s.lastShard.Load()) * 9 / 8 
 // serveBoot offers this worker for the next round's intake logs, if its disk still takes
 // writes. The answer is the ID of this process, Config.Boot.
 func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error) {
-	if err := s.Disk.Write(ProbeFile, make([]byte, 4096)); err != nil {
+	err := s.Disk.Write(ProbeFile, make([]byte, 4096))
+	s.readOnly.Store(err != nil)
+	if err != nil {
 		s.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
 		return nil, err
 	}

@@ -170,13 +170,13 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := newGateway(ctx, cfg)
-	g.Recorder.SetServer(g.Relay.Now, g.report)
 	context.AfterFunc(ctx, func() { l.Close() })
 
 	if g.Disk != nil {
 		g.mirror = newMirror(g)
 		g.tasks.Go(func() { g.mirror.run(ctx) })
 	}
+	g.Recorder.SetServer(g.Relay.Now, g.report)
 	g.tasks.Go(func() { g.Relay.Run(ctx, g.receiveKeys, g.Sync) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.prepareRound) })
 	g.tasks.Go(g.recallCommits)

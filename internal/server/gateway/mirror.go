@@ -21,6 +21,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -55,7 +56,9 @@ type mirror struct {
 	store     *boardstore.Store
 	summaries *summaryStore
 	calls     *rate.Limiter
-	delivered uint64 // the latest round whose replies awaitQuiet has waited for
+	delivered uint64      // the latest round whose replies awaitQuiet has waited for
+	newest    uint64      // the latest committed round that a step has worked on
+	failing   atomic.Bool // copying that round's board, or the one before, keeps failing
 
 	mu sync.Mutex
 	// missing holds every closed round of the last day whose board is not whole here. Only the
@@ -278,6 +281,13 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	case err != nil:
 		b.failures++
 		b.retryAt = time.Now().Add(g.Net.Period / 30 * time.Duration(min(b.failures, 10)))
+	}
+
+	if b.end.Status == wire.Replied && round >= m.newest {
+		m.newest = round
+		if err == nil || b.failures >= owedFailures {
+			m.failing.Store(err != nil && !b.gone)
+		}
 	}
 
 	m.mu.Lock()

@@ -16,6 +16,8 @@ func (g *Gateway) report(r *health.Report) {
 	} else if r.Majority && r.Open <= r.First {
 		// Its clients are still finding other gateways, and must not be moved twice in a round.
 		r.Waiting = "a round that opened after its start"
+	} else if r.Majority && g.mirror != nil && g.mirror.failing.Load() {
+		r.Waiting = "the newest board; check its links to the workers, and its disk"
 	}
 
 	r.Capacity = g.Net.At(r.Open).Capacity
