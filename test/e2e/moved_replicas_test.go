@@ -101,3 +101,8 @@ func TestAWorkerWithAnEmptyDiskCatchesUpAfterItsReplicasHaveMoved(t *testing.T) 
 	}
 	warnsUntilCopied(first)
 }
+
+// A gateway that is revoked while it runs cannot hand its clients over, so the order matters.
+func TestTheGuideStopsAGatewayBeforeItIsRevoked(t *testing.T) {
+	readGuide(t, "**Replacing a replica's machine.**").says("Stop a node that still works before you revoke it, and a gateway before you publish")
+}
