@@ -14,4 +14,4 @@ If the folder's key was already revoked and no later one is found, it fails, and
 **Cost.** `revoke` makes one more call to the replicas for each node, and the request has one more field.
 
 **What remains.** Nothing shows a key that was never renewed, whose node does not answer. The command fails in that case only if it can tell that the folder is old. It cannot if the backup was made between a `revoke` and the next `enrol`,
-and it takes a revocation by an earlier issuer for part of the recovery from a theft. Such a key lasts until its first certificate ends, after 7 days.
+and it takes a revocation by an earlier issuer for part of the recovery from a theft. Such a key lasts until its first certificate ends, after 7 days. `operator.TestBugRevokingAKeyThatNothingShowsDoesNotSucceed` shows that, as an expected failure.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -60,6 +61,24 @@ func TestARestoredFolderRevokesANodesLaterKey(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The backup was made between a revocation and the next enrolment. The later key was never renewed, and its
+// node does not answer, so this looks like a repeated command.
+func TestBugRevokingAKeyThatNothingShowsDoesNotSucceed(t *testing.T) {
+	if knownbug.Fails(t, "the command succeeded") {
+		return
+	}
+	p := startPosition(t, 0)
+	worker := p.ids("worker0")
+	p.check(p.ops[0].Revoke(t.Context(), worker, p.now))
+	backup := p.copyFolder()
+	nt.Must(p.ops[0].Enrol(worker[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day))
+
+	route(p, backup, worker[0], "127.0.0.1:1")
+	if backup.Revoke(t.Context(), worker, p.now) == nil {
+		t.Error("the command succeeded, and the later key is not revoked")
 	}
 }
 

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // Promise: replacing a ledger loses no commit that any replica had, and calls no earlier round aborted.
@@ -62,4 +64,29 @@ func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 	if _, err := c.node(0).Wait(c.within(patience), 4, outcomeKind); !errors.Is(err, ErrGone) {
 		t.Errorf("long after it went down: %v", err)
 	}
+}
+
+// Every replica is killed after a commit has reached its log, and before it has reached its database.
+func TestBugACommitThatIsOnlyInTheLogsOutlastsAReplacement(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "round 3 is unknown, want committed") {
+		return
+	}
+	c := bootCluster(t)
+	c.stop(c.all...)
+	before := map[int][]byte{}
+	for i := range replicas {
+		before[i] = nt.Must(os.ReadFile(databaseOf(c, i)))
+	}
+	c.start(c.all...)
+	c.commit(0, 3)
+	c.stop(c.all...)
+
+	for i := range replicas {
+		check(t, os.WriteFile(databaseOf(c, i), before[i], 0o600))
+		check(t, Replace(c.cfg[i].Dir, 50, 40, 100))
+	}
+	c.start(c.all...)
+	check(t, c.node(0).Close(c.within(patience), 52, 100))
+	c.wantOutcomes(51, map[uint64]string{3: committed})
 }
