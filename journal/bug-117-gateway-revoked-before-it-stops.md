@@ -8,6 +8,6 @@
 
 **Fix.** The guide now says to stop a working node first. In that order the tester's case, on real processes, loses no round.
 
-**Test.** `e2e.TestTheGuideStopsAGatewayBeforeItIsRevoked` checks only the guide's words. `bench.TestChangeRestart` shows that an orderly stop costs no round.
+**Test.** `e2e.TestTheGuideStopsAGatewayBeforeItIsRevoked` checks only the guide's words. `bench.TestChangeGateway` shows that an orderly stop costs no round.
 
 **Cost.** The position has one gateway fewer for a little longer. Revoking a gateway that still runs, as after a theft, can still cost its clients a round.

@@ -15,7 +15,8 @@ The command refuses to run beside a running replica. It also reads a ledger of f
 
 **Cost.** Each replica has one more file, with up to a day of commit records, and there is one more request between replicas. In a new ledger's first 24 rounds, a replica that is down delays the list of commits, and the answers about earlier rounds that the others lack.
 
-**What remains.** The records are read from the database, and not from the log, whose last entries may not be committed. So a commit is still lost if every replica that had it is killed within about 0.1 s, and the ledger is replaced before it has run again.
-The guide says to stop the replicas with SIGTERM, and `ledger.TestBugACommitThatIsOnlyInTheLogsOutlastsAReplacement` shows the other case, as an expected failure. Syncing the database before a commit is served should close it, and has not been tried. An earlier round that did not commit is still called *expired*.
+**A first version fell short.** It read only the database, which etcd writes every 0.1 s, so replicas that were killed could lack a commit that they had served. The log cannot stand in, since its last entries may not be committed.
+A replica now also copies each commit record to one of eight small files before it serves it (`ledger.TestACommitThatIsOnlyInTheLogsOutlastsAReplacement`). Those are not synced, so after a power cut the old ledger should run once before it is replaced.
+An earlier round that did not commit is still called *expired*.
 
 **Rejected.** The command could refuse until the gateways have copied every board. That saves no replies, and cannot be satisfied when the old ledger no longer starts.

@@ -41,6 +41,9 @@ const (
 	// The keys and values of a ledger in this format are the present ones, although etcd cannot run on it.
 	previousPrefix = "v3-from-"
 	replacedPrefix = "replaced-"
+
+	recentPrefix = "commit-" // see noteRecent
+	recentFiles  = 8
 )
 
 // An inheritance is the commit records of earlier ledgers, by round.
@@ -52,7 +55,7 @@ func Replace(dir string, lowWater, open uint64, keep int) error {
 	if err := inherit(dir, open, keep); err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
-	for _, name := range foldersOf(dir, previousPrefix) {
+	for _, name := range namesIn(dir, previousPrefix) {
 		if err := os.Rename(filepath.Join(dir, name), filepath.Join(dir, replacedPrefix+name)); err != nil {
 			return fmt.Errorf("ledger: %w", err)
 		}
@@ -63,8 +66,8 @@ func Replace(dir string, lowWater, open uint64, keep int) error {
 	return nil
 }
 
-// foldersOf lists the names in dir that have a prefix.
-func foldersOf(dir, prefix string) []string {
+// namesIn lists the names in dir that have a prefix.
+func namesIn(dir, prefix string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), prefix+"*")
 	return names
 }
@@ -75,7 +78,12 @@ func inherit(dir string, open uint64, keep int) error {
 	if isSystemError(err) {
 		return fmt.Errorf("cannot read the commits of an earlier ledger; check the disk: %w", err)
 	}
-	for _, name := range slices.Concat(foldersOf(dir, previousPrefix), foldersOf(dir, epochPrefix)) {
+	recent := namesIn(dir, recentPrefix)
+	for _, name := range recent {
+		stored, _ := os.ReadFile(filepath.Join(dir, name))
+		all.add(stored)
+	}
+	for _, name := range slices.Concat(namesIn(dir, previousPrefix), namesIn(dir, epochPrefix)) {
 		data := filepath.Join(dir, name)
 		if isInUse(data) {
 			return errors.New("the replica is still running; stop it first")
@@ -94,11 +102,49 @@ func inherit(dir string, open uint64, keep int) error {
 			delete(all, round)
 		}
 	}
-	if len(all) == 0 {
-		return nil
+	if len(all) > 0 {
+		text, _ := json.Marshal(all)
+		if err := durable.WriteChecked(durable.Dir(dir), inheritedFile, text); err != nil {
+			return err
+		}
 	}
-	text, _ := json.Marshal(all)
-	return durable.WriteChecked(durable.Dir(dir), inheritedFile, text)
+
+	// A forged record among these must not count later, when its round has passed.
+	for _, name := range recent {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteRecent copies a commit record to one of a few files. Call it before the view has the record. etcd
+// writes its database only every 0.1 s, so that of a replica that is killed can lack a commit that it has
+// served. The file is not synced, because it only has to outlast the process. A failed write costs only this.
+func (l *Ledger) noteRecent(kv *mvccpb.KeyValue) {
+	if round, ok := commitRound(kv); ok {
+		stored, _ := proto.Marshal(kv)
+		os.WriteFile(filepath.Join(l.cfg.Dir, fmt.Sprint(recentPrefix, round%recentFiles)), stored, 0o600)
+	}
+}
+
+func commitRound(kv *mvccpb.KeyValue) (round uint64, ok bool) {
+	key, ok := bytes.CutPrefix(kv.Key, []byte(commitPrefix))
+	if !ok || len(key) < 8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(key), true
+}
+
+// add takes one write as etcd stores it, if that is an intact commit record.
+func (all inheritance) add(stored []byte) {
+	var kv mvccpb.KeyValue
+	if proto.Unmarshal(stored, &kv) != nil {
+		return
+	}
+	if round, ok := commitRound(&kv); ok && intact(&kv) {
+		all[round] = valueOf(&kv)
+	}
 }
 
 // isInUse reports whether an etcd runs on a data folder. It holds a lock on the last file of its log.
@@ -121,12 +167,8 @@ func commitsIn(file []byte) (found inheritance) {
 	found = inheritance{}
 	defer func() { recover() }() // see walkDatabase
 	walkDatabase(file, func(bucket, revision, stored []byte) error {
-		var kv mvccpb.KeyValue
-		if !bytes.Equal(bucket, schema.Key.Name()) || mvcc.IsTombstone(revision) || proto.Unmarshal(stored, &kv) != nil {
-			return nil
-		}
-		if key, ok := bytes.CutPrefix(kv.Key, []byte(commitPrefix)); ok && len(key) >= 8 && intact(&kv) {
-			found[binary.BigEndian.Uint64(key)] = valueOf(&kv)
+		if bytes.Equal(bucket, schema.Key.Name()) && !mvcc.IsTombstone(revision) {
+			found.add(stored)
 		}
 		return nil
 	})

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -67,11 +66,9 @@ func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 }
 
 // Every replica is killed after a commit has reached its log, and before it has reached its database.
-func TestBugACommitThatIsOnlyInTheLogsOutlastsAReplacement(t *testing.T) {
+func TestACommitThatIsOnlyInTheLogsOutlastsAReplacement(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "round 3 is unknown, want committed") {
-		return
-	}
+	t.Parallel()
 	c := bootCluster(t)
 	c.stop(c.all...)
 	before := map[int][]byte{}

@@ -192,6 +192,11 @@ func (l *Ledger) follow(ctx context.Context, m *member) {
 }
 
 func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
+	commits := slices.DeleteFunc(slices.Clone(kvs), func(kv *mvccpb.KeyValue) bool { return !bytes.HasPrefix(kv.Key, []byte(commitPrefix)) })
+	for _, kv := range commits[max(len(commits)-recentFiles, 0):] {
+		l.noteRecent(kv)
+	}
+
 	var first bool
 	l.update(func() {
 		clear(l.records)
@@ -234,6 +239,7 @@ func (l *Ledger) watch(ctx context.Context, m *member, next int64) {
 			if m.checkMarks(ctx, event.Kv.ModRevision) != nil {
 				return
 			}
+			l.noteRecent(event.Kv)
 		}
 		l.update(func() {
 			for _, event := range batch.Events {
