@@ -145,7 +145,7 @@ func (s *stream) serveReader(f wire.Fetch) {
 		}
 
 		r.conn.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
-		next, _ := wire.Read(r.conn)
+		next, _ := wire.Read(r.stream)
 		fetch, ok := next.(wire.Fetch)
 		if !ok || g.readers.fetches.wait(r.ctx, 1) != nil {
 			return

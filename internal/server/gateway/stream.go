@@ -46,6 +46,7 @@ type stream struct {
 	// lastRound is the round of the last upload, or the one that was open when the client
 	// connected. Only the reading goroutine uses it.
 	lastRound uint64
+	surplus   surplus
 
 	mu        sync.Mutex
 	edition   int // the last that was sent
@@ -74,6 +75,7 @@ func (g *Gateway) accept(l net.Listener) error {
 }
 
 func (g *Gateway) startStream(raw net.Conn) {
+	s := &stream{gateway: g, lastRound: g.Net.RoundAt(g.Relay.Now()), surplus: surplus{overload: g.overload}}
 	if conn, ok := raw.(*net.TCPConn); ok {
 		wrapped := g.poller.Wrap(conn)
 		// A busy gateway leaves connections in the kernel's queue for longer than their clients
@@ -82,11 +84,11 @@ func (g *Gateway) startStream(raw net.Conn) {
 			wrapped.Close()
 			return
 		}
-		raw = wrapped
+		raw = segmentCounter{wrapped, &s.surplus}
 	}
 	address, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
 	prefix := ticket.PrefixOf(address.Addr())
-	s := &stream{gateway: g, lastRound: g.Net.RoundAt(g.Relay.Now()), slot: g.slots.AddToGroup(raw, uint64(prefix))}
+	s.slot = g.slots.AddToGroup(raw, uint64(prefix))
 
 	g.streamsMu.Lock()
 	g.lastStream++
@@ -183,7 +185,7 @@ func (s *stream) read() {
 	frames := 0
 	for first := true; ; first = false {
 		s.conn.SetReadDeadline(time.Now().Add(idlePeriods * g.Net.Period))
-		f, err := wire.Read(s.conn)
+		f, err := wire.Read(s)
 		if err != nil && !errors.Is(err, wire.ErrMalformed) {
 			return
 		}
@@ -201,6 +203,7 @@ func (s *stream) read() {
 			frames = 0
 		}
 		frames++
+		s.surplus.frame(frames)
 		if reason := s.handle(f, frames, window); reason != 0 {
 			s.hangUp(wire.Refused{Reason: reason, Open: window})
 			return
@@ -223,7 +226,7 @@ func (s *stream) hangUp(why wire.Refused) {
 // awaitHangUp waits for the client to close the connection, for hangUpGrace at most.
 func (s *stream) awaitHangUp() {
 	s.conn.SetReadDeadline(time.Now().Add(hangUpGrace))
-	io.CopyN(io.Discard, s.conn, maxFrames*ticket.MaxSize)
+	io.CopyN(io.Discard, s, maxFrames*ticket.MaxSize)
 }
 
 // handle takes the n'th frame in a round's window. It returns the reason to hang up, if any.
