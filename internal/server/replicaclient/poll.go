@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// PollInterval is the longest pause between two polls of a replica.
+	// PollInterval is the longest pause between two polls of a replica, unless the node is starved.
 	PollInterval = time.Second
+	// starvedPollInterval is still shorter than the time for which a node's clock counts an answer as recent.
+	starvedPollInterval = 2 * PollInterval
 
 	shortPollInterval = 100 * time.Millisecond
 	pollTimeout       = 10 * time.Second // heartbeats alone would keep a call open for ever
@@ -44,9 +46,12 @@ func (c *Client) Poll(ctx context.Context, interval time.Duration, subscribers .
 				if err == nil {
 					pause = interval
 				}
-				if soon {
+				switch {
+				case c.rpc.Starved():
+					sleep.UntilTick(ctx, starvedPollInterval)
+				case soon:
 					sleep.For(ctx, shortPollInterval)
-				} else {
+				default:
 					sleep.UntilTick(ctx, pause)
 				}
 			}

@@ -17,7 +17,11 @@ type Broadcast struct {
 // Broadcast returns the first Need answers. Unless Once or Final says otherwise, it
 // repeats the calls that fail until ctx ends.
 func (c *Client) Broadcast(ctx context.Context, b Broadcast) ([]Answer, error) {
-	return c.fanOut(ctx, Hedge{Calls: b.Calls, Need: b.Need, Once: b.Once, Final: b.Final}, len(b.Calls))
+	h := Hedge{Calls: b.Calls, Need: b.Need, Once: b.Once, Final: b.Final}
+	if c.Starved() {
+		return c.askInTurn(ctx, h)
+	}
+	return c.fanOut(ctx, h, len(b.Calls))
 }
 
 // BroadcastAll makes each call once, concurrently, and waits for all of them. The bodies

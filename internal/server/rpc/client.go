@@ -60,9 +60,10 @@ type Client struct {
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
-	overTCP      bool                 // the transport can lose packets, so loss probes help
-	stale        func() bool          // nil without a node; see servedWhileStale
-	cutOffFor    func() time.Duration // nil without a node
+	overTCP      bool                        // the transport can lose packets, so loss probes help
+	stale        func() bool                 // nil without a node; see servedWhileStale
+	cutOffFor    func() time.Duration        // nil without a node
+	starved      atomic.Pointer[func() bool] // see SetStarved
 	detector     *detector
 	warming      chan struct{} // held during a call by Warm
 
@@ -95,7 +96,7 @@ func Connect(node *config.Node) *Client {
 			IdleConnTimeout:        node.Net.ClientIdleTimeout(),
 			MaxResponseHeaderBytes: 4 << 10,
 		}
-		return newPool(transport, func(ctx context.Context, host string) (net.Conn, error) {
+		return newPool(transport, c.Starved, func(ctx context.Context, host string) (net.Conn, error) {
 			return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
 		})
 	}
@@ -121,7 +122,7 @@ func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.
 		listed, _ := node.Net.Node(to)
 		address = listed.Address
 	}
-	return dial(ctx, node, to, address, &c.wan)
+	return dial(ctx, node, to, address, &c.wan, c.dialTimeout())
 }
 
 // WANBytes counts the bytes, in both directions, on connections dialled to other positions.
@@ -165,6 +166,8 @@ func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err
 
 // askOther cancels the call if its connection carries nothing for idleTimeout.
 func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, error) {
+	ctx, release := c.outlast(ctx)
+	defer release()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := newIdleTimer(func() { cancel(errSilent) })

@@ -318,7 +318,7 @@ func (c *Client) probe(ctx context.Context, call Call) error {
 		if errors.Is(err, ErrImpaired) {
 			err = nil // it may be wrong about that, or have the answer already
 		}
-		if err != nil || time.Now().Before(deadline) {
+		if err != nil || time.Now().Before(deadline) || c.Starved() {
 			return err
 		}
 	}

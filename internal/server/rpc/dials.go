@@ -8,6 +8,8 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // net/http dials for every call that finds no idle connection, and finishes the handshake even if the call
@@ -26,9 +28,11 @@ var errNotWanted = errors.New("the call no longer needs a connection")
 // A pool is an http.Transport that limits its unanswered dials. It is safe for concurrent use.
 type pool struct {
 	transport *http.Transport
+	starved   func() bool
 
-	mu    sync.Mutex
-	peers map[string]*unanswered
+	mu           sync.Mutex
+	peers        map[string]*unanswered
+	starvedDials map[string]time.Time // the latest to each peer
 }
 
 // unanswered describes the dials that have begun since a peer last answered one.
@@ -39,8 +43,8 @@ type unanswered struct {
 }
 
 // newPool takes over a transport, and makes its connections with dial.
-func newPool(transport *http.Transport, dial func(ctx context.Context, peer string) (net.Conn, error)) *pool {
-	p := &pool{transport: transport, peers: map[string]*unanswered{}}
+func newPool(transport *http.Transport, starved func() bool, dial func(ctx context.Context, peer string) (net.Conn, error)) *pool {
+	p := &pool{transport: transport, starved: starved, peers: map[string]*unanswered{}, starvedDials: map[string]time.Time{}}
 	transport.DialTLSContext = func(ctx context.Context, _, peer string) (net.Conn, error) {
 		if !p.awaitTurn(ctx.Value(needKey{}).(*need).current(), peer) {
 			return nil, errNotWanted
@@ -71,6 +75,10 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 
 // awaitTurn returns true when a dial may begin, or false if needed ends first.
 func (p *pool) awaitTurn(needed context.Context, peer string) bool {
+	for needed.Err() == nil && p.starved() && !p.takeStarvedTurn(peer) {
+		sleep.For(needed, starvedPause/2)
+	}
+
 	for needed.Err() == nil {
 		wait, answered := p.takeTurn(peer)
 		if wait <= 0 {
@@ -85,6 +93,17 @@ func (p *pool) awaitTurn(needed context.Context, peer string) bool {
 		}
 	}
 	return false
+}
+
+// takeStarvedTurn counts a starved node's dial, if one may begin now.
+func (p *pool) takeStarvedTurn(peer string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.starvedDials[peer]) < starvedPause {
+		return false
+	}
+	p.starvedDials[peer] = time.Now()
+	return true
 }
 
 // takeTurn counts a dial if one may begin now. If not, it says how long to wait at most.

@@ -36,7 +36,7 @@ func withDialledPeer(t *testing.T, test func(*testing.T, *dialledPeer)) {
 	bubble.Test(t, func(t *testing.T) {
 		p := &dialledPeer{t: t}
 		transport := &http.Transport{MaxIdleConnsPerHost: 64}
-		p.Client = NewClient(newPool(transport, p.dial))
+		p.Client = NewClient(newPool(transport, func() bool { return p.Starved() }, p.dial))
 		test(t, p)
 		time.Sleep(2 * idleTimeout)
 		transport.CloseIdleConnections()

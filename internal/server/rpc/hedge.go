@@ -187,7 +187,7 @@ func (f *fanOutState) startMore() {
 	for ; f.cursor < len(f.Calls) && f.wantsMore(); f.cursor++ {
 		switch {
 		case f.states[f.cursor] != idle:
-		case f.doubtful && !f.client.isSelf(f.Calls[f.cursor].To):
+		case f.doubtful && !f.client.Starved() && !f.client.isSelf(f.Calls[f.cursor].To):
 			f.start(f.cursor, probing)
 		default:
 			f.start(f.cursor, running)
@@ -200,7 +200,7 @@ func (f *fanOutState) start(i int, state callState) {
 	call := f.Calls[i]
 	late := f.overdue > 0
 	unwatch := func() {}
-	if f.hedged() && !f.client.isSelf(call.To) {
+	if f.hedged() && !f.client.Starved() && !f.client.isSelf(call.To) {
 		unwatch = f.client.detector.watch(f.ctx, call.To, f.suspicion)
 	}
 
@@ -262,6 +262,9 @@ func (f *fanOutState) failure() error {
 
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
+	if f.client.Starved() {
+		return max(f.Delay, starvedHedgeDelay)
+	}
 	return max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
 }
 
@@ -290,6 +293,9 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 			return nil, err
 		}
 		if !f.Once && retry == nil && f.wantsMore() && slices.Contains(f.states, idle) {
+			if c.Starved() {
+				backoff = starvedPause
+			}
 			retry = time.After(backoff)
 			backoff = min(2*backoff, maxBackoff)
 		}

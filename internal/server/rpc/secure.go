@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -28,14 +29,14 @@ import (
 
 // Dial connects to a node at the given address.
 func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string) (net.Conn, error) {
-	return dial(ctx, node, to, address, new(atomic.Int64))
+	return dial(ctx, node, to, address, new(atomic.Int64), idleTimeout)
 }
 
-func dial(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64) (net.Conn, error) {
+func dial(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64, timeout time.Duration) (net.Conn, error) {
 	if !node.MayDial(to) {
 		return nil, errStale
 	}
-	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	dialer := net.Dialer{Control: tune(node.PaceMbit)}
 	if node.Source != "" {

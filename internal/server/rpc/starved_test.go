@@ -51,3 +51,61 @@ func TestANodeThatIsStarvedGivesASilentPeerMoreTimeButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func withStarvedClient(t *testing.T, test func(*testing.T, *dialledPeer)) {
+	withDialledPeer(t, func(t *testing.T, p *dialledPeer) {
+		p.overTCP = true
+		p.SetStarved(func() bool { return true })
+		test(t, p)
+	})
+}
+
+func TestAStarvedNodesCallsOutlastTheirCallersAndKeepTheirConnection(t *testing.T) {
+	withStarvedClient(t, func(t *testing.T, p *dialledPeer) {
+		for range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			p.call(ctx, 3*time.Second)
+			cancel()
+		}
+		if dials := p.dials.Load(); dials != 1 {
+			t.Errorf("%d dials", dials)
+		}
+
+		p.SetStarved(func() bool { return false })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		began := time.Now()
+		if err := p.call(ctx, 3*time.Second); err == nil || time.Since(began) != time.Second {
+			t.Errorf("once it was no longer starved, a call ended after %v with %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAStarvedNodesCallsShareFewConnections(t *testing.T) {
+	withStarvedClient(t, func(t *testing.T, p *dialledPeer) {
+		if _, failed := p.burst(50 * time.Millisecond); failed > 0 || p.dials.Load() != 1 {
+			t.Errorf("%d calls failed, and there were %d dials", failed, p.dials.Load())
+		}
+	})
+}
+
+func TestAStarvedNodeAsksOneNodeAtATime(t *testing.T) {
+	withStarvedClient(t, func(t *testing.T, p *dialledPeer) {
+		var calls []Call
+		for k := range 3 {
+			calls = append(calls, Call{To: netconf.ID{Position: 1, Role: netconf.Replica, Index: k}, Path: "/4s"})
+		}
+		if _, err := p.Broadcast(t.Context(), Broadcast{Calls: calls}); err != nil || p.dials.Load() != 1 {
+			t.Errorf("a slow answer took %d dials, and ended with %v", p.dials.Load(), err)
+		}
+
+		// Whichever node it begins with, it gets past those that are silent.
+		calls[0].Path = "/6s"
+		calls[2].Path = "/6s"
+		for range 20 {
+			if answers, err := p.Broadcast(t.Context(), Broadcast{Calls: calls}); err != nil || answers[0].Index != 1 {
+				t.Fatalf("got %v, %v", answers, err)
+			}
+		}
+	})
+}
