@@ -114,6 +114,7 @@ type Gateway struct {
 	slots      *connlimit.Queue
 	secure     *connlimit.Server // nil without Config.TLS
 	poller     *tcp.Poller
+	turnstile  *turnstile
 	streamsMu  sync.RWMutex
 	streams    map[uint64]*stream // by number
 	lastStream uint64
@@ -148,6 +149,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		streamPace:   newPace(cfg.Writes, 1),
 		datagramPace: newPace(cfg.Datagrams, batchSize),
 		slots:        connlimit.NewQueue(cfg.MaxConns, cfg.Handshakes),
+		turnstile:    newTurnstile(),
 		streams:      map[uint64]*stream{},
 		readers:      newReaders(cfg.BoardRate),
 		rounds:       map[uint64]*round{},
@@ -170,6 +172,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := newGateway(ctx, cfg)
+	g.Relay.SetStarved(g.overload.starved)
 	context.AfterFunc(ctx, func() { l.Close() })
 
 	if g.Disk != nil {

@@ -68,6 +68,8 @@ const (
 	swampedPeriods = 2
 	// swampedShare is how far the share must have fallen first. One short pause can make the floor seem low.
 	swampedShare = 0.25
+	// starvedFloor is half of the floor under which a gateway can be swamped.
+	starvedFloor = 0.5 / readsPerClient
 	// busyPatience is for how many periods after a deadline a busy gateway tells a Claim to wait.
 	busyPatience = 4
 
@@ -199,6 +201,16 @@ func (o *overload) swamped() bool {
 	defer o.mu.Unlock()
 	lately := func(t time.Time) bool { return time.Since(t) < swampedPeriods*o.period }
 	return o.floor*readsPerClient < 1 && o.lowest < swampedShare && lately(o.stoodAt) && lately(o.claimedAt)
+}
+
+// starved reports whether the gateway is so slow that its own calls would time out, and take all its time.
+func (o *overload) starved() bool {
+	if o.share() >= swampedShare {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.floor < starvedFloor
 }
 
 // claimed records that a client still lacks the outcome of a round that has closed.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
@@ -476,6 +477,30 @@ func TestAShortPauseDoesNotCloseAGateway(t *testing.T) {
 		owed.ask(s, claimOf(upload(3)))
 		if _, n := s.letIn(clients); n < 70 { // 92, give or take 3
 			f.Errorf("%d of 100 clients were let in", n)
+		}
+	})
+}
+
+// A client that had to renew its ticket could claim nothing until it got a handshake. The gateway would then
+// hear no Claims, take onions again, and so make the replies expire.
+func TestNoTicketLapsesAtAVerySlowGateway(t *testing.T) {
+	withFixture(t, 1, 8*overloadCapacity, func(f *fixture) {
+		s, queue := f.startBacklogged(0)
+		owed, idle := s.newClient(0), s.newClient(1)
+		f.sleepUntil(netconf.Retention-2, 0)
+		queue.perSecond.Store(100) // its floor is 0.023
+
+		f.sleepUntil(netconf.Retention+2, period/2)
+		owed.send(s, claimOf(upload(netconf.Retention)))
+		time.Sleep(3 * time.Second)
+		if got := owed.receive(s); len(all[wire.Outcome](got)) != 1 {
+			f.Errorf("a Claim was answered with %v", got)
+		}
+
+		queue.perSecond.Store(0)
+		f.sleepUntil(netconf.Retention+5, 0)
+		if got := idle.ask(s, wire.Poll{}); refusal(got) != wire.Renew {
+			f.Errorf("after the overload, an old ticket got %v", got)
 		}
 	})
 }

@@ -204,17 +204,27 @@ func (s *stream) read() {
 		}
 		frames++
 		s.surplus.frame(frames)
-		if reason := s.handle(f, frames, window); reason != 0 {
+		if reason := s.handleInTurn(f, frames, window); reason != 0 {
 			s.hangUp(wire.Refused{Reason: reason, Open: window})
 			return
 		}
-
-		// Otherwise thousands of connections that each send many frames at once would
-		// all be served to the end before an honest client's one frame.
-		if frames > 1 {
-			runtime.Gosched()
-		}
 	}
+}
+
+// handleInTurn is handle, and lets other connections go first. Otherwise thousands of connections that
+// each send many frames at once would all be served to the end before an honest client's one frame.
+func (s *stream) handleInTurn(f wire.Frame, n int, open uint64) (reason wire.Reason) {
+	g := s.gateway
+	if g.overload.starved() || (n > usualFrames && g.overload.isBusy()) {
+		g.turnstile.pass(func() { reason = s.handle(f, n, open) }, g.giveWay)
+		return reason
+	}
+
+	reason = s.handle(f, n, open)
+	if n > 1 {
+		runtime.Gosched()
+	}
+	return reason
 }
 
 // hangUp gives the client a moment to read why, since closing discards what is unread.

@@ -53,7 +53,7 @@ func (w *streamWatch) pace(woken int, more bool) int {
 	took := time.Since(began)
 
 	behind := more || took >= behindAfter
-	w.note(began, behind)
+	w.note(began, behind || g.turnstile.behind())
 	if behind {
 		g.giveWay()
 	} else {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,6 +127,46 @@ func TestABusyGatewayGetsOnWithItsOwnWorkBeforeItReadsMore(t *testing.T) {
 		done.Store(true)
 		if steps.Load() < 8*batches {
 			t.Errorf("its own work had %d turns while it read %d batches", steps.Load(), batches)
+		}
+	})
+}
+
+// Connections that always have more input never go back to the poller. If they were all ready to run, each
+// step of the gateway's own calls, and each pass of the poller, would wait for a request of every one.
+func TestConnectionsWithABacklogDoNotHoldUpABusyGateway(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	t.Run("a flood", func(t *testing.T) { testBacklog(t, 15*time.Millisecond, usualFrames+1) })
+	t.Run("ordinary clients of a starved gateway", func(t *testing.T) { testBacklog(t, 150*time.Millisecond, 2) })
+}
+
+// testBacklog takes how long a request takes, and its number among its connection's frames in the round.
+func testBacklog(t *testing.T, takes time.Duration, number int) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newTLSLoad(t)
+		l.backlog(20*l.Net.Period, takes, 1, 0)
+
+		const connections, each = 200, 20
+		var steps atomic.Int64
+		var done atomic.Bool
+		go func() {
+			for ; !done.Load(); steps.Add(1) {
+				runtime.Gosched()
+			}
+		}()
+
+		var reading sync.WaitGroup
+		for range connections {
+			reading.Go(func() {
+				s := &stream{gateway: l.Gateway}
+				for range each {
+					s.handleInTurn(nil, number, 1)
+				}
+			})
+		}
+		reading.Wait()
+		done.Store(true)
+		if steps.Load() < connections*each/16 {
+			t.Errorf("its own work had %d turns while it handled %d requests", steps.Load(), connections*each)
 		}
 	})
 }

@@ -67,6 +67,9 @@ func New(n *netconf.Network, client *rpc.Client) *Relay {
 	return &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, client: client, started: time.Now()}
 }
 
+// SetStarved makes the relay spare its calls while the function reports true; see rpc.Client.SetStarved.
+func (r *Relay) SetStarved(starved func() bool) { r.client.SetStarved(starved) }
+
 // Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
 func (r *Relay) Run(ctx context.Context, others ...replicaclient.Subscriber) {
 	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read}, others...)...)
@@ -235,7 +238,7 @@ func (r *Relay) State(ctx context.Context) wire.State {
 	if healthy {
 		return wire.Slow
 	}
-	if heard < r.net.Majority(1) {
+	if heard < r.net.Majority(1) && !r.client.Starved() { // its pings would only time out
 		ctx, cancel := context.WithTimeout(ctx, r.net.PingTimeout())
 		defer cancel()
 		calls := rpc.Call{Path: rpc.PingPath}.Each(r.net.All(1, netconf.Worker))
