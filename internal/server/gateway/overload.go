@@ -18,8 +18,8 @@ import (
 // A gateway that is short of processor time sheds load, so that it can finish what it has begun. A client
 // that is left out of a round by chance costs more than one that is served, since it retries and claims.
 // So the gateway sheds whole clients, before they upload: it gives each round's announcement to only a
-// share of them, and tells the others that it is busy. It never sheds an ordinary Claim, or an upload that
-// could still be in its round.
+// share of them, and tells the others that it is busy. It never sheds an ordinary Claim. It sheds an upload that
+// could still be in its round only to keep older replies from expiring (see closed).
 //
 // The share falls while a socket's queue is standing, which means that its reader does not keep
 // up. It rises at all other times. A flood makes queues stand too, and must not be able to keep
@@ -101,7 +101,8 @@ type overload struct {
 	lowest  float64   // the share when a queue last stood
 	stoodAt time.Time // when that was
 
-	claimedAt time.Time // when a Claim for a closed round was last read
+	owedAt     time.Time // when a client last showed that it may lack an outcome
+	longOwedAt time.Time // the same, for an outcome that is over busyPatience periods late
 
 	laggedAt   time.Time // when a queue last stood, or a datagram had waited for lagLimit
 	speed      float64   // requests a second, as a moving average
@@ -199,8 +200,7 @@ func (o *overload) waited(d time.Duration) {
 func (o *overload) swamped() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	lately := func(t time.Time) bool { return time.Since(t) < swampedPeriods*o.period }
-	return o.floor*readsPerClient < 1 && o.lowest < swampedShare && lately(o.stoodAt) && lately(o.claimedAt)
+	return o.floor*readsPerClient < 1 && o.lowest < swampedShare && o.lately(o.stoodAt) && o.lately(o.owedAt)
 }
 
 // starved reports whether the gateway is so slow that its own calls would time out, and take all its time.
@@ -213,12 +213,33 @@ func (o *overload) starved() bool {
 	return o.floor < starvedFloor
 }
 
-// claimed records that a client still lacks the outcome of a round that has closed.
-func (o *overload) claimed() {
-	if o.busy.Load() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.claimedAt = time.Now()
+// closed reports whether a swamped gateway takes no new onion at all. Withholding announcements is not
+// enough, because a junk onion needs none, and one is enough to make a round count. Until its debts are old,
+// a gateway that is not starved still takes the onions of the clients that it has let in.
+func (o *overload) closed() bool {
+	if !o.isBusy() || !o.swamped() {
+		return false
+	}
+	if o.starved() {
+		return true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.lately(o.longOwedAt)
+}
+
+func (o *overload) lately(t time.Time) bool { return time.Since(t) < swampedPeriods*o.period }
+
+// owed records that a client may lack the outcome of a round that has closed, and whether for long.
+func (o *overload) owed(long bool) {
+	if !o.busy.Load() {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.owedAt = time.Now()
+	if long {
+		o.longOwedAt = o.owedAt
 	}
 }
 

@@ -504,3 +504,33 @@ func TestNoTicketLapsesAtAVerySlowGateway(t *testing.T) {
 		}
 	})
 }
+
+// A junk onion needs no announcement, and one in each round would make the replies that are owed expire.
+func TestAVerySlowGatewayTakesNoOnionWhileItOwesOldOutcomes(t *testing.T) {
+	// The floors are 0.05 and 0.025. Only the second gateway is starved, and so closes at once.
+	for perSecond, closesIn := range map[int64]uint64{213: 9, 106: 5} {
+		withFixture(t, 1, 8*overloadCapacity, func(f *fixture) {
+			s, queue := f.startBacklogged(0)
+			owed, stranger := s.newClient(0), s.newClient(1)
+			queue.perSecond.Store(perSecond)
+
+			for round := uint64(5); round <= 14; round++ {
+				f.sleepUntil(round, -period*3/4)
+				if round <= 11 {
+					owed.send(s, claimOf(upload(4)))
+				}
+				f.sleepUntil(round, -period/2)
+				stranger.send(s, upload(round))
+				f.sleepUntil(round, -period/4)
+
+				closed := closesIn <= round && round <= 12
+				if taken := f.inRound(round) > 0; taken == closed {
+					f.Errorf("at %d requests a second, round %d took the onion: %v", perSecond, round, taken)
+				}
+				if got := stranger.receive(s); closed && !isBusy(got) {
+					f.Errorf("the upload was answered with %v", got)
+				}
+			}
+		})
+	}
+}
