@@ -2,7 +2,7 @@
 
 **Found by** the independent reviews of overload and of the promises at commit 4cd39cd.
 
-**This bug is fixed only in part;** the end of this page says what is still open.
+**This bug is fixed only in part;** [a section below](#what-is-still-open) says what is still open.
 
 **How it showed.** With 20,000 clients and two thirds of the processor time that they need, three gateways left up to 1,168 accepted onions without a reply for good, and about 100,000 other uploads without an outcome. With half as much again as they need, one slow round left them at a tenth to a fifth of the uploads, and they did not recover.
 
@@ -83,7 +83,60 @@ Each rule has a test of its own, in `gateway/streamwatch_test.go`, `gateway/over
 
 **Cost.** A TLS client that has heard *busy* takes up to four periods to leave a dead gateway. The clients of a busy gateway are not told of a stall. A gateway that is over 16 times too slow for its quota can be kept closed by a flood, which could already keep out 15 clients in 16.
 
-**What is still open.** With a tenth of their need, gateways send almost no outcome while that lasts. Nearly all of their time goes on their own calls, which time out and dial again. `bench.TestBugEveryUploaderLearnsItsOutcomeInADeepOverload` shows it, and is marked as an expected failure.
+## The fourth fix: starved gateways, and two attacks
+
+**Found by** a tester who attacked the third fix with floods (the two attacks), and by profiling the open case.
+
+With a tenth of their need, gateways told 3% of the uploaders their outcomes in 15 periods. A profile gave 44% of their time to requests over TLS, and 10% to their own dials.
+
+- **TLS connections bypassed the poller.** Each always had more input, so about 650 were ready to run at all times, and each step of a call to a worker waited a period for them. Connections with a backlog now wait at a turnstile (`gateway/turnstile.go`).
+- **With that alone, dials took 29% of the time.** Late answers made the gateway cancel calls, which closes their connections, and ping and ask more nodes. A gateway whose floor is under 1/32 is now *starved*. Its calls run to their end, go to one node at a time, and share few connections (`rpc/starved.go`).
+- **Tickets lapsed after 24 rounds,** even empty ones. Their clients could then claim nothing, and a gateway that heard no Claims took onions again. A gateway that is this slow now honours such tickets.
+- **One junk onion in each round made replies expire.** The gateways only withheld announcements, which a junk onion does not need. In 54 rounds with a fifth of the need, 70 accepted onions were lost in one run and 3 in another. Such a gateway now takes no new upload either.
+- **One address made a fast gateway turn away half of its clients.** It sent requests in TLS records of one byte, which took the whole core and counted as almost no reads. Surplus records, segments and frames now count (`gateway/surplus.go`).
+
+No frame changes, so the protocol's version stays. These are all the runs with 20,000 clients, or with 12,000 where all use TLS.
+
+| code | the gateways get | result |
+|---|---|---|
+| before | 0.1, for 14 rounds | 85 accepted onions had no reply, and 19,311 other uploads no outcome. |
+| a turnstile for all connections of a busy gateway | 0.1, for 16 rounds | 0 and 14,239. |
+| also calls that run to their end, and no pings | the same | 0 and 11,131. Two gateways in three went on dialling. |
+| the same | 2/3, only TLS | Passed, but **no upload got in for 18 rounds.** Before, the same test carried about a quarter. |
+| also one node at a time, and few dials | 0.1, for 16 rounds | 0 and 6,207. |
+| also honouring lapsed tickets | 0.1, for 36 rounds | 0 and 1,654. No board was read. |
+| also the turnstile only for backlogs | 0.1 for 28 rounds, then plenty | Passed. |
+| final | 0.1, for 36 rounds | 0 and 1,215. No board was read. |
+| final | 0.1 for 28 rounds, then plenty | Passed. Nearly everyone was back in the second round afterwards. |
+| final | 0.2 for 54 rounds, then plenty, with the junk onions | **Nothing was lost.** The junk got into two of the 53 later rounds, and the slowest reply took 41 periods. |
+| final | 0.4, likewise | Nothing was lost, and every accepted onion had its reply within a period. |
+| final | 2/3 | Passed twice in two. |
+| final | 2/3, only TLS | Passed twice in two, with about 15% and 30% of the uploads. |
+| final | 1.14; and 1.56 with one slow round | Each passed, in one run. |
+
+The flood of tiny records was repeated against one gateway on one core, with 400 honest clients. All of them got in.
+With a quota 16 times as large, for which that gateway is too slow, about half got in on each transport, with the turnstile and without it.
+
+**Tests.** In `gateway`: `TestCostlyRequestsOverTLSDoNotMakeAGatewayShedClients`, `TestConnectionsWithABacklogDoNotHoldUpABusyGateway`, `TestNoTicketLapsesAtAVerySlowGateway` and `TestAVerySlowGatewayTakesNoOnionWhileItOwesOldOutcomes`.
+In `rpc`: `TestAStarvedNodesCallsOutlastTheirCallersAndKeepTheirConnection`, `TestAStarvedNodesCallsShareFewConnections` and `TestAStarvedNodeAsksOneNodeAtATime`.
+
+**Cost.** With a fifth of their need or less, gateways carry no uploads at all. A starved gateway takes 10 s to get past a silent replica or worker, and revives tickets that had lapsed, within their chains' six hours.
+
+## What is still open
+
+**With a tenth of their need, desks read no board, and some uploaders learn nothing, while that lasts.** `bench.TestBugEveryUploaderLearnsItsOutcomeInADeepOverload` shows it, and is marked as an expected failure.
+
+The outcomes alone would fit. In that test a gateway has about 30 ms in a period, of which its own calls, timers and garbage collection take about half. A datagram costs it about 7 µs, an outcome 10 µs more, a request over TLS 40 µs, and a handshake 650 µs.
+One Claim from each of 6,000 datagram clients, and three requests from each of 667 TLS clients, come to 180 ms, or 12 periods.
+
+What clients send besides does not fit. Turning each away once in two periods would take 34 ms in a period, and new connections for the TLS clients 430 ms, or 29 periods.
+Thousands of unanswered clients also dial, and keep the kernel's queue of 4,096 connections full. The gateway takes about 50 from it in a period, and all have been given up by then. A desk waits in the same queue, and cannot be told from them before its handshake.
+A fix would need clients that stay away for tens of periods without having been told to, or a separate way in for desks. We have tried neither.
+
+Two limits remain as well.
+
+- Only a gateway that is itself too slow refuses onions. One that is stolen can still make rounds count while the others owe outcomes.
+- Handshakes and ordinary requests over TLS count as 32 and 2 datagrams, which is a little less than they cost. A flood from 8,000 connections made the gateway on one core turn away up to 14% of its clients. No flood can do so to a gateway with 1.9 cores for the reference size's quota.
 
 ## Attempts that failed
 
@@ -91,3 +144,4 @@ Each rule has a test of its own, in `gateway/streamwatch_test.go`, `gateway/over
 - Calling a queue standing only if it never empties. A shortened queue empties often while the kernel drops most datagrams, so the share rose in the middle of a collapse.
 - Dropping datagrams that had waited for 2 s. The readers were so starved that for four periods this dropped every Claim.
 - Yielding after every batch, or never. With the first, hundreds of TLS connections starved the readers. With the second, Claims were read and not looked up.
+- A turnstile for every TLS connection of a busy gateway. It made uploads late at two thirds of the need.
