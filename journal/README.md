@@ -279,6 +279,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 113 | [After `ledger replace`, uploads were refused as late before their deadline](bug-113-late-before-the-deadline.md) | fixed |
 | 114 | [A worker took 4 s to find that it could not call, which cost a short round](bug-114-slow-self-test.md) | fixed |
 | 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |
+| 116 | [A running replica crashes if its database is emptied](bug-116-emptied-database-crashes-a-replica.md) | **open** |
 | 117 | [Replacing a healthy gateway in the guide's order cost clients a round](bug-117-gateway-revoked-before-it-stops.md) | fixed |
 
 ## Old names
