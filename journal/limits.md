@@ -3,13 +3,13 @@
 At 4cd39cd the documents listed many limits under "None of the following breaks a promise". A review named [ten places](../docs/promise-list.md#where-the-documents-weaken-a-promise), W1 to W10, where they did weaken one,
 and the history showed several promises that had been narrowed after a test failed. This page says what became of each. The reasons are arguments, and not measurements, unless they give figures.
 
-## No longer true
+## Fixed, or now counted as bugs
 
 | | the limit | now |
 |---|---|---|
 | W1 | A reply was deleted after 25 periods, even in a stall. | Replies lapse only by rounds that committed with onions (bugs [1](bug-01-replies-lost-to-a-stall.md) and [69](bug-69-replies-lost-while-gateways-are-down.md)). |
-| W1, W3 | Overloaded gateways lost replies, and did not recover. | That is [bug 33](bug-33-overload.md). |
-| W3 | A position with a live majority could stall until every replica was back. | That is [bug 65](bug-65-two-of-three.md). |
+| W1, W3 | Overloaded gateways lost replies, and did not recover. | That is [bug 33](bug-33-overload.md), which is open in part. |
+| W3 | A position with a live majority could stall until every replica was back. | That is [bug 65](bug-65-two-of-three.md), which is open. |
 | W4 | Two old disks committed a round without an accepted onion. | The round aborts ([bug 9](bug-09-two-old-disks.md)). |
 | W5 | A TLS peer could make an upload look 0.2 s early. | The sentence described code that was already gone. A gateway goes by the kernel's time of the last data. |
 | W6 | A stored page was never checked. | It is checked whenever it is read, and about once an hour ([bug 7](bug-07-damaged-files.md)). |
@@ -27,6 +27,7 @@ The promises are therefore about *accepted* onions, and the sender of any other 
 
 **A lost machine costs the round unless about 5 s are to spare (W2), and slow disks abort rounds.** A dead machine looks like a slow one until a timeout has passed, and its work must then be done again. A record that is not yet synced must not be acted on.
 If that does not fit before the cutoff, the round can only abort, and everyone is told so. The operators choose the period, and so the time to spare.
+Some margin is unavoidable, but the figure of 5 s follows from our own timeouts, and shorter ones would suspect healthy machines more often.
 
 **Most rounds miss the latency target of 3 s (W3).** That target is our own, and no promise. The README lists it among the known limits.
 
@@ -44,6 +45,7 @@ For the same reason a client that shares its prefix with an attacker, and has a 
 
 **With most gateways down, honest clients are refused as *full* (W8), and a flooded round can have `max_uploads` onions, which is about three times the capacity.** A gateway cannot tell dead gateways from ones that it cannot reach, which go on admitting.
 So the quotas must add up without any agreement, and each can be raised only by raising that sum. The noise does not depend on the number of onions.
+This is no proof that a fix is impossible. Position 1's ledger could allot the quotas anew for each round, which would be a new protocol, and we have not tried it. The README lists it among the known limits.
 
 **A backup from before the latest renewal of keys cannot continue a conversation (W10).** It holds exactly what a thief who copied the store then would hold, and the renewal is promised to shut that thief out.
 
