@@ -10,4 +10,4 @@
 
 **Test.** `e2e.TestANodeThatCannotDoItsWorkIsNotReady`.
 
-**Cost.** A gateway is also not ready while both workers of a new page are down. `status` still cannot see a gateway's trouble, which is [bug 109](bug-109-status-misses-a-gateways-trouble.md).
+**Cost.** A gateway is also not ready while both workers of a new page are down. `status` could still not see a gateway's trouble, which was [bug 109](bug-109-status-misses-a-gateways-trouble.md).

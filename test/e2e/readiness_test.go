@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -71,11 +70,8 @@ func TestANodeThatCannotDoItsWorkIsNotReady(t *testing.T) {
 }
 
 // Promise: status tells the truth. It sees of a gateway only what a client that never uploads would see.
-func TestBugStatusNamesAGatewayThatReachesNoWorker(t *testing.T) {
+func TestStatusNamesAGatewayThatReachesNoWorker(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "status does not name the gateway") {
-		return
-	}
 	b, gateway := startReady(t)
 	b.cutOffFromWorkers(gateway)
 	out, _ := server(t, b.Operators[0].Dir, "status --once")

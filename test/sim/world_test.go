@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/replica"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
@@ -82,6 +83,8 @@ type node struct {
 	losesNextWrite bool
 	// onWrite, if set, crashes the node in the middle of its next durable write.
 	onWrite func()
+	// recorder, if set, is given to the node's next process, if it is a worker.
+	recorder *health.Recorder
 }
 
 // A process is one incarnation of a node. Once its context has ended, nothing that it
@@ -229,7 +232,7 @@ func (w *world) start(n *node) {
 		w.running.Go(func() { r.Run(p.ctx) })
 	case netconf.Worker:
 		k := worker.New(worker.Config{
-			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp,
+			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp, Recorder: n.recorder,
 			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64(), BoardRoom: w.workerRoom}.Open,
 		})
 		p.handler = k

@@ -1,9 +1,11 @@
 package survey
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"time"
@@ -18,6 +20,7 @@ import (
 const (
 	retransmitAfter = 300 * time.Millisecond
 	answerWait      = 4 * time.Second // after the handshake
+	fetchWait       = time.Second
 )
 
 // A Gateway is what a gateway has shown after a successful handshake.
@@ -26,6 +29,8 @@ type Gateway struct {
 	Keys      bool      // it announced the open round
 	Ticket    bool      // it issued a ticket
 	Datagrams bool      // it answered a datagram with that ticket
+	CutOff    bool      // that answer said that it cannot reach its position
+	NoBoards  bool      // it said that it cannot store new boards
 }
 
 // report makes up the report that a gateway does not serve.
@@ -39,6 +44,10 @@ func (g Gateway) report() health.Report {
 		r.Waiting = "a key for tickets"
 	case !g.Datagrams:
 		r.Waiting = "datagrams: it answers by TLS, but not by UDP"
+	case g.CutOff:
+		r.Waiting = "an answer from a worker"
+	case g.NoBoards:
+		r.Waiting = "a data folder that takes writes"
 	}
 	return r
 }
@@ -75,17 +84,38 @@ func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway,
 
 	if r.Ticket {
 		poll := wire.Append(nil, wire.Poll{Round: open})
-		r.Datagrams = answersDatagram(ctx, conn.RemoteAddr().String(), id.Index, &given, poll)
+		var frames []byte
+		frames, r.Datagrams = askByDatagram(ctx, conn.RemoteAddr().String(), id.Index, &given, poll)
+		r.CutOff = saysCutOff(bytes.NewReader(frames))
+	}
+	if r.Ticket && r.Keys {
+		// A board that is far in the future is answered at once. A gateway that is merely slow gets no blame.
+		conn.SetDeadline(time.Now().Add(fetchWait))
+		conn.Write(wire.Append(nil, wire.Fetch{Round: open + netconf.Retention}))
+		r.NoBoards = saysCutOff(conn)
 	}
 	return r, nil
 }
 
-// answersDatagram uses a connected socket. Like a NAT, that drops an answer which comes
+// saysCutOff reads frames as far as the first Waiting or Refused.
+func saysCutOff(frames io.Reader) bool {
+	for {
+		f, err := wire.Read(frames)
+		if waiting, ok := f.(wire.Waiting); ok {
+			return waiting.State == wire.CutOff
+		}
+		if _, refused := f.(wire.Refused); refused || err != nil {
+			return false
+		}
+	}
+}
+
+// askByDatagram uses a connected socket. Like a NAT, that drops an answer which comes
 // from another address of the gateway's machine.
-func answersDatagram(ctx context.Context, address string, gateway int, t *wire.Ticket, frame []byte) bool {
+func askByDatagram(ctx context.Context, address string, gateway int, t *wire.Ticket, frame []byte) (frames []byte, answered bool) {
 	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -101,9 +131,9 @@ func answersDatagram(ctx context.Context, address string, gateway int, t *wire.T
 			continue
 		}
 		if err != nil {
-			return false
+			return nil, false
 		}
-		_, err = ticket.OpenResponse(response[:n], &t.Key, gateway)
-		return err == nil
+		frames, err = ticket.OpenResponse(response[:n], &t.Key, gateway)
+		return frames, err == nil
 	}
 }

@@ -185,6 +185,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
+	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.overload.isBusy) })
 	g.tasks.Go(g.answerClaims)
 	for _, socket := range g.Sockets {
 		context.AfterFunc(ctx, func() { socket.Close() })
@@ -246,7 +247,19 @@ func (g *Gateway) recallCommits() {
 
 // watchPosition keeps the state that Waiting frames report up to date.
 func (g *Gateway) watchPosition() {
-	for sleep.UntilTick(g.ctx, g.Net.GatewaySyncInterval()) {
+	for warned := false; sleep.UntilTick(g.ctx, g.Net.GatewaySyncInterval()); {
 		g.state.Store(uint32(g.Relay.State(g.ctx)))
+
+		cutOff := g.Relay.CutOffFromWorkers()
+		if cutOff && !warned {
+			g.Log.Warn("this gateway reaches no worker, so it sends its clients to other gateways; check its firewall and its links")
+		}
+		warned = cutOff
 	}
+}
+
+// turnsAway reports whether clients are told that this gateway is cut off, even when it has a round's keys
+// and its intake record. Its uploads would not reach an intake log.
+func (g *Gateway) turnsAway() bool {
+	return g.Relay.CutOffFromWorkers() && wire.State(g.state.Load()) == wire.CutOff
 }

@@ -59,6 +59,8 @@ type mirror struct {
 	delivered uint64      // the latest round whose replies awaitQuiet has waited for
 	newest    uint64      // the latest committed round that a step has worked on
 	failing   atomic.Bool // copying that round's board, or the one before, keeps failing
+	// cannotStore is set from a write that fails until a board has been stored whole.
+	cannotStore atomic.Bool
 
 	mu sync.Mutex
 	// missing holds every closed round of the last day whose board is not whole here. Only the
@@ -294,6 +296,7 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	m.missing[round] = b
 	if _, whole := m.whole(round); whole {
 		delete(m.missing, round)
+		m.cannotStore.Store(false)
 	}
 	// Readers of older boards look again by themselves. A mirror that is catching up
 	// would otherwise wake every waiting reader hundreds of times a second.
@@ -303,6 +306,7 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	m.mu.Unlock()
 
 	if errors.Is(err, errStorage) && ctx.Err() == nil {
+		m.cannotStore.Store(true)
 		g.Log.Warn("readers must go to other gateways; check this one's disk", "err", err)
 		sleep.For(ctx, g.Net.Period/10) // the next board would fail too
 	}

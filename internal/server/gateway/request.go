@@ -135,6 +135,8 @@ func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
 		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
 	case !g.letsIn(req.requester.ticket.Serial, req.Round):
 		frames = wire.Append(frames, g.waiting(req.Round))
+	case g.turnsAway():
+		frames = wire.Append(frames, g.waiting(req.Round))
 	case g.announcement(req.Round) != nil:
 		frames = append(frames, g.announcement(req.Round)...)
 	default: // "busy" would stop the client from asking again

@@ -9,14 +9,20 @@ type dropCounter interface{ Dropped() uint64 }
 
 func (g *Gateway) report(r *health.Report) {
 	_, r.Majority = g.Relay.Contact()
-	if r.Majority && g.announcement(r.Open) == nil {
+	switch {
+	case !r.Majority:
+	case g.announcement(r.Open) == nil:
 		r.Waiting = "the open round's keys"
-	} else if r.Majority && g.keys.sealing.Load() == nil {
+	case g.keys.sealing.Load() == nil:
 		r.Waiting = "a key for tickets"
-	} else if r.Majority && r.Open <= r.First {
+	case !g.Relay.HeardWorker() || g.Relay.CutOffFromWorkers():
+		r.Waiting = "an answer from a worker"
+	case g.mirror != nil && g.mirror.cannotStore.Load():
+		r.Waiting = "a data folder that takes writes"
+	case r.Open <= r.First:
 		// Its clients are still finding other gateways, and must not be moved twice in a round.
 		r.Waiting = "a round that opened after its start"
-	} else if r.Majority && g.mirror != nil && g.mirror.failing.Load() {
+	case g.mirror != nil && g.mirror.failing.Load():
 		r.Waiting = "the newest board; check its links to the workers, and its disk"
 	}
 

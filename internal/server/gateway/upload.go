@@ -56,7 +56,7 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 		return answer{waiting: true} // a refusal as closed would make a TLS client hang up
 	case r.admission.admitNow(req.established):
 		r.enqueue(r.writableTable().add(&latest), req.Onion)
-		return answer{waiting: !g.Relay.IsOpen(r.number)}
+		return answer{waiting: !g.Relay.IsOpen(r.number) || g.turnsAway()}
 	case r.admission.drawn:
 		g.refusedFull.Add(1)
 		return answer{refusal: wire.Full}
@@ -86,7 +86,7 @@ func (r *round) answerRepeat(latest *row) (a answer, repeated bool) {
 		return answer{}, false
 	default:
 		a.accepted = c.progress == accepted
-		a.waiting = c.progress == held || !r.gateway.Relay.IsOpen(r.number)
+		a.waiting = c.progress == held || !r.gateway.Relay.IsOpen(r.number) || r.gateway.turnsAway()
 	}
 	r.table.addIfRoom(latest, other)
 	return a, true

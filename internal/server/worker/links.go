@@ -91,6 +91,16 @@ func (l *link) whenCutOff() <-chan struct{} {
 	return l.cutOff
 }
 
+// isCutOff reports whether this worker is cut off from any position.
+func (w *Worker) isCutOff() bool {
+	for _, l := range w.links {
+		if isClosed(l.whenCutOff()) {
+			return true
+		}
+	}
+	return false
+}
+
 func isClosed(c <-chan struct{}) bool {
 	select {
 	case <-c:

@@ -46,6 +46,10 @@ func (w *Worker) report(report *health.Report) {
 	switch {
 	case !inRound:
 		report.Waiting = "the open round's keys, in its own format and edition"
+	case w.impaired.Load():
+		report.Waiting = "its links to its own position"
+	case w.isCutOff():
+		report.Waiting = "its link to another position"
 	case !w.CaughtUp():
 		report.Waiting = "its copies of replies and boards"
 	case !w.startedInTime(report.Open):

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,9 @@ type Relay struct {
 
 	started  time.Time
 	accepted acceptedLengths
+
+	heardWorker       atomic.Bool // see workers.go
+	cutOffFromWorkers atomic.Bool
 
 	mu sync.Mutex
 	// intakes holds two rounds, because the next round's intake is logged while this one is open.
@@ -234,6 +238,9 @@ func (r *Relay) State(ctx context.Context) wire.State {
 	heard, healthy := r.Contact()
 	if healthy && r.client.CutOffFor() > 0 {
 		return wire.CutOff // the ledger runs, but this gateway hears too few replicas to believe them
+	}
+	if healthy && r.CutOffFromWorkers() {
+		return wire.CutOff
 	}
 	if healthy {
 		return wire.Slow
