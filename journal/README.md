@@ -272,6 +272,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 102 | [A message that a restored partner had read was called certainly cancelled](bug-102-cancelled-after-the-partners-restore.md) | fixed |
 | 103 | [A tip that could not move was shown as being posted](bug-103-stuck-tip-shown-as-sending.md) | fixed |
 | 104 | [Expired certificates cost a line its results, and a right clock is called wrong](bug-104-expired-certificates.md) | **open in part** |
+| 105 | [Draining a removed worker's successor took its copies away](bug-105-drained-successor.md) | fixed |
 | 106 | [A worker that had failed the tests of its links reported that it was ready](bug-106-ready-with-broken-links.md) | fixed |
 | 107 | [The recovery from a theft never ended if most replicas were newer than the backup](bug-107-recovery-with-replicas-enrolled-again.md) | fixed |
 | 108 | [A node that could not do its work reported that it was ready](bug-108-ready-without-disk-or-workers.md) | fixed |

@@ -160,7 +160,7 @@ func Workers(indexes ...int) []netconf.ID {
 // the two that the outcome names, but another takes the place of each that a later edition has removed.
 // A worker that the round's own edition does not list is kept, because that means n is out of date.
 //
-// Successors come in an order that depends only on the round. So one that has fetched its copies stays a
+// Successors come in an order that later editions only extend. So one that has fetched its copies stays a
 // holder until it is removed itself.
 func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
 	served := n.At(round).Serving(1, netconf.Worker)
@@ -174,7 +174,11 @@ func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.I
 	}
 
 	first := round % uint64(len(served))
-	for _, id := range slices.Concat(served[first:], served[:first], n.Newest().Serving(1, netconf.Worker)) {
+	candidates := slices.Concat(served[first:], served[:first])
+	for _, later := range n.Since(round)[1:] {
+		candidates = append(candidates, later.Serving(1, netconf.Worker)...)
+	}
+	for _, id := range candidates {
 		if len(holders) < len(replyReplicas) && isListed(id) && !slices.Contains(holders, id) {
 			holders = append(holders, id)
 		}

@@ -1,0 +1,56 @@
+package record_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+)
+
+// A round's three workers are replaced one by one, so its copies pass to workers that were added later.
+// To drain those moves no copy. If it did, the two new holders would have nobody to fetch from.
+func TestASuccessorStaysAHolderUntilItIsRemoved(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		worker := func(k int) netconf.Node { return netconf.Node{Address: fmt.Sprint("worker.example.org:", 1+k)} }
+		n, founders := nt.Found(func(d *netconf.Configuration) {
+			d.Genesis = time.Now()
+			d.Period = 30 * time.Second
+			d.Positions[0].Workers = []netconf.Node{worker(0), worker(1), worker(2)}
+		})
+		change := func(edit func(*netconf.Position)) {
+			from := n.RoundAt(time.Now()) + netconf.Notice
+			d := n.Newest().Next(from, time.Now())
+			edit(&d.Positions[0])
+			for _, a := range founders.Authorities {
+				d.Signatures = append(d.Signatures, a.Sign(d))
+			}
+			nt.Must(n.Adopt(nt.Must(d.Marshal())))
+			time.Sleep(time.Until(n.Deadline(from + 1)))
+		}
+
+		for k := range 3 {
+			change(func(p *netconf.Position) {
+				p.Workers[k] = netconf.Node{}
+				p.Workers = append(p.Workers, worker(3+k))
+			})
+		}
+		before := record.Holders(n, 1, [2]int{0, 1})
+		if want := record.Workers(3, 4); !slices.Equal(before, want) {
+			t.Errorf("the holders are %v, want %v", before, want)
+		}
+
+		change(func(p *netconf.Position) {
+			p.Workers[3].Drained = true
+			p.Workers[4].Drained = true
+			p.Workers = append(p.Workers, worker(6), worker(7))
+		})
+		if after := record.Holders(n, 1, [2]int{0, 1}); !slices.Equal(after, before) {
+			t.Errorf("the holders were %v, and are %v once those are drained", before, after)
+		}
+	})
+}
