@@ -1,12 +1,29 @@
-# Bug 82: replies expire while both of their workers are down
+# Bug 82: replies expired while both of their workers were down
 
 **Found by** a tester of the core on real processes, and separately by the independent audit of the promises in the simulator, at commit fa9b3e6.
 
-**This bug is open.**
+**How it showed.** A round committed while some clients lacked their outcome. The two workers that stored their replies were then down for 24 later commits, which is 12 minutes, and came back with their disks intact.
+The clients never stopped asking, and were told *expired*. With 300 audit lines that was 71 and 85 accepted onions in two runs, and none when the outage lasted 15 periods. The messenger sent the message again, but a program that uses `client` directly lost it.
 
-**How it shows.** A round commits while some clients lack their outcome. The two workers that store their replies are then down for 24 later commits, which is 12 minutes, and come back with their disks intact.
-The clients never stop asking, and are told *expired*. With 300 audit lines that was 71 and 85 accepted onions in two runs, and none when the outage lasted 15 periods. The messenger sends the message again, but a program that uses `client` directly loses it.
+**Cause.** Replies lapsed by later commits with onions ([bug 1](bug-01-replies-lost-to-a-stall.md), [bug 69](bug-69-replies-lost-while-gateways-are-down.md)), whether or not anyone could fetch them meanwhile. A line also gave up by itself after 26 later rounds that took its onions.
 
-**Cause.** Replies lapse by later commits with onions ([bug 1](bug-01-replies-lost-to-a-stall.md), [bug 69](bug-69-replies-lost-while-gateways-are-down.md)), whether or not anyone could fetch them meanwhile. A line also gives up by itself after 25 later rounds that took its onions.
+**Fix in the servers.** A commit does not count for a round while one of that round's tables waits for a worker.
 
-**Test.** `sim.TestBugAReplyOutlastsAnOutageOfBothItsWorkers` is expected to fail.
+- In each round, a replica asks every worker which of the kept rounds it can serve (`/servable`). A table waits if neither of its two workers can serve it, and one of them is silent. That also covers one worker that is down while the other has lost its disk.
+  If both answer without it, as their replacements or successors would, it is lost for good, and lapses as before.
+- The outcome record says how many commits have been skipped for which earlier rounds (`record.Pause`, `replica/pauses.go`). The list of commits carries the pauses of its last commit, so gateways, workers and the repair loop agree on them, even after a restart.
+- The question is asked a period before the commit, which never waits for the answers. No claim causes it. Rounds that commit during the outage are stored on other workers, and lapse as usual.
+
+The tests are `sim.TestAReplyOutlastsAnOutageOfBothItsWorkers`, `sim.TestAReplyOutlastsAnOutageOfItsOnlyCopy` and `sim.TestAReplyIsNotKeptForGoodForWorkersThatNeverReturn`, which all fail without the fix.
+`sim.TestOtherFailuresOfWorkersDelayNoExpiry` and `record.TestPausesAreExactAndBounded` check that nothing else is kept.
+
+**Cost.** Up to 48 more rounds' tables can be on the workers' disks, which makes 47 GB in place of 16 at full capacity, and `doctor` allows for that. A client whose reply is on workers that never return is told *expired* after a day, and not after 12 minutes, unless they are replaced or removed.
+Each replica makes one more small call to each worker in a round. The outcome record and the answer of `/commits` each have a new optional field.
+
+**What remains.** A pause ends when the ledger forgets the round, after a day's worth of commits. At most 48 rounds have one, which is enough for two outages at once. Disks are finite, so [some such limits must exist](limits.md#still-true-and-why-no-fix-is-possible).
+It is the replicas that judge whether a worker is down. If they can reach a table's workers while no gateway can, commits count as before. They also do for the rounds from before a ledger was replaced, since looking those up could hold up a commit.
+
+**Rejected.** A third copy only changes the number of machines that must fail. Not counting a commit for any round while some worker is down would keep every later round's tables.
+Having the ledger spare a paused round's record would lift the limit of a day, but the ledger would then keep every later commit too.
+
+**Still open.** A line gives up by itself after 26 later rounds that took its onions.

@@ -20,7 +20,7 @@ and the history showed several promises that had been narrowed after a test fail
 ## Still true, and why no fix is possible
 
 **A reply expires once 24 later rounds have committed (W1), and an abort is forgotten a day after its stall (W7).** A server cannot know whether a client will ever come back, and its disk is finite, so some limit must exist.
-A client meets it if it stays away for that long, or if both workers that store its reply do, which is [bug 82](bug-82-replies-lost-while-both-workers-are-down.md). It is told *expired*, which claims nothing about the round, and the messenger sends the message again.
+A client meets it if it stays away for that long. Commits do not count while both workers that store its reply are down, but that too has limits: a day, and 48 rounds at once ([bug 82](bug-82-replies-lost-while-both-workers-are-down.md)). The client is told *expired*, which claims nothing about the round, and the messenger sends the message again.
 
 **A punctual upload can be *not included* (W2).** Any link can lose an upload, so no protocol can promise that one which was sent is in the round. An intake log that fails, keys that come late and a gateway that sheds a client are such losses.
 The promises are therefore about *accepted* onions, and the sender of any other is told the truth. To abort the round instead would let one client with a bad link stop everybody's.

@@ -7,35 +7,131 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/entry"
 )
 
-// Round 1 commits while the gateways restart. The two workers that store the client's reply then stop, with their
-// disks intact, while the others carry on. The client never stops asking, and must get its reply once they are back.
-func TestBugAReplyOutlastsAnOutageOfBothItsWorkers(t *testing.T) {
+// afterUnfetchedCommit runs a case in which round 1 has committed while the gateways restart, so that a client
+// which never stops asking lacks its reply. fail is done to the reply's two workers before the gateways are back.
+func afterUnfetchedCommit(t *testing.T, commitsKept int, fail func(w *world, keepers [2]*node), then func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender)) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	if knownbug.Fails(t, "told expired, want replied") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 3, 3}, shards: [3]int{2, 2, 2}})
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 3, 3}, shards: [3]int{2, 2, 2}, commitsKept: commitsKept})
 		defer w.finish(t, cancel)
 		client := w.sendOne(ctx, 1, true)
 		w.position1(netconf.Gateway, w.stop)
 
 		time.Sleep(time.Until(w.net.Deadline(1).Add(period / 2)))
 		_, keepers := serversKeepers(w, client.id)
-		w.change(func() { w.stop(keepers[0]); w.stop(keepers[1]) })
+		w.change(func() { fail(w, keepers) })
 		w.position1(netconf.Gateway, w.start)
 		time.Sleep(period)
+		then(ctx, t, w, keepers, client)
+	})
+}
 
+func stopBoth(w *world, keepers [2]*node) {
+	w.stop(keepers[0])
+	w.stop(keepers[1])
+}
+
+func (w *world) wantNoTables(t *testing.T, prefix string) {
+	t.Helper()
+	w.do(func() {
+		if got := w.filesOf(netconf.Worker, entry.RepliesFile+prefix); len(got) != 0 {
+			t.Errorf("%v were not deleted", got)
+		}
+	})
+}
+
+// The two workers stop, with their disks intact, while the others carry on. The client must get its reply
+// once they are back. The reply must then be kept for the usual number of commits, and no longer.
+func TestAReplyOutlastsAnOutageOfBothItsWorkers(t *testing.T) {
+	afterUnfetchedCommit(t, 0, stopBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
 		w.commitOnions(ctx, 26)
 		w.change(func() { w.start(keepers[0]); w.start(keepers[1]) })
 		time.Sleep(4 * period)
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+
+		w.commitOnions(ctx, netconf.Retention-1)
+		time.Sleep(period)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		w.commitOnions(ctx, 1)
+		time.Sleep(period)
+		wantStatus(t, "at the expiry", w.claimAnew(1, client.id), wire.Expired)
+		w.commitOnions(ctx, 2)
+		time.Sleep(period)
+		w.wantNoTables(t, "-1-")
 	})
+}
+
+// One worker stops, and the other loses its disk. Every replica and gateway restarts during the outage.
+// Afterwards the client must get its reply, and the table its second copy. The outage must not
+// keep the tables of later rounds.
+func TestAReplyOutlastsAnOutageOfItsOnlyCopy(t *testing.T) {
+	fail := func(w *world, keepers [2]*node) {
+		stopBoth(w, keepers)
+		clear(keepers[1].files)
+		w.start(keepers[1])
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+		w.commitOnions(ctx, 28)
+		for _, role := range []netconf.Role{netconf.Replica, netconf.Gateway} {
+			w.position1(role, w.stop)
+			w.position1(role, w.start)
+		}
+		time.Sleep(4 * period)
+		w.commitOnions(ctx, 2)
+		w.wantNoTables(t, "-4-")
+
+		w.change(func() { w.start(keepers[0]) })
+		time.Sleep(4 * period)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+		w.do(func() {
+			if got := w.filesOf(netconf.Worker, entry.RepliesFile+"-1-"); len(got) != 4 {
+				t.Errorf("after the repair, the copies of two tables are %v", got)
+			}
+		})
+	})
+}
+
+// Workers that never return hold a round only until the ledger forgets it. That takes a day, so this
+// ledger keeps fewer commits.
+func TestAReplyIsNotKeptForGoodForWorkersThatNeverReturn(t *testing.T) {
+	afterUnfetchedCommit(t, 32, stopBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+		w.commitOnions(ctx, 28)
+		wantStatus(t, "while the ledger has the round", client.told(), 0)
+		w.commitOnions(ctx, 6)
+		time.Sleep(2 * period)
+		wantStatus(t, "afterwards", client.told(), wire.Expired)
+
+		w.change(func() { w.start(keepers[0]); w.start(keepers[1]) })
+		time.Sleep(2 * period)
+		w.wantNoTables(t, "-1-")
+	})
+}
+
+// No reply is kept for longer when one of its workers can serve it, or when both are back without it.
+func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
+	for name, fail := range map[string]func(*world, [2]*node){
+		"one is down": func(w *world, keepers [2]*node) { w.stop(keepers[0]) },
+		"both lost their disks": func(w *world, keepers [2]*node) {
+			for _, n := range keepers {
+				w.stop(n)
+				clear(n.files)
+				w.start(n)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+				w.commitOnions(ctx, netconf.Retention)
+				time.Sleep(period)
+				wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
+			})
+		})
+	}
 }

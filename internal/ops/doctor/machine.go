@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
@@ -90,7 +91,7 @@ func used(folder fs.FS) (bytes int64) {
 }
 
 // spaceNeeded estimates a node's data with the network full. A worker of position 1
-// has boards, and its share of two copies of the onions and of the kept replies.
+// has boards, and its share of two copies of the onions and of the most replies that can be kept.
 func spaceNeeded(n *config.Node) int64 {
 	switch {
 	case n.ID.Role == netconf.Replica:
@@ -99,7 +100,7 @@ func spaceNeeded(n *config.Node) int64 {
 		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
 	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
 		e := n.Net.Current()
-		each := int64(2*onion.Size + (netconf.Retention+2)*intake.RowSize)
+		each := int64(2*onion.Size + (netconf.Retention+2+record.MaxPauses)*intake.RowSize)
 		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
 	}
 	return minSpace

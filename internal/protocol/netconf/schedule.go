@@ -7,6 +7,7 @@ import (
 
 // Retention is how many later rounds must commit before a reply can no longer be claimed. Aborted
 // and empty rounds do not count, because clients may have been unable to claim anything in those.
+// Nor do rounds in which the reply's workers were down (record.Pause).
 const Retention = 24
 
 // BoardsKept is how long after its deadline a round's board can be read.

@@ -3,6 +3,8 @@ package record
 import (
 	"slices"
 	"sort"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // Commits lists the rounds that committed, from the round From up to, but not including, the round
@@ -15,7 +17,19 @@ type Commits struct {
 	From, Below uint64
 	Rounds      []uint64 // in order
 	Empty       []uint64 `json:",omitempty"` // those of Rounds that had no onion
+	Pauses      []Pause  `json:",omitempty"` // from the outcome record of the last of Rounds
 }
+
+// A Pause says that some later commits do not count towards the lapse of a round's replies, because
+// the workers that store some of them were down. It ends at the latest when the ledger forgets the round.
+type Pause struct {
+	Round   uint64
+	Skipped uint32 // how many commits with onions
+}
+
+// MaxPauses is the most rounds that have a Pause, and so bounds the extra reply tables on the workers'
+// disks. One outage can affect all the netconf.Retention rounds that are kept, and this allows for two.
+const MaxPauses = 2 * netconf.Retention
 
 // Covers reports whether the list has its final answer for a round. Rounds count from 1, so even
 // an empty list covers round 0.
@@ -43,9 +57,47 @@ func (c Commits) UsedAfter(round uint64) int {
 }
 
 // AmongLatest reports whether a round committed with onions, and fewer than n later rounds are known to have.
+// Those that the round's Pause skips do not count.
 func (c Commits) AmongLatest(round uint64, n int) bool {
 	_, committed := slices.BinarySearch(c.Rounds, round)
-	return committed && !c.IsEmpty(round) && c.UsedAfter(round) < n
+	return committed && !c.IsEmpty(round) && int64(c.UsedAfter(round)-n) < int64(c.skipped(round))
+}
+
+func (c Commits) skipped(round uint64) uint32 {
+	for _, p := range c.Pauses {
+		if p.Round == round {
+			return p.Skipped
+		}
+	}
+	return 0
+}
+
+// NextPauses returns the pauses for the outcome record of the next commit. That commit is skipped for
+// each round that is among the latest n and for which skips returns true. If there are too many,
+// the rounds that already have a pause come first, and then the oldest.
+func (c Commits) NextPauses(n int, skips func(round uint64) bool) (pauses []Pause) {
+	// Workers keep a table for one more commit, so its pause must last that long.
+	kept := slices.DeleteFunc(slices.Clone(c.Since(c.FirstOfLatest(n+1))), func(round uint64) bool { return !c.AmongLatest(round, n+1) })
+	room := MaxPauses
+	for _, round := range kept {
+		if c.skipped(round) > 0 {
+			room--
+		}
+	}
+
+	for _, round := range kept {
+		p := Pause{round, c.skipped(round)}
+		if (p.Skipped > 0 || room > 0) && c.AmongLatest(round, n) && skips(round) {
+			if p.Skipped == 0 {
+				room--
+			}
+			p.Skipped++
+		}
+		if p.Skipped > 0 && len(pauses) < MaxPauses {
+			pauses = append(pauses, p)
+		}
+	}
+	return pauses
 }
 
 // FirstOfLatest returns a round before which AmongLatest is false, and will stay so.
@@ -53,7 +105,13 @@ func (c Commits) FirstOfLatest(n int) uint64 {
 	if len(c.Rounds) == 0 {
 		return c.Next()
 	}
-	return c.Rounds[sort.Search(len(c.Rounds)-1, func(k int) bool { return c.UsedAfter(c.Rounds[k]) < n })]
+	first := c.Rounds[sort.Search(len(c.Rounds)-1, func(k int) bool { return c.UsedAfter(c.Rounds[k]) < n })]
+	for _, p := range c.Pauses {
+		if c.AmongLatest(p.Round, n) {
+			first = min(first, p.Round)
+		}
+	}
+	return first
 }
 
 // Since returns the commits in the given round and later ones.
@@ -69,9 +127,10 @@ func before(rounds []uint64, round uint64) []uint64 {
 	return rounds[:k]
 }
 
-// Before returns the list without what it says about the given round and later ones.
+// Before returns the list without what it says about the given round and later ones. It keeps the
+// pauses, which can only make replies last longer.
 func (c Commits) Before(round uint64) Commits {
-	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: before(c.Rounds, round), Empty: before(c.Empty, round)}
+	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: before(c.Rounds, round), Empty: before(c.Empty, round), Pauses: c.Pauses}
 }
 
 // Forget returns the list without the commits before the round from. It spares those that had
@@ -106,10 +165,15 @@ func (c Commits) Apply(update Commits) Commits {
 	if from < c.From { // the replica lags
 		from, spared = c.From, c.Spared()
 	}
+	pauses := c.Pauses
+	if len(update.Since(c.Next())) > 0 {
+		pauses = update.Pauses[:min(len(update.Pauses), MaxPauses)]
+	}
 	return Commits{
 		From:   from,
 		Below:  update.Below,
 		Rounds: slices.Concat(spared, c.Since(from), update.Since(from)),
 		Empty:  slices.Concat(since(c.Empty, from), since(update.Empty, from)),
+		Pauses: pauses,
 	}
 }

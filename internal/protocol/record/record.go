@@ -106,6 +106,8 @@ type Ended struct {
 	PageDigests PageDigests `json:",omitempty"`
 	// PageBoxes holds the number of boxes in each page of the board.
 	PageBoxes []int `json:",omitempty"`
+	// Pauses names the earlier rounds whose replies are kept for longer, as of this commit.
+	Pauses []Pause `json:",omitempty"`
 }
 
 // DescribesBoard reports whether the record gives each page's digest and size. An earlier

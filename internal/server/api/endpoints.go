@@ -62,6 +62,7 @@ const MaxFiller = 16 << 20
 // Served by position 1's workers, in package entry: replies and boards on their way out.
 var (
 	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, board.EntrySize, replicas)
+	Servable = define[None]("/servable", 0, 4<<10, replicas)
 	Table    = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
 	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
 	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)

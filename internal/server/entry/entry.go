@@ -83,6 +83,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Onions.Serve(w.Mux, s.serveOnions)
 
 	api.Keep.Serve(w.Mux, worker.Timed(w, health.Replied, s.serveKeep))
+	api.Servable.Serve(w.Mux, s.serveServable)
 	api.Table.Serve(w.Mux, s.serveTable)
 	api.Lookup.Serve(w.Mux, s.serveLookup)
 	api.Prefetch.Serve(w.Mux, s.servePrefetch)

@@ -1,13 +1,17 @@
 package entry
 
 import (
+	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // rechecks holds the committed rounds that have been repaired, and hands them back to the repair loop
@@ -73,6 +77,23 @@ func (s *store) dueAsSuccessor() (due []repair) {
 		}
 	}
 	return due
+}
+
+// serveServable lists the rounds whose replies are still kept, and for which this worker has no repair
+// to make. The replicas keep a round's replies for longer if neither of a table's workers lists it.
+func (s *store) serveServable(context.Context, rpc.Request, api.None) ([]byte, error) {
+	list := s.commits.Load()
+	c := &s.rechecks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+
+	rounds := []uint64{}
+	for _, round := range list.Since(list.FirstOfLatest(netconf.Retention)) {
+		if r := c.rounds[round]; r != nil && !r.due && list.AmongLatest(round, netconf.Retention) {
+			rounds = append(rounds, round)
+		}
+	}
+	return json.Marshal(rounds)
 }
 
 // dueAgain takes out the rounds whose files should be read now.

@@ -9,8 +9,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Replies are kept until netconf.Retention later rounds have committed with onions in them. A claim for
-// an older round is answered from the gateway's copy of the ledger's list of commits (record.Commits):
+// Replies are kept until netconf.Retention later rounds have committed with onions in them, not counting
+// those in which their workers were down (record.Pause). A claim for an older round is answered from
+// the gateway's copy of the ledger's list of commits (record.Commits):
 // "aborted" if the round never committed, and "expired" if it did or may have. An empty round needs no
 // replies, so the list answers for that sooner. Such a claim causes no call to any server, so invented
 // ones cost only a search in memory. During a stall the list stops growing, and the client is told to

@@ -54,13 +54,14 @@ func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 }
 
 // Commits blocks until this replica knows the final outcome of the round next, and returns
-// the update for a list that ends there.
+// the update for a list that ends there. With next 0 it returns this ledger's own commits, without
+// those of an earlier ledger, and so waits for no other replica.
 func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
 	var spareEarlier bool
 	err = l.await(ctx, func() bool {
 		all := l.allCommits()
 		update = all.Update(next)
-		spareEarlier = l.inherits() && all.UsedAfter(0) <= netconf.Retention
+		spareEarlier = next > 0 && l.inherits() && all.UsedAfter(0) <= netconf.Retention
 		return update.Covers(next)
 	})
 	if err == nil && spareEarlier { // an earlier ledger's replies can still be claimed

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,4 +87,22 @@ func TestACommitThatIsOnlyInTheLogsOutlastsAReplacement(t *testing.T) {
 	c.start(c.all...)
 	check(t, c.node(0).Close(c.within(patience), 52, 100))
 	c.wantOutcomes(51, map[uint64]string{3: committed})
+}
+
+// A replica lists the ledger's own commits before it commits a round, so a dead replica must not hold that up.
+func TestALedgersOwnCommitsWaitForNoReplica(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(2, 3)
+	c.stop(c.all...)
+	c.init(50, 0, 1)
+	c.start(c.all...)
+	c.commit(0, 50)
+	c.stop(2)
+
+	list, err := c.node(0).Commits(c.within(patience), 0)
+	if err != nil || !slices.Equal(list.Rounds, []uint64{50}) {
+		t.Errorf("the list is %+v, and the error %v", list, err)
+	}
 }

@@ -44,7 +44,8 @@ type Ledger interface {
 	// Close makes the rounds under below read-only. Those that have no outcome record have then
 	// aborted, and Wait says so. It keeps the records of the last keep commits, which Forget leaves.
 	Close(ctx context.Context, below uint64, keep int) error
-	// Commits waits until the round next has ended, and returns record.Commits.Update for it.
+	// Commits waits until the round next has ended, and returns record.Commits.Update for it. With next 0
+	// it lists only the commits since the ledger was last replaced, and waits for no other replica.
 	Commits(ctx context.Context, next uint64) (record.Commits, error)
 	Forget(ctx context.Context, below uint64) error
 	Healthy() bool
@@ -207,6 +208,10 @@ func serveRecord[T any](r *Replica, kind record.Kind[T]) {
 func (r *Replica) serveCommits(ctx context.Context, _ rpc.Request, next uint64) ([]byte, error) {
 	update, err := r.Ledger.Commits(ctx, next)
 	if err != nil {
+		return nil, err
+	}
+	update = r.withPauses(ctx, update)
+	if err := ctx.Err(); err != nil { // the pauses may be missing
 		return nil, err
 	}
 	return json.Marshal(update)

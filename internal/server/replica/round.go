@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,6 +82,10 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
+	var workers atomic.Pointer[servable]
+	workers.Store(new(servable)) // the commit does not wait, so until then every worker counts as silent
+	wg.Go(func() { workers.Store(new(r.askServable(ctx))) })
+
 	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
 		return r.assign(ctx, int(plan.Offer.Shards))
 	})
@@ -91,7 +96,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	// The freeze runs beside commit, and not before it, so that commit's requests for the
 	// replies are already waiting in every position when the input is logged.
 	wg.Go(func() { r.closeIntake(ctx, assignment) })
-	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
+	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment, &workers) })
 	return err
 }
 
@@ -334,7 +339,7 @@ func (r round) freezeLog(ctx context.Context, i int, pair [2]record.IntakeReplic
 
 // commit waits until two workers have synced each shard's replies, and its page
 // of the board.
-func (r round) commit(ctx context.Context, assignment record.Assignment) (record.Ended, error) {
+func (r round) commit(ctx context.Context, assignment record.Assignment, workers *atomic.Pointer[servable]) (record.Ended, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
@@ -365,7 +370,8 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 		ended.PageDigests = append(ended.PageDigests, digest...)
 		ended.PageBoxes = append(ended.PageBoxes, boxes)
 	}
-	return ended, nil
+	ended.Pauses, err = r.pauses(ctx, *workers.Load(), ended.Empty)
+	return ended, err
 }
 
 func isEmpty(input mix.Input) bool {
