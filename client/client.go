@@ -79,7 +79,7 @@ const (
 	Idle          = exchange.Idle          // the round committed, and the line had no message in it
 	Aborted       = exchange.Aborted       // nobody got a reply
 	NotIncluded   = exchange.NotIncluded   // the round committed without our onion
-	Missed        = exchange.Missed        // no gateway took an onion in time
+	Missed        = exchange.Missed        // no gateway took an onion in time, or the line sent none (see Config.Resends)
 	Expired       = exchange.Expired       // the round did or may have committed, and no reply came in time; the partner may have the message
 	Garbled       = exchange.Garbled       // a server changed the reply; the partner may have the message
 	Posted        = exchange.Posted        // the round committed with our knock in it
@@ -123,6 +123,12 @@ type Config struct {
 	// traffic. It must return when one begins, or when ctx ends. The line then calls it before each
 	// Report, and a backlog need not wait for the line's pauses.
 	AwaitQuiet func(ctx context.Context)
+	// Resends says that the program sends again whatever its partner has not acknowledged. It matters only
+	// once 26 later rounds have overtaken one whose reply has not come, as when both servers that store it are
+	// down. With Resends, the line then reports that round as Expired, and carries on. Without it, the line
+	// loses no reply that the network still keeps: it waits for up to a day, and misses every round meanwhile.
+	// The gateways can find out which it does, so do not let it depend on the conversation.
+	Resends bool
 
 	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
 	// everything while datagrams are blocked.

@@ -113,6 +113,7 @@ type user struct {
 	compose   func(uint64) *Message
 	report    func(Result)
 	datagrams bool
+	resends   bool
 
 	mu      sync.Mutex
 	results []Result
@@ -158,6 +159,7 @@ func (u *user) run(round uint64, seconds time.Duration) error {
 			return socketTap{socket, u}, err
 		},
 		TLSOnly: !u.datagrams,
+		Resends: u.resends,
 		Rand:    fixedTiming{},
 	})
 	if err != nil {

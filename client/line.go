@@ -161,7 +161,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	if !l.sleepUntil(ctx, l.keysAt(round)) {
 		return ctx.Err()
 	}
-	l.giveUpOvertaken(l.keysAt(round))
+	sitsOut := l.handleOvertaken(round)
 	route := l.route(ctx, round)
 	if !l.sleepUntil(ctx, l.composeAt(round)) {
 		return ctx.Err()
@@ -169,6 +169,9 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 
 	if route != nil {
 		route = l.session.KnownRoute(round) // an edition may have replaced a signing key meanwhile
+	}
+	if sitsOut {
+		route = nil // it has still asked for the keys, which keeps its ticket and its edition fresh
 	}
 
 	l.holdFrom(l.composeAt(round))
@@ -287,25 +290,29 @@ func (l *Line) startDelivery(running context.Context, e entry, due time.Time, re
 	l.tasks.Go(func() {
 		defer giveUp()
 		l.deliver(running, waiting, e, due, resumed)
-
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		delete(l.giveUp, e.Round)
 	})
 }
 
-// giveUpOvertaken stops waiting for a round's outcome once more than maxOvertaken later rounds
-// may have committed with its onions. Results are reported in order, so a gateway that withheld one outcome
-// could otherwise hold back every later result for good.
-func (l *Line) giveUpOvertaken(due time.Time) {
+// handleOvertaken deals with the rounds that still lack an outcome although more than maxOvertaken later
+// ones may have committed with the line's onions. Results are reported in order, and the backlog has no
+// room for more of those. It reports whether the line must miss the coming round in order to go on waiting.
+//
+// The servers keep a reply while its workers are down, for as long as the ledger keeps its round. After that
+// the line gives up, or gateways that withheld one outcome could hold back every later result for good.
+func (l *Line) handleOvertaken(coming uint64) (sitsOut bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for round, giveUp := range l.giveUp {
-		if l.state.commitsAfter(round) > maxOvertaken {
-			l.holdFrom(due) // the result is reported next
+		switch {
+		case l.state.commitsAfter(round) <= maxOvertaken:
+		case l.cfg.Resends, coming > round+uint64(l.net.CommitsKept()):
+			l.holdFrom(l.keysAt(coming)) // the result is reported next
 			giveUp()
+		default:
+			sitsOut = true
 		}
 	}
+	return sitsOut
 }
 
 // startCompose calls Compose on its own goroutine, unless the previous call is still running, Report is
@@ -389,6 +396,11 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time, resumed bool) {
 	l.sleepUntil(waiting, due)
 	out, err := l.send(waiting, &e, due, resumed)
+
+	// Whether the line misses the next round must not depend on how long the reply takes to open.
+	l.mu.Lock()
+	delete(l.giveUp, e.Round)
+	l.mu.Unlock()
 
 	// Until the deadline, a run that follows a crash would send a refused onion again.
 	if err != nil && waiting.Err() == nil {

@@ -57,7 +57,8 @@ func testALineWaitsOutAStall(t *testing.T, datagrams bool) {
 	}
 }
 
-// A gateway that serves later rounds cannot hold their results back for good.
+// A gateway that serves later rounds cannot hold their results back for long, if the program resends.
+// TestAWithheldOutcomeExpiresAfterADay is for other programs.
 func TestAWithheldOutcomeExpires(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
@@ -68,6 +69,7 @@ func TestAWithheldOutcomeExpires(t *testing.T) {
 			return gw.Latency, false
 		}
 		u := newUser(t, w, nil)
+		u.resends = true
 		u.must(u.run(40, 5))
 		u.want(2, append([]Outcome{Expired}, slices.Repeat([]Outcome{Idle}, 38)...)...)
 	})

@@ -114,10 +114,10 @@ func offset(phase uint16, period time.Duration) time.Duration {
 	return period/2 + period*35/100*time.Duration(phase)>>16
 }
 
-// maxOvertaken is how many later onions a line builds before it gives up on a round's
+// maxOvertaken is how many later onions a line builds while it waits for a round's
 // outcome, not counting those that no committed round included. An onion needs keys that all three
 // positions have signed, so none is built while a position stalls. The number is below Backlog, and long
-// enough for a reply to be claimed for as long as it is kept.
+// enough for a reply to be claimed for as long as it is normally kept.
 const maxOvertaken = netconf.Retention + 1
 
 // commitsAfter counts the unreported rounds after the given one, except void ones.
@@ -152,9 +152,20 @@ func (s *state) mayTalk() bool {
 	return talked < maxTalked
 }
 
-// spare returns the index of the oldest entry that can be dropped with no loss of a message. It
+// spare returns the index of an entry that can be dropped with no loss of a message. It
 // leaves the pending rounds and those that overtake them, which decide what the line sends.
 func (s *state) spare() int {
+	// A round that the line missed in order to wait goes first. Compose was not even asked in it.
+	held := 0 // the first pending round, and those that overtake it
+	for i, e := range s.entries {
+		if e.Outcome == Missed && held > 1+maxOvertaken {
+			return i
+		}
+		if e.Outcome == pending || (held > 0 && !e.isVoid()) {
+			held++
+		}
+	}
+
 	overtakes := false
 	for i, e := range s.entries {
 		overtakes = overtakes || e.Outcome == pending

@@ -249,7 +249,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 79 | [`deaddrop-lab dev` kept a core busy, and its crowd did not start](bug-79-dev-spins-and-has-no-crowd.md) | fixed |
 | 80 | [A stolen gateway could spoil every copy of a page that came slowly](bug-80-slow-page-spoiled.md) | fixed |
 | 81 | [A send in one tab destroyed another tab's draft](bug-81-send-destroys-another-draft.md) | fixed |
-| 82 | [Replies expired while both of their workers were down](bug-82-replies-lost-while-both-workers-are-down.md) | **open in part** |
+| 82 | [Replies expired while both of their workers were down](bug-82-replies-lost-while-both-workers-are-down.md) | fixed |
 | 83 | [One press of Enter could send a message twice](bug-83-browser-repeats-a-send.md) | fixed |
 | 84 | [A journalist's page in a hidden tab marked a disappearing message as read](bug-84-hidden-tab-reads-a-message.md) | fixed |
 | 85 | [Two `inbox --new` that overlapped both printed a message](bug-85-overlapping-inboxes.md) | fixed |

@@ -17,7 +17,18 @@ The clients never stopped asking, and were told *expired*. With 300 audit lines 
 The tests are `sim.TestAReplyOutlastsAnOutageOfBothItsWorkers`, `sim.TestAReplyOutlastsAnOutageOfItsOnlyCopy` and `sim.TestAReplyIsNotKeptForGoodForWorkersThatNeverReturn`, which all fail without the fix.
 `sim.TestOtherFailuresOfWorkersDelayNoExpiry` and `record.TestPausesAreExactAndBounded` check that nothing else is kept.
 
-**Cost.** Up to 48 more rounds' tables can be on the workers' disks, which makes 47 GB in place of 16 at full capacity, and `doctor` allows for that. A client whose reply is on workers that never return is told *expired* after a day, and not after 12 minutes, unless they are replaced or removed.
+**Fix in the line.** Once 26 later rounds have overtaken one, the line no longer gives up. It misses the following rounds, so that its backlog gets no more messages, until the outcome comes or a day has passed (`client.handleOvertaken`).
+That depends only on which outcomes have come, and not on whether it talks. A program that repeats unacknowledged messages loses nothing by giving up. It sets `Config.Resends`, as the messenger does, and its line behaves as before.
+
+The tests are `client.TestALineWaitsForAReplyWhileItsWorkersAreDown`, which also compares the line's traffic with an idle one's, `client.TestAWithheldOutcomeExpiresAfterADay` and `messenger.TestAReplyThatNeverComesHoldsUpAConversationOnlyBriefly`.
+`client.TestAWithheldOutcomeExpires` demanded *expired* after 26 rounds of every line, which is this bug, since a line cannot tell withholding from an outage. It now demands that, with the same limits, of a line that has `Resends`.
+
+**On real processes,** with the plan that showed the bug and one seed, 33 accepted onions and 51 results of real lines were only told *expired* before the fix, and none after it.
+An outage of 72 periods lost no reply either, but showed a flaw in the first version: the missed rounds filled the backlog, and pushed out the result of an aborted round in which the line had talked. They now go first (`client.TestALineThatWaitsDropsOnlyTheRoundsThatItMissed`).
+In that run the gateways also answered Claims that were over 40 periods old. The protocol allows that, but the audit's client has forgotten those requests, and reports the answers as stray datagrams.
+
+**Cost.** A line without `Resends` that is owed a reply is out of service for the rest of the outage. Gateways that all withhold one outcome can stop it for a day in place of 13 minutes, as they can by taking none of its onions. They can also find out in that way whether a line has `Resends`.
+Up to 48 more rounds' tables can be on the workers' disks, which makes 47 GB in place of 16 at full capacity, and `doctor` allows for that. A client whose reply is on workers that never return is told *expired* after a day, and not after 12 minutes, unless they are replaced or removed.
 Each replica makes one more small call to each worker in a round. The outcome record and the answer of `/commits` each have a new optional field.
 
 **What remains.** A pause ends when the ledger forgets the round, after a day's worth of commits. At most 48 rounds have one, which is enough for two outages at once. Disks are finite, so [some such limits must exist](limits.md#still-true-and-why-no-fix-is-possible).
@@ -25,5 +36,5 @@ It is the replicas that judge whether a worker is down. If they can reach a tabl
 
 **Rejected.** A third copy only changes the number of machines that must fail. Not counting a commit for any round while some worker is down would keep every later round's tables.
 Having the ledger spare a paused round's record would lift the limit of a day, but the ledger would then keep every later commit too.
-
-**Still open.** A line gives up by itself after 26 later rounds that took its onions.
+Reporting a line's late reply out of order would break the promise that results come in order, and reporting it after *expired* would give a round two results. A larger backlog only changes the length of the outage.
+A gateway could say that a reply is still kept, but a line could not check that, and an honest gateway says *expired* as soon as it is not.

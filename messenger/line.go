@@ -190,7 +190,7 @@ func (l *line) config(ctx context.Context, r *run) client.Config {
 	}
 	return client.Config{
 		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.random,
-		Dial: r.dial, Listen: r.listen, AwaitQuiet: r.slots.Await,
+		Dial: r.dial, Listen: r.listen, AwaitQuiet: r.slots.Await, Resends: true,
 	}
 }
 
