@@ -11,3 +11,5 @@
 **Test.** `configsync.TestARunningNodeThatHasLostItsReplicasAsksAGateway`.
 
 **Cost.** While a position has no majority, each of its nodes makes one handshake with a gateway every 10 s.
+
+**A side effect.** With this fix, a revoked replica that still ran learnt from a gateway that it had been replaced, and exited, which failed `bench.TestChangeStolen`. A running replica now ignores a gateway's edition that replaces it, and waits as it did before.

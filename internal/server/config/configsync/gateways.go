@@ -75,7 +75,26 @@ func (f *Follower) askGateway(ctx context.Context, id netconf.ID) error {
 		if err != nil {
 			return err
 		}
+		if f.isReplacedIn(text) {
+			return nil
+		}
 		return f.apply(Update{Configuration: text})
 	}
 	return errors.New("the gateway's edition is too long")
+}
+
+// isReplacedIn reports whether an edition gives this running replica's place to another machine. The
+// edition is then of no use to it: it has been revoked, and would only exit instead of finding its peers.
+func (f *Follower) isReplacedIn(text []byte) bool {
+	self := f.node.ID
+	if self.Role != netconf.Replica || f.node.Stale() {
+		return false
+	}
+	later, err := netconf.Parse(text)
+	if err != nil {
+		return false
+	}
+	ours, _ := f.node.Net.Node(self)
+	theirs, _ := later.Node(self)
+	return ours.Ledger != theirs.Ledger
 }
