@@ -18,3 +18,5 @@ The format's version stays, because an older program reads only the start of tha
 **What failed.** Writing the vector in `Open`. Merely looking at a store then changed its files, and made a copy count as used.
 
 **What remains.** The vector holds 248 openings. If a copy has been opened more often than that since the two parted, only the earlier check applies.
+
+**The tester of this fix found** a false alarm. A file from before a store's first vector was refused, because that vector knew only the openings that had left a page. A first vector now says nothing about earlier versions (`store.TestAMirrorFromBeforeTheFirstAncestryIsNoFork`).

@@ -19,7 +19,7 @@ const maxAncestors = (pieceSize - 4 - 8) / 16
 // it is u64(forgotten), and then u64(opening) u64(version) for each. Older programs ignore it.
 type ancestry struct {
 	last      map[uint64]uint64
-	forgotten uint64 // no opening that has been left out wrote a later version
+	forgotten uint64 // it says nothing about the versions up to this one
 }
 
 // ancestry returns the newest ancestry in either mirror, and the stamp of its page. It is empty if there is none.
@@ -48,22 +48,25 @@ func (s scan) ancestry() (a ancestry, written stamp) {
 func (s scan) forked() bool {
 	a, written := s.ancestry()
 	return slices.ContainsFunc(slices.Concat(s[0], s[1]), func(p *page) bool {
-		if p == nil || p.opening == written.opening {
+		if p == nil || p.opening == written.opening || p.version <= a.forgotten {
 			return false
 		}
 		if last, known := a.last[p.opening]; known {
 			return p.version > last
 		}
-		return a.forgotten < p.version && p.version <= written.version
+		return p.version <= written.version
 	})
 }
 
 // nextAncestry encodes the ancestry of an opening that has found these pages.
 func (s scan) nextAncestry() []byte {
-	a, _ := s.ancestry()
+	a, written := s.ancestry()
 	for _, p := range slices.Concat(s[0], s[1]) {
 		if p != nil && p.version > 0 {
 			a.last[p.opening] = max(a.last[p.opening], p.version)
+		}
+		if p != nil && written == (stamp{}) { // nothing says which openings came before, and left no page
+			a.forgotten = max(a.forgotten, p.version)
 		}
 	}
 

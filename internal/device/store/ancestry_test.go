@@ -99,6 +99,29 @@ func TestAnOldMirrorIsNoFork(t *testing.T) {
 	}
 }
 
+// An earlier program wrote no ancestry, and some of its openings have left no page.
+func TestAMirrorFromBeforeTheFirstAncestryIsNoFork(t *testing.T) {
+	m, _ := started(t)
+	open := func() *Store {
+		v := m.attach()
+		if _, err := v.recover(); err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+	rewrite(t, open(), "first", 1)
+	old := m.clone()
+	rewrite(t, open(), "second", 1)
+	upgraded := open()
+	upgraded.putSize(upgraded.pages)
+	want := rewrite(t, upgraded, "third", 1)
+
+	m.files[0].cache = old.files[0].cache
+	if c, err := m.attach().recover(); err != nil || !bytes.Equal(c.Records["message"], want) {
+		t.Errorf("%q, %v", c.Records["message"], err)
+	}
+}
+
 func TestMerelyOpeningAStoreWritesNothing(t *testing.T) {
 	dir := created(t)
 	path := filepath.Join(dir, mirrorFiles[0])
