@@ -12,3 +12,5 @@
 **Tests.** `messenger.TestATipWhoseKnockHasFailedIsNotShownAsSending` and `web.TestThePageDoesNotSayThatAStuckTipIsBeingPosted`.
 
 **Cost.** None. The contact's `tip.state` stays `sending`, because the tip goes on after `knock --again`.
+
+**The tester of this fix found** that a tip which was already posted went back to *queued* if a later `knock --again` failed. Only a tip with no piece on the boards now does, and the messenger's test covers that.

@@ -180,7 +180,7 @@ func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
 	if left > 0 && !p.Sending {
 		return // it waits for the conversation
 	}
-	if p.Stuck {
+	if p.Stuck && p.Posted == 0 {
 		v.Left = 0 // it waits for the user, as the contact's Problem says
 		return
 	}
@@ -189,6 +189,9 @@ func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
 	v.Left = time.Duration(left) * m.net.Period()
 	if left > 0 {
 		v.State = Sending
+	}
+	if p.Stuck {
+		v.Left = 0
 	}
 }
 

@@ -499,5 +499,12 @@ func TestATipWhoseKnockHasFailedIsNotShownAsSending(t *testing.T) {
 			b.Errorf("after another knock, the tip is %s", m.State)
 		}
 		b.until("it is posted", func() bool { return source.Messages(id)[0].State == Posted })
+
+		aborting.Store(true)
+		check(source.KnockAgain(id))
+		b.rounds(10)
+		if m := source.Messages(id)[0]; m.State != Posted {
+			b.Errorf("after a later knock has failed, the posted tip is %s", m.State)
+		}
 	})
 }
