@@ -12,3 +12,6 @@ The number says nothing about the text, and never leaves the user's own page and
 **Test.** `web.TestASendKeepsAnotherDraftThatATabHasLoaded`.
 
 **Cost.** The page's own `GET api/drafts` returns an object for each draft. In doubt a tab keeps its text, so a sent one can stay in another tab's field: for instance, if it was typed there, and the sending tab changed it and changed it back.
+
+**The tester of this fix found** that two tabs which went on from one beginning shared its origin, so a send in one still took the other's longer draft. A tab now chooses a new origin when it loads a draft, and a send names the revision that its tab had loaded.
+A loaded draft goes only if the sending tab wrote it, or had loaded that very revision (`web.TestASendKeepsADraftThatHasBranchedOff`).

@@ -6,7 +6,7 @@ package web
 //	GET    api/state?open=ID&find=TEXT&seen=VERSION&brief=1  State, once it differs from VERSION; all four are optional,
 //	                                                         and brief shortens the last message of the other contacts
 //	GET    api/card                                          {"card","fingerprint"}
-//	GET    api/drafts                                        {ID: {"text","origin"}}
+//	GET    api/drafts                                        {ID: {"text","origin","revision"}}
 //	POST   api/drafts/ID      {"text","copy","origin"}       {"rounds"} that it would take to send, and the draft's {"revision"}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
@@ -91,6 +91,7 @@ type Request struct {
 	Draft      bool   `json:"draft,omitempty"`  // Text is the final form of the user's draft
 	Copy       bool   `json:"copy,omitempty"`   // Text is a draft as the page loaded it, so it is not saved again
 	Origin     uint32 `json:"origin,omitempty"` // of a draft
+	Parent     uint64 `json:"parent,omitempty"` // the revision of a draft that the page loaded
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`

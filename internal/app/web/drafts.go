@@ -29,10 +29,9 @@ type drafts struct {
 
 type draft struct {
 	Text string `json:"text"`
-	// Origin is a random number that a page gives a draft when the user begins it. Edits keep it.
-	Origin uint32 `json:"origin"`
-
-	revision uint64
+	// Origin is a random number that a tab chooses when it begins or loads a draft, and keeps through its edits.
+	Origin   uint32 `json:"origin"`
+	Revision uint64 `json:"revision"`
 }
 
 // SentDrafts tells a user's other tabs that a conversation's draft has been sent. It says nothing
@@ -41,8 +40,9 @@ type SentDrafts struct {
 	Count uint64 `json:"count"`
 	// Revision is that of the saved draft whose text was sent last, or zero if another text was sent.
 	Revision uint64 `json:"revision"`
-	// Origin is that of the draft that was sent last.
+	// Origin is that of the draft that was sent last, and Parent the revision that its tab had loaded, if any.
 	Origin uint32 `json:"origin"`
+	Parent uint64 `json:"parent"`
 }
 
 type draftKey struct {
@@ -91,21 +91,21 @@ func (d *drafts) put(key draftKey, r Request) (revision uint64) {
 	}
 	d.saves++
 	if d.texts[key].Text != r.Text {
-		d.texts[key] = draft{Text: r.Text, Origin: r.Origin, revision: d.saves}
+		d.texts[key] = draft{Text: r.Text, Origin: r.Origin, Revision: d.saves}
 	}
 	if r.Text == "" {
 		delete(d.texts, key)
 	}
-	return d.texts[key].revision
+	return d.texts[key].Revision
 }
 
 // markSent drops a draft whose final form has been sent.
 func (d *drafts) markSent(key draftKey, r Request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	sent := SentDrafts{Count: d.sent[key].Count + 1, Origin: r.Origin}
+	sent := SentDrafts{Count: d.sent[key].Count + 1, Origin: r.Origin, Parent: r.Parent}
 	if d.texts[key].Text == r.Text {
-		sent.Revision = d.texts[key].revision
+		sent.Revision = d.texts[key].Revision
 	}
 	delete(d.texts, key)
 

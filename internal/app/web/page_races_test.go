@@ -488,6 +488,33 @@ func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
 	}
 }
 
+// Two tabs go on from the same beginning, and one of them is reloaded before the other sends.
+func TestASendKeepsADraftThatHasBranchedOff(t *testing.T) {
+	const composer, text = "#composer textarea", "Hi, here is a long account of what I saw"
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
+	writer := newTab(t, chromium, server.URL())
+	writer.invite("Maya Okafor")
+	write := func(text string) {
+		writer.fill(composer, text)
+		writer.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes(%q))", text)
+	}
+	write("Hi")
+	sender := newTab(t, chromium, server.URL())
+	sender.until("document.querySelector(%q).value === 'Hi'", composer)
+
+	write(text)
+	writer.do(chromedp.Reload())
+	writer.until("document.querySelector(%q)?.value === %q", composer, text)
+	edgeEnter(sender)
+	writer.sees(".mine .text", "Hi")
+	time.Sleep(time.Second)
+	if !writer.holds("document.querySelector('#composer textarea').value === '" + text + "'") {
+		t.Error("a send of the beginning took the longer draft")
+	}
+}
+
 // The answer to "Make invitation" is slow. The user closes the dialog, and writes to Jonas meanwhile.
 // The page must stay with Jonas.
 func TestALateAnswerDoesNotRedirectWhatIsBeingTyped(t *testing.T) {

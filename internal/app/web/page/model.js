@@ -10,7 +10,8 @@ export const model = {
   state: null, // from api/state, while the store is open and unlocked
   drafts: new Map(), // by conversation
   copies: new Set(), // the conversations whose drafts came from the server, and have not been changed in this tab
-  origins: new Map(), // by conversation: a random number that stays with a draft through its edits, in every tab
+  origins: new Map(), // by conversation: a random number that stays with a draft through its edits in this tab
+  parents: new Map(), // by conversation: the origin and revision of the draft that this tab loaded
   costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
   chosen: false, // the user has opened that conversation, and it has yet to be drawn
@@ -65,7 +66,7 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
+  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), parents: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
 }
 
 // end stops the page and empties it, as after a wipe or a revocation.
@@ -161,7 +162,7 @@ function inTurn(action) {
 // sendDraft posts a draft's text. The server drops the draft in the same step, because the page may
 // be locked or closed before it can say more. What the user has typed since stays a draft.
 export const sendDraft = (id, path, body) => inTurn(async () => {
-  const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id) });
+  const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id), parent: model.parents.get(id)?.revision });
   const draft = model.drafts.get(id) ?? "";
   const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
   forgetDraft(id);
@@ -169,10 +170,13 @@ export const sendDraft = (id, path, body) => inTurn(async () => {
   return answer;
 });
 
+const newOrigin = () => crypto.getRandomValues(new Uint32Array(1))[0];
+
 function forgetDraft(id) {
   model.drafts.delete(id);
   model.copies.delete(id);
   model.origins.delete(id);
+  model.parents.delete(id);
   model.costs.delete(id);
 }
 
@@ -188,7 +192,9 @@ function settleDraft(id, sent, sends) {
   if (!text) return;
   const saved = model.costs.get(id);
   const wasSent = sent.revision > 0 && saved?.revision === sent.revision && saved.text === text;
-  const isStale = model.copies.has(id) && model.origins.get(id) === sent.origin;
+  // What was sent descends from a loaded draft if the same tab wrote both, or had loaded that very draft.
+  const parent = model.copies.has(id) && model.parents.get(id);
+  const isStale = parent && (parent.origin === sent.origin || parent.revision === sent.parent);
   if (!wasSent && !isStale) {
     if (sends === 1) model.copies.delete(id); // after more sends it may have been one of them, so a copy is not saved again
     return void keepDraft(id, text);
@@ -202,7 +208,10 @@ function settleDraft(id, sent, sends) {
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
   if (text !== model.drafts.get(id)) model.copies.delete(id);
-  if (!model.drafts.get(id)) model.origins.set(id, crypto.getRandomValues(new Uint32Array(1))[0]);
+  if (!model.drafts.get(id)) {
+    model.origins.set(id, newOrigin());
+    model.parents.delete(id);
+  }
   model.drafts.set(id, text);
   unsaved.add(id);
   if (saving) return;
@@ -240,7 +249,8 @@ async function saveDraft(id, text) {
 async function loadDrafts(signal) {
   const drafts = Object.entries(await call("drafts", { signal }));
   model.drafts = new Map(drafts.map(([id, draft]) => [id, draft.text]));
-  model.origins = new Map(drafts.map(([id, draft]) => [id, draft.origin]));
+  model.origins = new Map(drafts.map(([id]) => [id, newOrigin()]));
+  model.parents = new Map(drafts.map(([id, { origin, revision }]) => [id, { origin, revision }]));
   model.copies = new Set(model.drafts.keys());
 }
 
