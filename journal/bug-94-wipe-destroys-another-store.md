@@ -12,4 +12,7 @@ The command finishes the wipe in the folder that the user named. A chat likewise
 
 **Test.** `appcmd.TestWipingARenamedStoreSparesTheOneInItsPlace`.
 
-**Cost.** A chat whose folder has been renamed refuses a backup, an unlocking and a change of passphrase until it is restarted. A wipe from its page leaves the key file, and says so.
+**Cost.** A chat whose folder has been renamed refuses a backup, an unlocking and a change of passphrase until it is restarted. A wipe from its page leaves the key file, and the chat says so as it ends.
+
+**The tester of this fix found** the same loss if the files were moved and not the folder, so a store now also counts as moved once neither of its two files is at its path. The page also said "Everything has been wiped" while the key file was left, and a second request would have wiped the other store.
+Such a chat now refuses further wipes, and ends with the error. Its page says only that deaddrop has stopped. The test covers the moved files and the second request, and not the page.

@@ -67,6 +67,7 @@ var (
 	ErrUnreadable = store.ErrUnreadable
 	ErrLocked     = store.ErrLocked
 	ErrInMemory   = store.ErrInMemory
+	ErrMoved      = store.ErrMoved
 	ErrNoStore    = store.ErrMissing
 	ErrExists     = store.ErrExists
 	ErrTooLong    = convo.ErrTooLong
@@ -255,6 +256,10 @@ func Wipe(dir string) error { return store.Wipe(dir) }
 // DestroyKey is the first step of Wipe, after which nobody can open the store. It waits for no
 // process.
 func DestroyKey(dir string) error { return store.DestroyKey(dir) }
+
+// Moved reports whether the store's files are no longer in the folder that was opened. Wipe then
+// overwrites the messages, but cannot reach the key file, and returns ErrMoved.
+func (m *Messenger) Moved() bool { return m.store.Moved() }
 
 // Wipe closes the messenger and destroys its store. It destroys the key first, before it waits
 // for the lines to stop.

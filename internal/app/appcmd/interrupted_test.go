@@ -5,6 +5,7 @@ package appcmd
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -116,6 +117,19 @@ func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
 // The user renames the folder of a running chat, makes a new store under the old name, and wipes the renamed one.
 func TestWipingARenamedStoreSparesTheOneInItsPlace(t *testing.T) {
 	effort.SkipUnlessFull(t)
+	t.Run("the folder", func(t *testing.T) { wipeARenamedStore(t, os.Rename) })
+	t.Run("its files", func(t *testing.T) {
+		wipeARenamedStore(t, func(from, to string) error {
+			err := os.MkdirAll(to, 0o700)
+			for _, file := range nt.Must(os.ReadDir(from)) {
+				err = errors.Join(err, os.Rename(filepath.Join(from, file.Name()), filepath.Join(to, file.Name())))
+			}
+			return err
+		})
+	})
+}
+
+func wipeARenamedStore(t *testing.T, rename func(from, to string) error) {
 	flags := securityDesk(t)
 	secret := nt.Must(flags.passphrase(t.Context(), false))
 	offline := func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
@@ -126,8 +140,8 @@ func TestWipingARenamedStoreSparesTheOneInItsPlace(t *testing.T) {
 
 	renamed := flags
 	renamed.Store = filepath.Join(t.TempDir(), "old")
-	securityCheck(t, os.Rename(flags.Store, renamed.Store))
-	securityCheck(t, os.Rename(securityDesk(t).Store, flags.Store))
+	securityCheck(t, rename(flags.Store, renamed.Store))
+	securityCheck(t, rename(securityDesk(t).Store, flags.Store))
 	second := nt.Must(web.Start(ctx, web.Config{Dir: flags.Store, Passphrase: secret, Dial: offline}))
 	defer second.Wait()
 	defer stop()
@@ -137,6 +151,9 @@ func TestWipingARenamedStoreSparesTheOneInItsPlace(t *testing.T) {
 	}
 	wipe := wipeCommand{Yes: true, storeFlags: renamed}
 	securityCheck(t, wipe.wipe(ctx))
+	if chatAt(ctx, chat.URL()).post("wipe", web.Request{}, nil) == nil {
+		t.Error("a second request made the first chat wipe the other store")
+	}
 	if left, _ := os.ReadDir(renamed.Store); len(left) > 0 {
 		t.Errorf("the renamed folder still has %v", left)
 	}

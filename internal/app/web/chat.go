@@ -95,6 +95,7 @@ type Server struct {
 
 	mu    sync.Mutex              // held while the store is opened, closed, locked or wiped
 	open  atomic.Pointer[session] // nil while the store is closed or missing
+	moved atomic.Bool             // a wipe has found that the store is no longer at Config.Dir
 	cards []string                // Config.Cards, and the card file of a first run
 
 	preferences sync.Map // from a journalist's name, which is empty for the owner, to their preferences

@@ -173,8 +173,18 @@ func (s *Server) wipe(Request) (any, error) {
 	if s.cfg.Service {
 		defer time.AfterFunc(wipeNotice, func() { s.stop(errWiped) })
 	}
-	if s.open.Load() == nil {
+	if s.moved.Load() {
+		return nil, messenger.ErrMoved
+	}
+	open := s.open.Load()
+	if open == nil {
 		return nil, messenger.Wipe(s.cfg.Dir)
+	}
+
+	// Whatever is at the old path is not this chat's store, so the chat must end, and call nothing wiped.
+	if open.m.Moved() {
+		s.moved.Store(true)
+		time.AfterFunc(wipeNotice, func() { s.stop(messenger.ErrMoved) })
 	}
 	return nil, s.closeStore((*messenger.Messenger).Wipe)
 }

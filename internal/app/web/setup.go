@@ -61,7 +61,7 @@ type offer struct {
 func (s *Server) setup(r Request) (_ any, err error) {
 	s.mu.Lock() // so as not to report a store that is half opened or half wiped
 	open := s.open.Load()
-	exists := messenger.Exists(s.cfg.Dir)
+	exists := messenger.Exists(s.cfg.Dir) || s.moved.Load()
 	cards := slices.Clone(s.cards)
 	s.mu.Unlock()
 

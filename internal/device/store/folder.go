@@ -184,6 +184,10 @@ func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Store, error) {
 			return nil, err
 		}
 		v.mirrors[m] = f
+		if v.files[m], err = f.Stat(); err != nil {
+			v.closeMirrors()
+			return nil, err
+		}
 		if tap != nil {
 			v.mirrors[m] = tap(f)
 		}
@@ -222,10 +226,14 @@ func Wipe(dir string) error {
 	return errors.Join(cmp.Or(keyErr, DestroyKey(dir)), removeAll(dir, lock))
 }
 
-// Moved reports whether the store's path is known to name another folder now, which may hold another store, or none.
+// Moved reports whether the store's folder, or both of its mirrors, are known to be no longer at
+// their paths. Another store may be there now.
 func (v *Store) Moved() bool {
-	now, err := os.Stat(v.dir)
-	return errors.Is(err, fs.ErrNotExist) || (err == nil && !os.SameFile(v.folder, now))
+	gone := func(opened os.FileInfo, name string) bool {
+		now, err := os.Stat(filepath.Join(v.dir, name))
+		return errors.Is(err, fs.ErrNotExist) || (err == nil && !os.SameFile(opened, now))
+	}
+	return gone(v.folder, ".") || (gone(v.files[0], mirrorFiles[0]) && gone(v.files[1], mirrorFiles[1]))
 }
 
 // Wipe closes the store and destroys it. No write may be under way. If the folder has moved, it can

@@ -82,7 +82,8 @@ type File interface {
 // A Store is an open folder. It is safe for concurrent use.
 type Store struct {
 	dir     string
-	folder  os.FileInfo // what dir named when the store was opened
+	folder  os.FileInfo    // what dir named when the store was opened
+	files   [2]os.FileInfo // likewise, the mirrors
 	lock    *lockfile.Lock
 	aead    cipher.AEAD
 	mirrors [2]File
