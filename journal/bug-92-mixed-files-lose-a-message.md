@@ -7,15 +7,16 @@
 
 **Cause.** The store refused a mixture only if each file had some page with a higher version than the other's. Both copies count on from the same version, so the shorter history looked like an ancestor of the longer.
 
-**Fix.** Before its first write, each opening puts a version vector into the size record: the last version that this copy got from each earlier opening (`store/ancestry.go`). A page that the newest vector should cover, and does not, belongs to another copy.
+**Fix.** Each opening that writes anything puts a version vector into the size record: the last version that this copy got from each earlier opening (`store/ancestry.go`). A page that the newest vector should cover, and does not, belongs to another copy.
 The store then refuses to open, and changes nothing.
 
 **Tests.** `store.TestAMirrorFromACopyWithAShorterHistoryIsRefused`, and `TestAnOldMirrorIsNoFork` against false alarms.
 
-**Cost.** An opening's first write takes twice as long. Whoever has the passphrase learns how often the store was opened and changed, up to 248 times, and how many writes each opening made.
+**Cost.** One more write when the lines start, or else when a changed store is closed. Whoever has the passphrase learns how often the store was opened and changed, up to 248 times, and how many writes each opening made.
 The format's version stays, because an older program reads only the start of that record, and a store without a vector opens as before.
 
 **What failed.** Writing the vector in `Open`. Merely looking at a store then changed its files, and made a copy count as used.
+Writing it before an opening's first write. Whether the lines then made an extra write depended on what the user had done before they started, which `TestAFreeLineSyncsAsOftenAsATakenOne` caught.
 
 **What remains.** The vector holds 248 openings. If a copy has been opened more often than that since the two parted, only the earlier check applies.
 

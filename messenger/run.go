@@ -49,6 +49,7 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 		running, stop := context.WithCancel(ctx)
 		defer stop()
 		defer context.AfterFunc(m.life, stop)()
+		m.store.WriteAncestry()
 		r := m.newRun(running, transport)
 		if err := m.begin(r); err != nil {
 			return err

@@ -2,7 +2,7 @@ package store
 
 // Two copies of a store both count on from the version at which they parted. So versions alone
 // cannot tell a mirror that is merely old from one that belongs to a copy with a shorter history.
-// Each opening that writes at all therefore begins with a version vector, its ancestry, which follows
+// Each opening that writes at all therefore also writes a version vector, its ancestry, which follows
 // the size in the size record.
 
 import (
@@ -84,8 +84,10 @@ func (s scan) nextAncestry() []byte {
 	return data
 }
 
-// writeAncestry is an opening's first write. It makes no other write wait or fail.
-func (v *Store) writeAncestry() {
+// WriteAncestry records, once, which openings this one descends from. Close does so if anything has been
+// written. Call it sooner if the store will be open for long, and may never be closed. A failure only
+// makes it harder to notice that the mirrors come from two copies, so it is not reported.
+func (v *Store) WriteAncestry() {
 	if !v.ancestryDue.Swap(false) || !v.growing.TryLock() {
 		return // growth writes the size record itself
 	}

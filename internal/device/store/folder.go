@@ -123,6 +123,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 		return nil, c, err
 	}
 	v.ancestryDue.Store(true)
+	v.opened = v.version.Load()
 	v.lock = lock
 	c.Repaired += repaired
 	return v, c, nil
@@ -239,6 +240,7 @@ func (v *Store) Moved() bool {
 // Wipe closes the store and destroys it. No write may be under way. If the folder has moved, it can
 // reach only the files that it has open. It overwrites those, and returns ErrMoved.
 func (v *Store) Wipe() error {
+	v.ancestryDue.Store(false)
 	if v.Moved() {
 		return errors.Join(ErrMoved, overwriteOpen(v.mirrors[0]), overwriteOpen(v.mirrors[1]), v.Close())
 	}

@@ -93,6 +93,7 @@ type Store struct {
 
 	ancestry    []byte      // encoded; nil for a new store
 	ancestryDue atomic.Bool // this opening has yet to write it
+	opened      uint64      // the version when Open returned
 
 	growing      sync.Mutex // held across writes
 	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing
@@ -131,7 +132,6 @@ func (v *Store) record(name string) *record {
 
 // Put replaces a record. The data must not be empty.
 func (v *Store) Put(name string, data []byte) error {
-	v.writeAncestry()
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -184,7 +184,6 @@ func (v *Store) write(r *record, content func(index int) page) error {
 // Delete overwrites a record, if there is one, and frees its pages. It must not
 // run at the same time as another call for that name.
 func (v *Store) Delete(name string) error {
-	v.writeAncestry()
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -308,7 +307,12 @@ func (v *Store) double(from int, pace func()) error {
 }
 
 // Close lets another process in. No write may be under way.
-func (v *Store) Close() error { return errors.Join(v.closeMirrors(), v.lock.Close()) }
+func (v *Store) Close() error {
+	if v.version.Load() != v.opened {
+		v.WriteAncestry()
+	}
+	return errors.Join(v.closeMirrors(), v.lock.Close())
+}
 
 func (v *Store) closeMirrors() (err error) {
 	for _, f := range v.mirrors {
