@@ -283,6 +283,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |
 | 116 | [A running replica crashes if its database is emptied](bug-116-emptied-database-crashes-a-replica.md) | **open** |
 | 117 | [Replacing a healthy gateway in the guide's order cost clients a round](bug-117-gateway-revoked-before-it-stops.md) | fixed |
+| 118 | [A source was told that the desk could not read a tip that it had whole](bug-118-tip-without-its-spares.md) | fixed |
 
 ## Old names
 

@@ -215,7 +215,7 @@ func (s *snapshot) explainTip() string {
 
 	switch {
 	case t.State == TipFailed:
-		return "The tip could not be posted in full, so the desk cannot read it yet. It is sent as your first message once the desk has accepted and you are both online."
+		return "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online."
 	case t.State == TipDamaged:
 		return "This source's tip is damaged or forged, and cannot be read. " + again
 	case t.State == TipIncomplete || (t.State == TipArriving && !s.awaitsTip()):

@@ -508,3 +508,26 @@ func TestATipWhoseKnockHasFailedIsNotShownAsSending(t *testing.T) {
 		}
 	})
 }
+
+// Rounds abort when only a spare piece is left to post. The desk has the tip, so the source must not be told that it has not.
+func TestATipThatLacksOnlyASpareIsNotCalledUnreadable(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		var aborting atomic.Bool
+		b.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, aborting.Load() }
+		desk := b.create(Options{Desk: "Desk"}).start()
+		source, toDesk := b.sendTip(desk, shortTip)
+		for tip := source.sees(toDesk).Tip; tip.Pieces < tip.Total-1; tip = source.sees(toDesk).Tip {
+			time.Sleep(time.Second)
+		}
+		aborting.Store(true)
+		b.until("it fails", func() bool { return source.tipState(toDesk) == TipFailed })
+
+		if state := desk.tipState(desk.requests()[0]); state != TipWhole {
+			b.Fatalf("at the desk, the tip is %s", state)
+		}
+		if problem := source.sees(toDesk).Problem; !strings.Contains(problem, "may not be able to read") {
+			b.Errorf("the source is told %q", problem)
+		}
+	})
+}

@@ -480,7 +480,7 @@ export default {
     "The source's messenger sends it again while you are both online.": "El programa de la fuente la enviará de nuevo mientras ambos estén conectados.",
     "None of its pieces has come.": "No ha llegado ninguno de sus fragmentos.",
     "%s of its %s pieces have come.": "Han llegado %s de sus %s fragmentos.",
-    "The tip could not be posted in full, so the desk cannot read it yet. It is sent as your first message once the desk has accepted and you are both online.": "La pista no se pudo depositar entera, así que la mesa aún no puede leerla. Se enviará como su primer mensaje cuando la mesa haya aceptado y ambos estén conectados.",
+    "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online.": "La pista no se pudo depositar entera, así que quizá la mesa aún no pueda leerla. Se enviará como su primer mensaje cuando la mesa haya aceptado y ambos estén conectados.",
     "This source's tip is damaged or forged, and cannot be read.": "La pista de esta fuente está dañada o falsificada, y no se puede leer.",
     "A tip from this source is on its way, and can be read once it is whole.": "Hay una pista de esta fuente en camino, y se podrá leer cuando esté completa.",
     "so much of this tip has been posted that the desk may have it, so it cannot be cancelled; to erase it here, remove the conversation": "se ha depositado tanto de esta pista que la mesa ya puede tenerla, así que no se puede cancelar; para borrarla de aquí, elimine la conversación",

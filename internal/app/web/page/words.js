@@ -84,7 +84,7 @@ export const stay = until => (isToday(until)
   : t("Leave deaddrop running until {date}, {time}, whatever happens.", { date: date(until), time: clock(until) }));
 
 export function presence(c) {
-  if (c.tip?.state === "sending") return t("Posting your tip…");
+  if (c.tip?.state === "sending" && !tipIsStuck(c)) return t("Posting your tip…");
   if (c.state === "request" && c.tip?.state === "arriving") return t("A tip is on its way");
   if (c.state === "request" && c.tip?.state === "whole") return t("Has sent a tip");
   if (c.state === "joining" && c.accepted) return c.parked ? t("Parked") : t("Accepted, and not heard from yet");
@@ -124,9 +124,7 @@ export function preview(c, draft, journalist) {
 
 // stage explains each state before a conversation is under way, with a title and a text.
 export function stage(c, status) {
-  // A tip goes no further while its knock has used up its tries.
-  const stuck = c.state === "waiting" && c.problem && !c.tip?.pieces;
-  if (c.tip?.state === "sending" && !stuck) {
+  if (c.tip?.state === "sending" && !tipIsStuck(c)) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
   if (c.tip?.state === "posted") {
@@ -152,6 +150,9 @@ export function stage(c, status) {
 const accepting = ({ freeLines }) => (freeLines
   ? t("Accepting gives them the last free line, so that you can answer.|Accepting gives them one of the {n} free lines, so that you can answer.", { n: freeLines })
   : t("Every line is taken. If you accept, this conversation starts parked, and nothing comes or goes until you give it a line."));
+
+// A tip goes no further while its knock has used up its tries.
+const tipIsStuck = c => c.state === "waiting" && c.problem && !c.tip.pieces;
 
 export const unfinished = m => ["queued", "sending"].includes(m.state);
 
@@ -195,8 +196,9 @@ function doubt(m, c) {
   if (!m.mine) return "";
   if (m.state === "delivered") return m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : "";
   if (m.state === "posted") return t("Posted, and not yet confirmed by the newsroom");
-  // A message is queued again while its partner is away, even if all of it has left.
-  if (m.state === "sending" || (m.state === "queued" && c.state === "active")) return t("not confirmed yet");
+  // A message is queued again while its partner is away, even if all of it has left. A tip that
+  // lacks only its spare pieces is queued too.
+  if (m.state === "sending" || (m.state === "queued" && (c.state === "active" || c.tip))) return t("not confirmed yet");
   return m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("not delivered");
 }
 
