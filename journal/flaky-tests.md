@@ -49,6 +49,6 @@ and that claim did not count towards its backoff, so it used the shortest wait t
 The price is that a TLS client's next claim after the early one comes up to 1.5 s later, and the one after that up to 4.5 s later. That matters only if a round is slow and the client's gateway
 then pauses as well. The test has the same limits, and now plays the case 30 times. It passed 6,000 of 6,000 on each transport.
 
-**`TestThreeOperators` ran out of processor time under `-race`.** It failed once in CI, because an operator's `publish` came after its deadline. It injects no fault, but runs 29 servers with the race detector and rounds of 2 s.
+**`TestThreeOperators` ran out of processor time under `-race`.** It failed once in CI, because an operator's `publish` came after its deadline. It follows the operators' guide, which includes stopping nodes and replacing ledgers, with 29 servers under the race detector and rounds of 2 s.
 Those used 3.1 to 3.6 of the job's four processors with nothing else running. In the failed run, rounds aborted from the third edition on, and the operators' commands took 24 s for one edition.
-On four processors that were partly shared, it failed at commit 6428c95 too, so the later fixes are not the cause. The job now gets six processors, like the other two large networks in the race build. The script, its waits and its deadlines are unchanged.
+On four processors that were partly shared, it failed at commit 6428c95 too, so the later fixes are not the cause. The job now gets six processors, like the other two large networks in the race build. The script, its waits and its deadlines are unchanged. Someone else checked the change, and accepted it, noting that it does ease the timing.
