@@ -106,7 +106,7 @@ No frame changes, so the protocol's version stays. These are all the runs with 2
 | also one node at a time, and few dials | 0.1, for 16 rounds | 0 and 6,207. |
 | also honouring lapsed tickets | 0.1, for 36 rounds | 0 and 1,654. No board was read. |
 | also the turnstile only for backlogs | 0.1 for 28 rounds, then plenty | Passed. |
-| final | 0.1, for 36 rounds | 0 and 1,215. No board was read. |
+| final | 0.1, for 36 rounds | 0 and 1,215 in one run, and 0 and 757 in another. No board was read. |
 | final | 0.1 for 28 rounds, then plenty | Passed. Nearly everyone was back in the second round afterwards. |
 | final | 0.2 for 54 rounds, then plenty, with the junk onions | **Nothing was lost.** The junk got into two of the 53 later rounds, and the slowest reply took 41 periods. |
 | final | 0.4, likewise | Nothing was lost, and every accepted onion had its reply within a period. |
@@ -132,6 +132,10 @@ One Claim from each of 6,000 datagram clients, and three requests from each of 6
 What clients send besides does not fit. Turning each away once in two periods would take 34 ms in a period, and new connections for the TLS clients 430 ms, or 29 periods.
 Thousands of unanswered clients also dial, and keep the kernel's queue of 4,096 connections full. The gateway takes about 50 from it in a period, and all have been given up by then. A desk waits in the same queue, and cannot be told from them before its handshake.
 A fix would need clients that stay away for tens of periods without having been told to, or a separate way in for desks. We have tried neither.
+
+**One run of the audit's plan `long` failed** (seed 9613, at 61be0686). The gateways ran for 0.5% of the time for 32 periods, and went on taking onions. Every accepted onion had its outcome.
+But four others, none of which had seen Accepted, were only told *expired*, after about 100 Claims each. All four were of clients that close their sockets after each upload, and so miss any answer that is slow. We have not confirmed that as the cause, and no test shows it.
+One run of the same plan just before the fourth fix (b0c33314) passed, so that fix may be the cause.
 
 Two limits remain as well.
 
