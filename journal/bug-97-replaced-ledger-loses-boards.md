@@ -19,4 +19,12 @@ The command refuses to run beside a running replica. It also reads a ledger of f
 A replica now also copies each commit record to one of eight small files before it serves it (`ledger.TestACommitThatIsOnlyInTheLogsOutlastsAReplacement`). Those are not synced, so after a power cut the old ledger should run once before it is replaced.
 An earlier round that did not commit is still called *expired*.
 
+**The fix trusted a thief's files.** A tester left a changed copy of the database in a stray folder of one replica, and then followed the recovery from a theft. The new ledger took its records, and called a committed round *aborted*.
+Now only records of commits are kept, so no earlier round can be called aborted. They come only from the data folder that the replica runs on, which it compares with the others' when it joins.
+A replica that starts also drops any other record of the running ledger's rounds from its files (`ledger.TestWhatAThiefLeavesInAReplicasFolderIsNotInherited`). The guide now says to delete a stolen replica's ledger folder just before the command.
+
+**What remains.** A forged *commit* of an earlier round is kept for up to a day if the stolen replica's folder is not deleted, and either has not rejoined since the theft or the round is older than that ledger.
+It is also kept if the thief sent it to the other replicas before it was revoked. That round's clients and readers may then get a wrong answer. `ledger.TestBugACommitThatAThiefForgedIsNotInherited` shows the first case, as an expected failure.
+A majority vote cannot tell such a record from a true one, because a ledger is usually replaced when only a minority still has it. Undoing the fix would be worse, since every replacement would lose a day's boards.
+
 **Rejected.** The command could refuse until the gateways have copied every board. That saves no replies, and cannot be satisfied when the old ledger no longer starts.

@@ -77,14 +77,17 @@ func epochs(dir string) (found []uint64, err error) {
 			}
 			return nil, fmt.Errorf("%s is a ledger in an earlier format; %s", filepath.Join(dir, entry.Name()), remedy)
 		}
-		if digits, ok := strings.CutPrefix(entry.Name(), epochPrefix); ok {
-			// A stray folder v4-from-007 must not count as evidence for epoch 7.
-			if epoch, err := strconv.ParseUint(digits, 10, 64); err == nil && strconv.FormatUint(epoch, 10) == digits {
-				found = append(found, epoch)
-			}
+		if epoch, ok := epochOf(entry.Name()); ok {
+			found = append(found, epoch)
 		}
 	}
 	return found, err
+}
+
+// epochOf reads the name of a data folder. A stray folder v4-from-007 must not count as evidence for epoch 7.
+func epochOf(name string) (epoch uint64, ok bool) {
+	epoch, err := strconv.ParseUint(strings.TrimPrefix(name, epochPrefix), 10, 64)
+	return epoch, err == nil && name == epochPrefix+strconv.FormatUint(epoch, 10)
 }
 
 func latestEpoch(dir string) (epoch uint64, found bool, err error) {

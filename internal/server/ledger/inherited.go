@@ -7,6 +7,9 @@ package ledger
 // The replicas stop at different moments, and some may have lost their disks, so their files differ. A
 // commit in any one of them is final. A replica that lacks a round therefore asks all the others. If none has
 // it, the round's outcome is unknown, and is never called an abort.
+//
+// The folder may have been a thief's. So only commits are kept, and only from what the replica last ran on,
+// which it has compared with the others. That is no defence if it has not run since the theft.
 
 import (
 	"bytes"
@@ -72,6 +75,18 @@ func namesIn(dir, prefix string) []string {
 	return names
 }
 
+// latestLedger returns the name of the data folder that a replica would run on, if there is one.
+func latestLedger(dir string) (found []string) {
+	var latest uint64
+	for _, name := range namesIn(dir, epochPrefix) {
+		if epoch, ok := epochOf(name); ok && epoch >= latest {
+			latest = epoch
+			found = []string{name}
+		}
+	}
+	return found
+}
+
 // inherit adds the commits of the ledgers in dir to inheritedFile. It may be repeated.
 func inherit(dir string, open uint64, keep int) error {
 	all, err := readInheritance(dir)
@@ -83,7 +98,7 @@ func inherit(dir string, open uint64, keep int) error {
 		stored, _ := os.ReadFile(filepath.Join(dir, name))
 		all.add(stored)
 	}
-	for _, name := range slices.Concat(namesIn(dir, previousPrefix), namesIn(dir, epochPrefix)) {
+	for _, name := range slices.Concat(namesIn(dir, previousPrefix), latestLedger(dir)) {
 		data := filepath.Join(dir, name)
 		if isInUse(data) {
 			return errors.New("the replica is still running; stop it first")
@@ -102,11 +117,8 @@ func inherit(dir string, open uint64, keep int) error {
 			delete(all, round)
 		}
 	}
-	if len(all) > 0 {
-		text, _ := json.Marshal(all)
-		if err := durable.WriteChecked(durable.Dir(dir), inheritedFile, text); err != nil {
-			return err
-		}
+	if err := all.save(dir); err != nil {
+		return err
 	}
 
 	// A forged record among these must not count later, when its round has passed.
@@ -118,13 +130,43 @@ func inherit(dir string, open uint64, keep int) error {
 	return nil
 }
 
+// save replaces inheritedFile.
+func (all inheritance) save(dir string) error {
+	if len(all) == 0 && len(namesIn(dir, inheritedFile)) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(all)
+	return durable.WriteChecked(durable.Dir(dir), inheritedFile, text)
+}
+
+// resetRecent leaves only the last commits of a confirmed copy of the ledger in the files of noteRecent.
+func (l *Ledger) resetRecent(kvs []*mvccpb.KeyValue) {
+	latest := map[string]*mvccpb.KeyValue{}
+	for _, kv := range kvs {
+		if round, ok := commitRound(kv); ok {
+			latest[recentName(round)] = kv
+		}
+	}
+
+	for _, kv := range latest {
+		l.noteRecent(kv)
+	}
+	for _, name := range namesIn(l.cfg.Dir, recentPrefix) {
+		if latest[name] == nil {
+			os.Remove(filepath.Join(l.cfg.Dir, name))
+		}
+	}
+}
+
+func recentName(round uint64) string { return fmt.Sprint(recentPrefix, round%recentFiles) }
+
 // noteRecent copies a commit record to one of a few files. Call it before the view has the record. etcd
 // writes its database only every 0.1 s, so that of a replica that is killed can lack a commit that it has
 // served. The file is not synced, because it only has to outlast the process. A failed write costs only this.
 func (l *Ledger) noteRecent(kv *mvccpb.KeyValue) {
 	if round, ok := commitRound(kv); ok {
 		stored, _ := proto.Marshal(kv)
-		os.WriteFile(filepath.Join(l.cfg.Dir, fmt.Sprint(recentPrefix, round%recentFiles)), stored, 0o600)
+		os.WriteFile(filepath.Join(l.cfg.Dir, recentName(round)), stored, 0o600)
 	}
 }
 
@@ -142,9 +184,15 @@ func (all inheritance) add(stored []byte) {
 	if proto.Unmarshal(stored, &kv) != nil {
 		return
 	}
-	if round, ok := commitRound(&kv); ok && intact(&kv) {
+	if round, ok := commitRound(&kv); ok && intact(&kv) && isCommit(valueOf(&kv)) {
 		all[round] = valueOf(&kv)
 	}
+}
+
+// isCommit reports whether an outcome record is that of a commit. No honest replica writes another.
+func isCommit(outcome []byte) bool {
+	ended, err := record.Outcome.Decode(outcome)
+	return err == nil && ended.Committed
 }
 
 // isInUse reports whether an etcd runs on a data folder. It holds a lock on the last file of its log.
@@ -185,7 +233,11 @@ func readInheritance(dir string) (inheritance, error) {
 	if err == nil {
 		err = json.Unmarshal(text, &all)
 	}
-	return all, err
+	if err != nil || all == nil {
+		return inheritance{}, err
+	}
+	maps.DeleteFunc(all, func(_ uint64, outcome []byte) bool { return !isCommit(outcome) })
+	return all, nil
 }
 
 // latest returns, in order, the commits whose replies may still be kept.
@@ -214,7 +266,16 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 	if err != nil {
 		l.cfg.Log.Warn("cannot read the commits of the earlier ledger, so the other replicas must answer for them", "err", err)
 	}
+
+	// Later rounds are this ledger's to decide, so a record of one must not reach the next ledger either.
+	found := len(all)
 	maps.DeleteFunc(all, func(round uint64, _ []byte) bool { return round >= epoch })
+	if len(all) < found {
+		if err := all.save(l.cfg.Dir); err != nil {
+			return err
+		}
+	}
+
 	latest := all.latest()
 	l.update(func() { l.epoch, l.inherited, l.inheritedLatest = epoch, all, latest })
 	return nil
@@ -266,7 +327,7 @@ func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte,
 		}
 		calls.Wait()
 		for _, a := range answers {
-			if a != nil && a.Commit != nil {
+			if a != nil && isCommit(a.Commit) {
 				commit = a.Commit
 			}
 		}

@@ -10,9 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
 // Promise: replacing a ledger loses no commit that any replica had, and calls no earlier round aborted.
@@ -105,4 +110,68 @@ func TestALedgersOwnCommitsWaitForNoReplica(t *testing.T) {
 	if err != nil || !slices.Equal(list.Rounds, []uint64{50}) {
 		t.Errorf("the list is %+v, and the error %v", list, err)
 	}
+}
+
+// outcomeWrite returns the write of an outcome record, with a valid checksum.
+func outcomeWrite(round uint64, ended record.Ended) *mvccpb.KeyValue {
+	put := checkedPut(name{round, outcomeKind}.key(), string(record.Outcome.Encode(ended)))
+	return &mvccpb.KeyValue{Key: put.KeyBytes(), Value: put.ValueBytes(), Version: 1}
+}
+
+// plant leaves a forged outcome record in a replica's folder, as if noteRecent had written it.
+func (c *cluster) plant(i int, round uint64, ended record.Ended) {
+	path := filepath.Join(c.cfg[i].Dir, recentName(round))
+	check(c.t, os.WriteFile(path, nt.Must(proto.Marshal(outcomeWrite(round, ended))), 0o600))
+}
+
+// replace stops the replicas, gives them a new ledger that begins at round 50, and closes its first rounds.
+func (c *cluster) replace() {
+	c.t.Helper()
+	c.stop(c.all...)
+	for i := range replicas {
+		check(c.t, Replace(c.cfg[i].Dir, 50, 40, 100))
+	}
+	c.start(c.all...)
+	check(c.t, c.node(0).Close(c.within(patience), 52, 100))
+}
+
+// Promise: a round has one outcome, and what a thief gains from a replica ends with the recovery. The thief
+// has left records in each place that Replace reads, and the replica has then run the honest program.
+func TestWhatAThiefLeavesInAReplicasFolderIsNotInherited(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	other := bootCluster(t)
+	other.commit(0, 4)
+	other.stop(other.all...)
+
+	c := bootCluster(t)
+	c.commit(0, 3)
+	_, err := c.node(1).Put(c.within(patience), 7, outcomeKind, record.Outcome.Encode(record.Ended{}))
+	check(t, err)
+	c.stop(0)
+	check(t, os.Rename(dataDir(other.cfg[0].Dir, 0), filepath.Join(c.cfg[0].Dir, epochPrefix+"00")))
+	c.plant(0, 5, record.Ended{Committed: true})
+	check(t, inheritance{6: record.Outcome.Encode(record.Ended{Committed: true})}.save(c.cfg[0].Dir))
+	c.start(0)
+	c.joined(0)
+
+	c.replace()
+	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown, 5: unknown, 6: unknown, 7: unknown})
+}
+
+// No honest program has run on the stolen replica's folder, and the operator has not deleted it as the guide
+// says. The forged record looks like a true commit that the other replicas have missed.
+func TestBugACommitThatAThiefForgedIsNotInherited(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	if knownbug.Fails(t, "round 4 is committed, want unknown") {
+		return
+	}
+	c := bootCluster(t)
+	c.commit(0, 3)
+	c.stop(0)
+	c.plant(0, 4, record.Ended{Committed: true})
+
+	c.replace()
+	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
 }

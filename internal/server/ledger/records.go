@@ -192,10 +192,7 @@ func (l *Ledger) follow(ctx context.Context, m *member) {
 }
 
 func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
-	commits := slices.DeleteFunc(slices.Clone(kvs), func(kv *mvccpb.KeyValue) bool { return !bytes.HasPrefix(kv.Key, []byte(commitPrefix)) })
-	for _, kv := range commits[max(len(commits)-recentFiles, 0):] {
-		l.noteRecent(kv)
-	}
+	l.resetRecent(kvs)
 
 	var first bool
 	l.update(func() {
