@@ -23,6 +23,10 @@ An earlier round that did not commit is still called *expired*.
 Now only records of commits are kept, so no earlier round can be called aborted. They come only from the data folder that the replica runs on, which it compares with the others' when it joins.
 A replica that starts also drops any other record of the running ledger's rounds from its files (`ledger.TestWhatAThiefLeavesInAReplicasFolderIsNotInherited`). The guide now says to delete a stolen replica's ledger folder just before the command.
 
+**The saved commits were never copied.** The same tester emptied each replica's disk in turn after a replacement, which lost the earlier boards and replies. A replica that joins now fetches and stores the others' saved commits.
+It is ready once it has tried them all and has those of a majority, and it keeps trying the rest. If another lacks some of its own, it first waits up to 5 s for that one to copy them (`ledger.TestInheritedCommitsOutlastEmptyDisks`).
+The cost is that, for a day after a replacement, each restart reads a day of commit records from every other replica, and a silent one delays readiness by 2 s.
+
 **What remains.** A forged *commit* of an earlier round is kept for up to a day if the stolen replica's folder is not deleted, and either has not rejoined since the theft or the round is older than that ledger.
 It is also kept if the thief sent it to the other replicas before it was revoked. That round's clients and readers may then get a wrong answer. `ledger.TestBugACommitThatAThiefForgedIsNotInherited` shows the first case, as an expected failure.
 A majority vote cannot tell such a record from a true one, because a ledger is usually replaced when only a minority still has it. Undoing the fix would be worse, since every replacement would lose a day's boards.

@@ -111,12 +111,7 @@ func inherit(dir string, open uint64, keep int) error {
 	}
 
 	maps.DeleteFunc(all, func(round uint64, _ []byte) bool { return round >= open })
-	spared := all.latest()
-	for _, round := range slices.Sorted(maps.Keys(all))[:max(len(all)-keep, 0)] {
-		if !slices.Contains(spared, round) {
-			delete(all, round)
-		}
-	}
+	all.trim(keep)
 	if err := all.save(dir); err != nil {
 		return err
 	}
@@ -128,6 +123,16 @@ func inherit(dir string, open uint64, keep int) error {
 		}
 	}
 	return nil
+}
+
+// trim leaves the newest keep commits, and those whose replies may still be kept.
+func (all inheritance) trim(keep int) {
+	spared := all.latest()
+	for _, round := range slices.Sorted(maps.Keys(all))[:max(len(all)-keep, 0)] {
+		if !slices.Contains(spared, round) {
+			delete(all, round)
+		}
+	}
 }
 
 // save replaces inheritedFile.
@@ -277,7 +282,10 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 	}
 
 	latest := all.latest()
-	l.update(func() { l.epoch, l.inherited, l.inheritedLatest = epoch, all, latest })
+	l.update(func() {
+		l.epoch, l.inherited, l.inheritedLatest = epoch, all, latest
+		l.copied = false
+	})
 	return nil
 }
 
@@ -286,13 +294,16 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 func (l *Ledger) inherits() bool { return l.epoch > 0 && l.keptFrom == l.epoch }
 
 // serveInherited says what this replica has inherited.
-func (l *Ledger) serveInherited(epoch, round uint64) (response, error) {
+func (l *Ledger) serveInherited(r request) (response, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.inherited == nil || l.epoch != epoch {
+	if l.inherited == nil || l.epoch != r.Epoch {
 		return response{}, errors.New("not running that ledger")
 	}
-	return response{Commit: l.inherited[round], Latest: l.inheritedLatest}, nil
+	if r.Page {
+		return response{Page: l.inherited.pageBefore(r.Round)}, nil
+	}
+	return response{Commit: l.inherited[r.Round], Latest: l.inheritedLatest}, nil
 }
 
 // askInherited returns the commit record of a round before the epoch, if any replica has it. Otherwise it

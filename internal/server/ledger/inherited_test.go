@@ -57,6 +57,15 @@ func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 	c.commit(2, 3)
 	c.stop(c.all...)
 	c.init(50, 0, 1)
+	for i := range 2 { // neither gets as far as copying the commit
+		call := c.cfg[i].Call
+		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+			if peer == 2 && strings.Contains(string(req), `"Page":true`) {
+				return nil, errors.New("lost")
+			}
+			return call(ctx, peer, req)
+		}
+	}
 	c.start(c.all...)
 	check(t, c.node(0).Close(c.within(patience), 52, 100))
 	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
@@ -174,4 +183,37 @@ func TestBugACommitThatAThiefForgedIsNotInherited(t *testing.T) {
 
 	c.replace()
 	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
+}
+
+// Promise: one replica at a time may come back with an empty disk. Only replica 2 has the commits when the
+// ledger is replaced, and they fill several pages.
+func TestInheritedCommitsOutlastEmptyDisks(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	want := map[uint64]string{1: unknown}
+	large := record.Outcome.Encode(record.Ended{Committed: true, PageDigests: make([]byte, pageBytes/4)})
+	for round := uint64(2); round < 12; round++ {
+		_, err := c.node(2).Put(c.within(patience), round, outcomeKind, large)
+		check(t, err)
+		want[round] = committed
+	}
+	c.stop(c.all...)
+	c.restore(0, "")
+	c.restore(1, "")
+	c.replace()
+	c.joined(c.all...)
+
+	for _, i := range []int{2, 0, 1} {
+		c.stop(i)
+		c.restore(i, "")
+		c.start(i)
+		c.joined(i)
+	}
+	c.wantOutcomes(51, want)
+	for i := range replicas {
+		if stored := nt.Must(readInheritance(c.cfg[i].Dir)); len(stored) != 10 {
+			t.Errorf("replica %d has stored %d of the 10 commits", i, len(stored))
+		}
+	}
 }

@@ -65,6 +65,7 @@ type Ledger struct {
 	epoch           uint64
 	inherited       inheritance // nil until etcd first starts
 	inheritedLatest []uint64
+	copied          bool // the other replicas' inherited commits are on this disk; see copyInheritance
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes
@@ -99,10 +100,11 @@ func New(cfg Config) (*Ledger, error) {
 }
 
 // Healthy reports whether this replica has joined and was recently in touch with a majority.
+// After a ledger was replaced, it must also have copied the earlier one's commits.
 func (l *Ledger) Healthy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.joined && time.Since(l.lastQuorum) < healthyFor
+	return l.joined && time.Since(l.lastQuorum) < healthyFor && (l.copied || !l.inherits())
 }
 
 // Leads reports whether this replica believes that it is etcd's leader.

@@ -40,6 +40,7 @@ type request struct {
 	Waiting bool     // status: the sender's etcd is not running
 	Epoch   uint64   // admit, digest, take-over and inherited: the ledger that is meant
 	Round   uint64   `json:",omitzero"` // inherited
+	Page    bool     `json:",omitzero"` // inherited: asks for the last commits before Round
 	Address string   // the sender's own; see transport.go
 	Peers   []string // admit and check: where the sender believes the replicas are
 	Disk    disk     // admit: what the sender will start from
@@ -53,6 +54,7 @@ type response struct {
 	Digest   [sha256.Size]byte `json:",omitzero"`
 	Commit   []byte            `json:",omitempty"` // inherited: the round's record
 	Latest   []uint64          `json:",omitempty"` // inherited: see inheritance.latest
+	Page     inheritance       `json:",omitempty"` // inherited: see inheritance.pageBefore
 }
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
@@ -93,7 +95,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	case opDigest:
 		resp, err = l.digest(ctx, r.Epoch)
 	case opInherited:
-		resp, err = l.serveInherited(r.Epoch, r.Round)
+		resp, err = l.serveInherited(r)
 	default:
 		err = errors.New("unknown request")
 	}

@@ -1,0 +1,148 @@
+package ledger
+
+// The commits of an earlier ledger are not in etcd, so Raft does not restore them to an empty disk. Each
+// replica therefore fetches the others' whenever it joins, and is not healthy until it has stored them.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+const (
+	pageBytes    = 8 << 10   // of records in one answer, which may have one record more; see api.Rejoin
+	maxCopyBytes = 256 << 20 // of records from one replica
+	copyEvery    = 500 * time.Millisecond
+	copyPatience = 5 * time.Second // for the others to copy this replica's commits
+)
+
+// pageBefore returns the last few commits before a round.
+func (all inheritance) pageBefore(before uint64) inheritance {
+	page := inheritance{}
+	size := 0
+	for _, round := range slices.Backward(slices.Sorted(maps.Keys(all))) {
+		if size >= pageBytes {
+			break
+		}
+		if round < before {
+			page[round] = all[round]
+			size += len(all[round])
+		}
+	}
+	return page
+}
+
+// copyInheritance stores what each other replica has inherited, and retries for as long as that counts.
+// It sets copied once it has tried them all and has the commits of a majority, so a dead replica does not
+// hold it up. This disk may be emptied next, so it first gives the others a moment to copy what they lack.
+func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
+	if l.await(ctx, func() bool { return l.joined }) != nil {
+		return
+	}
+	began := time.Now()
+	missing := map[int]bool{} // the replicas to fetch from
+	for peer := range l.cfg.replicas() {
+		if peer != l.cfg.Self {
+			missing[peer] = true
+		}
+	}
+
+	for len(missing) > 0 {
+		l.mu.Lock()
+		ours, inherits := l.inherited, l.inherits()
+		l.mu.Unlock()
+		if !inherits {
+			return
+		}
+
+		fetched := make([]inheritance, l.cfg.replicas())
+		var calls sync.WaitGroup
+		for peer := range missing {
+			calls.Go(func() { fetched[peer] = l.fetchInheritance(ctx, peer, m.epoch) })
+		}
+		calls.Wait()
+
+		var peerLacks bool
+		for peer, theirs := range fetched {
+			if theirs == nil {
+				continue
+			}
+			if err := l.addInheritance(theirs); err != nil {
+				l.cfg.Log.Warn("cannot store the commits of the earlier ledger; check the disk", "err", err)
+			} else if !theirs.covers(ours) && time.Since(began) < copyPatience {
+				peerLacks = true
+			} else {
+				delete(missing, peer)
+			}
+		}
+
+		if !peerLacks && l.cfg.replicas()-len(missing) >= netconf.Majority(l.cfg.replicas()) {
+			l.update(func() { l.copied = true })
+		}
+		if !sleep.For(ctx, copyEvery) {
+			return
+		}
+	}
+}
+
+// covers reports whether all has every round that other has.
+func (all inheritance) covers(other inheritance) bool {
+	for round := range other {
+		if all[round] == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// fetchInheritance returns the commits that a peer has of the rounds before an epoch, or nil if a call fails.
+func (l *Ledger) fetchInheritance(ctx context.Context, peer int, epoch uint64) inheritance {
+	theirs := inheritance{}
+	size := 0
+	ask := request{Op: opInherited, Epoch: epoch, Round: epoch, Page: true}
+	for len(theirs) <= l.cfg.Node.Net.CommitsKept()+netconf.Retention && size < maxCopyBytes {
+		resp, err := l.call(ctx, peer, ask, peerTimeout)
+		if err != nil {
+			return nil
+		}
+
+		before := ask.Round
+		for round, outcome := range resp.Page {
+			if round < before && isCommit(outcome) {
+				theirs[round] = outcome
+				size += len(outcome)
+				ask.Round = min(ask.Round, round)
+			}
+		}
+		if ask.Round == before {
+			break
+		}
+	}
+	return theirs
+}
+
+// addInheritance stores the commits that this replica lacks. It never changes a record that it has.
+func (l *Ledger) addInheritance(theirs inheritance) error {
+	l.mu.Lock()
+	ours := l.inherited // the map is replaced, and never changed
+	l.mu.Unlock()
+
+	all := maps.Clone(theirs)
+	maps.Copy(all, ours)
+	if len(all) == len(ours) {
+		return nil
+	}
+	all.trim(l.cfg.Node.Net.CommitsKept())
+	if err := all.save(l.cfg.Dir); err != nil {
+		return err
+	}
+
+	latest := all.latest()
+	l.update(func() { l.inherited, l.inheritedLatest = all, latest })
+	return nil
+}
