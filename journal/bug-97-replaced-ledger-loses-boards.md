@@ -16,7 +16,8 @@ The command refuses to run beside a running replica. It also reads a ledger of f
 **Cost.** Each replica has one more file, with up to a day of commit records, and there is one more request between replicas. In a new ledger's first 24 rounds, a replica that is down delays the list of commits, and the answers about earlier rounds that the others lack.
 
 **A first version fell short.** It read only the database, which etcd writes every 0.1 s, so replicas that were killed could lack a commit that they had served. The log cannot stand in, since its last entries may not be committed.
-A replica now also copies each commit record to one of eight small files before it serves it (`ledger.TestACommitThatIsOnlyInTheLogsOutlastsAReplacement`). Those are not synced, so after a power cut the old ledger should run once before it is replaced.
+A replica now also copies each commit record to one of eight small files before it serves it (`ledger.TestACommitThatIsOnlyInTheLogsOutlastsAReplacement`). At first those were not synced, so a power cut could still lose the last commit.
+Now they are (`ledger.TestACommitOutlastsAPowerCutAndAReplacement`, which models the power cut). That adds one sync to the time between each commit and its replies.
 An earlier round that did not commit is still called *expired*.
 
 **The fix trusted a thief's files.** A tester left a changed copy of the database in a stray folder of one replica, and then followed the recovery from a theft. The new ledger took its records, and called a committed round *aborted*.

@@ -153,9 +153,12 @@ func (l *Ledger) resetRecent(kvs []*mvccpb.KeyValue) {
 		}
 	}
 
+	var writes sync.WaitGroup // in parallel, since syncs may be slow
 	for _, kv := range latest {
-		l.noteRecent(kv)
+		writes.Go(func() { l.noteRecent(kv) })
 	}
+	writes.Wait()
+
 	for _, name := range namesIn(l.cfg.Dir, recentPrefix) {
 		if latest[name] == nil {
 			os.Remove(filepath.Join(l.cfg.Dir, name))
@@ -167,11 +170,30 @@ func recentName(round uint64) string { return fmt.Sprint(recentPrefix, round%rec
 
 // noteRecent copies a commit record to one of a few files. Call it before the view has the record. etcd
 // writes its database only every 0.1 s, so that of a replica that is killed can lack a commit that it has
-// served. The file is not synced, because it only has to outlast the process. A failed write costs only this.
+// served. A torn write spoils only an older commit, which the database has by then. A failed one costs only this copy.
 func (l *Ledger) noteRecent(kv *mvccpb.KeyValue) {
-	if round, ok := commitRound(kv); ok {
-		stored, _ := proto.Marshal(kv)
-		os.WriteFile(filepath.Join(l.cfg.Dir, recentName(round)), stored, 0o600)
+	round, ok := commitRound(kv)
+	if !ok {
+		return
+	}
+	stored, _ := proto.Marshal(kv)
+	path := filepath.Join(l.cfg.Dir, recentName(round))
+	old, readErr := os.ReadFile(path)
+	if !bytes.Equal(old, stored) && os.WriteFile(path, stored, 0o600) != nil {
+		return
+	}
+
+	l.syncPath(path)
+	if readErr != nil { // the file is new
+		l.syncPath(l.cfg.Dir)
+	}
+}
+
+// syncPath syncs a file or a folder, if it can.
+func syncPath(path string) {
+	if f, err := os.Open(path); err == nil {
+		f.Sync()
+		f.Close()
 	}
 }
 

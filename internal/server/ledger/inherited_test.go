@@ -217,3 +217,33 @@ func TestInheritedCommitsOutlastEmptyDisks(t *testing.T) {
 		}
 	}
 }
+
+// The power fails just after a commit was served, and the ledger is replaced before it runs again.
+// A file survives as it was last synced, and only if its folder has been synced since it was created.
+func TestACommitOutlastsAPowerCutAndAReplacement(t *testing.T) {
+	t.Parallel()
+	cfg := newCluster(t).cfg[0]
+	check(t, Init(cfg.Dir, 0))
+	l := nt.Must(New(cfg))
+	synced := map[string][]byte{}
+	var listed []string
+	l.syncPath = func(path string) {
+		if path == cfg.Dir {
+			listed = namesIn(path, recentPrefix)
+		} else {
+			synced[filepath.Base(path)] = nt.Must(os.ReadFile(path))
+		}
+	}
+
+	for _, round := range []uint64{3, 3 + recentFiles} { // the second reuses the file
+		l.noteRecent(outcomeWrite(round, record.Ended{Committed: true}))
+		after := t.TempDir()
+		for _, name := range listed {
+			check(t, os.WriteFile(filepath.Join(after, name), synced[name], 0o600))
+		}
+		check(t, Replace(after, 50, 40, 100))
+		if nt.Must(readInheritance(after))[round] == nil {
+			t.Errorf("the commit of round %d is lost", round)
+		}
+	}
+}

@@ -44,6 +44,7 @@ type Ledger struct {
 	cfg         Config
 	address     string // this replica's address in the network configuration, when it started
 	measureDisk func() (time.Duration, error)
+	syncPath    func(path string)
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
 	damaged     bool          // the disk counts as lost until etcd has started afresh; only Run uses it
 
@@ -92,6 +93,7 @@ func New(cfg Config) (*Ledger, error) {
 		cfg:         cfg,
 		address:     peers[cfg.Self],
 		measureDisk: func() (time.Duration, error) { return timeSync(cfg.Dir) },
+		syncPath:    syncPath,
 		peerWaits:   make(chan struct{}, 1),
 		records:     map[name][]byte{},
 		proposed:    map[name]bool{},
