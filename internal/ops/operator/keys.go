@@ -93,6 +93,29 @@ func (o *Operator) retiredIssuer(keyHash []byte) string {
 	return o.path(retiredDir, fmt.Sprintf("issuer.%x.pem", keyHash[:8]))
 }
 
+// CheckKeyInForce fails if SigningFile lacks the key that the newest edition names, as that of an old backup
+// can. Copying such a file to the replicas would take that key from them.
+func (o *Operator) CheckKeyInForce() error {
+	keys, err := o.signingKeys()
+	if err != nil {
+		return err
+	}
+	n, err := o.Network()
+	if errors.Is(err, ErrNoNetwork) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+
+	if !config.HasSigningKey(keys, n.Newest().Positions[o.Position-1].SigningKey) {
+		return fmt.Errorf("%s lacks the key that the newest edition names, which the replicas need; %s", o.path(SigningFile), takeSigningFile)
+	}
+	return nil
+}
+
+const takeSigningFile = "take " + SigningFile + " from a replica. Only if no replica has that key any more, run deaddrop-server operator rekey --key-lost"
+
 // NewSigningKey puts a new key for announcements into the operator's part. The
 // replicas need SigningFile before an edition with that part is published.
 // If the earlier issuers are revoked, the part says so too, so that the same edition tells clients.
@@ -136,8 +159,8 @@ func (o *Operator) nextSigningKey(inForce netconf.Bytes) (netconf.Bytes, error) 
 	case bytes.Equal(o.SigningKey, inForce), bytes.Equal(o.ReplacedKey, inForce):
 		return o.SigningKey, nil
 	case ours < 0 || theirs < 0:
-		return nil, fmt.Errorf("the newest edition names another signing key than %s, which may be out of date; take %s from a replica, or run deaddrop-server operator rekey",
-			o.path(settingsFile), SigningFile)
+		return nil, fmt.Errorf("the newest edition names another signing key than %s, which may be out of date; %s",
+			o.path(settingsFile), takeSigningFile)
 	case ours < theirs:
 		return inForce, nil
 	}

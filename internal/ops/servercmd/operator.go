@@ -122,7 +122,10 @@ func (c operatorPartCommand) Run(ctx context.Context) error {
 	})
 }
 
-type operatorRekeyCommand struct{ folderFlags }
+type operatorRekeyCommand struct {
+	KeyLost bool `help:"Go ahead although signing.pem lacks the key in force, because no replica has it either."`
+	folderFlags
+}
 
 func (operatorRekeyCommand) Help() string {
 	return examples("The signing key authenticates to clients each round's keys, and every replica has it. Replace it when one is stolen.", "rekey")
@@ -130,6 +133,12 @@ func (operatorRekeyCommand) Help() string {
 
 func (c operatorRekeyCommand) Run() error {
 	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+		if !c.KeyLost {
+			if err := o.CheckKeyInForce(); err != nil {
+				return cli.Answer{}, err
+			}
+		}
+
 		keys := filepath.Join(o.Dir, operator.SigningFile)
 		text := "Copy " + keys + ", which is secret, to your replicas now.\nThe new key waits for an edition: draft one, or run deaddrop-server operator part for whoever does."
 		return cli.Answer{Value: map[string]string{"keys": keys}, Text: text}, o.NewSigningKey()
