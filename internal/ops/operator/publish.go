@@ -219,11 +219,9 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 		return err
 	}
 	var paths []string
-	var hadKey []netconf.ID
 	for _, id := range ids {
 		if _, err := os.Stat(o.Cert(id)); err == nil {
 			paths = append(paths, o.Cert(id))
-			hadKey = append(hadKey, id)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		} else if !o.hasRevoked(id) {
@@ -233,7 +231,7 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 	if err := o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), nil, now); err != nil {
 		return err
 	}
-	return o.revokeLaterKeys(ctx, issuer, ids, hadKey, now)
+	return o.revokeLaterKeys(ctx, issuer, ids, now)
 }
 
 // revoke replaces each certificate file with a revocation file, and publishes the revocations.

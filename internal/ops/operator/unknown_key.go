@@ -23,9 +23,9 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked. hadKey
-// lists those for which the folder had a key. It fails if a node may have a key that cannot be found.
-func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids, hadKey []netconf.ID, now time.Time) error {
+// revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked.
+// It fails if a node may have a key that cannot be found.
+func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids []netconf.ID, now time.Time) error {
 	renewals, _ := o.certificates()
 	cfg, _, err := o.credentials(renewals, now)
 	if err != nil {
@@ -42,9 +42,9 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 	var g errgroup.Group
 	for i, id := range ids {
 		g.Go(func() error {
-			chain, err := configsync.LearnRenewal(ctx, client, theirs, id)
+			chain, _ := configsync.LearnRenewal(ctx, client, theirs, id)
 			inDoubt[i] = o.wasRevokedBefore(theirs, id, by)
-			if chain == nil && (inDoubt[i] || err != nil || !slices.Contains(hadKey, id)) {
+			if chain == nil {
 				chain, _ = survey.Chain(ctx, cfg, id) // it fails unless the node presents a valid key
 			}
 			if found[i] = chain != nil; !found[i] {

@@ -22,7 +22,7 @@ import (
 
 // Promise: if revoke succeeds, the node is shut out, even if it was enrolled again after the folder's backup.
 func TestARestoredFolderRevokesANodesLaterKey(t *testing.T) {
-	for _, how := range []string{"renewed", "running", "hidden"} {
+	for _, how := range []string{"renewed", "running", "running, after a new issuer", "hidden"} {
 		t.Run(how, func(t *testing.T) {
 			p := startPosition(t, 0)
 			o, backup, worker := p.ops[0], p.copyFolder(), p.ids("worker0")
@@ -37,7 +37,7 @@ func TestARestoredFolderRevokesANodesLaterKey(t *testing.T) {
 			switch how {
 			case "renewed":
 				p.check(o.PublishRenewals(t.Context(), p.now))
-			case "running":
+			case "running", "running, after a new issuer":
 				address = l.Addr().String()
 				var wg sync.WaitGroup
 				t.Cleanup(wg.Wait)
@@ -46,6 +46,11 @@ func TestARestoredFolderRevokesANodesLaterKey(t *testing.T) {
 				})
 			}
 			route(p, backup, worker[0], address)
+
+			if how == "running, after a new issuer" {
+				time.Sleep(time.Second) // certificates are dated in whole seconds
+				p.check(backup.NewIssuer(time.Now()))
+			}
 
 			later := p.now.Add(time.Second)
 			if how == "hidden" {
