@@ -159,6 +159,10 @@ func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
 	r := g.round(req.Round)
 	a, lookUp := r.await(&claim, c)
 	if lookUp {
+		if outcome, ok := r.found.get(req.ID); ok {
+			respond(out, &req.requester, outcome)
+			return
+		}
 		g.claims.add(req.Round, &claim, c)
 		// A busy gateway's lookups take longer than a TLS client waits, and a new connection would cost it more.
 		a.waiting = req.requester.peer.stream != 0 && g.overload.isBusy() && r.overdue.Load() == 0
@@ -246,7 +250,7 @@ func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row
 		g.tasks.Go(func() {
 			defer lookups.Done()
 			defer g.claims.leave(l)
-			claims := &group{urgency: urgent}
+			claims := &group{urgency: urgent, late: true}
 			for k := range rows {
 				claims.add(k, &rows[k])
 			}

@@ -39,6 +39,7 @@ type round struct {
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
 	lostWarning sync.Once                    // logs that some of those had been accepted
+	found       foundOutcomes
 
 	mu        sync.Mutex
 	table     *table     // nil once the round has ended
@@ -89,6 +90,7 @@ type group struct {
 	rows    []int32
 	ids     []onion.ID
 	early   *relay.Prefetched
+	late    bool // the rows are Claims that came after the round had ended
 }
 
 func (g *group) add(index int, r *row) {
@@ -273,6 +275,9 @@ func (r *round) answer(group *group, rows []row) {
 			outcome := answers.Outcome(k)
 			if outcome.Status == wire.NotIncluded {
 				r.noteNotIncluded(rowOf(k).progress)
+			}
+			if group.late && to(k).peer.stream != 0 {
+				r.found.add(rowOf(k).id, outcome)
 			}
 			atomic.StoreUint32(&rowOf(k).sent, 1)
 			respond(out, to(k), outcome)

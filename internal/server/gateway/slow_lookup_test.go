@@ -111,3 +111,39 @@ func TestAGatewayThatCannotReachAShardHoldsNoClientAndKeepsTrying(t *testing.T) 
 		}
 	})
 }
+
+// Every lookup takes longer than this client's connections last, so no Claim can be answered by its own lookup.
+func TestAClientWithShortConnectionsLearnsItsOutcomeFromASlowGateway(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, overloadSlowLookups(f, 2*period))
+		included, absent := upload(1), upload(1)
+		s.newClient(0).ask(s, included)
+		claim := func(u wire.Upload) []wire.Frame {
+			for ; time.Now().Before(f.net.Deadline(netconf.Retention)); time.Sleep(period / 2) {
+				c := s.connect(claimOf(u))
+				got := listen(c, period/2)
+				c.Close()
+				if len(all[wire.Outcome](got)) > 0 {
+					return got
+				}
+			}
+			return nil
+		}
+
+		f.sleepUntil(2, 0)
+		if f.replies(claim(included), included) != 1 {
+			f.Error("an onion that was in the round had no reply while that was kept")
+		}
+		got := all[wire.Outcome](claim(absent))
+		if len(got) != 1 || got[0] != (wire.Outcome{Round: 1, Status: wire.NotIncluded}) {
+			f.Errorf("an onion that was not in the round had the outcomes %v", got)
+		}
+
+		// The same onion was not in the next round.
+		included.Round = 2
+		got = all[wire.Outcome](claim(included))
+		if len(got) != 1 || got[0] != (wire.Outcome{Round: 2, Status: wire.NotIncluded}) {
+			f.Errorf("a Claim for another round had the outcomes %v", got)
+		}
+	})
+}

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+func TestAFullCacheOfOutcomesTakesNewOnesAndDoesNotGrow(t *testing.T) {
+	var found foundOutcomes
+	for k := range uint32(3 * maxFound) {
+		var id onion.ID
+		binary.BigEndian.PutUint32(id[:], k)
+		if _, ok := found.get(id); ok {
+			t.Fatalf("onion %d has an outcome that was never added", k)
+		}
+
+		want := wire.Outcome{Round: 1, Status: wire.Replied}
+		copy(want.Reply[:], id[:])
+		found.add(id, want)
+		found.add(id, want)
+		if got, _ := found.get(id); got != want {
+			t.Fatalf("onion %d has no outcome, or another's", k)
+		}
+	}
+	if len(found.byID) != maxFound {
+		t.Errorf("the cache holds %d outcomes, want %d", len(found.byID), maxFound)
+	}
+}
