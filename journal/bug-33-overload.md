@@ -122,6 +122,31 @@ In `rpc`: `TestAStarvedNodesCallsOutlastTheirCallersAndKeepTheirConnection`, `Te
 
 **Cost.** With a fifth of their need or less, gateways carry no uploads at all. A starved gateway takes 10 s to get past a silent replica or worker, and revives tickets that had lapsed, within their chains' six hours.
 
+## The fifth fix: lookups that outlast their connections
+
+**Found by** the audit's plan `long`, in which the gateways run for 0.5% of the time for 32 periods, and go on taking onions.
+
+Every accepted onion had its outcome. But four others, none of which had seen Accepted, were only told *expired*, after about 100 Claims each.
+They were of three TLS clients that close their connections after each upload, which is about once in a period of 5 s.
+
+**Cause.** A batch of lookups is for one round, and the older rounds take turns. With some twenty rounds claimed, and a gateway that ran about twice a second, the record shows Claims for old rounds answered up to 26 s after they were made.
+An outcome whose connection had closed by then was dropped, and the client's next Claim began the same wait. Such a client was answered only if a round's turn came just after its Claim.
+The queue and the dropping are both older than the fourth fix. We do not know whether that fix made the waits longer, since the record of the earlier run was not kept.
+
+**Fix.** A gateway caches the outcomes that it looks up for Claims over TLS, and answers a repeated Claim from the cache at once (`gateway/found.go`). No frame changes.
+
+**Tests.** `gateway.TestAClientWithShortConnectionsLearnsItsOutcomeFromASlowGateway` fails without the cache. `gateway.TestAFullCacheOfOutcomesTakesNewOnesAndDoesNotGrow` checks its limit.
+These are the latest runs of `long`, one for each version, all with seed 9613.
+
+| code | result |
+|---|---|
+| just before the fourth fix (b0c33314) | No violation. |
+| the fourth fix (61be0686) | **Four onions had no outcome.** |
+| with the cache | No violation. Outcomes of Claims over five rounds later, *expired* aside, fell from 13,773 to 5,871. |
+
+**Cost and limits.** The cache holds at most 4,096 outcomes, or about a megabyte, for each round whose replies are kept. It holds onions' digests and encrypted replies, and nothing about who asked.
+Someone who knows an onion's digest can tell from a quick answer that it has been claimed over TLS at that gateway. A flood of invented Claims can evict entries, and a client then waits as it did before.
+
 ## What is still open
 
 **With a tenth of their need, desks read no board, and some uploaders learn nothing, while that lasts.** `bench.TestBugEveryUploaderLearnsItsOutcomeInADeepOverload` shows it, and is marked as an expected failure.
@@ -132,10 +157,6 @@ One Claim from each of 6,000 datagram clients, and three requests from each of 6
 What clients send besides does not fit. Turning each away once in two periods would take 34 ms in a period, and new connections for the TLS clients 430 ms, or 29 periods.
 Thousands of unanswered clients also dial, and keep the kernel's queue of 4,096 connections full. The gateway takes about 50 from it in a period, and all have been given up by then. A desk waits in the same queue, and cannot be told from them before its handshake.
 A fix would need clients that stay away for tens of periods without having been told to, or a separate way in for desks. We have tried neither.
-
-**One run of the audit's plan `long` failed** (seed 9613, at 61be0686). The gateways ran for 0.5% of the time for 32 periods, and went on taking onions. Every accepted onion had its outcome.
-But four others, none of which had seen Accepted, were only told *expired*, after about 100 Claims each. All four were of clients that close their sockets after each upload, and so miss any answer that is slow. We have not confirmed that as the cause, and no test shows it.
-One run of the same plan just before the fourth fix (b0c33314) passed, so that fix may be the cause.
 
 Two limits remain as well.
 
