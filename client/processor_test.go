@@ -266,7 +266,7 @@ func wireWithSavesOf(t *testing.T, takes time.Duration) (times []time.Duration) 
 
 		p := &processor{t: t, w: w}
 		store := new(memoryStore)
-		line, err := New(Config{Network: &Network{w.Net}, Dial: p.dial, Listen: w.Listen, Store: store, Rand: fixedTiming{}})
+		line, err := New(Config{Network: &Network{w.Net}, Dial: p.dial, Listen: w.Listen, Store: store, Rand: fixedTiming{}, Resends: true})
 		if err != nil {
 			t.Fatal(err)
 		}

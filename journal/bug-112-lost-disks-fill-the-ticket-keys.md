@@ -12,3 +12,6 @@
 **Test.** `replica.TestALostDiskAddsNoTicketKey`.
 
 **Cost.** A replica that finds no current key anywhere draws one up to 3 s later than before.
+
+**What is still open.** The tester of this fix found that a lost disk still adds a key if the other replicas restart with it, because their first answers have no salts, and the wait for those is only 50 ms. About 30 such restarts in 12 hours fill the list.
+`replica.TestBugALostDiskAddsNoTicketKeyWhenAllReplicasRestart` shows it, as an expected failure.

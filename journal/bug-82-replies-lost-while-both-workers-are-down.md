@@ -38,3 +38,5 @@ It is the replicas that judge whether a worker is down. If they can reach a tabl
 Having the ledger spare a paused round's record would lift the limit of a day, but the ledger would then keep every later commit too.
 Reporting a line's late reply out of order would break the promise that results come in order, and reporting it after *expired* would give a round two results. A larger backlog only changes the length of the outage.
 A gateway could say that a reply is still kept, but a line could not check that, and an honest gateway says *expired* as soon as it is not.
+
+**The tester of this fix found** [bug 119](bug-119-zero-claim-waits-for-other-workers.md), and that `client.TestTheWireDoesNotShowWhenASaveEnds` no longer reached the moment at which its line gives up. That line now has `Resends`, with which the tester saw it catch a planted leak again.

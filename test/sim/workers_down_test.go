@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry"
 )
@@ -134,4 +135,16 @@ func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A restarted line first claims the ID of all zeros. That must be answered although its shard's workers are down,
+// because the line's own reply may be on others.
+func TestTheZeroClaimNeedsNoWorker(t *testing.T) {
+	noFault := func(w *world, _ [2]*node) {}
+	afterUnfetchedCommit(t, 0, noFault, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, _ *sender) {
+		_, keepers := serversKeepers(w, onion.ID{})
+		w.change(func() { stopBoth(w, [2]*node{keepers[0], keepers[1]}) })
+		w.commitOnions(ctx, 27)
+		wantStatus(t, "the zero ID", w.claimAnew(1, onion.ID{}), wire.NotIncluded)
+	})
 }

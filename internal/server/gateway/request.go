@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -76,6 +77,9 @@ func (g *Gateway) handle(out *outbox, req *request) {
 		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
 	case !g.keeps(req.Round, now):
 		g.answerOldClaim(out, req, open)
+	case req.ID == onion.ID{} && req.Round < g.Net.Oldest(now):
+		// A restarted line asks only whether the replies are kept. The workers of this ID's shard may be down.
+		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.NotIncluded})
 	default:
 		g.handleClaim(out, req, open)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -191,6 +192,25 @@ func TestALostDiskAddsNoTicketKey(t *testing.T) {
 		f.restartAfter(time.Minute)
 		time.Sleep(time.Minute)
 		if !slices.Equal(f.keys(1), before) {
+			t.Error("the replica has drawn a key of its own")
+		}
+	})
+}
+
+// The other replicas have restarted too, so their first answers have no salts.
+func TestBugALostDiskAddsNoTicketKeyWhenAllReplicasRestart(t *testing.T) {
+	if knownbug.Fails(t, "has drawn a key of its own") {
+		return
+	}
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		salts := f.poll(netconf.Replica).Salts
+		f.stop()
+		f.disk = durable.Dir(t.TempDir())
+		f.restartAfter(time.Minute)
+		time.Sleep(time.Second)
+		f.replica.ticketKeys.receive(t.Context(), netconf.ID{Position: 1, Role: netconf.Replica, Index: 1})(api.PollAnswer{Salts: salts}, nil)
+		time.Sleep(time.Minute)
+		if len(f.listed()) != 1 {
 			t.Error("the replica has drawn a key of its own")
 		}
 	})
