@@ -285,6 +285,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 117 | [Replacing a healthy gateway in the guide's order cost clients a round](bug-117-gateway-revoked-before-it-stops.md) | fixed |
 | 118 | [A source was told that the desk could not read a tip that it had whole](bug-118-tip-without-its-spares.md) | fixed |
 | 119 | [A restarted line waited for two workers that did not have its reply](bug-119-zero-claim-waits-for-other-workers.md) | fixed |
+| 120 | [A node whose disk hung was ready, and a drained one stayed unready](bug-120-readiness-misses-a-hung-disk.md) | fixed |
 
 ## Old names
 

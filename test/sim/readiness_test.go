@@ -2,13 +2,20 @@ package sim
 
 import (
 	"context"
+	"log/slog"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
 // An operator restarts the next node once this one is ready. So a worker must not be ready while
@@ -58,4 +65,66 @@ func TestAWorkerThatCannotWorkIsNotReady(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A hangingDisk makes each Write wait while hung is set.
+type hangingDisk struct {
+	diskOf
+	hung *atomic.Bool
+}
+
+func (d hangingDisk) Write(name string, data []byte) error {
+	for d.hung.Load() && d.ctx.Err() == nil {
+		time.Sleep(time.Second)
+	}
+	return d.diskOf.Write(name, data)
+}
+
+// A worker's disk hangs, and later refuses writes. It is mended only once the worker has been drained.
+func TestAWorkersReadinessFollowsItsDisk(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{3, 3, 3}})
+		n := w.nodes[netconf.ID{Position: 1, Role: netconf.Worker}]
+		recorder := health.NewRecorder(n.net, n.id)
+		hung := new(atomic.Bool)
+		w.change(func() {
+			w.stop(n)
+			p := &process{node: n, w: w}
+			p.ctx, p.kill = context.WithCancel(w.ctx)
+			n.process = p
+			client := rpc.NewClient(p)
+			k := worker.New(worker.Config{
+				Net: n.net, Self: n.id, Client: client, Log: slog.New(slog.DiscardHandler), CatchUp: p.catchUp, Recorder: recorder,
+				OpenStore: entry.Config{Disk: hangingDisk{diskOf{p}, hung}, Boot: w.random.Uint64()}.Open,
+			})
+			p.handler = k
+			client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
+			w.running.Go(func() { k.Run(p.ctx) })
+		})
+		wantFault := func(when string, want bool) {
+			time.Sleep(3 * period)
+			if got := recorder.Report().Waiting; strings.Contains(got, "takes writes") != want {
+				t.Errorf("%s, it waits for %q", when, got)
+			}
+		}
+
+		wantFault("with no fault", false)
+		hung.Store(true)
+		wantFault("while its disk hangs", true)
+		hung.Store(false)
+		wantFault("after that", false)
+
+		w.change(func() { n.full++ })
+		w.publish(w.net.RoundAt(time.Now())+5, func(c *netconf.Configuration) { c.Positions[0].Workers[0].Drained = true })
+		w.each(w.inform)
+		time.Sleep(4 * period)
+		wantFault("while its disk is full", true)
+		w.change(func() { n.full = 0 })
+		wantFault("once it is drained and mended", false)
+		cancel()
+		w.running.Wait()
+		time.Sleep(period)
+	})
 }

@@ -42,7 +42,8 @@ type store struct {
 	rechecks  rechecks
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
-	readOnly  atomic.Bool  // the last write of ProbeFile failed
+	readOnly  atomic.Bool // the last write of ProbeFile failed
+	probing   durable.Stall
 	lastShard atomic.Int64 // how many onions the last intake shard had
 }
 
@@ -71,7 +72,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	}
 	s.commits.Store(new(record.Commits))
 	w.Recorder.AddSource(func(r *health.Report) {
-		if s.readOnly.Load() {
+		if s.readOnly.Load() || s.probing.Exceeds(s.Net.Period) {
 			r.Waiting = "a data folder that takes writes"
 		}
 	})
@@ -155,6 +156,9 @@ func (s *store) Sweep() {
 		s.Log.Warn("could not remove old files", "err", err)
 	}
 	s.sweepBoards()
+	if s.readOnly.Load() {
+		s.probe() // nobody asks a drained worker to
+	}
 }
 
 // CaughtUp implements worker.Store.

@@ -41,13 +41,18 @@ func (s *store) expectedShardLen() int { return int(s.lastShard.Load()) * 9 / 8 
 // serveBoot offers this worker for the next round's intake logs, if its disk still takes
 // writes. The answer is the ID of this process, Config.Boot.
 func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error) {
-	err := s.Disk.Write(ProbeFile, make([]byte, 4096))
-	s.readOnly.Store(err != nil)
-	if err != nil {
+	if err := s.probe(); err != nil {
 		s.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
 		return nil, err
 	}
 	return binary.BigEndian.AppendUint64(nil, s.Boot), nil
+}
+
+// probe tests whether the disk takes writes.
+func (s *store) probe() error {
+	err := s.probing.Watch(func() error { return s.Disk.Write(ProbeFile, make([]byte, 4096)) })
+	s.readOnly.Store(err != nil)
+	return err
 }
 
 // A logCopy is this worker's copy of an intake log.

@@ -61,6 +61,7 @@ type mirror struct {
 	failing   atomic.Bool // copying that round's board, or the one before, keeps failing
 	// cannotStore is set from a write that fails until a board has been stored whole.
 	cannotStore atomic.Bool
+	storing     durable.Stall
 
 	mu sync.Mutex
 	// missing holds every closed round of the last day whose board is not whole here. Only the
@@ -372,7 +373,7 @@ func (m *mirror) summary(ctx context.Context, round uint64) (board.Summary, erro
 	if err != nil {
 		return summary, err
 	}
-	if err := m.summaries.put(summary); err != nil {
+	if err := m.storing.Watch(func() error { return m.summaries.put(summary) }); err != nil {
 		return summary, fmt.Errorf("%w: %w", errStorage, err)
 	}
 	return summary, nil
@@ -401,9 +402,14 @@ func (m *mirror) download(ctx context.Context, end relay.Ending, summary board.S
 	return pages, nil
 }
 
+// diskFails reports whether writes fail or hang.
+func (m *mirror) diskFails(period time.Duration) bool {
+	return m.cannotStore.Load() || m.storing.Exceeds(period)
+}
+
 // put stores pages, and evicts older boards if they no longer fit.
 func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
-	if err := m.store.Put(round, total, pages); err != nil {
+	if err := m.storing.Watch(func() error { return m.store.Put(round, total, pages) }); err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 

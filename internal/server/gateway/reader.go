@@ -172,7 +172,7 @@ func (r *reader) answer(f wire.Fetch) error {
 		return err
 	}
 	if open := g.Net.RoundAt(g.Relay.Now()); f.Round > open {
-		if g.mirror.cannotStore.Load() { // that board will not come here; the operator's status command relies on this answer
+		if g.mirror.diskFails(g.Net.Period) { // that board will not come here; the operator's status command relies on this answer
 			return r.writeFrame(wire.Waiting{Round: f.Round, State: wire.CutOff})
 		}
 		return r.writeFrame(wire.Refused{Round: f.Round, Reason: wire.Early, Open: open})

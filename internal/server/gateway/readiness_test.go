@@ -26,7 +26,7 @@ type faultyMachine struct {
 	fixture  *fixture
 	recorder *health.Recorder
 
-	noWorkers, readOnly atomic.Bool
+	noWorkers, readOnly, hung atomic.Bool
 }
 
 func (f *fixture) startOnFaultyMachine() (*server, *faultyMachine) {
@@ -50,6 +50,9 @@ func (m *faultyMachine) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (m *faultyMachine) Write(name string, data []byte) error {
+	for m.hung.Load() && m.fixture.ctx.Err() == nil {
+		time.Sleep(time.Second)
+	}
 	if m.readOnly.Load() {
 		return errors.New("read-only file system")
 	}
@@ -138,5 +141,19 @@ func TestAGatewayThatCannotStoreBoardsSaysSo(t *testing.T) {
 		if got := refusal(fetch(100)); got != wire.Early {
 			f.Errorf("after the fault, a request for a future board is refused as %v", got)
 		}
+	})
+}
+
+func TestAGatewayWhoseDiskHangsIsNotReady(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		_, m := f.startOnFaultyMachine()
+		f.sleepUntil(2, -period/2)
+		m.hung.Store(true)
+		f.sleepUntil(5, -period/2)
+		m.wantWaiting("takes writes")
+
+		m.hung.Store(false)
+		f.sleepUntil(6, -period/2)
+		m.wantWaiting("")
 	})
 }

@@ -17,7 +17,7 @@ func (g *Gateway) report(r *health.Report) {
 		r.Waiting = "a key for tickets"
 	case !g.Relay.HeardWorker() || g.Relay.CutOffFromWorkers():
 		r.Waiting = "an answer from a worker"
-	case g.mirror != nil && g.mirror.cannotStore.Load():
+	case g.mirror != nil && g.mirror.diskFails(g.Net.Period):
 		r.Waiting = "a data folder that takes writes"
 	case r.Open <= r.First:
 		// Its clients are still finding other gateways, and must not be moved twice in a round.
