@@ -163,6 +163,9 @@ Two limits remain as well.
 - Only a gateway that is itself too slow refuses onions. One that is stolen can still make rounds count while the others owe outcomes.
 - Handshakes and ordinary requests over TLS count as 32 and 2 datagrams, which is a little less than they cost. A flood from 8,000 connections made the gateway on one core turn away up to 14% of its clients. No flood can do so to a gateway with 1.9 cores for the reference size's quota.
 
+**The tester of the fourth fix found** that a flood could make a gateway count a silence as part of a backlog, which took its share from 0.87 to 0.20 for a period. A sample began only when the poller woke a connection, and requests can queue at the turnstile without that.
+It now begins whenever the gateway falls behind (`gateway.TestIdleTimeBeforeABacklogLowersNoShare`).
+
 ## Attempts that failed
 
 - Turning away all but a fixed number of Polls once a queue has stood. It recovers, but a flood of half a second in each period would keep honest clients out of any gateway.

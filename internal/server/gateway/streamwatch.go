@@ -88,6 +88,9 @@ func (w *streamWatch) note(began time.Time, behind bool) {
 	}
 	if w.behindSince.IsZero() {
 		w.behindSince = began
+		if w.from.Before(began) { // only the turnstile is behind, and the time since the last wake-up was idle
+			w.restart(now)
+		}
 	}
 	g.overload.waited(min(now.Sub(w.behindSince), lagLimit))
 

@@ -170,3 +170,25 @@ func testBacklog(t *testing.T, takes time.Duration, number int) {
 		}
 	})
 }
+
+// After a silence, requests that the poller did not wake queue at the turnstile. The gateway reads them
+// ten times as fast as its quota needs, so the silence must not make it seem slow.
+func TestIdleTimeBeforeABacklogLowersNoShare(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newTLSLoad(t)
+		l.calm(time.Second)
+		for began := time.Now(); time.Since(began) < l.Net.Period*3/4; time.Sleep(10 * time.Millisecond) {
+			l.watch.pace(0, false)
+		}
+
+		l.turnstile.waiting.Store(1)
+		l.turnstile.lastLag.Store(int64(behindAfter))
+		for began := time.Now(); time.Since(began) < 2*sampleTime; time.Sleep(10 * time.Millisecond) {
+			l.overload.streamReads.Add(60)
+			l.watch.pace(0, false)
+			if share := l.overload.share(); share < 1 {
+				t.Fatalf("the share is %.2f", share)
+			}
+		}
+	})
+}
