@@ -11,3 +11,6 @@
 **Test.** `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds`, in which it took 3.1 to 4.0 s before. [The audit](../docs/audit.md) has the later runs of `rough`.
 
 **Cost.** A worker whose neighbour takes over 0.4 s to answer fetches 40 KiB more for that test.
+
+**The tester of this fix** compared it with the earlier test while all servers were short of processor time, in two runs each. With the fix, 5 and 6 of 19 rounds committed, and workers called themselves impaired 20 and 15 times. Without it, those figures were 7 and 11, and 13 and 14.
+The runs were noisy, and many rounds aborted before any such verdict, but the fix may cost rounds in a general overload. By reading, the verdict can also take 3.4 s if a neighbour is silent too.

@@ -173,3 +173,5 @@ It now begins whenever the gateway falls behind (`gateway.TestIdleTimeBeforeABac
 - Dropping datagrams that had waited for 2 s. The readers were so starved that for four periods this dropped every Claim.
 - Yielding after every batch, or never. With the first, hundreds of TLS connections starved the readers. With the second, Claims were read and not looked up.
 - A turnstile for every TLS connection of a busy gateway. It made uploads late at two thirds of the need.
+
+For a while the deep overload's expected failure also accepted unread boards as its reason. Its reviewer found that looser than before, so that was undone.

@@ -269,7 +269,7 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 
 // The same as the first, with a tenth.
 func TestBugEveryUploaderLearnsItsOutcomeInADeepOverload(t *testing.T) {
-	if knownbug.Fails(t, "never got their replies|never learnt whether|could not read") {
+	if knownbug.Fails(t, "never got their replies|never learnt whether") {
 		return
 	}
 	everyUploaderLearnsItsOutcome(t, 0.1)
