@@ -128,6 +128,10 @@ type Config struct {
 	// down. With Resends, the line then reports that round as Expired, and carries on. Without it, the line
 	// loses no reply that the network still keeps: it waits for up to a day, and misses every round meanwhile.
 	// The gateways can find out which it does, so do not let it depend on the conversation.
+	//
+	// It gains a conversation that goes on after about 13 minutes, and not after a day; that was not
+	// measured. It is off by default, because a program that does not resend would lose the message. Turn
+	// it on only in one that does. See journal/bug-82-replies-lost-while-both-workers-are-down.md.
 	Resends bool
 
 	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
