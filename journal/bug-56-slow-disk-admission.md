@@ -27,3 +27,10 @@ It also found that [a cold start could repeat a term](bug-76-a-term-led-twice.md
 
 **What remains.** A replica with an old or empty disk still needs an election, and so does one that missed a change of leader and more of the log than the leader still has. Beside a disk that needs over 1.2 s for a sync, such a replica of three waits, while the other two go on.
 Raft has no way to reset a follower's progress within a term, short of a change of membership.
+
+**This bug is open in part, and its test fails now and then.** `TestAReplicaRejoinsWhileAnotherHasASlowDisk` failed once in CI. With many copies running at once, it then failed 7 times in 48 at commit dc5f75b, and 3 times in 24 at 54ed50d.
+About half of the runs need more than two attempts at admission, and the logs of slow runs show changes of leader. By reading, while the third replica is down, one sync of 1.5 s keeps the slow follower from answering heartbeats for longer than the election timeout of 1 s.
+The leader then steps down, and an election that needs the slow disk's vote can take tens of seconds. No record is lost.
+
+Raising the admission's timeout from 10 s to 30 s made it worse, with 16 failures in 48, so we did not keep that. A fix must probably keep a leader in place, or lengthen the election timeout, while a disk that it needs is known to be slow.
+The test is unchanged. It is not marked as an expected failure, because it usually passes.
