@@ -221,7 +221,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 53 | [A Claim left one hold after its Outcome](bug-53-claim-a-hold-after-its-outcome.md) | fixed |
 | 54 | [The documented upgrade of half of the workers aborted every round](bug-54-upgrade-half.md) | the procedure is corrected |
 | 55 | [A former leader whose disk hangs kept restarted replicas out](bug-55-former-leader.md) | fixed |
-| 56 | [One slow disk kept a healthy replica out, and its attempts stalled the ledger](bug-56-slow-disk-admission.md) | **open in part** |
+| 56 | [One slow disk kept a healthy replica out, and its attempts stalled the ledger](bug-56-slow-disk-admission.md) | fixed |
 | 57 | [A worker that answered pings but could not fetch pieces slowed every round](bug-57-half-working-workers.md) | fixed |
 | 58 | [With three workers, one that lost its replicas aborted the round](bug-58-worker-without-replicas.md) | fixed |
 | 59 | [A node with `routes` refused to start after an edition, or with an empty disk](bug-59-routes.md) | fixed |

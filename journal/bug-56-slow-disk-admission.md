@@ -28,9 +28,30 @@ It also found that [a cold start could repeat a term](bug-76-a-term-led-twice.md
 **What remains.** A replica with an old or empty disk still needs an election, and so does one that missed a change of leader and more of the log than the leader still has. Beside a disk that needs over 1.2 s for a sync, such a replica of three waits, while the other two go on.
 Raft has no way to reset a follower's progress within a term, short of a change of membership.
 
-**This bug is open in part, and its test fails now and then.** `TestAReplicaRejoinsWhileAnotherHasASlowDisk` failed once in CI. With many copies running at once, it then failed 7 times in 48 at commit dc5f75b, and 3 times in 24 at 54ed50d.
-About half of the runs need more than two attempts at admission, and the logs of slow runs show changes of leader. By reading, while the third replica is down, one sync of 1.5 s keeps the slow follower from answering heartbeats for longer than the election timeout of 1 s.
-The leader then steps down, and an election that needs the slow disk's vote can take tens of seconds. No record is lost.
+## The leader still stepped down
 
-Raising the admission's timeout from 10 s to 30 s made it worse, with 16 failures in 48, so we did not keep that. A fix must probably keep a leader in place, or lengthen the election timeout, while a disk that it needs is known to be slow.
-The test is unchanged. It is not marked as an expected failure, because it usually passes.
+**How it showed.** `TestAReplicaRejoinsWhileAnotherHasASlowDisk` failed once in CI. With many copies running at once, it then failed 7 times in 48 at commit dc5f75b, and 3 times in 24 at 54ed50d. No record was lost.
+
+**Cause.** We turned on etcd's own log, which showed the same steps in both failed runs of 24, and the first of them in a run that passed.
+
+1. etcd answers heartbeats on the goroutine that syncs its log. With the third replica down, one sync of 1.5 s left the leader without an answer for a whole election timeout, and it stepped down (Raft's CheckQuorum).
+2. A candidate waits 1 to 2 s, and the vote that it needed took 1.5 s, or 3 s behind the vote of the term before. One election took five terms, and its winner stepped down again a second later.
+3. When the slow replica won, it handed the lead to the fast one, which needed another such election.
+
+**Fix.** A thin layer now stands between etcd and its Raft node (`ledger/patience.go`).
+
+- While etcd has been waiting for its disk for between 0.3 s and 10 s, the layer answers the heartbeats of the leader that Raft follows.
+- An election that follows a failed one lasts 1 s longer than that one, up to 4 s more than the first. The count starts again as soon as there is a leader.
+
+**Why that is safe.** The extra answer has no index and no context. At the leader it marks the follower as active and may make it send entries again, and nothing else. So it cannot commit an entry or confirm a read.
+Raft itself requires no sync before an answer to a heartbeat. The backoff only leaves out ticks, and Raft's safety depends on no clock, since our reads use ReadIndex and no lease. The rules of admission are unchanged.
+
+**Why failover is no slower.** A follower answers only a heartbeat that it has just received, so a leader that is dead, hung or cut off gets nothing new. The first election after a leader has its usual timeout, and so has a member that is cut off, because without a pre-vote it enters no term.
+
+**Tests.** `TestALeaderOutlastsASlowSyncOfTheFollowerThatItNeeds` and `TestAnElectionEndsAlthoughAVoteIsSlow` each failed 6 times in 6 without the fix. `TestHeartbeatsAreAnsweredOnlyForTheLeaderAndWhileADiskIsSlow` and `TestOnlyRepeatedElectionsBackOff` check its limits.
+The original test is unchanged. It passed 240 times in 240, with 24 copies at once on five cores, and no run took over 10 s.
+
+**Cost.** After two split votes in a row, the next election begins 1 s later than before. A leader whose majority includes a disk that has hung steps down after about 11 s instead of 1 to 2 s.
+That delays a healthy majority only with five replicas, if the leader is also cut off from two of them. The ledger uses one more of etcd's private fields, and replaces another.
+
+**What failed.** Raising the admission's timeout from 10 s to 30 s made it worse, with 16 failures in 48.

@@ -105,7 +105,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep b
 		// nothing, because we publish no client URLs, so it need not wait for an answer.
 		InitialPeerURLsMap: urls, InitialClusterToken: token, NewCluster: true, BootstrapTimeout: time.Millisecond,
 
-		TickMs: 100, ElectionTicks: 10, PreVote: true,
+		TickMs: uint(tick.Milliseconds()), ElectionTicks: electionTicks, PreVote: true,
 
 		SnapshotCount: 256, SnapshotCatchUpEntries: 64, MaxSnapFiles: 2, MaxWALFiles: 2,
 		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: 64,
@@ -145,6 +145,9 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, ter
 		return err
 	}
 	if err := m.enterTerm(term); err != nil {
+		return err
+	}
+	if err := bePatient(m.server); err != nil {
 		return err
 	}
 	if err := reroute(m.server, peers); err != nil {

@@ -20,6 +20,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
@@ -39,6 +40,22 @@ func raftOf(server *etcdserver.EtcdServer) (raft.Node, *raft.MemoryStorage, erro
 		}
 	}
 	return nil, nil, errors.New("this version of etcd keeps its Raft node elsewhere")
+}
+
+// bePatient puts a patientNode in front of etcd's Raft node. Call it before reroute, since no
+// message can arrive until then.
+func bePatient(server *etcdserver.EtcdServer) error {
+	r := reflect.ValueOf(server).Elem().FieldByName("r")
+	if r.Kind() == reflect.Struct {
+		node, peers := r.FieldByName("Node"), r.FieldByName("transport")
+		if node.IsValid() && node.Type() == reflect.TypeFor[raft.Node]() && peers.IsValid() && peers.Type() == reflect.TypeFor[rafthttp.Transporter]() {
+			inner := (*raft.Node)(node.Addr().UnsafePointer())
+			transport := *(*rafthttp.Transporter)(peers.Addr().UnsafePointer())
+			*inner = newPatientNode(*inner, transport.Send)
+			return nil
+		}
+	}
+	return errors.New("this version of etcd keeps its Raft node or its transport elsewhere")
 }
 
 // keepTally makes etcd update the tally in every transaction of its database, and of any copy that
