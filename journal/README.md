@@ -263,7 +263,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 93 | [An export still said "not delivered" of a message that the partner had](bug-93-export-denies-a-queued-message.md) | fixed |
 | 94 | [Wiping a renamed store destroyed the one that had taken its place](bug-94-wipe-destroys-another-store.md) | fixed |
 | 95 | [`wipe --store ""` destroyed the default store](bug-95-empty-flags.md) | fixed |
-| 96 | [A restored store forgets that it needs a proxy](bug-96-restore-forgets-the-proxy.md) | **open** |
+| 96 | [A restored store forgets that it needs a proxy](bug-96-restore-forgets-the-proxy.md) | fixed |
 | 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | **open in part** |
 | 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
 | 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |

@@ -95,14 +95,25 @@ func dropExpired(records map[string][]byte, now time.Time) {
 
 // Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It
 // never replaces a store. Every journalist's access is revoked in the new store. A conversation
-// whose keys were renewed after the backup keeps its messages, but cannot go on.
+// whose keys were renewed after the backup keeps its messages, but cannot go on. The new store
+// requires a proxy until it is told otherwise; see ProxyUnknown.
 //
 // Never run the restored store and the original at the same time.
 func Restore(dir string, passphrase, backup []byte) error {
 	return restore(dir, store.Passphrase(passphrase), backup)
 }
 
+// RestoreDirect is Restore for a user who says that the original never required a proxy. If the
+// backup says that it did, the new store still does.
+func RestoreDirect(dir string, passphrase, backup []byte) error {
+	return restoreWith(dir, store.Passphrase(passphrase), backup, true)
+}
+
 func restore(dir string, secret store.Secret, backup []byte) error {
+	return restoreWith(dir, secret, backup, false)
+}
+
+func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) error {
 	records, err := store.OpenBackup(secret, backup)
 	if err != nil {
 		return err
@@ -128,6 +139,7 @@ func restore(dir string, secret store.Secret, backup []byte) error {
 	var s settings
 	if json.Unmarshal(records[settingsRecord], &s) == nil {
 		s.RestoredAt = time.Now()
+		s.ProxyUnknown = !s.Proxy && !direct
 		records[settingsRecord] = encode(s)
 	}
 	return store.Create(dir, secret, records)

@@ -69,15 +69,30 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 // RequireProxy records permanently that this store is used through a proxy, because one direct
 // connection would link the user's address to the proxied sessions.
 func (m *Messenger) RequireProxy() error {
-	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.Proxy = true }) })
+	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.Proxy, s.ProxyUnknown = true, false }) })
 }
 
-// ProxyRequired reports whether RequireProxy was ever called, or damage has made that unknown.
+// ProxyUnknown reports whether the store was restored from a backup that required no proxy, and
+// has not been told since whether the original went on to require one. RequireProxy and
+// NeverUsedProxy tell it.
+func (m *Messenger) ProxyUnknown() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.settings.ProxyUnknown
+}
+
+// NeverUsedProxy records the user's word that the original of a restored store required no proxy.
+// It never undoes RequireProxy.
+func (m *Messenger) NeverUsedProxy() error {
+	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.ProxyUnknown = false }) })
+}
+
+// ProxyRequired reports whether RequireProxy was ever called, or damage or a restore has made that unknown.
 // Run cannot tell whether a dial function uses a proxy, so its caller must check this first.
 func (m *Messenger) ProxyRequired() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.settings.Proxy
+	return m.settings.Proxy || m.settings.ProxyUnknown
 }
 
 func (m *Messenger) begin(r *run) error {

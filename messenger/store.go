@@ -55,6 +55,8 @@ type settings struct {
 	Lines  int
 	Knocks int  // knocks sent by lines that have been removed
 	Proxy  bool `json:",omitzero"` // see RequireProxy
+	// ProxyUnknown is set by Restore, because the original may have required a proxy after the backup.
+	ProxyUnknown bool `json:",omitzero"`
 	// Removed lists contacts for a while after their removal, so that an invitation or a knock
 	// is not used twice. Saving an entry here is the commit point of a removal.
 	Removed map[ID]time.Time `json:",omitzero"`

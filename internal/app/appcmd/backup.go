@@ -64,6 +64,10 @@ func writeNew(path string, data []byte) error {
 
 type restoreCommand struct {
 	File string `arg:"" help:"A file from deaddrop backup."`
+	// Direct saves one start with --direct, which a service cannot easily give; that gain was not measured.
+	// It is off by default, because a backup cannot know of a proxy that was first used after it was made.
+	// Turn it on if the original never used one. See journal/bug-96-restore-forgets-the-proxy.md.
+	Direct bool `help:"Say that the original was never used with --socks5. Otherwise the new store's first start needs --socks5 or --direct."`
 	storeFlags
 }
 
@@ -78,8 +82,10 @@ Example:
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again. " +
-		"If you began to use Tor after the backup was made, give --socks5 at the next start: this store does not know that it needs a proxy."
+	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again."
+	if !c.Direct {
+		text += " Start it with --socks5 if you ever used the original through a proxy, and otherwise once with --direct."
+	}
 	return c.Print(cli.Answer{Value: map[string]string{"store": c.Store}, Text: text}, c.restore(ctx))
 }
 
@@ -100,6 +106,9 @@ func (c *restoreCommand) restore(ctx context.Context) error {
 	passphrase, err := c.passphrase(ctx, false)
 	if err != nil {
 		return err
+	}
+	if c.Direct {
+		return messenger.RestoreDirect(c.Store, passphrase, backup)
 	}
 	return messenger.Restore(c.Store, passphrase, backup)
 }

@@ -64,7 +64,7 @@ type transportFlags struct {
 	// Direct lets a store that requires a proxy connect while it has none; that gain was not measured. It
 	// is off by default, because one such start ties the user's address to their sessions through Tor.
 	// Turn it on only if that link does no harm. See journal/privacy-review.md.
-	Direct bool `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor."`
+	Direct bool `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor. After a restore, it says that the original never used a proxy."`
 	// TLSOnly saves a line about 15 MB a month. It is off by default, because datagrams cost the servers
 	// less. Turn it on if UDP is unwanted or blocked. client.Config has the figures, from
 	// journal/tickets-and-datagrams.md and journal/gateway-second-pass.md.

@@ -51,7 +51,7 @@ package web
 //	GET    api/suggestion                                    {"passphrase"}
 //	POST   api/preview                 {"network"}           the fingerprints in a card file or a configuration
 //	POST   api/create                  {"passphrase","desk","lines","network"}
-//	POST   api/restore                 {"passphrase"}, followed at once by the backup's bytes
+//	POST   api/restore                 {"passphrase","direct"}, followed at once by the backup's bytes
 //	POST   api/lock
 //	POST   api/unlock                  {"passphrase"}
 
@@ -102,6 +102,7 @@ type Request struct {
 	Network    string `json:"network,omitempty"` // a card file, or a network's configuration
 	Language   string `json:"language,omitempty"`
 	Notify     bool   `json:"notify,omitempty"`
+	Direct     bool   `json:"direct,omitempty"` // the store that is restored never used a proxy
 	StayUntil  int64  `json:"stayUntil,omitempty"`
 
 	// RawPassphrase replaces Passphrase. It is for commands, because an older store may have a

@@ -85,6 +85,7 @@ func TestAFloodedDesksBackupCanBeRestoredFromThePage(t *testing.T) {
 	b.open("restore")
 	b.choose("#restore [type=file]", backup)
 	b.fill("#restore [type=password]", passphrase)
+	b.eval(`document.querySelector("#restore [name=direct]").click(); ""`)
 	b.press("Restore")
 	b.until("!document.querySelector('#app').hidden || document.querySelector('#restore .error').textContent")
 	if problem := b.eval("document.querySelector('#restore .error').textContent"); problem != "" {

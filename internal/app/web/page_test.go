@@ -130,6 +130,11 @@ func TestBrowserLocksBacksUpAndRestores(t *testing.T) {
 
 	b = newTab(t, chromium, serve(t, Config{}).URL())
 	b.open("restore")
+	b.choose("#restore [type=file]", backup)
+	b.fill("#restore [type=password]", next)
+	b.press("Restore")
+	b.sees("#restore .error", "otherwise tick the box")
+	b.eval(`document.querySelector("#restore [name=direct]").click(); ""`)
 	for _, try := range []struct {
 		file                []byte
 		passphrase, message string

@@ -142,9 +142,14 @@ func (s *Server) check(m *messenger.Messenger) error {
 			return fmt.Errorf("%w; give each network a store of its own", err)
 		}
 	}
-	switch required := m.ProxyRequired(); {
-	case s.cfg.Dial != nil && !required:
+	switch required, unknown := m.ProxyRequired(), m.ProxyUnknown(); {
+	case s.cfg.Dial != nil && (!required || unknown):
 		return m.RequireProxy()
+	case unknown && s.cfg.Direct:
+		return m.NeverUsedProxy()
+	case unknown:
+		return errors.New("this store comes from a backup, and cannot know whether you used a proxy after that; " +
+			"start deaddrop with --socks5 if you did, and otherwise once with --direct")
 	case s.cfg.Dial == nil && required && !s.cfg.Direct:
 		return errors.New("this store requires a proxy, since connecting without one would show your address; " +
 			"start deaddrop chat with --socks5, or with --direct if you mean to show it")

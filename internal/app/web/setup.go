@@ -188,7 +188,18 @@ func (s *Server) restore(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	err = messenger.Restore(s.cfg.Dir, []byte(in.Passphrase), body[head.InputOffset():])
+	// Ask before anything is restored, because the page for unlocking cannot take the answer.
+	if s.cfg.Dial == nil && !s.cfg.Direct && !in.Direct {
+		fail(w, http.StatusBadRequest, errors.New("if you ever used this store through Tor or another proxy, start deaddrop chat with --socks5, "+
+			"and restore it then; otherwise tick the box"))
+		return
+	}
+
+	restore := messenger.Restore
+	if in.Direct {
+		restore = messenger.RestoreDirect
+	}
+	err = restore(s.cfg.Dir, []byte(in.Passphrase), body[head.InputOffset():])
 	if err == nil {
 		err = s.unlock([]byte(in.Passphrase))
 	}

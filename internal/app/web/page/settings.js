@@ -43,11 +43,11 @@ export const settingsDialogs = {
   },
 
   restore: {
-    async submit({ passphrase, backup }) {
+    async submit({ passphrase, backup, direct }) {
       // An upload that fails stops the page, so check first that the file can be sent.
       if (backup.size > model.setup.maxBackup) throw new Error(t("This file is larger than any deaddrop backup."));
       await backup.slice(0, 1).arrayBuffer();
-      await post("restore", new Blob([JSON.stringify({ passphrase }), backup]));
+      await post("restore", new Blob([JSON.stringify({ passphrase, direct: !!direct }), backup]));
     },
   },
 
