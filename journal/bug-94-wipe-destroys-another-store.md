@@ -12,7 +12,8 @@ The command finishes the wipe in the folder that the user named. A chat likewise
 
 **Test.** `appcmd.TestWipingARenamedStoreSparesTheOneInItsPlace`.
 
-**Cost.** A chat whose folder has been renamed refuses a backup, an unlocking and a change of passphrase until it is restarted. A wipe from its page leaves the key file, and the chat says so as it ends.
+**Cost.** A chat whose folder has been renamed refuses a backup, an unlocking and a change of passphrase until it is restarted. A wipe from its page overwrites the files, but cannot remove them.
 
 **The tester of this fix found** the same loss if the files were moved and not the folder, so a store now also counts as moved once neither of its two files is at its path. The page also said "Everything has been wiped" while the key file was left, and a second request would have wiped the other store.
-Such a chat now refuses further wipes, and ends with the error. Its page says only that deaddrop has stopped. The test covers the moved files and the second request, and not the page.
+Such a chat now refuses further wipes, and ends with the error. That first repair left the key file, and the page said only that deaddrop had stopped.
+An open store now holds its key file open too, and overwrites it first. The page says that the wipe is not finished, and how to finish it, because a move to another file system leaves a copy that no open file reaches (`web.TestAWipeFromThePageOfAMovedStoreDestroysItsKeyAndSaysWhatIsLeft`).

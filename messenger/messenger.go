@@ -258,7 +258,7 @@ func Wipe(dir string) error { return store.Wipe(dir) }
 func DestroyKey(dir string) error { return store.DestroyKey(dir) }
 
 // Moved reports whether the store's files are no longer in the folder that was opened. Wipe then
-// overwrites the messages, but cannot reach the key file, and returns ErrMoved.
+// overwrites the files that it has open, and returns ErrMoved, because a move may have left a copy.
 func (m *Messenger) Moved() bool { return m.store.Moved() }
 
 // Wipe closes the messenger and destroys its store. It destroys the key first, before it waits

@@ -21,6 +21,7 @@ import (
 // A setup is what the page needs to start.
 type setup struct {
 	Exists  bool `json:"exists"`
+	Moved   bool `json:"moved"`   // a wipe has found that the store's files were moved
 	Running bool `json:"running"` // the lines run, though the page may be locked
 	Open    bool `json:"open"`    // this user may see the conversations
 
@@ -67,7 +68,7 @@ func (s *Server) setup(r Request) (_ any, err error) {
 
 	o := s.cfg.Options
 	out := setup{
-		Exists: exists, Running: open != nil && open.ctx.Err() == nil, Open: open != nil && open.access(r.journalist).Err() == nil,
+		Exists: exists, Moved: s.moved.Load(), Running: open != nil && open.ctx.Err() == nil, Open: open != nil && open.access(r.journalist).Err() == nil,
 		Journalist: r.journalist, Cards: []offer{},
 		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, MaxBackup: MaxBackup,
 	}

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/lockfile"
@@ -125,8 +126,19 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	v.ancestryDue.Store(true)
 	v.opened = v.version.Load()
 	v.lock = lock
+	v.key = holdKey(dir)
 	c.Repaired += repaired
 	return v, c, nil
+}
+
+// holdKey opens the key file, so that Wipe can reach it after a move. It returns nil if it cannot,
+// and on Windows, where an open file can be neither moved nor removed by another process's wipe.
+func holdKey(dir string) *os.File {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	f, _ := os.OpenFile(filepath.Join(dir, keyFile), os.O_WRONLY, 0)
+	return f
 }
 
 // loadKey opens the key file, and repairs a copy in it that differs from the one that it used.
@@ -242,12 +254,28 @@ func (v *Store) Moved() bool {
 func (v *Store) Wipe() error {
 	v.ancestryDue.Store(false)
 	if v.Moved() {
-		return errors.Join(ErrMoved, overwriteOpen(v.mirrors[0]), overwriteOpen(v.mirrors[1]), v.Close())
+		return errors.Join(ErrMoved, v.destroyMovedKey(), overwriteOpen(v.mirrors[0]), overwriteOpen(v.mirrors[1]), v.Close())
 	}
 
 	err := DestroyKey(v.dir)
 	v.closeMirrors()
 	return errors.Join(err, removeAll(v.dir, v.lock))
+}
+
+// destroyMovedKey overwrites the key file, unless it has stayed at its path, where it may hold the
+// key of another store by now.
+func (v *Store) destroyMovedKey() error {
+	if v.key == nil {
+		return nil
+	}
+	held, err := v.key.Stat()
+	if err != nil {
+		return err
+	}
+	if now, err := os.Stat(filepath.Join(v.dir, keyFile)); err == nil && os.SameFile(held, now) {
+		return nil
+	}
+	return overwriteOpen(v.key)
 }
 
 // DestroyKey is the first step of a wipe, after which the pages cannot be decrypted. It waits

@@ -85,6 +85,7 @@ type Store struct {
 	folder  os.FileInfo    // what dir named when the store was opened
 	files   [2]os.FileInfo // likewise, the mirrors
 	lock    *lockfile.Lock
+	key     *os.File // see holdKey
 	aead    cipher.AEAD
 	mirrors [2]File
 	syncs   [2]syncs
@@ -315,6 +316,9 @@ func (v *Store) Close() error {
 }
 
 func (v *Store) closeMirrors() (err error) {
+	if v.key != nil {
+		v.key.Close()
+	}
 	for _, f := range v.mirrors {
 		if f != nil {
 			err = errors.Join(err, f.Close())

@@ -282,6 +282,7 @@ async function refresh(signal) {
 async function learnWhyLocked() {
   const setup = await call("setup").catch(() => null);
   if (setup && !setup.exists) return end("wiped");
+  if (setup?.moved) return end("moved");
   if (!setup?.running) return stop();
   model.setup = setup;
   forget();

@@ -58,6 +58,7 @@ export const ending = (reason, setup) => ({
   stopped: [t("This page has stopped"), stopped(setup)],
   unknown: [t("This address no longer opens the desk"), t("The desk has probably been wiped. Close this tab, and ask the person who runs the desk.")],
   wiped: [t("Everything has been wiped"), t("Close this tab. To start afresh, paste the address that deaddrop printed into a new one.")],
+  moved: [t("The wipe is not finished"), t("The store's folder was moved while deaddrop ran, so a copy may be left. Run deaddrop wipe --store with the folder's new name.")],
   revoked: [t("Your access has been revoked"), t("This address no longer opens the desk. Your earlier answers stay there. If this is a mistake, ask the person who runs the desk for a new address.")],
 })[reason];
 
