@@ -286,6 +286,8 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 118 | [A source was told that the desk could not read a tip that it had whole](bug-118-tip-without-its-spares.md) | fixed |
 | 119 | [A restarted line waited for two workers that did not have its reply](bug-119-zero-claim-waits-for-other-workers.md) | fixed |
 | 120 | [A node whose disk hung was ready, and a drained one stayed unready](bug-120-readiness-misses-a-hung-disk.md) | fixed |
+| 121 | [`inbox "" --new` marked every contact's messages as read](bug-121-empty-contact.md) | fixed |
+| 122 | [`send` reported a plain failure for a message that was then sent](bug-122-unanswered-command.md) | fixed |
 
 ## Old names
 

@@ -7,7 +7,7 @@
 
 **Cause.** The argument parser replaces invalid bytes in every string, before the command's own check sees them.
 
-**Fix.** All three programs refuse an argument that is not UTF-8. The error gives its number, and not its text.
+**Fix.** All three programs refuse an argument that is not UTF-8. The error gives its number, and not its text. The same goes for a variable that stands in for a flag, such as `DEADDROP_STORE`, which the first fix missed.
 
 **Test.** `commands.TestScripts/store`.
 

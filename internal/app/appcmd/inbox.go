@@ -15,7 +15,7 @@ import (
 )
 
 type inboxCommand struct {
-	Contact  string        `arg:"" optional:"" help:"Show only the contact with this name or ID."`
+	Contact  string        `arg:"" optional:"" nonempty:"" help:"Show only the contact with this name or ID."`
 	New      bool          `help:"Show only unread messages, and mark them read."`
 	Requests bool          `help:"Show and wait for only the knocks that have no answer yet."`
 	Wait     time.Duration `placeholder:"TIME" help:"Wait this long for an unread message or an unanswered knock, and fail if there is none."`

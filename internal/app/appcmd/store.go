@@ -228,7 +228,9 @@ func (s *store) call(method, path string, body []byte, out any) error {
 		return errors.New("the running chat's address is damaged; restart deaddrop chat") // err would quote the secret
 	}
 	resp, err := s.transport.RoundTrip(req)
-	if err != nil {
+	if err != nil && method == http.MethodPost {
+		return fmt.Errorf("the running chat did not answer, and the command may still take effect; check with deaddrop inbox before you repeat it: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("the running chat did not answer: %w", err)
 	}
 	defer resp.Body.Close()

@@ -34,7 +34,7 @@ func Run(program, description string, commands any) {
 	)
 	command, err := parser.Parse(os.Args[1:])
 	if err == nil {
-		err = cmp.Or(checkEncoding(os.Args[1:]), checkNonempty(command))
+		err = cmp.Or(checkEncoding(os.Args[1:]), checkVariables(command), checkNonempty(command))
 	}
 	switch {
 	case err == nil:
@@ -58,12 +58,27 @@ func checkEncoding(args []string) error {
 	return nil
 }
 
-// checkNonempty refuses an empty value for a flag with the tag "nonempty". That is more likely an unset
-// variable in a script than a wish for the flag's default.
+// checkVariables does the same for the environment variables that stand in for flags.
+func checkVariables(command *kong.Context) error {
+	for _, flag := range command.Flags() {
+		for _, name := range flag.Envs {
+			if !utf8.ValidString(os.Getenv(name)) {
+				return fmt.Errorf("%s is not text in UTF-8; rename what it names, or unset it", name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkNonempty refuses an empty value for a flag or argument with the tag "nonempty". That is more
+// likely an unset variable in a script than a wish for the default.
 func checkNonempty(command *kong.Context) error {
 	given := map[*kong.Flag]bool{}
 	for _, step := range command.Path {
 		given[step.Flag] = true
+		if arg := step.Positional; arg != nil && arg.Tag.Has("nonempty") && arg.Target.IsZero() {
+			return fmt.Errorf("<%s> is empty; give it a value, or leave it out", arg.Name)
+		}
 	}
 
 	for _, flag := range command.Flags() {
