@@ -281,13 +281,14 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 113 | [After `ledger replace`, uploads were refused as late before their deadline](bug-113-late-before-the-deadline.md) | fixed |
 | 114 | [A worker took 4 s to find that it could not call, which cost a short round](bug-114-slow-self-test.md) | fixed |
 | 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |
-| 116 | [A running replica crashes if its database is emptied](bug-116-emptied-database-crashes-a-replica.md) | **open** |
+| 116 | [A running replica crashed if its database was emptied](bug-116-emptied-database-crashes-a-replica.md) | fixed |
 | 117 | [Replacing a healthy gateway in the guide's order cost clients a round](bug-117-gateway-revoked-before-it-stops.md) | fixed |
 | 118 | [A source was told that the desk could not read a tip that it had whole](bug-118-tip-without-its-spares.md) | fixed |
 | 119 | [A restarted line waited for two workers that did not have its reply](bug-119-zero-claim-waits-for-other-workers.md) | fixed |
 | 120 | [A node whose disk hung was ready, and a drained one stayed unready](bug-120-readiness-misses-a-hung-disk.md) | fixed |
 | 121 | [`inbox "" --new` marked every contact's messages as read](bug-121-empty-contact.md) | fixed |
 | 122 | [`send` reported a plain failure for a message that was then sent](bug-122-unanswered-command.md) | fixed |
+| 129 | [A running replica can crash if its database is overwritten](bug-129-overwritten-database-crashes-a-replica.md) | **open in part** |
 
 ## Old names
 

@@ -125,7 +125,7 @@ func (l *Ledger) compact(ctx context.Context, m *member) {
 			continue
 		}
 		attempt, cancel := m.attempt(ctx, peerTimeout)
-		if lowWater, err := m.client.Get(attempt, lowWaterKey); err == nil && len(lowWater.Kvs) == 1 {
+		if lowWater, err := m.read(attempt, lowWaterKey); err == nil && len(lowWater.Kvs) == 1 {
 			if revision := lowWater.Kvs[0].ModRevision; revision > done && m.compact(attempt, revision) == nil {
 				done = revision
 			}

@@ -16,6 +16,9 @@ const pollEvery = 100 * time.Millisecond
 // Run joins the ledger when that is safe and takes part until ctx ends, when it returns nil.
 // Call it once. After an error the process should exit, as a failed etcd may still hold its files.
 func (l *Ledger) Run(ctx context.Context) error {
+	if err := explainBusErrors(); err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
 	stopListening, err := l.listen()
 	if err != nil {
 		return fmt.Errorf("ledger: listen on %s (is another replica running, or the port taken?): %w", l.cfg.Node.LedgerListen, err)

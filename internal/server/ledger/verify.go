@@ -29,6 +29,12 @@ var (
 	errDiffers = fmt.Errorf("%w: a majority of the replicas have other records", errDamaged)
 )
 
+// unreadable describes a panic of etcd's storage library, which is how that reports a damaged page. etcd
+// may have been left with locks held, so this is no errDamaged: the process must exit, and check the disk anew.
+func unreadable(cause any) error {
+	return fmt.Errorf("cannot read the database; check the disk, and start the replica again: %v", cause)
+}
+
 // highestChecksum follows a value that is compared with stored ones, so that their checksums decide nothing.
 const highestChecksum = "\xff\xff\xff\xff"
 
@@ -57,10 +63,16 @@ func intact(kv *mvccpb.KeyValue) bool {
 }
 
 // read is linearizable, unless an option says otherwise. It stops the member if it meets a damaged value.
-func (m *member) read(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+func (m *member) read(ctx context.Context, key string, options ...clientv3.OpOption) (resp *clientv3.GetResponse, err error) {
 	ctx, cancel := m.attempt(ctx, peerTimeout)
 	defer cancel()
-	resp, err := m.client.Get(ctx, key, options...)
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = unreadable(cause)
+			m.fail(err)
+		}
+	}()
+	resp, err = m.client.Get(ctx, key, options...)
 	if err != nil {
 		return nil, err
 	}
