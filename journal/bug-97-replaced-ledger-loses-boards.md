@@ -28,8 +28,26 @@ A replica that starts also drops any other record of the running ledger's rounds
 It is ready once it has tried them all and has those of a majority, and it keeps trying the rest. If another lacks some of its own, it first waits up to 5 s for that one to copy them (`ledger.TestInheritedCommitsOutlastEmptyDisks`).
 The cost is that, for a day after a replacement, each restart reads a day of commit records from every other replica, and a silent one delays readiness by 2 s.
 
-**What remains.** A forged *commit* of an earlier round is kept for up to a day if the stolen replica's folder is not deleted, and either has not rejoined since the theft or the round is older than that ledger.
-It is also kept if the thief sent it to the other replicas before it was revoked. That round's clients and readers may then get a wrong answer. `ledger.TestBugACommitThatAThiefForgedIsNotInherited` shows the first case, as an expected failure.
-A majority vote cannot tell such a record from a true one, because a ledger is usually replaced when only a minority still has it. Undoing the fix would be worse, since every replacement would lose a day's boards.
+**A thief's folder could still overrule the others.** If the stolen replica's folder was not deleted, a commit forged in it was kept, even for a round that clients had been told aborted. It could also take the place of a true commit on that replica.
+A replica now also saves which rounds its old ledger had closed without a commit, if the database matches its tally. At its first start in a new ledger it compares what it has inherited with the others (`ledger/inherited_check.go`).
+It drops each commit that a majority contradict, by an abort or by a different record. Until the replicas that it has not heard are too few to make such a majority, it answers nothing about earlier rounds, and nobody copies from it.
+
+That is safe because a closed round never commits and a record never changes, so an honest replica never contradicts a true commit, and every majority includes one. A replica that only lacks a record, because it lagged or lost its disk, contradicts nothing.
+Without a thief, the check therefore needs only the majority that the ledger needs anyway. Only a majority that was rolled back together, and ran on, can contradict a true commit, and it has then called that round aborted already.
+The tests are `ledger.TestCommitsThatTheOtherReplicasContradictAreNotInherited`, `ledger.TestAContradictedCommitWaitsForTheThirdReplica`, `ledger.TestOnlyASoundDatabaseShowsAborts` and `ledger.TestOnlyAMajorityOutvotesAnInheritedCommit`.
+
+The cost is one more file, `evidence1`, and one more request between replicas, which an earlier release refuses. So upgrade all of a position's replicas together in the day after a replacement. The first start after a replacement is ready about 0.5 s later.
+If two replicas contradict each other while the third is down, they answer nothing about earlier rounds until it is back. Only the last 1,024 runs of aborted rounds are kept.
+
+**What remains.** A forged commit is still kept for up to a day in two cases, and that round's clients and readers may then get a wrong answer.
+
+1. The stolen replica's folder was not deleted, and no majority can contradict the record. Either the old ledger had not closed that round, or the other replicas no longer know how it ended. `ledger.TestBugACommitThatAThiefForgedIsNotInherited` shows this, as an expected failure.
+2. The thief sent the record to the other replicas before it was revoked.
+
+**Why no comparison can fix those.** In the first case, one replica has a commit that the others know nothing of. The disks are the same if the commit is true, one replica lagged, and the other has an old disk, which is within what we promise.
+Dropping such a record would lose boards whose knocks were confirmed. In the second case the record is on every disk, exactly as a true one is, and the old ledger has already served it.
+
+The workers' data cannot decide either. Workers store a round's replies before it commits, so they have them for a round that then failed to commit, and they have none for an empty or old one that did.
+Signatures of a majority on each commit would end the first case, at the price of another exchange before every round's replies. They would not end the second, because Raft trusts every member, and tolerating one that lies takes four replicas and another protocol.
 
 **Rejected.** The command could refuse until the gateways have copied every board. That saves no replies, and cannot be satisfied when the old ledger no longer starts.

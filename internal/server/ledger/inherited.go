@@ -9,7 +9,7 @@ package ledger
 // it, the round's outcome is unknown, and is never called an abort.
 //
 // The folder may have been a thief's. So only commits are kept, and only from what the replica last ran on,
-// which it has compared with the others. That is no defence if it has not run since the theft.
+// which it has compared with the others. In case it has not run since the theft, see inherited_check.go.
 
 import (
 	"bytes"
@@ -93,6 +93,7 @@ func inherit(dir string, open uint64, keep int) error {
 	if isSystemError(err) {
 		return fmt.Errorf("cannot read the commits of an earlier ledger; check the disk: %w", err)
 	}
+	e := evidence{Aborted: readEvidence(dir).Aborted}
 	recent := namesIn(dir, recentPrefix)
 	for _, name := range recent {
 		stored, _ := os.ReadFile(filepath.Join(dir, name))
@@ -108,10 +109,19 @@ func inherit(dir string, open uint64, keep int) error {
 			return fmt.Errorf("cannot read the old ledger's commits; if that lasts, move %s away: %w", data, err)
 		}
 		maps.Copy(all, commitsIn(file))
+		if epoch, ok := epochOf(name); ok {
+			e.Aborted = slices.DeleteFunc(e.Aborted, func(s span) bool { return s[1] > epoch })
+			e.Aborted = append(e.Aborted, abortsIn(file, epoch)...)
+		}
 	}
 
 	maps.DeleteFunc(all, func(round uint64, _ []byte) bool { return round >= open })
 	all.trim(keep)
+	if len(all) > 0 || len(e.Aborted) > 0 || len(namesIn(dir, evidenceFile)) > 0 {
+		if err := e.save(dir); err != nil { // first, so that the new commits never count as checked
+			return err
+		}
+	}
 	if err := all.save(dir); err != nil {
 		return err
 	}
@@ -304,8 +314,10 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 	}
 
 	latest := all.latest()
+	e := readEvidence(l.cfg.Dir)
 	l.update(func() {
 		l.epoch, l.inherited, l.inheritedLatest = epoch, all, latest
+		l.evidence = e
 		l.copied = false
 	})
 	return nil
@@ -315,6 +327,9 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 // deletes one of its own. The lock must be held.
 func (l *Ledger) inherits() bool { return l.epoch > 0 && l.keptFrom == l.epoch }
 
+// inDoubt reports whether this replica has inherited commits that it has not checked. The lock must be held.
+func (l *Ledger) inDoubt() bool { return len(l.inherited) > 0 && !l.evidence.Checked }
+
 // serveInherited says what this replica has inherited.
 func (l *Ledger) serveInherited(r request) (response, error) {
 	l.mu.Lock()
@@ -322,8 +337,13 @@ func (l *Ledger) serveInherited(r request) (response, error) {
 	if l.inherited == nil || l.epoch != r.Epoch {
 		return response{}, errors.New("not running that ledger")
 	}
-	if r.Page {
+	switch {
+	case r.Op == opEvidence:
+		return response{Evidence: l.evidence}, nil
+	case r.Page:
 		return response{Page: l.inherited.pageBefore(r.Round)}, nil
+	case l.inDoubt():
+		return response{}, errors.New("the inherited commits have not been checked yet")
 	}
 	return response{Commit: l.inherited[r.Round], Latest: l.inheritedLatest}, nil
 }
@@ -332,10 +352,16 @@ func (l *Ledger) serveInherited(r request) (response, error) {
 // returns the latest of all the replicas' inherited commits. In the first netconf.Retention rounds of a
 // ledger it waits for every replica, and after that a dead one no longer holds it up.
 func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte, latest []uint64, err error) {
-	l.mu.Lock()
-	commit, latest = bytes.Clone(l.inherited[round]), slices.Clone(l.inheritedLatest)
-	ask := request{Op: opInherited, Epoch: l.epoch, Round: round}
-	l.mu.Unlock()
+	var ask request
+	if err := l.await(ctx, func() bool {
+		if !l.inDoubt() {
+			commit, latest = bytes.Clone(l.inherited[round]), slices.Clone(l.inheritedLatest)
+		}
+		ask = request{Op: opInherited, Epoch: l.epoch, Round: round}
+		return !l.inDoubt() || !l.inherits()
+	}); err != nil {
+		return nil, nil, err
+	}
 
 	answers := make([]*response, l.cfg.replicas())
 	answers[l.cfg.Self] = new(response)

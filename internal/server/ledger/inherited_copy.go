@@ -4,6 +4,7 @@ package ledger
 // replica therefore fetches the others' whenever it joins, and is not healthy until it has stored them.
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	maxCopyBytes = 256 << 20 // of records from one replica
 	copyEvery    = 500 * time.Millisecond
 	copyPatience = 5 * time.Second // for the others to copy this replica's commits
+
+	cannotStoreMessage = "cannot store the commits of the earlier ledger; check the disk"
 )
 
 // pageBefore returns the last few commits before a round.
@@ -37,7 +40,8 @@ func (all inheritance) pageBefore(before uint64) inheritance {
 	return page
 }
 
-// copyInheritance stores what each other replica has inherited, and retries for as long as that counts.
+// copyInheritance checks this replica's inheritance, stores what each other one has inherited and checked,
+// and retries for as long as that counts.
 // It sets copied once it has tried them all and has the commits of a majority, so a dead replica does not
 // hold it up. This disk may be emptied next, so it first gives the others a moment to copy what they lack.
 func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
@@ -52,29 +56,45 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 		}
 	}
 
+	heard := make([]*testimony, l.cfg.replicas())
 	for len(missing) > 0 {
 		l.mu.Lock()
-		ours, inherits := l.inherited, l.inherits()
+		inherits := l.inherits()
 		l.mu.Unlock()
 		if !inherits {
 			return
 		}
 
-		fetched := make([]inheritance, l.cfg.replicas())
+		fetched := make([]*testimony, l.cfg.replicas())
 		var calls sync.WaitGroup
 		for peer := range missing {
-			calls.Go(func() { fetched[peer] = l.fetchInheritance(ctx, peer, m.epoch) })
+			calls.Go(func() {
+				fetched[peer] = l.fetchTestimony(ctx, peer, m.epoch)
+				heard[peer] = cmp.Or(fetched[peer], heard[peer])
+			})
 		}
 		calls.Wait()
 
+		checked, err := l.checkInheritance(heard)
+		if err != nil {
+			l.cfg.Log.Warn(cannotStoreMessage, "err", err)
+		}
+		l.mu.Lock()
+		ours := l.inherited
+		l.mu.Unlock()
+
 		var peerLacks bool
 		for peer, theirs := range fetched {
-			if theirs == nil {
+			if theirs == nil || !checked {
 				continue
 			}
-			if err := l.addInheritance(theirs); err != nil {
-				l.cfg.Log.Warn("cannot store the commits of the earlier ledger; check the disk", "err", err)
-			} else if !theirs.covers(ours) && time.Since(began) < copyPatience {
+			if !theirs.Checked && len(theirs.commits) > 0 { // it is about to check them
+				peerLacks = peerLacks || time.Since(began) < copyPatience
+				continue
+			}
+			if err := l.addInheritance(theirs.commits); err != nil {
+				l.cfg.Log.Warn(cannotStoreMessage, "err", err)
+			} else if !theirs.commits.covers(ours) && time.Since(began) < copyPatience {
 				peerLacks = true
 			} else {
 				delete(missing, peer)

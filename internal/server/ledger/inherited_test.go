@@ -169,7 +169,8 @@ func TestWhatAThiefLeavesInAReplicasFolderIsNotInherited(t *testing.T) {
 }
 
 // No honest program has run on the stolen replica's folder, and the operator has not deleted it as the guide
-// says. The forged record looks like a true commit that the other replicas have missed.
+// says. The forged record is for a round that the old ledger had not closed, so it looks like a true commit
+// that the other replicas have missed.
 func TestBugACommitThatAThiefForgedIsNotInherited(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()

@@ -66,6 +66,7 @@ type Ledger struct {
 	epoch           uint64
 	inherited       inheritance // nil until etcd first starts
 	inheritedLatest []uint64
+	evidence        evidence
 	copied          bool // the other replicas' inherited commits are on this disk; see copyInheritance
 
 	proposed map[name]bool // records that some Put is proposing now

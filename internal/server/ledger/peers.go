@@ -31,6 +31,7 @@ const (
 	opDigest    = "digest"
 	opTakeOver  = "take-over"
 	opInherited = "inherited"
+	opEvidence  = "evidence"
 )
 
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
@@ -38,7 +39,7 @@ var errAddressesDiffer = errors.New("the replicas' addresses differ")
 type request struct {
 	Op      string
 	Waiting bool     // status: the sender's etcd is not running
-	Epoch   uint64   // admit, digest, take-over and inherited: the ledger that is meant
+	Epoch   uint64   // admit, digest, take-over, inherited and evidence: the ledger that is meant
 	Round   uint64   `json:",omitzero"` // inherited
 	Page    bool     `json:",omitzero"` // inherited: asks for the last commits before Round
 	Address string   // the sender's own; see transport.go
@@ -55,6 +56,7 @@ type response struct {
 	Commit   []byte            `json:",omitempty"` // inherited: the round's record
 	Latest   []uint64          `json:",omitempty"` // inherited: see inheritance.latest
 	Page     inheritance       `json:",omitempty"` // inherited: see inheritance.pageBefore
+	Evidence evidence          `json:",omitzero"`
 }
 
 // Serve answers a Call from replica from, whom the caller has authenticated. It works before Run.
@@ -94,7 +96,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 		err = l.takeOver(ctx, from, r.Epoch)
 	case opDigest:
 		resp, err = l.digest(ctx, r.Epoch)
-	case opInherited:
+	case opInherited, opEvidence:
 		resp, err = l.serveInherited(r)
 	default:
 		err = errors.New("unknown request")
