@@ -31,6 +31,12 @@ The second history has one old disk and one stolen replica, and both are within 
 A record that expires does not help, because B's clock may be the one wrong clock. Nor do the other positions, which may both be corrupt.
 Only further machines of the same position that store every revocation could tell B the truth, and that is what five replicas are. So we keep the stall.
 
+**Two other witnesses were considered later, and not built.** B needs evidence from outside its own disk and A, since the two histories agree on both.
+
+- *The position's workers* could store each revocation, and B could ask a majority of them. Then `revoke` would fail while half of the workers are down, and a thief who has A and half of the workers could pass for them. Today a revocation holds however many workers are stolen.
+- *The machine's memory* could show that the disk is the one that the replica left, through a file in `/run` that is updated before each vote, acknowledgement and stored revocation. That needs no fence, and we see no flaw in it, but it helps only when the process restarts and the machine does not.
+  It would put a second way in beside both rules, and would have to cover the ledger's log, the editions and the revocations alike. A reboot or a power cut would still stall, unless the counter were in hardware such as a TPM, which we do not require.
+
 With five replicas, a power cut beside a dead one also stalls. Revocations are no obstacle there, since each of the four hears three others. A fence for five has not been tried: lifting it would need all four, so one more failure would keep the fifth out.
 
 **What was done.** The guide forbade the one safe way out, which is to give the dead replica a new machine during the stall. [It now describes that](../docs/operating.md#when-a-dead-replica-stalls-the-position), and says that `ledger replace` does not help.
