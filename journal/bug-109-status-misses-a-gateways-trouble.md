@@ -19,5 +19,14 @@ Saying these things in the greeting would have been simpler, but would have turn
 `survey.TestAGatewayThatSaysThatItCannotWorkIsNotReady`. `gateway.TestAGatewayKeepsItsClientsWhileAllWorkersAreDown` guards against a false alarm.
 
 **Cost.** Four pings a period from each gateway. No field, metric or frame was added, and none of the new answers depends on who talks.
-A gateway needs up to about a period and a half to find that it is cut off. One that reaches some workers and not others keeps its clients, and `status` does not name it.
+A gateway needs up to about a period and a half to find that it is cut off.
 Uploads that a gateway loses while it reaches no worker are not counted as left out, since it cannot learn their outcome.
+
+## A gateway that reaches only some workers
+
+Such a gateway kept its clients, and `status` said that all was well. Gateways now tell the replicas in each round which workers they reach ([bug 82](bug-82-replies-lost-while-both-workers-are-down.md#workers-that-only-the-replicas-reach)).
+A replica's report lists the links that have failed twice in a row while the worker answered that replica, and `status` names them. That takes up to three periods, and adds the field `broken_links`.
+
+The gateway stays ready and keeps its clients, because its uploads go to the other logs, and its clients claim elsewhere what it cannot fetch. If it did not, one wrong rule at one worker would take every gateway out of service.
+
+**Test.** `e2e.TestStatusNamesAGatewayThatMissesOneWorker`.

@@ -32,7 +32,6 @@ Up to 48 more rounds' tables can be on the workers' disks, which makes 47 GB in 
 Each replica makes one more small call to each worker in a round. The outcome record and the answer of `/commits` each have a new optional field.
 
 **What remains.** A pause ends when the ledger forgets the round, after a day's worth of commits. At most 48 rounds have one, which is enough for two outages at once. Disks are finite, so [some such limits must exist](limits.md#still-true-and-why-no-fix-is-possible).
-It is the replicas that judge whether a worker is down. If they can reach a table's workers while no gateway can, commits count as before. They also do for the rounds from before a ledger was replaced, since looking those up could hold up a commit.
 
 **Rejected.** A third copy only changes the number of machines that must fail. Not counting a commit for any round while some worker is down would keep every later round's tables.
 Having the ledger spare a paused round's record would lift the limit of a day, but the ledger would then keep every later commit too.
@@ -40,3 +39,15 @@ Reporting a line's late reply out of order would break the promise that results 
 A gateway could say that a reply is still kept, but a line could not check that, and an honest gateway says *expired* as soon as it is not.
 
 **The tester of this fix found** [bug 119](bug-119-zero-claim-waits-for-other-workers.md), and that `client.TestTheWireDoesNotShowWhenASaveEnds` no longer reached the moment at which its line gives up. That line now has `Resends`, with which the tester saw it catch a planted leak again.
+
+## Workers that only the replicas reach
+
+The first fix let the replicas judge whether a worker is down. If they reached a table's workers while no gateway did, commits counted as before, and the reply expired. Each later round also stored more tables on the same two workers, so pauses alone would have run out after 24 more rounds.
+
+**Fix.** In each round, every gateway pings all the workers and reports the result to the replicas (`/reached`, `replica/reach.go`). A table also waits if no serving gateway has reached a worker that can serve it. A lack of reports counts in the same way, since that can only keep replies for longer.
+A worker gets no intake logs if every gateway that reports has missed it twice, while it answered the replica in between. A busy gateway's failed pings, and those of one that has just started, are no evidence for that.
+
+**Tests.** `sim.TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways` fails without the fix, for the first reply and for the later ones. `replica.TestOnlyALastingCutCountsAsABrokenLink` guards against false verdicts.
+One gateway that reaches the table is enough for commits to count, and `sim.TestAClientFindsTheOneGatewayThatReachesItsReply` shows that clients find it.
+
+**Cost.** In each round, a gateway sends one ping to each worker and one small call to each replica. There is one new endpoint. While only the replicas have been upgraded, they get no reports, and keep up to 48 more rounds' tables.

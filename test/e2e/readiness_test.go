@@ -79,3 +79,17 @@ func TestStatusNamesAGatewayThatReachesNoWorker(t *testing.T) {
 		t.Error("status does not name the gateway")
 	}
 }
+
+// Promise: status tells the truth, also of a gateway that reaches enough workers to keep its clients.
+func TestStatusNamesAGatewayThatMissesOneWorker(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	b, gateway := startReady(t)
+	gateway.Route(netconf.ID{Position: 1, Role: netconf.Worker, Index: 1}, nt.Must(b.SpareAddress()))
+	gateway.Kill()
+	b.must(gateway.Start())
+
+	b.within(30*time.Second, "status names the link, and no other", func() bool {
+		out, _ := server(t, b.Operators[0].Dir, "status --once")
+		return strings.Contains(strings.Join(strings.Fields(out), " "), "firewalls: gateway0 to worker1.")
+	})
+}

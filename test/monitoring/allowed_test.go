@@ -17,5 +17,5 @@ var (
 		"outcome": `committed|aborted`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|replicas|spare|format|edition|newest_edition|expires|configuration_expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round`
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links`
 )

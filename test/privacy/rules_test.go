@@ -133,6 +133,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked%onion.Size == 0 && got == 4
 		case x.endpoint == "accepted": // the logs' lengths
 			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
+		case x.endpoint == "reached": // a byte for each worker
+			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
 		case x.endpoint == "copy":
 			ok = asked%onion.Size == 0 && got == 0
 		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count

@@ -143,6 +143,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	}
 	v.checkFormats(n.At(v.Open), answers)
 	v.checkMachines(n, answers)
+	v.checkLinks(answers)
 	if v.LeftOutRound > 0 && v.LeftOutRound+recentRounds >= v.Open {
 		v.problem("Round %d committed without some uploads that came in time. Check the workers' disks, and the gateways' links to them.", v.LeftOutRound)
 	}
@@ -252,6 +253,20 @@ func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
 	})
+}
+
+// checkLinks names the gateways that, by the replicas' reports, do not reach some workers.
+func (v *View) checkLinks(answers []survey.Answer) {
+	var links []string
+	for _, a := range answers {
+		for _, link := range a.Report.BrokenLinks {
+			links = append(links, name(link[0])+" to "+name(link[1]))
+		}
+	}
+	if len(links) > 0 {
+		slices.Sort(links)
+		v.problem("Gateways do not reach workers that are up, so check these links and their firewalls: %s.", joinFew(slices.Compact(links)))
+	}
 }
 
 // checkFormats finds a shard whose workers cannot run the rounds that some replica plans. That happens

@@ -153,8 +153,8 @@ func (p Position) Check(position int) error {
 		return fmt.Errorf("it needs exactly %d replicas or exactly %d", MinReplicas, MaxReplicas)
 	case len(serving(p.Workers)) < 2:
 		return errors.New("it needs at least 2 workers that are not drained")
-	case max(len(p.Workers), len(p.Gateways)) > maxNodes:
-		return fmt.Errorf("it has more than %d workers or gateways", maxNodes)
+	case max(len(p.Workers), len(p.Gateways)) > MaxNodes:
+		return fmt.Errorf("it has more than %d workers or gateways", MaxNodes)
 	case position == 1 && len(serving(p.Gateways)) == 0, position > 1 && len(p.Gateways) > 0:
 		return errors.New("position 1, and no other, must have gateways")
 	}

@@ -187,7 +187,7 @@ func (p *Position) addNode(role Role) (table, error) {
 	default:
 		return nil, errUnknownTable
 	}
-	node, err := extend(list, maxNodes, "nodes of one role")
+	node, err := extend(list, MaxNodes, "nodes of one role")
 	return node.field, err
 }
 

@@ -40,8 +40,8 @@ const domain = ".deaddrop.invalid"
 // Host is the name in the node's certificate. It is never looked up.
 func (id ID) Host() string { return id.String() + domain }
 
-// maxNodes is the most nodes of one role, since a name has at most four digits.
-const maxNodes = 10_000
+// MaxNodes is the most nodes of one role, since a name has at most four digits.
+const MaxNodes = 10_000
 
 var idForm = regexp.MustCompile(`^(replica|worker|gateway|operator)(0|[1-9][0-9]{0,3})\.p([1-3])$`)
 

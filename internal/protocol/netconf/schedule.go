@@ -7,7 +7,7 @@ import (
 
 // Retention is how many later rounds must commit before a reply can no longer be claimed. Aborted
 // and empty rounds do not count, because clients may have been unable to claim anything in those.
-// Nor do rounds in which the reply's workers were down (record.Pause).
+// Nor do rounds in which the reply's workers were down, or reached by no gateway (record.Pause).
 const Retention = 24
 
 // BoardsKept is how long after its deadline a round's board can be read.
@@ -56,6 +56,9 @@ func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-Boar
 
 // Plan is when a position opens the round.
 func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
+
+// CheckLinks is when each gateway finds out which workers it reaches.
+func (s Schedule) CheckLinks(round uint64) time.Time { return s.Assign(round).Add(-s.period / 2) }
 
 // Assign is when the workers that answer are given the round's intake logs.
 func (s Schedule) Assign(round uint64) time.Time { return s.Opens(round).Add(-s.period / 6) }

@@ -89,6 +89,7 @@ var (
 	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
 	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	Reached   = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
 	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Leader    = define[None]("/leader", 0, 0, operators)
@@ -108,6 +109,14 @@ var (
 		string(record.Replies):      define[uint64]("/replies/{round}", record.MaxSize, record.MaxSize, workers),
 		string(record.Outcome):      define[uint64]("/outcome/{round}", 0, record.MaxSize, workers, gateways, operators),
 	}
+)
+
+// The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed.
+const (
+	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault.
+	WorkerUnknown byte = iota
+	WorkerAnswered
+	WorkerSilent
 )
 
 // Record returns the endpoint at which replicas serve one kind of ledger record.

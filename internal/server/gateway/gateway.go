@@ -186,6 +186,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
 	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.overload.isBusy) })
+	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.CheckLinks, g.reportReached) })
 	g.tasks.Go(g.answerClaims)
 	for _, socket := range g.Sockets {
 		context.AfterFunc(ctx, func() { socket.Close() })
@@ -229,6 +230,10 @@ func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 	g.Relay.SleepUntil(ctx, g.Net.Assign(round)) // asking any sooner would only cost heartbeats
 	g.Relay.Open(ctx, round)
 	g.Relay.ReportAccepted(ctx, round)
+}
+
+func (g *Gateway) reportReached(ctx context.Context, round uint64) {
+	g.Relay.ReportReached(ctx, round, g.overload.isBusy)
 }
 
 // announcement returns a round's Announce frame, or nil.

@@ -102,6 +102,8 @@ type Report struct {
 	// were admitted, but missed a round that committed. LeftOutRound is the latest such round.
 	LeftOut      uint64 `json:"left_out,omitempty"`
 	LeftOutRound uint64 `json:"left_out_round,omitempty"`
+	// BrokenLinks pairs gateways with workers that they do not reach, although this replica does.
+	BrokenLinks [][2]netconf.ID `json:"broken_links,omitempty"`
 
 	// A gateway's admission. An observer can count these from the sizes of its answers.
 	Capacity        int    `json:"capacity,omitempty"`         // the whole network's

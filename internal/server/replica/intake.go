@@ -89,7 +89,7 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	if err != nil {
 		return record.Assignment{}, err
 	}
-	return record.NewAssignment(shards, live, r.Random)
+	return record.NewAssignment(shards, r.withoutUnreached(live), r.Random)
 }
 
 // reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
@@ -107,7 +107,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 			continue
 		}
 		if live, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
-			return record.NewReserve(assignment.Shards(), live), nil
+			return record.NewReserve(assignment.Shards(), r.withoutUnreached(live)), nil
 		}
 	}
 	return record.Reserve{}, ctx.Err()

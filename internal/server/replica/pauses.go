@@ -11,15 +11,20 @@ import (
 )
 
 // Replies lapse by later commits, but rounds go on committing while the two workers that store a table
-// are down. So in each round a replica asks the workers which replies they can serve, and the outcome
-// record says for which earlier rounds this commit does not count (record.Pause). Each outcome record
-// carries all the pauses forward, so the latest one is enough.
+// are down, or out of the gateways' reach (reach.go). So in each round a replica asks the workers
+// which replies they can serve, and the outcome record says for which earlier rounds this commit does
+// not count (record.Pause). Each outcome record carries all the pauses forward, so the latest one is enough.
 //
 // None of this may hold up a commit. A record that cannot be read counts as having no pauses.
 
 // servable holds, by a worker's index, the rounds whose replies it can serve. A worker that did not
 // answer has no entry.
 type servable map[int][]uint64
+
+func (s servable) has(worker int) bool {
+	_, answered := s[worker]
+	return answered
+}
 
 // askServable asks every worker once, drained ones too, more than a period before the commit.
 func (r round) askServable(ctx context.Context) servable {
@@ -38,22 +43,23 @@ func (r round) askServable(ctx context.Context) servable {
 			answers[id.Index] = rounds
 		}
 	}
+	r.reach.update(r.number, r.Net.RoundAt(r.clock.Now()), func(known *roundReach) { known.heard = answers })
 	return answers
 }
 
-// awaits reports whether a table of a round is waiting for a worker to come back: neither of its two
-// can serve it, and one of them is silent. If both answer without it, it is lost for good.
-func (s servable) awaits(n *netconf.Network, round uint64, ended record.Ended) bool {
+// awaits reports whether a table of an earlier round is waiting for a worker or a link to come back. No gateway
+// can fetch it, but a worker has it or is silent. If both workers answer without it, it is lost for good.
+func (r round) awaits(workers servable, earlier uint64, ended record.Ended) bool {
 	return slices.ContainsFunc(ended.ReplyReplicas, func(pair [2]int) bool {
-		silent := false
-		for _, id := range record.Holders(n, round, pair) {
-			rounds, answered := s[id.Index]
-			if slices.Contains(rounds, round) {
+		mayReturn := false
+		for _, id := range record.Holders(r.Net, earlier, pair) {
+			serves := slices.Contains(workers[id.Index], earlier)
+			if serves && r.reachedByGateway(id.Index) {
 				return false
 			}
-			silent = silent || !answered
+			mayReturn = mayReturn || serves || !workers.has(id.Index)
 		}
-		return silent
+		return mayReturn
 	})
 }
 
@@ -66,15 +72,14 @@ func (r round) pauses(ctx context.Context, workers servable, empty bool) ([]reco
 	list = r.withPauses(ctx, list.Before(r.number))
 
 	allAnswered := !slices.ContainsFunc(r.Net.All(1, netconf.Worker), func(id netconf.ID) bool {
-		_, answered := workers[id.Index]
-		return !answered
+		return !workers.has(id.Index) || !r.reachedByGateway(id.Index)
 	})
 	pauses := list.NextPauses(netconf.Retention, func(round uint64) bool {
 		if empty || allAnswered {
 			return false
 		}
 		ended, err := wait(ctx, r.Replica, record.Outcome, round)
-		return err == nil && workers.awaits(r.Net, round, ended)
+		return err == nil && r.awaits(workers, round, ended)
 	})
 	return pauses, ctx.Err()
 }

@@ -80,6 +80,7 @@ type Replica struct {
 	// These are at position 1 only.
 	ticketKeys *ticketKeyStore
 	intake     intakeState
+	reach      reachState
 
 	reported reportedLengths // at position 1
 }
@@ -108,9 +109,11 @@ func New(cfg Config) *Replica {
 		r.serve(api.Commits, r.serveCommits)
 		r.serve(api.Summary, r.serveSummary)
 		r.serve(api.Accepted, r.serveAccepted)
+		r.serve(api.Reached, r.serveReached)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.ticketKeys = newTicketKeyStore(r)
 		r.Recorder.AddSource(r.intake.report)
+		r.Recorder.AddSource(r.reportBrokenLinks)
 	}
 	if p < onion.Positions {
 		r.serve(api.Record(record.Replies), r.serveReplies)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -64,10 +65,7 @@ func (r *Relay) pingWorkers(ctx context.Context, next *int) bool {
 		ctx, cancel := context.WithTimeout(ctx, workerPingTimeout)
 		defer cancel()
 		_, errs := r.client.BroadcastAll(ctx, rpc.Call{Path: rpc.PingPath}.Each(ids))
-		return slices.IndexFunc(errs, func(err error) bool {
-			_, refused := errors.AsType[rpc.Status](err)
-			return err == nil || refused
-		})
+		return slices.IndexFunc(errs, isAnswer)
 	}
 
 	if firstToAnswer(workers[*next%len(workers)]) >= 0 {
@@ -78,6 +76,37 @@ func (r *Relay) pingWorkers(ctx context.Context, next *int) bool {
 		*next = place
 	}
 	return place >= 0
+}
+
+// isAnswer reports whether the result of a ping shows that the link works. A refusal does.
+func isAnswer(err error) bool {
+	_, refused := errors.AsType[rpc.Status](err)
+	return err == nil || refused
+}
+
+// ReportReached pings every worker, and tells the replicas which ones answered (replica/reach.go). Call it
+// once in each round, at netconf.Schedule.CheckLinks. A silence proves nothing while busy reports true.
+func (r *Relay) ReportReached(ctx context.Context, round uint64, busy func() bool) {
+	if r.client.Starved() {
+		return // it takes no onions, so no reply lapses on its account
+	}
+	// A gateway that has just started reports on several rounds at once. Those must not count as separate failures.
+	late := r.Now().After(r.net.Assign(round))
+
+	workers := r.net.All(1, netconf.Worker)
+	pinging, cancel := context.WithTimeout(ctx, r.net.AssignTimeout())
+	defer cancel()
+	_, errs := r.client.BroadcastAll(pinging, rpc.Call{Path: rpc.PingPath}.Each(workers))
+
+	report := make([]byte, workers[len(workers)-1].Index+1)
+	for i, id := range workers {
+		if isAnswer(errs[i]) {
+			report[id.Index] = api.WorkerAnswered
+		} else if !late && !busy() {
+			report[id.Index] = api.WorkerSilent
+		}
+	}
+	r.client.BroadcastAll(ctx, api.Reached.Call(round, report).Each(r.net.All(1, netconf.Replica)))
 }
 
 // latestIntake is the latest round whose intake record this relay has, or zero.

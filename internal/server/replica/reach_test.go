@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+// A worker that has just restarted is ready, so it must get its intake logs, and its links must not be blamed.
+func TestOnlyALastingCutCountsAsABrokenLink(t *testing.T) {
+	const up, silent, unknown = api.WorkerAnswered, api.WorkerSilent, api.WorkerUnknown
+	n, _ := nt.Found(func(d *netconf.Configuration) {
+		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}
+		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
+	})
+	live := []record.IntakeReplica{{Worker: 0}, {Worker: 1}, {Worker: 2}}
+	all := servable{0: nil, 1: nil, 2: nil}
+
+	for name, c := range map[string]struct {
+		reports       [][]byte // by gateway, in both rounds
+		heardBefore   servable
+		assigned      []int
+		brokenReports int
+	}{
+		"no reports":          {nil, all, []int{0, 1, 2}, 0},
+		"the worker was down": {[][]byte{{silent, up, up}, {silent, up, up}}, servable{1: nil, 2: nil}, []int{0, 1, 2}, 0},
+		"gateways are busy":   {[][]byte{{unknown, up, up}, {unknown, up, up}}, all, []int{0, 1, 2}, 0},
+		"one gateway's cut":   {[][]byte{{silent, up, up}, {up, up, up}}, all, []int{0, 1, 2}, 1},
+		"both gateways' cut":  {[][]byte{{silent, up, up}, {silent, up, up}}, all, []int{1, 2}, 2},
+		"one worker is left":  {[][]byte{{silent, silent, up}}, all, []int{2, 0}, 2},
+		"no worker is left":   {[][]byte{{silent, silent, silent}}, all, []int{0, 1, 2}, 3},
+		"reports are short":   {[][]byte{{}, {silent}}, all, []int{0, 1, 2}, 1},
+	} {
+		r := round{&Replica{Config: Config{Net: n}}, 2}
+		for number, heard := range map[uint64]servable{1: c.heardBefore, 2: all} {
+			r.reach.update(number, 1, func(known *roundReach) {
+				known.heard = heard
+				for k, report := range c.reports {
+					known.reports[netconf.ID{Position: 1, Role: netconf.Gateway, Index: k}] = report
+				}
+			})
+		}
+
+		var assigned []int
+		for _, w := range r.withoutUnreached(live) {
+			assigned = append(assigned, w.Worker)
+		}
+		report := health.Report{Open: 2}
+		r.reportBrokenLinks(&report)
+		if !slices.Equal(assigned, c.assigned) || len(report.BrokenLinks) != c.brokenReports {
+			t.Errorf("%s: the logs go to %v, and the broken links are %v", name, assigned, report.BrokenLinks)
+		}
+	}
+}
