@@ -51,3 +51,25 @@ A worker gets no intake logs if every gateway that reports has missed it twice, 
 One gateway that reaches the table is enough for commits to count, and `sim.TestAClientFindsTheOneGatewayThatReachesItsReply` shows that clients find it.
 
 **Cost.** In each round, a gateway sends one ping to each worker and one small call to each replica. There is one new endpoint. While only the replicas have been upgraded, they get no reports, and keep up to 48 more rounds' tables.
+
+## Rounds from before a ledger was replaced
+
+A new ledger gave those rounds no pause, and dropped the pauses that they had. It also lists only the last 25 of them, and only for its own first 25 commits.
+
+**Fix.** Two periods before each commit, a replica reads the earlier ledger's latest commits and any that have a pause (`recallEarlier`), and then treats them like its own. If another replica is down, it goes by what the rest know after a short wait.
+An answer of `/commits` lists each paused round for as long as the ledger can give its record.
+
+**Tests.** `sim.TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger`, and `e2e.TestANewLedgerKeepsRepliesWhoseWorkersAreDown` with the real ledger. Both fail without the fix.
+
+**Cost.** A replica that has only just started may propose a commit up to 4 s late, in a new ledger's first day and while another replica is down.
+The earlier ledger's commits that are no longer listed stop counting, so a paused reply can be kept for longer than it need be, within the same limits of a day and 48 rounds.
+
+## Rounds whose edition has been left out
+
+An edition leaves out those that ended over a day ago, but a reply can be older than that. `record.Holders` then took a removed worker for one that it had yet to hear of, and no longer named its successor. If both of a table's workers had been removed, nobody was asked for the reply.
+
+**Fix.** For such a round, successors are chosen from the oldest edition that is known. They may differ from the earlier ones, which nobody can compute any more, so gateways and repairs then ask every worker in turn (`record.Sources`). A repair also no longer limits the table's size by the wrong edition.
+
+**Test.** `sim.TestAReplyOutlastsTheEditionsThatListedItsWorkers`.
+
+**Cost.** Such a table may be copied once more. Its new holder is not ready while the only workers that could have it are down.

@@ -3,9 +3,12 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +19,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Promise: a knock that was confirmed stays on its board for a day, and its reply can be claimed until 24
@@ -66,5 +73,69 @@ func TestReplacingTheLedgerKeepsBoardsAndReplies(t *testing.T) {
 	b.checkNotes(b.read(), desk, []onion.Note{note})
 	if again := nt.Must(connect().Claim(t.Context(), b.round, knock.ID())); again != posted {
 		t.Errorf("a second claim ended %v, or has another reply", again.Status)
+	}
+}
+
+// Promise: commits do not count while both workers that store a reply are down, even if they are a new
+// ledger's. A replica is down too, so the others lack its list of the earlier ledger's commits.
+func TestANewLedgerKeepsRepliesWhoseWorkersAreDown(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10, Machines: 4}), t: t}
+	source := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
+	go source.Run(t.Context())
+	send := func(round uint64) (onion.ID, wire.Outcome) {
+		ctx, cancel := context.WithDeadline(t.Context(), b.Net.Deadline(round+2))
+		defer cancel()
+		time.Sleep(time.Until(b.Net.Opens(round).Add(100 * time.Millisecond)))
+		route, err := source.Route(ctx, round)
+		if err != nil {
+			return onion.ID{}, wire.Outcome{}
+		}
+		knock, _ := b.wrapKnock(route, (&onion.PrivateKey{1: 1}).Public(), onion.Note{1})
+		outcome, _ := source.Deliver(ctx, round, &knock)
+		return knock.ID(), outcome
+	}
+
+	b.round = b.Net.RoundAt(time.Now()) + 3
+	id, posted := send(b.round)
+	if posted.Status != wire.Replied {
+		t.Fatalf("the knock ended %v", posted.Status)
+	}
+	operator := nt.Must(config.Load(filepath.Join(b.Operators[0].Dir, "node.toml")))
+	ended := nt.Must(replicaclient.Get(t.Context(), replicaclient.New(b.Net, 1, rpc.Connect(operator)), record.Outcome, b.round))
+	var keepers, replicas []*cluster.Node
+	for _, id := range record.Workers(ended.ReplyReplicas[ended.ShardKey.Chooser(len(ended.ReplyReplicas))(id)][:]...) {
+		keepers = append(keepers, b.Node(id))
+	}
+	for _, id := range b.Net.All(1, netconf.Replica) {
+		replicas = append(replicas, b.Node(id))
+	}
+	cluster.Kill(slices.Concat(keepers, replicas)...)
+
+	first := b.Net.RoundAt(time.Now()) + 7
+	for _, n := range replicas {
+		nt.Must(server(t, n.Dir, fmt.Sprint("ledger replace node.toml --from ", first)))
+	}
+	b.restart(replicas)
+	send(first)
+	replicas[0].Kill()
+
+	for commits := 0; commits < netconf.Retention+3; {
+		round := b.Net.RoundAt(time.Now())
+		if round > first+100 {
+			t.Fatalf("only %d rounds have committed with an onion", commits)
+		}
+		if _, outcome := send(round); outcome.Status == wire.Replied {
+			commits++
+		} else {
+			time.Sleep(time.Until(b.Net.Deadline(round)))
+		}
+	}
+
+	b.restart(keepers)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if again, err := source.Claim(ctx, b.round, id); again != posted {
+		t.Errorf("a second claim ended %v, %v, or has another reply", again.Status, err)
 	}
 }

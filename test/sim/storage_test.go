@@ -124,6 +124,19 @@ type records struct {
 	closed   uint64
 	keptFrom uint64
 	spared   uint64 // see record.Commits.Forget
+	epoch    uint64 // if not zero, the commits before this round are an earlier ledger's
+}
+
+func (r *records) inherits() bool { return r.epoch > 0 && r.keptFrom == r.epoch }
+
+// inherited lists the earlier ledger's commits that the real one adds to an answer.
+func (r *records) inherited() []uint64 {
+	if !r.inherits() || r.commits().UsedAfter(0) > netconf.Retention {
+		return nil
+	}
+	earlier := (&records{values: r.values, floor: r.epoch}).commits().Before(r.epoch)
+	used := slices.DeleteFunc(slices.Clone(earlier.Rounds), earlier.IsEmpty)
+	return used[max(len(used)-netconf.Retention-1, 0):]
 }
 
 func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
@@ -150,6 +163,9 @@ func (r *records) read(k key) (value []byte, gone bool) {
 	value = r.values[k]
 	if k.kind != string(record.Outcome) {
 		return value, k.round < r.floor || (value == nil && k.round < r.closed)
+	}
+	if r.inherits() && k.round < r.epoch {
+		return value, value == nil
 	}
 	if value == nil && k.round < r.firstOpen() {
 		value = record.Outcome.Encode(record.Ended{})
@@ -266,12 +282,25 @@ func (l ledgerOf) Close(ctx context.Context, below uint64, keep int) error {
 }
 
 func (l ledgerOf) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
+	var inherited []uint64
 	err = l.w.await(ctx, func() bool {
 		if !l.healthy() {
 			return false
 		}
 		update = l.records().commits().Update(next)
+		if next > 0 {
+			inherited = l.records().inherited()
+		}
 		return update.Covers(next)
 	})
-	return update, err
+	if err != nil || len(inherited) == 0 {
+		return update, err
+	}
+
+	// A new ledger waits for every replica's inherited commits, and returns those that it has even if ctx ends.
+	update.Rounds = slices.Concat(inherited, update.Rounds)
+	return update, l.w.await(ctx, func() bool {
+		r := l.records()
+		return l.w.peers(l.process, true) == l.w.net.Replicas(1)-1 || r.firstOpen() >= r.epoch+netconf.Retention
+	})
 }

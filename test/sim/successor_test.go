@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Promise: replies and boards outlast the loss of one machine at a time. One worker that stores them is lost,
@@ -56,4 +59,51 @@ func TestARemovedWorkersCopiesAreMadeAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Promise: a reply is kept until 24 later rounds have committed with onions, however long that takes. Both
+// of its workers are lost in turn, and removed. A day later, a new edition leaves out those that listed them.
+func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{7, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		client := w.sendOne(ctx, 1, false)
+		w.sleepUntil(period + period/3)
+		_, keepers := serversKeepers(w, client.id)
+		change := func(edit func(*netconf.Configuration)) {
+			w.publish(w.net.RoundAt(time.Now())+netconf.Notice, edit)
+			w.each(w.inform)
+			time.Sleep((netconf.Notice + 3) * period)
+		}
+		for _, lost := range keepers {
+			w.change(func() { w.stop(lost) })
+			change(func(d *netconf.Configuration) { d.Positions[0].Workers[lost.id.Index] = netconf.Node{} })
+		}
+		holders := func() []netconf.ID {
+			return record.Holders(w.net, 1, [2]int{keepers[0].id.Index, keepers[1].id.Index})
+		}
+		before := holders()
+
+		w.skip(25 * time.Hour)
+		w.change(func() { stopBoth(w, [2]*node{keepers[0], keepers[1]}) })
+		change(func(*netconf.Configuration) {})
+		if w.net.At(1).From == 1 || slices.Equal(holders(), before) {
+			t.Fatal("the round's holders have not changed with its edition, so this tests little")
+		}
+		wantStatus(t, "once the editions are gone", w.claimAnew(1, client.id), wire.Replied)
+
+		// The new holders must have made their own copies.
+		w.position1(netconf.Worker, func(n *node) {
+			if n.id != holders()[0] && slices.Contains(before, n.id) {
+				w.stop(n)
+			}
+		})
+		w.position1(netconf.Gateway, w.stop)
+		w.position1(netconf.Gateway, w.start)
+		time.Sleep(2 * period)
+		wantStatus(t, "without the earlier successors", w.claimAnew(1, client.id), wire.Replied)
+	})
 }

@@ -135,6 +135,9 @@ func (n *Network) Newest() *Edition { return n.known.Load().newest() }
 // expired, it returns the oldest known edition.
 func (n *Network) At(round uint64) *Edition { return n.Since(round)[0] }
 
+// Forgot reports whether a round is older than every known edition, so that At returns a later one than its own.
+func (n *Network) Forgot(round uint64) bool { return round < n.At(round).From }
+
 // Current is the edition of the round that is open by this machine's clock.
 func (n *Network) Current() *Edition { return n.At(n.RoundAt(time.Now())) }
 

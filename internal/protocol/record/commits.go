@@ -140,6 +140,14 @@ func (c Commits) Forget(from, spared uint64) Commits {
 	return Commits{From: from, Below: c.Below, Rounds: append(old, c.Since(from)...), Empty: slices.Clone(since(c.Empty, from))}
 }
 
+// With returns the list with some more commits from before From, which had onions.
+func (c Commits) With(spared []uint64) Commits {
+	c.Rounds = slices.Concat(spared, c.Rounds)
+	slices.Sort(c.Rounds)
+	c.Rounds = slices.Compact(c.Rounds)
+	return c
+}
+
 // Spared returns the commits before From.
 func (c Commits) Spared() []uint64 { return before(c.Rounds, c.From) }
 

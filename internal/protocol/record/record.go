@@ -163,14 +163,15 @@ func Workers(indexes ...int) []netconf.ID {
 // A worker that the round's own edition does not list is kept, because that means n is out of date.
 //
 // Successors come in an order that later editions only extend. So one that has fetched its copies stays a
-// holder until it is removed itself.
+// holder until it is removed itself, or until n no longer has the round's edition. See Sources.
 func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
 	served := n.At(round).Serving(1, netconf.Worker)
 	isListed := func(id netconf.ID) bool {
 		_, listed := n.Node(id)
 		return listed
 	}
-	holders := slices.DeleteFunc(Workers(replyReplicas[:]...), func(id netconf.ID) bool { return !isListed(id) && slices.Contains(served, id) })
+	isRemoved := func(id netconf.ID) bool { return !isListed(id) && (n.Forgot(round) || slices.Contains(served, id)) }
+	holders := slices.DeleteFunc(Workers(replyReplicas[:]...), isRemoved)
 	if len(holders) == len(replyReplicas) {
 		return holders
 	}
@@ -186,4 +187,15 @@ func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.I
 		}
 	}
 	return holders
+}
+
+// Sources returns the workers that may have a shard's replies, with its Holders first. Replies can outlast their
+// round's edition, and nobody can then compute who has been a removed worker's successor. So it may be any worker.
+func Sources(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
+	holders := Holders(n, round, replyReplicas)
+	if !n.Forgot(round) || slices.Equal(holders, Workers(replyReplicas[:]...)) {
+		return holders
+	}
+	others := slices.DeleteFunc(n.All(1, netconf.Worker), func(id netconf.ID) bool { return slices.Contains(holders, id) })
+	return append(holders, others...)
 }

@@ -23,6 +23,7 @@ type rechecks struct {
 	rounds   map[uint64]*recheck
 	scrubbed uint64       // the open round at the last scheduled pass
 	workers  []netconf.ID // those that were listed at the last pass
+	earliest uint64       // the first round of the oldest edition that was known then
 }
 
 type recheck struct {
@@ -56,17 +57,19 @@ func (c *rechecks) note(round uint64, err error) {
 }
 
 // dueAsSuccessor takes out the rounds in which this worker holds a removed worker's place, if the
-// set of workers has changed since the last call.
+// set of workers or the oldest known edition has changed since the last call.
 func (s *store) dueAsSuccessor() (due []repair) {
 	workers := s.Net.All(1, netconf.Worker)
+	earliest := s.Net.At(0).From
 
 	c := &s.rechecks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if slices.Equal(workers, c.workers) {
+	if slices.Equal(workers, c.workers) && earliest == c.earliest {
 		return nil
 	}
 	c.workers = workers
+	c.earliest = earliest
 	for round, r := range c.rounds {
 		succeeds := func(named [2]int) bool {
 			return !slices.Contains(named[:], s.Self.Index) && slices.Contains(record.Holders(s.Net, round, named), s.Self)

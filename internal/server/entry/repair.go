@@ -174,7 +174,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 			continue
 		}
 
-		others := slices.DeleteFunc(holders, func(id netconf.ID) bool { return id == s.Self })
+		others := slices.DeleteFunc(record.Sources(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
 		if table := durable.Name(RepliesFile, number, i); claimable {
 			err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
 				name:      table,

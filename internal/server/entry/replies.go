@@ -22,6 +22,9 @@ import (
 // the format's version.
 const RepliesFile = "replies2"
 
+// maxOldTable bounds a table whose edition is no longer known. It is room for several million replies.
+const maxOldTable = 1 << 30
+
 // serveTable computes a shard's reply table.
 func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
 	mixing, shape, err := s.Admit(ctx, worker.PeelShard, api.CellArgs{Round: args.Round, Shard: args.Shard})
@@ -98,7 +101,11 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 }
 
 func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i int) rpc.Call {
-	return endpoint.CallUpTo(s.Net.At(round).ShardLimit(1)*intake.RowSize, api.ShardArgs{Round: round, Shard: i}, nil)
+	limit := s.Net.At(round).ShardLimit(1) * intake.RowSize
+	if s.Net.Forgot(round) { // its own edition may have allowed more
+		limit = max(limit, maxOldTable)
+	}
+	return endpoint.CallUpTo(limit, api.ShardArgs{Round: round, Shard: i}, nil)
 }
 
 // A fetchedTable is a reply table in memory, of a round that may not have committed yet.

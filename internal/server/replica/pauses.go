@@ -3,11 +3,14 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/ledger"
 )
 
 // Replies lapse by later commits, but rounds go on committing while the two workers that store a table
@@ -57,19 +60,62 @@ func (r round) awaits(workers servable, earlier uint64, ended record.Ended) bool
 			if serves && r.reachedByGateway(id.Index) {
 				return false
 			}
-			mayReturn = mayReturn || serves || !workers.has(id.Index)
+			mayReturn = mayReturn || serves
 		}
-		return mayReturn
+		isSilent := func(id netconf.ID) bool { return !workers.has(id.Index) }
+		return mayReturn || slices.ContainsFunc(record.Sources(r.Net, earlier, pair), isSilent)
 	})
 }
 
+// earlierCommits holds the outcome records of the commits that a ledger may have inherited, and whose
+// replies may still be kept. A record that could not be read in time is the zero value.
+type earlierCommits map[uint64]record.Ended
+
+// recallEarlier runs long before the commit, because it may wait for other replicas.
+func (r round) recallEarlier(ctx context.Context) earlierCommits {
+	own, err := r.Ledger.Commits(ctx, 0)
+	if err != nil || own.From <= 1 {
+		return nil
+	}
+	listing, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	all, _ := r.Ledger.Commits(listing, 1) // if a replica is down, this has what the others know
+
+	reading, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	rounds := slices.Clone(all.Spared())
+	if last := slices.Concat(rounds, own.Since(own.From)); len(last) > 0 {
+		for _, p := range r.pausesOf(reading, last[len(last)-1]) {
+			rounds = append(rounds, p.Round)
+		}
+	}
+
+	earlier := earlierCommits{}
+	for _, round := range rounds {
+		if ended, err := wait(reading, r.Replica, record.Outcome, round); round < own.From && !errors.Is(err, ledger.ErrGone) {
+			earlier[round] = ended
+		}
+	}
+	return earlier
+}
+
 // pauses returns the pauses for this round's outcome record. An empty round counts for no round anyway.
-func (r round) pauses(ctx context.Context, workers servable, empty bool) ([]record.Pause, error) {
+func (r round) pauses(ctx context.Context, workers servable, earlier earlierCommits, empty bool) ([]record.Pause, error) {
 	list, err := r.Ledger.Commits(ctx, 0) // this waits for no round, and for no other replica
 	if err != nil {
 		return nil, err
 	}
-	list = r.withPauses(ctx, list.Before(r.number))
+	list = list.Before(r.number).With(slices.Collect(maps.Keys(earlier)))
+	outcome := func(round uint64) record.Ended {
+		ended, recalled := earlier[round]
+		if !recalled {
+			ended, _ = wait(ctx, r.Replica, record.Outcome, round)
+		}
+		return ended
+	}
+	if len(list.Rounds) > 0 {
+		list.Pauses = outcome(list.Rounds[len(list.Rounds)-1]).Pauses
+	}
 
 	allAnswered := !slices.ContainsFunc(r.Net.All(1, netconf.Worker), func(id netconf.ID) bool {
 		return !workers.has(id.Index) || !r.reachedByGateway(id.Index)
@@ -78,17 +124,36 @@ func (r round) pauses(ctx context.Context, workers servable, empty bool) ([]reco
 		if empty || allAnswered {
 			return false
 		}
-		ended, err := wait(ctx, r.Replica, record.Outcome, round)
-		return err == nil && r.awaits(workers, round, ended)
+		ended := outcome(round)
+		return !ended.Committed || r.awaits(workers, round, ended) // if its record was not read, it may be waiting
 	})
 	return pauses, ctx.Err()
 }
 
-// withPauses gives a list the pauses of its last commit.
-func (r *Replica) withPauses(ctx context.Context, list record.Commits) record.Commits {
-	if len(list.Rounds) > 0 {
-		ended, _ := wait(ctx, r, record.Outcome, list.Rounds[len(list.Rounds)-1])
-		list.Pauses = ended.Pauses
+func (r *Replica) pausesOf(ctx context.Context, commit uint64) []record.Pause {
+	ended, _ := wait(ctx, r, record.Outcome, commit)
+	return ended.Pauses[:min(len(ended.Pauses), record.MaxPauses)]
+}
+
+// withPauses gives an answer of Ledger.Commits the pauses of the last commit that it covers. It also adds the
+// paused rounds of an earlier ledger, since the ledger lists only the latest of those, and only for a while.
+func (r *Replica) withPauses(ctx context.Context, update record.Commits) (record.Commits, error) {
+	own, err := r.Ledger.Commits(ctx, 0)
+	if err != nil {
+		return update, err
 	}
-	return list
+	if all := slices.Concat(update.Spared(), own.Before(update.Below).Since(update.From)); len(all) > 0 {
+		update.Pauses = r.pausesOf(ctx, all[len(all)-1])
+	}
+
+	var inherited []uint64
+	for _, p := range update.Pauses {
+		if p.Round >= update.From {
+			continue
+		}
+		if ended, _ := wait(ctx, r, record.Outcome, p.Round); ended.Committed {
+			inherited = append(inherited, p.Round)
+		}
+	}
+	return update.With(inherited), ctx.Err() // if it has ended, pauses may be missing
 }

@@ -45,7 +45,8 @@ type Ledger interface {
 	// aborted, and Wait says so. It keeps the records of the last keep commits, which Forget leaves.
 	Close(ctx context.Context, below uint64, keep int) error
 	// Commits waits until the round next has ended, and returns record.Commits.Update for it. With next 0
-	// it lists only the commits since the ledger was last replaced, and waits for no other replica.
+	// it lists only the commits since the ledger was last replaced, and waits for no other replica. If ctx ends
+	// while it waits for one, it returns with the error the earlier ledger's commits that it knows of.
 	Commits(ctx context.Context, next uint64) (record.Commits, error)
 	Forget(ctx context.Context, below uint64) error
 	Healthy() bool
@@ -213,8 +214,7 @@ func (r *Replica) serveCommits(ctx context.Context, _ rpc.Request, next uint64) 
 	if err != nil {
 		return nil, err
 	}
-	update = r.withPauses(ctx, update)
-	if err := ctx.Err(); err != nil { // the pauses may be missing
+	if update, err = r.withPauses(ctx, update); err != nil {
 		return nil, err
 	}
 	return json.Marshal(update)

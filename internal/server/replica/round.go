@@ -85,6 +85,8 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	var workers atomic.Pointer[servable]
 	workers.Store(new(servable)) // the commit does not wait, so until then every worker counts as silent
 	wg.Go(func() { workers.Store(new(r.askServable(ctx))) })
+	earlier := sync.OnceValue(func() earlierCommits { return r.recallEarlier(ctx) })
+	wg.Go(func() { earlier() }) // only a replica that has just started can get to the commit before this ends
 
 	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
 		return r.assign(ctx, int(plan.Offer.Shards))
@@ -96,7 +98,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	// The freeze runs beside commit, and not before it, so that commit's requests for the
 	// replies are already waiting in every position when the input is logged.
 	wg.Go(func() { r.closeIntake(ctx, assignment) })
-	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment, &workers) })
+	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment, &workers, earlier) })
 	return err
 }
 
@@ -339,7 +341,7 @@ func (r round) freezeLog(ctx context.Context, i int, pair [2]record.IntakeReplic
 
 // commit waits until two workers have synced each shard's replies, and its page
 // of the board.
-func (r round) commit(ctx context.Context, assignment record.Assignment, workers *atomic.Pointer[servable]) (record.Ended, error) {
+func (r round) commit(ctx context.Context, assignment record.Assignment, workers *atomic.Pointer[servable], earlier func() earlierCommits) (record.Ended, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
@@ -370,7 +372,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment, workers
 		ended.PageDigests = append(ended.PageDigests, digest...)
 		ended.PageBoxes = append(ended.PageBoxes, boxes)
 	}
-	ended.Pauses, err = r.pauses(ctx, *workers.Load(), ended.Empty)
+	ended.Pauses, err = r.pauses(ctx, *workers.Load(), earlier(), ended.Empty)
 	return ended, err
 }
 

@@ -238,6 +238,6 @@ func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error)
 		case <-time.After(prefetchGrace):
 		}
 	}
-	calls := l.call(api.Lookup, end.Round).Each(record.Holders(r.net, end.Round, end.storedBy[l.shard]))
+	calls := l.call(api.Lookup, end.Round).Each(record.Sources(r.net, end.Round, end.storedBy[l.shard]))
 	return r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true})
 }

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// replaceLedgerKeepingCommits does what the ledger replace command does, and returns once the new ledger runs.
+func (w *world) replaceLedgerKeepingCommits() {
+	w.position1(netconf.Replica, w.stop)
+	from := w.net.RoundAt(time.Now()) + 4
+	w.do(func() {
+		w.ledgers[0] = records{values: w.ledgers[0].values, floor: from, keptFrom: from, spared: from, epoch: from}
+	})
+	w.position1(netconf.Replica, w.start)
+	time.Sleep(time.Until(w.net.Opens(from - 1)))
+}
+
+// Both workers of a table are down while the ledger is replaced, and for over 25 commits after that. The
+// ledger then lists no earlier commit by itself. If the outage began long before, it never lists this one.
+func TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger(t *testing.T) {
+	for name, c := range map[string]struct {
+		commitsBefore int
+		replicaDies   bool
+	}{
+		"a replica dies too":      {replicaDies: true},
+		"the outage began before": {commitsBefore: 27},
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterUnfetchedCommit(t, 0, stopBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+				w.commitOnions(ctx, c.commitsBefore)
+				w.replaceLedgerKeepingCommits()
+				if c.replicaDies {
+					w.change(func() { w.stop(w.nodes[netconf.ID{Position: 1, Role: netconf.Replica}]) })
+				}
+				w.commitOnions(ctx, 27)
+
+				// Nothing that is only in memory may be needed.
+				w.skip(period)
+				time.Sleep(4 * period)
+				wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+
+				if c.commitsBefore == 0 {
+					w.commitOnions(ctx, netconf.Retention+2)
+					time.Sleep(period)
+					wantStatus(t, "after the usual number of commits", w.claimAnew(1, client.id), wire.Expired)
+					w.wantNoTables(t, "-1-")
+				}
+			})
+		})
+	}
+}
