@@ -235,6 +235,9 @@ func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time
 	if _, err := os.Stat(o.Cert(id)); !errors.Is(err, fs.ErrNotExist) {
 		return f, fmt.Errorf("%v is already enrolled; to give it a new key, revoke it first", id)
 	}
+	if err := o.checkPublished(id); err != nil {
+		return f, err
+	}
 	f = withKeys(f)
 	err = createDir(dir, func() error {
 		if err := o.addRoleFiles(id.Role, dir, &f); err != nil {

@@ -273,6 +273,7 @@ func TestARevokedKeyIsNeverRenewed(tt *testing.T) {
 	if now := nt.Must(config.Load(filepath.Join(dir, "kept", operator.NodeFile))).TLS.Leaf; !now.NotAfter.After(kept.NotAfter) {
 		t.Error("the renewed certificate holds no longer")
 	}
+	t.check(os.Remove(filepath.Join(o.Dir, "revoked", "worker0.p1.unpublished"))) // as if the replicas had been reached
 	if slices.Equal(netconf.KeyHash(enrol("new", 0)), netconf.KeyHash(stolen)) {
 		t.Error("the name was enrolled again with the stolen key")
 	}

@@ -128,6 +128,9 @@ func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update,
 	update.Renewals = listed
 	update.Revocations = cfg.Net.Revocations()
 	err = configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
+	if err == nil {
+		return o.notePublished()
+	}
 
 	var keyless []string
 	for _, id := range cfg.Net.All(o.Position, netconf.Replica) {
@@ -135,7 +138,7 @@ func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update,
 			keyless = append(keyless, ShortName(id))
 		}
 	}
-	if err != nil && len(keyless) > 0 {
+	if len(keyless) > 0 {
 		return fmt.Errorf("%w\nThis folder has no key for %s. If too few replicas are left, enrol them now, and start each with its data folder", err, strings.Join(keyless, " and "))
 	}
 	return err
@@ -213,12 +216,14 @@ func (o *Operator) hasRevoked(id netconf.ID) bool {
 
 // Revoke revokes nodes' keys, and frees their names for new keys. If the replicas cannot be
 // reached, the keys are still never renewed, and a second call publishes the revocations.
+// It fails unless it is sure that the nodes have no other keys; see unknown_key.go.
 func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) error {
 	issuer, err := o.Issuer()
 	if err != nil {
 		return err
 	}
 	var paths []string
+	var repeated []netconf.ID
 	for _, id := range ids {
 		if _, err := os.Stat(o.Cert(id)); err == nil {
 			paths = append(paths, o.Cert(id))
@@ -226,12 +231,14 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 			return err
 		} else if !o.hasRevoked(id) {
 			return fmt.Errorf("%v is not enrolled from this folder; check the name, or replace and revoke the issuer", id)
+		} else if !o.isUnsent(ctx, id, now) {
+			repeated = append(repeated, id)
 		}
 	}
 	if err := o.revoke(ctx, issuer, slices.Compact(slices.Sorted(slices.Values(paths))), nil, now); err != nil {
 		return err
 	}
-	return o.revokeLaterKeys(ctx, issuer, ids, now)
+	return o.revokeLaterKeys(ctx, issuer, ids, repeated, now)
 }
 
 // revoke replaces each certificate file with a revocation file, and publishes the revocations.
@@ -245,6 +252,9 @@ func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []strin
 		text, err := toml.Marshal(r)
 		if err == nil {
 			err = replaceFile(o.path(revokedDir, fmt.Sprintf("%s.%x.toml", strings.TrimSuffix(filepath.Base(path), ".pem"), r.Key[:8])), text)
+		}
+		if id, unnamed := netconf.Named(cert); err == nil && unnamed == nil { // an issuer has no name
+			err = replaceFile(o.unpublished(id), nil)
 		}
 		if err == nil {
 			err = os.Remove(path)

@@ -112,7 +112,7 @@ func TestAnOldBackupDoesNotReadmitARevokedKey(t *testing.T) {
 		t.Fatal("the stolen key is back")
 	}
 
-	p.check(backup.Revoke(ctx, p.ids("worker0"), p.now))
+	p.refused(backup.Revoke(ctx, p.ids("worker0"), p.now), "revoke --old-issuers") // only that ends a key that the backup lacks
 	p.check(backup.RevokeIssuers(ctx, nil, p.now))
 	if p.admitted("worker0") || !p.admitted("worker1") {
 		t.Errorf("admitted: the stolen key %v, another %v", p.admitted("worker0"), p.admitted("worker1"))
@@ -148,7 +148,7 @@ func TestNoIssuerIsRevokedUntilEnoughReplicasHaveListedTheRevocations(t *testing
 	o := p.ops[0]
 	old := nt.Must(o.Issuer())
 	p.check(p.replaceIssuer(ctx, o))
-	p.check(o.Revoke(ctx, p.ids("replica2"), p.now))
+	p.refused(o.Revoke(ctx, p.ids("replica2"), p.now), "the keys that this folder knows are revoked")
 
 	p.refused(o.RevokeIssuers(ctx, nil, p.now), "too few replicas")
 	p.check(o.PublishRenewals(ctx, p.now))

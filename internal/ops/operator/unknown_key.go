@@ -1,7 +1,9 @@
 package operator
 
 // A folder that was restored from a backup may hold a node's earlier key. Revoking that one shuts nobody out,
-// so Revoke also looks for the key that the node has now.
+// so Revoke also looks for the key that the node has now. If it finds none, it must rule one out. A name gets a
+// new key only once a majority of the replicas has stored the old key's revocation (checkPublished). So there is
+// no later key if this command is the first to give them that revocation.
 
 import (
 	"bytes"
@@ -9,6 +11,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,9 +27,53 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked.
-// It fails if a node may have a key that cannot be found.
-func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids []netconf.ID, now time.Time) error {
+// unpublishedSuffix ends the name of an empty file in revokedDir. The file says that a majority of the replicas
+// may lack the revocation of a node's last key.
+const unpublishedSuffix = ".unpublished"
+
+func (o *Operator) unpublished(id netconf.ID) string {
+	return o.path(revokedDir, id.String()+unpublishedSuffix)
+}
+
+// checkPublished fails if a new key of that name would leave no trace outside this folder. Replicas are exempt,
+// because too few of them may be left to store anything.
+func (o *Operator) checkPublished(id netconf.ID) error {
+	if _, err := os.Stat(o.unpublished(id)); id.Role == netconf.Replica || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("the replicas have not confirmed that the last key of %v is revoked; run deaddrop-server operator renew, which sends it again", id)
+}
+
+// notePublished must follow each time that a majority of the replicas has stored the folder's revocations.
+func (o *Operator) notePublished() error {
+	paths, _ := o.list(revokedDir, unpublishedSuffix)
+	for _, path := range paths {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isUnsent reports whether an earlier command failed to revoke a node, and the replicas still lack that revocation.
+func (o *Operator) isUnsent(ctx context.Context, id netconf.ID, now time.Time) bool {
+	if _, err := os.Stat(o.unpublished(id)); err != nil {
+		return false
+	}
+	renewals, _ := o.certificates()
+	theirs, _, err := o.revokedElsewhere(ctx, renewals, now)
+	if err != nil {
+		return false
+	}
+	return !slices.ContainsFunc(o.lastRevocations(id), func(r netconf.Revocation) bool {
+		return slices.ContainsFunc(theirs.Revocations(), func(held netconf.Revocation) bool { return bytes.Equal(held.Key, r.Key) })
+	})
+}
+
+// revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked. It
+// fails if a node may have a key that cannot be found. repeated lists the nodes whose last keys in this folder
+// the replicas may have known to be revoked before this command.
+func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids, repeated []netconf.ID, now time.Time) error {
 	renewals, _ := o.certificates()
 	cfg, _, err := o.credentials(renewals, now)
 	if err != nil {
@@ -38,12 +86,20 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids 
 
 	client := rpc.Connect(cfg)
 	found := make([]bool, len(ids))
-	inDoubt := make([]bool, len(ids))
+	doubts := make([]string, len(ids))
 	var g errgroup.Group
 	for i, id := range ids {
 		g.Go(func() error {
-			chain, _ := configsync.LearnRenewal(ctx, client, theirs, id)
-			inDoubt[i] = o.wasRevokedBefore(theirs, id, by)
+			chain, unheard := configsync.LearnRenewal(ctx, client, theirs, id)
+			switch {
+			case slices.Contains(repeated, id) || o.wasRevokedBefore(theirs, id):
+				doubts[i] = "its last key in this folder was already revoked"
+			case o.missesAnIssuer(theirs, by):
+				doubts[i] = "the replicas know of an issuer that this folder never had"
+			case unheard != nil:
+				doubts[i] = sanitize(unheard.Error())
+			}
+
 			if chain == nil {
 				chain, _ = survey.Chain(ctx, cfg, id) // it fails unless the node presents a valid key
 			}
@@ -61,16 +117,17 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids 
 	for i, id := range ids {
 		if found[i] {
 			paths = append(paths, o.Cert(id))
-		} else if inDoubt[i] {
-			unknown = append(unknown, ShortName(id))
+		} else if doubts[i] != "" {
+			unknown = append(unknown, ShortName(id)+": "+doubts[i])
 		}
 	}
 	if len(paths) > 0 {
 		err = o.revoke(ctx, by, slices.Compact(slices.Sorted(slices.Values(paths))), nil, now)
 	}
 	if len(unknown) > 0 {
-		err = errors.Join(err, fmt.Errorf("the key that this folder had for %s was already revoked, so the folder is an old backup. If you enrolled that name again since, its later key still works: "+
-			"run deaddrop-server operator issuer, and then revoke --old-issuers", strings.Join(unknown, " and ")))
+		err = errors.Join(err, fmt.Errorf("the keys that this folder knows are revoked, but it cannot confirm that these nodes have no later key:\n  %s\n"+
+			"If the folder was never restored from a backup, there is none. Otherwise, a key that was enrolled after the backup still works: "+
+			"run deaddrop-server operator issuer, and then revoke --old-issuers", strings.Join(unknown, "\n  ")))
 	}
 	return err
 }
@@ -82,31 +139,37 @@ func chainPEM(chain []*x509.Certificate) (text []byte) {
 	return text
 }
 
-// wasRevokedBefore reports whether the last key of a node that this folder revoked has another revocation, which
-// the folder did not make. One by an earlier issuer does not count: that is the recovery from a theft, which
-// ends every key that the folder does not know.
-func (o *Operator) wasRevokedBefore(theirs *netconf.Network, id netconf.ID, present *netconf.Issuer) bool {
-	var ours []netconf.Revocation
+// lastRevocations returns the folder's latest revocation of a node, or several if they have the same date.
+func (o *Operator) lastRevocations(id netconf.ID) (ours []netconf.Revocation) {
+	var latest int64
 	paths, _ := o.list(revokedDir, ".toml")
 	for _, path := range paths {
 		var r netconf.Revocation
 		if strings.HasPrefix(filepath.Base(path), id.String()+".") && decodeOwn(path, &r) == nil {
 			ours = append(ours, r)
+			latest = max(latest, r.Unix)
 		}
 	}
+	return slices.DeleteFunc(ours, func(r netconf.Revocation) bool { return r.Unix < latest })
+}
 
-	var latest int64
-	for _, r := range ours {
-		latest = max(latest, r.Unix)
-	}
-	isRepeated := func(r netconf.Revocation) bool {
+// wasRevokedBefore reports whether the last key of a node that this folder revoked has another revocation, which
+// the folder did not make.
+func (o *Operator) wasRevokedBefore(theirs *netconf.Network, id netconf.ID) bool {
+	return slices.ContainsFunc(o.lastRevocations(id), func(r netconf.Revocation) bool {
 		return slices.ContainsFunc(theirs.Revocations(), func(other netconf.Revocation) bool {
-			signer, err := x509.ParseCertificate(other.Issuer)
-			if err != nil || !bytes.Equal(other.Key, r.Key) || bytes.Equal(other.Signature, r.Signature) {
-				return false
-			}
-			return bytes.Equal(netconf.KeyHash(signer), netconf.KeyHash(present.Cert)) || signer.NotBefore.After(present.Cert.NotBefore)
+			return bytes.Equal(other.Key, r.Key) && !bytes.Equal(other.Signature, r.Signature)
 		})
+	})
+}
+
+// missesAnIssuer reports whether the last revocation of old issuers spared one that this folder never had. That
+// revocation has undone the earlier ones of nodes, so wasRevokedBefore cannot see those.
+func (o *Operator) missesAnIssuer(theirs *netconf.Network, present *netconf.Issuer) bool {
+	r, ok := o.newestOldIssuers(theirs)
+	if !ok || bytes.Equal(r.Key, netconf.KeyHash(present.Cert)) {
+		return false
 	}
-	return len(ours) > 0 && !slices.ContainsFunc(ours, func(r netconf.Revocation) bool { return r.Unix == latest && !isRepeated(r) })
+	_, err := os.Stat(o.retiredIssuer(r.Key))
+	return err != nil
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -71,10 +72,7 @@ func TestARestoredFolderRevokesANodesLaterKey(t *testing.T) {
 
 // The backup was made between a revocation and the next enrolment. The later key was never renewed, and its
 // node does not answer, so this looks like a repeated command.
-func TestBugRevokingAKeyThatNothingShowsDoesNotSucceed(t *testing.T) {
-	if knownbug.Fails(t, "the command succeeded") {
-		return
-	}
+func TestRevokingAKeyThatNothingShowsDoesNotSucceed(t *testing.T) {
 	p := startPosition(t, 0)
 	worker := p.ids("worker0")
 	p.check(p.ops[0].Revoke(t.Context(), worker, p.now))
@@ -82,7 +80,68 @@ func TestBugRevokingAKeyThatNothingShowsDoesNotSucceed(t *testing.T) {
 	nt.Must(p.ops[0].Enrol(worker[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day))
 
 	route(p, backup, worker[0], "127.0.0.1:1")
-	if backup.Revoke(t.Context(), worker, p.now) == nil {
+	p.refused(backup.Revoke(t.Context(), worker, p.now), "worker0: its last key in this folder was already revoked")
+}
+
+// The backup has the earlier key, and gets a new issuer after its restore. That ends no key by itself.
+func TestANewIssuerDoesNotHideALaterKey(t *testing.T) {
+	for name, undone := range map[string]bool{"the first revocation stands": false, "it ended with its issuer": true} {
+		t.Run(name, func(t *testing.T) {
+			p := startPosition(t, 0)
+			o, backup, worker := p.ops[0], p.copyFolder(), p.ids("worker0")
+			p.check(o.Revoke(t.Context(), worker, p.now))
+			if undone {
+				p.check(p.replaceIssuer(t.Context(), o))
+				p.check(o.RevokeIssuers(t.Context(), nil, p.now))
+			}
+			nt.Must(o.Enrol(worker[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day))
+
+			p.check(backup.ReplaceIssuer(t.Context(), time.Now()))
+			nt.Must(backup.Renew(time.Now(), day))
+			route(p, backup, worker[0], "127.0.0.1:1")
+			p.refused(backup.Revoke(t.Context(), worker, time.Now()), "no later key:\n  worker0")
+		})
+	}
+}
+
+// revokeInVain runs a revoke command that reaches no replica.
+func revokeInVain(p *position, o *operator.Operator, ids []netconf.ID) {
+	path := filepath.Join(o.Dir, operator.NodeFile)
+	text := nt.Must(os.ReadFile(path))
+	routes := "[routes]\n"
+	for _, replica := range p.replicas {
+		routes += fmt.Sprintf("%q = \"127.0.0.1:1\"\n", replica.ID)
+	}
+	p.check(os.WriteFile(path, append(slices.Clone(text), routes...), 0o600))
+	p.refused(o.Revoke(p.Context(), ids, p.now), "nothing is revoked yet")
+	p.check(os.WriteFile(path, text, 0o600))
+}
+
+// A key that followed an unpublished revocation would leave no trace that a restored folder could see.
+func TestANodeGetsANewKeyOnlyOnceTheReplicasKnowOfItsRevocation(t *testing.T) {
+	p := startPosition(t, 0)
+	o, worker := p.ops[0], p.ids("worker0")
+	revokeInVain(p, o, worker)
+	backup := p.copyFolder()
+	_, err := o.Enrol(worker[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day)
+	p.refused(err, "have not confirmed")
+
+	p.check(o.Revoke(t.Context(), worker, p.now))
+	nt.Must(o.Enrol(worker[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day))
+	p.refused(backup.Revoke(t.Context(), worker, p.now), "no later key")
+}
+
+// A replica must get a new key even if too few are left to store the revocation of its old one.
+func TestBugRevokingAReplicasKeyThatLeftNoTraceDoesNotSucceed(t *testing.T) {
+	if knownbug.Fails(t, "the command succeeded") {
+		return
+	}
+	p := startPosition(t, 0)
+	o, backup, replica := p.ops[0], p.copyFolder(), p.ids("replica0")
+	revokeInVain(p, o, replica)
+	nt.Must(o.Enrol(replica[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day))
+
+	if backup.Revoke(t.Context(), replica, p.now.Add(time.Second)) == nil {
 		t.Error("the command succeeded, and the later key is not revoked")
 	}
 }
