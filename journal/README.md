@@ -277,7 +277,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 107 | [The recovery from a theft never ended if most replicas were newer than the backup](bug-107-recovery-with-replicas-enrolled-again.md) | fixed |
 | 108 | [A node that could not do its work reported that it was ready](bug-108-ready-without-disk-or-workers.md) | fixed |
 | 109 | [`status` did not show that a gateway reached no worker, or stored no board](bug-109-status-misses-a-gateways-trouble.md) | fixed |
-| 112 | [Many lost disks filled the list of ticket keys, and tickets were lost](bug-112-lost-disks-fill-the-ticket-keys.md) | **open in part** |
+| 112 | [Many lost disks filled the list of ticket keys, and tickets were lost](bug-112-lost-disks-fill-the-ticket-keys.md) | fixed |
 | 113 | [After `ledger replace`, uploads were refused as late before their deadline](bug-113-late-before-the-deadline.md) | fixed |
 | 114 | [A worker took 4 s to find that it could not call, which cost a short round](bug-114-slow-self-test.md) | fixed |
 | 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |

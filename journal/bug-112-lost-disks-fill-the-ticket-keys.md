@@ -13,5 +13,7 @@
 
 **Cost.** A replica that finds no current key anywhere draws one up to 3 s later than before.
 
-**What is still open.** The tester of this fix found that a lost disk still adds a key if the other replicas restart with it, because their first answers have no salts, and the wait for those is only 50 ms. About 30 such restarts in 12 hours fill the list.
-`replica.TestBugALostDiskAddsNoTicketKeyWhenAllReplicasRestart` shows it, as an expected failure.
+**The first fix fell short.** Its tester found that a lost disk still added a key if the other replicas restarted with it. Their first answers have no salts, and the wait for those was only 50 ms.
+A replica now waits the whole 3 s, and goes on waiting while another says that it is stale, for about 15 s in all. The short wait is kept only for a network's first 30 s, when nobody may have a key yet.
+The tests are `replica.TestALostDiskAddsNoTicketKeyWhenAllReplicasRestart` and `replica.TestAReplicaWithoutATicketKeyWaitsForAStaleOne`.
+After a stop of all the replicas that leaves none with a current key, gateways get one 3 to 15 s later than before.

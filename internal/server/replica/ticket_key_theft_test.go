@@ -76,7 +76,10 @@ func TestARevokedGatewayNeverGetsTheKeyThatFollowsItsRevocation(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	l := securitySlowListener{nt.Must(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})}
 	proceed := sync.OnceFunc(func() { close(l.proceed) })
-	n, founders := nt.Found(func(d *netconf.Configuration) { d.Positions[0].Replicas[0].Address = l.Addr().String() })
+	n, founders := nt.Found(func(d *netconf.Configuration) {
+		d.Genesis = time.Now() // in an older network, the replica would first wait for the others' keys
+		d.Positions[0].Replicas[0].Address = l.Addr().String()
+	})
 	root := founders.Authorities[0]
 	enrol := func(role netconf.Role) *config.Node {
 		id := netconf.ID{Position: 1, Role: role}

@@ -30,7 +30,9 @@ const (
 
 	// See copyFirst.
 	firstSaltsWait = 50 * time.Millisecond
-	laterSaltsWait = 3 * replicaclient.PollInterval
+	saltsWait      = 3 * replicaclient.PollInterval
+	staleSaltsWait = 15 * time.Second
+	newNetwork     = 30 * time.Second
 )
 
 // A ticketSalt is what replicas store of a key, and send one another.
@@ -56,8 +58,8 @@ type ticketKeyStore struct {
 
 // copiedSalts is one answer from another replica.
 type copiedSalts struct {
-	salts   []ticketSalt
-	revoked int64 // the revocation level before the poll, which therefore does not count that replica's own
+	salts   []ticketSalt // none if that replica is stale
+	revoked int64        // the revocation level before the poll, which therefore does not count that replica's own
 }
 
 func newTicketKeyStore(r *Replica) *ticketKeyStore {
@@ -71,23 +73,16 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 		return
 	}
 	s.load()
+	swept := r.Net.RoundAt(r.clock.Now())
+	s.eraseExpired(swept)
 	s.copyFirst(ctx)
 
-	var swept uint64
 	for ctx.Err() == nil {
 		open := r.Net.RoundAt(r.clock.Now())
 		revoked := r.Net.RevocationLevel(1)
-		expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
-		s.mu.Lock()
-		s.keys = slices.DeleteFunc(s.keys, func(k saltedKey) bool { return expired(k.key.Round) })
-		s.mu.Unlock()
-
-		// The disk may also have keys that could not be loaded, or erased at the first try.
 		if swept != open {
 			swept = open
-			if err := durable.Sweep(r.Disk, ticketKeyFile, expired, r.Disk.Erase); err != nil {
-				r.Log.Error("could not erase an old ticket key", "err", err)
-			}
+			s.eraseExpired(open)
 		}
 
 		if !s.hasCurrent(open, revoked) {
@@ -106,6 +101,19 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 	}
 }
 
+func (s *ticketKeyStore) eraseExpired(open uint64) {
+	r := s.replica
+	expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
+	s.mu.Lock()
+	s.keys = slices.DeleteFunc(s.keys, func(k saltedKey) bool { return expired(k.key.Round) })
+	s.mu.Unlock()
+
+	// The disk may also have keys that could not be loaded, or erased at the first try.
+	if err := durable.Sweep(r.Disk, ticketKeyFile, expired, r.Disk.Erase); err != nil {
+		r.Log.Error("could not erase an old ticket key", "err", err)
+	}
+}
+
 func (s *ticketKeyStore) hasCurrent(open uint64, revoked int64) bool {
 	current := func(k record.TicketKey) bool {
 		return k.Revoked >= revoked && !s.replica.Net.TicketKeyDue(k.Round, open)
@@ -114,19 +122,28 @@ func (s *ticketKeyStore) hasCurrent(open uint64, revoked int64) bool {
 }
 
 // copyFirst gives a replica that has lost its disk time to copy a current key. If each such start drew a new
-// one, the list would fill up, and the others could not copy the newest. The first salts come with the
-// polls that agree the clock. If they are refused, a later poll may follow a revocation that this replica has yet to learn.
+// one, the list would fill up, and the others could not copy the newest. It waits for a few polls, because the
+// others may have restarted too, and for longer while one of them is stale. In a network that is new,
+// nobody may have a key yet, so it takes only the salts from the polls that agreed the clock.
 func (s *ticketKeyStore) copyFirst(ctx context.Context) {
 	r := s.replica
-	wait := firstSaltsWait
-	for limit := time.Now().Add(laterSaltsWait); wait > 0; wait = time.Until(limit) {
-		if s.hasCurrent(r.Net.RoundAt(r.clock.Now()), r.Net.RevocationLevel(1)) {
-			return
-		}
+	began := time.Now()
+	isNew := r.clock.Now().Sub(r.Net.Genesis) < newNetwork
+	limit := began.Add(saltsWait)
+	if isNew {
+		limit = began.Add(firstSaltsWait)
+	}
+
+	for time.Since(began) < staleSaltsWait && !s.hasCurrent(r.Net.RoundAt(r.clock.Now()), r.Net.RevocationLevel(1)) {
 		select {
 		case answer := <-s.copied:
+			if len(answer.salts) > 0 && limit.Before(began.Add(saltsWait)) {
+				limit = began.Add(saltsWait) // if they are refused, a revocation may have yet to arrive
+			} else if len(answer.salts) == 0 && !isNew {
+				limit = time.Now().Add(saltsWait)
+			}
 			s.adopt(answer.salts, answer.revoked)
-		case <-time.After(wait):
+		case <-time.After(time.Until(limit)):
 			return
 		case <-ctx.Done():
 			return
@@ -139,7 +156,7 @@ func (s *ticketKeyStore) receive(_ context.Context, peer netconf.ID) replicaclie
 	revoked := s.replica.Net.RevocationLevel(1)
 	return func(answer api.PollAnswer, _ error) bool {
 		salts := make([]ticketSalt, len(answer.Salts)/binary.Size(ticketSalt{}))
-		if peer == s.replica.Self || len(salts) == 0 {
+		if peer == s.replica.Self || (len(salts) == 0 && !answer.Stale) {
 			return false
 		}
 

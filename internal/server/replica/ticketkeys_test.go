@@ -17,7 +17,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -198,10 +197,7 @@ func TestALostDiskAddsNoTicketKey(t *testing.T) {
 }
 
 // The other replicas have restarted too, so their first answers have no salts.
-func TestBugALostDiskAddsNoTicketKeyWhenAllReplicasRestart(t *testing.T) {
-	if knownbug.Fails(t, "has drawn a key of its own") {
-		return
-	}
+func TestALostDiskAddsNoTicketKeyWhenAllReplicasRestart(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
 		salts := f.poll(netconf.Replica).Salts
 		f.stop()
@@ -213,6 +209,25 @@ func TestBugALostDiskAddsNoTicketKeyWhenAllReplicasRestart(t *testing.T) {
 		if len(f.listed()) != 1 {
 			t.Error("the replica has drawn a key of its own")
 		}
+	})
+}
+
+// A stale replica keeps its salts back. That is worth a longer wait, but not one without end.
+func TestAReplicaWithoutATicketKeyWaitsForAStaleOne(t *testing.T) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		f.stop()
+		f.disk = durable.Dir(t.TempDir())
+		f.restartAfter(time.Minute)
+		staleFor := func(seconds int) {
+			for range seconds {
+				f.replica.ticketKeys.receive(t.Context(), netconf.ID{Position: 1, Role: netconf.Replica, Index: 1})(api.PollAnswer{Stale: true}, nil)
+				time.Sleep(time.Second)
+			}
+		}
+		staleFor(10)
+		f.keys(0)
+		staleFor(10)
+		f.keys(1)
 	})
 }
 
