@@ -12,4 +12,6 @@
 
 **Cost.** One write of 4 KiB in each round at a worker whose disk has failed.
 
-**What remains.** A worker with room for the test write and not for a table is often ready, although `status` says that its disk is nearly full.
+**A nearly full disk.** A worker with room for the test write and not for a table was often ready too. A worker of position 1 is now ready only while its disk has room for its part of a full round in which every client knocks, and 1 MiB more.
+Using the whole reserve, as `status` does for its warning, would have held up restarts at workers that have room for hours. The test is `node.TestAWorkerWithoutRoomForARoundIsNotReady`.
+The cost is that a worker in a network far under its capacity can be unready although its rounds still fit.

@@ -30,7 +30,7 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
 		if free, ok := diskFree(cfg.Data); ok {
-			r.DiskHeadroom = new(health.Headroom(free, cfg.DiskReserve()))
+			reportDisk(r, cfg, free)
 		}
 	})
 	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(recorder.Report), 10*time.Second); err != nil {
@@ -43,6 +43,13 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*
 		log.Warn("profiling is on: any user of this machine can take profiles, and they can show round secrets")
 	}
 	return recorder, nil
+}
+
+func reportDisk(r *health.Report, cfg *config.Node, free int64) {
+	r.DiskHeadroom = new(health.Headroom(free, cfg.DiskReserve()))
+	if !cfg.HasRoomForARound(free) {
+		r.Waiting = "room on its disk for a round"
+	}
 }
 
 // These limits stop anyone who can reach an unauthenticated port from using up the node's files or

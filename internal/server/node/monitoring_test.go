@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+// Promise: /readyz answers 200 only when it is safe to restart the next node. A disk that takes the
+// test write may have no room for a reply table. One that is merely under its reserve must hold up no upgrade.
+func TestAWorkerWithoutRoomForARoundIsNotReady(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = 10_000 })
+	for _, c := range []struct {
+		position int
+		free     int64
+		ready    bool
+	}{{1, 8 << 10, false}, {1, 2 << 20, false}, {1, 100 << 20, true}, {2, 8 << 10, true}} {
+		var r health.Report
+		reportDisk(&r, &config.Node{Net: n, ID: netconf.ID{Position: c.position, Role: netconf.Worker}}, c.free)
+		if (r.Waiting == "") != c.ready {
+			t.Errorf("with %d bytes free, a worker of position %d waits for %q", c.free, c.position, r.Waiting)
+		}
+	}
+}
