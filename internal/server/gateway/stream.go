@@ -46,6 +46,7 @@ type stream struct {
 	// lastRound is the round of the last upload, or the one that was open when the client
 	// connected. Only the reading goroutine uses it.
 	lastRound uint64
+	readAt    time.Time // when the frame that is being handled was read
 	surplus   surplus
 
 	mu        sync.Mutex
@@ -218,6 +219,7 @@ func (s *stream) read() {
 // each send many frames at once would all be served to the end before an honest client's one frame.
 func (s *stream) handleInTurn(f wire.Frame, n int, open uint64) (reason wire.Reason) {
 	g := s.gateway
+	s.readAt = time.Now()
 	if g.overload.starved() || (n > usualFrames && g.overload.isBusy()) {
 		g.turnstile.pass(func() { reason = s.handle(f, n, open) }, g.giveWay)
 		return reason
@@ -262,8 +264,8 @@ func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 	if req.Kind == wire.UploadRequest {
 		req.established = req.Round > s.lastRound
 		s.lastRound = max(s.lastRound, min(req.Round, open))
-		if conn, ok := s.slot.Conn.(tcp.Conn); ok && req.Round < open {
-			req.age = conn.Age() // a system call, so only where it may matter
+		if req.Round < g.Net.RoundAt(g.Relay.Now()) { // only then does its age matter
+			req.age = s.age()
 		}
 	}
 
@@ -271,6 +273,16 @@ func (s *stream) handle(f wire.Frame, n int, open uint64) wire.Reason {
 	defer out.release()
 	g.handle(out, &req)
 	return 0
+}
+
+// age returns how long ago the upload that is being handled reached this machine. It may have
+// waited in the kernel, and then at the turnstile.
+func (s *stream) age() time.Duration {
+	age := time.Since(s.readAt)
+	if conn, ok := s.slot.Conn.(tcp.Conn); ok {
+		age = max(age, conn.Age()) // a system call
+	}
+	return age
 }
 
 // sendEdition sends the newest edition, unless it has been sent.

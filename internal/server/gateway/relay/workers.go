@@ -31,6 +31,12 @@ func (r *Relay) WatchWorkers(ctx context.Context, next int, busy func() bool) {
 	var failures int
 	var failingSince time.Time
 	for ctx.Err() == nil {
+		if r.client.Starved() { // a ping would only add to its work, and its failure would prove nothing
+			failures = 0
+			sleep.For(ctx, r.net.Period/4)
+			continue
+		}
+
 		intake := r.latestIntake()
 		answered := r.pingWorkers(ctx, &next)
 		_, healthy := r.Contact()
