@@ -148,7 +148,7 @@ func TestNoIssuerIsRevokedUntilEnoughReplicasHaveListedTheRevocations(t *testing
 	o := p.ops[0]
 	old := nt.Must(o.Issuer())
 	p.check(p.replaceIssuer(ctx, o))
-	p.refused(o.Revoke(ctx, p.ids("replica2"), p.now), "the keys that this folder knows are revoked")
+	p.check(o.Revoke(ctx, p.ids("replica2"), p.now))
 
 	p.refused(o.RevokeIssuers(ctx, nil, p.now), "too few replicas")
 	p.check(o.PublishRenewals(ctx, p.now))

@@ -62,12 +62,18 @@ func (o *Operator) isUnsent(ctx context.Context, id netconf.ID, now time.Time) b
 	}
 	renewals, _ := o.certificates()
 	theirs, _, err := o.revokedElsewhere(ctx, renewals, now)
-	if err != nil {
+	if !majorityAnswered(err) {
 		return false
 	}
 	return !slices.ContainsFunc(o.lastRevocations(id), func(r netconf.Revocation) bool {
 		return slices.ContainsFunc(theirs.Revocations(), func(held netconf.Revocation) bool { return bytes.Equal(held.Key, r.Key) })
 	})
+}
+
+// majorityAnswered takes the result of asking the replicas. Stale ones count, because a dead replica is
+// revoked during the stall that it causes, and the others cannot catch up until it is replaced.
+func majorityAnswered(err error) bool {
+	return err == nil || errors.Is(err, configsync.ErrStaleMajority)
 }
 
 // revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked. It
@@ -96,7 +102,7 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 				doubts[i] = "its last key in this folder was already revoked"
 			case o.missesAnIssuer(theirs, by):
 				doubts[i] = "the replicas know of an issuer that this folder never had"
-			case unheard != nil:
+			case !majorityAnswered(unheard):
 				doubts[i] = sanitize(unheard.Error())
 			}
 

@@ -18,6 +18,12 @@ import (
 
 const publishTimeout = 10 * time.Second
 
+const tooFewAnswered = "too few replicas answered; it takes all of them, or a majority that has caught up"
+
+// ErrStaleMajority is wrapped in the error of a Learn function if a majority answered, but not all of it had
+// caught up, as in a stall. A published revocation is then missing only if one of those has lost its disk.
+var ErrStaleMajority = errors.New(tooFewAnswered)
+
 // An Update is any of a signed network configuration, revocations and renewed certificates.
 type Update struct {
 	Configuration []byte // the file's text
@@ -130,7 +136,10 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position i
 	if int(current.Load()) >= n.Majority(position) || int(answered.Load()) == n.Replicas(position) {
 		return nil
 	}
-	return fmt.Errorf("too few replicas answered; it takes all of them, or a majority that has caught up: %w", joinPrintable(errs))
+	if int(answered.Load()) >= n.Majority(position) {
+		return fmt.Errorf("%w: %w", ErrStaleMajority, joinPrintable(errs))
+	}
+	return fmt.Errorf("%s: %w", tooFewAnswered, joinPrintable(errs))
 }
 
 // joinPrintable is errors.Join for errors that an operator's command prints. They may quote a
