@@ -13,4 +13,10 @@
 
 **Cost.** One optional field in the store. A message that had not left at all before the restore gets the mark too.
 
-**What remains.** By reading, a sender cannot notice a restore that takes back nothing which was acknowledged. A short message that is cancelled then counts as withdrawn, since the restored store confirms that it lacks it.
+**A remainder, fixed later.** A sender cannot notice a restore that takes back nothing which was acknowledged. A short message that was cancelled then counted as withdrawn, since the restored store confirmed that it lacked it.
+The sender now relies on its own results instead: the mark stays if the last piece may have reached the partner in any round (`convo/exposure.go`).
+Position 3 can report an absence and still deliver the piece, so `deaddrop restore` also [announces itself](bug-124-two-stores-restored-together.md), and any sign of either side's restore marks all earlier cancelled messages.
+The tests are `messenger.TestAMessageThatWasShownAndNeverAcknowledgedIsNotCertainlyCancelled`, whose five cases all failed before, and `TestAMessageThatReachedNobodyIsCertainlyCancelledAcrossARestart`.
+
+The cost is that more messages keep the mark although they never arrived: those whose round had no clear result, those that the partner heard and could not store, and those whose sender restarted while the last piece could be on its way.
+What a folder that was copied back by hand can still hide is part of [bug 124](bug-124-two-stores-restored-together.md).

@@ -260,7 +260,7 @@ func (m *Messenger) Rounds(id ID, text string) (int, error) {
 
 // Cancel stops sending a message. The partner discards what they have of it, and is shown none
 // of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
-// is next heard. It then either loses that mark or becomes Delivered.
+// is next heard. It then becomes Delivered, or loses that mark if the piece cannot have reached them.
 func (m *Messenger) Cancel(id ID, number uint64) error {
 	return m.edit(id, func(s *snapshot) error {
 		i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Number == number && e.Item != 0 })

@@ -132,6 +132,7 @@ func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) er
 		if strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && s.Talk != nil && s.Talk.State() != convo.Expired {
 			s.Notice.FromBackup = true
 			s.AfterRestore = s.Count + 1
+			s.Talk.AnnounceRestore()
 			records[name] = encode(s)
 		}
 	}

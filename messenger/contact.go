@@ -79,8 +79,9 @@ type saved struct {
 
 	Notice  notice   `json:",omitzero"`
 	Missing []uint64 `json:",omitzero"` // the delivered messages that the partner may have lost, sorted; never changed, only replaced
-	// AfterRestore is the number of the first message since this store was last known to have been
-	// restored or copied, or 0. Another copy may have delivered any earlier one.
+	Recheck recheck  `json:",omitzero"`
+	// AfterRestore is the number of the first message since either store was last known to have been
+	// restored or copied, or 0. Another copy may have delivered or shown any earlier one.
 	AfterRestore uint64 `json:",omitzero"`
 
 	Count  uint64  // messages so far
@@ -100,8 +101,9 @@ type entry struct {
 	Failed         bool          `json:",omitzero"`
 	Cancelled      bool          `json:",omitzero"`
 	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
-	Resent         bool          `json:",omitzero"` // it was queued when the partner turned out to have been restored
+	Resent         bool          `json:",omitzero"` // an earlier version set it when the partner turned out to have been restored
 	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
+	Record         convo.Record  `json:",omitzero"` // likewise
 	Keep           time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires        time.Time     `json:",omitzero"`
 	RunsOut        time.Duration `json:",omitzero"` // the messenger's running time at which it has expired, whatever the clock says
@@ -218,6 +220,7 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 			return ErrNoContact
 		}
 		if _, size := s.unread(c.m.now()); size >= maxUnread && r.Outcome == client.Delivered {
+			s.Talk.ExposeAll()
 			r.Outcome = client.PartnerAbsent
 		}
 		if s.LeftKnocking {
@@ -228,8 +231,9 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
 		s.apply(s.Talk.HandleResult(r), c.m.now())
-		if s.Talk.LastHeard() == r.Round {
+		if s.Talk.LastHeard() == r.Round && s.Notice.FromBackup {
 			s.Notice.FromBackup = false
+			s.Notice.Restored |= convo.RestoredHere // the histories also agree if both stores have lost the same
 		}
 		s.Recent, _ = s.aged(s.Recent, c.m.timerStart(), time.Time{})
 		return nil
@@ -252,18 +256,20 @@ func (s *snapshot) apply(events convo.Events, now time.Time) {
 		switch {
 		case slices.Contains(events.Delivered, e.Item):
 			e.Receipt = events.Receipt
+			e.Record = events.Records[slices.Index(events.Delivered, e.Item)]
 			e.Cancelled = false
 		case !slices.Contains(events.Withdrawn, e.Item):
 			continue
 		}
+		e.MayHaveArrived = slices.Contains(events.Exposed, e.Item)
 		e.Item = 0
-		e.MayHaveArrived = false
 	}
 
 	if events.Unreadable {
 		s.Notice.Unreadable = true
 	}
 	s.noteRestore(events)
+	s.recheckDelivered(events)
 	for _, item := range events.Arrived {
 		if !s.repeatsTip(item.Text) {
 			s.add(entry{Text: item.Text, Keep: item.Lifetime}, now)

@@ -33,13 +33,8 @@ func (m *Messenger) Dismiss(id ID) error {
 // noteRestore records that the two sides' histories differ.
 func (s *snapshot) noteRestore(events convo.Events) {
 	s.Notice.Restored |= events.Restored
-	if events.Restored&convo.RestoredHere != 0 {
+	if events.Restored != 0 {
 		s.AfterRestore = s.Count + 1
-	}
-	for i := range s.Recent {
-		if e := &s.Recent[i]; e.Item != 0 && events.Restored&convo.RestoredThere != 0 {
-			e.Resent = true // the partner's abandoned copy may have shown it
-		}
 	}
 	if events.PartnerHas == nil {
 		return

@@ -90,6 +90,9 @@ type saved struct {
 	In      inbox
 	Setting setting `json:",omitzero"`
 	Silence silence `json:",omitzero"`
+
+	PreviousEpoch uint64 `json:",omitzero"` // the round in which the epoch before this one began, or 0
+	Announce      bool   `json:",omitzero"` // see AnnounceRestore
 }
 
 // Format keeps secrets out of logs.
@@ -115,6 +118,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 		c.ConfirmTip()
 	}
 	c.s.restoreTipID()
+	c.ExposeAll() // what the earlier process sent last is not known
 	return nil
 }
 
@@ -215,6 +219,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 		}
 		if step.carried {
 			f.piece, f.follows = s.Out.piece(step.piece, round)
+			step.completes = s.Out.completes(step.piece)
 		} else if step.epoch == s.Turn.Epoch {
 			f.piece, f.follows = s.Turn.frame()
 			step.turnPiece = f.Control != typeNone
@@ -255,7 +260,9 @@ type Events struct {
 	Arrived    []Item   // from the partner, in order
 	Delivered  []uint64 // the numbers of our items that the partner has now stored
 	Receipt    Receipt  // covers the items in Delivered
-	Withdrawn  []uint64 // the numbers of cancelled items that are now certain not to have arrived
+	Records    []Record // one for each item in Delivered
+	Withdrawn  []uint64 // the numbers of cancelled items that the partner is now certain to lack
+	Exposed    []uint64 // those of Withdrawn that it may have shown all the same, if its state was rolled back
 	Unreadable bool     // the partner sent a message that could not be unpacked
 	Knocked    bool     // knocks of ours went out, or may have, and spent privacy budget; see Knocks
 
@@ -263,6 +270,16 @@ type Events struct {
 	Restored Restored
 	// PartnerHas, if not nil, is how much of our stream the partner's restored state holds.
 	PartnerHas *Receipt
+	// Restarted says that our stream now continues from the partner's position, which may lack any
+	// item that was delivered since CommonBefore. Query finds out which.
+	Restarted bool
+	Report    *Report
+}
+
+// A Record is what Query needs to know of a delivered item.
+type Record struct {
+	ID      RecordID
+	Written uint64 // the first round in which it can have been sent
 }
 
 // A Receipt says how much of our stream the partner has stored, and by when.
@@ -302,6 +319,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		c.history.forget(r.Round)
 		return events // only our own clock says that this round has passed
 	}
+	c.noteExposure(r)
 	if c.countKnock(r, step, known) {
 		events.Knocked = true
 	}
@@ -339,16 +357,27 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 
 // receive takes the partner's frame of the step's round.
 func (s *saved) receive(f frame, step step, events *Events) {
-	if s.In.receive(f, step.round, events) {
+	stored := s.In.receive(f, step.round, events)
+	if stored {
 		switch f.Control {
 		case typeSetting:
 			s.receiveSetting(f.Data)
 		case typeRestart:
 			s.Out.SettingDue = true // the partner may have lost its own choice
+			s.Out.queueQuery()      // and its report
+		case typeQuery:
+			s.receiveQuery(f.Data)
 		}
 	}
 	s.acknowledgeTip(f.ack, step.round, events)
 	s.Out.acknowledge(f.ack, step, events)
+	if stored && f.Control == typeReport {
+		s.Out.receiveReport(f.Data, events)
+	}
+	if s.Announce {
+		s.Announce = false
+		s.Out.queue(piece{Control: typeRestored})
+	}
 	if s.holdsTextBack() {
 		s.Out.Ignored = 0 // the partner has been sent nothing to store
 	}

@@ -53,6 +53,11 @@ const (
 	typeAnswer
 
 	typeTip // never sent: it stands in the stream for a tip that the boards have brought
+
+	// These are pieces of the stream too; see recheck.go.
+	typeQuery    // the IDs of delivered records
+	typeReport   // which of those the receiver holds
+	typeRestored // the sender's state comes from a backup
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.

@@ -17,6 +17,7 @@ type step struct {
 	status     bool
 	carried    bool // the frame held a piece
 	piece      uint64
+	completes  uint64 // the number of the record whose last piece the frame held, or 0
 	epoch      uint64 // of the mailbox
 	turnTag    uint32 // the offer that led to that epoch, if we had not yet moved there
 	turnPiece  bool   // the frame held a piece of a turn
@@ -61,6 +62,18 @@ func (t *history) find(round uint64) (step, bool) {
 		return s, true
 	}
 	return step{}, false
+}
+
+// completing lists the rounds after the given one in which a record's last piece was sent.
+func (t *history) completing(number, after uint64) (rounds []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range t.steps {
+		if s := &t.steps[i]; s.round > after && s.completes == number {
+			rounds = append(rounds, s.round)
+		}
+	}
+	return rounds
 }
 
 // counted reports whether every knock that went out has been counted, given the round of the

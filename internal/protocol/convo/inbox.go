@@ -18,6 +18,10 @@ type inbox struct {
 	Seen   seen `json:",omitzero"`
 	Resent int  `json:",omitzero"` // records still to come that may have arrived before
 	Asked  bool `json:",omitzero"` // the partner's last frame asked for our status
+
+	// These are the rounds in which the last two restarts were stored.
+	LastRestart    uint64 `json:",omitzero"`
+	EarlierRestart uint64 `json:",omitzero"`
 }
 
 func (in *inbox) status(asks bool) status {
@@ -42,6 +46,8 @@ func (in *inbox) receive(f frame, round uint64, events *Events) bool {
 	switch f.Control &^ (flagLast | flagLong) {
 	case typeRestart:
 		in.restart(f.Data, round, events)
+	case typeRestored:
+		events.Restored |= RestoredThere
 	case typeCancel:
 		discard(partial)
 	case typeText:
@@ -64,6 +70,8 @@ func (in *inbox) restart(data []byte, round uint64, events *Events) {
 	discard(&in.Partial[1])
 	in.Seen = in.Seen.aged(round)
 	in.Resent = min(int(r.Resent), MaxQueue)
+	in.EarlierRestart = in.LastRestart
+	in.LastRestart = round
 	if r.Mine {
 		events.Restored |= RestoredThere
 	} else {

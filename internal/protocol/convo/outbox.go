@@ -2,6 +2,7 @@ package convo
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -32,6 +33,12 @@ type outgoing struct {
 	Cut       int  `json:",omitzero"` // how many of its pieces have entered Window
 	Resent    bool `json:",omitzero"` // it was queued before the last restart
 	Cancelled bool `json:",omitzero"`
+	Exposed   bool `json:",omitzero"` // its last piece may have reached the partner; see exposure.go
+	Stopped   bool `json:",omitzero"` // it is cancelled, and no round that carried its last piece awaits a result
+}
+
+func (r outgoing) record() Record {
+	return Record{ID: RecordID(binary.BigEndian.Uint32(r.ID[:])), Written: r.Earliest}
 }
 
 // piecesFor is how many pieces a record with a body of this size has.
@@ -92,6 +99,10 @@ type outbox struct {
 
 	SettingDue bool `json:",omitzero"` // the setting has yet to enter Window
 	Ignored    int  `json:",omitzero"` // rounds in which the partner was heard and stored nothing, up to stalledAfter
+
+	// These are never changed, only replaced.
+	Due   []piece `json:",omitzero"` // pieces of no record that have yet to enter Window
+	Query []byte  `json:",omitzero"` // the data of our query, until its report comes
 }
 
 func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
@@ -111,6 +122,14 @@ func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, er
 	must(io.ReadFull(random, r.ID[:]))
 	o.Queue = append(o.Queue, r)
 	return r.Number, nil
+}
+
+// find returns a queued record, or an empty one.
+func (o *outbox) find(number uint64) outgoing {
+	if i := slices.IndexFunc(o.Queue, func(r outgoing) bool { return r.Number == number }); i >= 0 {
+		return o.Queue[i]
+	}
+	return outgoing{}
 }
 
 func (o *outbox) remove(number uint64) {
@@ -133,6 +152,11 @@ func (o *outbox) fill(current setting) {
 		if current != (setting{}) {
 			o.Window = append(o.Window, slot{piece: current.piece()})
 		}
+	}
+
+	for len(o.Due) > 0 && len(o.Window) < window {
+		o.Window = append(o.Window, slot{piece: o.Due[0]})
+		o.Due = append([]piece(nil), o.Due[1:]...)
 	}
 
 	slices.SortFunc(o.Queue, byTurn)
@@ -272,11 +296,16 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 			continue
 		}
 
+		r := o.find(slot.Number)
 		o.remove(slot.Number)
 		if p.Control&flagLast == 0 {
 			events.Withdrawn = append(events.Withdrawn, slot.Number)
+			if r.Exposed {
+				events.Exposed = append(events.Exposed, slot.Number)
+			}
 		} else {
 			events.Delivered = append(events.Delivered, slot.Number)
+			events.Records = append(events.Records, r.record())
 			events.Receipt = Receipt{Round: s.round - 1, Count: o.Acked.Count}
 		}
 	}
@@ -316,6 +345,10 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	o.Diverged = false
 	o.Restarted = round
 	o.SettingDue = true // the partner may have lost it
+
+	o.Query = nil
+	o.Due = slices.DeleteFunc(slices.Clone(o.Due), func(p piece) bool { return p.Control == typeQuery })
+	events.Restarted = true
 }
 
 // Progress is how far an undelivered item has got.

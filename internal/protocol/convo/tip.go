@@ -222,6 +222,7 @@ func (s *saved) acknowledgeTip(ack mark, round uint64, events *Events) {
 
 	o.Acked = afterTip(o.Acked)
 	events.Delivered = append(events.Delivered, TipItem)
+	events.Records = append(events.Records, o.find(TipItem).record())
 	events.Receipt = Receipt{Count: o.Acked.Count}
 
 	// No piece has been sent yet, so nothing that was cancelled meanwhile has arrived.

@@ -172,6 +172,7 @@ func (s *saved) followEpoch(step step) bool {
 // enter moves to the next epoch for good. It erases the old one, and the private key.
 func (s *saved) enter(next *epoch, round uint64) {
 	*s.Keys = next.Keys
+	s.PreviousEpoch = max(s.Turn.Due, renewEvery) - renewEvery
 	s.Turn = turn{Epoch: s.Turn.Epoch + 1, Chain: next.Chain, Due: round + renewEvery}
 }
 

@@ -1,0 +1,103 @@
+package convo
+
+// A restart continues our stream from the partner's position. That position may lie on a branch of
+// the stream that this state never knew, and then its count says nothing about which of our delivered
+// items the partner holds. So the sender asks about them by their IDs, in a query, and the partner
+// answers from the IDs that it remembers, in a report. Both are pieces of the stream.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	reportHeaderSize = 8 + 2
+
+	// MaxQuery is how many IDs fit in a query, and in its report.
+	MaxQuery = (PieceSize - reportHeaderSize) / idSize
+)
+
+// A RecordID is the ID under which an item travelled.
+type RecordID uint32
+
+// A Report is the partner's answer to a Query.
+type Report struct {
+	Held    []RecordID
+	Unknown []RecordID // it never stored these, or no longer remembers them
+	// Unbroken is the round since which its copy of our stream has had no restart, apart from the latest.
+	Unbroken uint64
+}
+
+// Query asks the partner which of up to MaxQuery delivered items it holds. The answer comes in
+// Events.Report, unless Events.Restarted comes first. It changes c.
+func (c *Conversation) Query(ids []RecordID) {
+	o := &c.s.Out
+	o.Query = must(binary.Append(nil, binary.BigEndian, ids))
+	o.queueQuery()
+	o.fill(c.s.Setting)
+}
+
+// Querying reports whether a Query waits for its answer.
+func (c *Conversation) Querying() bool { return c.s.Out.Query != nil }
+
+// CommonBefore is a round up to which every copy of the partner's state that can still find us has
+// the same history. All of them descend from the one that took part in the latest turn.
+func (c *Conversation) CommonBefore() uint64 { return c.s.PreviousEpoch }
+
+// AnnounceRestore makes the partner learn that this state comes from a backup, even if the two
+// histories agree. It changes c.
+func (c *Conversation) AnnounceRestore() { c.s.Announce = true }
+
+// queue makes a piece enter Window ahead of any record's, in place of a waiting one of its type.
+func (o *outbox) queue(p piece) {
+	o.Due = slices.DeleteFunc(slices.Clone(o.Due), func(old piece) bool { return old.Control == p.Control })
+	o.Due = append(o.Due, p)
+}
+
+func (o *outbox) queueQuery() {
+	if o.Query != nil {
+		o.queue(piece{Control: typeQuery, Data: o.Query})
+	}
+}
+
+// receiveQuery takes the data of a query, and queues the report.
+func (s *saved) receiveQuery(ids []byte) {
+	if len(ids)%idSize != 0 || len(ids) > MaxQuery*idSize {
+		return
+	}
+
+	var held uint16
+	for i := range len(ids) / idSize {
+		if s.In.Seen.has(ids[i*idSize:][:idSize]) {
+			held |= 1 << i
+		}
+	}
+	data := binary.BigEndian.AppendUint64(nil, s.In.EarlierRestart)
+	data = binary.BigEndian.AppendUint16(data, held)
+	s.Out.queue(piece{Control: typeReport, Data: append(data, ids...)})
+}
+
+// receiveReport takes the data of a report. Call it after the frame's acknowledgement.
+func (o *outbox) receiveReport(data []byte, events *Events) {
+	if o.Query == nil || len(data) < reportHeaderSize || !bytes.Equal(data[reportHeaderSize:], o.Query) {
+		return
+	}
+	if o.Diverged {
+		o.queueQuery() // the report is from a copy of the partner that our stream does not continue
+		return
+	}
+
+	report := &Report{Unbroken: binary.BigEndian.Uint64(data)}
+	held := binary.BigEndian.Uint16(data[8:])
+	for i := range len(o.Query) / idSize {
+		id := RecordID(binary.BigEndian.Uint32(o.Query[i*idSize:]))
+		if held&(1<<i) != 0 {
+			report.Held = append(report.Held, id)
+		} else {
+			report.Unknown = append(report.Unknown, id)
+		}
+	}
+	events.Report = report
+	o.Query = nil
+}

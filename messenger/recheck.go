@@ -1,0 +1,83 @@
+package messenger
+
+import (
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// A recheck finds out which delivered messages the partner still holds, after the two histories
+// have turned out to differ. It asks about the newest first, a few at a time.
+type recheck struct {
+	Next uint64 // the highest number that has not been asked about
+	// It covers the messages that were delivered from round Since up to before round Until.
+	Since, Until uint64
+	// The partner remembers only its latest IDs. But if it holds a message, and its stream is
+	// unbroken, then it also holds those that had been delivered when that message was written.
+	// Unbroken and Written are those two rounds.
+	Unbroken, Written uint64 `json:",omitzero"`
+}
+
+// doubts reports whether the partner may lack a message, for all that is known so far.
+func (r recheck) doubts(e entry) bool {
+	round := e.Receipt.Round
+	implied := r.Unbroken <= round && round+1 < r.Written // it was acknowledged in the next round
+	return e.Record.ID != 0 && r.Since <= round && round < r.Until && !implied
+}
+
+// recheckDelivered starts or continues the recheck.
+func (s *snapshot) recheckDelivered(events convo.Events) {
+	if events.Restarted {
+		since := s.Talk.CommonBefore()
+		if s.Recheck != (recheck{}) {
+			since = s.Recheck.Since // that one never finished
+		}
+		s.Recheck = recheck{Next: s.Count, Since: since, Until: s.Talk.LastHeard()}
+	}
+	if s.Recheck == (recheck{}) {
+		return
+	}
+	if events.Report != nil {
+		s.takeReport(events.Report)
+	}
+	if s.Talk.Querying() {
+		return
+	}
+
+	entries := slices.Concat(s.history, s.Recent)
+	slices.SortFunc(entries, byNumber)
+	var ids []convo.RecordID
+	for _, e := range slices.Backward(entries) {
+		if e.Number <= s.Recheck.Next && len(ids) < convo.MaxQuery && s.Recheck.doubts(e) && !s.mayBeMissing(e) {
+			ids = append(ids, e.Record.ID)
+			s.Recheck.Next = e.Number - 1
+		}
+	}
+	if ids == nil {
+		s.Recheck = recheck{}
+		return
+	}
+	s.Talk.Query(ids)
+}
+
+// takeReport marks the messages that the partner turns out to lack.
+func (s *snapshot) takeReport(report *convo.Report) {
+	entries := slices.Concat(s.history, s.Recent)
+	s.Recheck.Unbroken = report.Unbroken
+	for _, e := range entries {
+		if slices.Contains(report.Held, e.Record.ID) {
+			s.Recheck.Written = max(s.Recheck.Written, e.Record.Written)
+		}
+	}
+
+	missing := slices.Clone(s.Missing)
+	for _, e := range entries {
+		if slices.Contains(report.Unknown, e.Record.ID) && s.Recheck.doubts(e) {
+			missing = append(missing, e.Number)
+			s.Notice.Restored |= convo.RestoredThere
+			s.Notice.PartnerLost = true
+		}
+	}
+	slices.Sort(missing)
+	s.Missing = slices.Compact(missing)
+}
