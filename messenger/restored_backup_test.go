@@ -187,3 +187,20 @@ func TestAMessageThatARestoredPartnerHadReadIsNotCertainlyCancelled(t *testing.T
 		}
 	})
 }
+
+// The backup is from before the meeting, at which the original store may have delivered the message.
+func TestAQueuedMessageInABackupFromBeforeTheMeetingMayHaveArrived(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		alice := b.create(Options{})
+		toBob := must(alice.Invite("Bob"))
+		must(alice.Send(toBob, "before the backup"))
+		dir := filepath.Join(b.TempDir(), "restored")
+		check(restore(dir, secret, must(alice.backup(secret))))
+
+		alice = b.open(dir)
+		must(alice.Send(toBob, "after the restore"))
+		if m := alice.Messages(toBob); !m[0].MayHaveArrived || m[1].MayHaveArrived {
+			b.Errorf("the messages are %+v", m)
+		}
+	})
+}

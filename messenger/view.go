@@ -115,8 +115,10 @@ type Message struct {
 	// restored from a backup that may not have it.
 	MayBeMissing bool `json:"mayBeMissing,omitempty"`
 	// MayHaveArrived says that it was cancelled when its last piece may already have left. If the
-	// partner turns out to have it, the state becomes Delivered. It is also set, for good, on a
-	// cancelled message from before a restore, which another copy of the store may have delivered.
+	// partner turns out to have it, the state becomes Delivered. If they do not, the mark stays only
+	// if that piece may have reached them, since they may have restored a backup. It is also set, for good, on a
+	// cancelled message from before a restore, which another copy of the store may have delivered,
+	// and on one that was queued in a backup from before the partners met.
 	MayHaveArrived bool `json:"mayHaveArrived,omitempty"`
 	// Lifetime is how long it stays once delivered or read, as its writer chose. Zero is for ever.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
@@ -324,6 +326,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 			if m.present(s) && (p.Ahead == 0 || p.Sent > 0) {
 				v.State = Sending
 			}
+			v.MayHaveArrived = s.state() != Active && e.Number < s.AfterRestore
 			m.showOwnTip(s, e.Item, v)
 		}
 	}

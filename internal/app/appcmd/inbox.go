@@ -216,7 +216,7 @@ func progress(m messenger.Message) string {
 	if m.State == messenger.Sending {
 		return fmt.Sprintf("sending (%d of %d bytes, about %v left)", m.Sent, m.Total, m.Left.Round(time.Second))
 	}
-	if m.MayHaveArrived {
+	if m.State == messenger.Cancelled && m.MayHaveArrived {
 		return "cancelled, but it may already have arrived"
 	}
 	if m.MayBeMissing {

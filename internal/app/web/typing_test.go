@@ -226,6 +226,17 @@ func TestAnExportDoesNotDenyWhatMayHaveArrived(t *testing.T) {
 	}
 }
 
+// A restore can make a message fail, or queue it again, after another copy of the store has delivered it.
+func TestAnExportDoesNotDenyWhatARestoreHasSetBack(t *testing.T) {
+	b, _ := alone(t)
+	for _, message := range []string{`state: "failed"`, `state: "queued", mayHaveArrived: true`} {
+		got := b.await(`import("./words.js").then(words => words.transcript({name: "Maya", state: "invited"}, [{mine: true, at: "", text: "", ` + message + `}]))`)
+		if !strings.Contains(got, "confirmed") {
+			t.Errorf("a message with %s is exported as %q", message, got)
+		}
+	}
+}
+
 // A user who reads "Locked" closes the tab and leaves, so the page must not say it before it is true.
 func TestThePageSaysLockedOnlyOnceTheServerHasLocked(t *testing.T) {
 	b, server := alone(t)

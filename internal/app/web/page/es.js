@@ -293,6 +293,7 @@ export default {
     "This file is larger than any deaddrop backup.": "Este archivo es más grande que cualquier copia de seguridad de deaddrop.",
     "The browser could not take the whole file. Use the command deaddrop backup.": "El navegador no pudo recibir el archivo entero. Use el comando deaddrop backup.",
     "not confirmed yet": "aún sin confirmar",
+    "failed, and never confirmed": "falló y nunca se confirmó",
     "Cancelled": "Cancelado",
     "Part of a message has come. The rest follows when you are both online.": "Ha llegado parte de un mensaje. El resto llegará cuando ambos estén conectados.",
     "It is slow.": "Es lento.",

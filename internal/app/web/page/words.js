@@ -199,7 +199,9 @@ function doubt(m, c) {
   if (m.state === "posted") return t("Posted, and not yet confirmed by the newsroom");
   // A message is queued again while its partner is away, even if all of it has left. A tip that
   // lacks only its spare pieces is queued too.
-  if (m.state === "sending" || (m.state === "queued" && (c.state === "active" || c.tip))) return t("not confirmed yet");
+  if (m.state === "sending" || (m.state === "queued" && (c.state === "active" || c.tip || m.mayHaveArrived))) return t("not confirmed yet");
+  // A failed message may have been read as a tip, or delivered before a restore.
+  if (m.state === "failed") return t("failed, and never confirmed");
   return m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("not delivered");
 }
 
