@@ -291,6 +291,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 123 | [After both stores were restored, lost messages were shown as plainly delivered](bug-123-unmarked-loss-after-two-restores.md) | fixed |
 | 124 | [Two stores that went back to the same moment told nobody](bug-124-two-stores-restored-together.md) | **open in part** |
 | 125 | [An export said "not delivered" of a failed message that may have arrived](bug-125-export-denies-a-failed-message.md) | fixed |
+| 126 | [Losing a line's record refilled the budget of rounds](bug-126-lost-line-resets-the-rounds.md) | fixed |
 | 127 | [A starved gateway went on pinging the workers](bug-127-starved-gateway-pings.md) | fixed |
 | 128 | [A wait at the turnstile made an upload late](bug-128-turnstile-makes-uploads-late.md) | fixed |
 | 129 | [A running replica can crash if its database is overwritten](bug-129-overwritten-database-crashes-a-replica.md) | **open in part** |

@@ -61,6 +61,8 @@ type clockState struct {
 	NotBefore time.Time `json:",omitzero"`
 	// Uptime is when Passed was last brought up to date.
 	Uptime uptime `json:",omitzero"`
+	// RoundsUsed is a second copy of Status.RoundsUsed; see recountRounds.
+	RoundsUsed uint64 `json:",omitzero"`
 }
 
 // An uptime is a reading of the monotonic clock that another process can compare with its own.
@@ -252,8 +254,10 @@ func (m *Messenger) startClock() {
 
 // stopClock ends the count, and saves it.
 func (m *Messenger) stopClock() error {
+	used := m.Status().RoundsUsed
 	c := &m.clock
 	c.mu.Lock()
+	c.RoundsUsed = used
 	c.Ran += time.Since(c.tickedAt)
 	c.tickedAt = time.Time{}
 	c.suspectTicks = 0
@@ -267,10 +271,12 @@ func (m *Messenger) tick(heard clockEvidence) error {
 	m.advanceClock(heard.signed)
 	agrees := m.clockAgrees()
 	latest := max(m.confirmed.Load(), heard.signed)
+	used := m.Status().RoundsUsed
 
 	c := &m.clock
 	c.mu.Lock()
 	was := c.clockState
+	c.RoundsUsed = used
 	c.Doubt = !agrees && (c.Doubt || heard.disputed)
 	c.disputed = c.Doubt && (c.disputed || heard.disputed)
 	c.NotBefore = later(c.NotBefore, heard.notBefore).UTC()

@@ -29,3 +29,20 @@ func TestBoxesAreCountedThoughTheLinesRecordWasLost(t *testing.T) {
 		}
 	})
 }
+
+// The store is copied at several moments, as a crash would leave it, and the only line's record is lost from each copy.
+func TestRoundsStayCountedThoughTheLinesRecordWasLost(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		u := b.create(Options{}).start()
+		b.rounds(10)
+		for range 5 {
+			time.Sleep(gw.Period / 4)
+			crashed := b.open(b.copyStore(u.dir))
+			spent := crashed.Status().RoundsUsed
+			check(crashed.store.Delete(lineRecord(1)))
+			if got := crashed.reopen().Status().RoundsUsed; got < spent || got > spent+2 {
+				b.Errorf("%d rounds were spent, and %d are counted", spent, got)
+			}
+		}
+	})
+}

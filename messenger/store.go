@@ -184,6 +184,7 @@ func (m *Messenger) load(c store.Contents) (err error) {
 	if err := m.loadContacts(names, c.Records); err != nil {
 		return err
 	}
+	m.recountRounds(c.Records)
 	m.recountKnocks(c.Records)
 	if m.origin.Desk != "" {
 		m.loadDesk(has, c.Records)
@@ -227,6 +228,23 @@ func (m *Messenger) loadLines(records map[string][]byte) {
 			m.warn("line", lineLost)
 		}
 		m.lines = append(m.lines, l)
+	}
+}
+
+// unsavedRounds is how many onions a line can send after the clock's record was last saved.
+const unsavedRounds = 2
+
+// recountRounds keeps the loss of a line's record from refilling the budget of rounds. The lost line
+// takes the highest count of the other lines and the clock's record.
+func (m *Messenger) recountRounds(records map[string][]byte) {
+	used := m.clock.RoundsUsed
+	for _, l := range m.lines {
+		used = max(used, l.spent.Rounds)
+	}
+	for _, l := range m.lines {
+		if records[lineRecord(l.number)] == nil {
+			l.spent.Rounds = used + unsavedRounds
+		}
 	}
 }
 
