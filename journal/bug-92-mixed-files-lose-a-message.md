@@ -18,6 +18,9 @@ The format's version stays, because an older program reads only the start of tha
 **What failed.** Writing the vector in `Open`. Merely looking at a store then changed its files, and made a copy count as used.
 Writing it before an opening's first write. Whether the lines then made an extra write depended on what the user had done before they started, which `TestAFreeLineSyncsAsOftenAsATakenOne` caught.
 
-**What remains.** The vector holds 248 openings. If a copy has been opened more often than that since the two parted, only the earlier check applies.
+**A remainder, fixed later.** The vector holds 248 openings. If one copy had been opened more often than that since the two parted, the other's file passed for an old one, and was overwritten.
+Nothing of bounded size can remember every opening, and a list without a bound would be a permanent log of the store's use. So the store now refuses such a file with an error of its own, and changes nothing
+(`store.TestAMirrorFromALongForgottenCopyIsRefused`, and `TestARecentMirrorWithAnAncientPageIsNoFork` against false alarms).
+The cost is that a file which is merely that old is refused too, until the user moves it out of the folder. `TestAnOldMirrorIsNoFork` demanded that it be accepted. It now demands the refusal, and then that nothing is lost.
 
 **The tester of this fix found** a false alarm. A file from before a store's first vector was refused, because that vector knew only the openings that had left a page. A first vector now says nothing about earlier versions (`store.TestAMirrorFromBeforeTheFirstAncestryIsNoFork`).

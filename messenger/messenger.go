@@ -61,22 +61,23 @@ const (
 // Errors that a caller may want to tell apart, with errors.Is. Like all of this
 // package's errors, they are fit to show a user.
 var (
-	ErrPassphrase = store.ErrPassphrase
-	ErrDamaged    = store.ErrDamaged
-	ErrMixed      = store.ErrMixed
-	ErrUnreadable = store.ErrUnreadable
-	ErrLocked     = store.ErrLocked
-	ErrInMemory   = store.ErrInMemory
-	ErrMoved      = store.ErrMoved
-	ErrNoStore    = store.ErrMissing
-	ErrExists     = store.ErrExists
-	ErrTooLong    = convo.ErrTooLong
-	ErrQueueFull  = convo.ErrFull
-	ErrNotPending = convo.ErrNotPending
-	ErrNoContact  = errors.New("there is no such contact")
-	ErrNoLine     = errors.New("every line is taken; park another contact, or add a line")
-	ErrNoDesk     = errors.New("this messenger is not a desk")
-	ErrClosed     = errors.New("the messenger is closed")
+	ErrPassphrase  = store.ErrPassphrase
+	ErrDamaged     = store.ErrDamaged
+	ErrMixed       = store.ErrMixed
+	ErrTooFarApart = store.ErrTooFarApart
+	ErrUnreadable  = store.ErrUnreadable
+	ErrLocked      = store.ErrLocked
+	ErrInMemory    = store.ErrInMemory
+	ErrMoved       = store.ErrMoved
+	ErrNoStore     = store.ErrMissing
+	ErrExists      = store.ErrExists
+	ErrTooLong     = convo.ErrTooLong
+	ErrQueueFull   = convo.ErrFull
+	ErrNotPending  = convo.ErrNotPending
+	ErrNoContact   = errors.New("there is no such contact")
+	ErrNoLine      = errors.New("every line is taken; park another contact, or add a line")
+	ErrNoDesk      = errors.New("this messenger is not a desk")
+	ErrClosed      = errors.New("the messenger is closed")
 
 	errLines = fmt.Errorf("the number of lines must be from 1 to %d", MaxLines)
 )

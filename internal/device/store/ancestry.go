@@ -58,6 +58,36 @@ func (s scan) forked() bool {
 	})
 }
 
+// tooFarApart reports whether recovery would overwrite a page that may belong to another copy, because
+// the ancestry has had no room to remember that page's time. A mirror that has a later, remembered write
+// vouches for its own old pages, but not for those that it should have replaced by then.
+func (s scan) tooFarApart() bool {
+	a, _ := s.ancestry()
+	if len(a.last) < maxAncestors {
+		return false
+	}
+
+	for m := range s {
+		var latest stamp
+		for _, p := range s[m] {
+			if p != nil && p.version > latest.version {
+				latest = p.stamp
+			}
+		}
+		for at, p := range s[m] {
+			newer := s[1-m][at]
+			if p == nil || newer == nil || p.version == 0 || p.version > a.forgotten || p.version >= newer.version {
+				continue
+			}
+			missed := newer.version < latest.version && newer.opening != latest.opening
+			if latest.version <= a.forgotten || missed {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // nextAncestry encodes the ancestry of an opening that has found these pages.
 func (s scan) nextAncestry() []byte {
 	a, written := s.ancestry()

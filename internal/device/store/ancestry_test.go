@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -69,7 +70,65 @@ func TestAMirrorFromACopyWithAShorterHistoryIsRefused(t *testing.T) {
 	}
 }
 
-// A mirror that is only old is never refused, even if its openings have been forgotten.
+// The original has been opened so often since the copy was made that it has forgotten the copy's time.
+func TestAMirrorFromALongForgottenCopyIsRefused(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	original, _ := started(t)
+	use := func(m *machine, word string) {
+		v, _ := m.open(t)
+		v.putSize(v.pages)
+		rewrite(t, v, word, 1)
+	}
+	use(original, "first")
+	fork := original.clone()
+	use(fork, "queued")
+	for range maxAncestors + 3 {
+		use(original, "running")
+	}
+	v, _ := original.open(t)
+	v.putSize(v.pages)
+
+	for mirror := range original.files {
+		for _, from := range []int{0, 1} { // the whole file, or all but its size record
+			mixed := original.clone()
+			copy(mixed.files[mirror].cache[from:], fork.files[mirror].cache[from:])
+			before := mixed.clone()
+			if c, err := mixed.attach().recover(); !errors.Is(err, ErrTooFarApart) {
+				t.Errorf("the store opens with %q, and the error %v", c.Records["message"], err)
+			}
+			if !slices.EqualFunc(mixed.files[mirror].cache, before.files[mirror].cache, bytes.Equal) {
+				t.Error("the copy's file has been overwritten")
+			}
+		}
+	}
+}
+
+// A mirror that is a few openings old is recognised, even where its page is from a forgotten opening.
+func TestARecentMirrorWithAnAncientPageIsNoFork(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	m, _ := started(t)
+	use := func(name string) {
+		v, _ := m.open(t)
+		v.putSize(v.pages)
+		if err := v.Put(name, secret); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range maxAncestors + 3 {
+		use("message")
+	}
+	old := m.clone()
+	use("a")
+	use("message")
+
+	m.files[0].cache = old.files[0].cache
+	if _, c := m.open(t); !bytes.Equal(c.Records["a"], secret) {
+		t.Error("the store has gone back")
+	}
+}
+
+// A mirror that is only old loses nothing. It is accepted for as long as its opening is remembered.
+// After that it cannot be told from a copy's, so the store opens once it has been moved away.
 func TestAnOldMirrorIsNoFork(t *testing.T) {
 	m, _ := started(t)
 	rewriteAfterOpening := func(times int) []byte {
@@ -92,6 +151,12 @@ func TestAnOldMirrorIsNoFork(t *testing.T) {
 		for mirror := range m.files {
 			mixed := m.clone()
 			mixed.files[mirror].cache = old.clone().files[mirror].cache
+			if opening >= maxAncestors {
+				if _, err := mixed.attach().recover(); !errors.Is(err, ErrTooFarApart) {
+					t.Fatalf("after %d openings: %v", opening+1, err)
+				}
+				mixed.files[mirror].cache = nil
+			}
 			if c, err := mixed.attach().recover(); err != nil || !bytes.Equal(c.Records["message"], want) {
 				t.Fatalf("after %d openings: %q, %v", opening+1, c.Records["message"], err)
 			}

@@ -174,6 +174,9 @@ func (v *Store) recover() (Contents, error) {
 	if s.mixed() || s.forked() {
 		return c, ErrMixed
 	}
+	if s.tooFarApart() {
+		return c, ErrTooFarApart
+	}
 	v.ancestry = s.nextAncestry()
 	for at := range s[0] {
 		if p := s.newest(at); p != nil {

@@ -4,7 +4,8 @@
 // survives a power cut or the loss of either mirror, and its old value has been overwritten in
 // place. A Put that failed or was interrupted leaves the old value or the new one. A page that
 // is lost from both mirrors is counted, and affects no other record. If one mirror is older than
-// the other, as after an interrupted restore, it is brought up to date. A page that the disk
+// the other, as after an interrupted restore, it is brought up to date, unless it may
+// belong to another copy of the store. A page that the disk
 // fails to read is not taken for damaged: Open fails, and changes nothing.
 //
 // Without the passphrase, the folder reveals four files with fixed names, a size that is a
@@ -49,6 +50,8 @@ var (
 	ErrDamaged    = errors.New("the store is damaged")
 	ErrMixed      = errors.New("the store's files pages.1 and pages.2 come from two copies of it that were both used, and nothing has been changed; " +
 		"restore both from one backup, or move one of them out of the folder to go on with the other")
+	ErrTooFarApart = errors.New("one of the store's files pages.1 and pages.2 is so much older than the other that it may come from another copy of the store, and nothing has been changed; " +
+		"restore both from one backup, or move the file that you put back out of the folder to go on with the other")
 	ErrUnreadable = errors.New("the disk failed to read the store, and nothing has been changed; try again, and if that keeps failing, " +
 		"copy the store's files to a good disk with a tool that skips unreadable blocks, such as ddrescue; " +
 		"if only one of pages.1 and pages.2 fails, you can instead move that file out of the folder, and go on with the other")
