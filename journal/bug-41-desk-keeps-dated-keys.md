@@ -33,4 +33,7 @@ Readings are now compared only if their shifts are equal (`TestAShiftedClockIsNo
   The desk cannot prepare for the missing board and then erase the key, because each knock's secret depends on an ephemeral key that only that board shows.
   This proves nothing about other designs. Shorter key periods shorten the exposure and lengthen the card in proportion, but keep the fault. Forward-secure or puncturable encryption would remove it, but the known compact schemes
   need pairings and much longer ciphertexts than X25519's 32 bytes, for which a knock has no room.
+  **An attempt that failed.** A prototype gave each round an X25519 key of its own, as the value of a polynomial whose n coefficients are the day's keys. A source computes the round's public key from the card, and the knock is unchanged.
+  The desk can then erase the coefficients on time, and keep only the keys of the missing boards. With n = 2, 13 and 100, the keys of n − 1 withheld boards did not open another board, but interpolating those of n did.
+  The card would grow from 61 KB to 70, 172 and 983 KB. Any linear combination of n keys has this limit, and position 1 can withhold 100 boards as easily as one. That would have passed the test and left the fault, so it was not adopted.
   The expected failure is `TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards`.
