@@ -295,6 +295,12 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 127 | [A starved gateway went on pinging the workers](bug-127-starved-gateway-pings.md) | fixed |
 | 128 | [A wait at the turnstile made an upload late](bug-128-turnstile-makes-uploads-late.md) | fixed |
 | 129 | [A running replica can crash if its database is overwritten](bug-129-overwritten-database-crashes-a-replica.md) | **open in part** |
+| 130 | [A path that lost only long datagrams kept a client out of every round](bug-130-long-datagrams.md) | fixed |
+| 131 | [A tip that had no line was shown as being posted](bug-131-parked-tip.md) | fixed |
+| 132 | [A desk that started on a full disk shut its owner out until it was restarted](bug-132-desk-started-on-a-full-disk.md) | fixed |
+| 133 | [A desk silently dropped a knock that it had sent to itself](bug-133-own-card.md) | fixed |
+| 134 | [`--wait 1h` gave up after a minute, and said that the hour had passed](bug-134-wait-gives-up-early.md) | fixed |
+| 135 | [After a long outage in a flood, a desk lost tips whose boards were still kept](bug-135-long-outage-loses-tip.md) | fixed |
 
 ## Old names
 

@@ -13,4 +13,5 @@
 
 **Cost.** None. The contact's `tip.state` stays `sending`, because the tip goes on after `knock --again`.
 
-**The tester of this fix found** that a tip which was already posted went back to *queued* if a later `knock --again` failed. Only a tip with no piece on the boards now does, and the messenger's test covers that.
+**The tester of this fix found** that a tip which was already posted went back to *queued* if a later `knock --again` failed. That was repaired, and a second tester then found that a tip which was stuck part-way still showed as *sending*.
+A tip is now *queued* exactly if it has pieces left and cannot send them (`messenger.TestATipThatIsStuckPartWayIsNotShownAsSending`).

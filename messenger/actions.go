@@ -147,6 +147,10 @@ func (m *Messenger) add(name, otherwise string, s saved, desk *convo.Card, start
 	if err != nil {
 		return "", err
 	}
+	if keys, err := m.deskKeys(); err == nil && desk != nil && desk.Fingerprint == keys.Fingerprint() {
+		return "", errors.New("this is your own desk's card; to test it, knock from another store")
+	}
+
 	var id ID
 	err = m.doExclusive(func() error {
 		t, err := start()

@@ -190,7 +190,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		if next > d.m.round()+1 {
 			continue // the clock has been set back, so boards that were skipped may still be kept
 		}
-		edge.note(round, err)
+		edge.note(round, err, failed)
 		due = slices.Delete(due, first, first+1)
 		delete(failed, round)
 		if err != nil && !errors.Is(err, client.ErrExpired) {
@@ -220,15 +220,24 @@ type evictionEdge struct {
 	kept uint64 // the search goes on among the boards between gone and this one
 
 	retriedLast bool // see choose
+	// again has the failed boards that go back into the search, because a gateway has answered about
+	// another failed one. They may all have failed for one reason that has gone, such as a dead link.
+	again map[uint64]bool
 }
 
 // choose returns the index in due of the board to read next. The boards after one that was kept go before
-// the search, because the edge moves on while each of its steps fails. When those are done, the
-// boards before the edge, untried ones first, take turns with the failed ones after it.
+// the search, because the edge moves on while each of its steps fails. Failed boards that are back in
+// the search come next, in the same order. When those are done, the boards before the edge, untried
+// ones first, take turns with the failed ones after it.
 func (e *evictionEdge) choose(due []uint64, failed map[uint64]int) int {
 	var before, within, after, retries []int
+	var withinAgain, afterAgain []uint64
 	for i, round := range due {
 		switch _, tried := failed[round]; {
+		case e.again[round] && round > e.gone && round < e.kept:
+			withinAgain = append(withinAgain, round)
+		case e.again[round] && round > e.gone:
+			afterAgain = append(afterAgain, round)
 		case tried && round > e.gone:
 			retries = append(retries, i)
 		case tried:
@@ -246,6 +255,11 @@ func (e *evictionEdge) choose(due []uint64, failed map[uint64]int) int {
 		return after[0]
 	case len(within) > 0:
 		return within[len(within)/2]
+	case len(afterAgain) > 0:
+		return slices.Index(due, slices.Min(afterAgain))
+	case len(withinAgain) > 0:
+		slices.Sort(withinAgain)
+		return slices.Index(due, withinAgain[len(withinAgain)/2])
 	case len(retries) > 0 && !e.retriedLast:
 		e.retriedLast = true
 		return retries[0]
@@ -258,17 +272,26 @@ func (e *evictionEdge) choose(due []uint64, failed map[uint64]int) int {
 	return 0
 }
 
-// note takes the result of reading a board.
-func (e *evictionEdge) note(round uint64, err error) {
+// note takes the result of reading a board, and the boards that had failed before that.
+func (e *evictionEdge) note(round uint64, err error, failed map[uint64]int) {
 	searching := e.gone < round && round < e.kept
 	probablyGone := errors.Is(err, client.ErrProbablyExpired)
+	answered := err == nil || probablyGone || errors.Is(err, client.ErrExpired)
+	if _, retried := failed[round]; retried && answered && round > e.gone && !e.again[round] {
+		e.again = map[uint64]bool{}
+		for other := range failed {
+			e.again[other] = true
+		}
+	}
+	delete(e.again, round)
+
 	switch {
 	case searching && err == nil:
 		e.kept = round
 	case searching && (probablyGone || errors.Is(err, client.ErrExpired)):
 		e.gone = round
 	case probablyGone && round > e.gone:
-		*e = evictionEdge{gone: round, kept: math.MaxUint64}
+		*e = evictionEdge{gone: round, kept: math.MaxUint64, again: e.again}
 	}
 }
 

@@ -150,3 +150,39 @@ func TestAFailedBoardIsRetriedBeforeItIsEvicted(t *testing.T) {
 		}
 	})
 }
+
+// In the same flood, a running desk's link is down for longer than boards last. So every board that
+// is left has failed once, and so have many evicted ones before them.
+func TestTheBoardsThatAreLeftAfterALongOutageAreRead(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		const kept, outage = 60, 150
+		b := fixture{World: gw.New(t, 2), T: t}
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, isFetch := f.(wire.Fetch)
+			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
+				return false
+			}
+			if c.Gateway == 1 {
+				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+			}
+			return true
+		}
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(5)
+
+		b.Set(0, gw.Down)
+		b.Set(1, gw.Down)
+		for _, wait := range []int{outage - kept/2, kept / 4} {
+			b.rounds(wait)
+			b.knock(desk, randomNotes(1)...)
+		}
+		b.rounds(kept / 4)
+		b.Set(0, gw.Up)
+		b.Set(1, gw.Up)
+
+		if b.rounds(kept); len(desk.requests()) != 2 {
+			t.Errorf("the desk has %d of the two knocks that were kept when its link came back", len(desk.requests()))
+		}
+	})
+}

@@ -180,18 +180,14 @@ func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
 	if left > 0 && !p.Sending {
 		return // it waits for the conversation
 	}
-	if p.Stuck && p.Posted == 0 {
-		v.Left = 0 // it waits for the user, as the contact's Problem says
-		return
-	}
 	v.State = Posted
 	v.Sent = v.Total * p.Posted / p.Pieces
 	v.Left = time.Duration(left) * m.net.Period()
-	if left > 0 {
-		v.State = Sending
-	}
-	if p.Stuck {
+	if left > 0 && (p.Stuck || s.Line == 0) { // it waits for the user to knock again, or to give it a line
+		v.State = Queued
 		v.Left = 0
+	} else if left > 0 {
+		v.State = Sending
 	}
 }
 

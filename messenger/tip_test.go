@@ -509,6 +509,44 @@ func TestATipWhoseKnockHasFailedIsNotShownAsSending(t *testing.T) {
 	})
 }
 
+func TestATipThatIsStuckPartWayIsNotShownAsSending(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		var aborting atomic.Bool
+		b.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, aborting.Load() }
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{}).start()
+		id := must(source.KnockWithTip("", must(desk.Card()), "the logs were signed at home"))
+		b.until("some of it is posted", func() bool { return source.sees(id).Tip.Pieces > 2 })
+
+		aborting.Store(true)
+		check(source.KnockAgain(id))
+		b.rounds(10)
+		if m := source.Messages(id)[0]; m.State != Queued || m.Left != 0 || m.Sent == 0 {
+			b.Errorf("the tip is %s, with %d bytes sent and %v left", m.State, m.Sent, m.Left)
+		}
+	})
+}
+
+func TestAParkedTipIsNotShownAsSending(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		card, source := must(b.create(Options{Desk: "Desk"}).Card()), b.create(Options{})
+		must(source.Knock("", card)) // takes the only line
+		id := must(source.KnockWithTip("", card, "the logs were signed at home"))
+		if m := source.Messages(id)[0]; m.State != Queued || m.Left != 0 {
+			b.Errorf("the tip is %s, with %v left", m.State, m.Left)
+		}
+	})
+}
+
+func TestADeskRefusesToKnockAtItself(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		card := must(desk.Card())
+		if errorOf(desk.Knock("", card)) == nil || errorOf(desk.KnockWithTip("", card, "a test")) == nil {
+			b.Error("the desk took a knock that it will never show")
+		}
+	})
+}
+
 // Rounds abort when only a spare piece is left to post. The desk has the tip, so the source must not be told that it has not.
 func TestATipThatLacksOnlyASpareIsNotCalledUnreadable(t *testing.T) {
 	effort.SkipUnlessFull(t)

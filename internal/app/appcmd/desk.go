@@ -35,6 +35,10 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return c.Print(cli.Answer{}, err)
 	}
+	if _, err := web.Address(c.Store); err != nil {
+		cli.Notice("The other commands cannot reach this desk until its disk has room for its address. It keeps trying.")
+	}
+
 	host := hostOf(server.URL())
 	// A closed output is no reason to stop the lines.
 	c.Print(cli.Answer{Value: map[string]string{"listen": host}, Text: "The desk is running, and listens at " + host + "."}, nil)

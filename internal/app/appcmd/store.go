@@ -287,6 +287,8 @@ func (s *store) await(open messenger.ID, limit time.Duration, ready func(web.Sta
 	for seen := ""; ; {
 		var state web.State
 		switch err := watch.get("state?open="+string(open)+"&seen="+seen, &state); {
+		case errors.Is(err, context.DeadlineExceeded) && limit > 0 && watch.ctx.Err() == nil:
+			continue // only this call has timed out, perhaps because the chat is paused
 		case errors.Is(err, context.DeadlineExceeded) && limit > 0:
 			return state, fmt.Errorf("gave up after %v", limit)
 		case err != nil || ready(state) || limit <= 0:

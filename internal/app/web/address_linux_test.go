@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -18,5 +19,23 @@ func TestAChatStartsOnAFullDisk(t *testing.T) {
 	s := serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
 	if warnings := s.open.Load().m.Status().Warnings; !strings.Contains(strings.Join(warnings, ""), "disk has room") {
 		t.Errorf("the user is told %q", warnings)
+	}
+}
+
+func TestCommandsReachAChatOnceItsDiskHasRoomAgain(t *testing.T) {
+	_, configuration := newNetwork(t, "")
+	dir := t.TempDir()
+	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
+	must(t, os.Symlink("/dev/full", filepath.Join(dir, addressFile)))
+	s := serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
+
+	os.Remove(filepath.Join(dir, addressFile))
+	for start := time.Now(); len(s.open.Load().m.Status().Warnings) > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > 30*time.Second {
+			t.Fatal("the chat is still out of the commands' reach")
+		}
+	}
+	if url, err := Address(dir); url != s.URL() {
+		t.Errorf("its address is %q, %v", url, err)
 	}
 }

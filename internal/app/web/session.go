@@ -120,6 +120,9 @@ func (s *Server) openStore(passphrase []byte) error {
 	open := &session{m: m, api: API(m), address: address}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
 	open.admitOwner()
+	if address == nil {
+		go s.retryAddress(open)
+	}
 	go func() {
 		if err := m.Run(open.ctx, messenger.Transport{Dial: s.cfg.Dial, TLSOnly: s.cfg.TLSOnly}); open.ctx.Err() == nil {
 			s.stop(err)
@@ -127,6 +130,23 @@ func (s *Server) openStore(passphrase []byte) error {
 	}()
 	s.open.Store(open)
 	return nil
+}
+
+// retryAddress writes the address file once the disk has room. Until then, a service's owner cannot
+// reach it at all.
+func (s *Server) retryAddress(open *session) {
+	for done := false; !done; {
+		time.Sleep(time.Second)
+		s.mu.Lock()
+		if done = open.ctx.Err() != nil || open.m.Moved(); !done {
+			open.address, _ = writeAddress(s.cfg.Dir, s.url)
+		}
+		if open.address != nil {
+			open.m.Warn("address", "")
+			done = true
+		}
+		s.mu.Unlock()
+	}
 }
 
 // check verifies the store's network and its proxy setting, before any connection is made.

@@ -324,6 +324,8 @@ func TestThePageDoesNotSayThatAStuckTipIsBeingPosted(t *testing.T) {
 	for contact, want := range map[string]string{
 		`state: "knocking"`:                     "Your tip is being posted",
 		`state: "waiting", problem: "no knock"`: "Your knock may not have arrived",
+		`state: "knocking", parked: true`:       "Parked",
+		`state: "waiting", problem: "no knock", tip: {state: "sending", pieces: 7}`: "Your knock may not have arrived",
 	} {
 		got := b.await(`import("./words.js").then(words => words.stage({tip: {state: "sending", pieces: 0}, ` + contact + `}, {})[0])`)
 		if got != want {

@@ -244,6 +244,38 @@ func TestFallingBackToTLSAndReturning(t *testing.T) {
 	})
 }
 
+// A narrowSocket loses the datagrams that are as long as an Upload, while narrow is set.
+type narrowSocket struct {
+	session.Socket
+	narrow *atomic.Bool
+}
+
+func (n narrowSocket) Send(address string, datagram []byte) {
+	if !n.narrow.Load() || len(datagram) < wire.UploadDatagram {
+		n.Socket.Send(address, datagram)
+	}
+}
+
+func TestAPathThatLosesOnlyLongDatagramsLeadsToTLS(t *testing.T) {
+	for name, from := range map[string]float64{"from the start": -1000, "just before an upload": 50} {
+		playDatagrams(t, name, func(s *scenario) {
+			var narrow atomic.Bool
+			narrow.Store(from < 0)
+			s.after(from, func() { narrow.Store(true) })
+			listen := func() (session.Socket, error) {
+				socket, err := s.Listen()
+				return narrowSocket{socket, &narrow}, err
+			}
+			s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, s.Dial), Listen: listen})
+			s.start()
+			everyRound(s.T, s.Net, s.c, 1, 20)
+			if got := s.c.Status(); got.Datagrams || got.State != session.Connected {
+				s.Errorf("status %+v", got)
+			}
+		})
+	}
+}
+
 func (s *scenario) wantDials(want int) {
 	s.Helper()
 	if got := len(s.Dials()); got != want {

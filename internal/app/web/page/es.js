@@ -438,6 +438,7 @@ export default {
     "this knock cannot be used:": "esta llamada no se puede usar:",
     "this contact is not a desk that has yet to answer": "este contacto no es una mesa pendiente de responder",
     "this invitation has expired; ask for a new one, or check this computer's clock": "esta invitación ha caducado; pida otra, o revise el reloj de este equipo",
+    "this is your own desk's card; to test it, knock from another store": "esta tarjeta es la de su propia mesa; para probarla, llame desde otro almacén",
     "this is your own invitation; give it to the person you want to talk to": "esta invitación es la suya; désela a la persona con quien quiere hablar",
     "you have used this invitation already; each works once": "ya ha usado esta invitación; cada una sirve una sola vez",
     "it holds a key that is not safe to use; ask for a new one": "contiene una clave que no es segura; pida otra",

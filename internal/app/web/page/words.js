@@ -85,6 +85,7 @@ export const stay = until => (isToday(until)
   : t("Leave deaddrop running until {date}, {time}, whatever happens.", { date: date(until), time: clock(until) }));
 
 export function presence(c) {
+  if (waitsForLine(c)) return t("Parked");
   if (c.tip?.state === "sending" && !tipIsStuck(c)) return t("Posting your tip…");
   if (c.state === "request" && c.tip?.state === "arriving") return t("A tip is on its way");
   if (c.state === "request" && c.tip?.state === "whole") return t("Has sent a tip");
@@ -125,6 +126,7 @@ export function preview(c, draft, journalist) {
 
 // stage explains each state before a conversation is under way, with a title and a text.
 export function stage(c, status) {
+  if (waitsForLine(c)) return [t("Parked"), t("This conversation is parked: it has no line, so nothing comes or goes.")];
   if (c.tip?.state === "sending" && !tipIsStuck(c)) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
@@ -153,7 +155,10 @@ const accepting = ({ freeLines }) => (freeLines
   : t("Every line is taken. If you accept, this conversation starts parked, and nothing comes or goes until you give it a line."));
 
 // A tip goes no further while its knock has used up its tries.
-const tipIsStuck = c => c.state === "waiting" && c.problem && !c.tip.pieces;
+const tipIsStuck = c => c.state === "waiting" && c.problem;
+
+// waitsForLine is true of a knock or a tip that has yet to go out, and has no line to go on.
+const waitsForLine = c => c.parked && (c.state === "knocking" || c.tip?.state === "sending");
 
 export const unfinished = m => ["queued", "sending"].includes(m.state);
 

@@ -78,6 +78,8 @@ func (m *Machine) appendFrame(dst []byte, a Action) (frame []byte, padTo int) {
 		return wire.Append(dst, wire.Claim{Round: a.Round, ID: r.id}), wire.HedgeDatagram
 	case a.asks == claim:
 		return wire.Append(dst, wire.Claim{Round: a.Round, ID: r.id}), wire.ClaimDatagram
+	case a.asks == probe: // it must show that an Upload would get through
+		return wire.Append(dst, wire.Poll{Round: a.Round}), wire.UploadDatagram
 	default:
 		return wire.Append(dst, wire.Poll{Round: a.Round}), wire.PollDatagram
 	}

@@ -1,0 +1,15 @@
+# Bug 130: a path that lost only long datagrams kept a client out of every round
+
+**Found by** a tester of the clients, on the real programs.
+
+**How it showed.** A path passed TCP, and UDP of up to 900 bytes. The messenger said that it was connected by datagram, gave no warning, and was *not included* in 39 rounds of 39. With all UDP blocked, it fell back to TLS at once.
+
+**Cause.** The probe that decides whether datagrams work was a Poll of 560 bytes, but an Upload has 920.
+
+**Fix.** A probe is padded to the length of an Upload. No answer is longer than its request, so that tests both directions.
+
+**Test.** `session.TestAPathThatLosesOnlyLongDatagramsLeadsToTLS`, with the path narrow from the start, and from just before an upload.
+
+**Cost.** Each probe has 360 more bytes. The protocol's version is unchanged, because gateways already took a Poll of that length, and old and new clients and gateways work together. An observer can tell an older client by its shorter probes.
+
+**What was rejected,** by reasoning only: counting rounds in which no Upload was answered. An overloaded gateway looks the same, and all of its clients would then start handshakes together.
