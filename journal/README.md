@@ -280,7 +280,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 112 | [Many lost disks filled the list of ticket keys, and tickets were lost](bug-112-lost-disks-fill-the-ticket-keys.md) | fixed |
 | 113 | [After `ledger replace`, uploads were refused as late before their deadline](bug-113-late-before-the-deadline.md) | fixed |
 | 114 | [A worker took 4 s to find that it could not call, which cost a short round](bug-114-slow-self-test.md) | fixed |
-| 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | **open** |
+| 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | fixed |
 | 116 | [A running replica crashed if its database was emptied](bug-116-emptied-database-crashes-a-replica.md) | fixed |
 | 117 | [Replacing a healthy gateway in the guide's order cost clients a round](bug-117-gateway-revoked-before-it-stops.md) | fixed |
 | 118 | [A source was told that the desk could not read a tip that it had whole](bug-118-tip-without-its-spares.md) | fixed |

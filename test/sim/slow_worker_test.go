@@ -2,24 +2,24 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // One worker of each position runs for only 2 ms in every 170 to 500, as on a machine that is thrashing. A round
 // is promised to survive the loss of one machine in each position if it has about 5 s to spare.
-func TestBugAStarvedWorkerCostsARoundAtMostFiveSeconds(t *testing.T) {
+func TestAStarvedWorkerCostsARoundAtMostFiveSeconds(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "and a round with no fault") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 5, 5}, shards: [3]int{5, 5, 5}})
@@ -51,4 +51,59 @@ func TestBugAStarvedWorkerCostsARoundAtMostFiveSeconds(t *testing.T) {
 		cancel()
 		w.running.Wait()
 	})
+}
+
+// A starved worker's pieces are computed twice. So a worker must say that it is starved only while it is,
+// and most others are not.
+func TestOnlyAWorkerThatIsStarvedAloneSaysSo(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	for name, c := range map[string]struct {
+		slow     int // how many of position 2's five workers
+		pause    time.Duration
+		warnings int
+	}{
+		"one worker":     {slow: 1, pause: 200 * time.Millisecond, warnings: 1},
+		"three workers":  {slow: 3, pause: 200 * time.Millisecond},
+		"every worker":   {slow: 5, pause: 200 * time.Millisecond},
+		"one long pause": {slow: 1, pause: period},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithCancel(t.Context())
+				w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 5, 3}, shards: [3]int{3, 5, 3}})
+				w.sendOne(ctx, 1, true)
+				w.sleepUntil(period - 5*time.Second)
+
+				workers := w.net.All(2, netconf.Worker)
+				for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+					pause := func(by int) {
+						for _, id := range workers[:c.slow] {
+							w.nodes[id].paused += by
+						}
+					}
+					w.change(func() { pause(1) })
+					time.Sleep(c.pause)
+					w.change(func() { pause(-1) })
+				}
+				time.Sleep(10 * time.Second)
+
+				var caller *rpc.Client
+				w.do(func() {
+					caller = rpc.NewClient(w.nodes[workers[4]].process)
+					warnings := slices.DeleteFunc(slices.Clone(w.trace), func(line string) bool {
+						return !strings.Contains(line, "too little processor time")
+					})
+					if len(warnings) != c.warnings {
+						t.Errorf("got the warnings %q, want %d", warnings, c.warnings)
+					}
+				})
+				if _, err := caller.Do(ctx, rpc.Call{To: workers[0], Path: rpc.PingPath}); errors.Is(err, rpc.ErrImpaired) {
+					t.Error("the worker is still impaired 10 s after the fault")
+				}
+				cancel()
+				w.running.Wait()
+				time.Sleep(period)
+			})
+		})
+	}
 }

@@ -232,7 +232,7 @@ func (w *world) start(n *node) {
 		w.running.Go(func() { r.Run(p.ctx) })
 	case netconf.Worker:
 		k := worker.New(worker.Config{
-			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp, Recorder: n.recorder,
+			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp, Recorder: n.recorder, Sleep: p.sleep,
 			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64(), BoardRoom: w.workerRoom}.Open,
 		})
 		p.handler = k
@@ -264,6 +264,11 @@ func (p *process) catchUp(ctx context.Context) { p.w.await(ctx, func() bool { re
 func (p *process) wall() (now time.Time) {
 	p.w.do(func() { now = time.Now().Add(p.skew) })
 	return now
+}
+
+// sleep is a timer that fires late if the process is paused.
+func (p *process) sleep(ctx context.Context, d time.Duration) bool {
+	return sleep.For(ctx, d) && p.w.await(ctx, func() bool { return p.paused == 0 }) == nil
 }
 
 // work simulates the time that a process spends on a task. It waits for a pause to

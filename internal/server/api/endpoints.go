@@ -46,7 +46,7 @@ var Filler = define[int]("/filler/{bytes}", 0, Varies, Caller{netconf.Worker, Ne
 
 // SelfTest lets a worker find out whether it can fetch pieces. The answer's first byte is 1 if the
 // worker that answers reaches a replica with a working ledger. Byte p is 1 if it has just had an answer
-// from position p. The rest are zero.
+// from position p, and the byte after those if its timers have been firing on time. The rest are zero.
 var SelfTest = define[None]("/selftest", 0, SelfTestSize, workers)
 
 // LinkTest lets a worker find out whether it can fetch pieces from another position. The answer is

@@ -34,10 +34,11 @@ const (
 // notePing is the worker's rpc.Mux.Impaired.
 func (w *Worker) notePing() (impaired bool) {
 	askForTest(w.pinged)
+	askForTest(w.timers.pinged)
 	for _, l := range w.links {
 		askForTest(l.pinged)
 	}
-	return w.impaired.Load()
+	return w.impaired.Load() || w.starved.Load()
 }
 
 func askForTest(pinged chan<- struct{}) {
@@ -56,6 +57,10 @@ func (w *Worker) serveSelfTest(context.Context, rpc.Request, api.None) ([]byte, 
 		if l.reachedWithin(justReached) {
 			answer[position] = 1
 		}
+	}
+	askForTest(w.timers.pinged)
+	if w.timers.punctual() {
+		answer[punctualByte] = 1
 	}
 	return answer, nil
 }

@@ -48,6 +48,8 @@ func (w *Worker) report(report *health.Report) {
 		report.Waiting = "the open round's keys, in its own format and edition"
 	case w.impaired.Load():
 		report.Waiting = "its links to its own position"
+	case w.starved.Load():
+		report.Waiting = "more processor time"
 	case w.isCutOff():
 		report.Waiting = "its link to another position"
 	case !w.CaughtUp():

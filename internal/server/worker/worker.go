@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -39,6 +40,8 @@ type Config struct {
 	CatchUp func(context.Context)
 	// Sync, if set, keeps Net up to date. See package configsync.
 	Sync replicaclient.Subscriber
+	// Sleep, if set, replaces sleep.For in the test of the worker's timers.
+	Sleep func(context.Context, time.Duration) bool
 	// OpenStore is called once by New, and only at position 1.
 	OpenStore func(*Worker) Store
 }
@@ -80,6 +83,8 @@ type Worker struct {
 	lastPeel atomic.Int64  // how long the last shard took, as a time.Duration
 	pinged   chan struct{} // asks for a self-test
 	impaired atomic.Bool
+	timers   timers
+	starved  atomic.Bool
 	links    map[int]*link // by position
 
 	mu     sync.Mutex
@@ -88,6 +93,9 @@ type Worker struct {
 
 // New sets up a worker's endpoints.
 func New(cfg Config) *Worker {
+	if cfg.Sleep == nil {
+		cfg.Sleep = sleep.For
+	}
 	p := cfg.Self.Position
 	w := &Worker{
 		Config:  cfg,
@@ -96,6 +104,7 @@ func New(cfg Config) *Worker {
 		Records: replicaclient.New(cfg.Net, p, cfg.Client),
 		started: time.Now(),
 		pinged:  make(chan struct{}, 1),
+		timers:  timers{pinged: make(chan struct{}, 1)},
 		links:   newLinks(p),
 		rounds:  map[uint64]*Round{},
 	}
@@ -135,6 +144,7 @@ func (w *Worker) Run(ctx context.Context) {
 		w.CatchUp(ctx) // otherwise the store might believe a revoked replica
 	}
 	wg.Go(func() { w.testSelf(ctx) })
+	wg.Go(func() { w.testTimers(ctx) })
 	for _, l := range w.links {
 		wg.Go(func() { w.testLink(ctx, l) })
 	}
