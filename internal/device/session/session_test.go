@@ -559,18 +559,30 @@ func TestAHandoverLeavesNoConnectionBehind(t *testing.T) {
 		s.wantOutcome(-10, wire.Replied, 5*time.Second)
 		wantOnly(s, func(g int) bool { return g == 0 })
 	})
-	play(t, "neither does", func(s *scenario) {
+	neither := func(s *scenario, ctx context.Context) {
 		s.after(-1, func() { s.Set(0, gw.Paused) })
 		s.hangRedials()
-		s.after(-10, func() { s.c.Deliver(s.Context(), 1, &anOnion) })
+		s.after(-10, func() { s.c.Deliver(ctx, 1, &anOnion) })
 		s.start()
 		s.at(10)
 		if got := s.c.Status(); got.State != session.Offline || s.Connections() != 1 {
 			s.Errorf("status %+v with %d connections", got, s.Connections())
 		}
+	}
+	play(t, "neither does, and no outcome is wanted any more", func(s *scenario) {
+		ctx, cancel := context.WithCancel(s.Context())
+		neither(s, ctx)
+		cancel()
 		s.at(130)
 		if s.Connections() != 0 {
 			s.Error("a silent connection was kept for over four periods")
+		}
+	})
+	play(t, "neither does, and an outcome is owed", func(s *scenario) {
+		neither(s, s.Context())
+		s.at(130 + 44*30)
+		if s.Connections() != 0 {
+			s.Error("a silent connection was kept for over 48 periods")
 		}
 	})
 }

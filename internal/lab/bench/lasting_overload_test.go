@@ -267,9 +267,10 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	})
 }
 
-// The same as the first, with a tenth.
-func TestBugEveryUploaderLearnsItsOutcomeInADeepOverload(t *testing.T) {
-	if knownbug.Fails(t, "never got their replies|never learnt whether") {
+// The same as the first, with a tenth. Sending the outcomes takes about as long as this test lasts, so some
+// runs fail for those too.
+func TestBugADeskReadsEveryBoardInADeepOverload(t *testing.T) {
+	if knownbug.Fails(t, "the desk could not read") {
 		return
 	}
 	everyUploaderLearnsItsOutcome(t, 0.1)

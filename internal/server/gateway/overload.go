@@ -30,6 +30,7 @@ const (
 	// A queue is standing if its reader has been behind for three quarters of a sample of this length.
 	sampleTime = 500 * time.Millisecond
 	// A reader that gets to no batch for longestGap was paused or blocked, which says nothing about its rate.
+	// If that happens again before it has caught up, it is the rate.
 	longestGap = 1500 * time.Millisecond
 
 	// readsPerClient is how many requests a gateway must be able to read in a period, for each client that
@@ -295,6 +296,7 @@ type queueWatch struct {
 
 	lastBatch time.Time
 	paused    bool // after the last batch
+	stopped   bool // for over longestGap, and it has been behind ever since
 
 	// These are of the sample that is being taken.
 	from        time.Time
@@ -317,9 +319,12 @@ func (w *queueWatch) note(batch []Datagram) {
 
 	now := time.Now()
 	gap := now.Sub(w.lastBatch)
-	if gap > longestGap {
+	behind := len(batch) == batchSize && batch[0].Age >= behindAfter
+	w.stopped = w.stopped && behind
+	if gap > longestGap && !w.stopped {
+		w.stopped = behind
 		w.restart(now)
-	} else if len(batch) == batchSize && batch[0].Age >= behindAfter {
+	} else if behind {
 		waited := min(gap, batch[0].Age)
 		if w.paused {
 			waited -= min(waited, longReadPause)

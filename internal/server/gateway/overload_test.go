@@ -481,6 +481,25 @@ func TestAShortPauseDoesNotCloseAGateway(t *testing.T) {
 	})
 }
 
+// It runs only for a moment every two seconds. If it took each stop for a pause, it would say that it is
+// cut off, and its TLS clients would give up the connections on which they are owed outcomes.
+func TestAGatewayThatIsStoppedAgainAndAgainBecomesBusy(t *testing.T) {
+	withFixture(t, 1, overloadCapacity, func(f *fixture) {
+		_, queue := f.startBacklogged(0)
+		f.sleepUntil(2, time.Second)
+		synctest.Wait()
+		queue.perSecond.Store(32) // one batch takes 2 s
+		time.Sleep(3 * time.Second)
+		if queue.limit.Load() != 0 {
+			f.Error("one pause made it busy")
+		}
+		time.Sleep(2 * time.Second)
+		if queue.limit.Load() == 0 {
+			f.Error("it is not busy after a second stop, though it had not caught up")
+		}
+	})
+}
+
 // A client that had to renew its ticket could claim nothing until it got a handshake. The gateway would then
 // hear no Claims, take onions again, and so make the replies expire.
 func TestNoTicketLapsesAtAVerySlowGateway(t *testing.T) {

@@ -39,12 +39,6 @@ func (m *Machine) idleTime() time.Duration {
 	return idlePeriods * m.net.Period
 }
 
-// owedByBusyGateway reports whether an outcome is owed on a connection while gateways are busy. Such a gateway
-// sends that in the end, and a new connection would come later still.
-func (m *Machine) owedByBusyGateway() bool {
-	return m.sparing() && m.find(func(r *request) bool { return r.forOnion() && r.onStream }) != nil
-}
-
 // maxPostponed is for how many rounds a renewal may wait. A busy gateway may not grant the new connection.
 func (m *Machine) maxPostponed() uint8 {
 	if m.sparing() {

@@ -202,6 +202,75 @@ func TestATLSClientKeepsTheConnectionOnWhichABusyGatewayOwesItsOutcome(t *testin
 	}
 }
 
+// A gateway that is very short of processor time takes many periods to say even that it is busy.
+func TestATLSClientKeepsASilentConnectionOnWhichItsOutcomeIsOwed(t *testing.T) {
+	n := network(3)
+	c := newClient(n, true)
+	c.connect()
+	c.Deliver(c.now, 1, &anOnion)
+	var outcome []byte
+	for c.now.Before(n.Deadline(1 + netconf.Retention)) {
+		switch a := c.Next(c.now); {
+		case a.Kind == core.Wait:
+			c.now = a.Until
+		case a.Kind == core.Write:
+			outcome = c.seal(a, nil).answer(wire.Outcome{Round: 1, Status: wire.Replied})
+		case a.Kind == core.HangUp && a.Link == 0:
+			t.Fatalf("it hung up %v after the deadline", c.now.Sub(n.Deadline(1)))
+		}
+	}
+	if c.take(outcome) != 1 {
+		t.Error("it did not take the outcome")
+	}
+}
+
+// The gateway is silent for five rounds, and no handshake succeeds. Its first answers do not say that it is busy.
+func TestATLSClientDoesNotLeaveAGatewayForRoundsThatClosedWhileItWasSilent(t *testing.T) {
+	n := network(3)
+	c := newClient(n, true)
+	c.connect()
+	c.Deliver(c.now, 1, &anOnion)
+	for c.now.Before(n.Deadline(9)) {
+		c.Want(c.now, n.RoundAt(c.now))
+		switch a := c.Next(c.now); {
+		case a.Kind == core.Wait:
+			c.now = a.Until
+		case a.Kind == core.Write && n.RoundAt(c.now) > 5:
+			c.answer(a, wire.Waiting{Round: a.Round, State: wire.Slow})
+		case a.Kind == core.HangUp && a.Link == 0:
+			t.Fatalf("it hung up %v after the deadline: %v", c.now.Sub(n.Deadline(1)), a.Err)
+		}
+	}
+}
+
+// UDP has been blocked for so long that the next probe is many periods away.
+func TestAClientThatKeepsASilentConnectionStillTriesDatagrams(t *testing.T) {
+	const round = 200
+	n := network(3)
+	c := newClient(n, false)
+	c.connect()
+	for c.now.Before(n.Opens(round)) {
+		switch a := c.Next(c.now); a.Kind {
+		case core.Wait:
+			c.now = a.Until
+		case core.Write:
+			c.answer(a, c.newTicket())
+		case core.Dial:
+			c.Connected(c.now)
+			c.Receive(c.now, &core.Source{Stream: true, Link: a.Link}, c.newTicket())
+		}
+	}
+
+	c.Deliver(c.now, round, &anOnion)
+	for last := c.now; c.now.Before(n.Deadline(round + netconf.Retention)); {
+		c.until(core.Send)
+		if gap := c.now.Sub(last); gap > 5*gw.Period {
+			t.Fatalf("it sent no datagram for %v", gap)
+		}
+		last = c.now
+	}
+}
+
 func TestATLSClientDoesNotLeaveABusyGatewayForAnsweringPollsTooLate(t *testing.T) {
 	n := network(3)
 	c := toldBusy(n)

@@ -47,3 +47,15 @@ func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
 		t.Errorf("five claims took %v", took)
 	}
 }
+
+// Outcomes are not signed, so a stolen gateway needs no overload to make a client lose a reply. This is a
+// documented limit (docs/privacy.md), and journal/bug-33-overload.md relies on it.
+func TestOneGatewaysWordThatAReplyHasExpiredIsFinal(t *testing.T) {
+	c := newDatagramClient(network(3))
+	c.Deliver(c.now, 1, &anOnion)
+	c.answer(c.until(core.Send), wire.Accepted{Round: 1})
+	claim := c.seal(c.until(core.Send), nil)
+	if c.take(claim.answer(wire.Outcome{Round: 1, Status: wire.Expired})) != 1 {
+		t.Error("the client did not take the outcome")
+	}
+}

@@ -9,8 +9,12 @@ package core
 // connection by its link, which is a number below Links.
 const Links = 2
 
-// maxHandoverPeriods is how long a silent connection is kept. A gateway would close it by then.
-const maxHandoverPeriods = 4
+const (
+	// maxHandoverPeriods is how long a silent connection is kept. A gateway would close it by then.
+	maxHandoverPeriods = 4
+	// maxExtensions is how often that time begins again while an outcome is owed on the connection.
+	maxExtensions = 11
+)
 
 // An oldConnection is on the link that Machine.conn is not on. It is open during a handover. When a
 // handover is called off, the dial takes its place, until the caller has been told to cancel that.
@@ -19,6 +23,8 @@ type oldConnection struct {
 	giveUpAt instant
 	gateway  uint16
 	state    connState // closed, open or closing
+
+	extensions uint8
 }
 
 func (m *Machine) handingOver() bool { return m.old.state == open }
@@ -60,6 +66,8 @@ func (m *Machine) callOffHandover() {
 	c.giveUpAt = never
 	c.notBefore = m.now
 	c.dialFailed = false
+	// Rounds may have closed unannounced only because the gateway is slow.
+	m.unannounced = 0
 	m.startProbe(probeTries) // one may have ended meanwhile, for lack of a connection
 }
 
@@ -71,10 +79,29 @@ func (m *Machine) closeOld() {
 	}
 }
 
+// extendHandover keeps the old connection for longer if it carries an Upload or a Claim, and reports whether it
+// has. An overloaded gateway may take many periods to say anything, even that it is busy. It answers in the
+// end, and grants no new connection meanwhile.
+func (m *Machine) extendHandover() bool {
+	owed := m.find(func(r *request) bool { return r.forOnion() && r.onStream }) != nil
+	if !owed || m.old.extensions == maxExtensions {
+		return false
+	}
+	m.old.extensions++
+	m.old.giveUpAt += maxHandoverPeriods * m.net.Period
+
+	// The connection may be dead, and datagrams may have begun to work. The next probe could be too late for the reply.
+	if r := m.findByQuestion(probe); r != nil {
+		m.end(r)
+	}
+	m.startProbe(probeTries)
+	return true
+}
+
 // stepOld hangs up the old connection once it has no use. It comes before the steps of the
 // requests, so that the link is free if one of them begins a handover.
 func (m *Machine) stepOld() Action {
-	if m.handingOver() && (m.datagramsWork || (m.reached(m.old.giveUpAt) && !m.owedByBusyGateway())) {
+	if m.handingOver() && (m.datagramsWork || (m.reached(m.old.giveUpAt) && !m.extendHandover())) {
 		m.closeOld()
 	}
 	if m.old.state != closing {
