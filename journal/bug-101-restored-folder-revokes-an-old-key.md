@@ -25,7 +25,7 @@ In every other case in which it finds no key, `revoke` now fails, names the node
 **Tests.** `operator.TestRevokingAKeyThatNothingShowsDoesNotSucceed`, `operator.TestANewIssuerDoesNotHideALaterKey` and `operator.TestANodeGetsANewKeyOnlyOnceTheReplicasKnowOfItsRevocation`.
 `operator.TestAnOldBackupDoesNotReadmitARevokedKey` expected success in the second case, and now expects the error.
 
-**Cost.** Repeating a `revoke` that has succeeded now fails, since that looks the same as a restored folder. Repeating one that reached no replica still succeeds.
+**Cost.** Repeating a `revoke` that has succeeded now fails, since that looks the same as a restored folder. `bench.TestChangeStolen` did that, and no longer does. Repeating one that reached no replica still succeeds.
 A worker or gateway cannot be enrolled again until its revocation has been published. The folder notes that in an empty file in `revoked`.
 
 **What remains.** A replica can be enrolled again before its revocation is published. If the folder is then lost before any command has reached a replica, and the new replica does not answer, its key has left no trace.

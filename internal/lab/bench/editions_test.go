@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -263,7 +264,10 @@ func (s *scenario) leader(ctx context.Context, position int) (*cluster.Node, err
 func (s *scenario) replace(ctx context.Context, replicas ...netconf.ID) (from uint64, err error) {
 	for _, id := range replicas {
 		o := s.Operators[id.Position-1]
-		if err := errors.Join(o.Revoke(ctx, []netconf.ID{id}, time.Now()), s.Place(id)); err != nil {
+		if _, missing := os.Stat(o.Cert(id)); missing == nil { // a stolen one has been revoked already
+			err = o.Revoke(ctx, []netconf.ID{id}, time.Now())
+		}
+		if err := errors.Join(err, s.Place(id)); err != nil {
 			return 0, err
 		}
 	}
