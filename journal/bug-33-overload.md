@@ -166,7 +166,10 @@ No frame changes, and nothing depends on whether a client talks. These are all t
 | the same, with a profiler | about 600, most of them told *cut off* | 1,935 |
 | also the second stop | 18 | 0 |
 | final, with a short queue of connections (below) | 0 | 0 |
-| final | 0 | 948, in the run with the lowest measured need |
+| final | 0 | 948 |
+| final | 0 | 12 |
+
+One more run of the final code was not counted. The test of two thirds and the test of recovery each passed three times in three. The test of two thirds with only TLS, that of 1.14, and that of a tenth followed by plenty each passed in one run.
 
 **Tests.** In `core`: `TestATLSClientKeepsASilentConnectionOnWhichItsOutcomeIsOwed`, `TestATLSClientDoesNotLeaveAGatewayForRoundsThatClosedWhileItWasSilent` and `TestAClientThatKeepsASilentConnectionStillTriesDatagrams`.
 In `gateway`: `TestAGatewayThatIsStoppedAgainAndAgainBecomesBusy`. Each fails without its rule.
