@@ -17,7 +17,7 @@ If the folder's key was already revoked and no later one is found, it fails, and
 ## A key that nothing shows
 
 Nothing shows a key that was never renewed, and whose node does not answer. The command still succeeded in five such cases: the backup was made between a `revoke` and the next `enrol`; the folder had got a new issuer since its restore;
-the first revocation had ended with its issuer; no majority of the replicas answered the question; or the first revocation had never reached the replicas.
+the first revocation had ended with its issuer; too few replicas answered the question; or the first revocation had never reached the replicas.
 
 **Fix.** `enrol` gives a name a new key only once a majority of the replicas has stored the old key's revocation. So there is no later key if this command is the first to give them that revocation.
 In every other case in which it finds no key, `revoke` now fails, names the node and the reason, and says what to do. It has still revoked every key that it knows.
@@ -29,12 +29,24 @@ In every other case in which it finds no key, `revoke` now fails, names the node
 A worker or gateway cannot be enrolled again until its revocation has been published. The folder notes that in an empty file in `revoked`.
 
 **What remains.** A replica can be enrolled again before its revocation is published. If the folder is then lost before any command has reached a replica, and the new replica does not answer, its key has left no trace.
+The same holds if one of the others has stored the revocation together with the new replica, and then loses its disk.
 `revoke` from an earlier backup then succeeds, and the key lasts until its first certificate ends, after 7 days. `operator.TestBugRevokingAReplicasKeyThatLeftNoTraceDoesNotSucceed` shows that, as an expected failure.
 
 **What failed.** Making replicas wait too. An operator who has revoked two of three replicas could then never publish anything again, since that takes a majority with valid keys.
 No check in `revoke` can help, because the folder and the replicas are then exactly as they would be for an ordinary first revocation.
 
-A first version also demanded answers from a majority that had caught up. That broke the replacement of a dead replica during a stall (`e2e.TestANewMachineEndsTheStallThatADeadReplicaCauses`), so any majority now counts.
-
 **Not built.** A revocation could name a node in place of a key, and cover every certificate that lacks a later counter. That changes the certificates and the sync message, and halves the room for revocations.
 A restored folder that did not know the latest counter would also enrol nodes that everyone refuses.
+
+## Replicas that have not caught up
+
+**Found by** a tester of that fix, on real processes. Of the two replicas that had stored the first revocation, one was down, and one had come back with an empty or old disk. `revoke` from a restored folder said "Revoked", and the stolen worker became ready.
+
+**Cause.** The command took the answers of any majority as proof that there was no earlier revocation, even if those replicas said that they were stale.
+
+**Fix.** It needs every replica, or a majority that has caught up. The one exception is a revoked replica that is itself the only one missing. Its earlier revocation would have been stored by a majority without it, and one of those still has its disk.
+Without that exception, replacing a dead replica during a stall would end in an error (`e2e.TestANewMachineEndsTheStallThatADeadReplicaCauses`).
+
+**Test.** `operator.TestAStaleMajorityDoesNotRuleOutALaterKey`.
+
+**Cost.** During such a stall, `revoke` of any other silent node reports that it cannot rule out a later key. So does `revoke` of two dead replicas of five. It has still revoked the keys that it knows, and the nodes can be enrolled again.

@@ -62,7 +62,7 @@ func (o *Operator) isUnsent(ctx context.Context, id netconf.ID, now time.Time) b
 	}
 	renewals, _ := o.certificates()
 	theirs, _, err := o.revokedElsewhere(ctx, renewals, now)
-	if !majorityAnswered(err) {
+	if !heardEnough(err, id) {
 		return false
 	}
 	return !slices.ContainsFunc(o.lastRevocations(id), func(r netconf.Revocation) bool {
@@ -70,10 +70,14 @@ func (o *Operator) isUnsent(ctx context.Context, id netconf.ID, now time.Time) b
 	})
 }
 
-// majorityAnswered takes the result of asking the replicas. Stale ones count, because a dead replica is
-// revoked during the stall that it causes, and the others cannot catch up until it is replaced.
-func majorityAnswered(err error) bool {
-	return err == nil || errors.Is(err, configsync.ErrStaleMajority)
+// heardEnough takes the result of asking the replicas, and reports whether they would have shown an earlier
+// revocation of a node. A dead replica is revoked during the stall that it causes, when the others are stale.
+// But only those others can have stored its revocation, so it is enough that all of them have answered.
+func heardEnough(err error, id netconf.ID) bool {
+	if tooFew, ok := errors.AsType[*configsync.TooFewError](err); ok {
+		return slices.Equal(tooFew.Silent, []netconf.ID{id})
+	}
+	return err == nil
 }
 
 // revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked. It
@@ -102,7 +106,7 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 				doubts[i] = "its last key in this folder was already revoked"
 			case o.missesAnIssuer(theirs, by):
 				doubts[i] = "the replicas know of an issuer that this folder never had"
-			case !majorityAnswered(unheard):
+			case !heardEnough(unheard, id):
 				doubts[i] = sanitize(unheard.Error())
 			}
 

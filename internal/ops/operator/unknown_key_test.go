@@ -104,6 +104,25 @@ func TestANewIssuerDoesNotHideALaterKey(t *testing.T) {
 	}
 }
 
+// The first revocation is on a replica that is down, and was on one that has lost its disk. The two that answer
+// are a majority, but both are stale, and neither has heard of it.
+func TestAStaleMajorityDoesNotRuleOutALaterKey(t *testing.T) {
+	p := startPosition(t, 2)
+	backup, worker := p.copyFolder(), p.ids("worker0")
+	route(p, backup, p.replicas[2].ID, "127.0.0.1:1")
+	for range 2 {
+		p.refused(backup.Revoke(t.Context(), worker, p.now), "no later key:\n  worker0")
+	}
+
+	// A repeated command asks the replicas before it publishes, which is no better.
+	revokeInVain(p, p.ops[0], p.ids("worker1"))
+	route(p, p.ops[0], p.replicas[2].ID, "127.0.0.1:1")
+	p.refused(p.ops[0].Revoke(t.Context(), p.ids("worker1"), p.now), "no later key:\n  worker1")
+
+	// Both of them would have had to store an earlier revocation of the third.
+	p.check(backup.Revoke(t.Context(), p.ids("replica2"), p.now))
+}
+
 // revokeInVain runs a revoke command that reaches no replica.
 func revokeInVain(p *position, o *operator.Operator, ids []netconf.ID) {
 	path := filepath.Join(o.Dir, operator.NodeFile)

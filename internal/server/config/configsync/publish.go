@@ -18,11 +18,18 @@ import (
 
 const publishTimeout = 10 * time.Second
 
-const tooFewAnswered = "too few replicas answered; it takes all of them, or a majority that has caught up"
+// A TooFewError is the error of a Learn function that heard neither from every replica, nor from a
+// majority that has caught up. A stale replica may have lost its disk, and with it what was published.
+type TooFewError struct {
+	Silent []netconf.ID // the replicas that gave no answer, not even a stale one
+	causes error
+}
 
-// ErrStaleMajority is wrapped in the error of a Learn function if a majority answered, but not all of it had
-// caught up, as in a stall. A published revocation is then missing only if one of those has lost its disk.
-var ErrStaleMajority = errors.New(tooFewAnswered)
+func (e *TooFewError) Error() string {
+	return fmt.Sprint("too few replicas answered; it takes all of them, or a majority that has caught up: ", e.causes)
+}
+
+func (e *TooFewError) Unwrap() error { return e.causes }
 
 // An Update is any of a signed network configuration, revocations and renewed certificates.
 type Update struct {
@@ -132,14 +139,19 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position i
 		}
 		return nil
 	}
-	_, errs := client.BroadcastAll(ctx, call.Each(n.All(position, netconf.Replica)))
+	replicas := n.All(position, netconf.Replica)
+	_, errs := client.BroadcastAll(ctx, call.Each(replicas))
 	if int(current.Load()) >= n.Majority(position) || int(answered.Load()) == n.Replicas(position) {
 		return nil
 	}
-	if int(answered.Load()) >= n.Majority(position) {
-		return fmt.Errorf("%w: %w", ErrStaleMajority, joinPrintable(errs))
+
+	tooFew := &TooFewError{causes: joinPrintable(errs)}
+	for i, id := range replicas {
+		if errs[i] != nil {
+			tooFew.Silent = append(tooFew.Silent, id)
+		}
 	}
-	return fmt.Errorf("%s: %w", tooFewAnswered, joinPrintable(errs))
+	return tooFew
 }
 
 // joinPrintable is errors.Join for errors that an operator's command prints. They may quote a
