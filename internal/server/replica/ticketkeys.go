@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/hkdf"
@@ -45,6 +46,9 @@ type ticketSalt struct {
 type saltedKey struct {
 	salt ticketSalt
 	key  record.TicketKey
+	// signer is the public half of the signing key from which key derives. It is read first, so it is never the newer.
+	signer   []byte
+	unstored bool // it has been derived again, and its file still has the earlier key's name
 }
 
 // A ticketKeyStore is safe for concurrent use.
@@ -85,6 +89,9 @@ func (s *ticketKeyStore) run(ctx context.Context) {
 			s.eraseExpired(open)
 		}
 
+		for _, k := range s.takeUnstored() {
+			s.write(k.salt, k.key)
+		}
 		if !s.hasCurrent(open, revoked) {
 			salt := ticketSalt{Round: open, Revoked: revoked}
 			if _, err := io.ReadFull(r.Random, salt.Salt[:]); err == nil {
@@ -205,15 +212,48 @@ func (s *ticketKeyStore) list() (keys []record.TicketKey) {
 func (s *ticketKeyStore) latest() []saltedKey {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.followEdition()
 	return slices.Clone(s.keys[max(0, len(s.keys)-record.MaxTicketKeys):])
+}
+
+// followEdition derives a key again if a newer edition names another signing key for its round. A replica
+// that has lost its disk can get a salt before that edition. If it lacks the signing key, it drops the
+// ticket key. The caller holds s.mu.
+func (s *ticketKeyStore) followEdition() {
+	for i, k := range slices.Backward(s.keys) {
+		signer := s.signer(k.salt)
+		if bytes.Equal(signer, k.signer) {
+			continue
+		}
+		if key, err := s.derive(k.salt); err == nil {
+			s.keys[i] = saltedKey{salt: k.salt, key: key, signer: signer, unstored: true}
+		} else {
+			s.keys = slices.Delete(s.keys, i, i+1)
+		}
+	}
+}
+
+func (s *ticketKeyStore) takeUnstored() (keys []saltedKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.followEdition()
+	for i, k := range s.keys {
+		if k.unstored {
+			keys = append(keys, k)
+			s.keys[i].unstored = false
+		}
+	}
+	return keys
 }
 
 // store adds a salt's key, and writes the salt to the disk if it is new.
 func (s *ticketKeyStore) store(salt ticketSalt) {
-	key, added := s.add(salt)
-	if !added {
-		return
+	if key, added := s.add(salt); added {
+		s.write(salt, key)
 	}
+}
+
+func (s *ticketKeyStore) write(salt ticketSalt, key record.TicketKey) {
 	// The key works from memory too, and the other replicas will have it.
 	if err := writeSecret(s.replica.Disk, ticketKeyName(key), salt.Salt[:]); err != nil {
 		s.replica.Log.Warn("could not store a ticket key", "err", err)
@@ -253,19 +293,23 @@ func (s *ticketKeyStore) add(salt ticketSalt) (record.TicketKey, bool) {
 	if slices.ContainsFunc(s.keys, func(k saltedKey) bool { return k.salt == salt }) {
 		return record.TicketKey{}, false
 	}
+	signer := s.signer(salt)
 	key, err := s.derive(salt)
 	if err != nil {
 		return record.TicketKey{}, false
 	}
 
-	s.keys = append(s.keys, saltedKey{salt, key})
+	s.keys = append(s.keys, saltedKey{salt: salt, key: key, signer: signer})
 	slices.SortStableFunc(s.keys, func(a, b saltedKey) int { return cmp.Compare(a.key.Round, b.key.Round) })
 	return key, true
 }
 
+func (s *ticketKeyStore) signer(salt ticketSalt) []byte {
+	return s.replica.Net.At(salt.Round).Positions[0].SigningKey
+}
+
 func (s *ticketKeyStore) derive(salt ticketSalt) (record.TicketKey, error) {
-	r := s.replica
-	signing := r.Signing(r.Net.At(salt.Round).Positions[0].SigningKey)
+	signing := s.replica.Signing(s.signer(salt))
 	if signing == nil {
 		return record.TicketKey{}, errors.New("signing_key lacks the key of that round's edition")
 	}

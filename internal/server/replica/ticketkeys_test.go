@@ -180,6 +180,46 @@ func TestAReplicaWithAnEmptyDiskCopiesTicketKeysFromTheOthers(t *testing.T) {
 	})
 }
 
+// A replica with an empty disk knows only the edition of its enrolment, and can get the salts before a later one.
+func TestATicketKeyFollowsTheEditionThatReplacedTheSigningKey(t *testing.T) {
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		f.stop()
+		enrolled := nt.Must(netconf.Parse(f.net.Text()))
+		public, private, _ := ed25519.GenerateKey(nil)
+		next := f.net.Newest().Next(10, time.Now())
+		next.Positions[0].SigningKey = netconf.Bytes(public)
+		edition := nt.Must(nt.Sign(next, f.founders).Marshal())
+		nt.Must(f.net.Adopt(edition))
+		f.signing = func(wanted []byte) ed25519.PrivateKey {
+			if bytes.Equal(wanted, public) {
+				return private
+			}
+			return f.founders.Signing(1)(wanted)
+		}
+		f.disk = durable.Dir(t.TempDir())
+		f.restartAfter(time.Hour)
+		time.Sleep(time.Minute)
+		want, salts := f.keys(1), f.poll(netconf.Replica).Salts
+
+		f.stop()
+		f.net, f.peerSalts = enrolled, salts
+		f.disk = durable.Dir(t.TempDir())
+		f.restartAfter(0)
+		nt.Must(f.net.Adopt(edition))
+		if !slices.Equal(f.listed(), want) {
+			t.Error("it hands out another key than the other replicas do")
+		}
+
+		time.Sleep(2 * time.Second)
+		f.stop()
+		f.peerSalts = nil
+		f.restartAfter(0)
+		if !slices.Equal(f.listed(), want) {
+			t.Error("the right key was not stored")
+		}
+	})
+}
+
 // If each lost disk added a key, the list would fill up, and the next key would be on one replica only.
 func TestALostDiskAddsNoTicketKey(t *testing.T) {
 	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
