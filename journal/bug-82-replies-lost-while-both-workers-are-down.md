@@ -73,3 +73,13 @@ An edition leaves out those that ended over a day ago, but a reply can be older 
 **Test.** `sim.TestAReplyOutlastsTheEditionsThatListedItsWorkers`.
 
 **Cost.** Such a table may be copied once more. Its new holder is not ready while the only workers that could have it are down.
+
+## Workers whose reads hang
+
+**Found by** a tester of the core, by reading, and then shown in the simulator. A worker listed a round as servable until a read of it had failed, and a read that hangs never fails. If the table's other worker was down or hung too, commits went on counting, and the reply expired.
+
+**Fix.** A worker refuses `/servable` while any read of a table, or a check of a page, has been waiting for over half a period. The replicas then count it as silent.
+
+**Test.** `sim.TestAReplyOutlastsHungReads`.
+
+**Cost.** The one or two commits before the hang is noticed still count. One read that never returns makes the worker count as silent for all its tables, which pauses their rounds only if their other worker cannot serve them either.

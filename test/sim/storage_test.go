@@ -87,6 +87,10 @@ func (d diskOf) Append(name string, data []byte) error {
 }
 
 func (d diskOf) Open(name string) (durable.File, error) {
+	for d.readsHang.Load() && d.ctx.Err() == nil {
+		time.Sleep(time.Second)
+	}
+
 	var data []byte
 	var unreadable bool
 	if d.w.do(func() { data, unreadable = d.files[name], d.unreadable[name] }); data == nil {

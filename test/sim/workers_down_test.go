@@ -99,6 +99,35 @@ func TestAReplyOutlastsAnOutageOfItsOnlyCopy(t *testing.T) {
 	})
 }
 
+// A worker whose reads hang still answers the replicas, and no read has failed.
+func TestAReplyOutlastsHungReads(t *testing.T) {
+	for name, fail := range map[string]func(*world, *node){
+		"the other worker is down":   (*world).stop,
+		"the other's reads hang too": func(_ *world, n *node) { n.readsHang.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterUnfetchedCommit(t, 0, stopBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+				// The workers come back and check their files. The fault begins before a gateway can ask them.
+				w.position1(netconf.Gateway, w.stop)
+				w.change(func() { w.start(keepers[0]); w.start(keepers[1]) })
+				time.Sleep(3 * period)
+				w.change(func() {
+					keepers[0].readsHang.Store(true)
+					fail(w, keepers[1])
+				})
+				w.position1(netconf.Gateway, w.start)
+				time.Sleep(period)
+
+				w.commitOnions(ctx, 28)
+				keepers[0].readsHang.Store(false)
+				keepers[1].readsHang.Store(false)
+				time.Sleep(4 * period)
+				wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+			})
+		})
+	}
+}
+
 // Workers that never return hold a round only until the ledger forgets it. That takes a day, so this
 // ledger keeps fewer commits.
 func TestAReplyIsNotKeptForGoodForWorkersThatNeverReturn(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -74,6 +75,8 @@ type node struct {
 	damaged   map[string]bool // the files that a fault changed, and that it has not synced since
 	// unreadable is the files whose every read fails, as on a bad sector.
 	unreadable map[string]bool
+	// readsHang makes every read wait while it is set.
+	readsHang atomic.Bool
 
 	paused, slow int // faults in force
 	flaky, full  int

@@ -40,6 +40,7 @@ type store struct {
 	boards    *boardstore.Store
 	wake      chan struct{} // tells the repair loop that a round has stopped
 	rechecks  rechecks
+	reads     reads
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
 	readOnly  atomic.Bool // the last write of ProbeFile failed

@@ -82,9 +82,35 @@ func (s *store) dueAsSuccessor() (due []repair) {
 	return due
 }
 
+// reads holds the start of each read of stored replies that has not returned. It is safe for concurrent use.
+type reads struct {
+	began sync.Map // its keys are of type *time.Time
+}
+
+// begin returns the function to call when the read has returned.
+func (r *reads) begin() (end func()) {
+	now := new(time.Now())
+	r.began.Store(now, nil)
+	return func() { r.began.Delete(now) }
+}
+
+func (r *reads) anyExceeds(limit time.Duration) bool {
+	for began := range r.began.Range {
+		if time.Since(*began.(*time.Time)) > limit {
+			return true
+		}
+	}
+	return false
+}
+
 // serveServable lists the rounds whose replies are still kept, and for which this worker has no repair
 // to make. The replicas keep a round's replies for longer if neither of a table's workers lists it.
+// While a read hangs, this worker counts as silent: it may have any table, and may be unable to serve it.
 func (s *store) serveServable(context.Context, rpc.Request, api.None) ([]byte, error) {
+	if s.reads.anyExceeds(s.Net.Period / 2) {
+		return nil, rpc.ErrUnavailable
+	}
+
 	list := s.commits.Load()
 	c := &s.rechecks
 	c.mu.Lock()

@@ -178,7 +178,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 		if table := durable.Name(RepliesFile, number, i); claimable {
 			err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
 				name:      table,
-				found:     durable.Verify(s.Disk, table),
+				found:     s.verifyTable(table),
 				save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
 				saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
 			}))
@@ -203,8 +203,14 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	return err
 }
 
+func (s *store) verifyTable(name string) error {
+	defer s.reads.begin()()
+	return durable.Verify(s.Disk, name)
+}
+
 // verifyPage reads a page, and compares it with its digest in the outcome record.
 func (s *store) verifyPage(ended record.Ended, number uint64, i int) error {
+	defer s.reads.begin()() // it holds up the repair of tables too
 	if err := durable.Verify(s.Disk, durable.Name(boardstore.PageFile, number, i)); err != nil {
 		return err // reading an empty page would not have touched its file
 	}

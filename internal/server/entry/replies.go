@@ -165,6 +165,7 @@ func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardAr
 		return t.Lookup(req.Body)
 	}
 
+	defer s.reads.begin()()
 	file, err := durable.OpenChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
 	if err != nil {
 		return s.stored(args.Round, nil, err)
@@ -175,6 +176,7 @@ func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardAr
 }
 
 func (s *store) serveStoredTable(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
+	defer s.reads.begin()()
 	table, err := durable.ReadChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
 	return s.stored(args.Round, table, err)
 }
