@@ -302,6 +302,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 134 | [`--wait 1h` gave up after a minute, and said that the hour had passed](bug-134-wait-gives-up-early.md) | fixed |
 | 135 | [After a long outage in a flood, a desk lost tips whose boards were still kept](bug-135-long-outage-loses-tip.md) | fixed |
 | 143 | [After a rekey, a replica with an empty disk derived a wrong ticket key](bug-143-ticket-key-from-a-replaced-signing-key.md) | fixed |
+| 144 | [Adding many gateways at once got TLS clients refused as *full*](bug-144-many-new-gateways.md) | fixed |
 
 ## Old names
 

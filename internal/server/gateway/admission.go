@@ -17,7 +17,8 @@ import (
 // (netconf.Edition.GatewayQuota):
 //
 //   - one to TLS connections that were open before the round. Tor users share few address
-//     prefixes, and would lose most draws;
+//     prefixes, and would lose most draws. Its size differs for a few rounds after many
+//     gateways are added (netconf.Network.ConnectionQuota);
 //   - one to uploads in order of arrival. Without a flood, a round needs no more;
 //   - one by a draw among the uploads that came after that, the entrants.
 //
@@ -43,7 +44,7 @@ type entrant struct {
 	onion onion.Onion
 }
 
-func newAdmission(quota int) *admission {
+func newAdmission(quota, forConnections int) *admission {
 	var key [16]byte
 	rand.Read(key[:])
 	hash, err := aes.NewCipher(key[:])
@@ -52,7 +53,7 @@ func newAdmission(quota int) *admission {
 	}
 
 	return &admission{
-		forConnections: quota,
+		forConnections: forConnections,
 		forArrivals:    quota,
 		forDraw:        quota,
 		hash:           hash,

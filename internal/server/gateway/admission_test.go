@@ -1,9 +1,12 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -175,6 +178,34 @@ func TestAnOpenConnectionNeedsNoDraw(t *testing.T) {
 			if want := 1 <= k && k <= capacity; admitted != want && time.Now().Before(f.net.Draw(2)) {
 				f.Errorf("connection %d was admitted at once: %v", k, admitted)
 			}
+		}
+	})
+}
+
+// The quota shrinks as soon as the edition begins, but TLS clients move only over the next few rounds.
+func TestManyNewGatewaysGetNoOpenConnectionRefused(t *testing.T) {
+	const capacity, from = 90, 1 + netconf.Notice
+	withFixture(t, 2, capacity, func(f *fixture) {
+		next := f.net.Newest().Next(from, time.Now())
+		for k := range 8 {
+			next.Positions[0].Gateways = append(next.Positions[0].Gateways, netconf.Node{Address: fmt.Sprintf("new%d.example.org:443", k)})
+		}
+		nt.Must(f.net.Adopt(nt.Must(nt.Sign(next, f.founders).Marshal())))
+
+		f.sleepUntil(from-1, -period/2)
+		s := f.start(0)
+		var conns []*connection
+		for k := range capacity / 2 {
+			conns = append(conns, s.connectFrom(k))
+		}
+		f.sleepUntil(from, -period/2)
+		for _, c := range conns {
+			c.request(upload(from))
+			f.tasks.Go(func() { listen(c, period) })
+		}
+		f.sleepUntil(from, commitTime)
+		if in := f.inRound(from); in < len(conns) {
+			f.Errorf("%d of %d uploads got in", in, len(conns))
 		}
 	})
 }

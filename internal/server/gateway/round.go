@@ -64,7 +64,7 @@ func (g *Gateway) round(number uint64) *round {
 		quota:     quota,
 		done:      make(chan struct{}),
 		table:     newTable(quota),
-		admission: newAdmission(quota),
+		admission: newAdmission(quota, g.Net.ConnectionQuota(number, g.Self.Index)),
 	}
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
