@@ -52,6 +52,6 @@ Raft itself requires no sync before an answer to a heartbeat. The backoff only l
 The original test is unchanged. It passed 240 times in 240, with 24 copies at once on five cores, and no run took over 10 s.
 
 **Cost.** After two split votes in a row, the next election begins 1 s later than before. A leader whose majority includes a disk that has hung steps down after about 11 s instead of 1 to 2 s.
-That delays a healthy majority only with five replicas, if the leader is also cut off from two of them. The ledger uses one more of etcd's private fields, and replaces another.
+That delays a healthy majority only with five replicas, if the leader is also cut off from two of them, which became [bug 142](bug-142-slow-disk-keeps-a-cut-leader.md). The ledger uses one more of etcd's private fields, and replaces another.
 
 **What failed.** Raising the admission's timeout from 10 s to 30 s made it worse, with 16 failures in 48.

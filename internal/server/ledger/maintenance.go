@@ -25,6 +25,7 @@ const (
 	fasterBy   = 4 // so that equally slow disks do not pass leadership around
 
 	stalledAfter = 3 * time.Second // more than two syncs on the slowest disk that can win an election
+	slowCommit   = time.Second     // as long as a leader lasts if its majority is silent
 
 	// Followers that suspect the leader take turns to stand for election, so as not to split the vote.
 	firstCampaign   = 30 * time.Millisecond
@@ -101,14 +102,86 @@ func (l *Ledger) resignIfWritesStall(ctx context.Context, m *member) {
 	}
 }
 
-// takeOver starts an election at the leader's request. An election is always safe.
-func (l *Ledger) takeOver(ctx context.Context, from int, epoch uint64) error {
+// resignIfHalfCut offers the lead to a follower if this leader's writes are slow, and it does not hear
+// every replica. A slow follower keeps its leader in place (patience.go), although another replica may
+// reach a majority that has no need of that disk.
+func (l *Ledger) resignIfHalfCut(ctx context.Context, m *member) {
+	var committed uint64
+	for since := time.Now(); sleep.UntilTick(ctx, pollEvery); {
+		s := m.raft.Status()
+		waiting := s.RaftState == raft.StateLeader && s.Progress[s.ID].Match > s.GetCommit()
+		if !waiting || s.GetCommit() != committed {
+			committed = s.GetCommit()
+			since = time.Now()
+		}
+		if time.Since(since) < slowCommit {
+			continue
+		}
+
+		var unheard, ahead []int
+		for _, peer := range rand.Perm(l.cfg.replicas()) {
+			switch progress := s.Progress[memberID(m.cluster, peer)]; {
+			case peer == l.cfg.Self:
+			case progress.Match > committed:
+				ahead = append(ahead, peer)
+			case !progress.RecentActive:
+				unheard = append(unheard, peer)
+			}
+		}
+		if len(unheard) == 0 || len(ahead) == 0 {
+			continue
+		}
+		if _, err := l.call(ctx, ahead[0], request{Op: opTakeOver, Epoch: m.epoch, Unheard: unheard}, peerTimeout); err == nil {
+			l.cfg.Log.Warn("asked another replica to lead the ledger, because it reaches replicas that this one does not", "to", ahead[0])
+		}
+		since = time.Now()
+	}
+}
+
+// reachesMore reports whether this replica has a majority with fast disks, which includes one of the given replicas.
+func (l *Ledger) reachesMore(ctx context.Context, unheard []int) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	const none = -1
+	answers := make(chan int, l.cfg.replicas())
+	for peer := range l.cfg.replicas() {
+		if peer == l.cfg.Self {
+			continue
+		}
+		go func() {
+			if resp, err := l.call(ctx, peer, request{Op: opTimeDisk}, slowCommit/2); err != nil || resp.Status.Phase != running {
+				peer = none
+			}
+			answers <- peer
+		}()
+	}
+
+	fast, more := 1, false
+	for range l.cfg.replicas() - 1 {
+		if peer := <-answers; peer != none {
+			fast++
+			more = more || slices.Contains(unheard, peer)
+		}
+		if more && fast >= netconf.Majority(l.cfg.replicas()) {
+			return true
+		}
+	}
+	return false
+}
+
+// takeOver starts an election at the leader's request. An election is always safe. If the leader names
+// replicas that it does not hear, the request is only an offer.
+func (l *Ledger) takeOver(ctx context.Context, from int, epoch uint64, unheard []int) error {
 	m := l.runningMember()
 	if m == nil || m.epoch != epoch {
 		return errors.New("not running that ledger")
 	}
 	if took, err := l.measureDisk(); err != nil || took > slowestVote {
 		return errors.New("this disk is too slow for an election")
+	}
+	if len(unheard) > 0 && !l.reachesMore(ctx, unheard) {
+		return errors.New("this replica would lead no better")
 	}
 	if leader, known := m.leader(); !known || leader != from {
 		return errors.New("the caller is not the leader")

@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // holdLog makes etcd's next write to its log wait, as a slow sync would, until release is called.
@@ -140,4 +143,42 @@ func TestOnlyRepeatedElectionsBackOff(t *testing.T) {
 			t.Errorf("step %d: %d ticks were skipped, want %d", i, skipped, step.skipped)
 		}
 	}
+}
+
+// The leader of five is cut off from two followers, and a third is slow. The fourth can lead the first two.
+func TestASlowDiskDoesNotKeepAHalfCutLeaderInPlace(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootClusterOf(t, netconf.MaxReplicas)
+	c.put(0, 1, "first", "first")
+	c.holds(1, "first")
+	leader := c.leader()
+	next := func(step int) int { return (leader + step) % netconf.MaxReplicas }
+	m, slow := c.node(leader).runningMember(), c.node(next(1)).runningMember()
+
+	ctx, stop := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() {
+		for ; ctx.Err() == nil; sleep.For(ctx, tick) {
+			release := holdLog(slow)
+			sleep.For(ctx, 2500*time.Millisecond)
+			release()
+		}
+	})
+	for _, cut := range []int{next(2), next(3)} {
+		m.server.CutPeer(types.ID(memberID(m.cluster, cut)))
+		c.node(cut).runningMember().server.CutPeer(types.ID(memberID(m.cluster, leader)))
+	}
+	tasks.Go(func() {
+		for round := uint64(2); ctx.Err() == nil; round++ {
+			c.node(leader).Put(ctx, round, "plan", nil)
+		}
+	})
+
+	c.eventually("another replica leads", func() bool {
+		now, known := c.node(next(4)).runningMember().leader()
+		return known && now != leader
+	})
 }

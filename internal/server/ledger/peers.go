@@ -44,6 +44,7 @@ type request struct {
 	Page    bool     `json:",omitzero"` // inherited: asks for the last commits before Round
 	Address string   // the sender's own; see transport.go
 	Peers   []string // admit and check: where the sender believes the replicas are
+	Unheard []int    `json:",omitempty"` // take-over: see resignIfHalfCut
 	Disk    disk     // admit: what the sender will start from
 }
 
@@ -93,7 +94,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 		resp.Status = l.ownStatus()
 		resp.Sync, err = l.measureDisk()
 	case opTakeOver:
-		err = l.takeOver(ctx, from, r.Epoch)
+		err = l.takeOver(ctx, from, r.Epoch, r.Unheard)
 	case opDigest:
 		resp, err = l.digest(ctx, r.Epoch)
 	case opInherited, opEvidence:

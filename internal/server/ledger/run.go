@@ -172,7 +172,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term ui
 // participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
 func (l *Ledger) participate(ctx context.Context, m *member) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context, *member){l.follow, l.copyInheritance, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.replaceSilentLeader} {
+	for _, loop := range []func(context.Context, *member){l.follow, l.copyInheritance, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.resignIfHalfCut, l.replaceSilentLeader} {
 		loops.Go(func() { loop(m.ctx, m) })
 	}
 	for {
