@@ -304,6 +304,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 142 | [A slow disk kept a half-cut leader in place, beside a healthy majority](bug-142-slow-disk-keeps-a-cut-leader.md) | fixed |
 | 143 | [After a rekey, a replica with an empty disk derived a wrong ticket key](bug-143-ticket-key-from-a-replaced-signing-key.md) | fixed |
 | 144 | [Adding many gateways at once got TLS clients refused as *full*](bug-144-many-new-gateways.md) | fixed |
+| 145 | [A contact's record outgrew its padding, so a write depended on talking](bug-145-record-outgrows-its-padding.md) | fixed |
 
 ## Old names
 

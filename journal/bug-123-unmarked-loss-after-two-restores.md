@@ -16,5 +16,8 @@ The earlier property test excused every loss between two restored stores.
 The protocol's version stays, because it already says that a piece of an unknown type is skipped. A partner that runs an earlier version never answers, and messages that an earlier version delivered have no ID, so those are marked only as before.
 A partner remembers only its last 128 to 255 IDs. Older messages from the last two epochs are marked although it has them, unless a later message vouches for them.
 
+**The tester of this fix found** that such a false mark also came with "Their store seems to have been restored", which was untrue. The notice now says only that the partner could not confirm those messages (`TestForgottenMessagesDoNotCallThePartnerRestored`).
+The same tester found [bug 145](bug-145-record-outgrows-its-padding.md), and noted that a query shows the partner which messages the sender still keeps.
+
 **Rejected on paper.** Marking every recent message after any restore would make the mark useless in the common case.
 Having the receiver keep the round or the hash of every piece would tell a thief when erased messages were sent. Having it send all its IDs would take 15 rounds after every restore.

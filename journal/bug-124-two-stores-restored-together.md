@@ -10,7 +10,7 @@
 
 **Test.** `messenger.TestTwoStoresThatAreRestoredTogetherTellBothUsers`.
 
-**Cost.** One piece. After `deaddrop restore`, both sides of every conversation get a notice even if nothing was lost, as the guide for sources already said.
+**Cost.** One piece. After `deaddrop restore`, both sides of every conversation get a notice even if nothing was lost, as the guide for sources already said. Two contacts who compare their notices can guess that they talk to the same store, as they already could from its hours online.
 
 **Left, because no fix is possible.** If both folders or disks are put back without `deaddrop restore`, to states that agree, every byte that either messenger can read is the same as if both had been switched off meanwhile.
 The servers cannot help, because they must not know that the conversation exists. So nobody is told, and a message that was queued in the copy and is now cancelled is called certainly cancelled, although the abandoned copies may have exchanged it.

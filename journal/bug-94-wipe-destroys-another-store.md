@@ -17,3 +17,5 @@ The command finishes the wipe in the folder that the user named. A chat likewise
 **The tester of this fix found** the same loss if the files were moved and not the folder, so a store now also counts as moved once neither of its two files is at its path. The page also said "Everything has been wiped" while the key file was left, and a second request would have wiped the other store.
 Such a chat now refuses further wipes, and ends with the error. That first repair left the key file, and the page said only that deaddrop had stopped.
 An open store now holds its key file open too, and overwrites it first. The page says that the wipe is not finished, and how to finish it, because a move to another file system leaves a copy that no open file reaches (`web.TestAWipeFromThePageOfAMovedStoreDestroysItsKeyAndSaysWhatIsLeft`).
+
+A second tester moved only the key and one mirror. The store then did not count as moved, and the wipe left that key intact. A wipe now always overwrites a key file that has left its path (`store.TestAWipeDestroysAKeyThatWasMovedWithOneMirror`).

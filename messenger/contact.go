@@ -378,7 +378,9 @@ func (c *contact) archive() error {
 			continue
 		}
 		e.part = s.parts + 1
-		size += e.size()
+		data := encode(e) // a short message takes far more room than its text
+		size += len(data) + 1
+		clear(data)
 		moving = append(moving, e)
 	}
 	if (size < partSize && !c.partUncertain) || s.unsaved {

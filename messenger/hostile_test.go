@@ -174,6 +174,23 @@ func TestARenewalFitsInThePaddedRecord(t *testing.T) {
 	})
 }
 
+// A short message takes far more room than its text, above all if it has a lifetime.
+func TestShortMessagesLeaveTheRecordBeforeTheyOutgrowTheirRoom(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixture(t, func(b fixture) {
+		alice, _, toBob, _ := b.pair()
+		check(alice.SetExpiry(toBob, 24*time.Hour))
+		for range 30 {
+			must(alice.Send(toBob, "ok"))
+			b.until("it is delivered", func() bool { return alice.sees(toBob).Last.State == Delivered })
+			b.rounds(2)
+			if size := len(encode(must(alice.find(toBob)).now.Load().Recent)); size > partSize {
+				b.Fatalf("finished messages take %d bytes of the record", size)
+			}
+		}
+	})
+}
+
 // The gateway holds round 3's outcome, and lets four rounds' results go as round 7 is built.
 func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 	effort.SkipUnlessFull(t)

@@ -106,7 +106,9 @@ func (m *Messenger) explain(s *snapshot) string {
 	if there {
 		say("Their store seems to have been restored from a backup, or they are using a copy of it.")
 	}
-	if n.PartnerLost {
+	if n.PartnerLost && !there {
+		say("Their messenger could not confirm that it still has some of your delivered messages, so those are marked as possibly missing. Send again what still matters.")
+	} else if n.PartnerLost {
 		say("It may lack messages of yours that had been delivered. Those that you still have are marked as possibly missing. " +
 			"If this store has ever been restored too, others may be missing as well. Send again what still matters.")
 	}

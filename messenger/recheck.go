@@ -74,7 +74,7 @@ func (s *snapshot) takeReport(report *convo.Report) {
 	for _, e := range entries {
 		if slices.Contains(report.Unknown, e.Record.ID) && s.Recheck.doubts(e) {
 			missing = append(missing, e.Number)
-			s.Notice.Restored |= convo.RestoredThere
+			s.Notice.Restored |= convo.RestoredSomewhere // the partner may only have forgotten the ID
 			s.Notice.PartnerLost = true
 		}
 	}

@@ -240,6 +240,24 @@ func TestARestoreMarksNoMessageThatThePartnerHasOnlyForgotten(t *testing.T) {
 	})
 }
 
+// After her second restore, nothing vouches for the messages whose IDs the partner has forgotten.
+func TestForgottenMessagesDoNotCallThePartnerRestored(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		h, alice, _ := newCalmHistory(t, 0)
+		for range 2 {
+			h.deliver(alice, 140)
+			goBack := h.keep(alice, byHand)
+			h.deliver(alice, 1)
+			goBack()
+			h.settle()
+		}
+		if alice.told(alice.id, "Their store seems") {
+			t.Errorf("Alice is told %q", alice.problem())
+		}
+	})
+}
+
 // goBackTogether takes both stores back to before two messages. The histories then agree.
 func goBackTogether(t *testing.T, alicesWay, bobsWay way) {
 	bubble.Test(t, func(t *testing.T) {

@@ -220,7 +220,7 @@ func progress(m messenger.Message) string {
 		return "cancelled, but it may already have arrived"
 	}
 	if m.MayBeMissing {
-		return "delivered, but possibly missing since they restored a backup"
+		return "delivered, but possibly missing after a restore"
 	}
 	if m.State == messenger.Failed {
 		return "failed (it will not be delivered)"

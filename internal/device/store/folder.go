@@ -257,7 +257,7 @@ func (v *Store) Wipe() error {
 		return errors.Join(ErrMoved, v.destroyMovedKey(), overwriteOpen(v.mirrors[0]), overwriteOpen(v.mirrors[1]), v.Close())
 	}
 
-	err := DestroyKey(v.dir)
+	err := errors.Join(v.destroyMovedKey(), DestroyKey(v.dir))
 	v.closeMirrors()
 	return errors.Join(err, removeAll(v.dir, v.lock))
 }

@@ -182,7 +182,7 @@ export function progress(m, moving) {
   const parts = {
     queued: [t("Queued"), left, expires],
     sending: [moving ? t("Sending {share}", { share }) : t("Waiting at {share}", { share }), left],
-    delivered: [clock(m.at), expires, m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : t("Delivered")],
+    delivered: [clock(m.at), expires, m.mayBeMissing ? t("Delivered, but possibly missing after a restore") : t("Delivered")],
     failed: [clock(m.at), expires, t("Failed: it will not be delivered")],
     cancelled: [clock(m.at), expires, m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("Cancelled")],
     posted: [clock(m.at), t("Posted, and not yet confirmed by the newsroom")],
@@ -200,7 +200,7 @@ export function incoming({ left }, moving) {
 // doubt says what is known of one of our messages, unless the other side certainly has it.
 function doubt(m, c) {
   if (!m.mine) return "";
-  if (m.state === "delivered") return m.mayBeMissing ? t("Delivered, but possibly missing since they restored a backup") : "";
+  if (m.state === "delivered") return m.mayBeMissing ? t("Delivered, but possibly missing after a restore") : "";
   if (m.state === "posted") return t("Posted, and not yet confirmed by the newsroom");
   // A message is queued again while its partner is away, even if all of it has left. A tip that
   // lacks only its spare pieces is queued too.
