@@ -301,6 +301,9 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 133 | [A desk silently dropped a knock that it had sent to itself](bug-133-own-card.md) | fixed |
 | 134 | [`--wait 1h` gave up after a minute, and said that the hour had passed](bug-134-wait-gives-up-early.md) | fixed |
 | 135 | [After a long outage in a flood, a desk lost tips whose boards were still kept](bug-135-long-outage-loses-tip.md) | fixed |
+| 136 | [A late start of a new ledger deleted replies](bug-136-late-start-deletes-replies.md) | fixed |
+| 138 | [`ledger replace` ran beside a replica that was waiting](bug-138-replace-beside-a-waiting-replica.md) | fixed |
+| 139 | [A day of empty commits dropped the replies of an earlier ledger](bug-139-empty-commits-end-an-inheritance.md) | fixed |
 | 142 | [A slow disk kept a half-cut leader in place, beside a healthy majority](bug-142-slow-disk-keeps-a-cut-leader.md) | fixed |
 | 143 | [After a rekey, a replica with an empty disk derived a wrong ticket key](bug-143-ticket-key-from-a-replaced-signing-key.md) | fixed |
 | 144 | [Adding many gateways at once got TLS clients refused as *full*](bug-144-many-new-gateways.md) | fixed |

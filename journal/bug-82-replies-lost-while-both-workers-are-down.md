@@ -60,6 +60,7 @@ A new ledger gave those rounds no pause, and dropped the pauses that they had. I
 An answer of `/commits` lists each paused round for as long as the ledger can give its record.
 
 **Tests.** `sim.TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger`, and `e2e.TestANewLedgerKeepsRepliesWhoseWorkersAreDown` with the real ledger. Both fail without the fix.
+Two testers showed this on real processes, with the outage before the replacement and after it: up to 39 accepted onions and 16 real lines were told *expired*. With the fix, the same three runs lost no reply.
 
 **Cost.** A replica that has only just started may propose a commit up to 4 s late, in a new ledger's first day and while another replica is down.
 The earlier ledger's commits that are no longer listed stop counting, so a paused reply can be kept for longer than it need be, within the same limits of a day and 48 rounds.

@@ -59,9 +59,8 @@ func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
 	var spareEarlier bool
 	err = l.await(ctx, func() bool {
-		all := l.allCommits()
-		update = all.Update(next)
-		spareEarlier = next > 0 && l.inherits() && all.UsedAfter(0) <= netconf.Retention
+		update = l.allCommits().Update(next)
+		spareEarlier = next > 0 && l.sparesEarlier()
 		return update.Covers(next)
 	})
 	if err == nil && spareEarlier { // an earlier ledger's replies can still be claimed

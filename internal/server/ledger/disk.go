@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
 
 // A replica's folder holds one etcd data folder, named v4-from-N. N is the ledger's epoch: the
@@ -34,10 +35,26 @@ const (
 	epochPrefix  = format + "-from-"
 	trashName    = "trash"
 	probeName    = "probe"
+	lockName     = "lock"
 	spaceToStart = 4 * walSegment
 
 	damagedMessage = "the ledger's disk is damaged, and counts as lost"
 )
+
+var errRunning = errors.New("the replica is still running; stop it first")
+
+// lockFolder keeps Run and Replace apart. etcd's own lock is not enough, because a replica that waits for
+// the others runs no etcd.
+func lockFolder(dir string) (*lockfile.Lock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := lockfile.Exclusive(filepath.Join(dir, lockName))
+	if errors.Is(err, lockfile.ErrHeld) {
+		err = errRunning
+	}
+	return lock, err
+}
 
 // Init starts a new ledger that refuses rounds below lowWater, and discards any earlier one in dir.
 // Run it on each stopped replica with the same value: at first boot, or through Replace.

@@ -55,6 +55,12 @@ type inheritance map[uint64][]byte
 // Replace is Init for a folder that may hold a ledger. It keeps that ledger's commits from before the round
 // open, which is open now, so any later ones are forged. It keeps at most the newest keep of them.
 func Replace(dir string, lowWater, open uint64, keep int) error {
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	defer lock.Close()
+
 	if err := inherit(dir, open, keep); err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
@@ -102,7 +108,7 @@ func inherit(dir string, open uint64, keep int) error {
 	for _, name := range slices.Concat(namesIn(dir, previousPrefix), latestLedger(dir)) {
 		data := filepath.Join(dir, name)
 		if isInUse(data) {
-			return errors.New("the replica is still running; stop it first")
+			return errRunning
 		}
 		file, err := os.ReadFile(datadir.ToBackendFileName(data))
 		if isSystemError(err) {
@@ -319,13 +325,22 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 		l.epoch, l.inherited, l.inheritedLatest = epoch, all, latest
 		l.evidence = e
 		l.copied = false
+		clear(l.copiedFrom[:])
 	})
 	return nil
 }
 
 // inherits reports whether earlier ledgers' commits still count. They do until this ledger
-// deletes one of its own. The lock must be held.
-func (l *Ledger) inherits() bool { return l.epoch > 0 && l.keptFrom == l.epoch }
+// has deleted one of its own, and their replies have lapsed. The lock must be held.
+func (l *Ledger) inherits() bool {
+	return (l.epoch > 0 && l.keptFrom == l.epoch) || l.sparesEarlier()
+}
+
+// sparesEarlier reports whether an earlier ledger's replies may still be kept. They lapse by commits with
+// onions, so neither a late start nor a stall nor empty rounds end this. The lock must be held.
+func (l *Ledger) sparesEarlier() bool {
+	return l.epoch > 0 && l.allCommits().UsedAfter(0) <= netconf.Retention
+}
 
 // inDoubt reports whether this replica has inherited commits that it has not checked. The lock must be held.
 func (l *Ledger) inDoubt() bool { return len(l.inherited) > 0 && !l.evidence.Checked }
@@ -349,33 +364,34 @@ func (l *Ledger) serveInherited(r request) (response, error) {
 }
 
 // askInherited returns the commit record of a round before the epoch, if any replica has it. Otherwise it
-// returns the latest of all the replicas' inherited commits. In the first netconf.Retention rounds of a
-// ledger it waits for every replica, and after that a dead one no longer holds it up.
+// returns the latest of all the replicas' inherited commits. Workers delete the replies of a round that is left
+// out. So until those have lapsed anyway, it waits for every replica whose commits this one has not copied.
 func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte, latest []uint64, err error) {
-	var ask request
-	if err := l.await(ctx, func() bool {
-		if !l.inDoubt() {
-			commit, latest = bytes.Clone(l.inherited[round]), slices.Clone(l.inheritedLatest)
-		}
-		ask = request{Op: opInherited, Epoch: l.epoch, Round: round}
-		return !l.inDoubt() || !l.inherits()
-	}); err != nil {
-		return nil, nil, err
-	}
-
+	ask := request{Op: opInherited, Round: round}
 	answers := make([]*response, l.cfg.replicas())
 	answers[l.cfg.Self] = new(response)
-	for commit == nil && slices.Contains(answers, nil) {
-		l.mu.Lock()
-		patient := l.firstOpen() < ask.Epoch+netconf.Retention
-		l.mu.Unlock()
-		timeout := retryAfter
-		if patient {
-			timeout = peerTimeout
+	for {
+		var awaited []int
+		if err := l.await(ctx, func() bool {
+			if !l.inDoubt() {
+				commit, latest = bytes.Clone(l.inherited[round]), slices.Clone(l.inheritedLatest)
+			}
+			ask.Epoch = l.epoch
+			awaited = l.awaitedPeers()
+			return !l.inDoubt() || !l.inherits()
+		}); err != nil {
+			return nil, nil, err
+		}
+		if commit != nil {
+			break
 		}
 
 		var calls sync.WaitGroup
 		for peer := range answers {
+			timeout := retryAfter
+			if slices.Contains(awaited, peer) {
+				timeout = peerTimeout
+			}
 			if answers[peer] == nil {
 				calls.Go(func() {
 					if resp, err := l.call(ctx, peer, ask, timeout); err == nil {
@@ -390,7 +406,7 @@ func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte,
 				commit = a.Commit
 			}
 		}
-		if !patient || commit != nil || !slices.Contains(answers, nil) {
+		if commit != nil || !slices.ContainsFunc(awaited, func(peer int) bool { return answers[peer] == nil }) {
 			break
 		}
 		if !sleep.For(ctx, pollEvery) {
@@ -406,4 +422,15 @@ func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte,
 	latest = slices.DeleteFunc(latest, func(round uint64) bool { return round >= ask.Epoch })
 	latest = slices.Compact(slices.Sorted(slices.Values(latest)))
 	return commit, latest[max(len(latest)-netconf.Retention-1, 0):], ctx.Err()
+}
+
+// awaitedPeers lists the replicas that may have the only record of a round whose replies are still kept.
+// The lock must be held.
+func (l *Ledger) awaitedPeers() (peers []int) {
+	for peer := range l.cfg.replicas() {
+		if peer != l.cfg.Self && !l.copiedFrom[peer] && l.sparesEarlier() {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }

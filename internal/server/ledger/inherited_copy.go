@@ -94,7 +94,10 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 			}
 			if err := l.addInheritance(theirs.commits); err != nil {
 				l.cfg.Log.Warn(cannotStoreMessage, "err", err)
-			} else if !theirs.commits.covers(ours) && time.Since(began) < copyPatience {
+				continue
+			}
+			l.update(func() { l.copiedFrom[peer] = true })
+			if !theirs.commits.covers(ours) && time.Since(began) < copyPatience {
 				peerLacks = true
 			} else {
 				delete(missing, peer)

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,7 +76,9 @@ func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 	if _, err := c.node(0).Wait(c.within(300*time.Millisecond), 3, outcomeKind); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("while the replica with the commit is down: %v", err)
 	}
-	check(t, c.node(0).Close(c.within(patience), 50+netconf.Retention, 100))
+	for round := range uint64(netconf.Retention + 1) {
+		c.commit(0, 52+round)
+	}
 	if _, err := c.node(0).Wait(c.within(patience), 4, outcomeKind); !errors.Is(err, ErrGone) {
 		t.Errorf("long after it went down: %v", err)
 	}
@@ -247,4 +251,92 @@ func TestACommitOutlastsAPowerCutAndAReplacement(t *testing.T) {
 			t.Errorf("the commit of round %d is lost", round)
 		}
 	}
+}
+
+// Promise: a reply is kept until 24 later rounds have committed, however long that takes. The new ledger starts
+// long after its first round, and the only replica with an earlier commit falls silent before it is copied.
+func TestALedgerThatStartsLateWaitsForTheOnlyCopyOfACommit(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(2, 3)
+	c.stop(c.all...)
+	c.restore(0, "")
+	c.restore(1, "")
+	var silent atomic.Bool
+	silent.Store(true)
+	for i := range replicas {
+		check(t, Replace(c.cfg[i].Dir, 50, 40, 100))
+		call := c.cfg[i].Call
+		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+			var r request
+			if json.Unmarshal(req, &r) == nil && peer == 2 && r.Op == opInherited && silent.Load() {
+				return nil, errors.New("lost")
+			}
+			return call(ctx, peer, req)
+		}
+	}
+	c.start(c.all...)
+	check(t, c.node(0).Close(c.within(patience), 1000, 100))
+
+	if list, err := c.node(0).Commits(c.within(time.Second), 1); err == nil {
+		t.Errorf("while the replica is silent, the list is %+v", list)
+	}
+	if _, err := c.node(0).Wait(c.within(time.Second), 3, outcomeKind); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("while the replica is silent, the round's outcome is: %v", err)
+	}
+	silent.Store(false)
+	c.wantOutcomes(999, map[uint64]string{3: committed, 4: unknown})
+
+	// Once its commits have been copied, nobody needs to wait for it.
+	c.eventually("replica 0 has copied the commits", func() bool {
+		l := c.node(0)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.copiedFrom[2]
+	})
+	silent.Store(true)
+	if list, err := c.node(0).Commits(c.within(patience), 1); err != nil || !slices.Contains(list.Rounds, 3) {
+		t.Errorf("after the copy, the list is %+v, and the error %v", list, err)
+	}
+}
+
+// Promise: empty rounds do not count towards the lapse of a reply, even when the ledger begins to delete them.
+func TestEmptyCommitsDoNotEndAnInheritance(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	const keep = netconf.Retention + 3
+	c := bootCluster(t)
+	c.commit(0, 3)
+	c.replace()
+	next := uint64(52)
+	commit := func(rounds int, empty bool) {
+		for range rounds {
+			_, err := c.node(0).Put(c.within(patience), next, outcomeKind, record.Outcome.Encode(record.Ended{Committed: true, Empty: empty}))
+			check(t, err)
+			next++
+		}
+		next++ // a replica learns of this abort only with the deletions
+		check(t, c.node(0).Close(c.within(patience), next, keep))
+	}
+
+	commit(1, false)
+	commit(keep+1, true)
+	c.wantOutcomes(next-1, map[uint64]string{3: committed, 52: committed, 53: unknown})
+	commit(netconf.Retention, false)
+	commit(keep+1, true)
+	c.wantOutcomes(next-1, map[uint64]string{3: unknown})
+}
+
+// A replica that waits for the others runs no etcd, and one with an empty disk has no log.
+func TestTheLedgerOfAWaitingReplicaIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.start(0)
+	c.eventually("the replica waits", func() bool { return c.node(0).ownStatus().Phase == waiting })
+	if err := Replace(c.cfg[0].Dir, 50, 40, 100); err == nil || !strings.Contains(err.Error(), "still running") {
+		t.Errorf("while it waits: %v", err)
+	}
+	c.stop(0)
+	check(t, Replace(c.cfg[0].Dir, 50, 40, 100))
 }

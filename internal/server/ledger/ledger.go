@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
@@ -67,7 +68,8 @@ type Ledger struct {
 	inherited       inheritance // nil until etcd first starts
 	inheritedLatest []uint64
 	evidence        evidence
-	copied          bool // the other replicas' inherited commits are on this disk; see copyInheritance
+	copied          bool                      // the other replicas' inherited commits are on this disk; see copyInheritance
+	copiedFrom      [netconf.MaxReplicas]bool // the replicas whose commits it has stored since etcd started
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

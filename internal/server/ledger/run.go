@@ -24,6 +24,13 @@ func (l *Ledger) Run(ctx context.Context) error {
 		return fmt.Errorf("ledger: listen on %s (is another replica running, or the port taken?): %w", l.cfg.Node.LedgerListen, err)
 	}
 	defer stopListening()
+	lock, err := lockFolder(l.cfg.Dir)
+	if errors.Is(err, errRunning) {
+		return fmt.Errorf("ledger: another replica, or \"deaddrop-server ledger replace\", is using %s; start this one when that has ended", l.cfg.Dir)
+	}
+	if err == nil { // runOnce explains a fault of the disk
+		defer lock.Close()
+	}
 	defer l.update(func() { l.status = status{Phase: silent} })
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
