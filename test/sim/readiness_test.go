@@ -123,6 +123,8 @@ func TestAWorkersReadinessFollowsItsDisk(t *testing.T) {
 		wantFault("while its disk is full", true)
 		w.change(func() { n.full = 0 })
 		wantFault("once it is drained and mended", false)
+		hung.Store(true)
+		wantFault("while it is drained and its disk hangs", true)
 		cancel()
 		w.running.Wait()
 		time.Sleep(period)

@@ -149,6 +149,11 @@ func (s *store) repliesLapsed(round uint64, now time.Time) bool {
 // Sweep implements worker.Store.
 func (s *store) Sweep() {
 	now := s.Clock.Now()
+	// No replica asks a drained worker to test its disk. The test comes first, since a deletion may hang.
+	if node, _ := s.Net.Node(s.Self); node.Drained {
+		s.probe()
+	}
+
 	err := errors.Join(
 		durable.Sweep(s.Disk, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
 		durable.Sweep(s.Disk, RepliesFile, func(r uint64) bool { return s.repliesLapsed(r, now) }, s.Disk.Remove),
@@ -158,7 +163,7 @@ func (s *store) Sweep() {
 	}
 	s.sweepBoards()
 	if s.readOnly.Load() {
-		s.probe() // nobody asks a drained worker to
+		s.probe()
 	}
 }
 

@@ -142,11 +142,11 @@ func (m *mirror) run(ctx context.Context) {
 func (m *mirror) listMissing(open uint64) {
 	g := m.gateway
 	oldest := g.Net.OldestBoard(g.Relay.Now())
-	unswept := errors.Join(m.store.Sweep(oldest), m.summaries.sweep(oldest))
+	unswept := m.storing.Watch(func() error { return errors.Join(m.store.Sweep(oldest), m.summaries.sweep(oldest)) })
 	if unswept != nil {
 		g.Log.Warn("could not remove old boards", "err", unswept)
 	}
-	if err := m.store.Scrub(open); err != nil {
+	if err := m.storing.Watch(func() error { return m.store.Scrub(open) }); err != nil {
 		g.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
 	}
 
@@ -279,7 +279,8 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	case errors.Is(err, rpc.ErrGone):
 		b.gone = true
 		if b.unread == 0 {
-			m.store.DropRound(round) // if this fails, the pages only take room until their day is over
+			// If this fails, the pages only take room until their day is over.
+			m.storing.Watch(func() error { return m.store.DropRound(round) })
 		}
 	case err != nil:
 		b.failures++
@@ -413,7 +414,11 @@ func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 
-	lost, err := m.store.Trim(m.firstRecent(), m.isHome)
+	var lost int
+	err := m.storing.Watch(func() (err error) {
+		lost, err = m.store.Trim(m.firstRecent(), m.isHome)
+		return err
+	})
 	if lost > 0 {
 		m.gateway.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
 	}

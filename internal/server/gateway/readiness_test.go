@@ -157,3 +157,35 @@ func TestAGatewayWhoseDiskHangsIsNotReady(t *testing.T) {
 		m.wantWaiting("")
 	})
 }
+
+// A hungRemoval is a disk on which no file can be removed until ctx ends.
+type hungRemoval struct {
+	durable.Folder
+	ctx context.Context
+}
+
+func (d hungRemoval) Remove(string) error {
+	<-d.ctx.Done()
+	return d.ctx.Err()
+}
+
+// From a network's second day on, the first thing that a gateway does with its disk in a round is a deletion.
+func TestAGatewayWhoseDiskHangsInADeletionIsNotReady(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		m := &faultyMachine{Folder: durable.Dir(f.TempDir()), fixture: f}
+		if err := m.Write(durable.Name("summary", 3, 0), nil); err != nil {
+			f.Fatal(err)
+		}
+		f.sleepUntil(1, netconf.BoardsKept)
+		f.keys[0].Round = f.net.RoundAt(time.Now())
+		f.start(0, func(cfg *gateway.Config) {
+			m.recorder = health.NewRecorder(cfg.Net, cfg.Self)
+			cfg.Recorder = m.recorder
+			cfg.Disk = hungRemoval{m, f.ctx}
+		})
+		time.Sleep(3 * period / 2)
+		m.wantWaiting("")
+		time.Sleep(3 * period)
+		m.wantWaiting("takes writes")
+	})
+}
