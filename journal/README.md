@@ -302,6 +302,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 134 | [`--wait 1h` gave up after a minute, and said that the hour had passed](bug-134-wait-gives-up-early.md) | fixed |
 | 135 | [After a long outage in a flood, a desk lost tips whose boards were still kept](bug-135-long-outage-loses-tip.md) | fixed |
 | 136 | [A late start of a new ledger deleted replies](bug-136-late-start-deletes-replies.md) | fixed |
+| 137 | [Boards read as empty after the recovery from clocks that were ahead](bug-137-boards-empty-after-clocks-were-ahead.md) | fixed |
 | 138 | [`ledger replace` ran beside a replica that was waiting](bug-138-replace-beside-a-waiting-replica.md) | fixed |
 | 139 | [A day of empty commits dropped the replies of an earlier ledger](bug-139-empty-commits-end-an-inheritance.md) | fixed |
 | 142 | [A slow disk kept a half-cut leader in place, beside a healthy majority](bug-142-slow-disk-keeps-a-cut-leader.md) | fixed |

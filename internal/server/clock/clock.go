@@ -29,6 +29,7 @@ const (
 // gateway in place of their machines' clocks (see Vote).
 type Clock struct {
 	schedule netconf.Schedule
+	period   time.Duration
 
 	start  time.Time
 	wall   func() time.Time
@@ -42,6 +43,8 @@ type Clock struct {
 	readings []reading
 	disputed time.Time     // when a majority first answered with different times
 	advanced chan struct{} // closed and replaced when the offset grows
+	furthest time.Time     // the latest time that has been confirmed
+	setBack  chan struct{}
 }
 
 type reading struct {
@@ -59,8 +62,10 @@ func (r reading) fresh() bool { return !r.failed && time.Since(r.at) < contactTi
 func New(n *netconf.Network, position int) *Clock {
 	return &Clock{
 		schedule: n.Schedule,
+		period:   n.Period,
 		readings: make([]reading, n.Replicas(position)),
 		start:    time.Now(), wall: time.Now, agreed: make(chan struct{}), advanced: make(chan struct{}),
+		setBack: make(chan struct{}),
 	}
 }
 
@@ -145,6 +150,9 @@ func (c *Clock) record(i int, p api.PollAnswer, drift time.Duration, sent, recei
 	c.checked.Store(int64(drifts[len(drifts)-majority]))
 
 	c.confirmed.Store(confirmed)
+	if confirmed {
+		c.noteSetBack()
+	}
 	if !c.HasAgreed() {
 		close(c.agreed)
 	}
@@ -264,6 +272,25 @@ func (c *Clock) Until(ctx context.Context, t time.Time) (context.Context, contex
 		cancel()
 	}()
 	return ctx, cancel
+}
+
+// SetBack returns a channel that is closed once the confirmed time has gone back by more than a period.
+// No minority of wrong clocks can cause that.
+func (c *Clock) SetBack() <-chan struct{} { return c.setBack }
+
+// noteSetBack runs after each change of the confirmed time. The caller holds c.mu.
+func (c *Clock) noteSetBack() {
+	now := c.Now()
+	if now.After(c.furthest) {
+		c.furthest = now
+	}
+	select {
+	case <-c.setBack:
+	default:
+		if c.furthest.Sub(now) > max(c.period, 2*tolerance) {
+			close(c.setBack)
+		}
+	}
 }
 
 // EachRound calls run, in a goroutine of its own, for every round that has not

@@ -224,3 +224,37 @@ func TestAReplicaDoesNotPassOffItsOwnJumpAsAgreed(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALargeStepOfMostClocksSetsTheTimeBack(t *testing.T) {
+	n, _ := nt.Found()
+	for _, test := range []struct {
+		clocks int
+		step   time.Duration
+		want   bool
+	}{{1, time.Hour, false}, {3, n.Period / 2, false}, {2, 2 * n.Period, true}} {
+		bubble.Test(t, func(t *testing.T) {
+			var ahead atomic.Int64
+			c := polledClock(t, n, func(_ context.Context, to netconf.ID, _ string, _ []byte) []byte {
+				now := time.Now().UnixNano()
+				if to.Index < test.clocks {
+					now += ahead.Load()
+				}
+				return nt.Must(json.Marshal(api.PollAnswer{UnixNano: now}))
+			})
+			for _, step := range []time.Duration{0, test.step, 0} {
+				ahead.Store(int64(step))
+				time.Sleep(5 * time.Second)
+			}
+
+			var got bool
+			select {
+			case <-c.SetBack():
+				got = true
+			default:
+			}
+			if got != test.want {
+				t.Errorf("after %d clocks were ahead by %v, the time has gone back: %v", test.clocks, test.step, got)
+			}
+		})
+	}
+}

@@ -111,9 +111,25 @@ func (m *mirror) isHome(round uint64) bool {
 
 func (m *mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round, m.isHome(round)) }
 
+// storedSummary returns a round's summary, if it is here. One of an abort counts only once the ledger has
+// ended the round without a commit. Replicas whose clocks were ahead have signed aborts of rounds that were
+// still to come, and a later ledger runs those rounds.
+func (m *mirror) storedSummary(round uint64) (board.Summary, bool) {
+	summary, ok := m.summaries.get(round)
+	if !ok || summary.Pages() > 0 {
+		return summary, ok
+	}
+	if end, _ := m.followed(round); end.Status != 0 {
+		return summary, end.Status != wire.Replied
+	}
+	list := m.gateway.committed.Load()
+	_, committed := slices.BinarySearch(list.Rounds, round)
+	return summary, list.Covers(round) && !committed
+}
+
 // whole reports whether a round's summary and all the pages that it lists are here.
 func (m *mirror) whole(round uint64) (board.Summary, bool) {
-	summary, ok := m.summaries.get(round)
+	summary, ok := m.storedSummary(round)
 	return summary, ok && len(m.store.Missing(round, summary.Pages())) == 0
 }
 
@@ -294,9 +310,10 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 		}
 	}
 
+	_, whole := m.whole(round)
 	m.mu.Lock()
 	m.missing[round] = b
-	if _, whole := m.whole(round); whole {
+	if whole {
 		delete(m.missing, round)
 		m.cannotStore.Store(false)
 	}
@@ -361,7 +378,7 @@ func (m *mirror) outcome(ctx context.Context, round uint64) (relay.Ending, error
 
 // summary returns a round's summary, which it first fetches and stores if necessary.
 func (m *mirror) summary(ctx context.Context, round uint64) (board.Summary, error) {
-	if summary, ok := m.summaries.get(round); ok {
+	if summary, ok := m.storedSummary(round); ok {
 		return summary, nil
 	}
 	if err := m.awaitTurn(ctx); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"net"
 	"path"
@@ -265,6 +266,40 @@ func TestABoardOutlastsAFaultInItsSummarysFile(t *testing.T) {
 			dial := func(context.Context, int) (net.Conn, error) { return s.dial(0), nil }
 			if boxes, err := session.NewReader(f.net, dial).Read(f.Context(), 2); err != nil || len(boxes) != 2*onion.BoxSize {
 				f.Errorf("the file was %s, and the reader got %d bytes and the error %v", fault, len(boxes), err)
+			}
+			time.Sleep(3 * period) // the reader keeps its connection a while
+		})
+	}
+}
+
+// Promise: a reader gets all of a board, or an error. While the replicas' clocks were ahead, the gateway stored
+// summaries that call rounds aborted, which a new ledger then commits. It starts before round 4, or after it.
+func TestAStoredAbortDoesNotHideABoardOfALaterLedger(t *testing.T) {
+	for _, start := range []uint64{2, 6, 40} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			disk := durable.Dir(f.TempDir())
+			if err := disk.Write(durable.Name("summary", 4, 0), f.summary(4)); err != nil {
+				f.Fatal(err)
+			}
+			f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+				if endpoint != "commits" {
+					return nil, false
+				}
+				time.Sleep(time.Second / 2) // the reader asks before the list has come
+				list := record.Commits{From: 1, Below: f.net.RoundAt(time.Now())}
+				for round := list.From; round < list.Below; round++ {
+					list.Rounds = append(list.Rounds, round)
+				}
+				return nt.Must(json.Marshal(list)), true
+			}
+			f.sleepUntil(start, period/2)
+			f.keys[0].Round = start
+			s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
+			f.sleepUntil(4, 0)
+
+			dial := func(context.Context, int) (net.Conn, error) { return s.dial(0), nil }
+			if boxes, err := session.NewReader(f.net, dial).Read(f.Context(), 4); err != nil || len(boxes) != 2*onion.BoxSize {
+				f.Errorf("after a start in round %d, the reader got %d bytes and the error %v", start, len(boxes), err)
 			}
 			time.Sleep(3 * period) // the reader keeps its connection a while
 		})

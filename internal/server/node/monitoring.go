@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
@@ -23,7 +24,7 @@ import (
 
 // startMonitoring returns the node's health recorder. If the node's file asks for them,
 // it also serves metrics and profiles until ctx ends.
-func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*health.Recorder, error) {
+func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, background *sync.WaitGroup) (*health.Recorder, error) {
 	recorder := health.NewRecorder(cfg.Net, cfg.ID)
 	recorder.AddSource(func(r *health.Report) {
 		r.Format = mix.Format
@@ -33,10 +34,10 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger) (*
 			reportDisk(r, cfg, free)
 		}
 	})
-	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(recorder.Report), 10*time.Second); err != nil {
+	if err := servePlain(ctx, cfg.Metrics, metrics.Handler(recorder.Report), 10*time.Second, background); err != nil {
 		return nil, fmt.Errorf("metrics: %w; stop what holds that address, or change it in the node's file", err)
 	}
-	if err := servePlain(ctx, cfg.Profile, profiler(), 10*time.Minute); err != nil {
+	if err := servePlain(ctx, cfg.Profile, profiler(), 10*time.Minute, background); err != nil {
 		return nil, fmt.Errorf("profile: %w; stop what holds that address, or change it in the node's file", err)
 	}
 	if cfg.Profile != "" {
@@ -60,7 +61,7 @@ const (
 )
 
 // servePlain serves HTTP with no TLS, unless the address is empty.
-func servePlain(ctx context.Context, address string, h http.Handler, longest time.Duration) error {
+func servePlain(ctx context.Context, address string, h http.Handler, longest time.Duration, background *sync.WaitGroup) error {
 	if address == "" {
 		return nil
 	}
@@ -69,7 +70,11 @@ func servePlain(ctx context.Context, address string, h http.Handler, longest tim
 		return err
 	}
 	server := &http.Server{Handler: connlimit.Paced(h, plainInterval), ReadTimeout: 5 * time.Second, WriteTimeout: longest, MaxHeaderBytes: 8 << 10}
-	context.AfterFunc(ctx, func() { server.Close() })
+	background.Go(func() {
+		<-ctx.Done()
+		server.Close()
+		l.Close()
+	})
 	go connlimit.ServeHTTP(server, l, plainConnections)
 	return nil
 }

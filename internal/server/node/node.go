@@ -14,6 +14,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/entry"
@@ -48,9 +50,50 @@ var roles = map[netconf.Role]func(server, context.Context) error{
 	netconf.Replica: server.runReplica, netconf.Worker: server.runWorker, netconf.Gateway: server.runGateway,
 }
 
+// errSetBack ends a worker or a gateway whose position's time has gone back. What it has in memory says that
+// the rounds up to the earlier time are over, and a new ledger may run them.
+var errSetBack = errors.New("the position's time has gone back, so this node starts afresh; check the replicas' clocks")
+
 // Run serves as the node that cfg describes, until stop ends. A gateway may then
 // take up to a period to return.
 func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
+	for {
+		var background sync.WaitGroup
+		err := runOnce(stop, cfg, log, &background)
+		if !errors.Is(err, errSetBack) {
+			return err
+		}
+		if stop.Err() != nil {
+			return nil
+		}
+		log.Warn(errSetBack.Error(), "node", cfg.ID.String())
+		background.Wait()
+	}
+}
+
+// untilSetBack calls serve with a context that also ends if the position's time goes back. It then returns errSetBack.
+func untilSetBack(ctx context.Context, c *clock.Clock, serve func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-c.SetBack():
+			cancel(errSetBack)
+		case <-ctx.Done():
+		}
+	}()
+
+	err := serve(ctx)
+	if errors.Is(context.Cause(ctx), errSetBack) {
+		return errSetBack
+	}
+	return err
+}
+
+// runOnce runs one incarnation of a node. Its ports and files are free once background is done too.
+func runOnce(stop context.Context, cfg *config.Node, log *slog.Logger, background *sync.WaitGroup) error {
+	stop, ended := context.WithCancel(stop)
+	defer ended()
 	run, ok := roles[cfg.ID.Role]
 	if !ok {
 		return fmt.Errorf("the certificate is for %v, which runs no server", cfg.ID)
@@ -70,14 +113,14 @@ func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
 	log = log.With("node", cfg.ID.String())
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	recorder, err := startMonitoring(ctx, cfg, log)
+	recorder, err := startMonitoring(ctx, cfg, log, background)
 	if err != nil {
 		return err
 	}
 	log.Info("listening", "address", cfg.Listen)
 	follower := configsync.Follow(cfg, log)
 	recorder.SetCause(follower.Waiting)
-	go follower.Run(ctx)
+	background.Go(func() { follower.Run(ctx) })
 	return run(server{cfg, l, follower, recorder, log}, stop)
 }
 
@@ -151,10 +194,12 @@ func (s server) runWorker(ctx context.Context) error {
 	})
 	serveStatus(w.Mux, s.recorder)
 	go warmHeap(ctx, w.Clock, s.cfg.Net.Schedule)
-	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
-	w.Run(ctx)
-	return g.Wait()
+	return untilSetBack(ctx, w.Clock, func(ctx context.Context) error {
+		g, ctx := errgroup.WithContext(ctx)
+		g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
+		w.Run(ctx)
+		return g.Wait()
+	})
 }
 
 func (s server) runGateway(stop context.Context) error {
@@ -169,7 +214,7 @@ func (s server) runGateway(stop context.Context) error {
 	// Each TLS client takes a file, and connections to the other nodes need some too.
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
-	return gateway.Serve(context.WithoutCancel(stop), gateway.Config{
+	cfg := gateway.Config{
 		Net: s.cfg.Net, Relay: position, TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
 		Sync:          s.follower.Sync,
 		Sockets:       sockets,
@@ -183,5 +228,8 @@ func (s server) runGateway(stop context.Context) error {
 		Stop:          stop.Done(),
 		MaxConns:      files - reserve,
 		Handshakes:    min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
-	}, s.listener)
+	}
+	return untilSetBack(context.WithoutCancel(stop), position.Clock, func(ctx context.Context) error {
+		return gateway.Serve(ctx, cfg, s.listener)
+	})
 }
