@@ -98,6 +98,17 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 	found := make([]bool, len(ids))
 	doubts := make([]string, len(ids))
 	var g errgroup.Group
+
+	// The nodes are renewed together, so the replicas' certificates show how long any node's may last.
+	replicas := cfg.Net.All(o.Position, netconf.Replica)
+	seen := make([][]*x509.Certificate, len(ids)+len(replicas))
+	for i, id := range replicas {
+		g.Go(func() error {
+			seen[len(ids)+i], _ = survey.Chain(ctx, cfg, id)
+			return nil
+		})
+	}
+
 	for i, id := range ids {
 		g.Go(func() error {
 			chain, unheard := configsync.LearnRenewal(ctx, client, theirs, id)
@@ -113,6 +124,7 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 			if chain == nil {
 				chain, _ = survey.Chain(ctx, cfg, id) // it fails unless the node presents a valid key
 			}
+			seen[i] = chain
 			if found[i] = chain != nil; !found[i] {
 				return nil
 			}
@@ -138,6 +150,12 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 		err = errors.Join(err, fmt.Errorf("the keys that this folder knows are revoked, but it cannot confirm that these nodes have no later key:\n  %s\n"+
 			"If the folder was never restored from a backup, there is none. Otherwise, a key that was enrolled after the backup still works: "+
 			"run deaddrop-server operator issuer, and then revoke --old-issuers", strings.Join(unknown, "\n  ")))
+	}
+	if slices.ContainsFunc(seen, func(chain []*x509.Certificate) bool {
+		return len(chain) > 0 && chain[0].NotAfter.After(by.Cert.NotAfter)
+	}) {
+		err = errors.Join(err, fmt.Errorf("these revocations end with this folder's issuer, at %s, and another issuer has certified nodes for longer: "+
+			"run deaddrop-server operator issuer, and then revoke --old-issuers", formatTime(by.Cert.NotAfter)))
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package operator_test
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -170,4 +172,28 @@ func route(p *position, o *operator.Operator, id netconf.ID, address string) {
 	path := filepath.Join(o.Dir, operator.NodeFile)
 	text := fmt.Appendf(nt.Must(os.ReadFile(path)), "[routes]\n%q = %q\n", id, address)
 	p.check(os.WriteFile(path, text, 0o600))
+}
+
+// Promise: if revoke succeeds, the node is shut out. The backup's issuer has an hour left, and its revocations end
+// with it. The nodes have certificates for a day, from an issuer that the backup lacks.
+func TestARevocationThatEndsBeforeTheKeyDoesNotSucceed(t *testing.T) {
+	p := startPosition(t, 0)
+	backup, worker := p.copyFolder(), p.ids("worker0")
+	old := nt.Must(nt.Must(backup.Root()).Delegate(p.now, time.Hour))
+	key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: nt.Must(x509.MarshalPKCS8PrivateKey(old.Key))})
+	p.check(os.WriteFile(filepath.Join(backup.Dir, "issuer.pem"), append(config.CertPEM(old.Cert.Raw), key...), 0o600))
+
+	route(p, backup, worker[0], "127.0.0.1:1")
+	p.refused(backup.Revoke(t.Context(), worker, p.now), "end with this folder's issuer")
+	if p.admitted("worker0") {
+		t.Error("the key is not revoked for now")
+	}
+
+	// The remedy that the error names ends the key for good.
+	p.check(p.replaceIssuer(t.Context(), backup))
+	p.check(backup.RevokeIssuers(t.Context(), nil, p.now))
+	chain := nt.Must(netconf.Chain(p.nodes["worker0"].TLS))
+	if !p.replicas[0].Net.RevokedByRoot(1, chain[1]) {
+		t.Error("the root has not revoked the issuer of the stolen key")
+	}
 }
