@@ -306,6 +306,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 138 | [`ledger replace` ran beside a replica that was waiting](bug-138-replace-beside-a-waiting-replica.md) | fixed |
 | 139 | [A day of empty commits dropped the replies of an earlier ledger](bug-139-empty-commits-end-an-inheritance.md) | fixed |
 | 140 | [A restored issuer's revocation could end before the key that it revoked](bug-140-revocation-ends-before-the-key.md) | fixed |
+| 141 | [A replaced ledger made tickets lapse early](bug-141-new-ledger-makes-tickets-lapse.md) | fixed |
 | 142 | [A slow disk kept a half-cut leader in place, beside a healthy majority](bug-142-slow-disk-keeps-a-cut-leader.md) | fixed |
 | 143 | [After a rekey, a replica with an empty disk derived a wrong ticket key](bug-143-ticket-key-from-a-replaced-signing-key.md) | fixed |
 | 144 | [Adding many gateways at once got TLS clients refused as *full*](bug-144-many-new-gateways.md) | fixed |

@@ -49,6 +49,7 @@ A worker gets no intake logs if every gateway that reports has missed it twice, 
 
 **Tests.** `sim.TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways` fails without the fix, for the first reply and for the later ones. `replica.TestOnlyALastingCutCountsAsABrokenLink` guards against false verdicts.
 One gateway that reaches the table is enough for commits to count, and `sim.TestAClientFindsTheOneGatewayThatReachesItsReply` shows that clients find it.
+A tester of the core showed this bug on real processes, with a cut of 30 periods: 190 accepted onions and 86 results of real lines were only told *expired*. With the fix, the same run lost none.
 
 **Cost.** In each round, a gateway sends one ping to each worker and one small call to each replica. There is one new endpoint. While only the replicas have been upgraded, they get no reports, and keep up to 48 more rounds' tables.
 

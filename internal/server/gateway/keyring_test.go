@@ -204,3 +204,23 @@ func TestAKeyThatIsPlantedAfterItsReplacementLosesItsGrace(t *testing.T) {
 		}
 	})
 }
+
+// Promise: a stall makes no ticket lapse. This one ends with a new ledger, which knows nothing of its rounds.
+func TestAStallThatEndsWithANewLedgerMakesNoTicketLapse(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		f.aborts = true
+		list := record.Commits{From: 90, Below: 100, Rounds: []uint64{5, 6}}
+		f.override = func(endpoint string, round uint64) ([]byte, bool) {
+			return nt.Must(json.Marshal(list.Update(round))), endpoint == "commits" && list.Covers(round)
+		}
+		f.sleepUntil(6, -period/2)
+		s := f.start(0)
+		c := s.newClient(0)
+		s.kill()
+
+		f.sleepUntil(100, -period/2)
+		if got := c.ask(f.start(0), wire.Poll{}); len(got) == 0 || refusal(got) == wire.Renew {
+			f.Errorf("the ticket got %v", got)
+		}
+	})
+}

@@ -108,10 +108,12 @@ func (c *recentCommits) add(round uint64) {
 }
 
 // addFrom adds the latest commits before a round, which a gateway that has restarted did not see.
+// A round whose outcome was lost with an earlier ledger does not count, since the position may have been stalled.
 func (c *recentCommits) addFrom(list record.Commits, before uint64) {
-	for round := before - 1; round > c.oldest.Load(); round-- {
-		if list.Covers(round) && !list.Aborted(round) {
-			c.add(round)
+	for _, round := range slices.Backward(list.Before(before).Rounds) {
+		if round <= c.oldest.Load() {
+			break
 		}
+		c.add(round)
 	}
 }
