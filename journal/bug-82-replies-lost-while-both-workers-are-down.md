@@ -76,12 +76,14 @@ An edition leaves out those that ended over a day ago, but a reply can be older 
 
 **Cost.** Such a table may be copied once more. Its new holder is not ready while the only workers that could have it are down.
 
-## Workers whose reads hang
+## Workers whose reads hang or fail
 
 **Found by** a tester of the core, by reading, and then shown in the simulator. A worker listed a round as servable until a read of it had failed, and a read that hangs never fails. If the table's other worker was down or hung too, commits went on counting, and the reply expired.
+It also expired if its reads failed for a while, and the other worker had the same fault or an empty disk. Both then answered without the round, which counted as lost for good.
 
-**Fix.** A worker refuses `/servable` while any read of a table, or a check of a page, has been waiting for over half a period. The replicas then count it as silent.
+**Fix.** A worker refuses `/servable` while any read of a table, or a check of a page, has been waiting for over half a period, and for two periods after the disk has failed a check of a table. The replicas then count it as silent.
 
-**Test.** `sim.TestAReplyOutlastsHungReads`.
+**Tests.** `sim.TestAReplyOutlastsHungReads` and `sim.TestAReplyOutlastsFailingReads`.
 
 **Cost.** The one or two commits before the hang is noticed still count. One read that never returns makes the worker count as silent for all its tables, which pauses their rounds only if their other worker cannot serve them either.
+A client whose reply stays unreadable on both workers is told *expired* after a day, and not after 12 minutes.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,6 +122,36 @@ func TestAReplyOutlastsHungReads(t *testing.T) {
 				w.commitOnions(ctx, 28)
 				keepers[0].readsHang.Store(false)
 				keepers[1].readsHang.Store(false)
+				time.Sleep(4 * period)
+				wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+			})
+		})
+	}
+}
+
+// A file whose reads fail may be intact, so it is not lost for good although both workers answer without it.
+func TestAReplyOutlastsFailingReads(t *testing.T) {
+	failReads := func(n *node) {
+		n.unreadable = map[string]bool{}
+		for name := range n.files {
+			n.unreadable[name] = strings.HasPrefix(name, entry.RepliesFile)
+		}
+	}
+	for name, other := range map[string]func(*node){
+		"the other worker has lost its disk": func(n *node) { clear(n.files) },
+		"the other's reads fail too":         failReads,
+	} {
+		t.Run(name, func(t *testing.T) {
+			fail := func(w *world, keepers [2]*node) {
+				stopBoth(w, keepers)
+				failReads(keepers[0])
+				other(keepers[1])
+				w.start(keepers[0])
+				w.start(keepers[1])
+			}
+			afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+				w.commitOnions(ctx, 28)
+				w.change(func() { clear(keepers[0].unreadable) })
 				time.Sleep(4 * period)
 				wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 			})

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -82,9 +83,10 @@ func (s *store) dueAsSuccessor() (due []repair) {
 	return due
 }
 
-// reads holds the start of each read of stored replies that has not returned. It is safe for concurrent use.
+// reads notices reads of stored files that hang or fail. It is safe for concurrent use.
 type reads struct {
-	began sync.Map // its keys are of type *time.Time
+	began  sync.Map                  // the start of each that has not returned, as a key of type *time.Time
+	failed atomic.Pointer[time.Time] // when a check of a table last ended in an error of the disk
 }
 
 // begin returns the function to call when the read has returned.
@@ -103,11 +105,17 @@ func (r *reads) anyExceeds(limit time.Duration) bool {
 	return false
 }
 
+func (r *reads) failedWithin(d time.Duration) bool {
+	failed := r.failed.Load()
+	return failed != nil && time.Since(*failed) < d
+}
+
 // serveServable lists the rounds whose replies are still kept, and for which this worker has no repair
 // to make. The replicas keep a round's replies for longer if neither of a table's workers lists it.
-// While a read hangs, this worker counts as silent: it may have any table, and may be unable to serve it.
+// While reads hang or fail, this worker counts as silent, because it may have a table that it cannot serve.
+// A table that callers fail to read is checked again in each period.
 func (s *store) serveServable(context.Context, rpc.Request, api.None) ([]byte, error) {
-	if s.reads.anyExceeds(s.Net.Period / 2) {
+	if s.reads.anyExceeds(s.Net.Period/2) || s.reads.failedWithin(2*s.Net.Period) {
 		return nil, rpc.ErrUnavailable
 	}
 

@@ -205,7 +205,11 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 
 func (s *store) verifyTable(name string) error {
 	defer s.reads.begin()()
-	return durable.Verify(s.Disk, name)
+	err := durable.Verify(s.Disk, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.reads.failed.Store(new(time.Now()))
+	}
+	return err
 }
 
 // verifyPage reads a page, and compares it with its digest in the outcome record.
