@@ -311,6 +311,8 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 143 | [After a rekey, a replica with an empty disk derived a wrong ticket key](bug-143-ticket-key-from-a-replaced-signing-key.md) | fixed |
 | 144 | [Adding many gateways at once got TLS clients refused as *full*](bug-144-many-new-gateways.md) | fixed |
 | 145 | [A contact's record outgrew its padding, so a write depended on talking](bug-145-record-outgrows-its-padding.md) | fixed |
+| 146 | [A change of passphrase failed with a plain error, although the new one was in force](bug-146-failed-change-of-passphrase.md) | fixed |
+| 147 | [A messenger whose disk hung said that all was well](bug-147-hung-disk-says-connected.md) | fixed |
 
 ## Old names
 

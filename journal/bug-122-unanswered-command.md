@@ -11,3 +11,5 @@
 **Test.** `appcmd.TestAnUnansweredCommandDoesNotClaimThatNothingHappened`.
 
 **Cost.** None.
+
+**The tester of this fix found** that following the advice still sent the message twice, because `inbox` shows only what has been saved, and said nothing of the hung disk. It now warns of any change that has waited for 20 s ([bug 147](bug-147-hung-disk-says-connected.md)), and the advice names that warning.

@@ -11,3 +11,6 @@
 **Test.** `web.TestCommandsReachAChatOnceItsDiskHasRoomAgain`.
 
 **Cost.** None. While the disk stays full, those commands still fail with an error. The owner can free one block, or stop the desk and run them on its store, which has room set aside.
+
+**The tester of this fix found** another way to the same state. Two commands that cleared up after a crash at the same time, one of them delayed, deleted the address of a desk that was just starting.
+A running chat now checks its address every second, and writes it again if it is gone (`web.TestAChatReplacesAnAddressThatWasDeleted`).

@@ -82,6 +82,7 @@ func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
 		if err != nil {
 			return err
 		}
+		defer m.saving.begin()()
 		return c.update(change)
 	})
 }
@@ -152,6 +153,7 @@ func (m *Messenger) add(name, otherwise string, s saved, desk *convo.Card, start
 	}
 
 	var id ID
+	defer m.saving.begin()()
 	err = m.doExclusive(func() error {
 		t, err := start()
 		switch {

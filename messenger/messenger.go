@@ -140,6 +140,7 @@ type Messenger struct {
 
 	writers chan struct{} // a semaphore that limits concurrent calls of put
 	admin   sync.Mutex
+	saving  unfinished
 
 	mu       sync.Mutex
 	settings settings // changed under admin too

@@ -110,6 +110,7 @@ func (m *Messenger) put(name string, data []byte) error {
 // putNow writes a record. It tries a few times, so that a transient fault does not cost a
 // round.
 func (m *Messenger) putNow(name string, data []byte) (err error) {
+	defer m.saving.begin()()
 	for range 3 {
 		if err = m.store.Put(name, data); err == nil {
 			return nil

@@ -358,6 +358,9 @@ func (m *Messenger) Status() Status {
 	if m.desk != nil {
 		m.desk.describe(&s)
 	}
+	if m.saving.hangs() {
+		s.Warnings = append(s.Warnings, diskHangs)
+	}
 	m.describeLines(&s, lines)
 	m.describeExpiry(&s)
 	s.ClockWrong = m.clockWrong()

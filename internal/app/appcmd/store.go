@@ -229,7 +229,7 @@ func (s *store) call(method, path string, body []byte, out any) error {
 	}
 	resp, err := s.transport.RoundTrip(req)
 	if err != nil && method == http.MethodPost {
-		return fmt.Errorf("the running chat did not answer, and the command may still take effect; check with deaddrop inbox before you repeat it: %w", err)
+		return fmt.Errorf("the running chat did not answer, and the command may still take effect; repeat it only if deaddrop inbox shows neither its effect nor a warning about the disk: %w", err)
 	} else if err != nil {
 		return fmt.Errorf("the running chat did not answer: %w", err)
 	}

@@ -1,12 +1,14 @@
 package web
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -37,5 +39,22 @@ func TestCommandsReachAChatOnceItsDiskHasRoomAgain(t *testing.T) {
 	}
 	if url, err := Address(dir); url != s.URL() {
 		t.Errorf("its address is %q, %v", url, err)
+	}
+}
+
+// Two commands that clear up after a crash at the same time can delete the files of a chat that has just started.
+func TestAChatReplacesAnAddressThatWasDeleted(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	_, configuration := newNetwork(t, "")
+	dir := t.TempDir()
+	s := serve(t, Config{Dir: dir, Network: configuration, Passphrase: []byte(passphrase)})
+	must(t, errors.Join(os.Remove(filepath.Join(dir, addressFile)), os.Remove(filepath.Join(dir, addressLock))))
+
+	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if url, _ := Address(dir); url == s.URL() {
+			return
+		} else if time.Since(start) > 30*time.Second {
+			t.Fatal("the chat is still out of the commands' reach")
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/lockfile"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -120,9 +121,7 @@ func (s *Server) openStore(passphrase []byte) error {
 	open := &session{m: m, api: API(m), address: address}
 	open.ctx, open.stop = context.WithCancel(s.ctx)
 	open.admitOwner()
-	if address == nil {
-		go s.retryAddress(open)
-	}
+	go s.keepAddress(open, address)
 	go func() {
 		if err := m.Run(open.ctx, messenger.Transport{Dial: s.cfg.Dial, TLSOnly: s.cfg.TLSOnly}); open.ctx.Err() == nil {
 			s.stop(err)
@@ -132,18 +131,21 @@ func (s *Server) openStore(passphrase []byte) error {
 	return nil
 }
 
-// retryAddress writes the address file once the disk has room. Until then, a service's owner cannot
-// reach it at all.
-func (s *Server) retryAddress(open *session) {
-	for done := false; !done; {
-		time.Sleep(time.Second)
-		s.mu.Lock()
-		if done = open.ctx.Err() != nil || open.m.Moved(); !done {
-			open.address, _ = writeAddress(s.cfg.Dir, s.url)
+// keepAddress writes the address file again whenever it is missing: the disk was full, or commands that
+// cleared up after a crash have deleted it. Without it, a service's owner cannot reach the service at all.
+func (s *Server) keepAddress(open *session, address *lockfile.Lock) {
+	for sleep.For(open.ctx, time.Second) {
+		if (address != nil && address.InPlace()) || open.m.Moved() {
+			continue
 		}
-		if open.address != nil {
-			open.m.Warn("address", "")
-			done = true
+
+		s.mu.Lock()
+		if open.ctx.Err() == nil {
+			removeAddress(s.cfg.Dir, open.address)
+			if open.address, _ = writeAddress(s.cfg.Dir, s.url); open.address != nil {
+				open.m.Warn("address", "")
+			}
+			address = open.address
 		}
 		s.mu.Unlock()
 	}

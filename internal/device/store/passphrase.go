@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -21,6 +22,10 @@ func (v *Store) CheckSecret(secret Secret) error {
 // The master key stays the same, so an old copy of the key file still opens later copies of
 // the pages with the old secret.
 func (v *Store) ChangeSecret(old, next Secret) error {
+	return v.changeSecret(old, next, durable.WriteAt)
+}
+
+func (v *Store) changeSecret(old, next Secret, write func(path string, flags int, at int64, data []byte) error) error {
 	v.keying.Lock()
 	defer v.keying.Unlock()
 	master, err := v.readMaster(old)
@@ -32,8 +37,8 @@ func (v *Store) ChangeSecret(old, next Secret) error {
 	// Open uses the first intact copy, and then repairs the other from it.
 	page := keyPage(master, next)
 	for _, at := range []int64{0, pageSize} {
-		if err := durable.WriteAt(filepath.Join(v.dir, keyFile), 0, at, page); err != nil {
-			return err
+		if err := write(filepath.Join(v.dir, keyFile), 0, at, page); err != nil {
+			return fmt.Errorf("the change was interrupted, so either the old or the new passphrase may open the store; keep both, check the disk, and change it again: %w", err)
 		}
 	}
 	return nil
