@@ -21,3 +21,5 @@ No finite number of retries rules out a run of losses. If one gateway in three i
 
 **What failed.** Each of these kept the crowd of `TestACrowdRecoversFromCongestion` from recovering in time:
 a separate bucket of 12 tokens for Claims; a reserve of 8 that is not repaid; an overdraft with no time limit; and an overdraft for onions that were never accepted.
+
+**Checked.** Over 3,000 runs of the test's schedules on busy cores, at two commits and with 200 each of seeds 55, 56 and 60, had no late reply. One of them failed in another way, which this fix had caused: [bug 151](bug-151-claims-starve-polls.md).

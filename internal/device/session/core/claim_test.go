@@ -59,3 +59,46 @@ func TestOneGatewaysWordThatAReplyHasExpiredIsFinal(t *testing.T) {
 		t.Error("the client did not take the outcome")
 	}
 }
+
+// An outage begins just after an onion is accepted, and its claims leave the retry budget in debt for two periods.
+func TestEveryWantedRoundGetsAPollWhileClaimsAreInDebt(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
+	for seed := range uint64(50) {
+		now := n.Deadline(1).Add(-10 * time.Second)
+		m := core.New(core.Config{Net: n, Seed: seed}, now)
+		known := wire.Ticket{Key: ticket.ClientKey{1}}
+		polled := map[uint64]bool{}
+		for sent := 0; now.Before(n.Deadline(4)); {
+			open := n.RoundAt(now)
+			if open > 1 {
+				m.Want(now, open)
+			}
+			switch a := m.Next(now); {
+			case a.Kind == core.Wait && a.Until.After(n.Deadline(open)):
+				now = n.Deadline(open).Add(time.Millisecond)
+			case a.Kind == core.Wait:
+				now = a.Until
+			case a.Kind == core.Dial && sent == 0:
+				m.Connected(now)
+				m.Receive(now, &core.Source{Stream: true}, known)
+			case a.Kind == core.Send:
+				sent++
+				id := ticket.RequestID{byte(sent), byte(sent >> 8)}
+				size := len(m.AppendRequest(nil, a, id))
+				polled[open] = polled[open] || size == wire.PollDatagram
+				if sent > 2 {
+					continue
+				}
+				answer := []wire.Frame{known, wire.Accepted{Round: 1}}[sent-1] // to the probe, and to the upload
+				_, from, _ := m.Open(now, ticket.AppendResponse(nil, &known.Key, a.Gateway, id, wire.Append(nil, answer)))
+				m.Receive(now, &from, answer)
+				if sent == 1 {
+					m.Deliver(now, 1, &anOnion)
+				}
+			}
+		}
+		if !polled[2] || !polled[3] || !polled[4] {
+			t.Fatalf("seed %d: the client asked for the keys of these rounds: %v", seed, polled)
+		}
+	}
+}

@@ -55,6 +55,7 @@ type request struct {
 	awaiting     bool  // an answer to the last send is expected
 	onStream     bool  // it has been sent on the present connection
 	accepted     bool
+	newRound     bool // a poll has not been sent since it began to ask for this round
 	hedgePending bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
 }
 
@@ -144,6 +145,7 @@ func (m *Machine) Want(now time.Time, round uint64) {
 	}
 
 	r.round = round
+	r.newRound = true
 	if !r.awaiting {
 		r.due = max(m.now+pollDelay, m.deadline(round)-2*m.net.Period)
 	}
@@ -239,7 +241,7 @@ func (m *Machine) stepRequest(r *request) Action {
 	}
 
 	unanswered := r.awaiting || r.misses > immediateTries
-	if unanswered && !r.onStream && !m.mayRetry(r) {
+	if unanswered && !r.onStream && !r.newRound && !m.mayRetry(r) {
 		return Action{}
 	}
 	if r.awaiting && !m.timedOut(r) {
@@ -341,6 +343,7 @@ func (m *Machine) transmit(r *request) Action {
 		increment(&r.uploads)
 	}
 	r.refusal = nil
+	r.newRound = false
 	r.awaiting = true
 	r.due = m.now + m.timeout(r)
 	return a
