@@ -87,3 +87,23 @@ It also expired if its reads failed for a while, and the other worker had the sa
 
 **Cost.** The one or two commits before the hang is noticed still count. One read that never returns makes the worker count as silent for all its tables, which pauses their rounds only if their other worker cannot serve them either.
 A client whose reply stays unreadable on both workers is told *expired* after a day, and not after 12 minutes.
+
+## Pauses that ran out
+
+**Found by** a tester of the fix for workers that only the replicas reach, on real processes. The gateways missed one replica of three for 55 rounds. Both workers of a table were then down for 30 rounds, and 4 of 14 lines were told *expired*.
+
+**Cause.** There were two. A replica without reports paused every round, new ones too, so nothing lapsed. And once 48 rounds had a pause, no other got one, however long those 48 had been fetchable in between.
+The second needs no cut replica: several outages in a row have the same effect.
+
+**Fix.** Each replica asks the others for a summary of their reports (`/reach`), and uses it for pauses and for intake logs. If no replica has a report, as while only the replicas have been upgraded, the workers' own answers decide. This replaces the rule above that a lack of reports pauses every round.
+
+The limit of 48 now applies only to rounds that are kept besides the latest 24, because only those take more disk. When it is exceeded, the round for which the most commits have counted lapses.
+Up to two counted commits are treated as none, since it takes that long to notice an outage. Of equal rounds the newest lapses, so one that has waited ever since its commit never gives way to a later one.
+
+**Tests.** `sim.TestAReplicaThatNoGatewayReachesPausesTheRightRounds` and `record.TestAnOutageFindsRoomAfterEarlierOnes` fail without the fix. The former's second case fails if the replicas do not share their reports. `record.TestLaterPausesDoNotCrowdOutAnUnfetchedRound` guards the order.
+`record.TestPausesAreExactAndBounded` allowed a round to be denied a pause for lack of room. It now allows none to be denied, but one to lose it when 48 other rounds are overdue. Its limit on the rounds that are kept is the same.
+
+**Cost.** There is one new endpoint, and in each round one small call from each replica to each other. An outcome record can list 72 pauses in place of 48, and a node that has not been upgraded heeds only the oldest 48. The workers need no more disk.
+At the limit, an old round can lapse before 24 commits have counted for it, where before a new one did. If all the replicas restart at once while no gateway reaches a table, a commit or two may count for it.
+
+**Rejected.** Treating a lack of reports as no evidence, without sharing them, loses replies when the gateways miss both a replica and two workers. Always giving up the oldest round would let false pauses push out a real one.

@@ -135,6 +135,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
 		case x.endpoint == "reached": // a byte for each worker
 			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
+		case x.endpoint == "reach": // the same, summed up for another replica
+			ok = asked == 0 && (got == 0 || got == len(v.net.All(1, netconf.Worker)))
 		case x.endpoint == "copy":
 			ok = asked%onion.Size == 0 && got == 0
 		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count

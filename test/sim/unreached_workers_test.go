@@ -47,6 +47,51 @@ func TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways(t *testing.T) {
 	})
 }
 
+// missReplica cuts all gateways off from one of position 1's replicas, in both directions.
+func missReplica(w *world, replica int) {
+	between := func(a, b netconf.ID) bool {
+		return a.Role == netconf.Gateway && b.Role == netconf.Replica && b.Index == replica
+	}
+	w.cuts[&cut{func(from, to netconf.ID) bool { return between(from, to) || between(to, from) }}] = true
+}
+
+// A replica that hears from no gateway must not pause rounds whose replies anyone can fetch, or none
+// lapses and the pauses run out. It must still pause those that no gateway can fetch.
+func TestAReplicaThatNoGatewayReachesPausesTheRightRounds(t *testing.T) {
+	t.Run("all workers are reached", func(t *testing.T) {
+		fail := func(w *world, _ [2]*node) { missReplica(w, 0) }
+		afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+			w.commitOnions(ctx, netconf.Retention)
+			time.Sleep(period)
+			wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
+		})
+	})
+
+	t.Run("two workers are not", func(t *testing.T) {
+		fail := func(w *world, keepers [2]*node) {
+			missReplica(w, 0)
+			cutAllGatewaysOff(w, keepers)
+		}
+		afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+			w.commitOnions(ctx, 20)
+			var later []*sender
+			for range 8 {
+				later = append(later, w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true))
+			}
+			time.Sleep(2 * period)
+			if slices.ContainsFunc(later, func(s *sender) bool { return s.told() != wire.Replied }) {
+				t.Error("later rounds' replies are still stored where no gateway can fetch them")
+			}
+
+			w.change(func() { clear(w.cuts) })
+			time.Sleep(4 * period)
+			w.commitOnions(ctx, netconf.Retention-1)
+			time.Sleep(period)
+			wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		})
+	})
+}
+
 // Commits count if any gateway reaches a table. So a client must find that gateway in time.
 func TestAClientFindsTheOneGatewayThatReachesItsReply(t *testing.T) {
 	for name, working := range map[string]int{"the first": 0, "the last": 4} {

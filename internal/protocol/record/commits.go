@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -27,9 +28,15 @@ type Pause struct {
 	Skipped uint32 // how many commits with onions
 }
 
-// MaxPauses is the most rounds that have a Pause, and so bounds the extra reply tables on the workers'
-// disks. One outage can affect all the netconf.Retention rounds that are kept, and this allows for two.
-const MaxPauses = 2 * netconf.Retention
+// MaxOverdue is the most rounds that are kept only because of a Pause, and so bounds the extra reply tables on the
+// workers' disks. One outage can affect all the netconf.Retention rounds that are kept, and this allows for two.
+const MaxOverdue = 2 * netconf.Retention
+
+// MaxPauses is the most rounds that have a Pause. The latest rounds are kept anyway, so each may have one.
+const MaxPauses = MaxOverdue + netconf.Retention
+
+// noticeCommits is how many commits may count for a round before the replicas notice that its workers are down.
+const noticeCommits = 2
 
 // Covers reports whether the list has its final answer for a round. Rounds count from 1, so even
 // an empty list covers round 0.
@@ -73,31 +80,34 @@ func (c Commits) skipped(round uint64) uint32 {
 }
 
 // NextPauses returns the pauses for the outcome record of the next commit. That commit is skipped for
-// each round that is among the latest n and for which skips returns true. If there are too many,
-// the rounds that already have a pause come first, and then the oldest.
-func (c Commits) NextPauses(n int, skips func(round uint64) bool) (pauses []Pause) {
+// each round that is among the latest n and for which skips returns true.
+//
+// If too many rounds are overdue, those lose their pause for which the most commits have counted, because
+// their clients have had the most time to fetch the replies. Of equals, the newest does.
+func (c Commits) NextPauses(n int, skips func(round uint64) bool) []Pause {
+	var overdue, latest []Pause
 	// Workers keep a table for one more commit, so its pause must last that long.
-	kept := slices.DeleteFunc(slices.Clone(c.Since(c.FirstOfLatest(n+1))), func(round uint64) bool { return !c.AmongLatest(round, n+1) })
-	room := MaxPauses
-	for _, round := range kept {
-		if c.skipped(round) > 0 {
-			room--
+	for _, round := range c.Since(c.FirstOfLatest(n + 1)) {
+		p := Pause{round, c.skipped(round)}
+		if c.AmongLatest(round, n) && skips(round) {
+			p.Skipped++
+		}
+		switch {
+		case p.Skipped == 0 || !c.AmongLatest(round, n+1):
+		case c.UsedAfter(round)+1 >= n:
+			overdue = append(overdue, p)
+		default:
+			latest = append(latest, p)
 		}
 	}
 
-	for _, round := range kept {
-		p := Pause{round, c.skipped(round)}
-		if (p.Skipped > 0 || room > 0) && c.AmongLatest(round, n) && skips(round) {
-			if p.Skipped == 0 {
-				room--
-			}
-			p.Skipped++
-		}
-		if p.Skipped > 0 && len(pauses) < MaxPauses {
-			pauses = append(pauses, p)
-		}
+	if len(overdue) > MaxOverdue {
+		counted := func(p Pause) int64 { return max(int64(c.UsedAfter(p.Round)+1)-int64(p.Skipped), noticeCommits) }
+		slices.SortStableFunc(overdue, func(a, b Pause) int { return cmp.Compare(counted(a), counted(b)) })
+		overdue = overdue[:MaxOverdue]
+		slices.SortFunc(overdue, func(a, b Pause) int { return cmp.Compare(a.Round, b.Round) })
 	}
-	return pauses
+	return append(overdue, latest...)
 }
 
 // FirstOfLatest returns a round before which AmongLatest is false, and will stay so.

@@ -10,7 +10,7 @@ import (
 )
 
 // Whatever workers come and go, a follower keeps a round for Retention commits that were not skipped for
-// it, and never takes a round back. It keeps only so many, and a round is denied a pause only for lack of room.
+// it, and never takes a round back. It keeps only so many, and a round loses its pause only for lack of room.
 func TestPausesAreExactAndBounded(t *testing.T) {
 	const n = netconf.Retention
 	rapid.Check(t, func(t *rapid.T) {
@@ -29,7 +29,12 @@ func TestPausesAreExactAndBounded(t *testing.T) {
 				for round := range counted {
 					skipped := next.skipped(round) > ledger.skipped(round)
 					wanted := down(round) && counted[round] < n
-					if (skipped && !wanted) || (wanted && !skipped && len(next.Pauses) < MaxPauses) {
+					if counted[round] <= n && (wanted || ledger.skipped(round) > 0) && next.skipped(round) == 0 {
+						if len(next.Pauses) < MaxOverdue || next.Pauses[MaxOverdue-1].Round+uint64(n) > ledger.Next() {
+							t.Fatalf("round %d lost its pause, although there was room in %v", round, next.Pauses)
+						}
+						counted[round] = int(ledger.Next()-round) - 1 // all the later commits count now, as this one does below
+					} else if skipped != wanted {
 						t.Fatalf("round %d: skipped is %v, with the pauses %v", round, skipped, next.Pauses)
 					}
 					if !skipped {
@@ -64,8 +69,56 @@ func checkKept(t *rapid.T, list Commits, counted map[uint64]int) {
 				kept++
 			}
 		}
-		if kept > n+MaxPauses {
+		if kept > n+MaxOverdue {
 			t.Fatalf("%d rounds are kept", kept)
 		}
+	}
+}
+
+// commit adds some commits to a list. Each is skipped for the rounds for which waits returns true.
+func commit(list Commits, commits int, waits func(round uint64) bool) Commits {
+	for range commits {
+		list.Pauses = list.NextPauses(netconf.Retention, waits)
+		list.Rounds = append(list.Rounds, list.Next())
+		list.Below = list.Next() + 1
+	}
+	return list
+}
+
+// Earlier outages have used up the pauses, and the next one holds up their rounds too. A round whose
+// replies nobody has had time to fetch must be kept, in place of one whose replies could be fetched.
+func TestAnOutageFindsRoomAfterEarlierOnes(t *testing.T) {
+	const n = netconf.Retention
+	none := func(uint64) bool { return false }
+	outage := func(list Commits) Commits {
+		return commit(list, 4*n, func(round uint64) bool { return round < list.Next() })
+	}
+	usual := commit(Commits{}, 2*n, none)
+
+	for name, list := range map[string]Commits{
+		"one outage":         commit(outage(usual), n/2, none),
+		"every round waited": commit(commit(usual, 4*n, func(uint64) bool { return true }), 3, none),
+		"three in a row": func() Commits {
+			list := usual
+			for range 3 { // each begins as the last one ends, and also holds up the rounds from before the first
+				began := list.Next()
+				list = commit(list, 2*n, func(round uint64) bool { return round < usual.Next() || began-n <= round && round < began })
+			}
+			return list
+		}(),
+	} {
+		last := list.Next() - 1
+		if list = outage(list); !list.AmongLatest(last, n) {
+			t.Errorf("%s: the last round before the next outage has lapsed", name)
+		}
+	}
+}
+
+// A round that has waited ever since its commit never gives way to a later one.
+func TestLaterPausesDoNotCrowdOutAnUnfetchedRound(t *testing.T) {
+	const n = netconf.Retention
+	list := commit(Commits{}, 1+noticeCommits, func(uint64) bool { return false })
+	if list = commit(list, 5*n, func(uint64) bool { return true }); !list.AmongLatest(1, n) {
+		t.Error("round 1 has lapsed")
 	}
 }

@@ -90,6 +90,7 @@ var (
 	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	Reached   = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
+	Reach     = define[uint64]("/reach/{round}", 0, netconf.MaxNodes, replicas)
 	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Leader    = define[None]("/leader", 0, 0, operators)
@@ -111,7 +112,8 @@ var (
 	}
 )
 
-// The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed.
+// The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed. So has
+// the answer of Reach, which sums up those bodies, unless it is empty because there are none.
 const (
 	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault.
 	WorkerUnknown byte = iota

@@ -20,6 +20,8 @@ import (
 //   - A commit does not count for replies that no gateway can fetch (pauses.go).
 //   - A worker that no gateway reaches gets no intake log, and so no more replies to store.
 //   - The status report names the broken links.
+//
+// The gateways may miss one replica too, and any replica may write a record. So the replicas pass on what they hear.
 
 // maxBrokenLinks is the most that a status report names.
 const maxBrokenLinks = 100
@@ -33,6 +35,7 @@ type reachState struct {
 type roundReach struct {
 	reports map[netconf.ID][]byte // by gateway; each is a body of api.Reached
 	heard   servable              // the workers' answers to this replica, after those reports
+	shared  [][]byte              // the other replicas' answers of api.Reach, except empty ones
 }
 
 // says reports whether a gateway's report has the given verdict on a worker.
@@ -64,15 +67,93 @@ func (r *Replica) serveReached(_ context.Context, req rpc.Request, round uint64)
 	return nil, nil
 }
 
+// serveReach sums up the reports that this replica has had from the gateways themselves.
+func (r *Replica) serveReach(_ context.Context, _ rpc.Request, number uint64) ([]byte, error) {
+	s := &r.reach
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reporters := r.reporters(number)
+	if len(reporters) == 0 {
+		return nil, nil
+	}
+
+	workers := r.Net.All(1, netconf.Worker)
+	summary := make([]byte, workers[len(workers)-1].Index+1)
+	for worker := range summary {
+		if s.anyReached(number, reporters, worker) {
+			summary[worker] = api.WorkerAnswered
+		} else if s.allBroken(number, reporters, worker) {
+			summary[worker] = api.WorkerSilent
+		}
+	}
+	return summary, nil
+}
+
+// askReach asks the other replicas for their summaries, once this round's reports are due.
+func (r round) askReach(ctx context.Context) {
+	if r.clock.SleepUntil(ctx, r.Net.Opens(r.number)) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(r.Net.All(1, netconf.Replica)), func(id netconf.ID) bool { return id == r.Self })
+	bodies, errs := r.Client.BroadcastAll(ctx, api.Reach.Call(r.number, nil).Each(others))
+
+	var shared [][]byte
+	for i, summary := range bodies {
+		if errs[i] == nil && len(summary) > 0 {
+			shared = append(shared, summary)
+		}
+	}
+	r.reach.update(r.number, r.Net.RoundAt(r.clock.Now()), func(known *roundReach) { known.shared = shared })
+}
+
+// reporters lists the gateways that clients are sent to, and that have reported for a round. The lock must be held.
+func (r *Replica) reporters(round uint64) []netconf.ID {
+	known := r.reach.rounds[round]
+	return slices.DeleteFunc(r.Net.At(round).Serving(1, netconf.Gateway), func(gateway netconf.ID) bool {
+		return known == nil || known.reports[gateway] == nil
+	})
+}
+
+// sharedVerdicts returns what each of the other replicas' summaries says of a worker. The lock must be held.
+func (s *reachState) sharedVerdicts(round uint64, worker int) (verdicts []byte) {
+	if known := s.rounds[round]; known != nil {
+		for _, summary := range known.shared {
+			if worker < len(summary) {
+				verdicts = append(verdicts, summary[worker])
+			}
+		}
+	}
+	return verdicts
+}
+
 // reachedByGateway reports whether a gateway that clients are sent to has reached a worker, for this
-// round or the next. It is false if there are no reports, which can only make replies last longer.
+// round or the next. It is true if no replica has a report. Otherwise every round would get a pause,
+// new ones too, and they would crowd out those that wait for a worker.
 func (r round) reachedByGateway(worker int) bool {
 	s := &r.reach
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(r.Net.At(r.number).Serving(1, netconf.Gateway), func(gateway netconf.ID) bool {
-		return s.rounds[r.number].says(gateway, worker, api.WorkerAnswered) || s.rounds[r.number+1].says(gateway, worker, api.WorkerAnswered)
-	})
+	reported := false
+	for _, round := range []uint64{r.number, r.number + 1} {
+		reporters, shared := r.reporters(round), s.sharedVerdicts(round, worker)
+		if s.anyReached(round, reporters, worker) || slices.Contains(shared, api.WorkerAnswered) {
+			return true
+		}
+		reported = reported || len(reporters) > 0 || len(shared) > 0
+	}
+	return !reported
+}
+
+// anyReached reports whether one of the gateways has reached a worker. The lock must be held.
+func (s *reachState) anyReached(round uint64, gateways []netconf.ID, worker int) bool {
+	return slices.ContainsFunc(gateways, func(gateway netconf.ID) bool { return s.rounds[round].says(gateway, worker, api.WorkerAnswered) })
+}
+
+// allBroken reports whether isBroken is true of all the gateways. The lock must be held.
+func (s *reachState) allBroken(round uint64, gateways []netconf.ID, worker int) bool {
+	return !slices.ContainsFunc(gateways, func(gateway netconf.ID) bool { return !s.isBroken(round, gateway, worker) })
 }
 
 // isBroken reports whether a gateway's pings of a worker failed for this round and the one before, although the
@@ -88,13 +169,15 @@ func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeRepl
 	s := &r.reach
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	reporters := slices.DeleteFunc(r.Net.At(r.number).Serving(1, netconf.Gateway), func(gateway netconf.ID) bool {
-		return s.rounds[r.number] == nil || s.rounds[r.number].reports[gateway] == nil
-	})
+	reporters := r.reporters(r.number)
 
 	var reached, unreached []record.IntakeReplica
 	for _, w := range live {
-		if slices.ContainsFunc(reporters, func(gateway netconf.ID) bool { return !s.isBroken(r.number, gateway, w.Worker) }) {
+		broken := s.allBroken(r.number, reporters, w.Worker)
+		if len(reporters) == 0 { // this round's summaries come too late
+			broken = !slices.ContainsFunc(s.sharedVerdicts(r.number-1, w.Worker), func(verdict byte) bool { return verdict != api.WorkerSilent })
+		}
+		if !broken {
 			reached = append(reached, w)
 		} else {
 			unreached = append(unreached, w)

@@ -111,6 +111,7 @@ func New(cfg Config) *Replica {
 		r.serve(api.Summary, r.serveSummary)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
+		r.serve(api.Reach, r.serveReach)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.ticketKeys = newTicketKeyStore(r)
 		r.Recorder.AddSource(r.intake.report)

@@ -85,6 +85,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	var workers atomic.Pointer[servable]
 	workers.Store(new(servable)) // the commit does not wait, so until then every worker counts as silent
 	wg.Go(func() { workers.Store(new(r.askServable(ctx))) })
+	wg.Go(func() { r.askReach(ctx) })
 	earlier := sync.OnceValue(func() earlierCommits { return r.recallEarlier(ctx) })
 	wg.Go(func() { earlier() }) // only a replica that has just started can get to the commit before this ends
 
