@@ -107,3 +107,18 @@ Up to two counted commits are treated as none, since it takes that long to notic
 At the limit, an old round can lapse before 24 commits have counted for it, where before a new one did. If all the replicas restart at once while no gateway reaches a table, a commit or two may count for it.
 
 **Rejected.** Treating a lack of reports as no evidence, without sharing them, loses replies when the gateways miss both a replica and two workers. Always giving up the oldest round would let false pauses push out a real one.
+
+## A gateway that no client reaches
+
+**Found by** the same tester, on real processes. Nothing could connect to one of two gateways, and the other was cut off from two workers for 32 rounds. Lines were told *expired* for 9 rounds.
+
+**Cause.** The first gateway's own calls worked, so it reported that it reached those workers. That made commits count, and kept intake logs on them.
+
+**Fix.** A gateway marks its report if it has admitted no upload in the open round or the one before. A marked report shows that a worker is reached only if every gateway's says the same.
+
+**Test.** `sim.TestAGatewayThatNoClientReachesMakesNoReplyExpire` fails without the fix.
+
+**Cost.** The report has one new value, which an older replica takes for *unknown*. It shows the replicas whether a gateway has had any upload, which anyone who watches its links can see.
+In a network with very few clients, one gateway's broken links can pause rounds and move intake logs although clients could have used an idle gateway.
+
+**What this cannot tell.** A gateway that some clients reach counts for all, so a client that reaches no working gateway for 24 commits is like one that stays away. A stolen gateway's report is believed until it is revoked or drained.

@@ -47,6 +47,31 @@ func TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways(t *testing.T) {
 	})
 }
 
+// One gateway reaches both workers of a table, but no client reaches that gateway. Its word must neither make
+// commits count, nor bring those workers more replies to store.
+func TestAGatewayThatNoClientReachesMakesNoReplyExpire(t *testing.T) {
+	deaf := netconf.ID{Position: 1, Role: netconf.Gateway, Index: 4}
+	fail := func(w *world, keepers [2]*node) {
+		w.cuts[firewall(keepers, func(gateway int) bool { return gateway != deaf.Index })] = true
+		w.cuts[&cut{func(from, to netconf.ID) bool { return from == netconf.ID{} && to == deaf }}] = true
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.commitOnions(ctx, 20)
+		var later []*sender
+		for range 8 {
+			later = append(later, w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true))
+		}
+		time.Sleep(2 * period)
+		if slices.ContainsFunc(later, func(s *sender) bool { return s.told() != wire.Replied }) {
+			t.Error("later rounds' replies are still stored where no client can get them")
+		}
+
+		w.change(func() { clear(w.cuts) })
+		time.Sleep(4 * period)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+	})
+}
+
 // missReplica cuts all gateways off from one of position 1's replicas, in both directions.
 func missReplica(w *world, replica int) {
 	between := func(a, b netconf.ID) bool {
@@ -92,7 +117,7 @@ func TestAReplicaThatNoGatewayReachesPausesTheRightRounds(t *testing.T) {
 	})
 }
 
-// Commits count if any gateway reaches a table. So a client must find that gateway in time.
+// Commits count if any gateway that has clients reaches a table. So a client must find that gateway in time.
 func TestAClientFindsTheOneGatewayThatReachesItsReply(t *testing.T) {
 	for name, working := range map[string]int{"the first": 0, "the last": 4} {
 		t.Run(name, func(t *testing.T) {

@@ -97,6 +97,7 @@ type Gateway struct {
 	claims         *claimQueue
 	batches        sync.Pool     // of *batch
 	unconfirmed    atomic.Int64  // uploads that wait for an intake log
+	admitted       atomic.Uint64 // the round of the latest upload that was admitted on arrival
 	flooded        atomic.Uint64 // the latest round that had entrants
 	unsentRefusals atomic.Int64  // losers of a draw that wait to be told
 	refusedFull    atomic.Uint64
@@ -233,7 +234,8 @@ func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 }
 
 func (g *Gateway) reportReached(ctx context.Context, round uint64) {
-	g.Relay.ReportReached(ctx, round, g.overload.isBusy)
+	idle := g.admitted.Load()+2 < round // none in the open round, nor in the one before
+	g.Relay.ReportReached(ctx, round, idle, g.overload.isBusy)
 }
 
 // announcement returns a round's Announce frame, or nil.

@@ -22,6 +22,9 @@ import (
 //   - The status report names the broken links.
 //
 // The gateways may miss one replica too, and any replica may write a record. So the replicas pass on what they hear.
+//
+// It is no use that a gateway reaches a worker if no client reaches that gateway. So the word of one that has had
+// no upload lately counts only if all the gateways say the same.
 
 // maxBrokenLinks is the most that a status report names.
 const maxBrokenLinks = 100
@@ -80,11 +83,7 @@ func (r *Replica) serveReach(_ context.Context, _ rpc.Request, number uint64) ([
 	workers := r.Net.All(1, netconf.Worker)
 	summary := make([]byte, workers[len(workers)-1].Index+1)
 	for worker := range summary {
-		if s.anyReached(number, reporters, worker) {
-			summary[worker] = api.WorkerAnswered
-		} else if s.allBroken(number, reporters, worker) {
-			summary[worker] = api.WorkerSilent
-		}
+		summary[worker] = s.verdict(number, reporters, worker)
 	}
 	return summary, nil
 }
@@ -137,23 +136,46 @@ func (r round) reachedByGateway(worker int) bool {
 	defer s.mu.Unlock()
 	reported := false
 	for _, round := range []uint64{r.number, r.number + 1} {
-		reporters, shared := r.reporters(round), s.sharedVerdicts(round, worker)
-		if s.anyReached(round, reporters, worker) || slices.Contains(shared, api.WorkerAnswered) {
+		verdicts := s.sharedVerdicts(round, worker)
+		if reporters := r.reporters(round); len(reporters) > 0 {
+			verdicts = append(verdicts, s.verdict(round, reporters, worker))
+		}
+		if slices.Contains(verdicts, api.WorkerAnswered) || allAre(verdicts, api.WorkerAnsweredIdle) {
 			return true
 		}
-		reported = reported || len(reporters) > 0 || len(shared) > 0
+		reported = reported || len(verdicts) > 0
 	}
 	return !reported
 }
 
-// anyReached reports whether one of the gateways has reached a worker. The lock must be held.
-func (s *reachState) anyReached(round uint64, gateways []netconf.ID, worker int) bool {
-	return slices.ContainsFunc(gateways, func(gateway netconf.ID) bool { return s.rounds[round].says(gateway, worker, api.WorkerAnswered) })
+// verdict sums up some gateways' reports on a worker. It is api.WorkerSilent only if all their links
+// to it are broken, except those of idle gateways. The lock must be held.
+func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) byte {
+	idle, broken := 0, 0
+	for _, gateway := range gateways {
+		switch {
+		case s.rounds[round].says(gateway, worker, api.WorkerAnswered):
+			return api.WorkerAnswered
+		case s.rounds[round].says(gateway, worker, api.WorkerAnsweredIdle):
+			idle++
+		case s.isBroken(round, gateway, worker):
+			broken++
+		}
+	}
+
+	switch len(gateways) {
+	case idle:
+		return api.WorkerAnsweredIdle
+	case idle + broken:
+		return api.WorkerSilent
+	default:
+		return api.WorkerUnknown
+	}
 }
 
-// allBroken reports whether isBroken is true of all the gateways. The lock must be held.
-func (s *reachState) allBroken(round uint64, gateways []netconf.ID, worker int) bool {
-	return !slices.ContainsFunc(gateways, func(gateway netconf.ID) bool { return !s.isBroken(round, gateway, worker) })
+// allAre reports whether there are verdicts, and none but the given one.
+func allAre(verdicts []byte, want byte) bool {
+	return len(verdicts) > 0 && !slices.ContainsFunc(verdicts, func(verdict byte) bool { return verdict != want })
 }
 
 // isBroken reports whether a gateway's pings of a worker failed for this round and the one before, although the
@@ -163,8 +185,8 @@ func (s *reachState) isBroken(round uint64, gateway netconf.ID, worker int) bool
 	return before.says(gateway, worker, api.WorkerSilent) && before.answered(worker) && s.rounds[round].says(gateway, worker, api.WorkerSilent)
 }
 
-// withoutUnreached leaves out the workers whose links to all the gateways that have reported are broken. An
-// intake log needs two workers, and it is enough if gateways reach one of them.
+// withoutUnreached leaves out the workers whose links to all the gateways that have reported are broken, except
+// idle ones. An intake log needs two workers, and it is enough if gateways reach one of them.
 func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeReplica {
 	s := &r.reach
 	s.mu.Lock()
@@ -173,9 +195,9 @@ func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeRepl
 
 	var reached, unreached []record.IntakeReplica
 	for _, w := range live {
-		broken := s.allBroken(r.number, reporters, w.Worker)
+		broken := s.verdict(r.number, reporters, w.Worker) == api.WorkerSilent
 		if len(reporters) == 0 { // this round's summaries come too late
-			broken = !slices.ContainsFunc(s.sharedVerdicts(r.number-1, w.Worker), func(verdict byte) bool { return verdict != api.WorkerSilent })
+			broken = allAre(s.sharedVerdicts(r.number-1, w.Worker), api.WorkerSilent)
 		}
 		if !broken {
 			reached = append(reached, w)

@@ -92,7 +92,8 @@ func isAnswer(err error) bool {
 
 // ReportReached pings every worker, and tells the replicas which ones answered (replica/reach.go). Call it
 // once in each round, at netconf.Schedule.CheckLinks. A silence proves nothing while busy reports true.
-func (r *Relay) ReportReached(ctx context.Context, round uint64, busy func() bool) {
+// An idle gateway is one that has had no upload lately.
+func (r *Relay) ReportReached(ctx context.Context, round uint64, idle bool, busy func() bool) {
 	if r.client.Starved() {
 		return // it takes no onions, so no reply lapses on its account
 	}
@@ -106,9 +107,12 @@ func (r *Relay) ReportReached(ctx context.Context, round uint64, busy func() boo
 
 	report := make([]byte, workers[len(workers)-1].Index+1)
 	for i, id := range workers {
-		if isAnswer(errs[i]) {
+		switch {
+		case isAnswer(errs[i]) && idle:
+			report[id.Index] = api.WorkerAnsweredIdle
+		case isAnswer(errs[i]):
 			report[id.Index] = api.WorkerAnswered
-		} else if !late && !busy() {
+		case !late && !busy():
 			report[id.Index] = api.WorkerSilent
 		}
 	}

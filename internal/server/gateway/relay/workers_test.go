@@ -27,7 +27,7 @@ func TestAStarvedGatewayPingsNoWorker(t *testing.T) {
 		r.SetStarved(starved.Load)
 
 		go r.WatchWorkers(t.Context(), 0, starved.Load)
-		r.ReportReached(t.Context(), 1, starved.Load)
+		r.ReportReached(t.Context(), 1, false, starved.Load)
 		time.Sleep(n.Period)
 		if got := calls.Load(); got > 0 {
 			t.Errorf("it made %d calls", got)
