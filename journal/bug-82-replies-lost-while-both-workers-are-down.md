@@ -122,3 +122,15 @@ At the limit, an old round can lapse before 24 commits have counted for it, wher
 In a network with very few clients, one gateway's broken links can pause rounds and move intake logs although clients could have used an idle gateway.
 
 **What this cannot tell.** A gateway that some clients reach counts for all, so a client that reaches no working gateway for 24 commits is like one that stays away. A stolen gateway's report is believed until it is revoked or drained.
+
+## One good gateway among many
+
+**Found by** the same tester, on real processes with periods of 2 and 5 s. When 29 of 30 gateways were cut off from two workers, up to 3 replies expired. With 15 gateways none did.
+
+**Cause.** One gateway that reached a table made commits count. Going by the timings, the slowest lines tried about one gateway in each period, and did not get to that one in time.
+
+**Fix.** A worker also counts as unreached if more than 8 gateways have a broken link to it, and they outnumber those that reach it. Gateways that reach no worker are not counted, or a cut of those alone would pause every round.
+
+**Test.** `replica.TestAWorkerThatMostOfManyGatewaysMissIsNotReached` fails without the fix.
+
+**Cost.** Such a worker gets no intake logs, although some gateways could use it.

@@ -29,6 +29,10 @@ import (
 // maxBrokenLinks is the most that a status report names.
 const maxBrokenLinks = 100
 
+// longestSearch is how many gateways a client can be expected to try in vain for a reply. The slowest try about
+// one in each period, so this leaves most of netconf.Retention to spare.
+const longestSearch = netconf.Retention / 3
+
 // reachState is safe for concurrent use.
 type reachState struct {
 	mu     sync.Mutex
@@ -44,6 +48,10 @@ type roundReach struct {
 // says reports whether a gateway's report has the given verdict on a worker.
 func (r *roundReach) says(gateway netconf.ID, worker int, verdict byte) bool {
 	return r != nil && worker < len(r.reports[gateway]) && r.reports[gateway][worker] == verdict
+}
+
+func (r *roundReach) reachesAny(gateway netconf.ID) bool {
+	return slices.Contains(r.reports[gateway], api.WorkerAnswered) || slices.Contains(r.reports[gateway], api.WorkerAnsweredIdle)
 }
 
 func (r *roundReach) answered(worker int) bool {
@@ -148,25 +156,33 @@ func (r round) reachedByGateway(worker int) bool {
 	return !reported
 }
 
-// verdict sums up some gateways' reports on a worker. It is api.WorkerSilent only if all their links
-// to it are broken, except those of idle gateways. The lock must be held.
+// verdict sums up some gateways' reports on a worker. It is api.WorkerSilent if all their links to it are
+// broken, except those of idle gateways, or so many that clients may not find a good one. The lock must be held.
 func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) byte {
-	idle, broken := 0, 0
+	known := s.rounds[round]
+	var answered, idle, broken, misleading int
 	for _, gateway := range gateways {
 		switch {
-		case s.rounds[round].says(gateway, worker, api.WorkerAnswered):
-			return api.WorkerAnswered
-		case s.rounds[round].says(gateway, worker, api.WorkerAnsweredIdle):
+		case known.says(gateway, worker, api.WorkerAnswered):
+			answered++
+		case known.says(gateway, worker, api.WorkerAnsweredIdle):
 			idle++
 		case s.isBroken(round, gateway, worker):
 			broken++
+			if known.reachesAny(gateway) { // one that reaches no worker sends its clients away
+				misleading++
+			}
 		}
 	}
 
-	switch len(gateways) {
-	case idle:
+	switch {
+	case misleading > max(longestSearch, answered+idle):
+		return api.WorkerSilent
+	case answered > 0:
+		return api.WorkerAnswered
+	case idle == len(gateways):
 		return api.WorkerAnsweredIdle
-	case idle + broken:
+	case idle+broken == len(gateways):
 		return api.WorkerSilent
 	default:
 		return api.WorkerUnknown
@@ -185,8 +201,8 @@ func (s *reachState) isBroken(round uint64, gateway netconf.ID, worker int) bool
 	return before.says(gateway, worker, api.WorkerSilent) && before.answered(worker) && s.rounds[round].says(gateway, worker, api.WorkerSilent)
 }
 
-// withoutUnreached leaves out the workers whose links to all the gateways that have reported are broken, except
-// idle ones. An intake log needs two workers, and it is enough if gateways reach one of them.
+// withoutUnreached leaves out the workers whose verdict is that their links to the gateways are
+// broken. An intake log needs two workers, and it is enough if gateways reach one of them.
 func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeReplica {
 	s := &r.reach
 	s.mu.Lock()

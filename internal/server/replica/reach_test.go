@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -56,6 +57,48 @@ func TestOnlyALastingCutCountsAsABrokenLink(t *testing.T) {
 		r.reportBrokenLinks(&report)
 		if !slices.Equal(assigned, c.assigned) || len(report.BrokenLinks) != c.brokenReports {
 			t.Errorf("%s: the logs go to %v, and the broken links are %v", name, assigned, report.BrokenLinks)
+		}
+	}
+}
+
+// A client tries the gateways one after another, so a few good ones among many are not enough.
+func TestAWorkerThatMostOfManyGatewaysMissIsNotReached(t *testing.T) {
+	const up, silent = api.WorkerAnswered, api.WorkerSilent
+	live := []record.IntakeReplica{{Worker: 0}, {Worker: 1}, {Worker: 2}}
+
+	for _, c := range []struct {
+		gateways, cut int
+		report        []byte // of those that are cut
+		reached       bool
+	}{
+		{30, 29, []byte{silent, up, up}, false},
+		{30, 16, []byte{silent, up, up}, false},
+		{30, 15, []byte{silent, up, up}, true},
+		{9, 8, []byte{silent, up, up}, true},
+		{30, 29, []byte{silent, silent, silent}, true},
+	} {
+		n, _ := nt.Found(func(d *netconf.Configuration) {
+			d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}
+			d.Positions[0].Gateways = nil
+			for k := range c.gateways {
+				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: fmt.Sprintf("g%d:1", k)})
+			}
+		})
+		r := round{&Replica{Config: Config{Net: n}}, 2}
+		for _, number := range []uint64{1, 2} {
+			r.reach.update(number, 1, func(known *roundReach) {
+				known.heard = servable{0: nil, 1: nil, 2: nil}
+				for k, gateway := range n.All(1, netconf.Gateway) {
+					known.reports[gateway] = []byte{up, up, up}
+					if k < c.cut {
+						known.reports[gateway] = c.report
+					}
+				}
+			})
+		}
+
+		if reached, logs := r.reachedByGateway(0), r.withoutUnreached(live); reached != c.reached || slices.Contains(logs, live[0]) != c.reached {
+			t.Errorf("%d of %d gateways report %v: reached is %v, and the logs go to %v", c.cut, c.gateways, c.report, reached, logs)
 		}
 	}
 }
