@@ -61,6 +61,7 @@ type cluster struct {
 	issuer     *netconf.Issuer
 	cfg        [netconf.MaxReplicas]Config
 	slow       [netconf.MaxReplicas]atomic.Bool // the disk probe reports a slow disk
+	fast       [netconf.MaxReplicas]atomic.Bool // it reports a fast one, whatever the machine's disk does
 	suspicious [netconf.MaxReplicas]atomic.Bool // the failure detector suspects everyone
 
 	mu    sync.Mutex
@@ -162,6 +163,9 @@ func (c *cluster) start(which ...int) {
 		l.measureDisk = func() (time.Duration, error) {
 			if c.slow[i].Load() {
 				return time.Minute, nil
+			}
+			if c.fast[i].Load() {
+				return 0, nil
 			}
 			return measureDisk()
 		}

@@ -103,7 +103,16 @@ func TestBugAnIdleReplicaWhoseDatabaseIsZeroedDoesNotCrash(t *testing.T) {
 	if knownbug.Fails(t, "a replica crashed") {
 		return
 	}
+	// On a slow disk, a replica may still be applying repeats of its last write. That meets the damage first,
+	// and stops it properly. So every attempt must end without a crash, and the later ones wait longer.
+	for _, rest := range []time.Duration{500 * time.Millisecond, 4 * time.Second, 16 * time.Second} {
+		zeroIdleDatabases(t, rest)
+	}
+}
+
+func zeroIdleDatabases(t *testing.T, rest time.Duration) {
 	c := newProcesses(t, 3)
+	defer c.kill(c.all...)
 	c.start(c.all...)
 	c.must(0, "put", 1, "a plan")
 	c.holds(1, "a plan")
@@ -112,8 +121,13 @@ func TestBugAnIdleReplicaWhoseDatabaseIsZeroedDoesNotCrash(t *testing.T) {
 			return bytes.Contains(nt.Must(os.ReadFile(databaseOf(c.cluster, i))), []byte("storageVersion"+version.Cluster(version.Version)))
 		})
 	}
-	c.must(0, "put", 2, "a plan") // after a write, etcd has no page in its own memory
-	time.Sleep(500 * time.Millisecond)
+	c.must(0, "put", 2, "the last plan") // after a write, etcd has no page in its own memory
+	for _, i := range c.all {
+		c.eventually("the write has reached the database", func() bool {
+			return bytes.Contains(nt.Must(os.ReadFile(databaseOf(c.cluster, i))), []byte("the last plan"))
+		})
+	}
+	time.Sleep(rest)
 
 	for _, i := range c.all {
 		file := nt.Must(os.OpenFile(databaseOf(c.cluster, i), os.O_WRONLY, 0))

@@ -31,7 +31,13 @@ func holdLog(m *member) (release func()) {
 func TestALeaderOutlastsASlowSyncOfTheFollowerThatItNeeds(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	c := bootCluster(t)
+	c := newCluster(t)
+	for _, i := range c.all {
+		c.fast[i].Store(true) // a leader whose own disk is slow would rightly resign
+	}
+	c.init(0, c.all...)
+	c.start(c.all...)
+	c.joined(c.all...)
 	c.put(0, 1, "first", "first")
 	c.holds(1, "first")
 	leader := c.leader()

@@ -70,6 +70,12 @@ func (c securitySlowConn) Close() error {
 	return c.Conn.Close()
 }
 
+// An instantDisk drops its writes. A replica makes no key while it stores the previous one, so a slow
+// sync would put the new key off until after the moments that a test watches.
+type instantDisk struct{ durable.Folder }
+
+func (instantDisk) Write(string, []byte) error { return nil }
+
 // A stolen gateway polls without a break, on a connection that it opened before its revocation.
 // It must never get the key that is made to shut it out.
 func TestARevokedGatewayNeverGetsTheKeyThatFollowsItsRevocation(t *testing.T) {
@@ -91,7 +97,7 @@ func TestARevokedGatewayNeverGetsTheKeyThatFollowsItsRevocation(t *testing.T) {
 	peers := rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte { return rpctest.Poll() })
 	r := New(Config{
 		Net: node.Net, Self: node.ID, Signing: founders.Signing(1), Client: rpc.NewClient(peers),
-		Disk: durable.Dir(t.TempDir()), Random: rand.Reader, Wall: time.Now, Log: log, Ledger: firstRound{},
+		Disk: instantDisk{durable.Dir(t.TempDir())}, Random: rand.Reader, Wall: time.Now, Log: log, Ledger: firstRound{},
 	})
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
