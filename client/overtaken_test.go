@@ -9,6 +9,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // withhold has round 2's outcomes come only at a later round's deadline, while the other rounds commit as usual.
@@ -99,5 +100,24 @@ func TestAWithheldOutcomeExpiresAfterADay(t *testing.T) {
 		}
 		u.results = u.results[:maxOvertaken+2] // the rest were missed
 		u.want(2, append([]Outcome{Expired}, slices.Repeat([]Outcome{Idle}, maxOvertaken+1)...)...)
+	})
+}
+
+// Position 1 loses its ledger with rounds 2 to 5 undecided, and a replica is dead. Their outcomes come only
+// after netconf.Retention more commits with onions, so the lines must keep uploading for that long.
+func TestALineUploadsUntilTheRoundsOfALostLedgerLapse(t *testing.T) {
+	const last = 5 + netconf.Retention
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) {
+			if 2 <= round && round <= 5 {
+				return w.Net.Deadline(last + 3).Sub(w.Net.Deadline(round)), false
+			}
+			return gw.Latency, false
+		}
+		u := newUser(t, w, nil)
+		u.must(u.run(last+6, 5))
+		u.results = u.results[:last]
+		u.want(2, append(slices.Repeat([]Outcome{Idle}, last-1), Missed)...)
 	})
 }

@@ -120,12 +120,31 @@ func offset(phase uint16, period time.Duration) time.Duration {
 // enough for a reply to be claimed for as long as it is normally kept.
 const maxOvertaken = netconf.Retention + 1
 
+// plannedAhead is how many later rounds a network may have announced before a round's cutoff.
+const plannedAhead = 3
+
 // commitsAfter counts the unreported rounds after the given one, except void ones.
+//
+// If position 1 loses its ledger, a round and all those that were planned ahead may be left without an
+// outcome until netconf.Retention more have committed. To reach those, a line needs one onion more than
+// usual. So one of them does not count, once a later round shows that the network runs again.
 func (s *state) commitsAfter(round uint64) (n int) {
+	undecided := 0
+	resumed := false
 	for _, e := range s.entries {
-		if e.Round > round && !e.isVoid() {
-			n++
+		if e.Round <= round || e.isVoid() {
+			continue
 		}
+		n++
+		if e.Outcome != pending {
+			resumed = true
+		} else if e.Round <= round+plannedAhead {
+			undecided++
+		}
+	}
+
+	if resumed && undecided == plannedAhead {
+		n--
 	}
 	return n
 }

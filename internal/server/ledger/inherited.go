@@ -426,9 +426,15 @@ func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte,
 
 // awaitedPeers lists the replicas that may have the only record of a round whose replies are still kept.
 // The lock must be held.
+//
+// It waits for no commit beyond the promised ones. Lines that are owed an outcome soon stop uploading,
+// and that commit might never come. See commitsAfter in package client.
 func (l *Ledger) awaitedPeers() (peers []int) {
+	if l.epoch == 0 || l.allCommits().UsedAfter(0) >= netconf.Retention {
+		return nil
+	}
 	for peer := range l.cfg.replicas() {
-		if peer != l.cfg.Self && !l.copiedFrom[peer] && l.sparesEarlier() {
+		if peer != l.cfg.Self && !l.copiedFrom[peer] {
 			peers = append(peers, peer)
 		}
 	}

@@ -340,3 +340,35 @@ func TestTheLedgerOfAWaitingReplicaIsNotReplaced(t *testing.T) {
 	c.stop(0)
 	check(t, Replace(c.cfg[0].Dir, 50, 40, 100))
 }
+
+// Promise: one dead replica neither costs a reply that can still be claimed, nor holds lines up for longer.
+func TestADeadReplicaIsAwaitedForExactlyAsLongAsRepliesCanBeClaimed(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := newCluster(t)
+	c.init(50, c.all...)
+	call := c.cfg[0].Call
+	c.cfg[0].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+		var r request
+		if json.Unmarshal(req, &r) == nil && peer == 2 && r.Op == opInherited {
+			return nil, errors.New("lost")
+		}
+		return call(ctx, peer, req)
+	}
+	c.start(c.all...)
+
+	const last = 50 + netconf.Retention - 1
+	for round := uint64(50); round < last; round++ {
+		c.commit(0, round)
+	}
+	if _, err := c.node(0).Wait(c.within(300*time.Millisecond), 3, outcomeKind); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("while the round's replies can be claimed: %v", err)
+	}
+
+	c.commit(0, last)
+	if _, err := c.node(0).Wait(c.within(patience), 3, outcomeKind); !errors.Is(err, ErrGone) {
+		t.Fatalf("once they have lapsed: %v", err)
+	}
+	_, err := c.node(0).Commits(c.within(patience), 1)
+	check(t, err)
+}

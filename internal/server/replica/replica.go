@@ -162,7 +162,8 @@ func (r *Replica) expireRounds(ctx context.Context) {
 			if r.Ledger.Close(ctx, round+1, r.Net.CommitsKept()) != nil {
 				return
 			}
-			if ended, err := wait(ctx, r, record.Outcome, round); err == nil && !ended.Committed {
+			// Not Wait, which asks the other replicas about a round from before the ledger was replaced.
+			if own, err := r.Ledger.Commits(ctx, 0); err == nil && own.Aborted(round) {
 				r.Log.Warn("round aborted", "round", round)
 			}
 		}
