@@ -6,7 +6,7 @@
 
 **Cause.** The probe that decides whether datagrams work was a Poll of 560 bytes, but an Upload has 920.
 
-**Fix.** A probe is padded to the length of an Upload. No answer is longer than its request, so that tests both directions.
+**Fix.** A probe is padded to the length of an Upload. No answer is longer than its request, so that tests both directions. That left [bug 148](bug-148-narrow-path-after-an-outage.md).
 
 **Test.** `session.TestAPathThatLosesOnlyLongDatagramsLeadsToTLS`, with the path narrow from the start, and from just before an upload.
 

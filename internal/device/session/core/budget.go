@@ -67,6 +67,14 @@ func (m *Machine) mayRetry(r *request) bool {
 	return true
 }
 
+// A path is suspected of passing only short datagrams when, maxOnlyShort times with no long one answered,
+// a short one is answered after at least longMissRun long ones were lost. Lost long ones alone are no
+// evidence, because outages and congestion lose datagrams of every length.
+const (
+	longMissRun  = 3
+	maxOnlyShort = 2
+)
+
 // datagramsMayBeBlocked reports whether to probe. A failed probe leads to a handshake, which
 // takes more packets than two rounds. So a probe needs either two unanswered datagrams in a row
 // with no other recent retries, or eight in a row. Congestion causes neither.
@@ -75,5 +83,5 @@ func (m *Machine) datagramsMayBeBlocked() bool {
 	if m.sparing() {
 		return false
 	}
-	return m.silences >= long || (m.silences >= sudden && m.reached(m.refilledAt(sudden)))
+	return m.silences >= long || m.onlyShort >= maxOnlyShort || (m.silences >= sudden && m.reached(m.refilledAt(sudden)))
 }

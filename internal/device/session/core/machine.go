@@ -137,6 +137,8 @@ type Machine struct {
 
 	chain       uint8 // counts handshakes, each of which begins a new chain of tickets
 	silences    uint8 // datagrams that have timed out since one with the newest ticket was answered
+	longMisses  uint8 // Uploads and probes by datagram that have timed out in the present run; see longMissRun
+	onlyShort   uint8 // runs of those that a short datagram's answer has ended, since a long one was answered
 	blocked     uint8 // probes in a row that have failed although a connection worked
 	unannounced uint8 // wanted rounds in a row that have closed unannounced
 	turnedAway  uint8 // polls in a row that busy gateways have turned away

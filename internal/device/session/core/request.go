@@ -23,6 +23,9 @@ const (
 	probe
 )
 
+// isLong reports whether the request's datagram has the greatest length. A path may lose only those.
+func (q question) isLong() bool { return q == upload || q == probe }
+
 const (
 	probeTries = 3
 	// immediateTries is how often a request goes on to the next gateway as soon as one refuses it.
@@ -265,6 +268,9 @@ func (m *Machine) timedOut(r *request) bool {
 
 	if !r.onStream {
 		increment(&m.silences)
+		if r.asks.isLong() {
+			increment(&m.longMisses)
+		}
 	}
 	if !repeat {
 		m.demote(r.gateway)

@@ -155,16 +155,35 @@ func (m *Machine) Open(now time.Time, response []byte) (frames []byte, from Sour
 		m.pollAnswered(r, &from)
 	}
 	if !a.stream && m.hasTicket {
-		m.datagramsWork = true
-		m.conn.dialFailed = false
-		m.blocked = 0
-		m.end(m.findByQuestion(probe))
+		m.datagramAnswered(a.asks)
 	}
 	// The gateways may have lost the key to the newest ticket, and still answer an older one.
 	if !a.stream && a.key == m.newest.key {
 		m.silences = 0
 	}
 	return frames, from, true
+}
+
+// datagramAnswered concludes that datagrams work, unless the datagram was short and long ones are in doubt.
+func (m *Machine) datagramAnswered(asked question) {
+	if asked.isLong() {
+		m.longMisses = 0
+		m.onlyShort = 0
+	} else if m.longMisses >= longMissRun {
+		m.longMisses = 0
+		increment(&m.onlyShort)
+	}
+	if !asked.isLong() && (m.blocked > 0 || m.onlyShort >= maxOnlyShort) {
+		if !m.datagramsWork {
+			m.startProbe(1) // an outage may have ended, and then an answer spares the handshake
+		}
+		return
+	}
+
+	m.datagramsWork = true
+	m.conn.dialFailed = false
+	m.blocked = 0
+	m.end(m.findByQuestion(probe))
 }
 
 // pollAnswered ends a poll that wanted only a sign of life. Any other waits to ask again, unless
