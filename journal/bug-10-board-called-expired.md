@@ -19,7 +19,7 @@ Finishing the search first did not work: boards were evicted as fast as its last
 `session.TestACrowdedGatewayConfirmsNoExpiry`; `session.TestAGatewayThatSaysExpiredTwiceCountsOnce`; `session.TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver`; `messenger.TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest`.
 
 **Cost.** A board that really has expired takes up to four connections, where it took one to three. While one of its homes is down or will not answer, or any gateway in a network of at most four, the desk keeps asking for it, for a day at most.
-The search reads a backlog in up to 12 runs, the newest first. In a flood the desk may have no room to keep a run until it has read the one before, and then misses some pieces of a tip that spans both. Boards that are evicted during the search are lost.
+The search reads a backlog in up to 12 runs, the newest first. In a flood the desk may have no room to keep a run until it has read the one before, and then [reads it again](bug-149-boards-read-ahead-lose-pieces.md). Boards that are evicted during the search are lost.
 We did not make the reader ask every gateway: after a flood, that would be 120 handshakes for each of a day's 2,880 boards. So a fifth gateway's copy is not found if both homes and two others have lost theirs.
 
 The last change left the protocol's version alone. No frame changed, and version 4 already required a reader to accept *expired* from any gateway, and not to take it as final.

@@ -42,10 +42,11 @@ type fetched struct {
 	client.Board
 	round    uint64
 	contents []client.BoxContent // of the whole board, if this ends it and it has at most maxBoxes
-	key      *[32]byte           // nil if it has been erased
+	key      *[32]byte           // nil if it has been erased, or the board has been opened before
 
 	early   bool   // more sections follow, and the fields below are not set
 	through uint64 // every board up to this round has been read
+	unheld  bool   // saveLoop must not hold it; see rereads
 	missed  bool   // this board, or one just before, was no longer kept
 	unsure  bool   // the clock may have been ahead, so through may include boards that are unread
 }
@@ -70,8 +71,10 @@ type batch struct {
 	boxes        int
 	searchable   int // how many boxes the field boards holds
 	boards       []convo.TipBoard
-	through      uint64 // from the last board
-	unsure       bool   // likewise
+	unheld       map[uint64]bool // the rounds of those that must not be held
+	earliest     uint64          // the first round that may have brought new knocks, or zero
+	through      uint64          // from the last board
+	unsure       bool            // likewise
 	notes        []foundNote
 	seen         map[convo.Note]bool
 	missed, full bool
@@ -94,6 +97,9 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 		t.searchable += len(f.contents)
 		t.boards = append(t.boards, board)
 	}
+	if f.key != nil && f.size() > 0 && (t.earliest == 0 || f.round < t.earliest) {
+		t.earliest = f.round
+	}
 	if !f.early {
 		t.through = f.through
 		t.unsure = f.unsure
@@ -101,6 +107,10 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 	}
 	if t.seen == nil {
 		t.seen = map[convo.Note]bool{}
+		t.unheld = map[uint64]bool{}
+	}
+	if f.unheld {
+		t.unheld[f.round] = true
 	}
 	for _, note := range notes {
 		switch {
@@ -162,6 +172,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 	var due []uint64           // rounds that have ended and are unread; a day's worth at most
 	failed := map[uint64]int{} // those of them that have been tried, and how many sections of each were opened
 	var edge evictionEdge
+	again := newRereads(d.maxHeld)
 	for missed := false; ctx.Err() == nil; {
 		open := d.m.round()
 		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
@@ -170,13 +181,18 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 			due = nil
 			clear(failed)
 			edge = evictionEdge{}
+			again = newRereads(d.maxHeld)
 		}
 		maps.DeleteFunc(failed, func(round uint64, _ int) bool { return round < oldest })
 		had := len(due)
 		due = slices.DeleteFunc(due, func(round uint64) bool { return round < oldest })
-		missed = missed || next < oldest || len(due) < had
+		missed = again.expire(oldest) || missed || next < oldest || len(due) < had
 		for next = max(next, oldest); next < open; next++ {
 			due = append(due, next)
+		}
+		if again.isNext(len(due)) {
+			missed = d.reread(ctx, boards, again, slices.Min(append(due, next)), next, missed, emit)
+			continue
 		}
 		if len(due) == 0 {
 			sleep(ctx, min(time.Until(n.Deadline(next)), n.Period()))
@@ -190,14 +206,18 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		if next > d.m.round()+1 {
 			continue // the clock has been set back, so boards that were skipped may still be kept
 		}
+		if opened > failed[round] || f.size() > 0 {
+			again.opened(round)
+		}
 		edge.note(round, err, failed)
 		due = slices.Delete(due, first, first+1)
 		delete(failed, round)
 		if err != nil && !errors.Is(err, client.ErrExpired) {
 			failed[round] = opened
 			due = append(due, round)
+			again.turns = rereadsInARow
 			if missed { // saveLoop must give up old tips and erase their keys, even if no board ever comes
-				emit(fetched{missed: true, unsure: unsure, through: slices.Min(due) - 1})
+				emit(fetched{missed: true, unsure: unsure, through: again.through(slices.Min(due))})
 				missed = false
 			}
 			sleep(ctx, n.Period()/4)
@@ -205,11 +225,48 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, emit func(fetche
 		}
 		f.missed = missed || err != nil
 		f.unsure = unsure
-		f.through = slices.Min(append(due, next)) - 1
+		f.through = again.through(slices.Min(append(due, next)))
+		if round > f.through && len(f.contents) > 0 {
+			f.unheld = !again.hold(round, len(f.contents))
+		}
 		emit(f)
 		missed = false
 		d.counted.Store(next - uint64(len(due)))
 	}
+}
+
+// reread fetches the first board of the queue, to be searched for pieces and not opened. unread is the first
+// board that has not been read at all, and next is the first that is not due. It takes and returns
+// whether a missed board has yet to be reported.
+func (d *desk) reread(ctx context.Context, boards *client.Boards, again *rereads, unread, next uint64, missed bool, emit func(fetched)) bool {
+	round := again.queue[0]
+	f, _, err := d.fetch(ctx, boards, round, math.MaxInt, emit)
+	if f.key != nil {
+		clear(f.key[:])
+		f.key = nil
+	}
+	f.unsure = !d.m.clockAgrees() // first, in case the clock is set between the two checks
+	if next > d.m.round()+1 {
+		return missed // the clock has been set back
+	}
+
+	expired := errors.Is(err, client.ErrExpired)
+	failed := err != nil && !expired
+	if failed {
+		again.failed()
+	} else {
+		again.done()
+	}
+	if !failed || missed {
+		f.unheld = true
+		f.missed = missed || expired
+		f.through = again.through(unread)
+		emit(f)
+	}
+	if failed {
+		sleep(ctx, d.m.net.Period()/4)
+	}
+	return false
 }
 
 // An evictionEdge is a binary search for the oldest board that a flood of knocks has left. While one
@@ -422,15 +479,10 @@ func (s *saver) addKnocks(notes []foundNote) (fitted bool) {
 
 // boardsToSearch adds the held boards to a batch that has an earlier one. It also counts the boxes.
 func (s *saver) boardsToSearch(b batch) (boards []convo.TipBoard, boxes int) {
-	earliest := uint64(math.MaxUint64)
-	for _, board := range b.boards {
-		earliest = min(earliest, board.Round())
-	}
-
 	boards = slices.Clone(b.boards)
 	boxes = b.boxes
 	for _, board := range s.held {
-		if board.Round() > earliest {
+		if b.earliest != 0 && board.Round() > b.earliest {
 			boards = append(boards, board)
 			boxes += board.Len()
 		}
@@ -438,15 +490,15 @@ func (s *saver) boardsToSearch(b batch) (boards []convo.TipBoard, boxes int) {
 	return boards, boxes
 }
 
-// hold keeps the boards that come after one that is still unread, as far as there is room.
+// hold keeps the boards that come after one that is still unread, if the reader has found room for them.
 func (s *saver) hold(b batch) {
 	boxes := 0
 	s.held = slices.DeleteFunc(append(s.held, b.boards...), func(board convo.TipBoard) bool {
-		if board.Round() <= b.through {
+		if board.Round() <= b.through || b.unheld[board.Round()] {
 			return true
 		}
 		boxes += board.Len()
-		return boxes > maxBoxes
+		return boxes > s.maxHeld
 	})
 }
 

@@ -27,6 +27,7 @@ type desk struct {
 	progress atomic.Pointer[progress] // as saved
 	counted  atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
 	knocks   knockLog
+	maxHeld  int         // how many boxes saver.held may have; tests lower it
 	full     atomic.Bool // the inbox had no room when knocks were last moved to it
 
 	mu    sync.Mutex  // never held across a write
@@ -34,7 +35,7 @@ type desk struct {
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d := &desk{m: m, shown: map[ID]bool{}}
+	d := &desk{m: m, maxHeld: maxBoxes, shown: map[ID]bool{}}
 	keys := new(convo.Desk)
 	p := new(progress)
 	if !has(deskRecord, keys) {
