@@ -6,7 +6,7 @@
 
 **Cause.** Finished messages leave the record once they take 3,000 bytes, but each counted as its text and 100 bytes. With a lifetime, and the ID that the fix of bug 123 added, one takes over 200.
 
-**Fix.** They count with their encoded size.
+**Fix.** They count with their encoded size, if that is more.
 
 **Test.** `messenger.TestShortMessagesLeaveTheRecordBeforeTheyOutgrowTheirRoom`.
 

@@ -379,7 +379,7 @@ func (c *contact) archive() error {
 		}
 		e.part = s.parts + 1
 		data := encode(e) // a short message takes far more room than its text
-		size += len(data) + 1
+		size += max(e.size(), len(data)+1)
 		clear(data)
 		moving = append(moving, e)
 	}

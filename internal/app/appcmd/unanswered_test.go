@@ -5,10 +5,10 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 
 // The chat takes a request, and the command never gets its answer.
@@ -35,7 +35,7 @@ func (p pausedChat) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 func TestAWaitOutlastsAPauseOfTheChat(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		start := time.Now()
 		s := store{ctx: t.Context(), url: "http://store/", transport: pausedChat{start.Add(5 * time.Minute)}}
 		ready := func(web.State) bool { return true }
