@@ -114,7 +114,7 @@ func (t *ticket) sealRequest(gateway int, f frame, size int) []byte {
 }
 
 func (t *ticket) sealPadded(gateway int, nonce, padded []byte) []byte {
-	associated := join([]byte("deaddrop/4 request"), u16(gateway), t.opaque)
+	associated := join([]byte("deaddrop/5 request"), u16(gateway), t.opaque)
 	return must(chacha20poly1305.NewX(t.key)).Seal(join(t.opaque, nonce), nonce, padded, associated)
 }
 
@@ -123,7 +123,7 @@ func (t *ticket) openResponse(gateway int, datagram []byte) (frames []frame, err
 	if len(datagram) <= n+chacha20poly1305.Overhead || len(datagram) > maxResponse {
 		return nil, fmt.Errorf("it has %d bytes", len(datagram))
 	}
-	associated := join([]byte("deaddrop/4 response"), u16(gateway))
+	associated := join([]byte("deaddrop/5 response"), u16(gateway))
 	plain, err := must(chacha20poly1305.NewX(t.key)).Open(nil, datagram[:n], datagram[n:], associated)
 	if err != nil {
 		return nil, err

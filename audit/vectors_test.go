@@ -190,7 +190,7 @@ func TestFrameVectors(t *testing.T) {
 func TestRequestVectors(t *testing.T) {
 	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
 		nonce := v.Datagram[ticketSize:][:24]
-		associated := join([]byte("deaddrop/4 request"), u16(v.Gateway), v.Datagram[:ticketSize])
+		associated := join([]byte("deaddrop/5 request"), u16(v.Gateway), v.Datagram[:ticketSize])
 		padded, err := must(chacha20poly1305.NewX(v.Key)).Open(nil, nonce, v.Datagram[ticketSize+24:], associated)
 		if err != nil || len(v.Datagram) > 1200 {
 			return false

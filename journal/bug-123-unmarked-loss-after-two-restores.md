@@ -13,7 +13,7 @@ The earlier property test excused every loss between two restored stores.
 **Tests.** `messenger.TestALossIsMarkedAgainAfterTheSendersOwnRestore`, `TestRestoresOnBothSidesHideNoLoss`, and `TestARestoreMarksNoMessageThatThePartnerHasOnlyForgotten` against false marks.
 
 **Cost.** Two new types of piece, and about 45 bytes in the store for each delivered message. After a restore, one piece each way for every 15 messages that are asked about.
-The protocol's version stays, because it already says that a piece of an unknown type is skipped. A partner that runs an earlier version never answers, and messages that an earlier version delivered have no ID, so those are marked only as before.
+The client protocol is now version 5, because an earlier partner would skip the query and never answer it. Gateways refuse an older client, which says that it must be upgraded; stores and cards stay valid. Messages that an earlier version delivered have no ID, so those are marked only as before.
 A partner remembers only its last 128 to 255 IDs. Older messages from the last two epochs are marked although it has them, unless a later message vouches for them.
 
 **The tester of this fix found** that such a false mark also came with "Their store seems to have been restored", which was untrue. The notice now says only that the partner could not confirm those messages (`TestForgottenMessagesDoNotCallThePartnerRestored`).

@@ -10,6 +10,6 @@
 
 **Test.** `session.TestAPathThatLosesOnlyLongDatagramsLeadsToTLS`, with the path narrow from the start, and from just before an upload.
 
-**Cost.** Each probe has 360 more bytes. The protocol's version is unchanged, because gateways already took a Poll of that length, and old and new clients and gateways work together. An observer can tell an older client by its shorter probes.
+**Cost.** Each probe has 360 more bytes. All clients must send the same lengths, so this is part of version 5 of the client protocol. Gateways refuse an older client, which says that it must be upgraded.
 
 **What was rejected,** by reasoning only: counting rounds in which no Upload was answered. An overloaded gateway looks the same, and all of its clients would then start handshakes together.

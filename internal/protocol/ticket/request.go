@@ -32,8 +32,8 @@ const (
 type RequestID [8]byte
 
 const (
-	requestLabel  = "deaddrop/4 request"
-	responseLabel = "deaddrop/4 response"
+	requestLabel  = "deaddrop/5 request"
+	responseLabel = "deaddrop/5 response"
 )
 
 func associatedData(dst []byte, label string, gateway int) []byte {

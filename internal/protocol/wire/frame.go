@@ -21,7 +21,7 @@ import (
 )
 
 // ALPN names this version of the protocol in the TLS handshake.
-const ALPN = "deaddrop/4"
+const ALPN = "deaddrop/5"
 
 // HeaderSize is the type byte and the length.
 const HeaderSize = 3
