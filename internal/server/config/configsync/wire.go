@@ -26,7 +26,10 @@ import (
 //
 // A corrupt position writes these bytes, so decoding them must be cheap. Version 1
 // was JSON, in which three bytes made the decoder allocate a whole revocation.
-const version = 5
+//
+// Version 6 has the same bytes as 5. It keeps out releases whose replicas and gateways lack the reports of
+// reachable workers, and the checks of an inherited ledger, since those would let replies expire.
+const version = 6
 
 // maxRenewal is two certificates of the greatest size that a handshake accepts.
 const maxRenewal = 2 * 768
