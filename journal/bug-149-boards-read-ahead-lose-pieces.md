@@ -14,3 +14,10 @@ What is fetched depends only on the sizes of the boards and on the gateways' ans
 
 **Cost.** Nothing, unless over 4,000,000 boxes are read ahead. Then the boards beyond that are downloaded again after each run of earlier boards, so gateways that release withheld boards one by one can cause many downloads.
 A board that is evicted before its second reading is lost, and the desk warns that it has missed boards.
+
+**This bug is open in part.** The tester of this fix found, by reading and with a unit test, that a board's pieces are still dropped if over 4,000,000 boxes already wait for the desk's disk. Boards that are read again come as fast as the link allows,
+so by calculation a full flood gets there on a disk that needs over 0.7 ms for a sync. Knocks are not affected. The tip shows as incomplete, is never called delivered, and is sent again once the desk accepts it and the source is online.
+`messenger.TestBugABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces` shows it, as an expected failure.
+
+The reader must not wait for the disk, or fetch again what the disk had no time for, because a gateway could then time work that depends on the desk's tips.
+**Not tried:** pacing those fetches by the boards' sizes alone, or keeping the waiting boards on the disk. The first narrows the gap, and cannot close it for a disk of unknown speed.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -114,5 +116,18 @@ func TestRereadsGetAheadOfTheEvictions(t *testing.T) {
 		}
 		r.failed()
 		r.opened(boards + evicted)
+	}
+}
+
+// The reader never waits for the disk. It brings one more board while 4,000,000 boxes wait to be searched.
+func TestBugABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T) {
+	if knownbug.Fails(t, "counts as read, and will not be searched") {
+		return
+	}
+	var found batchBuffer
+	found.searchable = maxBoxes
+	found.add(fetched{round: 11, contents: make([]client.BoxContent, 1), unheld: true, through: 11}, nil)
+	if b := found.take(); b.through >= 11 && len(b.boards) == 0 {
+		t.Error("the board counts as read, and will not be searched")
 	}
 }

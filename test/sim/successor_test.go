@@ -70,7 +70,14 @@ func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{7, 3, 3}, shards: [3]int{2, 2, 2}})
 		defer w.finish(t, cancel)
-		client := w.sendOne(ctx, 1, false)
+
+		// An onion's shard is random. In the other shard, the holders happen to stay the same without the editions.
+		var client *sender
+		for first := -1; first != 0; {
+			client = w.sendOne(ctx, 1, false)
+			log, _ := serversKeepers(w, client.id)
+			first = log[0].id.Index
+		}
 		w.sleepUntil(period + period/3)
 		_, keepers := serversKeepers(w, client.id)
 		change := func(edit func(*netconf.Configuration)) {
