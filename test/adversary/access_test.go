@@ -47,7 +47,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/config":  append(own(worker, gateway, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
 		"/publish": own(operator),
 
-		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
+		"/secret/R": own(replica, worker), "/share/R": own(replica), "/reach/R": own(replica), "/rejoin": own(replica),
 		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 
