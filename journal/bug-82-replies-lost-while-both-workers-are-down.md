@@ -101,7 +101,7 @@ The limit of 48 now applies only to rounds that are kept besides the latest 24, 
 Up to two counted commits are treated as none, since it takes that long to notice an outage. Of equal rounds the newest lapses, so one that has waited ever since its commit never gives way to a later one.
 
 **Tests.** `sim.TestAReplicaThatNoGatewayReachesPausesTheRightRounds` and `record.TestAnOutageFindsRoomAfterEarlierOnes` fail without the fix. The former's second case fails if the replicas do not share their reports. `record.TestLaterPausesDoNotCrowdOutAnUnfetchedRound` guards the order.
-`record.TestPausesAreExactAndBounded` allowed a round to be denied a pause for lack of room. It now allows none to be denied, but one to lose it when 48 other rounds are overdue. Its limit on the rounds that are kept is the same.
+`record.TestPausesAreExactAndBounded` allowed a round to be denied a pause for lack of room. It now lets only an overdue round lose one, only when 48 others are overdue, and only if none of those has had more commits counted. A reviewer asked for the first and the last of those checks. Its limit on the rounds that are kept is the same.
 
 **Cost.** There is one new endpoint, and in each round one small call from each replica to each other. An outcome record can list 72 pauses in place of 48, and a node that has not been upgraded heeds only the oldest 48. The workers need no more disk.
 At the limit, an old round can lapse before 24 commits have counted for it, where before a new one did. If all the replicas restart at once while no gateway reaches a table, a commit or two may count for it.

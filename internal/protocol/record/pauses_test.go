@@ -33,6 +33,7 @@ func TestPausesAreExactAndBounded(t *testing.T) {
 						if len(next.Pauses) < MaxOverdue || next.Pauses[MaxOverdue-1].Round+uint64(n) > ledger.Next() {
 							t.Fatalf("round %d lost its pause, although there was room in %v", round, next.Pauses)
 						}
+						checkLoser(t, round, counted[round], wanted, ledger.Next(), next.Pauses[:MaxOverdue])
 						counted[round] = int(ledger.Next()-round) - 1 // all the later commits count now, as this one does below
 					} else if skipped != wanted {
 						t.Fatalf("round %d: skipped is %v, with the pauses %v", round, skipped, next.Pauses)
@@ -55,6 +56,22 @@ func TestPausesAreExactAndBounded(t *testing.T) {
 			}
 		}
 	})
+}
+
+// checkLoser checks that a round which loses its pause at a commit is overdue, and that no overdue round
+// which keeps one has had more commits counted.
+func checkLoser(t *rapid.T, round uint64, counted int, waits bool, commit uint64, kept []Pause) {
+	if round+netconf.Retention > commit {
+		t.Fatalf("round %d lost its pause at commit %d, before it was overdue", round, commit)
+	}
+	if !waits {
+		counted++
+	}
+	for _, p := range kept {
+		if theirs := int(commit-p.Round) - int(p.Skipped); theirs > max(counted, noticeCommits) {
+			t.Fatalf("round %d lost its pause after %d commits, and round %d kept one after %d", round, counted, p.Round, theirs)
+		}
+	}
 }
 
 func checkKept(t *rapid.T, list Commits, counted map[uint64]int) {
