@@ -302,9 +302,10 @@ func (l *Line) startDelivery(running context.Context, e entry, due time.Time, re
 func (l *Line) handleOvertaken(coming uint64) (sitsOut bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	arrived := func(round uint64) bool { return l.giveUp[round] == nil }
 	for round, giveUp := range l.giveUp {
 		switch {
-		case l.state.commitsAfter(round) <= maxOvertaken:
+		case l.state.commitsAfter(round, arrived) <= maxOvertaken:
 		case l.cfg.Resends, coming > round+uint64(l.net.CommitsKept()):
 			l.holdFrom(l.keysAt(coming)) // the result is reported next
 			giveUp()

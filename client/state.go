@@ -128,7 +128,10 @@ const plannedAhead = 3
 // If position 1 loses its ledger, a round and all those that were planned ahead may be left without an
 // outcome until netconf.Retention more have committed. To reach those, a line needs one onion more than
 // usual. So one of them does not count, once a later round shows that the network runs again.
-func (s *state) commitsAfter(round uint64) (n int) {
+//
+// arrived reports whether a round's outcome has come. An entry shows that only once its reply has been
+// opened, and how long that takes is secret.
+func (s *state) commitsAfter(round uint64, arrived func(round uint64) bool) (n int) {
 	undecided := 0
 	resumed := false
 	for _, e := range s.entries {
@@ -136,7 +139,7 @@ func (s *state) commitsAfter(round uint64) (n int) {
 			continue
 		}
 		n++
-		if e.Outcome != pending {
+		if arrived(e.Round) {
 			resumed = true
 		} else if e.Round <= round+plannedAhead {
 			undecided++

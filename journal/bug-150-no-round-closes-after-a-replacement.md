@@ -14,6 +14,8 @@ Lines report results in order, so they reported nothing more, and after 26 onion
 **Fix.** The loop looks for an abort in the ledger's own list of commits, which waits for no other replica. The ledger waits for 24 commits, which is exactly as long as a reply can be claimed.
 A line builds a 27th onion if the three rounds after the one that it waits for lack an outcome too, while a later one has it. That depends only on which outcomes have come, and not on what they hold.
 
+The tester of this fix found, by reading, that an outcome counted only once its reply had been opened, so that onion could depend on how long that took. It now counts when it arrives (`client.TestTheLastOnionDoesNotDependOnHowLongAReplyTakesToOpen`).
+
 **Rejected.** Ending the wait after a fixed time, or after an empty round, could call a reply expired that can still be claimed.
 
 **Tests.** `replica.TestRoundsCloseAfterAReplacementWhileAReplicaIsDown`, `ledger.TestADeadReplicaIsAwaitedForExactlyAsLongAsRepliesCanBeClaimed` and `client.TestALineUploadsUntilTheRoundsOfALostLedgerLapse`.
