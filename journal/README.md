@@ -317,6 +317,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 149 | [In a flood, a desk lost pieces of tips from boards that it had read ahead](bug-149-boards-read-ahead-lose-pieces.md) | **open in part** |
 | 150 | [After a ledger was replaced, one dead replica stalled all clients](bug-150-no-round-closes-after-a-replacement.md) | fixed |
 | 151 | [After an outage, a client could go two periods without asking for keys](bug-151-claims-starve-polls.md) | fixed |
+| 152 | [A gateway that was stopped across a deadline made a TLS uploader hang up](bug-152-stop-across-a-deadline.md) | fixed |
 
 ## Old names
 

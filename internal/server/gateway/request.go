@@ -115,6 +115,11 @@ func (g *Gateway) handleUpload(out *outbox, req *request, now time.Time) {
 	case req.Round < open:
 		a.refusal = wire.Late
 	case !g.Relay.Latest().Add(-req.age).Before(g.Net.Deadline(open)):
+		if later := g.Relay.Now(); g.Net.RoundAt(later.Add(-req.age)) > open {
+			// The process has merely been stopped since it read the clock. "Closed" would make a TLS client hang up.
+			g.handleUpload(out, req, later)
+			return
+		}
 		a.refusal = wire.Closed // this machine was suspended, and may be past the deadline
 	}
 
