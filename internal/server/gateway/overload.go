@@ -288,11 +288,18 @@ type queueLimiter interface {
 	LimitQueue(datagrams int)
 }
 
+// A lengthFilter is a Socket that can drop datagrams by their length, before they enter its queue.
+type lengthFilter interface {
+	// KeepOnly drops the datagrams of every other length. Zero keeps all again.
+	KeepOnly(length int)
+}
+
 // A queueWatch tells the gateway when a socket's queue is standing. It belongs to the socket's reader.
 type queueWatch struct {
-	gateway *Gateway
-	socket  Socket
-	limited bool
+	gateway    *Gateway
+	socket     Socket
+	limited    bool
+	onlyClaims bool // see keepOnlyClaims
 
 	lastBatch time.Time
 	paused    bool // after the last batch
@@ -316,6 +323,9 @@ func (w *queueWatch) note(batch []Datagram) {
 	if w.limited && !g.overload.isBusy() {
 		w.limit(0)
 	}
+	if len(batch) < batchSize {
+		w.keepOnlyClaims(false)
+	}
 
 	now := time.Now()
 	gap := now.Sub(w.lastBatch)
@@ -336,9 +346,11 @@ func (w *queueWatch) note(batch []Datagram) {
 	w.paused = len(batch) < batchSize
 
 	if passed := now.Sub(w.from); passed >= sampleTime {
-		if w.behind >= passed*3/4 {
+		stood := w.behind >= passed*3/4
+		if stood {
 			w.report()
 		}
+		w.keepOnlyClaims(stood && g.overload.starved() && g.overload.closed())
 		w.restart(now)
 	}
 }
@@ -390,4 +402,21 @@ func (w *queueWatch) limit(datagrams int) {
 		socket.LimitQueue(datagrams)
 	}
 	w.limited = datagrams > 0
+}
+
+// keepOnlyClaims gives the whole queue to Claims, or ends that. A full queue takes a random sample of what
+// clients send, which is mostly Polls, and a starved gateway that is closed can only turn those away. The filter
+// goes as soon as the queue is empty, so other requests get whatever time the Claims leave.
+func (w *queueWatch) keepOnlyClaims(only bool) {
+	socket, ok := w.socket.(lengthFilter)
+	if !ok || only == w.onlyClaims {
+		return
+	}
+
+	w.onlyClaims = only
+	if only {
+		socket.KeepOnly(wire.ClaimDatagram)
+	} else {
+		socket.KeepOnly(0)
+	}
 }
