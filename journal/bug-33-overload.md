@@ -157,7 +157,7 @@ Each had closed its own connection, and could get no other. There were three cau
 - **Rounds that closed while the gateway was silent counted as unannounced,** so the client left just after the first answer. That count now begins again when the gateway answers.
 - **A gateway said *cut off*,** in one run eight periods before it found that it was busy. By reading, a gateway that is stopped for over 1.5 s at a time took each stop for a pause. A second stop before it has caught up now counts as being behind.
 
-No frame changes, and nothing depends on whether a client talks. These are all the runs with a tenth of the need, each for 36 rounds. No board was read in any.
+No frame changes, and nothing depends on whether a client talks. These are the runs with a tenth of the need, each for 36 rounds. No board was read in any. The figures count the uploaders that had no outcome at the end.
 
 | code | TLS uploaders that had stopped asking | datagram uploaders that were still asking |
 |---|---|---|
@@ -169,13 +169,52 @@ No frame changes, and nothing depends on whether a client talks. These are all t
 | final | 0 | 948 |
 | final | 0 | 12 |
 
-One more run of the final code was not counted. The test of two thirds and the test of recovery each passed three times in three. The test of two thirds with only TLS, that of 1.14, and that of a tenth followed by plenty each passed in one run.
+**Both runs of the final code left outcomes missing.** There was a third, but neither its result nor the reason for leaving it out was recorded, so these two may not be representative.
+The test of two thirds and the test of recovery each passed three times in three. The test of two thirds with only TLS, that of 1.14, and that of a tenth followed by plenty each passed in one run.
 
 **Tests.** In `core`: `TestATLSClientKeepsASilentConnectionOnWhichItsOutcomeIsOwed`, `TestATLSClientDoesNotLeaveAGatewayForRoundsThatClosedWhileItWasSilent` and `TestAClientThatKeepsASilentConnectionStillTriesDatagrams`.
 In `gateway`: `TestAGatewayThatIsStoppedAgainAndAgainBecomesBusy`. Each fails without its rule.
 `session.TestAHandoverLeavesNoConnectionBehind` demanded the hang-up after four periods while an outcome was owed, which is this bug. It now demands that when none is owed, and the hang-up after 48 periods otherwise.
 
-**Cost.** The TLS clients that stay take some of the gateways' time, so the last datagram clients have their outcomes after about 35 periods or more, in place of about 25. A client whose gateway is dead, and that can reach no other, holds a useless connection for longer.
+**Cost.** The TLS clients that stay take some of the gateways' time, so datagram clients waited longer, and some beyond the end of the run. The seventh fix is for that. A client whose gateway is dead, and that can reach no other, holds a useless connection for longer.
+
+## The seventh fix: Claims that were crowded out
+
+**Found by** a reviewer of the sixth fix, after which datagram uploaders were still waiting at the end.
+
+**Cause.** We counted what each gateway handled, in one run. These figures are for the 27 ms that it gets in a period.
+
+| | requests over TLS | datagrams opened | Claims among the datagrams read |
+|---|---|---|---|
+| 14 to 22 periods after the deadline, when every TLS uploader had its outcome | 388 | 799 | 337 of 1,251 |
+| 26 to 32 periods after it, when nearly all requests over TLS had ceased | 36 | 1,446 | 190 of 1,642 |
+
+The TLS clients that now keep their connections go on sending Claims and Polls, and those took nearly half of the gateways' time for about 23 periods. So the sixth fix did slow the datagram clients.
+The larger waste was older. A full queue takes a random sample of what is sent, and two datagrams in three were Polls, which such a gateway can only turn away. That share grows as the Claims get fewer, so the last ones took longest.
+
+**Fix.** While a starved gateway takes no onions and a socket's queue is standing, a socket filter drops every datagram that does not have the length of a Claim (`keepOnlyClaims` in `gateway/overload.go`). The filter goes as soon as the queue is empty.
+The gateways then read about 750 Claims in a period, in place of 337. No frame changes, and a request's length does not depend on whether its client talks.
+
+These are the runs with a tenth of the need, each for 36 rounds. The record ends about 38 periods after the deadline of the first round of the overload, from which the periods are counted. No board of the overload was read in any.
+Two more runs were stopped within about a minute, to free their processors, and were not evaluated.
+
+| code | the last outcome by datagram | the last over TLS | missing at the end |
+|---|---|---|---|
+| before the sixth fix | in period 33 | 10 | **619 over TLS,** which had stopped asking |
+| the sixth fix | 37 | 10 | 0 |
+| the same, with counters; stopped in period 33 | | 13 | 66 by datagram, when it was stopped |
+| a filter that keeps one other datagram in 16 | 30 | 17 | 0 |
+| one in 1,024 | 23 | **38**, by [bug 152](bug-152-stop-across-a-deadline.md) | 0 |
+| the same, and no answer to Polls over TLS | 25 | 11 | 0 |
+| final, with the fix of bug 152; seven runs | 22, 24, 25, 25, 26, 27 and 27 | 9 to 12 | 0 in each |
+
+The final code also had unrelated changes to the client, such as those of bugs 148 and 151, which the other rows lack.
+With it, the tests of two thirds, of recovery, and of a tenth followed by plenty each passed twice in two. The test of two thirds with only TLS passed in one run.
+
+**Tests.** `gateway.TestAStarvedGatewayKeepsItsQueueForClaims` fails without the rule, and `udp.TestASocketCanKeepOnlyOneLength` checks the filter.
+
+**Cost.** While Claims fill the queue, no datagram client hears *busy*, gets a new ticket, or has a probe answered. A flood of datagrams of that length can prolong this, but only at a gateway that lets nobody in anyway.
+Other systems than Linux have no filter. What it drops counts among the gateway's dropped datagrams.
 
 ## A stolen gateway
 
@@ -187,8 +226,14 @@ Only outcomes that position 1 signs would prevent that, which would be a new pro
 
 ## What is still open
 
-**With a tenth of their need, desks read no board while that lasts, and the outcomes take 35 periods or more.** `bench.TestBugADeskReadsEveryBoardInADeepOverload` shows it, and is marked as an expected failure.
-Its reason used to be the missing outcomes. Those now all come in some runs, so its reason is the unread boards. The gateways do fetch and store boards meanwhile, and only the desk's handshake fails.
+With a tenth of their need, two things still go wrong. `bench.TestBugADeepOverloadDelaysNoBoardAndNoOutcome` marks each as an expected failure of its own, and fails once either is fixed.
+
+- **Desks read no board while that lasts** (the subtest `boards`). The gateways do fetch and store boards meanwhile, and only the desk's handshake fails.
+- **Outcomes come tens of periods late** (the subtest `outcomes`, which allows one period). An outcome that its sender is still asking for at the end of the run counts as late, unless the onion was accepted.
+  There was none in seven runs. But the margin is only about ten periods, and the gateways' time follows from a measurement of two rounds, so a check of that alone could fail by chance.
+
+Nothing else is expected to fail. The test turns CI red if an accepted onion has no reply at the end, if anyone is told *expired*, if an uploader without an outcome has not asked for six periods, or if the checker finds any other violation.
+`bench.TestTheOpenBugsOfADeepOverloadHideNoLoss` checks the first three on made-up records.
 
 The outcomes alone would fit. In that test a gateway has about 30 ms in a period, of which its own calls, timers and garbage collection take about half. A datagram costs it about 7 µs, an outcome 10 µs more, a request over TLS 40 µs, and a handshake 650 µs.
 One Claim from each of 6,000 datagram clients, and three requests from each of 667 TLS clients, come to 180 ms, or 12 periods.
@@ -209,6 +254,8 @@ It now begins whenever the gateway falls behind (`gateway.TestIdleTimeBeforeABac
 - Dropping datagrams that had waited for 2 s. The readers were so starved that for four periods this dropped every Claim.
 - Yielding after every batch, or never. With the first, hundreds of TLS connections starved the readers. With the second, Claims were read and not looked up.
 - A turnstile for every TLS connection of a busy gateway. It made uploads late at two thirds of the need.
+- Leaving Polls over TLS unanswered at a starved gateway, so that clients that are owed nothing would leave. The last outcome came no sooner, in one run.
 - Shortening a starved gateway's queue of connections to four, so that it would accept only fresh ones. The queue was full by then, and the kernel keeps what it has. Three gateways completed one handshake in 36 periods.
 
 For a while, before the sixth fix, the deep overload's expected failure accepted either missing outcomes or unread boards as its reason. Its reviewer found that looser than before, so that was undone.
+The sixth fix then made the unread boards its only reason. No board is ever read, so the test passed however many outcomes were missing. A reviewer rejected that too, and the test now marks each check by itself.

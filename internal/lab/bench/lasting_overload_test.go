@@ -5,10 +5,12 @@ package bench_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,7 +55,17 @@ type overloadRound struct {
 	lost          int     // accepted onions that were told expired, or nothing
 	uninformed    int     // the same, for the other onions that were sent
 	boardWasFound bool
+
+	// These are of all onions that were sent, accepted or not.
+	expired int           // their senders were told so
+	gaveUp  int           // they have no outcome, and their senders had stopped asking by the end of the run
+	late    int           // their outcomes came over a period after the deadline
+	longest time.Duration // from the deadline until the last outcome that came
 }
+
+// askingPeriods is how recently a client must have sent an Upload or a Claim to count as still asking.
+// One that is owed an outcome does so about every second period, or more often.
+const askingPeriods = 6
 
 // freeRounds is how many measured rounds come before the overload. They show what the gateways need.
 const freeRounds = 2
@@ -98,6 +110,12 @@ func (th *throttle) run(ctx context.Context) {
 // In each of those, counted from 0, they get the part of their need that grant returns. The last part
 // holds until the run ends. Everything else has the other cores. It returns the last free round, and the others.
 func overloadRun(t *testing.T, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (free overloadRound, limited []overloadRound) {
+	before, limited := wholeOverloadRun(t, rounds, grant, edits...)
+	return before[len(before)-1], limited
+}
+
+// wholeOverloadRun is overloadRun, and returns every round before the overload, from the first of the warm-up.
+func wholeOverloadRun(t *testing.T, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (before, limited []overloadRound) {
 	cores := proc.Cores()
 	if len(cores) < 3 {
 		t.Fatal("this test needs three cores")
@@ -138,7 +156,7 @@ esac
 	b.Meanwhile = func(ctx context.Context, measured uint64) error {
 		first = measured
 		var gateways []*throttle
-		var before, need time.Duration
+		var usedBefore, need time.Duration
 		for k := 0; k <= w.Rounds && sleep.For(ctx, time.Until(c.Net.Opens(first+uint64(k)).Add(c.Net.Period*3/10))); k++ {
 			if k == 0 {
 				for _, id := range c.Net.All(1, netconf.Gateway) {
@@ -155,9 +173,9 @@ esac
 				used += g.used()
 			}
 			if k > 0 {
-				result[k-1].cpu = used - before
+				result[k-1].cpu = used - usedBefore
 			}
-			before = used
+			usedBefore = used
 			if k > 0 && k <= freeRounds {
 				need += result[k-1].cpu / freeRounds
 			}
@@ -182,9 +200,14 @@ esac
 	t.Log("\n", summary)
 
 	record := check.Dir(filepath.Join(filepath.Dir(c.NetworkFile), "record"))
+	last := first + uint64(w.Rounds) - 1
+	warmup := make([]overloadRound, w.Warmup)
+	for k := range warmup {
+		warmup[k].count(t, record, first-uint64(w.Warmup-k), last, c.Net, w.Clients)
+	}
 	for k := range result {
 		r := &result[k]
-		r.count(t, record, first+uint64(k), c.Net, w.Clients)
+		r.count(t, record, first+uint64(k), last, c.Net, w.Clients)
 		t.Logf("round %2d: gateways used %.2f s of %.2f; %5d sent, %5d in, %5d accepted; slowest outcome %5.2f periods; no reply or expired: %d accepted, %d others; board read: %v",
 			k+1, r.cpu.Seconds(), r.granted.Seconds(), r.sent, r.in, r.accepted, r.slowest, r.lost, r.uninformed, r.boardWasFound)
 	}
@@ -194,20 +217,21 @@ esac
 			t.Errorf("the checker found %d violations of the kind %q", n, kind)
 		}
 	}
-	free = result[freeRounds-1]
-	if free.in < w.Clients*99/100 {
+	if free := result[freeRounds-1]; free.in < w.Clients*99/100 {
 		t.Fatalf("only %d uploads got in before the overload, so the gateways' need is unknown", free.in)
 	}
-	return free, result[freeRounds:]
+	return append(warmup, result[:freeRounds]...), result[freeRounds:]
 }
 
-func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n *netconf.Network, clients int) {
+// count reads a round's record. The run ended with the round last.
+func (r *overloadRound) count(t *testing.T, record check.Record, round, last uint64, n *netconf.Network, clients int) {
 	type fate struct {
 		uploads      int
 		accepted     bool
 		tls, refused bool
 		status       wire.Status
-		at           int64
+		at, askedAt  int64
+		expired      bool
 	}
 	fates := make([]fate, clients)
 	for e, err := range record(round) {
@@ -219,6 +243,9 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n
 			f.tls = e.Marks&check.Datagram == 0
 		case check.Uploaded:
 			f.uploads++
+			f.askedAt = max(f.askedAt, e.At)
+		case check.Claimed:
+			f.askedAt = max(f.askedAt, e.At)
 		case check.Refused:
 			f.refused = true
 		case check.Accepted:
@@ -227,6 +254,9 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n
 			f.status, f.at = e.Status, e.At
 		case check.BoardRead:
 			r.boardWasFound = true
+		}
+		if e.Status == wire.Expired {
+			fates[e.Client].expired = true
 		}
 	}
 
@@ -250,6 +280,20 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round uint64, n
 		case f.uploads > 0 && !informed && !finallyRefused:
 			r.uninformed++
 		}
+
+		waited := time.Unix(0, f.at).Sub(n.Deadline(round))
+		switch {
+		case f.expired:
+			r.expired++
+		case informed:
+			r.longest = max(r.longest, waited)
+			if waited > n.Period {
+				r.late++
+			}
+		case f.uploads == 0, finallyRefused && !f.accepted:
+		case time.Unix(0, f.askedAt).Before(n.Deadline(last).Add(-askingPeriods * n.Period)):
+			r.gaveUp++
+		}
 	}
 }
 
@@ -267,13 +311,105 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	})
 }
 
-// The same as the first, with a tenth. Sending the outcomes takes about as long as this test lasts, so some
-// runs fail for those too.
-func TestBugADeskReadsEveryBoardInADeepOverload(t *testing.T) {
-	if knownbug.Fails(t, "the desk could not read") {
-		return
+// The same as the first, with a tenth. Boards that are not read, and outcomes that are late, are open bugs, and
+// each has its own mark. Whatever else goes wrong fails the test.
+func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
+	before, limited := wholeOverloadRun(t, judgedRounds+netconf.Retention+2, func(int) float64 { return 0.1 })
+	v := judgeDeepOverload(slices.Concat(before, limited[:judgedRounds]), limited[judgedRounds:])
+	if v.losses != nil {
+		t.Error(v.losses)
 	}
-	everyUploaderLearnsItsOutcome(t, 0.1)
+	t.Run("boards", func(t *testing.T) { knownbug.FailsWith(t, v.boards) })
+	t.Run("outcomes", func(t *testing.T) { knownbug.FailsWith(t, v.delays) })
+}
+
+// A deepVerdict has an error for each way in which a run went wrong.
+type deepVerdict struct {
+	losses error // of accepted onions, of replies that expired, and of outcomes that nobody asks for any more
+	boards error
+	// An outcome that is still being asked for at the end counts as late. Whether there is one depends
+	// on the machine, since the gateways have little more time than they need to send them all.
+	delays error
+}
+
+// judgeDeepOverload allows the recent rounds to be outstanding, and nothing else of them.
+func judgeDeepOverload(judged, recent []overloadRound) (v deepVerdict) {
+	var sum overloadRound
+	var unread int
+	for _, r := range judged {
+		sum.lost += r.lost
+		sum.uninformed += r.uninformed
+		sum.late += r.late
+		sum.longest = max(sum.longest, r.longest)
+		if !r.boardWasFound {
+			unread++
+		}
+	}
+	for _, r := range slices.Concat(judged, recent) {
+		sum.expired += r.expired
+		sum.gaveUp += r.gaveUp
+	}
+
+	if sum.lost+sum.expired+sum.gaveUp > 0 {
+		v.losses = fmt.Errorf("%d accepted onions never got their replies, %d senders were told expired, and %d stopped asking without an outcome",
+			sum.lost, sum.expired, sum.gaveUp)
+	}
+	if unread > 0 {
+		v.boards = fmt.Errorf("the desk could not read %d of %d boards", unread, len(judged))
+	}
+	if sum.late+sum.uninformed > 0 {
+		v.delays = fmt.Errorf("%d outcomes were over a period late, the last by %v, and %d more were missing at the end",
+			sum.late, sum.longest.Round(time.Second), sum.uninformed)
+	}
+	return v
+}
+
+// Each record has an unread board, as in every deep overload, and one onion. The run ends 30 rounds later.
+func TestTheOpenBugsOfADeepOverloadHideNoLoss(t *testing.T) {
+	const round, last = 1, 31
+	n, _ := nt.Found()
+	after := func(periods time.Duration) int64 { return n.Deadline(round).Add(periods * n.Period).UnixNano() }
+	datagram, tls := check.Event{Kind: check.Built, Marks: check.Datagram}, check.Event{Kind: check.Built}
+	upload, accepted := check.Event{Kind: check.Uploaded, At: after(0)}, check.Event{Kind: check.Accepted}
+	claim := func(periods time.Duration) check.Event { return check.Event{Kind: check.Claimed, At: after(periods)} }
+	told := func(status wire.Status, periods time.Duration) check.Event {
+		return check.Event{Kind: check.Delivered, Status: status, At: after(periods)}
+	}
+
+	for name, c := range map[string]struct {
+		events              []check.Event
+		recent, loss, delay bool
+	}{
+		"a punctual reply":           {events: []check.Event{datagram, upload, accepted, told(wire.Replied, 1)}},
+		"a final refusal":            {events: []check.Event{tls, upload, {Kind: check.Refused}}},
+		"a late outcome":             {events: []check.Event{datagram, upload, told(wire.NotIncluded, 2)}, delay: true},
+		"still asking":               {events: []check.Event{datagram, upload, claim(29)}, delay: true},
+		"accepted, and still asking": {events: []check.Event{datagram, upload, accepted, claim(29)}, loss: true},
+		"expired":                    {events: []check.Event{datagram, upload, claim(29), told(wire.Expired, 29)}, loss: true, delay: true},
+		"stopped asking over TLS":    {events: []check.Event{tls, upload, claim(8)}, loss: true, delay: true},
+		"stopped asking by datagram": {events: []check.Event{datagram, upload, claim(8)}, loss: true, delay: true},
+		"recent, and still asking":   {events: []check.Event{tls, upload, accepted, claim(29)}, recent: true},
+		"recent, and stopped asking": {events: []check.Event{tls, upload, claim(8)}, recent: true, loss: true},
+		"recent, and expired":        {events: []check.Event{tls, upload, told(wire.Expired, 29)}, recent: true, loss: true},
+	} {
+		record := func(uint64) iter.Seq2[check.Event, error] {
+			return func(yield func(check.Event, error) bool) {
+				for k := 0; k < len(c.events) && yield(c.events[k], nil); k++ {
+				}
+			}
+		}
+		rounds := make([]overloadRound, 2) // one is judged, and one recent
+		counted := &rounds[0]
+		if c.recent {
+			counted = &rounds[1]
+		}
+		counted.count(t, record, round, last, n, 1)
+
+		v := judgeDeepOverload(rounds[:1], rounds[1:])
+		if v.boards == nil || (v.losses != nil) != c.loss || (v.delays != nil) != c.delay {
+			t.Errorf("%s: the boards: %v; the losses: %v; the delays: %v", name, v.boards, v.losses, v.delays)
+		}
+	}
 }
 
 // The gateways get a tenth of their need for longer than replies are usually kept, and then a whole core.
@@ -288,12 +424,13 @@ func TestADeepOverloadDelaysOutcomesAndLosesNone(t *testing.T) {
 	requireOutcomes(t, rounds[:deep])
 }
 
-// everyUploaderLearnsItsOutcome judges only the rounds whose replies expire before the run ends, so
-// nothing is merely outstanding.
+// judgedRounds is how many rounds of a lasting overload are judged. The run goes on until their replies would
+// expire if every round took onions, so nothing should be merely outstanding.
+const judgedRounds = 10
+
 func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*workload.Workload)) {
-	const judged = 10
-	_, rounds := overloadRun(t, judged+netconf.Retention+2, func(int) float64 { return grant }, edits...)
-	requireOutcomes(t, rounds[:judged])
+	_, rounds := overloadRun(t, judgedRounds+netconf.Retention+2, func(int) float64 { return grant }, edits...)
+	requireOutcomes(t, rounds[:judgedRounds])
 }
 
 func requireOutcomes(t *testing.T, rounds []overloadRound) {

@@ -1,7 +1,8 @@
 // Package knownbug marks a test as an expected failure, for as long as the bug that it shows is open.
 //
 // The test really runs, in a child process. It counts as passed only if it fails there for the stated
-// reason. If it passes, is skipped, or fails for another reason, then it fails.
+// reason. If it passes, is skipped, or fails for another reason, then it fails. Other failures beside the
+// stated one go unnoticed, so a test that also checks what must hold marks single checks, with FailsWith.
 package knownbug
 
 import (
@@ -48,6 +49,22 @@ func Fails(t *testing.T, reason string) bool {
 		t.Logf("failed as expected, with %q", reason)
 	}
 	return true
+}
+
+// FailsWith marks one check as an expected failure, and leaves the rest of the test as it is. The check's result
+// is failure. If that is nil the test fails, as it does for any other error that it reports.
+//
+// To see the failure itself, set DEADDROP_KNOWN_BUG to the name of the test or subtest.
+func FailsWith(t testing.TB, failure error) {
+	t.Helper()
+	switch {
+	case failure == nil:
+		t.Error("the check of an open bug passed: if the bug is fixed, remove the mark")
+	case os.Getenv(childVariable) == t.Name():
+		t.Error(failure)
+	default:
+		t.Logf("failed as expected, with %q", failure)
+	}
 }
 
 // judge returns nil if a child's output and exit show that the test failed for the reason.

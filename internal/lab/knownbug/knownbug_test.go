@@ -29,3 +29,20 @@ func TestEveryOtherResultIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A spy notes that a test has failed, without failing it.
+type spy struct {
+	testing.TB
+	failed bool
+}
+
+func (s *spy) Error(...any) { s.failed = true }
+
+func TestAMarkedCheckMustFail(t *testing.T) {
+	fails, passes := &spy{TB: t}, &spy{TB: t}
+	FailsWith(fails, errors.New("lost 3 replies"))
+	FailsWith(passes, nil)
+	if fails.failed || !passes.failed {
+		t.Errorf("a check that fails turned the test red: %v; one that passes: %v", fails.failed, passes.failed)
+	}
+}
