@@ -209,7 +209,7 @@ Two more runs were stopped within about a minute, to free their processors, and 
 | final, with the fix of bug 152; seven runs | 22, 24, 25, 25, 26, 27 and 27 | 9 to 12 | 0 in each |
 
 The final code also had unrelated changes to the client, such as those of bugs 148 and 151, which the other rows lack.
-With it, the tests of two thirds, of recovery, and of a tenth followed by plenty each passed twice in two. The test of two thirds with only TLS passed in one run.
+With it, the tests of two thirds and of recovery each passed three times in three, and that of a tenth followed by plenty twice in two. The tests of two thirds with only TLS, and of 1.14, each passed in one run.
 
 **Tests.** `gateway.TestAStarvedGatewayKeepsItsQueueForClaims` fails without the rule, and `udp.TestASocketCanKeepOnlyOneLength` checks the filter.
 
@@ -233,7 +233,7 @@ With a tenth of their need, two things still go wrong. `bench.TestBugADeepOverlo
   There was none in seven runs. But the margin is only about ten periods, and the gateways' time follows from a measurement of two rounds, so a check of that alone could fail by chance.
 
 Nothing else is expected to fail. The test turns CI red if an accepted onion has no reply at the end, if anyone is told *expired*, if an uploader without an outcome has not asked for six periods, or if the checker finds any other violation.
-`bench.TestTheOpenBugsOfADeepOverloadHideNoLoss` checks the first three on made-up records.
+`bench.TestTheOpenBugsOfADeepOverloadHideNoLoss` checks the first three on made-up records. On the code before the sixth fix the test is red, as it should be: in one more run, 855 uploaders had stopped asking.
 
 The outcomes alone would fit. In that test a gateway has about 30 ms in a period, of which its own calls, timers and garbage collection take about half. A datagram costs it about 7 µs, an outcome 10 µs more, a request over TLS 40 µs, and a handshake 650 µs.
 One Claim from each of 6,000 datagram clients, and three requests from each of 667 TLS clients, come to 180 ms, or 12 periods.
