@@ -9,6 +9,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -119,5 +120,27 @@ func TestALineUploadsUntilTheRoundsOfALostLedgerLapse(t *testing.T) {
 		u.must(u.run(last+6, 5))
 		u.results = u.results[:last]
 		u.want(2, append(slices.Repeat([]Outcome{Idle}, last-1), Missed)...)
+	})
+}
+
+// Here rounds 2 to 7 are undecided. If no other client is online, the last of the commits never comes.
+func TestBugALineThatIsOwedManyRoundsOfALostLedgerUploadsUntilTheyLapse(t *testing.T) {
+	if knownbug.Fails(t, "the line missed a round before the earlier ones had lapsed") {
+		return
+	}
+	const last = 7 + netconf.Retention
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		w.Takes = func(round uint64) (time.Duration, bool) {
+			if 2 <= round && round <= 7 {
+				return w.Net.Deadline(last + 3).Sub(w.Net.Deadline(round)), false
+			}
+			return gw.Latency, false
+		}
+		u := newUser(t, w, nil)
+		u.must(u.run(last+6, 5))
+		if slices.ContainsFunc(u.results, func(r Result) bool { return r.Round <= last && r.Outcome == Missed }) {
+			t.Error("the line missed a round before the earlier ones had lapsed")
+		}
 	})
 }

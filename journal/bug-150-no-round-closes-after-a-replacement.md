@@ -20,5 +20,8 @@ The tester of this fix found, by reading, that an outcome counted only once its 
 
 **Tests.** `replica.TestRoundsCloseAfterAReplacementWhileAReplicaIsDown`, `ledger.TestADeadReplicaIsAwaitedForExactlyAsLongAsRepliesCanBeClaimed` and `client.TestALineUploadsUntilTheRoundsOfALostLedgerLapse`.
 
-**Cost.** If the replica dies before it has been copied, a line that is owed such an outcome gets its results 24 rounds late, and may miss a round or two. It loses none.
-A line that was owed still older outcomes stops sooner. It waits for other clients' onions to complete the 24 commits, or for the replica to be back or replaced.
+**Cost.** If the replica dies before it has been copied, a line that is owed such an outcome gets its results 24 rounds late, and may miss a round or two. This page first said that it loses none,
+but replies did expire during the wait. That is [bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md), and it still happens to a round whose commit only the dead replica has.
+
+**What remains.** A line that is owed more than four undecided rounds stops sooner. It waits for other clients' onions to complete the 24 commits, or for the replica to be back or replaced.
+`client.TestBugALineThatIsOwedManyRoundsOfALostLedgerUploadsUntilTheyLapse` shows this, as an expected failure. Its backlog has no room for the results of many more onions.

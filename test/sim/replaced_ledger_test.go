@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -53,4 +55,27 @@ func TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gateways start when the round is old, and a new ledger gives them no list of commits, because it waits
+// for a dead replica. That wait would last until the reply had lapsed.
+func TestAReplyOfAnEarlierLedgerIsServedWhileAReplicaIsAwaited(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		client := w.sendOne(ctx, 1, true)
+		w.position1(netconf.Gateway, w.stop)
+		time.Sleep(time.Until(w.net.Deadline(1).Add(period / 2)))
+		w.position1(netconf.Replica, w.stop)
+		time.Sleep((netconf.Retention + 3) * period)
+
+		w.replaceLedgerKeepingCommits()
+		w.change(func() { w.stop(w.nodes[netconf.ID{Position: 1, Role: netconf.Replica}]) })
+		w.position1(netconf.Gateway, w.start)
+		time.Sleep(4 * period)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+	})
 }

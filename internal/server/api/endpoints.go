@@ -87,6 +87,7 @@ var (
 	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
 	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
 	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
+	Known     = define[uint64]("/known/{round}", 0, maxCommits, gateways)
 	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	Reached   = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)

@@ -89,6 +89,7 @@ type Gateway struct {
 	committed     atomic.Pointer[record.Commits]    // never nil; see oldrounds.go
 	state         atomic.Uint32                     // a wire.State
 	keys          *keyring
+	known         atomic.Pointer[[]record.Commits] // nil unless committed is far behind; see followKnown
 	recentCommits recentCommits
 
 	// Requests.
@@ -185,6 +186,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.prepareRound) })
 	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followCommits)
+	g.tasks.Go(g.followKnown)
 	g.tasks.Go(g.watchPosition)
 	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.overload.isBusy) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.CheckLinks, g.reportReached) })

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -35,10 +37,35 @@ func (g *Gateway) followCommits() {
 	}
 }
 
+// followKnown asks each replica which commits it knows of, for as long as the list does not cover some old round.
+//
+// After a ledger was replaced, the list may wait for a dead replica until the earlier ledger's replies have
+// lapsed. But only the absence of a commit needs every replica, so the known ones can be looked up meanwhile.
+func (g *Gateway) followKnown() {
+	for pause := g.Net.AssignTimeout(); g.Relay.Agreed(g.ctx) == nil && sleep.For(g.ctx, pause); pause = g.Net.Period / 4 {
+		next := g.committed.Load().Next()
+		if next >= g.Net.Oldest(g.Relay.Now()) {
+			g.known.Store(nil)
+			continue
+		}
+
+		ctx, cancel := context.WithTimeout(g.ctx, 2*g.Net.AssignTimeout()+g.Net.Period)
+		lists := g.Relay.Known(ctx, next)
+		cancel()
+		g.known.Store(&lists)
+	}
+}
+
 // keeps reports whether a round's claims are still looked up. If the list lags, that may go on after
 // the workers have deleted the replies, but it never stops too soon.
 func (g *Gateway) keeps(round uint64, now time.Time) bool {
-	return round >= g.Net.Oldest(now) || g.committed.Load().AmongLatest(round, netconf.Retention)
+	if round >= g.Net.Oldest(now) {
+		return true
+	}
+	isKept := func(list record.Commits) bool { return list.AmongLatest(round, netconf.Retention) }
+	known := g.known.Load() // first, because it is dropped once the list has caught up
+	list := g.committed.Load()
+	return isKept(*list) || (known != nil && !list.Covers(round) && slices.ContainsFunc(*known, isKept))
 }
 
 // whileKept returns a context that ends within a period of when keeps turns false.

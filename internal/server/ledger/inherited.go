@@ -326,6 +326,9 @@ func (l *Ledger) loadInheritance(d disk, epoch uint64) error {
 		l.evidence = e
 		l.copied = false
 		clear(l.copiedFrom[:])
+		if e.Copied.Epoch == epoch && e.Copied.Commits == len(all) && err == nil {
+			l.copiedFrom = e.Copied.From
+		}
 	})
 	return nil
 }

@@ -36,6 +36,14 @@ type span [2]uint64
 type evidence struct {
 	Aborted []span // rounds that earlier ledgers closed without a commit, oldest first
 	Checked bool   // no majority contradicts any commit in inheritedFile
+	Copied  copies `json:",omitzero"`
+}
+
+// copies records whose commits are in inheritedFile, so that a restart does not begin a new wait for a dead replica.
+type copies struct {
+	Epoch   uint64 // of the ledger that copied them
+	Commits int    // in the file then, in case it is lost
+	From    [netconf.MaxReplicas]bool
 }
 
 // readEvidence returns none if the file is missing or damaged.

@@ -103,6 +103,9 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 				delete(missing, peer)
 			}
 		}
+		if checked {
+			l.saveCopies()
+		}
 
 		if !peerLacks && l.cfg.replicas()-len(missing) >= netconf.Majority(l.cfg.replicas()) {
 			l.update(func() { l.copied = true })
@@ -111,6 +114,24 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 			return
 		}
 	}
+}
+
+// saveCopies stores copiedFrom, if it has changed. A failure costs only a wait after the next restart.
+func (l *Ledger) saveCopies() {
+	l.mu.Lock()
+	e := l.evidence
+	copied := copies{Epoch: l.epoch, Commits: len(l.inherited), From: l.copiedFrom}
+	l.mu.Unlock()
+	if e.Copied == copied {
+		return
+	}
+
+	e.Copied = copied
+	if err := e.save(l.cfg.Dir); err != nil {
+		l.cfg.Log.Warn(cannotStoreMessage, "err", err)
+		return
+	}
+	l.update(func() { l.evidence = e })
 }
 
 // covers reports whether all has every round that other has.

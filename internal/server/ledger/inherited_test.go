@@ -372,3 +372,100 @@ func TestADeadReplicaIsAwaitedForExactlyAsLongAsRepliesCanBeClaimed(t *testing.T
 	_, err := c.node(0).Commits(c.within(patience), 1)
 	check(t, err)
 }
+
+// muteInheritance makes replica 2 unreachable for questions about earlier ledgers, while the result is true.
+func (c *cluster) muteInheritance() *atomic.Bool {
+	silent := new(atomic.Bool)
+	for i := range replicas {
+		call := c.cfg[i].Call
+		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+			var r request
+			if json.Unmarshal(req, &r) == nil && peer == 2 && r.Op == opInherited && silent.Load() {
+				return nil, errors.New("lost")
+			}
+			return call(ctx, peer, req)
+		}
+	}
+	return silent
+}
+
+// Promise: replicas may restart one at a time while another is down. One that has been copied
+// is not awaited again, unless the copy is lost.
+func TestARestartBeginsNoNewWaitForAReplicaThatWasCopied(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(2, 3)
+	silent := c.muteInheritance()
+	c.replace()
+	c.eventually("replica 0 has stored the others' commits", func() bool {
+		from := readEvidence(c.cfg[0].Dir).Copied.From
+		return from[1] && from[2]
+	})
+
+	silent.Store(true)
+	c.stop(0)
+	c.start(0)
+	if list, err := c.node(0).Commits(c.within(patience), 1); err != nil || !slices.Contains(list.Rounds, 3) {
+		t.Errorf("after a restart, the list is %+v, and the error %v", list, err)
+	}
+
+	c.stop(0)
+	check(t, os.Remove(filepath.Join(c.cfg[0].Dir, inheritedFile)))
+	c.start(0)
+	c.eventually("replica 0 has joined", func() bool {
+		_, err := c.node(0).Commits(c.within(time.Second), 0)
+		return err == nil
+	})
+	if list, err := c.node(0).Commits(c.within(time.Second), 1); err == nil {
+		t.Errorf("after the copy was lost, the list is %+v", list)
+	}
+}
+
+// withUncopiedReplica returns a new ledger from round 50 on. Only replica 2 has the commit of
+// round 3, and it has fallen silent before the others have copied that.
+func withUncopiedReplica(t *testing.T) *cluster {
+	c := bootCluster(t)
+	c.commit(2, 3)
+	c.muteInheritance().Store(true)
+	c.stop(c.all...)
+	c.restore(0, "")
+	c.restore(1, "")
+	c.replace()
+	return c
+}
+
+// Nobody can fetch the round's replies meanwhile, so the new ledger's commits should not count for it.
+// Workers delete the replies of a round that the list leaves out.
+func TestBugRepliesOutlastTheOnlyReplicaThatKnowsTheirCommit(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	if knownbug.Fails(t, "the list leaves out round 3") {
+		return
+	}
+	c := withUncopiedReplica(t)
+	for round := range uint64(netconf.Retention) {
+		c.commit(0, 52+round)
+	}
+	if list, err := c.node(0).Commits(c.within(patience), 1); err == nil && !slices.Contains(list.Rounds, 3) {
+		t.Errorf("the list leaves out round 3: %+v", list)
+	}
+}
+
+// Without onions, nothing ends the wait for the dead replica. Lines and readers wait for the rounds that the old
+// ledger left open, and workers need the list to repair any later round.
+func TestBugAnUncopiedReplicaHoldsUpNeitherOutcomesNorRepairs(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	if knownbug.Fails(t, "round 4 has no outcome(?s:.*)workers get no list") {
+		return
+	}
+	c := withUncopiedReplica(t)
+	check(t, c.node(0).Close(c.within(patience), 1000, 100))
+	if _, err := c.node(0).Wait(c.within(time.Second), 4, outcomeKind); errors.Is(err, context.DeadlineExceeded) {
+		t.Error("round 4 has no outcome")
+	}
+	if _, err := c.node(0).Commits(c.within(time.Second), 50); err != nil {
+		t.Errorf("workers get no list of the new ledger's rounds: %v", err)
+	}
+}

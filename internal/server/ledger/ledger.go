@@ -69,7 +69,7 @@ type Ledger struct {
 	inheritedLatest []uint64
 	evidence        evidence
 	copied          bool                      // the other replicas' inherited commits are on this disk; see copyInheritance
-	copiedFrom      [netconf.MaxReplicas]bool // the replicas whose commits it has stored since etcd started
+	copiedFrom      [netconf.MaxReplicas]bool // the replicas whose commits it has stored for this ledger
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

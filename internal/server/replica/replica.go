@@ -108,6 +108,7 @@ func New(cfg Config) *Replica {
 		r.serve(api.Record(record.Reassignment), r.serveReassignment)
 		serveRecord(r, record.Outcome)
 		r.serve(api.Commits, r.serveCommits)
+		r.serve(api.Known, r.serveKnown)
 		r.serve(api.Summary, r.serveSummary)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
@@ -219,6 +220,19 @@ func (r *Replica) serveCommits(ctx context.Context, _ rpc.Request, next uint64) 
 	if update, err = r.withPauses(ctx, update); err != nil {
 		return nil, err
 	}
+	return json.Marshal(update)
+}
+
+// serveKnown is serveCommits with only a short wait for other replicas. Each commit in the answer
+// is final, but an earlier ledger's commits and their pauses may be missing.
+func (r *Replica) serveKnown(ctx context.Context, _ rpc.Request, next uint64) ([]byte, error) {
+	listing, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	update, _ := r.Ledger.Commits(listing, next)
+
+	reading, cancel := context.WithTimeout(ctx, r.Net.Period)
+	defer cancel()
+	update, _ = r.withPauses(reading, update)
 	return json.Marshal(update)
 }
 
