@@ -1,8 +1,8 @@
 package messenger
 
-// A desk runs a pipeline of three goroutines. The reader fetches every board, the opener tries
-// to decrypt every knock, and saveLoop finds the pieces of tips and stores both. A gateway can
-// time the reader, so the reader never waits for saveLoop, and waits for the opener only in
+// A desk runs a pipeline of four goroutines. The reader fetches every board, the opener tries
+// to decrypt every knock, searchLoop finds the pieces of tips, and saveLoop stores both. A gateway can
+// time the reader, so the reader never waits for the last two, and waits for the opener only in
 // coarse steps. What saveLoop writes depends only on the sizes of the boards, because its
 // writes can delay those of the lines.
 //
@@ -28,12 +28,12 @@ const (
 	aheadBoards = 256
 	aheadBoxes  = 250_000
 
-	// maxNotes is how many different notes may wait for saveLoop. It is enough to fill the
+	// maxNotes is how many different notes may wait for searchLoop, or for saveLoop. It is enough to fill the
 	// inbox and the overflow even if every note that the desk already knows is among them.
 	maxNotes = MaxRequests + MaxOverflow + MaxContacts + maxRemoved
 
 	// maxBoxes is how many boxes may wait to be searched for pieces of tips. It is about
-	// three days of boards without a flood, and takes 256 MB.
+	// a day of boards without a flood, and takes 256 MB.
 	maxBoxes = 4_000_000
 )
 
@@ -46,7 +46,7 @@ type fetched struct {
 
 	early   bool   // more sections follow, and the fields below are not set
 	through uint64 // every board up to this round has been read
-	unheld  bool   // saveLoop must not hold it; see rereads
+	unheld  bool   // searchLoop must not hold it; see rereads
 	missed  bool   // this board, or one just before, was no longer kept
 	unsure  bool   // the clock may have been ahead, so through may include boards that are unread
 }
@@ -65,23 +65,51 @@ type foundNote struct {
 	round uint64
 }
 
-// A batch is some boards, and the notes that they held for the desk, each once.
-type batch struct {
-	count        int // of boards and sections
-	boxes        int
-	searchable   int // how many boxes the field boards holds
-	boards       []convo.TipBoard
-	unheld       map[uint64]bool // the rounds of those that must not be held
-	earliest     uint64          // the first round that may have brought new knocks, or zero
-	through      uint64          // from the last board
-	unsure       bool            // likewise
-	notes        []foundNote
-	seen         map[convo.Note]bool
-	missed, full bool
+// A summary describes some boards, and has the notes that they held for the desk, each once.
+type summary struct {
+	count   int // of boards and sections
+	boxes   int
+	through uint64 // from the last board
+	unsure  bool   // likewise
+	notes   []foundNote
+	seen    map[convo.Note]bool
+
+	missed     bool // a board was no longer kept
+	full       bool // a note found no room
+	unsearched bool // a board or a piece found no room
 }
 
-// A batchBuffer collects a batch until saveLoop takes it. Neither side waits for the other.
+// addNote adds a note, and reports whether it was new and there was room.
+func (s *summary) addNote(found foundNote) bool {
+	if s.seen[found.note] {
+		return false
+	}
+	if len(s.notes) == maxNotes {
+		s.full = true
+		return false
+	}
+
+	if s.seen == nil {
+		s.seen = map[convo.Note]bool{}
+	}
+	s.seen[found.note] = true
+	s.notes = append(s.notes, found)
+	return true
+}
+
+// A batch is some boards that have been opened, and have yet to be searched.
+type batch struct {
+	summary
+	searchable int // how many boxes the field boards holds
+	boards     []convo.TipBoard
+	unheld     map[uint64]bool // the rounds of those that must not be held
+	earliest   uint64          // the first round that may have brought new knocks, or zero
+}
+
+// A batchBuffer collects a batch until searchLoop takes it. Neither side waits for the other.
 type batchBuffer struct {
+	limit int // of searchable
+
 	mu sync.Mutex
 	batch
 }
@@ -93,7 +121,9 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 	defer t.mu.Unlock()
 	t.count++
 	t.boxes += f.size()
-	if len(f.contents) > 0 && t.searchable+len(f.contents) <= maxBoxes {
+	if f.Total() > maxBoxes || t.searchable+len(f.contents) > t.limit {
+		t.unsearched = true
+	} else if len(f.contents) > 0 {
 		t.searchable += len(f.contents)
 		t.boards = append(t.boards, board)
 	}
@@ -105,22 +135,14 @@ func (t *batchBuffer) add(f fetched, notes []convo.Note) {
 		t.unsure = f.unsure
 		t.missed = t.missed || f.missed
 	}
-	if t.seen == nil {
-		t.seen = map[convo.Note]bool{}
+	if t.unheld == nil {
 		t.unheld = map[uint64]bool{}
 	}
 	if f.unheld {
 		t.unheld[f.round] = true
 	}
 	for _, note := range notes {
-		switch {
-		case t.seen[note]:
-		case len(t.notes) < maxNotes:
-			t.seen[note] = true
-			t.notes = append(t.notes, foundNote{note, f.round})
-		default:
-			t.full = true
-		}
+		t.addNote(foundNote{note, f.round})
 	}
 }
 
@@ -136,7 +158,7 @@ func (d *desk) run(r *run) {
 	ctx := r.ctx
 	var (
 		tasks    sync.WaitGroup
-		found    batchBuffer
+		found    = batchBuffer{limit: d.maxWaiting}
 		unopened atomic.Int64 // boxes
 		queue    = make(chan fetched, aheadBoards)
 	)
@@ -155,13 +177,25 @@ func (d *desk) run(r *run) {
 			unopened.Add(-int64(f.size()))
 		}
 	})
-	tasks.Go(func() { d.saveLoop(r, &found) })
+	d.startSearchAndSave(r, &found, &tasks)
+
+	limit := throttle{period: d.m.net.Period()}
 	d.read(ctx, client.NewBoards(d.m.net, r.dial), func(f fetched) {
+		limit.admit(ctx, f)
 		unopened.Add(int64(f.size()))
 		queue <- f
 		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep(ctx, d.m.net.Period()/100) {
 		}
 	})
+}
+
+// startSearchAndSave starts the last two stages, which end with the run.
+func (d *desk) startSearchAndSave(r *run, opened *batchBuffer, tasks *sync.WaitGroup) {
+	d.arriving.Store(nil) // an earlier run may have left a list
+	s := searcher{desk: d, pace: func() { r.slots.Await(r.ctx) }, watched: d.knocks.arrivingKeys()}
+	toSave := make(chan findings)
+	tasks.Go(func() { s.searchLoop(r, opened, toSave) })
+	tasks.Go(func() { d.saveLoop(r, toSave) })
 }
 
 // read fetches the oldest boards first, because they expire first, unless they seem to be gone. A board that cannot be read
@@ -390,22 +424,25 @@ type saver struct {
 	*desk
 	pace    func() // waits until work on secrets may start
 	reached progress
-	// held are the boards that were read ahead of an earlier one, which may have the knock of
-	// a tip whose pieces they hold.
-	held []convo.TipBoard
 }
 
-// saveLoop saves a batch in each slot, and keeps retrying a batch until it is saved.
-func (d *desk) saveLoop(r *run, found *batchBuffer) {
+// saveLoop takes the findings in each slot, and keeps retrying them until they are saved.
+func (d *desk) saveLoop(r *run, toSave <-chan findings) {
 	s := saver{desk: d, pace: func() { r.slots.Await(r.ctx) }, reached: *d.progress.Load()}
-	var b batch
+	var b findings
 	tipsShown := true
-	for r.slots.Next(r.ctx) {
+	for {
 		if b.count == 0 {
-			b = found.take()
+			b = <-toSave
+		} else {
+			r.slots.Next(r.ctx)
 		}
+		if r.ctx.Err() != nil {
+			return
+		}
+
 		if b.count > 0 && s.save(b) == nil {
-			b = batch{}
+			b = findings{}
 			tipsShown = false
 		}
 		if b.count == 0 {
@@ -422,25 +459,24 @@ func (d *desk) saveLoop(r *run, found *batchBuffer) {
 
 // save saves new knocks and pieces, and only then records that their boards were read. After a
 // crash in between, the boards are read again and their contents are recognised.
-func (s *saver) save(b batch) error {
+func (s *saver) save(b findings) error {
 	fitted := s.addKnocks(b.notes)
-	boards, boxes := s.boardsToSearch(b)
 	s.pace()
 	tips := s.knocks.arriving()
-	s.addPieces(tips, boards)
+	s.addPieces(tips, b.pieces)
 
 	// These writes would hold an entry for every box. The first may have room for only one.
-	if err := s.knocks.save(1 + (min(boxes, maxBoxes+maxNotes)+entriesPerPart-1)/entriesPerPart); err != nil {
+	if err := s.knocks.save(1 + (min(b.boxes, maxEntries)+entriesPerPart-1)/entriesPerPart); err != nil {
 		return err
 	}
 
 	// A tip's key is replaced only once its pieces are on the disk. These writes erase keys,
 	// and catch up within a few boards if there are too many.
-	read := s.lastRead(b)
+	read := s.lastRead(b.summary)
 	s.endTips(tips, max(read, s.lastGone()))
 	s.pace()
 	s.prune()
-	if err := s.knocks.save(1 + min(boxes, maxBoxes)/(8*entriesPerPart)); err != nil {
+	if err := s.knocks.save(1 + min(b.boxes, maxBoxes)/(8*entriesPerPart)); err != nil {
 		return err
 	}
 
@@ -450,10 +486,16 @@ func (s *saver) save(b batch) error {
 	if b.full || !fitted {
 		s.reached.FullAt = time.Now()
 	}
+	if b.unsearched {
+		s.reached.UnsearchedAt = time.Now()
+	}
 	if err := s.advance(read, &s.reached); err != nil {
 		return err
 	}
-	s.hold(b)
+
+	clear(b.pieces)
+	s.pace()
+	s.arriving.Store(new(s.knocks.arrivingKeys()))
 	s.pace()
 	return nil
 }
@@ -477,39 +519,12 @@ func (s *saver) addKnocks(notes []foundNote) (fitted bool) {
 	return fitted
 }
 
-// boardsToSearch adds the held boards to a batch that has an earlier one. It also counts the boxes.
-func (s *saver) boardsToSearch(b batch) (boards []convo.TipBoard, boxes int) {
-	boards = slices.Clone(b.boards)
-	boxes = b.boxes
-	for _, board := range s.held {
-		if b.earliest != 0 && board.Round() > b.earliest {
-			boards = append(boards, board)
-			boxes += board.Len()
-		}
-	}
-	return boards, boxes
-}
-
-// hold keeps the boards that come after one that is still unread, if the reader has found room for them.
-func (s *saver) hold(b batch) {
-	boxes := 0
-	s.held = slices.DeleteFunc(append(s.held, b.boards...), func(board convo.TipBoard) bool {
-		if board.Round() <= b.through || b.unheld[board.Round()] {
-			return true
-		}
-		boxes += board.Len()
-		return boxes > s.maxHeld
-	})
-}
-
-func (s *saver) addPieces(tips []knock, boards []convo.TipBoard) {
-	for _, board := range boards {
-		for some := range slices.Chunk(tips, 1000) {
-			s.pace()
-			for i := range some {
-				if piece, found := board.Find((*convo.TipKey)(&some[i].key)); found {
-					s.knocks.addPiece(some[i].id, piece)
-				}
+func (s *saver) addPieces(tips []knock, pieces map[convo.TipKey][]convo.TipPiece) {
+	for some := range slices.Chunk(tips, 100) {
+		s.pace()
+		for i := range some {
+			for _, piece := range pieces[some[i].key] {
+				s.knocks.addPiece(some[i].id, piece)
 			}
 		}
 	}
@@ -548,7 +563,7 @@ func (d *desk) lastGone() uint64 {
 // lastRead says how much of the reader's progress is certain. It never goes past a round that is
 // over, so neither a wrong clock nor a gateway that calls every board expired can destroy a later
 // key. The reader skips the boards that are old by the clock, so that must have been right too.
-func (d *desk) lastRead(b batch) uint64 {
+func (d *desk) lastRead(b summary) uint64 {
 	if b.unsure {
 		return 0
 	}

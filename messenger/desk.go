@@ -19,23 +19,28 @@ type progress struct {
 	Next     uint64    // the first round whose knocks may not all be saved
 	MissedAt time.Time `json:",omitzero"` // when a board was last found gone
 	FullAt   time.Time `json:",omitzero"` // when a knock last found the overflow full
+	// UnsearchedAt is when pieces of tips were last dropped for lack of room.
+	UnsearchedAt time.Time `json:",omitzero"`
 }
 
 type desk struct {
-	m        *Messenger
-	keys     atomic.Pointer[convo.Desk]
-	progress atomic.Pointer[progress] // as saved
-	counted  atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
-	knocks   knockLog
-	maxHeld  int         // how many boxes saver.held may have; tests lower it
-	full     atomic.Bool // the inbox had no room when knocks were last moved to it
+	m          *Messenger
+	keys       atomic.Pointer[convo.Desk]
+	progress   atomic.Pointer[progress] // as saved
+	counted    atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
+	knocks     knockLog
+	maxHeld    int         // how many boxes searcher.held may have; tests lower it
+	maxWaiting int         // likewise, how many may wait for searchLoop
+	full       atomic.Bool // the inbox had no room when knocks were last moved to it
+	// arriving has the keys of the log's arriving tips, from the end of a save until searchLoop takes them.
+	arriving atomic.Pointer[[]convo.TipKey]
 
 	mu    sync.Mutex  // never held across a write
 	shown map[ID]bool // the knocks that have left the log's queue, and are still in the log
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d := &desk{m: m, maxHeld: maxBoxes, shown: map[ID]bool{}}
+	d := &desk{m: m, maxHeld: maxBoxes, maxWaiting: maxBoxes, shown: map[ID]bool{}}
 	keys := new(convo.Desk)
 	p := new(progress)
 	if !has(deskRecord, keys) {
@@ -142,6 +147,9 @@ func (d *desk) describe(s *Status) {
 	p := d.progress.Load()
 	if time.Since(p.MissedAt) < client.BoardsKept {
 		s.Warnings = append(s.Warnings, "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.")
+	}
+	if time.Since(p.UnsearchedAt) < client.BoardsKept {
+		s.Warnings = append(s.Warnings, "The desk had more boards than it could search for the pieces of tips, so some tips may stay incomplete. Someone may be flooding the network. An incomplete tip is sent again once you accept it and its source is online.")
 	}
 	if waiting := d.knocks.waiting.Load(); waiting > 0 && d.full.Load() {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("The inbox is full, and %d more knocks are waiting. Someone may be flooding the desk. Accept or decline requests to make room.", waiting))

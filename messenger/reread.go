@@ -10,7 +10,7 @@ import (
 const rereadsInARow = 16
 
 // A rereads decides which boards the reader fetches again. A board that is read ahead of an earlier one may
-// have pieces of a tip whose knock is on that one. So saveLoop holds it if there is room, and otherwise it is
+// have pieces of a tip whose knock is on that one. So searchLoop holds it if there is room, and otherwise it is
 // read again once an earlier board has come. All this depends only on the sizes of the boards and on the
 // gateways' answers, and never on what the desk finds.
 type rereads struct {

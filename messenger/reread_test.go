@@ -119,12 +119,12 @@ func TestRereadsGetAheadOfTheEvictions(t *testing.T) {
 	}
 }
 
-// The reader never waits for the disk. It brings one more board while 4,000,000 boxes wait to be searched.
+// The reader never waits for the search. It brings one more board while 4,000,000 boxes wait to be searched.
 func TestBugABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T) {
 	if knownbug.Fails(t, "counts as read, and will not be searched") {
 		return
 	}
-	var found batchBuffer
+	found := batchBuffer{limit: maxBoxes}
 	found.searchable = maxBoxes
 	found.add(fetched{round: 11, contents: make([]client.BoxContent, 1), unheld: true, through: 11}, nil)
 	if b := found.take(); b.through >= 11 && len(b.boards) == 0 {

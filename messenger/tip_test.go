@@ -339,7 +339,7 @@ func floodBox(key convo.TipKey, round uint64, index int) client.BoxContent {
 }
 
 // Promise: a flood of tips displaces no honest one, whether that began before it or after it.
-// The boards go straight to the saver, because the scripted gateway serves only small ones.
+// The boards go straight to the searcher, because the scripted gateway serves only small ones.
 func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		const floodRound = 5
@@ -353,8 +353,9 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 
 		flood := make([]convo.TipKey, effort.Pick(MaxRequests+100, 100_000))
 		s := saver{desk: desk.desk, pace: func() {}}
+		search := searcher{desk: desk.desk, pace: func() {}}
 		for round := uint64(1); round < floodRound+42; round++ {
-			next := batch{count: 1, through: round}
+			next := batch{summary: summary{count: 1, through: round}}
 			var boxes []client.BoxContent
 			for first, source := range honest {
 				if round < first {
@@ -382,7 +383,10 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 
 			next.boxes = len(boxes) + len(next.notes)
 			next.boards = []convo.TipBoard{convo.NewTipBoard(round, boxes)}
-			check(s.save(next))
+			search.search(next)
+			found := search.found
+			search.handedOver()
+			check(s.save(found))
 		}
 
 		log := &desk.reopen().desk.knocks
