@@ -9,7 +9,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -104,8 +103,8 @@ func TestAWithheldOutcomeExpiresAfterADay(t *testing.T) {
 	})
 }
 
-// Position 1 loses its ledger with rounds 2 to 5 undecided, and a replica is dead. Their outcomes come only
-// after netconf.Retention more commits with onions, so the lines must keep uploading for that long.
+// Position 1 loses its ledger with rounds 2 to 5 undecided, and an uncopied replica is dead. Their outcomes come
+// only after netconf.Retention more commits with onions, so the lines must keep uploading for that long.
 func TestALineUploadsUntilTheRoundsOfALostLedgerLapse(t *testing.T) {
 	const last = 5 + netconf.Retention
 	bubble.Test(t, func(t *testing.T) {
@@ -123,24 +122,22 @@ func TestALineUploadsUntilTheRoundsOfALostLedgerLapse(t *testing.T) {
 	})
 }
 
-// Here rounds 2 to 7 are undecided. If no other client is online, the last of the commits never comes.
-func TestBugALineThatIsOwedManyRoundsOfALostLedgerUploadsUntilTheyLapse(t *testing.T) {
-	if knownbug.Fails(t, "the line missed a round before the earlier ones had lapsed") {
-		return
-	}
+// Here rounds 2 to 7 are undecided. Their outcomes come when the new ledger begins, and wait for none of its
+// commits (ledger.TestADeadReplicaHoldsUpNeitherOutcomesNorRepairs).
+func TestALineThatIsOwedManyRoundsOfALostLedgerKeepsUploading(t *testing.T) {
 	const last = 7 + netconf.Retention
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		w.Takes = func(round uint64) (time.Duration, bool) {
 			if 2 <= round && round <= 7 {
-				return w.Net.Deadline(last + 3).Sub(w.Net.Deadline(round)), false
+				return w.Net.Deadline(12).Sub(w.Net.Deadline(round)), false
 			}
 			return gw.Latency, false
 		}
 		u := newUser(t, w, nil)
 		u.must(u.run(last+6, 5))
 		if slices.ContainsFunc(u.results, func(r Result) bool { return r.Round <= last && r.Outcome == Missed }) {
-			t.Error("the line missed a round before the earlier ones had lapsed")
+			t.Error("the line missed a round")
 		}
 	})
 }

@@ -315,10 +315,10 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 147 | [A messenger whose disk hung said that all was well](bug-147-hung-disk-says-connected.md) | fixed |
 | 148 | [After an outage, a path that lost long datagrams kept a client out of every round](bug-148-narrow-path-after-an-outage.md) | fixed |
 | 149 | [In a flood, a desk lost pieces of tips from boards that it had read ahead](bug-149-boards-read-ahead-lose-pieces.md) | **open in part** |
-| 150 | [After a ledger was replaced, one dead replica stalled all clients](bug-150-no-round-closes-after-a-replacement.md) | **open in part** |
+| 150 | [After a ledger was replaced, one dead replica stalled all clients](bug-150-no-round-closes-after-a-replacement.md) | fixed |
 | 151 | [After an outage, a client could go two periods without asking for keys](bug-151-claims-starve-polls.md) | fixed |
 | 152 | [A gateway that was stopped across a deadline made a TLS uploader hang up](bug-152-stop-across-a-deadline.md) | fixed |
-| 153 | [The replies of a replaced ledger expired while a dead replica was awaited](bug-153-replies-expire-while-a-replica-is-awaited.md) | **open in part** |
+| 153 | [The replies of a replaced ledger expired while a dead replica was awaited](bug-153-replies-expire-while-a-replica-is-awaited.md) | fixed |
 
 ## Old names
 

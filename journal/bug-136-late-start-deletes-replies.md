@@ -16,4 +16,4 @@ It then took a silent replica for one that has nothing, and gave the workers a l
 Rounds go on meanwhile, but workers delete no reply tables and repair no later round, and one that has restarted is not ready.
 
 **This fix fell short.** The wait was more than a delay. A gateway without the list served none of the earlier ledger's older replies until they had lapsed, and each restart of a replica began the wait again.
-[Bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md) has the fix for both, and what remains.
+[Bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md) has the fix for both. Since its second fix, a new ledger does not begin until every replica has been copied, so one dead replica no longer causes this wait.

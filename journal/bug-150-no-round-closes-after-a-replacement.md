@@ -20,8 +20,11 @@ The tester of this fix found, by reading, that an outcome counted only once its 
 
 **Tests.** `replica.TestRoundsCloseAfterAReplacementWhileAReplicaIsDown`, `ledger.TestADeadReplicaIsAwaitedForExactlyAsLongAsRepliesCanBeClaimed` and `client.TestALineUploadsUntilTheRoundsOfALostLedgerLapse`.
 
-**Cost.** If the replica dies before it has been copied, a line that is owed such an outcome gets its results 24 rounds late, and may miss a round or two. This page first said that it loses none,
-but replies did expire during the wait. That is [bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md), and it still happens to a round whose commit only the dead replica has.
+**Cost.** If the replica died before it had been copied, a line that was owed such an outcome got its results 24 rounds late, and could miss a round or two. This page first said that it lost none,
+but replies did expire during the wait. That is [bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md).
 
-**What remains.** A line that is owed more than four undecided rounds stops sooner. It waits for other clients' onions to complete the 24 commits, or for the replica to be back or replaced.
-`client.TestBugALineThatIsOwedManyRoundsOfALostLedgerUploadsUntilTheyLapse` shows this, as an expected failure. Its backlog has no room for the results of many more onions.
+**That fix fell short.** A line that was owed more than four undecided rounds stopped sooner, because its backlog has no room for the results of many more onions. It then needed other clients to complete the 24 commits, or the replica.
+
+The [second fix of bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md) removed the wait itself: a new ledger begins only once every replica has been copied, so those outcomes need no commit at all.
+The expected failure for this remainder used a stand-in gateway that withheld six outcomes for 24 commits, as the ledger no longer does. Two tests replace it.
+`ledger.TestADeadReplicaHoldsUpNeitherOutcomesNorRepairs` demands eight such outcomes without any commit, and fails without the fix. `client.TestALineThatIsOwedManyRoundsOfALostLedgerKeepsUploading` demands that the line then misses no round. The client is unchanged.

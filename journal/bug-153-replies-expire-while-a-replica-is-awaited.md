@@ -21,12 +21,25 @@ A replica also stores whose commits it has copied, in `evidence1`. That counts o
 **Cost.** There is one new endpoint. While its list is that far behind, which also happens in a stall of over 25 periods, a gateway calls each replica up to four times in a period. A gateway that has just started may need a period or so for its first answers.
 `evidence1` has a new optional field, and a replica that lacks it only waits as before. A replica writes that file a few more times when it first joins a new ledger.
 
-**What remains.** A replica can still die before any other has copied its commits, which they do in a new ledger's first seconds. Two things then go wrong unless it comes back or is replaced.
+**That fix fell short.** A replica could still die before any other had copied its commits, which they did in a new ledger's first seconds. Two things then went wrong unless it came back or was replaced.
 
-1. If only that replica has a commit, nobody can find the round's replies, and they lapse after 24 commits with onions. They get no [pause](bug-82-replies-lost-while-both-workers-are-down.md), and lose any that they had,
-   because the other replicas do not know of the round. `ledger.TestBugRepliesOutlastTheOnlyReplicaThatKnowsTheirCommit` shows this, as an expected failure.
-2. Until those 24 commits, the rounds that the old ledger left open have no outcome, so lines and readers that go in order wait for them. Workers get no list, so they repair no later round, and gateways copy no board that is over 25 periods old.
-   `ledger.TestBugAnUncopiedReplicaHoldsUpNeitherOutcomesNorRepairs` shows this, as an expected failure. A line that is owed more than four such rounds [stops uploading too soon](bug-150-no-round-closes-after-a-replacement.md) to end the wait by itself.
+1. If only that replica had a commit, nobody could find the round's replies, and they lapsed after 24 commits with onions.
+2. Until those 24 commits, the rounds that the old ledger left open had no outcome, so lines and readers that go in order waited for them, and workers repaired no later round.
+   A line that was owed more than four such rounds [stopped uploading too soon](bug-150-no-round-closes-after-a-replacement.md) to end the wait by itself.
 
-The other replicas cannot tell a round that only the dead one knows from one that never committed. So waiting for longer would help the first case, and make the second worse, and ending the wait sooner would do the opposite.
-Two changes have not been tried. Workers could keep an earlier ledger's tables for a day while a replica is uncopied, and they could repair the new ledger's rounds from a list that is marked as partial.
+The other replicas cannot tell a round that only the dead one knows from one that never committed. So a longer wait would help the first case and make the second worse, and a shorter one would do the opposite.
+
+**The second fix** keeps a ledger from getting into that state. A ledger's first start already needs an answer from every replica. They now also check and store each other's commits at that point, before any of them starts etcd (`ledger/inherited_gather.go`).
+Each says in its status when it has finished, and none starts until all have. This only delays a start, so the rules that keep the log safe are unchanged.
+
+A replica that later loses its disk cannot copy from a dead one. So a copy from another replica now also counts for every replica which that one has copied.
+The wait for a dead replica is still in the code, but it is reached only if no running replica has kept its copy, which takes the loss of files on a majority.
+
+**Tests of the second fix.** `ledger.TestRepliesOutlastTheOnlyReplicaThatKnowsTheirCommit` and `ledger.TestADeadReplicaHoldsUpNeitherOutcomesNorRepairs` take the place of the two expected failures.
+Those began a ledger beside a replica that never handed over its commits, which `ledger.TestANewLedgerDoesNotBeginWhileAReplicaIsUncopied` now shows to be impossible. In the new ones, it falls silent at the first moment at which a ledger can run.
+`ledger.TestAnEmptiedReplicaDoesNotWaitForADeadOne` covers the lost disk. The older tests of the wait now reach it by deleting the copies on two of three replicas, and demand what they did before.
+
+**Its cost.** A new ledger's first start is later by the time that the copying takes, and by at least a few tenths of a second. A replica that dies, or cannot write to its disk, during that time stalls the position until it is back or [has a new machine](../docs/operating.md#when-a-dead-replica-stalls-the-position).
+One that died a moment earlier always did. A replica's status has one more field. An earlier release does not send it, so all of a position's replicas must be upgraded before a new ledger begins, and those that wait log that.
+
+**Rejected.** Workers could keep an earlier ledger's tables for a day while a replica is uncopied, and repair later rounds from a partial list. Neither gives an outcome to the rounds that the old ledger left open.

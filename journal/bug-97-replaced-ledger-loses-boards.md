@@ -13,7 +13,7 @@ The command refuses to run beside a running replica. It also reads a ledger of f
 
 **Tests.** `e2e.TestReplacingTheLedgerKeepsBoardsAndReplies`, `ledger.TestAReplacedLedgersCommitsAreKept` and `ledger.TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor`.
 
-**Cost.** Each replica has one more file, with up to a day of commit records, and there is one more request between replicas. Until a new ledger has 24 commits with onions, a replica that is down and has not been copied delays the list of commits, and the answers about earlier rounds that the others lack ([bug 136](bug-136-late-start-deletes-replies.md)).
+**Cost.** Each replica has one more file, with up to a day of commit records, and there is one more request between replicas. A new ledger does not begin until the replicas have copied each other's files ([bug 153](bug-153-replies-expire-while-a-replica-is-awaited.md)).
 
 **A first version fell short.** It read only the database, which etcd writes every 0.1 s, so replicas that were killed could lack a commit that they had served. The log cannot stand in, since its last entries may not be committed.
 A replica now also copies each commit record to one of eight small files before it serves it (`ledger.TestACommitThatIsOnlyInTheLogsOutlastsAReplacement`). At first those were not synced, so a power cut could still lose the last commit.

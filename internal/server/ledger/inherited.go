@@ -5,8 +5,8 @@ package ledger
 // from those for the rounds before its epoch.
 //
 // The replicas stop at different moments, and some may have lost their disks, so their files differ. A
-// commit in any one of them is final. A replica that lacks a round therefore asks all the others. If none has
-// it, the round's outcome is unknown, and is never called an abort.
+// commit in any one of them is final. They copy each other's before the new ledger begins (inherited_gather.go),
+// and one that lacks a round asks the others. If none has it, the round's outcome is unknown, and is never called an abort.
 //
 // The folder may have been a thief's. So only commits are kept, and only from what the replica last ran on,
 // which it has compared with the others. In case it has not run since the theft, see inherited_check.go.
@@ -357,7 +357,9 @@ func (l *Ledger) serveInherited(r request) (response, error) {
 	}
 	switch {
 	case r.Op == opEvidence:
-		return response{Evidence: l.evidence}, nil
+		e := l.evidence
+		e.Copied = l.currentCopies() // the stored ones may describe a file that was lost
+		return response{Evidence: e}, nil
 	case r.Page:
 		return response{Page: l.inherited.pageBefore(r.Round)}, nil
 	case l.inDoubt():
@@ -428,6 +430,7 @@ func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte,
 }
 
 // awaitedPeers lists the replicas that may have the only record of a round whose replies are still kept.
+// There are none once this replica has copied from any that has kept its files since the ledger began.
 // The lock must be held.
 //
 // It waits for no commit beyond the promised ones. Lines that are owed an outcome soon stop uploading,

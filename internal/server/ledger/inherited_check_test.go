@@ -61,6 +61,7 @@ func TestCommitsThatTheOtherReplicasContradictAreNotInherited(t *testing.T) {
 }
 
 // While it is one replica's word against another's, the forged commit is neither served nor copied.
+// The thief's folder comes back after the new ledger has begun, since that needs the word of all three.
 func TestAContradictedCommitWaitsForTheThirdReplica(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -68,11 +69,16 @@ func TestAContradictedCommitWaitsForTheThirdReplica(t *testing.T) {
 	c.commit(0, 3)
 	c.closeAll(10, 100)
 	c.stop(c.all...)
+	stolen := c.backup(0)
+	c.replace()
+	c.joined(c.all...)
+	c.stop(c.all...)
+	c.restore(0, stolen)
 	c.plant(0, 4, record.Ended{Committed: true})
+	check(t, Replace(c.cfg[0].Dir, 50, 40, 100))
 
 	var heard atomic.Bool
 	for i := range replicas {
-		check(t, Replace(c.cfg[i].Dir, 50, 40, 100))
 		call := c.cfg[i].Call
 		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 			if peer == 2 && bytes.Contains(req, []byte(opEvidence)) && !heard.Load() {

@@ -49,13 +49,7 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 		return
 	}
 	began := time.Now()
-	missing := map[int]bool{} // the replicas to fetch from
-	for peer := range l.cfg.replicas() {
-		if peer != l.cfg.Self {
-			missing[peer] = true
-		}
-	}
-
+	missing := l.otherReplicas()
 	heard := make([]*testimony, l.cfg.replicas())
 	for len(missing) > 0 {
 		l.mu.Lock()
@@ -65,48 +59,7 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 			return
 		}
 
-		fetched := make([]*testimony, l.cfg.replicas())
-		var calls sync.WaitGroup
-		for peer := range missing {
-			calls.Go(func() {
-				fetched[peer] = l.fetchTestimony(ctx, peer, m.epoch)
-				heard[peer] = cmp.Or(fetched[peer], heard[peer])
-			})
-		}
-		calls.Wait()
-
-		checked, err := l.checkInheritance(heard)
-		if err != nil {
-			l.cfg.Log.Warn(cannotStoreMessage, "err", err)
-		}
-		l.mu.Lock()
-		ours := l.inherited
-		l.mu.Unlock()
-
-		var peerLacks bool
-		for peer, theirs := range fetched {
-			if theirs == nil || !checked {
-				continue
-			}
-			if !theirs.Checked && len(theirs.commits) > 0 { // it is about to check them
-				peerLacks = peerLacks || time.Since(began) < copyPatience
-				continue
-			}
-			if err := l.addInheritance(theirs.commits); err != nil {
-				l.cfg.Log.Warn(cannotStoreMessage, "err", err)
-				continue
-			}
-			l.update(func() { l.copiedFrom[peer] = true })
-			if !theirs.commits.covers(ours) && time.Since(began) < copyPatience {
-				peerLacks = true
-			} else {
-				delete(missing, peer)
-			}
-		}
-		if checked {
-			l.saveCopies()
-		}
-
+		peerLacks := l.copyFrom(ctx, m.epoch, missing, heard, time.Since(began) < copyPatience)
 		if !peerLacks && l.cfg.replicas()-len(missing) >= netconf.Majority(l.cfg.replicas()) {
 			l.update(func() { l.copied = true })
 		}
@@ -116,11 +69,86 @@ func (l *Ledger) copyInheritance(ctx context.Context, m *member) {
 	}
 }
 
+func (l *Ledger) otherReplicas() map[int]bool {
+	others := map[int]bool{}
+	for peer := range l.cfg.replicas() {
+		if peer != l.cfg.Self {
+			others[peer] = true
+		}
+	}
+	return others
+}
+
+// copyFrom tries once to fetch from each replica in missing, adds the answers to heard, and removes those whose
+// commits it has stored. If it is patient, it leaves and reports those that have yet to copy this replica's.
+func (l *Ledger) copyFrom(ctx context.Context, epoch uint64, missing map[int]bool, heard []*testimony, patient bool) (peerLacks bool) {
+	fetched := make([]*testimony, l.cfg.replicas())
+	var calls sync.WaitGroup
+	for peer := range missing {
+		calls.Go(func() {
+			fetched[peer] = l.fetchTestimony(ctx, peer, epoch)
+			heard[peer] = cmp.Or(fetched[peer], heard[peer])
+		})
+	}
+	calls.Wait()
+
+	checked, err := l.checkInheritance(heard)
+	if err != nil {
+		l.cfg.Log.Warn(cannotStoreMessage, "err", err)
+	}
+	l.mu.Lock()
+	ours := l.inherited
+	l.mu.Unlock()
+
+	for peer, theirs := range fetched {
+		if theirs == nil || !checked {
+			continue
+		}
+		if !theirs.Checked && len(theirs.commits) > 0 { // it is about to check them
+			peerLacks = peerLacks || patient
+			continue
+		}
+		if err := l.addInheritance(theirs.commits); err != nil {
+			l.cfg.Log.Warn(cannotStoreMessage, "err", err)
+			continue
+		}
+		l.noteCopy(peer, theirs)
+		if !theirs.commits.covers(ours) && patient {
+			peerLacks = true
+		} else {
+			delete(missing, peer)
+		}
+	}
+	if checked {
+		l.saveCopies()
+	}
+	return peerLacks
+}
+
+// noteCopy records that a peer's commits are stored here, and with them those that the peer had copied.
+// So a replica that has lost its disk does not wait for a dead one either.
+func (l *Ledger) noteCopy(peer int, theirs *testimony) {
+	l.update(func() {
+		l.copiedFrom[peer] = true
+		if theirs.Copied.Epoch != l.epoch || theirs.Copied.Commits > len(theirs.commits) {
+			return
+		}
+		for other := range l.otherReplicas() {
+			l.copiedFrom[other] = l.copiedFrom[other] || theirs.Copied.From[other]
+		}
+	})
+}
+
+// currentCopies says whose commits this replica has. The lock must be held.
+func (l *Ledger) currentCopies() copies {
+	return copies{Epoch: l.epoch, Commits: len(l.inherited), From: l.copiedFrom}
+}
+
 // saveCopies stores copiedFrom, if it has changed. A failure costs only a wait after the next restart.
 func (l *Ledger) saveCopies() {
 	l.mu.Lock()
 	e := l.evidence
-	copied := copies{Epoch: l.epoch, Commits: len(l.inherited), From: l.copiedFrom}
+	copied := l.currentCopies()
 	l.mu.Unlock()
 	if e.Copied == copied {
 		return

@@ -51,7 +51,7 @@ func TestAReplacedLedgersCommitsAreKept(t *testing.T) {
 }
 
 // A replica that has not been told joins the new ledger by itself, and may have the only copy of a commit.
-// While it is down, the others wait for it, but not for ever.
+// If the others both lose their copies and it is down, they wait for it, but not for ever.
 func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -59,7 +59,9 @@ func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 	c.commit(2, 3)
 	c.stop(c.all...)
 	c.init(50, 0, 1)
-	for i := range 2 { // neither gets as far as copying the commit
+	c.start(c.all...)
+	c.loseCopies()
+	for i := range 2 { // neither gets as far as copying the commit again
 		call := c.cfg[i].Call
 		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 			if peer == 2 && strings.Contains(string(req), `"Page":true`) {
@@ -81,6 +83,18 @@ func TestTheOnlyCopyOfAnEarlierCommitIsWaitedFor(t *testing.T) {
 	}
 	if _, err := c.node(0).Wait(c.within(patience), 4, outcomeKind); !errors.Is(err, ErrGone) {
 		t.Errorf("long after it went down: %v", err)
+	}
+}
+
+// loseCopies waits for a new ledger to begin, and stops it. Replicas 0 and 1 then lose what they have inherited,
+// but not their logs. That is more than a ledger promises to bear, and the only way to leave replica 2 uncopied.
+func (c *cluster) loseCopies() {
+	c.t.Helper()
+	c.joined(c.all...)
+	c.stop(c.all...)
+	for i := range 2 {
+		check(c.t, os.RemoveAll(filepath.Join(c.cfg[i].Dir, inheritedFile)))
+		check(c.t, os.Remove(filepath.Join(c.cfg[i].Dir, evidenceFile)))
 	}
 }
 
@@ -254,7 +268,7 @@ func TestACommitOutlastsAPowerCutAndAReplacement(t *testing.T) {
 }
 
 // Promise: a reply is kept until 24 later rounds have committed, however long that takes. The new ledger starts
-// long after its first round, and the only replica with an earlier commit falls silent before it is copied.
+// long after its first round, and the only replica with an earlier commit falls silent while no other has a copy.
 func TestALedgerThatStartsLateWaitsForTheOnlyCopyOfACommit(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -263,19 +277,13 @@ func TestALedgerThatStartsLateWaitsForTheOnlyCopyOfACommit(t *testing.T) {
 	c.stop(c.all...)
 	c.restore(0, "")
 	c.restore(1, "")
-	var silent atomic.Bool
-	silent.Store(true)
 	for i := range replicas {
 		check(t, Replace(c.cfg[i].Dir, 50, 40, 100))
-		call := c.cfg[i].Call
-		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
-			var r request
-			if json.Unmarshal(req, &r) == nil && peer == 2 && r.Op == opInherited && silent.Load() {
-				return nil, errors.New("lost")
-			}
-			return call(ctx, peer, req)
-		}
 	}
+	c.start(c.all...)
+	c.loseCopies()
+	silent := c.muteInheritance()
+	silent.Store(true)
 	c.start(c.all...)
 	check(t, c.node(0).Close(c.within(patience), 1000, 100))
 
@@ -347,14 +355,9 @@ func TestADeadReplicaIsAwaitedForExactlyAsLongAsRepliesCanBeClaimed(t *testing.T
 	t.Parallel()
 	c := newCluster(t)
 	c.init(50, c.all...)
-	call := c.cfg[0].Call
-	c.cfg[0].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
-		var r request
-		if json.Unmarshal(req, &r) == nil && peer == 2 && r.Op == opInherited {
-			return nil, errors.New("lost")
-		}
-		return call(ctx, peer, req)
-	}
+	c.start(c.all...)
+	c.loseCopies()
+	c.muteInheritance().Store(true)
 	c.start(c.all...)
 
 	const last = 50 + netconf.Retention - 1
@@ -390,7 +393,7 @@ func (c *cluster) muteInheritance() *atomic.Bool {
 }
 
 // Promise: replicas may restart one at a time while another is down. One that has been copied
-// is not awaited again, unless the copy is lost.
+// is not awaited again, unless every copy is lost.
 func TestARestartBeginsNoNewWaitForAReplicaThatWasCopied(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -410,62 +413,16 @@ func TestARestartBeginsNoNewWaitForAReplicaThatWasCopied(t *testing.T) {
 		t.Errorf("after a restart, the list is %+v, and the error %v", list, err)
 	}
 
-	c.stop(0)
-	check(t, os.Remove(filepath.Join(c.cfg[0].Dir, inheritedFile)))
-	c.start(0)
+	c.stop(0, 1)
+	for i := range 2 {
+		check(t, os.Remove(filepath.Join(c.cfg[i].Dir, inheritedFile)))
+	}
+	c.start(0, 1)
 	c.eventually("replica 0 has joined", func() bool {
 		_, err := c.node(0).Commits(c.within(time.Second), 0)
 		return err == nil
 	})
 	if list, err := c.node(0).Commits(c.within(time.Second), 1); err == nil {
 		t.Errorf("after the copy was lost, the list is %+v", list)
-	}
-}
-
-// withUncopiedReplica returns a new ledger from round 50 on. Only replica 2 has the commit of
-// round 3, and it has fallen silent before the others have copied that.
-func withUncopiedReplica(t *testing.T) *cluster {
-	c := bootCluster(t)
-	c.commit(2, 3)
-	c.muteInheritance().Store(true)
-	c.stop(c.all...)
-	c.restore(0, "")
-	c.restore(1, "")
-	c.replace()
-	return c
-}
-
-// Nobody can fetch the round's replies meanwhile, so the new ledger's commits should not count for it.
-// Workers delete the replies of a round that the list leaves out.
-func TestBugRepliesOutlastTheOnlyReplicaThatKnowsTheirCommit(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	t.Parallel()
-	if knownbug.Fails(t, "the list leaves out round 3") {
-		return
-	}
-	c := withUncopiedReplica(t)
-	for round := range uint64(netconf.Retention) {
-		c.commit(0, 52+round)
-	}
-	if list, err := c.node(0).Commits(c.within(patience), 1); err == nil && !slices.Contains(list.Rounds, 3) {
-		t.Errorf("the list leaves out round 3: %+v", list)
-	}
-}
-
-// Without onions, nothing ends the wait for the dead replica. Lines and readers wait for the rounds that the old
-// ledger left open, and workers need the list to repair any later round.
-func TestBugAnUncopiedReplicaHoldsUpNeitherOutcomesNorRepairs(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	t.Parallel()
-	if knownbug.Fails(t, "round 4 has no outcome(?s:.*)workers get no list") {
-		return
-	}
-	c := withUncopiedReplica(t)
-	check(t, c.node(0).Close(c.within(patience), 1000, 100))
-	if _, err := c.node(0).Wait(c.within(time.Second), 4, outcomeKind); errors.Is(err, context.DeadlineExceeded) {
-		t.Error("round 4 has no outcome")
-	}
-	if _, err := c.node(0).Commits(c.within(time.Second), 50); err != nil {
-		t.Errorf("workers get no list of the new ledger's rounds: %v", err)
 	}
 }

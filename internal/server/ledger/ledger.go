@@ -65,7 +65,7 @@ type Ledger struct {
 
 	// These fields are what this replica has from earlier ledgers; see inherited.go.
 	epoch           uint64
-	inherited       inheritance // nil until etcd first starts
+	inherited       inheritance // nil until the epoch is known
 	inheritedLatest []uint64
 	evidence        evidence
 	copied          bool                      // the other replicas' inherited commits are on this disk; see copyInheritance

@@ -46,6 +46,8 @@ type status struct {
 	Leader  bool
 	Term    uint64   // in which it leads
 	Seconds []string // the IDs that this replica named when it started first
+
+	Gathered uint64 `json:",omitzero"` // the new ledger for which it has stored every replica's commits; see gather
 }
 
 // disk sums up a replica's folder.

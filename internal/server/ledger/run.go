@@ -77,11 +77,12 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 		return err
 	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
-	mv, term, ok := l.awaitTurn(ctx)
-	if !ok {
-		return nil
+	g := &gathering{disk: d}
+	mv, term, err := l.awaitTurn(ctx, g)
+	if err != nil || mv.action == wait {
+		return err
 	}
-	if err := l.loadInheritance(d, mv.epoch); err != nil {
+	if err := l.loadOnce(g, mv.epoch); err != nil {
 		return err
 	}
 	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
@@ -120,15 +121,22 @@ func (l *Ledger) giveUpDisk(cause error) {
 }
 
 // awaitTurn blocks until this replica may start etcd, and leaves its status at running. It also
-// returns the term that the replica must enter before it hears any peer.
-func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
+// returns the term that the replica must enter before it hears any peer. If ctx ends, the move is to wait.
+func (l *Ledger) awaitTurn(ctx context.Context, g *gathering) (move, uint64, error) {
 	var why string
 	for began := time.Now(); ; {
 		all := l.collect(ctx)
 		mv := next(l.cfg.Self, all)
+		notYet, err := l.gather(ctx, g, all)
+		if err != nil {
+			return move{}, 0, err
+		}
+		if notYet != "" {
+			mv = move{why: notYet}
+		}
 		if mv.action != wait {
 			if term, ok := l.confirm(ctx, mv, all); ok {
-				return mv, term, true
+				return mv, term, nil
 			}
 		}
 		if mv.why != "" && mv.why != why && time.Since(began) > 3*time.Second {
@@ -136,7 +144,7 @@ func (l *Ledger) awaitTurn(ctx context.Context) (move, uint64, bool) {
 			l.cfg.Log.Warn("waiting to join the ledger", "reason", why)
 		}
 		if !sleep.For(ctx, pollEvery) {
-			return move{}, 0, false
+			return move{}, 0, nil
 		}
 	}
 }
