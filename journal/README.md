@@ -268,7 +268,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
 | 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
 | 100 | [A partly upgraded position looked ready, and stopped at the next renewal](bug-100-mixed-releases-stop-at-a-renewal.md) | fixed |
-| 101 | [After a restore, `revoke` reported success and left the stolen node in](bug-101-restored-folder-revokes-an-old-key.md) | **open in part** |
+| 101 | [After a restore, `revoke` reported success and left the stolen node in](bug-101-restored-folder-revokes-an-old-key.md) | fixed |
 | 102 | [A message that a restored partner had read was called certainly cancelled](bug-102-cancelled-after-the-partners-restore.md) | fixed |
 | 103 | [A tip that could not move was shown as being posted](bug-103-stuck-tip-shown-as-sending.md) | fixed |
 | 104 | [Expired certificates cost a line its results, and a right clock is called wrong](bug-104-expired-certificates.md) | **open in part** |
@@ -319,6 +319,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 151 | [After an outage, a client could go two periods without asking for keys](bug-151-claims-starve-polls.md) | fixed |
 | 152 | [A gateway that was stopped across a deadline made a TLS uploader hang up](bug-152-stop-across-a-deadline.md) | fixed |
 | 153 | [The replies of a replaced ledger expired while a dead replica was awaited](bug-153-replies-expire-while-a-replica-is-awaited.md) | fixed |
+| 154 | [A failed `revoke` of most replicas gave conflicting advice](bug-154-conflicting-advice-of-revoke.md) | fixed |
 
 ## Old names
 

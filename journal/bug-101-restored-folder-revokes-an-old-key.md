@@ -28,15 +28,24 @@ In every other case in which it finds no key, `revoke` now fails, names the node
 **Cost.** Repeating a `revoke` that has succeeded now fails, since that looks the same as a restored folder. `bench.TestChangeStolen` did that, and no longer does. Repeating one that reached no replica still succeeds.
 A worker or gateway cannot be enrolled again until its revocation has been published. The folder notes that in an empty file in `revoked`.
 
-**What remains.** A replica can be enrolled again before its revocation is published. If the folder is then lost before any command has reached a replica, and the new replica does not answer, its key has left no trace.
-The same holds if one of the others has stored the revocation together with the new replica, and then loses its disk.
-`revoke` from an earlier backup then succeeds, and the key lasts until its first certificate ends, after 7 days. `operator.TestBugRevokingAReplicasKeyThatLeftNoTraceDoesNotSucceed` shows that, as an expected failure.
-
 **What failed.** Making replicas wait too. An operator who has revoked two of three replicas could then never publish anything again, since that takes a majority with valid keys.
+
+## A replica's key that left no trace
+
+**How it showed.** A replica could therefore be enrolled again before its revocation was published. If the folder was then lost before any command had reached a replica, and the new replica did not answer, its key had left no trace.
+The same held if one of the others had stored the revocation together with the new replica, and then lost its disk. `revoke` from an earlier backup succeeded, and the key lasted until its first certificate ended, after 7 days.
 No check in `revoke` can help, because the folder and the replicas are then exactly as they would be for an ordinary first revocation.
 
-**Not built.** A revocation could name a node in place of a key, and cover every certificate that lacks a later counter. That changes the certificates and the sync message, and halves the room for revocations.
-A restored folder that did not know the latest counter would also enrol nodes that everyone refuses.
+**Fix.** Such a key does not work until it has left a trace. The replica gets a certificate that ends before it begins, so every node refuses it, whatever its clock says. The operator can still call the replica, as it can any whose certificate has expired, because it knows the key.
+`renew` first sends the revocations. It releases the new key's certificate only once a majority of the replicas, not counting that one, has stored them. If the folder is lost before that, the key is worthless.
+
+**Tests.** `operator.TestRevokingAReplicaLeavesNoKeyThatLeftNoTrace` and `operator.TestANewReplicasKeyWorksOnlyOnceTheOthersKnowOfItsRevocation`. The first replaces an expected failure which demanded that `revoke` fail.
+It now demands that no replica accept the later key if `revoke` succeeds. On real processes, we also revoked two of three replicas and brought them back, with `renew` and with the recovery from a theft. Rounds resumed both times.
+
+**Cost.** After enrolling a replica whose `revoke` failed, the operator must run `renew`, and `enrol` says so. The replica needs no more peers than before, since it serves nobody until it has heard from that same majority. No format changes.
+
+**Not built.** A revocation could name a node in place of a key, and cover every certificate that lacks a later counter or date. That changes the certificates and the sync message, and halves the room for revocations.
+A restored folder that did not know the latest counter would enrol nodes that everyone refuses, and a date would let a key survive that was made on a fast clock.
 
 ## Replicas that have not caught up
 

@@ -243,7 +243,7 @@ func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time
 		if err := o.addRoleFiles(id.Role, dir, &f); err != nil {
 			return err
 		}
-		chain, err := o.issue(id, dir, now, life)
+		chain, err := o.enrolKey(id, dir, now, life)
 		if err != nil {
 			return err
 		}
@@ -253,6 +253,31 @@ func (o *Operator) Enrol(id netconf.ID, dir string, f config.File, now time.Time
 		return replaceFile(o.Cert(id), chain) // after a crash, createFile would leave an empty file
 	})
 	return f, err
+}
+
+// enrolKey is like issue, but if the name is withheld, only the certificate that it returns is valid.
+func (o *Operator) enrolKey(id netconf.ID, dir string, now time.Time, life time.Duration) ([]byte, error) {
+	if !o.Withheld(id) {
+		return o.issue(id, dir, now, life)
+	}
+	if _, err := o.issue(id, dir, now, netconf.NeverValid); err != nil {
+		return nil, err
+	}
+
+	issuer, err := o.Issuer()
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := o.revocations()
+	if err != nil {
+		return nil, err
+	}
+	cert, err := o.readCert(filepath.Join(dir, CertFile))
+	if err != nil {
+		return nil, err
+	}
+	chain, err := issuer.Renew(cert, now, life, revoked...)
+	return config.CertPEM(chain...), err
 }
 
 // Unenrolled lists the nodes of the newest edition that have no key.

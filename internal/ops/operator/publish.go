@@ -46,10 +46,14 @@ func (o *Operator) Publish(ctx context.Context, d netconf.Configuration, now tim
 func (o *Operator) PublishRenewals(ctx context.Context, now time.Time) error {
 	renewals, unread := o.certificates()
 	err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now)
-	if err == nil && unread != nil {
-		return fmt.Errorf("some nodes are not renewed, although the others are: %w", unread)
-	}
 	if err == nil {
+		if _, withheld := o.releasable(renewals); len(withheld) > 0 {
+			unread = errors.Join(unread, fmt.Errorf("the new key of %s does not work until a majority of the replicas, not counting itself, has stored the old key's revocation; "+
+				"start the other replicas, enrol any that has no key, and run deaddrop-server operator renew again", joinNames(withheld)))
+		}
+		if unread != nil {
+			return fmt.Errorf("some nodes are not renewed, although the others are: %w", unread)
+		}
 		return nil
 	}
 	if errors.Is(err, rpc.ErrConflict) {
@@ -125,23 +129,63 @@ func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update,
 	if err != nil {
 		return err
 	}
-	update.Renewals = listed
+	client := rpc.Connect(cfg)
 	update.Revocations = cfg.Net.Revocations()
-	err = configsync.Publish(ctx, rpc.Connect(cfg), cfg.Net, o.Position, update)
-	if err == nil {
-		return o.notePublished()
-	}
 
-	var keyless []string
-	for _, id := range cfg.Net.All(o.Position, netconf.Replica) {
-		if _, missing := os.Stat(o.Cert(id)); missing != nil {
-			keyless = append(keyless, ShortName(id))
+	// Storing the revocations can release withheld renewals, which then follow in a second message.
+	for {
+		update.Renewals, _ = o.releasable(listed)
+		stored, err := configsync.PublishAndList(ctx, client, cfg.Net, o.Position, update)
+		if err != nil {
+			return o.explainKeyless(cfg.Net, err)
+		}
+		if err := o.notePublished(stored, cfg.Net.Majority(o.Position)); err != nil {
+			return err
+		}
+		if released, _ := o.releasable(listed); len(released) <= len(update.Renewals) {
+			return nil
 		}
 	}
-	if len(keyless) > 0 {
-		return fmt.Errorf("%w\nThis folder has no key for %s. If too few replicas are left, enrol them now, and start each with its data folder", err, strings.Join(keyless, " and "))
+}
+
+// A keylessError is a failure to publish, while some replicas are revoked and not enrolled again.
+type keylessError struct {
+	cause    error
+	replicas []netconf.ID
+	tooMany  bool // the others are no majority
+}
+
+func (e *keylessError) Unwrap() error { return e.cause }
+
+func (e *keylessError) Error() string {
+	condition := "If too few replicas are left,"
+	if e.tooMany {
+		condition = "Too few replicas are left, so"
 	}
-	return err
+	return fmt.Sprintf("%v\nThis folder has no key for %s. %s enrol them now, start each with its data folder, and run deaddrop-server operator renew",
+		e.cause, joinNames(e.replicas), condition)
+}
+
+func (o *Operator) explainKeyless(n *netconf.Network, cause error) error {
+	all := n.All(o.Position, netconf.Replica)
+	var keyless []netconf.ID
+	for _, id := range all {
+		if _, missing := os.Stat(o.Cert(id)); missing != nil {
+			keyless = append(keyless, id)
+		}
+	}
+	if len(keyless) == 0 {
+		return cause
+	}
+	return &keylessError{cause, keyless, len(all)-len(keyless) < n.Majority(o.Position)}
+}
+
+func joinNames(ids []netconf.ID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, ShortName(id))
+	}
+	return strings.Join(names, " and ")
 }
 
 // credentials returns what the operator calls its replicas with, which includes the folder's
@@ -263,8 +307,19 @@ func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []strin
 			return err
 		}
 	}
-	if err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now); err != nil {
+
+	err := o.sendToReplicas(ctx, configsync.Update{Renewals: renewals}, now)
+	if err == nil {
+		return nil
+	}
+	keyless, ok := errors.AsType[*keylessError](err)
+	if !ok || renewals != nil { // the revocation of old issuers can always be repeated
 		return fmt.Errorf("nothing is revoked yet, so run this again: %w", err)
 	}
-	return nil
+	advice := "That sends these revocations too. Once you have enrolled a replica, do not revoke it again, because that would revoke its new key. " +
+		"If this folder was ever restored from a backup, end with deaddrop-server operator issuer, and then revoke --old-issuers"
+	if !keyless.tooMany {
+		advice += ".\nIf enough replicas are left, enrol nothing yet, and run this again once they answer"
+	}
+	return fmt.Errorf("nothing is revoked yet: %w. %s", err, advice)
 }

@@ -2,8 +2,12 @@ package operator
 
 // A folder that was restored from a backup may hold a node's earlier key. Revoking that one shuts nobody out,
 // so Revoke also looks for the key that the node has now. If it finds none, it must rule one out. A name gets a
-// new key only once a majority of the replicas has stored the old key's revocation (checkPublished). So there is
+// new key that works only once a majority of the other replicas has stored the old key's revocation. So there is
 // no later key if this command is the first to give them that revocation.
+//
+// Most nodes cannot be enrolled until then (checkPublished). A replica can, because too few of them may be left
+// to store anything. But its certificate is never valid, and its renewals are withheld (Withheld). Only this
+// folder, which knows it by its key, can call it meanwhile.
 
 import (
 	"bytes"
@@ -35,24 +39,48 @@ func (o *Operator) unpublished(id netconf.ID) string {
 	return o.path(revokedDir, id.String()+unpublishedSuffix)
 }
 
-// checkPublished fails if a new key of that name would leave no trace outside this folder. Replicas are exempt,
-// because too few of them may be left to store anything.
+// Withheld reports whether a new key of that name must not work yet, because it would leave no trace
+// outside this folder. PublishRenewals ends that.
+func (o *Operator) Withheld(id netconf.ID) bool {
+	_, err := os.Stat(o.unpublished(id))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// checkPublished fails if a name cannot be enrolled yet.
 func (o *Operator) checkPublished(id netconf.ID) error {
-	if _, err := os.Stat(o.unpublished(id)); id.Role == netconf.Replica || errors.Is(err, fs.ErrNotExist) {
+	if id.Role == netconf.Replica || !o.Withheld(id) {
 		return nil
 	}
 	return fmt.Errorf("the replicas have not confirmed that the last key of %v is revoked; run deaddrop-server operator renew, which sends it again", id)
 }
 
 // notePublished must follow each time that a majority of the replicas has stored the folder's revocations.
-func (o *Operator) notePublished() error {
+// A replica's own copy does not count for its name, since a thief would take that copy with the key.
+func (o *Operator) notePublished(stored []netconf.ID, majority int) error {
 	paths, _ := o.list(revokedDir, unpublishedSuffix)
 	for _, path := range paths {
+		others := slices.DeleteFunc(slices.Clone(stored), func(id netconf.ID) bool { return o.unpublished(id) == path })
+		if len(others) < majority {
+			continue
+		}
 		if err := os.Remove(path); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// releasable returns the renewals that may leave this folder, and the nodes whose renewals may not.
+func (o *Operator) releasable(renewals []netconf.Bytes) (released []netconf.Bytes, withheld []netconf.ID) {
+	for _, der := range renewals {
+		chain, _ := x509.ParseCertificates(der) // certificates has parsed it already
+		if id, _ := netconf.Named(chain[0]); o.Withheld(id) {
+			withheld = append(withheld, id)
+		} else {
+			released = append(released, der)
+		}
+	}
+	return released, withheld
 }
 
 // isUnsent reports whether an earlier command failed to revoke a node, and the replicas still lack that revocation.

@@ -10,16 +10,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/config/configsync"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -152,18 +153,102 @@ func TestANodeGetsANewKeyOnlyOnceTheReplicasKnowOfItsRevocation(t *testing.T) {
 	p.refused(backup.Revoke(t.Context(), worker, p.now), "no later key")
 }
 
-// A replica must get a new key even if too few are left to store the revocation of its old one.
-func TestBugRevokingAReplicasKeyThatLeftNoTraceDoesNotSucceed(t *testing.T) {
-	if knownbug.Fails(t, "the command succeeded") {
-		return
+// enrolAgain gives a replica a new key, which does not run yet.
+func enrolAgain(p *position, name string) *config.Node {
+	dir := filepath.Join(p.TempDir(), "node")
+	nt.Must(p.ops[0].Enrol(p.nodes[name].ID, dir, config.File{}, p.now, day))
+	return nt.Must(config.Load(filepath.Join(dir, operator.NodeFile)))
+}
+
+// serve runs a new replica, and returns its address.
+func serve(p *position, node *config.Node) string {
+	l := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
+	log := slog.New(slog.DiscardHandler)
+	mux := api.NewMux(1, rpc.Connect(node))
+	configsync.Follow(node, log).Serve(mux)
+
+	var wg sync.WaitGroup
+	p.Cleanup(wg.Wait)
+	wg.Go(func() { rpc.Serve(p.Context(), l, node, mux, log) })
+	return l.Addr().String()
+}
+
+// works reports whether a replica accepts the certificate that a node now presents.
+func works(node, replica *config.Node) bool {
+	_, err := replica.Net.Identify(nt.Must(netconf.Chain(*node.Certificate()))...)
+	return err == nil
+}
+
+// Promise: if revoke succeeds, the node is shut out. A replica must get a new key even if too few are left to
+// store the revocation of its old one. A restored folder cannot know of that key, so it must not work.
+func TestRevokingAReplicaLeavesNoKeyThatLeftNoTrace(t *testing.T) {
+	p := startPosition(t, 0)
+	o, before, replica := p.ops[0], p.copyFolder(), p.ids("replica0")
+	revokeInVain(p, o, replica)
+	between := p.copyFolder()
+	later := enrolAgain(p, "replica0")
+
+	for _, backup := range []*operator.Operator{between, before} {
+		err := backup.Revoke(t.Context(), replica, p.now.Add(time.Second))
+		for _, other := range p.replicas {
+			if err == nil && works(later, other) {
+				t.Errorf("the command succeeded, and %v accepts the later key", other.ID)
+			}
+		}
 	}
+	if leaf := later.TLS.Leaf; !leaf.NotAfter.Before(leaf.NotBefore) {
+		t.Error("a node whose clock is wrong would accept the later key")
+	}
+}
+
+// The new replica and one other are a majority. But that other may lose its disk, and the new one be stolen.
+func TestANewReplicasKeyWorksOnlyOnceTheOthersKnowOfItsRevocation(t *testing.T) {
 	p := startPosition(t, 0)
 	o, backup, replica := p.ops[0], p.copyFolder(), p.ids("replica0")
 	revokeInVain(p, o, replica)
-	nt.Must(o.Enrol(replica[0], filepath.Join(t.TempDir(), "node"), config.File{}, p.now, day))
+	later := enrolAgain(p, "replica0")
+	path := filepath.Join(o.Dir, operator.NodeFile)
+	route(p, o, later.ID, serve(p, later))
+	linked := nt.Must(os.ReadFile(path))
 
-	if backup.Revoke(t.Context(), replica, p.now.Add(time.Second)) == nil {
-		t.Error("the command succeeded, and the later key is not revoked")
+	p.check(os.WriteFile(path, fmt.Appendf(slices.Clone(linked), "%q = \"127.0.0.1:1\"\n", p.replicas[2].ID), 0o600))
+	p.refused(o.PublishRenewals(t.Context(), p.now), "the new key of replica0 does not work until")
+	if works(later, p.replicas[1]) || p.admitted("replica0") {
+		t.Error("the new key has a certificate")
+	}
+
+	p.check(os.WriteFile(path, linked, 0o600))
+	p.check(o.PublishRenewals(t.Context(), p.now))
+	if !works(later, p.replicas[1]) {
+		t.Error("the new key does not work")
+	}
+	p.check(backup.Revoke(t.Context(), replica, p.now.Add(time.Second)))
+	if works(later, p.replicas[1]) {
+		t.Error("the restored folder has not revoked the new key")
+	}
+}
+
+// The advice of a revoke command that leaves no majority must end it, and must not be to repeat the command.
+func TestTheAdviceAfterRevokingMostReplicasWorks(t *testing.T) {
+	p := startPosition(t, 0)
+	o := p.ops[0]
+	err := o.Revoke(t.Context(), p.ids("replica0", "replica1"), p.now)
+	p.refused(err, "enrol them now, start each with its data folder, and run deaddrop-server operator renew")
+	if strings.Contains(err.Error(), "run this again") {
+		t.Errorf("that would revoke the new keys: %v", err)
+	}
+
+	first, second := enrolAgain(p, "replica0"), enrolAgain(p, "replica1")
+	route(p, o, first.ID, serve(p, first))
+	path := filepath.Join(o.Dir, operator.NodeFile)
+	p.check(os.WriteFile(path, fmt.Appendf(nt.Must(os.ReadFile(path)), "%q = %q\n", second.ID, serve(p, second)), 0o600))
+	nt.Must(o.Renew(p.now, day))
+	p.check(o.PublishRenewals(t.Context(), p.now))
+
+	for _, replica := range []*config.Node{first, second, p.replicas[2]} {
+		if !works(first, replica) || !works(second, replica) || works(p.replicas[0], replica) || works(p.replicas[1], replica) {
+			t.Errorf("%v does not accept exactly the new keys", replica.ID)
+		}
 	}
 }
 

@@ -68,6 +68,10 @@ func enrol(o *operator.Operator, ids []netconf.ID, into string, life time.Durati
 			return nil, err
 		}
 		cli.Notice("%v: %s", id, made[id])
+		if o.Withheld(id) {
+			cli.Notice("The replicas have not confirmed that the last key of %v is revoked, so its new certificate counts as expired. "+
+				"Start it, and then run deaddrop-server operator renew.", id)
+		}
 	}
 	return made, nil
 }

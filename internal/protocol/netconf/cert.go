@@ -18,6 +18,10 @@ const (
 	IssuerLife = 365 * 24 * time.Hour
 	NodeLife   = 7 * 24 * time.Hour
 
+	// NeverValid makes a certificate end before it begins, so that it is refused whatever a clock says.
+	// Its node can start, and waits for a renewal as if the certificate had expired.
+	NeverValid = -backdate - time.Hour
+
 	backdate = 24 * time.Hour // for clocks that are behind
 )
 

@@ -41,24 +41,30 @@ type Update struct {
 // Publish sends an update to a position's replicas, as its operator. When it returns
 // nil, a majority has applied it and stored it, and every node will receive it.
 func Publish(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, update Update) error {
+	_, err := PublishAndList(ctx, client, n, position, update)
+	return err
+}
+
+// PublishAndList is like Publish, but also returns the replicas that have stored the update.
+func PublishAndList(ctx context.Context, client *rpc.Client, n *netconf.Network, position int, update Update) (stored []netconf.ID, err error) {
 	if len(update.Renewals) > config.MaxRenewals {
-		return fmt.Errorf("a position can renew at most %d nodes; revoke those that you no longer use", config.MaxRenewals)
+		return nil, fmt.Errorf("a position can renew at most %d nodes; revoke those that you no longer use", config.MaxRenewals)
 	}
 	body := syncResponse{Update: update}.encode()
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	_, errs := client.BroadcastAll(ctx, api.Publish.Call(api.None{}, body).Each(n.All(position, netconf.Replica)))
+	replicas := n.All(position, netconf.Replica)
+	_, errs := client.BroadcastAll(ctx, api.Publish.Call(api.None{}, body).Each(replicas))
 
-	stored := 0
-	for _, err := range errs {
+	for i, err := range errs {
 		if err == nil {
-			stored++
+			stored = append(stored, replicas[i])
 		}
 	}
-	if stored < n.Majority(position) {
-		return fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", stored, n.Replicas(position), joinPrintable(errs))
+	if len(stored) < n.Majority(position) {
+		return stored, fmt.Errorf("%d of %d replicas took it, which is too few to be sure; see their logs and publish again: %w", len(stored), n.Replicas(position), joinPrintable(errs))
 	}
-	return nil
+	return stored, nil
 }
 
 // Learn gives a node that runs no Follower the revocations that its replicas hold, and the
