@@ -57,7 +57,8 @@ func lockFolder(dir string) (*lockfile.Lock, error) {
 }
 
 // Init starts a new ledger that refuses rounds below lowWater, and discards any earlier one in dir.
-// Run it on each stopped replica with the same value: at first boot, or through Replace.
+// Run it on each replica with the same value: at first boot, or on a stopped one through Replace.
+// At first boot the replica may be running, as it must be in a container, so Init takes no lock.
 //
 // lowWater also identifies the ledger. It must be higher than that of any earlier ledger, and above
 // every round that an earlier ledger could have opened. Init can check only what dir still shows.
@@ -69,10 +70,31 @@ func Init(dir string, lowWater uint64) error {
 	if found && (epoch > lowWater || (epoch == lowWater && wal.Exist(datadir.ToWALDir(dataDir(dir, epoch))))) {
 		return fmt.Errorf("ledger: %s already holds a ledger from round %d; a new one must start at a later round", dir, epoch)
 	}
-	if err := reset(dir, lowWater); err != nil {
+
+	if lowWater == 0 {
+		err = create(dir, lowWater) // it removes nothing, since a running replica may begin its log at any moment
+	} else {
+		err = reset(dir, lowWater)
+	}
+	if err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
 	return nil
+}
+
+// create makes a ledger's data folder, unless it exists.
+func create(dir string, epoch uint64) error {
+	data := dataDir(dir, epoch)
+	if err := os.MkdirAll(data, 0o700); err != nil {
+		return err
+	}
+	return syncDirs(data, dir, filepath.Dir(filepath.Clean(dir)))
+}
+
+// hasLedger reports whether dir holds a ledger's data folder. inspectDisk explains an error.
+func hasLedger(dir string) bool {
+	_, found, err := latestEpoch(dir)
+	return found || err != nil
 }
 
 func dataDir(dir string, epoch uint64) string {

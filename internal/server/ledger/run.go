@@ -66,6 +66,7 @@ func (l *Ledger) StepDown(ctx context.Context) {
 
 // runOnce runs one incarnation of the etcd member. A crash at any point is just another restart.
 func (l *Ledger) runOnce(ctx context.Context) error {
+	wasEmpty := !hasLedger(l.cfg.Dir)
 	d, err := inspectDisk(l.cfg)
 	if err != nil {
 		return err
@@ -78,7 +79,7 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
 	g := &gathering{disk: d}
-	mv, term, err := l.awaitTurn(ctx, g)
+	mv, term, err := l.awaitTurn(ctx, g, wasEmpty)
 	if err != nil || mv.action == wait {
 		return err
 	}
@@ -122,9 +123,13 @@ func (l *Ledger) giveUpDisk(cause error) {
 
 // awaitTurn blocks until this replica may start etcd, and leaves its status at running. It also
 // returns the term that the replica must enter before it hears any peer. If ctx ends, the move is to wait.
-func (l *Ledger) awaitTurn(ctx context.Context, g *gathering) (move, uint64, error) {
+// So it is if Init has run in a folder that was empty, because the disk must then be inspected again.
+func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (move, uint64, error) {
 	var why string
 	for began := time.Now(); ; {
+		if wasEmpty && hasLedger(l.cfg.Dir) {
+			return move{}, 0, nil
+		}
 		all := l.collect(ctx)
 		mv := next(l.cfg.Self, all)
 		notYet, err := l.gather(ctx, g, all)
