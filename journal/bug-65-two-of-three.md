@@ -36,6 +36,8 @@ Only further machines of the same position that store every revocation could tel
 - *The position's workers* could store each revocation, and B could ask a majority of them. Then `revoke` would fail while half of the workers are down, and a thief who has A and half of the workers could pass for them. Today a revocation holds however many workers are stolen.
 - *The machine's memory* could show that the disk is the one that the replica left, through a file in `/run` that is updated before each vote, acknowledgement and stored revocation. That needs no fence, and we see no flaw in it, but it helps only when the process restarts and the machine does not.
   It would put a second way in beside both rules, and would have to cover the ledger's log, the editions and the revocations alike. A reboot or a power cut would still stall, unless the counter were in hardware such as a TPM, which we do not require.
+  We looked again at two cheaper forms, and built neither. A file that is written once at each start, with the folder's identity, is unsafe: a copy from later in the same run, put back over the same files, would pass for current, and the replica would vote without records that it had acknowledged.
+  A hash of the folder that is written at a clean stop avoids that, but does nothing after a crash, and would still need an exception to both rules. Covering crashes means a write between etcd's sync of its log and each message that it sends, and we have neither a model nor fault runs to show that safe.
 
 With five replicas, a power cut beside a dead one also stalls. Revocations are no obstacle there, since each of the four hears three others. A fence for five has not been tried: lifting it would need all four, so one more failure would keep the fifth out.
 

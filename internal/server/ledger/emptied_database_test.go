@@ -110,6 +110,37 @@ func TestBugAnIdleReplicaWhoseDatabaseIsZeroedDoesNotCrash(t *testing.T) {
 	}
 }
 
+// etcd commits its transaction every 100 ms, on a goroutine of its own, and reads pages again as it does.
+func TestBugAReplicaWhoseDatabaseIsZeroedDuringACommitDoesNotCrash(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	if knownbug.Fails(t, "a replica crashed") {
+		return
+	}
+	c := newProcesses(t, 3)
+	c.start(c.all...)
+	c.must(0, "put", 1, "a plan")
+	c.holds(1, "a plan")
+
+	// Something else may meet the damage first, and stop a replica properly. So all three are tried.
+	for _, i := range c.all {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		post(ctx, c.control[i], "zero-at-commit", 0, nil) // the replica may end before it answers
+		cancel()
+
+		victim := c.children[i]
+		select {
+		case <-victim.exited:
+			c.children[i] = nil
+		case <-time.After(patience):
+			t.Fatalf("replica %d runs on", i)
+		}
+		if strings.Contains(victim.stderr.String(), "panic") {
+			t.Fatal("a replica crashed")
+		}
+	}
+}
+
 func zeroIdleDatabases(t *testing.T, rest time.Duration) {
 	c := newProcesses(t, 3)
 	defer c.kill(c.all...)

@@ -15,13 +15,19 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
@@ -99,6 +105,8 @@ func control(l *Ledger) http.HandlerFunc {
 			out = strconv.AppendBool(nil, l.Leads())
 		case "/forget":
 			err = l.Forget(r.Context(), n)
+		case "/zero-at-commit":
+			err = zeroAtNextCommit(l)
 		case "/fill-disk": // the kernel now fails every write to a file
 			err = syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{})
 		}
@@ -243,4 +251,34 @@ func (c *processes) holds(round uint64, want string) {
 			c.t.Fatalf("replica %d, round %d: got %q, want %q", i, round, got, want)
 		}
 	}
+}
+
+// A zeroingHook overwrites the database after the tally has read it, just before etcd commits.
+type zeroingHook struct {
+	cindex.ConsistentIndexer
+	path string
+}
+
+func (h zeroingHook) UnsafeSave(tx backend.UnsafeReadWriter) {
+	h.ConsistentIndexer.UnsafeSave(tx)
+	file := nt.Must(os.OpenFile(h.path, os.O_WRONLY, 0))
+	defer file.Close()
+	nt.Must(file.Write(make([]byte, nt.Must(file.Stat()).Size())))
+}
+
+// zeroAtNextCommit installs a zeroingHook, and gives etcd's periodic commit something to write.
+func zeroAtNextCommit(l *Ledger) error {
+	m := l.runningMember()
+	if m == nil {
+		return errors.New("etcd does not run yet")
+	}
+	tx := m.server.Backend().BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+
+	field := reflect.ValueOf(m.server).Elem().FieldByName("beHooks").Elem().FieldByName("indexer")
+	indexer := (*cindex.ConsistentIndexer)(field.Addr().UnsafePointer())
+	*indexer = zeroingHook{*indexer, m.server.Cfg.BackendPath()}
+	tx.UnsafePut(schema.Meta, []byte("pending"), []byte("write"))
+	return nil
 }
