@@ -19,4 +19,4 @@ Position 3 can report an absence and still deliver the piece, so `deaddrop resto
 The tests are `messenger.TestAMessageThatWasShownAndNeverAcknowledgedIsNotCertainlyCancelled`, whose five cases all failed before, and `TestAMessageThatReachedNobodyIsCertainlyCancelledAcrossARestart`.
 
 The cost is that more messages keep the mark although they never arrived: those whose round had no clear result, those that the partner heard and could not store, and those whose sender restarted while the last piece could be on its way.
-What a folder that was copied back by hand can still hide is part of [bug 124](bug-124-two-stores-restored-together.md).
+[Bug 124](bug-124-two-stores-restored-together.md#cancelled-messages) later extended the mark to every message whose last piece has left.

@@ -13,7 +13,25 @@
 **Cost.** One piece. After `deaddrop restore`, both sides of every conversation get a notice even if nothing was lost, as the guide for sources already said. Two contacts who compare their notices can guess that they talk to the same store, as they already could from its hours online.
 
 **Left, because no fix is possible.** If both folders or disks are put back without `deaddrop restore`, to states that agree, every byte that either messenger can read is the same as if both had been switched off meanwhile.
-The servers cannot help, because they must not know that the conversation exists. So nobody is told, and a message that was queued in the copy and is now cancelled is called certainly cancelled, although the abandoned copies may have exchanged it.
-For the same reason a sender cannot tell a partner who was absent from one who was shown the message and then put back a folder, if position 3 reported an absence for that round.
+The servers cannot help, because they must not know that the conversation exists. So nobody is told.
 A file's inode or time of change would give away some copies, but not the snapshot of a disk, and would raise false alarms whenever a folder is moved between disks or its permissions change.
 The expected failure is `messenger.TestBugTwoFoldersThatGoBackTogetherAreNoticed`.
+
+## Cancelled messages
+
+A folder that was put back by hand also gave a wrong answer in two ways. In both, a message that had been read was called certainly cancelled.
+
+- It was queued in the copy, the abandoned copies exchanged it, and it was cancelled after both folders had gone back.
+- A corrupt position delivered it while reporting an absence, an abort or a refusal, and its reader then put back a folder.
+
+**Fix.** The sender cannot detect either case, but it can know when one is possible. It now counts the rounds that it took no part in while a message was queued, and says *may have arrived* if another copy could have sent the rest in those.
+It also no longer takes any outcome as proof that a piece reached nobody (`convo/exposure.go`).
+
+**Tests.** In `messenger`, `TestAMessageThatAnAbandonedCopyDeliveredIsNotCertainlyCancelled` and `TestNoPositionCanMakeACancellationCertain` failed before. `TestRestoresOnBothSidesHideNoLoss` now checks cancelled messages
+when both folders go back by hand, too. Two tests expected certainty after a reported absence, and now expect it for a message that never left: `TestCancellingSaysWhetherItIsCertain` and
+`TestAMessageThatReachedNobodyIsCertainlyCancelledAcrossARestart`. `TestAShortStopLeavesALongMessageCertainlyCancelled` checks that a stop does not mark every message.
+
+**Cost.** Far more cancelled messages keep *may have arrived* although they never did: a short one that was offered to an absent partner, and most that waited while the sender was offline or the contact was parked.
+Each message has two more optional fields in the store.
+
+The count goes by the device's clock, so it is too low if that was set back together with the folder. No input then shows that any time has passed, which is the case above that has no fix.

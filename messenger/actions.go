@@ -266,7 +266,8 @@ func (m *Messenger) Rounds(id ID, text string) (int, error) {
 
 // Cancel stops sending a message. The partner discards what they have of it, and is shown none
 // of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
-// is next heard. It then becomes Delivered, or loses that mark if the piece cannot have reached them.
+// is next heard. It then becomes Delivered, or loses that mark if the piece never left.
+// It keeps the mark if the messenger was off for long enough that another copy of the store could have sent it.
 func (m *Messenger) Cancel(id ID, number uint64) error {
 	return m.edit(id, func(s *snapshot) error {
 		i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Number == number && e.Item != 0 })
@@ -275,6 +276,8 @@ func (m *Messenger) Cancel(id ID, number uint64) error {
 		}
 
 		e := &s.Recent[i]
+		e.CopyHadTime = s.Talk.CopyMayHaveSent(e.Item, m.net.RoundAt(e.At), m.round(), e.Results)
+		e.Results = 0
 		certain, err := s.Talk.Cancel(e.Item)
 		e.Cancelled = true
 		e.MayHaveArrived = !certain

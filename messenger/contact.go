@@ -102,6 +102,8 @@ type entry struct {
 	Cancelled      bool          `json:",omitzero"`
 	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
 	Resent         bool          `json:",omitzero"` // an earlier version set it when the partner turned out to have been restored
+	Results        int           `json:",omitzero"` // while it is queued, how many rounds since its writing have had a result
+	CopyHadTime    bool          `json:",omitzero"` // it was cancelled when another copy of the store could have sent it
 	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
 	Record         convo.Record  `json:",omitzero"` // likewise
 	Keep           time.Duration `json:",omitzero"` // how long it stays once delivered or read
@@ -230,7 +232,9 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		if convo.Confirmed(r.Outcome) {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
+		last := s.Talk.LastRound()
 		s.apply(s.Talk.HandleResult(r), c.m.now())
+		s.countResult(c.m.net, last)
 		if s.Talk.LastHeard() == r.Round && s.Notice.FromBackup {
 			s.Notice.FromBackup = false
 			s.Notice.Restored |= convo.RestoredHere // the histories also agree if both stores have lost the same
@@ -244,6 +248,18 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		c.mu.Unlock()
 	}
 	return !errors.Is(err, ErrNoContact)
+}
+
+// countResult counts a new result for the messages that were queued in its round. last is the round of the one before.
+func (s *snapshot) countResult(n *client.Network, last uint64) {
+	round := s.Talk.LastRound()
+	for i := range s.Recent {
+		if e := &s.Recent[i]; e.Item == 0 {
+			e.Results = 0 // it would show for how long the user was online
+		} else if round > last && round >= n.RoundAt(e.At) {
+			e.Results++
+		}
+	}
 }
 
 func (s *snapshot) apply(events convo.Events, now time.Time) {

@@ -75,6 +75,7 @@ func TestCancellingSaysWhetherItIsCertain(t *testing.T) {
 		b.rounds(5)
 		check(alice.Cancel(toBob, arrived))
 		check(alice.Cancel(toBob, waiting))
+		check(alice.Cancel(toBob, must(alice.Send(toBob, "never sent"))))
 		for _, m := range alice.Messages(toBob) {
 			if m.State != Cancelled || !m.MayHaveArrived {
 				b.Errorf("while the partner is away: %+v", m)
@@ -84,7 +85,8 @@ func TestCancellingSaysWhetherItIsCertain(t *testing.T) {
 		bob.start()
 		b.rounds(6)
 		for i, m := range alice.Messages(toBob) {
-			if m.State != []MessageState{Delivered, Cancelled}[i] || m.MayHaveArrived {
+			// Only the servers say that the second reached nobody.
+			if m.State != []MessageState{Delivered, Cancelled, Cancelled}[i] || m.MayHaveArrived != (i == 1) {
 				b.Errorf("once the partner is back: %+v", m)
 			}
 		}

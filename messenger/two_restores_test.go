@@ -139,7 +139,7 @@ func (h *history) checkBothTold() {
 
 // Promise: however often both stores go back, a delivered message that the partner lacks is marked,
 // no message that was shown is called certainly cancelled, and both users are told of a loss. The
-// last two are not asked if both folders were copied back by hand; see TestBugTwoFoldersThatGoBackTogetherAreNoticed.
+// last is not asked if both folders were copied back by hand; see TestBugTwoFoldersThatGoBackTogetherAreNoticed.
 func TestRestoresOnBothSidesHideNoLoss(t *testing.T) {
 	for seed := range uint64(*twoRestores) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -188,10 +188,10 @@ func playTwoRestores(t *testing.T, seed uint64) {
 	h.settle()
 	for i, a := range h.actors {
 		h.checkMarks(a, false)
+		h.checkCancelled(a)
 		if ways == [2]way{byHand, byHand} {
 			continue
 		}
-		h.checkCancelled(a)
 		for text, was := range delivered[i] {
 			if was && !a.partner.has(text) {
 				h.checkBothTold()
@@ -327,13 +327,12 @@ func TestAMessageThatWasShownAndNeverAcknowledgedIsNotCertainlyCancelled(t *test
 	}
 }
 
-// Every round that carried the message found Bob away, so no restore of his can have hidden anything.
+// No round carried the message, so no restore of his can have hidden anything.
 func TestAMessageThatReachedNobodyIsCertainlyCancelledAcrossARestart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h, alice, bob := newCalmHistory(t, 0)
 		bob.online = false
 		h.write(alice, 1)
-		h.round(0)
 		check(h.cancel(alice))
 		h.round(0)
 		alice.restart()

@@ -116,8 +116,8 @@ type Message struct {
 	MayBeMissing bool `json:"mayBeMissing,omitempty"`
 	// MayHaveArrived says that it was cancelled when its last piece may already have left. If the
 	// partner turns out to have it, the state becomes Delivered. If they do not, the mark stays only
-	// if that piece may have reached them, since they may have restored a backup. It is also set, for good, on a
-	// cancelled message from before a restore, which another copy of the store may have delivered,
+	// if that piece has left, since they may have restored a backup. It is also set, for good, on a cancelled message
+	// that another copy of the store may have delivered, before a restore or while this one took no part in rounds,
 	// and on one that was queued in a backup from before the partners met.
 	MayHaveArrived bool `json:"mayHaveArrived,omitempty"`
 	// Lifetime is how long it stays once delivered or read, as its writer chose. Zero is for ever.
@@ -308,7 +308,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 		v.State = Delivered
 		v.Sent = len(e.Text)
 		v.Total = len(e.Text)
-		v.MayHaveArrived = e.MayHaveArrived || (e.Cancelled && (e.Resent || e.Number < s.AfterRestore))
+		v.MayHaveArrived = e.MayHaveArrived || (e.Cancelled && (e.Resent || e.CopyHadTime || e.Number < s.AfterRestore))
 
 		at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item })
 		switch {

@@ -3,7 +3,8 @@ package convo
 // A partner that acknowledges a cancel piece lacks the record now. It may still have shown it, if
 // its store has since gone back to before the record, and a folder that was copied back by hand leaves
 // no trace of that. So a cancelled record is certain not to have arrived only if its last piece
-// cannot have reached the partner in any round. Otherwise the record is exposed.
+// never left this device. Otherwise the record is exposed. No outcome shows that a piece reached nobody,
+// because a corrupt position can deliver it and report an absence, an abort or a refusal.
 
 import "github.com/harborline/deaddrop/internal/protocol/exchange"
 
@@ -14,15 +15,6 @@ func (o *outbox) completes(number uint64) uint64 {
 		return 0
 	}
 	return s.Number
-}
-
-// reachedNobody reports whether a result shows that the partner did not get the round's frame.
-func reachedNobody(r exchange.Result) bool {
-	switch r.Outcome {
-	case exchange.PartnerAbsent, exchange.Aborted, exchange.NotIncluded, exchange.Missed:
-		return true
-	}
-	return !r.Talked
 }
 
 // noteExposure takes a result, and accounts for the rounds before it that will never have one.
@@ -40,7 +32,7 @@ func (c *Conversation) noteExposure(r exchange.Result) {
 		for _, round := range c.history.completing(record.Number, c.s.Round) {
 			if round > r.Round {
 				outstanding = true
-			} else if round < r.Round || !reachedNobody(r) {
+			} else if round < r.Round || r.Talked {
 				record.Exposed = true
 			}
 		}
@@ -56,4 +48,32 @@ func (c *Conversation) ExposeAll() {
 			r.Exposed = true
 		}
 	}
+}
+
+// LastRound is the latest round that this state has had a result for, other than one that it missed.
+func (c *Conversation) LastRound() uint64 { return c.s.Round }
+
+// CopyMayHaveSent reports whether another copy of this state had time to send the whole of an item. A copy that
+// has been put back cannot be told from one that was switched off, so every round counts in which this one
+// took no part. The item was queued in rounds first to open, and has had results for so many of those.
+func (c *Conversation) CopyMayHaveSent(number, first, open uint64, results int) bool {
+	absent := int(open) - int(first) + 1 - results - c.history.composed(max(first, c.s.Round+1))
+
+	needed := 2 // the open round may be yet to compose
+	if r := c.s.Out.find(number); c.s.Met {
+		needed = max(needed, r.pieces()-r.Cut)
+	}
+	return absent >= needed
+}
+
+// composed counts the rounds that have been composed, from the given one on.
+func (t *history) composed(from uint64) (rounds int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range t.steps {
+		if t.steps[i].round >= from {
+			rounds++
+		}
+	}
+	return rounds
 }
