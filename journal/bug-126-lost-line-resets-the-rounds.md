@@ -10,4 +10,8 @@
 
 **Test.** `messenger.TestRoundsStayCountedThoughTheLinesRecordWasLost`.
 
-**Cost.** No further write. Each loss can count two rounds too many. If the `clock` record and every line's record are lost from both files, the count is lost too, and the user is warned of the damage.
+**Cost.** No further write. Each loss can count two rounds too many.
+
+**A remainder, fixed later.** If the `clock` record and every line's record were lost from both files, the count still began again. It now becomes the number of the open round, because a line sends at most one onion in each
+(`messenger.TestRoundsStayCountedThoughEveryCopyOfTheCountWasLost`). That can be far too high: by 1,050,000 of the 25.7 million rounds for each year that the network has run.
+The store's own age would give a lower figure, but recording it would tell a thief when its user began.

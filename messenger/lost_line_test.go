@@ -46,3 +46,19 @@ func TestRoundsStayCountedThoughTheLinesRecordWasLost(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsStayCountedThoughEveryCopyOfTheCountWasLost(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		u := b.create(Options{}).start()
+		b.rounds(10)
+		spent := u.reopen().Status().RoundsUsed
+		check(u.store.Delete(lineRecord(1)))
+		check(u.store.Delete(clockRecord))
+
+		u.reopen().start()
+		b.rounds(2)
+		if got := u.reopen().Status().RoundsUsed; got < spent {
+			b.Errorf("%d rounds were spent, and %d are counted", spent, got)
+		}
+	})
+}

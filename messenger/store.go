@@ -236,12 +236,19 @@ func (m *Messenger) loadLines(records map[string][]byte) {
 const unsavedRounds = 2
 
 // recountRounds keeps the loss of a line's record from refilling the budget of rounds. The lost line
-// takes the highest count of the other lines and the clock's record.
+// takes the highest count of the other lines and the clock's record. If none of those is left, it takes the
+// number of rounds that the network has had, since no line can have used more.
 func (m *Messenger) recountRounds(records map[string][]byte) {
 	used := m.clock.RoundsUsed
+	counted := records[clockRecord] != nil
 	for _, l := range m.lines {
 		used = max(used, l.spent.Rounds)
+		counted = counted || records[lineRecord(l.number)] != nil
 	}
+	if !counted {
+		used = max(m.round(), m.endedBefore)
+	}
+
 	for _, l := range m.lines {
 		if records[lineRecord(l.number)] == nil {
 			l.spent.Rounds = used + unsavedRounds
