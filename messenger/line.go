@@ -361,6 +361,10 @@ func (m *Messenger) dropLines(n int) error {
 	m.mu.Unlock()
 	for _, l := range dropped {
 		l.halt()
+		l.dummy.mu.Lock()
+		l.dummy.removed = true // cleanUp may have listed it already, and must not write while it is deleted
+		l.dummy.mu.Unlock()
+
 		m.store.Delete(coverRecord(l.number))
 		m.store.Delete(lineRecord(l.number)) // if this fails, the next Open deletes it
 	}
