@@ -158,3 +158,26 @@ func (d *desk) describe(s *Status) {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("Over %d knocks were waiting, and later ones were dropped. Their senders are not told, and must knock again.", MaxOverflow))
 	}
 }
+
+// The user is warned once farBehind boards have been unread for behindFor periods, which leaves a desk that
+// has just started some time to catch up.
+const (
+	farBehind = 20
+	behindFor = 5
+)
+
+// trackBoards warns of a desk that does not keep up with the boards, since its lines may be connected all
+// the same. It takes and returns the last time at which the desk was not far behind.
+func (m *Messenger) trackBoards(s Status, keptUp time.Time) time.Time {
+	if s.BoardsBehind < farBehind {
+		keptUp = time.Now()
+	}
+
+	text := ""
+	if time.Since(keptUp) > m.periods(behindFor) {
+		text = "The desk is far behind with the boards, so new tips may not show yet, and boards that stay unread for a day are lost. " +
+			"Boards come over TCP, even while the lines use UDP. If this warning stays, check that the desk can reach the gateways by TCP, and ask the operators whether the network is down or flooded."
+	}
+	m.warn("boards", text)
+	return keptUp
+}

@@ -126,6 +126,7 @@ func (m *Messenger) finish() {
 func (m *Messenger) maintain(r *run) {
 	var was Status
 	reached := time.Now()
+	keptUp := reached
 	m.startClock()
 	defer m.stopClock() // if this fails, erasure is later by up to a period
 	for sleep(r.ctx, m.net.Period()/ticksPerPeriod-m.net.Period()/120) && r.slots.Next(r.ctx) {
@@ -136,6 +137,7 @@ func (m *Messenger) maintain(r *run) {
 		was = s
 		m.trackNoise(s)
 		reached = m.trackNetwork(s, reached)
+		keptUp = m.trackBoards(s, keptUp)
 
 		m.tick(s.heard) // if its write fails, it is repeated within a period
 		m.warnOfKeptKeys()
