@@ -8,7 +8,8 @@
 
 **Fix.** The error says that either may open the store, and to keep both.
 
-**Test.** `store.TestAFailedChangeOfSecretSaysThatEitherMayWork`.
+**Test.** `store.TestAFailedChangeOfSecretSaysThatEitherMayWork`. It does not compile against the code before the fix, which had no way to inject a failed write.
+With that way kept and the old error put back, it fails: "the new passphrase is in force, and the error is the sync failed".
 
 **Cost.** None.
 
