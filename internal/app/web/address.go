@@ -4,12 +4,17 @@ package web
 // commands, and holds a lock beside that file. If the lock is free, the chat has crashed,
 // and anybody may have taken its port. The store's own lock cannot serve this purpose, because
 // other commands take it too.
+//
+// A full disk has no block for the file's contents, but can usually still take an empty file. The URL then
+// goes into the name of one.
 
 import (
 	"errors"
 	"io"
+	neturl "net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/lockfile"
@@ -18,6 +23,7 @@ import (
 const (
 	addressFile = "chat-address"
 	addressLock = "chat-address.lock" // a file of its own, since nobody can read a locked file on Windows
+	addressName = "chat-address="     // followed by the escaped URL
 	readerLock  = "chat-reader.lock"  // see LockUnread
 	lockLimit   = 5 * time.Second     // how long to wait for callers of Address to release the lock
 )
@@ -34,6 +40,9 @@ func Address(dir string) (string, error) {
 		return "", errNoChat
 	}
 
+	if names := addressNames(dir); len(names) == 1 {
+		return neturl.QueryUnescape(strings.TrimPrefix(names[0], addressName))
+	}
 	f, err := os.Open(filepath.Join(dir, addressFile))
 	if err != nil {
 		return "", errNoChat
@@ -46,11 +55,28 @@ func Address(dir string) (string, error) {
 	return string(url), nil
 }
 
-// writeAddress takes the lock and writes the address file. The caller must hold the store's
-// lock. It empties the file first, so that an old address is never found locked.
+// writeAddress takes the lock and writes the address. The caller must hold the store's lock.
 func writeAddress(dir, url string) (*lockfile.Lock, error) {
-	path := filepath.Join(dir, addressFile)
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
+	removeAddressNames(dir)
+	lock, err := writeLocked(dir, addressFile, url)
+	if err == nil {
+		return lock, nil
+	}
+
+	// The URL is a secret, so nobody else must be able to list the folder. The error would quote it.
+	if info, _ := os.Stat(dir); info != nil && info.Mode().Perm()&0o077 == 0 {
+		os.Remove(filepath.Join(dir, addressFile))
+		if lock, failed := writeLocked(dir, addressName+neturl.QueryEscape(url), ""); failed == nil {
+			return lock, nil
+		}
+	}
+	return nil, err
+}
+
+// writeLocked takes the lock and writes a file. It empties the address file first, so that an old address is
+// never found locked.
+func writeLocked(dir, name, contents string) (*lockfile.Lock, error) {
+	if err := os.WriteFile(filepath.Join(dir, addressFile), nil, 0o600); err != nil {
 		return nil, err
 	}
 
@@ -63,11 +89,34 @@ func writeAddress(dir, url string) (*lockfile.Lock, error) {
 		return nil, err
 	}
 
-	if err := os.WriteFile(path, []byte(url), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, name), []byte(contents), 0o600); err != nil {
 		removeAddress(dir, lock)
 		return nil, err
 	}
 	return lock, nil
+}
+
+// addressNames lists the files that have an address in their name.
+func addressNames(dir string) (names []string) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), addressName) {
+			names = append(names, e.Name())
+		}
+	}
+	return names
+}
+
+func removeAddressNames(dir string) {
+	for _, name := range addressNames(dir) {
+		os.Remove(filepath.Join(dir, name))
+	}
+}
+
+// addressIsEmpty reports whether the address file is there, and could not be filled.
+func addressIsEmpty(dir string) bool {
+	info, err := os.Stat(filepath.Join(dir, addressFile))
+	return err == nil && info.Size() == 0
 }
 
 // LockUnread keeps out the other commands that take unread messages from the chat that has the store
@@ -83,6 +132,7 @@ func removeAddress(dir string, lock *lockfile.Lock) {
 		lock.Close() // any files at these paths are another chat's
 	} else if lock != nil {
 		os.Remove(filepath.Join(dir, addressFile))
+		removeAddressNames(dir)
 		os.Remove(filepath.Join(dir, readerLock))
 		lock.Remove()
 	}

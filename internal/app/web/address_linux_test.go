@@ -16,6 +16,7 @@ func TestAChatStartsOnAFullDisk(t *testing.T) {
 	_, configuration := newNetwork(t, "")
 	dir := t.TempDir()
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
+	must(t, os.Chmod(dir, 0o755))                                     // so the address cannot go into a file's name
 	must(t, os.Symlink("/dev/full", filepath.Join(dir, addressFile))) // every write to it finds no space
 
 	s := serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
@@ -28,6 +29,7 @@ func TestCommandsReachAChatOnceItsDiskHasRoomAgain(t *testing.T) {
 	_, configuration := newNetwork(t, "")
 	dir := t.TempDir()
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
+	must(t, os.Chmod(dir, 0o755)) // so the address cannot go into a file's name
 	must(t, os.Symlink("/dev/full", filepath.Join(dir, addressFile)))
 	s := serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
 
@@ -39,6 +41,25 @@ func TestCommandsReachAChatOnceItsDiskHasRoomAgain(t *testing.T) {
 	}
 	if url, err := Address(dir); url != s.URL() {
 		t.Errorf("its address is %q, %v", url, err)
+	}
+}
+
+func TestCommandsReachAChatWhileItsDiskIsFull(t *testing.T) {
+	_, configuration := newNetwork(t, "")
+	dir := filepath.Join(t.TempDir(), "store")
+	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
+	must(t, os.WriteFile(filepath.Join(dir, "chat-address=of-a-crashed-chat"), nil, 0o600))
+	must(t, os.Symlink("/dev/full", filepath.Join(dir, addressFile)))
+
+	s := serve(t, Config{Dir: dir, Passphrase: []byte(passphrase)})
+	if url, err := Address(dir); url != s.URL() {
+		t.Errorf("its address is %q, %v", url, err)
+	}
+
+	s.stop(nil)
+	<-s.done
+	if left, _ := filepath.Glob(filepath.Join(dir, "chat-*")); len(left) > 0 {
+		t.Errorf("it has left %q", left)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -135,12 +137,16 @@ func (s *Server) openStore(passphrase []byte) error {
 // cleared up after a crash have deleted it. Without it, a service's owner cannot reach the service at all.
 func (s *Server) keepAddress(open *session, address *lockfile.Lock) {
 	for sleep.For(open.ctx, time.Second) {
-		if (address != nil && address.InPlace()) || open.m.Moved() {
+		held := address != nil && address.InPlace()
+		if (held && !addressIsEmpty(s.cfg.Dir)) || open.m.Moved() {
 			continue
 		}
 
 		s.mu.Lock()
-		if open.ctx.Err() == nil {
+		if open.ctx.Err() == nil && held {
+			// Commands use the name of a file meanwhile, but the owner looks here for the page's address.
+			os.WriteFile(filepath.Join(s.cfg.Dir, addressFile), []byte(s.url), 0o600)
+		} else if open.ctx.Err() == nil {
 			removeAddress(s.cfg.Dir, open.address)
 			if open.address, _ = writeAddress(s.cfg.Dir, s.url); open.address != nil {
 				open.m.Warn("address", "")
