@@ -319,7 +319,6 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 151 | [After an outage, a client could go two periods without asking for keys](bug-151-claims-starve-polls.md) | fixed |
 | 152 | [A gateway that was stopped across a deadline made a TLS uploader hang up](bug-152-stop-across-a-deadline.md) | fixed |
 | 153 | [The replies of a replaced ledger expired while a dead replica was awaited](bug-153-replies-expire-while-a-replica-is-awaited.md) | fixed |
-| 153 | [The replies of a replaced ledger expired while a dead replica was awaited](bug-153-replies-expire-while-a-replica-is-awaited.md) | **open in part** |
 | 154 | [A failed `revoke` of most replicas gave conflicting advice](bug-154-conflicting-advice-of-revoke.md) | fixed |
 | 155 | [`ledger init` ran beside a replica that was waiting](bug-155-init-beside-a-waiting-replica.md) | fixed |
 | 156 | [A removed line's record could be written while it was being deleted](bug-156-removed-line-written-again.md) | fixed |
