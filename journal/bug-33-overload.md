@@ -216,6 +216,24 @@ With it, the tests of two thirds and of recovery each passed three times in thre
 **Cost.** While Claims fill the queue, no datagram client hears *busy*, gets a new ticket, or has a probe answered. A flood of datagrams of that length can prolong this, but only at a gateway that lets nobody in anyway.
 Other systems than Linux have no filter. What it drops counts among the gateway's dropped datagrams.
 
+## The eighth fix: TLS clients that left a gateway which still answered
+
+**Found by** the deep overload's test, which fails if an uploader stops asking for its outcome. It failed in two of three runs on a busy machine, with 3 and 15 such uploaders.
+None had seen Accepted, but their onions were probably in the round, and so were owed real replies. For a while we counted them under the expected failure. A reviewer rejected that, and the check is as strict as before.
+
+**Cause.** We traced every TLS client in another run, in which 109 stopped asking. Each had been told *cut off* by a starved gateway that did not yet know that it was busy.
+It hung up at once, and no gateway granted it another handshake. By reading, a client did the same after *closed*, after repeated *stalled*, after four unannounced rounds, after being turned away eight times, and when a renewal could wait no longer.
+
+**Fix.** In all those cases a client now keeps the connection while an outcome is owed on it, and goes on claiming there until another gateway greets it (`leave` in `core/handover.go`).
+It dials when it did before, and the old gateway's answers cannot call that off, so a gateway that really is cut off holds nobody for longer. No frame changes, and nothing depends on whether a client talks.
+
+**Tests.** In `core`: `TestATLSClientGoesOnClaimingAtAGatewayThatItLeaves` and `TestATLSClientKeepsAConnectionThatSaysCutOffAfterASilence` fail without the fix.
+`TestATLSClientThatIsOwedAnOutcomeLeavesOnceItIsGreeted` checks that the client still leaves.
+
+The deep overload's test passed in its first run with the fix, in which no client was told *cut off*.
+
+**Cost.** Such a client has two connections until the handshake ends. An onion that falls due meanwhile goes to the old gateway first, so a later refusal of it is not final, and the client has to claim its outcome.
+
 ## A stolen gateway
 
 Only a gateway that is itself too slow refuses onions. A stolen one can take an onion in every round, and answer no Claim. If all the others are overloaded for 24 rounds, replies then expire before they are fetched.
@@ -232,12 +250,10 @@ With a tenth of their need, two things still go wrong. `bench.TestBugADeepOverlo
 - **Outcomes come tens of periods late** (the subtest `outcomes`, which allows one period). An outcome that its sender is still asking for at the end of the run counts as late, unless the onion was accepted.
   There was none in seven runs. But the margin is only about ten periods, and the gateways' time follows from a measurement of two rounds, so a check of that alone could fail by chance.
 
-Nothing else is expected to fail. The test turns CI red if an accepted onion has no reply at the end, if anyone is told *expired*, or if the checker finds any other violation.
-`bench.TestTheOpenBugsOfADeepOverloadHideNoLoss` checks the first two on made-up records.
+Nothing else is expected to fail. The test turns CI red if an accepted onion has no reply at the end, if anyone is told *expired*, if an uploader without an outcome has not asked for six periods, or if the checker finds any other violation.
+`bench.TestTheOpenBugsOfADeepOverloadHideNoLoss` checks the first three on made-up records.
 
-At first the test also turned red if any uploader without an outcome had not asked for six periods. On the code before the sixth fix 855 had stopped asking, and with the seventh none had in seven runs.
-But **in two of three further runs, on a busier machine, 3 and 15 had stopped asking.** None had seen Accepted, and we have not traced why. So that part of the bug is still open, and it counts under the mark `outcomes`, as it did before the sixth fix.
-Only unit tests therefore guard what the sixth and seventh fixes gained.
+On the code before the sixth fix, 855 uploaders had stopped asking.
 
 The outcomes alone would fit. In that test a gateway has about 30 ms in a period, of which its own calls, timers and garbage collection take about half. A datagram costs it about 7 µs, an outcome 10 µs more, a request over TLS 40 µs, and a handshake 650 µs.
 One Claim from each of 6,000 datagram clients, and three requests from each of 667 TLS clients, come to 180 ms, or 12 periods.

@@ -311,7 +311,7 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	})
 }
 
-// The same as the first, with a tenth. Boards that are not read, and outcomes that are late or missing, are open bugs, and
+// The same as the first, with a tenth. Boards that are not read, and outcomes that are late, are open bugs, and
 // each has its own mark. Whatever else goes wrong fails the test.
 func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
 	before, limited := wholeOverloadRun(t, judgedRounds+netconf.Retention+2, func(int) float64 { return 0.1 })
@@ -325,10 +325,10 @@ func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
 
 // A deepVerdict has an error for each way in which a run went wrong.
 type deepVerdict struct {
-	losses error // of accepted onions, and of replies that expired
+	losses error // of accepted onions, of replies that expired, and of outcomes that nobody asks for any more
 	boards error
-	// An onion that was never accepted, and has no outcome at the end, counts as late. Whether there is one
-	// depends on the machine: the gateways have little time to spare, and a few uploaders stop asking.
+	// An outcome that is still being asked for at the end counts as late. Whether there is one depends
+	// on the machine, since the gateways have little more time than they need to send them all.
 	delays error
 }
 
@@ -350,15 +350,16 @@ func judgeDeepOverload(judged, recent []overloadRound) (v deepVerdict) {
 		sum.gaveUp += r.gaveUp
 	}
 
-	if sum.lost+sum.expired > 0 {
-		v.losses = fmt.Errorf("%d accepted onions never got their replies, and %d senders were told expired", sum.lost, sum.expired)
+	if sum.lost+sum.expired+sum.gaveUp > 0 {
+		v.losses = fmt.Errorf("%d accepted onions never got their replies, %d senders were told expired, and %d stopped asking without an outcome",
+			sum.lost, sum.expired, sum.gaveUp)
 	}
 	if unread > 0 {
 		v.boards = fmt.Errorf("the desk could not read %d of %d boards", unread, len(judged))
 	}
-	if sum.late+sum.uninformed+sum.gaveUp > 0 {
-		v.delays = fmt.Errorf("%d outcomes were over a period late, the last by %v; %d more were missing at the end, and %d uploaders had stopped asking",
-			sum.late, sum.longest.Round(time.Second), sum.uninformed, sum.gaveUp)
+	if sum.late+sum.uninformed > 0 {
+		v.delays = fmt.Errorf("%d outcomes were over a period late, the last by %v, and %d more were missing at the end",
+			sum.late, sum.longest.Round(time.Second), sum.uninformed)
 	}
 	return v
 }
@@ -379,18 +380,17 @@ func TestTheOpenBugsOfADeepOverloadHideNoLoss(t *testing.T) {
 		events              []check.Event
 		recent, loss, delay bool
 	}{
-		"a punctual reply":             {events: []check.Event{datagram, upload, accepted, told(wire.Replied, 1)}},
-		"a final refusal":              {events: []check.Event{tls, upload, {Kind: check.Refused}}},
-		"a late outcome":               {events: []check.Event{datagram, upload, told(wire.NotIncluded, 2)}, delay: true},
-		"still asking":                 {events: []check.Event{datagram, upload, claim(29)}, delay: true},
-		"accepted, and still asking":   {events: []check.Event{datagram, upload, accepted, claim(29)}, loss: true},
-		"expired":                      {events: []check.Event{datagram, upload, claim(29), told(wire.Expired, 29)}, loss: true, delay: true},
-		"stopped asking over TLS":      {events: []check.Event{tls, upload, claim(8)}, delay: true},
-		"stopped asking by datagram":   {events: []check.Event{datagram, upload, claim(8)}, delay: true},
-		"accepted, and stopped asking": {events: []check.Event{tls, upload, accepted, claim(8)}, loss: true, delay: true},
-		"recent, and still asking":     {events: []check.Event{tls, upload, accepted, claim(29)}, recent: true},
-		"recent, and stopped asking":   {events: []check.Event{tls, upload, claim(8)}, recent: true, delay: true},
-		"recent, and expired":          {events: []check.Event{tls, upload, told(wire.Expired, 29)}, recent: true, loss: true},
+		"a punctual reply":           {events: []check.Event{datagram, upload, accepted, told(wire.Replied, 1)}},
+		"a final refusal":            {events: []check.Event{tls, upload, {Kind: check.Refused}}},
+		"a late outcome":             {events: []check.Event{datagram, upload, told(wire.NotIncluded, 2)}, delay: true},
+		"still asking":               {events: []check.Event{datagram, upload, claim(29)}, delay: true},
+		"accepted, and still asking": {events: []check.Event{datagram, upload, accepted, claim(29)}, loss: true},
+		"expired":                    {events: []check.Event{datagram, upload, claim(29), told(wire.Expired, 29)}, loss: true, delay: true},
+		"stopped asking over TLS":    {events: []check.Event{tls, upload, claim(8)}, loss: true, delay: true},
+		"stopped asking by datagram": {events: []check.Event{datagram, upload, claim(8)}, loss: true, delay: true},
+		"recent, and still asking":   {events: []check.Event{tls, upload, accepted, claim(29)}, recent: true},
+		"recent, and stopped asking": {events: []check.Event{tls, upload, claim(8)}, recent: true, loss: true},
+		"recent, and expired":        {events: []check.Event{tls, upload, told(wire.Expired, 29)}, recent: true, loss: true},
 	} {
 		record := func(uint64) iter.Seq2[check.Event, error] {
 			return func(yield func(check.Event, error) bool) {

@@ -81,7 +81,7 @@ func (m *Machine) receiveBusy(from *Source) {
 	m.sitsOutRounds = 2 + uint8(min(max(r.round, m.round)-m.round, Lookahead))
 	m.end(r)
 
-	if from.Stream && m.turnedAway >= maxTurnedAway {
+	if from.Stream && m.conn.state == open && m.turnedAway >= maxTurnedAway {
 		m.turnedAway = 0
 		m.conn.giveUpAt = min(m.conn.giveUpAt, m.now+m.draw(m.now, m.net.Period, saltDelay))
 	}

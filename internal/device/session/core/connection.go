@@ -213,7 +213,7 @@ func (m *Machine) stepConnection() Action {
 	case !needed && (c.state != open || !inUse):
 		m.close(nil)
 	case c.state != dialing && m.reached(c.giveUpAt):
-		m.abandon(errNothingOffered)
+		m.leave(errNothingOffered)
 	case c.state == open && m.searching() && m.reached(c.leaveAt):
 		m.desert()
 	case c.state == open:
@@ -237,7 +237,7 @@ func (m *Machine) stepRenewal() {
 		if !canWait || c.postponed >= m.maxPostponed() {
 			m.moveToEnd(func(g uint16) bool { return c.departures > 0 && g != c.origin })
 			c.resetBackoff()
-			m.close(nil)
+			m.leave(nil)
 			return
 		}
 		c.postponed++

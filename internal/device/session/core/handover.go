@@ -1,9 +1,15 @@
 package core
 
+import "github.com/harborline/deaddrop/internal/protocol/wire"
+
 // A client leaves a silent gateway by make-before-break. The gateway may be only busy, and then
 // handshakes are hard to get too, so a client that hung up first could be left with nothing.
 // During such a handover the old connection goes on carrying requests while the client dials. The
 // handover ends when the new gateway greets the client, or when the old one answers.
+//
+// A client that leaves a gateway for another reason does the same if an outcome is owed on the connection.
+// An overloaded gateway may take itself for cut off or stalled before it finds that it is busy. Its answers
+// do not end that kind of handover, because they are the reason for it.
 
 // Links is the most TLS connections that a client has at once. Actions and events name a
 // connection by its link, which is a number below Links.
@@ -25,6 +31,7 @@ type oldConnection struct {
 	state    connState // closed, open or closing
 
 	extensions uint8
+	left       bool // the client does not go back to it; see leave
 }
 
 func (m *Machine) handingOver() bool { return m.old.state == open }
@@ -47,6 +54,62 @@ func (m *Machine) beginHandover() {
 	c.state = closed
 	if m.sparing() { // the answer is probably on its way, and a handshake would delay everyone's
 		c.notBefore = max(c.notBefore, m.now+m.net.Period+m.draw(m.now, 2*m.net.Period, saltDelay))
+	}
+}
+
+// leave gives up a connection whose gateway may still answer. The reason is nil for a renewal, which is no
+// failure. The next dial comes at the same time whether or not the connection is kept meanwhile.
+func (m *Machine) leave(why error) {
+	c := &m.conn
+	other := m.old
+	keep := c.state == open && !m.datagramsWork && m.owedOnStream()
+	if keep {
+		m.old = oldConnection{since: c.since, giveUpAt: m.now + maxHandoverPeriods*m.net.Period, gateway: c.gateway, state: open, left: true}
+	}
+
+	if why == nil {
+		m.close(nil)
+	} else {
+		m.abandon(why)
+	}
+
+	if keep {
+		// The caller may have yet to be told to close the other link.
+		c.link = 1 - c.link
+		c.state = other.state
+		m.wake = m.now // for the dial's timer, and the old connection's
+		if other.state == closing {
+			c.gateway = other.gateway
+			c.why = nil
+		}
+	}
+}
+
+// owedOnStream reports whether the connection carries an onion that may be in its round.
+func (m *Machine) owedOnStream() bool {
+	return m.find(func(r *request) bool { return r.forOnion() && r.onStream && r.refusal == nil }) != nil
+}
+
+// receiveOnOld takes a frame of a response on the old connection. From a gateway that the client has left,
+// it takes only what helps the client to go on asking there.
+func (m *Machine) receiveOnOld(from *Source, frame wire.Frame) {
+	if !m.old.left {
+		m.callOffHandover()
+		return
+	}
+
+	m.old.extensions = 0
+	switch f := frame.(type) {
+	case wire.Accepted:
+		m.receiveAccepted(from, f)
+	case wire.Ticket:
+		m.receiveTicket(from, &f)
+	case wire.Announce:
+		m.receiveAnnounce(from, f.Keys.Round)
+	case wire.Waiting:
+		if f.State == wire.Busy {
+			m.receiveBusy(from)
+		}
 	}
 }
 
@@ -83,8 +146,7 @@ func (m *Machine) closeOld() {
 // has. An overloaded gateway may take many periods to say anything, even that it is busy. It answers in the
 // end, and grants no new connection meanwhile.
 func (m *Machine) extendHandover() bool {
-	owed := m.find(func(r *request) bool { return r.forOnion() && r.onStream }) != nil
-	if !owed || m.old.extensions == maxExtensions {
+	if !m.owedOnStream() || m.old.extensions == maxExtensions {
 		return false
 	}
 	m.old.extensions++

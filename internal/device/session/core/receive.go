@@ -38,7 +38,7 @@ type Source struct {
 func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done bool) {
 	m.advance(now)
 	if from.Stream && from.sealed && from.Link != m.conn.link && m.handingOver() {
-		m.callOffHandover()
+		m.receiveOnOld(from, frame)
 	}
 	// An outcome counts even from a connection that has been given up. Nothing else does.
 	if f, ok := frame.(wire.Outcome); ok && f.Status >= wire.Replied && f.Status <= wire.Expired {
@@ -146,10 +146,11 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 	r := m.answeredRequest(from, f.Round)
 	fresh := r != nil && r.isFresh(from)
 	if f.State != wire.Slow && f.State != wire.Stalled {
-		if fresh && !from.Stream {
+		if from.Stream {
+			m.leave(ErrCutOff)
+		} else if fresh {
 			m.redirect(r)
 		}
-		m.reject(from, ErrCutOff)
 		return
 	}
 
@@ -211,7 +212,7 @@ func (m *Machine) searching() bool {
 func (m *Machine) desert() {
 	increment(&m.conn.desertions)
 	m.conn.resetBackoff()
-	m.abandon(errNotServing)
+	m.leave(errNotServing)
 }
 
 // askedAt is when the client asked for what a frame answers. The gateway wrote the frame between
@@ -275,7 +276,10 @@ func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
 		}
 	}
 	aboutOneRound := f.Reason == wire.Late || f.Reason == wire.Early || f.Reason == wire.Second || f.Reason == wire.Full
-	if !aboutOneRound {
+	switch {
+	case f.Reason == wire.Closed && from.Stream:
+		m.leave(&RefusedError{f})
+	case !aboutOneRound:
 		m.reject(from, &RefusedError{f})
 	}
 }
