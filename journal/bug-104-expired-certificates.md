@@ -14,5 +14,10 @@
 
 **Cost.** A line whose clock really is days ahead fills its backlog with such rounds, as an offline line does. They go when the clock is set.
 
-**What is still open.** `clockWrong` is still true meanwhile. A device that has had no signed keys since the expiry sees exactly what it would see with a clock that is days ahead, and that clock must be reported ([bug 15](bug-15-wrong-clock-erases-early.md)).
-We know of no fix without another source of time. `client.TestBugExpiredCertificatesDoNotCallARightClockWrong` shows it, as an expected failure.
+**A second fix.** `clockWrong` was still true meanwhile, because an expired certificate is exactly what a device sees whose clock is days ahead. But the gateway can tell the two apart, by its own clock.
+It now fails a client's handshake while its certificate has expired, so the client is merely offline (`gateway.TestAGatewayShowsClientsNoExpiredCertificate`). The operators' tools ask for the certificate, and see what they saw before.
+The cost is that a client's error no longer says that the certificate has expired, and that a clock which really is ahead goes unreported for as long as every gateway's has.
+
+**What is still open, because no fix is possible.** A corrupt gateway, or whoever has an old key that was not revoked, can still show an expired certificate. Saying what an honest gateway said last month gives a device with a right clock the same input
+as that gateway gave, last month, to a device whose clock was a month ahead. The second must be reported ([bug 15](bug-15-wrong-clock-erases-early.md)). Reading the greeting, or asking the gateway for its time, does not help, because the liar chooses those too.
+Signed keys that are newer than the certificate do refute it, and the messenger already uses them. `client.TestBugExpiredCertificatesDoNotCallARightClockWrong` shows the rest, as an expected failure.

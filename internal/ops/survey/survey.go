@@ -111,7 +111,7 @@ func handshake(ctx context.Context, from *config.Node, id netconf.ID) (*connlimi
 
 	secure := from.Net.DialTLS(id)
 	if id.Role == netconf.Gateway {
-		secure.NextProtos = []string{wire.ALPN}
+		secure.NextProtos = []string{wire.ALPN, wire.InspectALPN}
 	} else {
 		from.Present(secure)
 	}

@@ -23,6 +23,10 @@ import (
 // ALPN names this version of the protocol in the TLS handshake.
 const ALPN = "deaddrop/5"
 
+// InspectALPN is offered beside ALPN by a tool that wants a gateway's certificate even if it has expired.
+// No gateway selects it.
+const InspectALPN = "deaddrop-inspect"
+
 // HeaderSize is the type byte and the length.
 const HeaderSize = 3
 

@@ -215,7 +215,7 @@ func (s server) runGateway(stop context.Context) error {
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	cfg := gateway.Config{
-		Net: s.cfg.Net, Relay: position, TLS: s.cfg.Present(gateway.TLS(s.cfg.TLS)), Log: s.log, Recorder: s.recorder,
+		Net: s.cfg.Net, Relay: position, TLS: gateway.WithholdExpired(s.cfg.Present(gateway.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
 		Sync:          s.follower.Sync,
 		Sockets:       sockets,
 		Writes:        int(s.cfg.PaceWrites),
