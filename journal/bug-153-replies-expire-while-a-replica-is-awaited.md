@@ -39,6 +39,8 @@ The wait for a dead replica is still in the code, but it is reached only if no r
 Those began a ledger beside a replica that never handed over its commits, which `ledger.TestANewLedgerDoesNotBeginWhileAReplicaIsUncopied` now shows to be impossible. In the new ones, it falls silent at the first moment at which a ledger can run.
 `ledger.TestAnEmptiedReplicaDoesNotWaitForADeadOne` covers the lost disk. The older tests of the wait now reach it by deleting the copies on two of three replicas, and demand what they did before.
 
+On real processes, both cases above then gave all ten lines their results in the first round after they asked. With a replica killed or its disk frozen as the new ledger started, as in bug 150, lines uploaded and had their results in each of the new ledger's rounds.
+
 **Its cost.** A new ledger's first start is later by the time that the copying takes, and by at least a few tenths of a second. A replica that dies, or cannot write to its disk, during that time stalls the position until it is back or [has a new machine](../docs/operating.md#when-a-dead-replica-stalls-the-position).
 One that died a moment earlier always did. A replica's status has one more field. An earlier release does not send it, so all of a position's replicas must be upgraded before a new ledger begins, and those that wait log that.
 

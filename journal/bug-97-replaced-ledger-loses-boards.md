@@ -50,4 +50,14 @@ Dropping such a record would lose boards whose knocks were confirmed. In the sec
 The workers' data cannot decide either. Workers store a round's replies before it commits, so they have them for a round that then failed to commit, and they have none for an empty or old one that did.
 Signatures of a majority on each commit would end the first case, at the price of another exchange before every round's replies. They would not end the second, because Raft trusts every member, and tolerating one that lies takes four replicas and another protocol.
 
+**An attempt that failed.** We let a replica that has commits of its own contradict any that it lacks. The forged commit was then dropped, and the expected failure passed.
+But so was a true commit, when one replica had lagged and another had an old disk. `ledger.TestATrueCommitThatLooksForgedIsInherited` plays that history, and any other attempt must pass it too. We undid the change, because it loses data without any thief.
+
+**Other witnesses were considered, and not built.**
+
+- *The other positions* have passed a round's replies back before position 1 commits it, so they cannot know whether it did. Both may also be corrupt.
+- *Gateways and workers* hear of a commit from a single replica, so the thief can have told them too. They keep the list only in memory, and so their silence after a restart proves nothing.
+- *The replica's key* could mark a folder as one that has run since the replica was last enrolled, and a commit in an unmarked folder could need a second holder. That is nearly what the guide's deletion does.
+  But a replica is also enrolled again when nothing was stolen, and if it then has the only intact disk, every board and reply would be lost. Only the operator knows which is the case.
+
 **Rejected.** The command could refuse until the gateways have copied every board. That saves no replies, and cannot be satisfied when the old ledger no longer starts.

@@ -204,6 +204,28 @@ func TestBugACommitThatAThiefForgedIsNotInherited(t *testing.T) {
 	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
 }
 
+// Promise: one replica may lag while another comes back with an old disk. The three disks then show the same
+// commits as in TestBugACommitThatAThiefForgedIsNotInherited, but round 4 did commit. A fix for that must pass this too.
+func TestATrueCommitThatLooksForgedIsInherited(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	for _, i := range c.all {
+		c.commit(i, 3)
+	}
+	c.stop(1)
+	old := c.backup(1)
+	c.start(1)
+	c.joined(1)
+	c.stop(2)
+	c.commit(0, 4)
+	c.stop(0, 1)
+	c.restore(1, old)
+
+	c.replace()
+	c.wantOutcomes(51, map[uint64]string{3: committed, 4: committed})
+}
+
 // Promise: one replica at a time may come back with an empty disk. Only replica 2 has the commits when the
 // ledger is replaced, and they fill several pages.
 func TestInheritedCommitsOutlastEmptyDisks(t *testing.T) {
