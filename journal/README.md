@@ -323,6 +323,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 155 | [`ledger init` ran beside a replica that was waiting](bug-155-init-beside-a-waiting-replica.md) | fixed |
 | 156 | [A removed line's record could be written while it was being deleted](bug-156-removed-line-written-again.md) | fixed |
 | 157 | [A desk that could not read the boards gave no warning](bug-157-desk-behind-without-a-warning.md) | fixed |
+| 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | **open in part** |
 
 ## Old names
 

@@ -116,7 +116,8 @@ var (
 // The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed. So has
 // the answer of Reach, which sums up those bodies, unless it is empty because there are none.
 const (
-	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault.
+	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault. It also
+	// replaces WorkerAnswered while the gateway is too busy to give every client a handshake.
 	WorkerUnknown byte = iota
 	WorkerAnswered
 	WorkerSilent

@@ -36,6 +36,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -236,8 +237,16 @@ func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 }
 
 func (g *Gateway) reportReached(ctx context.Context, round uint64) {
-	idle := g.admitted.Load()+2 < round // none in the open round, nor in the one before
-	g.Relay.ReportReached(ctx, round, idle, g.overload.isBusy)
+	answered := api.WorkerAnswered
+	switch {
+	case g.overload.withholdsHandshakes():
+		// A client without a connection or a ticket cannot claim here. If that is so at every gateway,
+		// the commits do not count towards the expiry of its reply.
+		answered = api.WorkerUnknown
+	case g.admitted.Load()+2 < round: // no upload in the open round, nor in the one before
+		answered = api.WorkerAnsweredIdle
+	}
+	g.Relay.ReportReached(ctx, round, answered, g.overload.isBusy)
 }
 
 // announcement returns a round's Announce frame, or nil.

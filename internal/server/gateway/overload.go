@@ -104,6 +104,7 @@ type overload struct {
 
 	owedAt     time.Time // when a client last showed that it may lack an outcome
 	longOwedAt time.Time // the same, for an outcome that is over busyPatience periods late
+	withheldAt time.Time // when a connection last had to wait for its handshake, or had given that up
 
 	laggedAt   time.Time // when a queue last stood, or a datagram had waited for lagLimit
 	speed      float64   // requests a second, as a moving average
@@ -244,6 +245,23 @@ func (o *overload) owed(long bool) {
 	}
 }
 
+// withheld records that a connection has had to wait for its handshake, if the gateway is busy.
+func (o *overload) withheld() {
+	if !o.isBusy() {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.withheldAt = time.Now()
+}
+
+// withholdsHandshakes reports whether clients have lately wanted more handshakes than the gateway had time for.
+func (o *overload) withholdsHandshakes() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.lately(o.withheldAt)
+}
+
 // letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
 // asking several gains a client only the largest of their shares. The draw is new every turnRounds
 // rounds, or two partners might never be in the same round. It changes for all clients at once, since an
@@ -277,9 +295,13 @@ func (g *Gateway) giveWay() {
 // unanswered make handshakes, which would leave a busy gateway no time for anything else.
 func (g *Gateway) paceHandshakes() {
 	g.overload.streamReads.Add(handshakeReads)
-	if g.overload.isBusy() {
-		g.overload.handshakes.Wait(g.ctx)
+	if !g.overload.isBusy() {
+		return
 	}
+	if g.overload.handshakes.Tokens() < 1 {
+		g.overload.withheld()
+	}
+	g.overload.handshakes.Wait(g.ctx)
 }
 
 // A queueLimiter is a Socket whose queue can be shortened. What the kernel drops costs the gateway nothing.

@@ -24,7 +24,8 @@ import (
 // The gateways may miss one replica too, and any replica may write a record. So the replicas pass on what they hear.
 //
 // It is no use that a gateway reaches a worker if no client reaches that gateway. So the word of one that has had
-// no upload lately counts only if all the gateways say the same.
+// no upload lately counts only if all the gateways say the same. And one that is too busy to give every client
+// a handshake reports that it does not know whether it reaches any worker.
 
 // maxBrokenLinks is the most that a status report names.
 const maxBrokenLinks = 100

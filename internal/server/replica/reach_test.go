@@ -102,3 +102,25 @@ func TestAWorkerThatMostOfManyGatewaysMissIsNotReached(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that has too few handshakes for its clients reports every worker as unknown.
+func TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive(t *testing.T) {
+	const up, unknown, idle = api.WorkerAnswered, api.WorkerUnknown, api.WorkerAnsweredIdle
+	n, _ := nt.Found(func(d *netconf.Configuration) {
+		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}
+		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
+	})
+	ended := record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}}}
+
+	for other, counts := range map[byte]bool{unknown: false, idle: false, up: true} {
+		r := round{&Replica{Config: Config{Net: n}}, 2}
+		r.reach.update(2, 1, func(known *roundReach) {
+			gateways := n.All(1, netconf.Gateway)
+			known.reports[gateways[0]] = []byte{unknown, unknown}
+			known.reports[gateways[1]] = []byte{other, other}
+		})
+		if skipped := r.awaits(servable{0: {1}, 1: {1}}, 1, ended); skipped == counts {
+			t.Errorf("the other gateway reports %d, and the commit is skipped: %v", other, skipped)
+		}
+	}
+}

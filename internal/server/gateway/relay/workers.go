@@ -92,8 +92,8 @@ func isAnswer(err error) bool {
 
 // ReportReached pings every worker, and tells the replicas which ones answered (replica/reach.go). Call it
 // once in each round, at netconf.Schedule.CheckLinks. A silence proves nothing while busy reports true.
-// An idle gateway is one that has had no upload lately.
-func (r *Relay) ReportReached(ctx context.Context, round uint64, idle bool, busy func() bool) {
+// The report has the value answered for each worker that answers. It says how well clients reach this gateway.
+func (r *Relay) ReportReached(ctx context.Context, round uint64, answered byte, busy func() bool) {
 	if r.client.Starved() {
 		return // it takes no onions, so no reply lapses on its account
 	}
@@ -108,10 +108,8 @@ func (r *Relay) ReportReached(ctx context.Context, round uint64, idle bool, busy
 	report := make([]byte, workers[len(workers)-1].Index+1)
 	for i, id := range workers {
 		switch {
-		case isAnswer(errs[i]) && idle:
-			report[id.Index] = api.WorkerAnsweredIdle
 		case isAnswer(errs[i]):
-			report[id.Index] = api.WorkerAnswered
+			report[id.Index] = answered
 		case !late && !busy():
 			report[id.Index] = api.WorkerSilent
 		}
