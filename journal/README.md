@@ -324,6 +324,8 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 156 | [A removed line's record could be written while it was being deleted](bug-156-removed-line-written-again.md) | fixed |
 | 157 | [A desk that could not read the boards gave no warning](bug-157-desk-behind-without-a-warning.md) | fixed |
 | 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | **open in part** |
+| 163 | [A failed `remove` erased the conversation at the next start](bug-163-failed-remove-erased-later.md) | fixed |
+| 164 | [A `send` or `knock --tip` failed with a plain error, and was sent all the same](bug-164-failed-send-was-sent.md) | fixed |
 
 ## Old names
 

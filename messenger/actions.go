@@ -198,8 +198,8 @@ func (m *Messenger) register(c *contact) ID {
 	return c.id
 }
 
-// Send queues a message, and returns its number once it is on the disk. After an
-// error from the disk and then a crash, it may turn out to have been queued.
+// Send queues a message, and returns its number once it is on the disk. After
+// ErrUncertain, the next opening may find that it has been queued.
 func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 	return m.SendAs("", id, text)
 }
@@ -389,6 +389,11 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		}
 	})
 	if err != nil {
+		for _, c := range gone {
+			c.mu.Lock()
+			c.maybeRemoved = true
+			c.mu.Unlock()
+		}
 		return err
 	}
 	for _, c := range gone {

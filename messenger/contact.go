@@ -38,6 +38,7 @@ type contact struct {
 
 	mu            sync.Mutex // held across its writes
 	removed       bool
+	maybeRemoved  bool   // a failed removal may have reached the disk, and the next opening would finish it
 	stale         bool   // its record holds something that the snapshot does not
 	partUncertain bool   // a failed write of the next history part may have reached the disk
 	erased        uint64 // the round up to which its keys were last erased
@@ -200,7 +201,10 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 		data = pad(data, paddedRecordSize)
 	}
 	defer clear(data)
-	err := c.m.put(c.record, data)
+	err := c.undoRemoval()
+	if err == nil {
+		err = c.m.put(c.record, data)
+	}
 	c.stale = err != nil
 	c.failing.Store(err != nil)
 	if err != nil {
@@ -211,6 +215,17 @@ func (c *contact) updateLocked(change func(*snapshot) error) error {
 		c.m.store.Reserve(c.record, len(data)+spareBytes)
 	}
 	return nil
+}
+
+// undoRemoval must succeed before anything is saved for the contact. The caller must hold c.mu.
+func (c *contact) undoRemoval() error {
+	if !c.maybeRemoved {
+		return nil
+	}
+	defer c.m.saving.begin()()
+	err := c.m.store.Undo(settingsRecord)
+	c.maybeRemoved = err != nil
+	return diskError(err)
 }
 
 // handleResult applies a round's result, and reports whether the round was this contact's. If

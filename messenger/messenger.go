@@ -69,6 +69,7 @@ var (
 	ErrLocked      = store.ErrLocked
 	ErrInMemory    = store.ErrInMemory
 	ErrMoved       = store.ErrMoved
+	ErrUncertain   = store.ErrUncertain
 	ErrNoStore     = store.ErrMissing
 	ErrExists      = store.ErrExists
 	ErrTooLong     = convo.ErrTooLong
@@ -246,6 +247,7 @@ func (m *Messenger) Close() error {
 		m.countUptime()
 		m.cleanUp(m.erasable())
 	}
+	m.undoFailedWrites() // if this fails, their own errors have said that they may take effect
 	m.forget()
 	return m.store.Close()
 }

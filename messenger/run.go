@@ -145,9 +145,9 @@ func (m *Messenger) maintain(r *run) {
 	}
 }
 
-// cleanUp grows the store if necessary, and erases what had expired by the given time.
+// cleanUp undoes failed writes, grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
-	err := cmp.Or(diskError(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
+	err := cmp.Or(m.undoFailedWrites(), diskError(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
 	for _, c := range slices.Concat(m.all(), m.dummies()) {
 		if c.mu.TryLock() {
 			err = cmp.Or(c.cleanUp(erase), err)

@@ -100,11 +100,23 @@ func pad(data []byte, size int) []byte {
 const maxWriters = 16
 
 // put writes a record, after waiting for a slot in m.writers. Only a line's own record skips
-// that wait.
+// that wait. A write that fails is undone. If that fails too, the error says so, and cleanUp
+// and Close try again.
 func (m *Messenger) put(name string, data []byte) error {
 	m.writers <- struct{}{}
 	defer func() { <-m.writers }()
-	return m.putNow(name, data)
+	err := m.putNow(name, data)
+	if err != nil {
+		defer m.saving.begin()()
+		err = cmp.Or(diskError(m.store.Undo(name)), err)
+	}
+	return err
+}
+
+// undoFailedWrites keeps the next opening from finding a change that was reported as failed.
+func (m *Messenger) undoFailedWrites() error {
+	defer m.saving.begin()()
+	return diskError(m.store.UndoAll())
 }
 
 // putNow writes a record. It tries a few times, so that a transient fault does not cost a

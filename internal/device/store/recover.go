@@ -192,6 +192,7 @@ func (v *Store) recover() (Contents, error) {
 	for _, d := range chosen {
 		v.records[d.name] = &record{pages: d.at, dirty: len(d.at), confirmed: d.stamp}
 		c.Records[d.name] = slices.Concat(d.pieces...)
+		v.records[d.name].remember(c.Records[d.name])
 		needed = max(needed, slices.Max(d.at)+1)
 	}
 

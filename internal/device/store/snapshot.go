@@ -65,7 +65,10 @@ func (v *Store) read(r *record, name string) ([]byte, error) {
 		return nil, nil
 	}
 
-	// After a failed write, only the mirror that would be written second is certain to be whole.
+	if r.failed {
+		return slices.Clone(r.value), nil // the mirrors may hold a change that its caller was told had failed
+	}
+
 	for _, mirror := range []int{1 - r.first, r.first} {
 		if data, whole := v.readMirror(v.mirrors[mirror], name, r); whole {
 			return data, nil

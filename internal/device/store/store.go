@@ -2,8 +2,9 @@
 //
 // Each record is stored in two files, called mirrors. Once Put has returned nil, the record
 // survives a power cut or the loss of either mirror, and its old value has been overwritten in
-// place. A Put that failed or was interrupted leaves the old value or the new one. A page that
-// is lost from both mirrors is counted, and affects no other record. If one mirror is older than
+// place. A Put that failed or was interrupted leaves the old value or the new one, until
+// Undo has restored the old one. A page that is lost from both mirrors is counted, and affects
+// no other record. If one mirror is older than
 // the other, as after an interrupted restore, it is brought up to date, unless it may
 // belong to another copy of the store. A page that the disk
 // fails to read is not taken for damaged: Open fails, and changes nothing.
@@ -108,7 +109,8 @@ type Store struct {
 	pages   int
 	free    []int
 	records map[string]*record
-	written map[string][]byte // what has been put since a Snapshot began; nil if none is running
+	failed  map[string]*record // those that Undo has yet to write
+	written map[string][]byte  // what has been put since a Snapshot began; nil if none is running
 }
 
 type record struct {
@@ -120,6 +122,10 @@ type record struct {
 	confirmed stamp
 	// erasing says that a Delete failed while it was overwriting the pages.
 	erasing bool
+	// value is what the last successful Put wrote, or empty once a Delete has begun.
+	value []byte
+	// failed says that the disk may hold something else.
+	failed bool
 }
 
 func (v *Store) record(name string) *record {
@@ -155,7 +161,9 @@ func (v *Store) put(r *record, name string, data []byte) error {
 	r.dirty = max(r.dirty, need)
 	s := v.newStamp()
 	err := v.write(r, func(i int) page { return pageOf(name, s, data, i) })
+	v.setFailed(r, name, err != nil)
 	if err == nil {
+		r.remember(data)
 		r.dirty = need
 		r.confirmed = s
 		v.noteWritten(name, data)
@@ -186,25 +194,32 @@ func (v *Store) write(r *record, content func(index int) page) error {
 }
 
 // Delete overwrites a record, if there is one, and frees its pages. It must not
-// run at the same time as another call for that name.
+// run at the same time as another call for that name, except Undo. Its error is an ErrUncertain.
 func (v *Store) Delete(name string) error {
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.dirty > 0 {
-		// Write an empty version first, because a partly erased record would look like damage.
-		if err := v.put(r, name, nil); err != nil {
-			return err
-		}
-		if err := v.erase(r); err != nil {
-			return err
-		}
+	if err := v.blank(r, name); err != nil {
+		return uncertain(err)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.free = append(v.free, r.pages...)
 	delete(v.records, name)
 	return nil
+}
+
+// blank leaves nothing of a record on the disk. The record keeps its pages.
+func (v *Store) blank(r *record, name string) (err error) {
+	r.remember(nil)
+	if r.dirty > 0 {
+		// Write an empty version first, because a partly erased record would look like damage.
+		if err = v.put(r, name, nil); err == nil {
+			err = v.erase(r)
+		}
+	}
+	v.setFailed(r, name, err != nil)
+	return err
 }
 
 // erase overwrites a record's pages with free ones. Its next write then begins in the first mirror, as a new
@@ -319,6 +334,7 @@ func (v *Store) Close() error {
 }
 
 func (v *Store) closeMirrors() (err error) {
+	v.forget()
 	if v.key != nil {
 		v.key.Close()
 	}

@@ -412,6 +412,7 @@ export default {
     "that passphrase is too easy to guess; use several random words, with at least 10 characters in all": "esa frase de contraseña es demasiado fácil de adivinar; use varias palabras al azar, con 10 caracteres como mínimo en total",
     "the messenger is running already": "el programa ya está en marcha",
     "The disk is full or failing. Make room soon, or messages will wait:": "El disco está lleno o falla. Libere espacio pronto, o los mensajes quedarán en espera:",
+    "the change may still take effect, at the latest when deaddrop next starts, so check before you repeat it": "el cambio aún puede surtir efecto, a más tardar cuando deaddrop vuelva a iniciarse, así que compruébelo antes de repetirlo",
     "the store could not be written; check that the disk has room:": "no se pudo escribir en el almacén; compruebe que el disco tiene espacio:",
     "it no longer says which network it is for": "ya no indica de qué red es",
     "the store is in format %s; open it with the version of deaddrop that made it": "el almacén tiene el formato %s; ábralo con la versión de deaddrop que lo creó",
