@@ -326,6 +326,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | **open in part** |
 | 163 | [A failed `remove` erased the conversation at the next start](bug-163-failed-remove-erased-later.md) | fixed |
 | 164 | [A `send` or `knock --tip` failed with a plain error, and was sent all the same](bug-164-failed-send-was-sent.md) | fixed |
+| 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |
 
 ## Old names
 

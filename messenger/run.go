@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/store"
 )
 
 // A run is one call of Run. All of its traffic waits at the gate of its slots, and all of its
@@ -158,7 +159,7 @@ func (m *Messenger) cleanUp(erase time.Time) {
 		err = cmp.Or(m.forgetRemoved(erase), err)
 		m.admin.Unlock()
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrGone) { // the lines report that, and room would not help
 		m.warn("disk", "The disk is full or failing. Make room soon, or messages will wait: "+err.Error()+".")
 	} else {
 		m.warn("disk", "")

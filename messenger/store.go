@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -132,8 +133,8 @@ func (m *Messenger) putNow(name string, data []byte) (err error) {
 }
 
 func diskError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, store.ErrGone) {
+		return err
 	}
 	return fmt.Errorf("the store could not be written; check that the disk has room: %w", err)
 }

@@ -249,6 +249,24 @@ func (v *Store) Moved() bool {
 	return gone(v.folder, ".") || (gone(v.files[0], mirrorFiles[0]) && gone(v.files[1], mirrorFiles[1]))
 }
 
+// gone reports whether both mirrors have been deleted, or replaced in their folder. A store that has
+// only been renamed is not gone.
+func (v *Store) gone() bool {
+	if v.folder == nil || !v.Moved() {
+		return false
+	}
+	folder, err := os.Stat(v.dir)
+	sameFolder := err == nil && os.SameFile(v.folder, folder)
+	for m, f := range v.mirrors {
+		now, err := os.Stat(filepath.Join(v.dir, mirrorFiles[m]))
+		replaced := sameFolder && err == nil && !os.SameFile(v.files[m], now)
+		if !replaced && !unlinked(f) {
+			return false
+		}
+	}
+	return true
+}
+
 // Wipe closes the store and destroys it. No write may be under way. If the folder has moved, it can
 // reach only the files that it has open. It overwrites those, and returns ErrMoved.
 func (v *Store) Wipe() error {

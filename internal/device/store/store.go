@@ -61,6 +61,10 @@ var (
 	ErrMoved   = errors.New("the store's folder has been moved since it was opened; stop deaddrop, and run the command on the folder's new name")
 	ErrExists  = errors.New("there is a store here already")
 
+	// ErrGone is the error of a write to files that no later Open would find.
+	ErrGone = errors.New("the store's files have been deleted, replaced or moved to another disk, so nothing can be saved; " +
+		"stop deaddrop, and start it again on the folder that has them now")
+
 	ErrInMemory error = inMemoryError{}
 )
 
@@ -149,6 +153,9 @@ func (v *Store) Put(name string, data []byte) error {
 }
 
 func (v *Store) put(r *record, name string, data []byte) error {
+	if v.gone() {
+		return ErrGone
+	}
 	if r.erasing {
 		if err := v.erase(r); err != nil {
 			return err
@@ -189,6 +196,9 @@ func (v *Store) write(r *record, content func(index int) page) error {
 			return err
 		}
 		r.first = 1 - r.first
+	}
+	if v.gone() {
+		return ErrGone // they went during the write
 	}
 	return nil
 }

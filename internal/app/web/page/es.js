@@ -413,6 +413,7 @@ export default {
     "the messenger is running already": "el programa ya está en marcha",
     "The disk is full or failing. Make room soon, or messages will wait:": "El disco está lleno o falla. Libere espacio pronto, o los mensajes quedarán en espera:",
     "the change may still take effect, at the latest when deaddrop next starts, so check before you repeat it": "el cambio aún puede surtir efecto, a más tardar cuando deaddrop vuelva a iniciarse, así que compruébelo antes de repetirlo",
+    "the store's files have been deleted, replaced or moved to another disk, so nothing can be saved; stop deaddrop, and start it again on the folder that has them now": "los archivos del almacén se han borrado, sustituido o movido a otro disco, así que no se puede guardar nada; detenga deaddrop e inícielo de nuevo con la carpeta que los contiene ahora",
     "the store could not be written; check that the disk has room:": "no se pudo escribir en el almacén; compruebe que el disco tiene espacio:",
     "it no longer says which network it is for": "ya no indica de qué red es",
     "the store is in format %s; open it with the version of deaddrop that made it": "el almacén tiene el formato %s; ábralo con la versión de deaddrop que lo creó",
