@@ -327,6 +327,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 163 | [A failed `remove` erased the conversation at the next start](bug-163-failed-remove-erased-later.md) | fixed |
 | 164 | [A `send` or `knock --tip` failed with a plain error, and was sent all the same](bug-164-failed-send-was-sent.md) | fixed |
 | 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |
+| 166 | [`knock --tip --wait` gave up at the first failed write](bug-166-knock-wait-gave-up.md) | fixed |
 
 ## Old names
 

@@ -58,12 +58,15 @@ func describeCost(cost messenger.TipCost) string {
 // awaitTip waits until all of a contact's tip is on the boards, and returns the contact.
 func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Contact, error) {
 	sending := func() bool { return c.Tip != nil && c.Tip.State == messenger.TipSending }
+	exists := true
 	_, err := s.await(c.ID, wait, func(state web.State) bool {
 		i := slices.IndexFunc(state.Contacts, func(other messenger.Contact) bool { return other.ID == c.ID })
-		if i >= 0 {
+		if exists = i >= 0; exists {
 			c = state.Contacts[i]
 		}
-		return i < 0 || !sending() || c.Problem != ""
+		// The tip is the first message. It is queued only while it waits for the user.
+		stuck := c.Problem != "" && len(state.Messages) > 0 && state.Messages[0].State == messenger.Queued
+		return !exists || !sending() || stuck
 	})
 
 	posted := c.Tip != nil && c.Tip.State == messenger.TipPosted
@@ -72,6 +75,9 @@ func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Con
 		return c, fmt.Errorf("the tip is saved, so do not send it again, but it is not all posted yet: %w", err)
 	case posted || c.State == messenger.Active:
 		return c, nil
+	case exists && c.Tip != nil:
+		return c, errors.New(strings.TrimSpace("the tip has not been posted. It is saved and may yet arrive, " +
+			"so do not send it again unless you remove this contact first. " + c.Problem))
 	}
 	return c, errors.New(strings.TrimSpace("the tip has not been posted. " + c.Problem))
 }
