@@ -328,6 +328,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 164 | [A `send` or `knock --tip` failed with a plain error, and was sent all the same](bug-164-failed-send-was-sent.md) | fixed |
 | 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |
 | 166 | [`knock --tip --wait` gave up at the first failed write](bug-166-knock-wait-gave-up.md) | fixed |
+| 167 | [A desk was told that a cancelled tip was being sent again](bug-167-cancelled-tip-promised.md) | fixed |
 
 ## Old names
 

@@ -26,6 +26,9 @@ type notice struct {
 func (m *Messenger) Dismiss(id ID) error {
 	return m.edit(id, func(s *snapshot) error {
 		s.Notice = notice{}
+		if s.missedTip() {
+			s.Tip = Tip{}
+		}
 		return nil
 	})
 }

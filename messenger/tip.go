@@ -191,6 +191,12 @@ func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
 	}
 }
 
+// missedTip reports whether a desk has met a source whose tip it could not read. If the source has
+// cancelled the tip, it never comes.
+func (s *snapshot) missedTip() bool {
+	return s.Tip.State != "" && s.Tip.State != TipWhole && s.state() == Active
+}
+
 // explainTip says what is wrong with a contact's tip, if anything.
 func (s *snapshot) explainTip() string {
 	t := s.tip()
@@ -198,11 +204,11 @@ func (s *snapshot) explainTip() string {
 		return ""
 	}
 
-	again := "If you accept, the source's messenger sends it again as its first message."
+	again := "If you accept, the source's messenger sends it again as its first message, unless the source has cancelled it."
 	if s.AfterRestore > 0 { // another copy may have confirmed it
 		again = "This store has been restored, so ask the source to repeat it if it does not come by itself."
 	} else if s.Note == nil {
-		again = "The source's messenger sends it again while you are both online."
+		again = "The source's messenger sends it again while you are both online, unless the source has cancelled it."
 	}
 	pieces := "None of its pieces has come."
 	if t.Pieces > 0 {

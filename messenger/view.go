@@ -213,7 +213,7 @@ func (c *contact) view() Contact {
 	}
 	v.Problem = strings.Join(strings.Fields(c.problem(s)+" "+s.explainTip()+" "+m.explain(s)), " ")
 	v.Tip = s.tip()
-	v.Dismissible = s.Notice != notice{}
+	v.Dismissible = s.Notice != notice{} || s.missedTip()
 	v.Accepted = s.Accepted
 	v.Assignee = m.journalistNamed(s.Assignee)
 	v.Unread, _ = s.unread(m.now())
