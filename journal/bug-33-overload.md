@@ -230,7 +230,10 @@ It dials when it did before, and the old gateway's answers cannot call that off,
 **Tests.** In `core`: `TestATLSClientGoesOnClaimingAtAGatewayThatItLeaves` and `TestATLSClientKeepsAConnectionThatSaysCutOffAfterASilence` fail without the fix.
 `TestATLSClientThatIsOwedAnOutcomeLeavesOnceItIsGreeted` checks that the client still leaves.
 
-The deep overload's test passed in its first run with the fix, in which no client was told *cut off*.
+The deep overload's test passed in all five runs with the fix, and no outcome was missing at the end. In four of them no TLS client was told *cut off*, so they say little about the fix.
+For the fifth, the gateways were altered to say *cut off* early in the overload. They told 97 TLS clients so, and each had its outcome. All five ran with a trace of the TLS clients.
+
+Clients that lose their connections in other ways still need a handshake; see [bug 158](bug-158-replies-expire-without-a-handshake.md).
 
 **Cost.** Such a client has two connections until the handshake ends. An onion that falls due meanwhile goes to the old gateway first, so a later refusal of it is not final, and the client has to claim its outcome.
 
