@@ -324,6 +324,10 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 156 | [A removed line's record could be written while it was being deleted](bug-156-removed-line-written-again.md) | fixed |
 | 157 | [A desk that could not read the boards gave no warning](bug-157-desk-behind-without-a-warning.md) | fixed |
 | 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | **open in part** |
+| 159 | [Replies expired although a removed worker's successor had them](bug-159-lookups-ignored-a-successor.md) | fixed |
+| 160 | [After a late edition, a removed worker got no successor](bug-160-late-edition-left-no-successor.md) | fixed |
+| 161 | [Workers were ready before a lost worker's data had been copied](bug-161-ready-before-successors-had-copied.md) | fixed |
+| 162 | [After a rolling restart, `status` called served rounds failed](bug-162-status-called-served-rounds-failed.md) | fixed |
 | 163 | [A failed `remove` erased the conversation at the next start](bug-163-failed-remove-erased-later.md) | fixed |
 | 164 | [A `send` or `knock --tip` failed with a plain error, and was sent all the same](bug-164-failed-send-was-sent.md) | fixed |
 | 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |

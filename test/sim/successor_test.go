@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
 // Promise: replies and boards outlast the loss of one machine at a time. One worker that stores them is lost,
@@ -112,5 +116,57 @@ func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 		w.position1(netconf.Gateway, w.start)
 		time.Sleep(2 * period)
 		wantStatus(t, "without the earlier successors", w.claimAnew(1, client.id), wire.Replied)
+	})
+}
+
+// One worker of a table is lost, and no gateway reaches the other. The client keeps asking while an edition removes
+// the lost one. The pause ends once the successor has its copy, so lookups that are under way must turn to it.
+func TestAWaitingClaimFindsASuccessor(t *testing.T) {
+	fail := func(w *world, keepers [2]*node) {
+		w.stop(keepers[1])
+		cutAllGatewaysOff(w, keepers)
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+		w.commitOnions(ctx, 6)
+		w.publish(w.net.RoundAt(time.Now())+netconf.Notice, func(d *netconf.Configuration) {
+			d.Positions[0].Workers[keepers[1].id.Index] = netconf.Node{}
+		})
+		w.each(w.inform)
+		w.commitOnions(ctx, netconf.Notice+4)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+	})
+}
+
+// An operator may restart a worker as soon as all are ready. So from the moment at which a lost worker's
+// removal is in force, they must not all be ready before its copies have been made again.
+func TestASuccessorIsNotReadyBeforeItHasItsCopies(t *testing.T) {
+	afterUnfetchedCommit(t, 0, func(w *world, keepers [2]*node) { w.stop(keepers[1]) }, func(_ context.Context, t *testing.T, w *world, keepers [2]*node, _ *sender) {
+		from := w.net.RoundAt(time.Now()) + netconf.Notice
+		w.publish(from, func(d *netconf.Configuration) { d.Positions[0].Workers[keepers[1].id.Index] = netconf.Node{} })
+		w.each(w.inform)
+
+		time.Sleep(time.Until(w.net.Deadline(from)))
+		for ready := false; !ready; {
+			if time.Sleep(time.Millisecond); time.Since(w.net.Deadline(from)) > period {
+				t.Fatal("the workers do not become ready")
+			}
+			ready = true
+			for _, id := range w.net.All(1, netconf.Worker) {
+				var k *worker.Worker
+				w.do(func() { k = w.nodes[id].process.handler.(*worker.Worker) })
+				ready = ready && k.CaughtUp()
+			}
+		}
+
+		w.do(func() {
+			ended := nt.Must(record.Outcome.Decode(w.value(1, 1, string(record.Outcome))))
+			for shard, pair := range ended.ReplyReplicas {
+				for _, id := range record.Holders(w.net, 1, pair) {
+					if w.nodes[id].files[durable.Name(entry.RepliesFile, 1, shard)] == nil {
+						t.Errorf("every worker is ready, but %v lacks the table of shard %d", id, shard)
+					}
+				}
+			}
+		})
 	})
 }

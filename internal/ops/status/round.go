@@ -20,6 +20,7 @@ const (
 	Failed    = "failed"
 	Stalled   = "stalled" // no outcome can be logged
 	Running   = "running"
+	Unknown   = "unknown" // the nodes that could tell have restarted since
 )
 
 // A Round is a position's part in one round.
@@ -63,9 +64,13 @@ func summarizeRound(position int, number, open uint64, answers []survey.Answer) 
 	seen := observations{}
 	peels := map[netconf.ID]float64{}
 	replicas := 0 // that answer, and were running during this round
+	forgot := map[netconf.Role]bool{}
 	for _, a := range answers {
 		if a.Err == nil && a.ID.Role == netconf.Replica && a.Report.First <= number {
 			replicas++
+		}
+		if a.Err == nil && a.Report.First > number {
+			forgot[a.ID.Role] = true
 		}
 		for _, part := range a.Report.Rounds {
 			if part.Number != number {
@@ -94,6 +99,8 @@ func summarizeRound(position int, number, open uint64, answers []survey.Answer) 
 		}
 	}
 
+	replicasForgot := replicas == 0 && forgot[netconf.Replica]
+	steps := record.Steps(position)
 	switch {
 	case seen.has(health.Committed):
 		r.Result = Committed
@@ -105,6 +112,11 @@ func summarizeRound(position int, number, open uint64, answers []survey.Answer) 
 		r.Result = Aborted
 	case number+1 >= open:
 		r.Result = Running
+	case position == 1 && replicasForgot,
+		position > 1 && forgot[netconf.Worker] && (replicasForgot || seen.has(health.Moment(steps[len(steps)-1]))):
+		r.Result = Unknown
+		r.Why = "the nodes that could tell have restarted since"
+		return r
 	case position == 1:
 		r.Result = Stalled
 	default:

@@ -160,10 +160,10 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 
 func (v *View) started() bool { return v.Starts.IsZero() }
 
-// ended is the last few rounds that are over, newest first.
+// ended is the last few rounds that are over, newest first, except those whose result nobody remembers.
 func (v *View) ended() []Round {
 	ended := slices.DeleteFunc(slices.Clone(v.Rounds), func(r Round) bool { return r.Result == Running })
-	return ended[:min(len(ended), recentRounds)]
+	return slices.DeleteFunc(ended[:min(len(ended), recentRounds)], func(r Round) bool { return r.Result == Unknown })
 }
 
 func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
@@ -186,11 +186,28 @@ func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 	case a.Report.Waiting != "":
 		node.State = Waiting
 		node.Detail = "for " + a.Report.Waiting
+	case awaitsRemoval(n, a):
+		node.State = Waiting
+		node.Detail = "for its clock to reach a worker's removal"
 	case late > 1:
 		node.State = Slow
 		node.Detail = fmt.Sprintf("in %d of the last %d rounds", late, len(v.ended()))
 	}
 	return node
+}
+
+// awaitsRemoval reports whether a worker of position 1 still counts on another that this machine's clock shows as
+// removed. That one has no line any more, and its successor has yet to begin copying.
+func awaitsRemoval(n *netconf.Network, a survey.Answer) bool {
+	if a.ID.Position != 1 || a.ID.Role != netconf.Worker {
+		return false
+	}
+	for index, worker := range n.At(a.Report.Open-1).Nodes(1, netconf.Worker) {
+		if _, listed := n.Node(netconf.ID{Position: 1, Role: netconf.Worker, Index: index}); worker.Address != "" && !listed {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *View) problem(format string, args ...any) {

@@ -54,3 +54,30 @@ func TestASuccessorStaysAHolderUntilItIsRemoved(t *testing.T) {
 		}
 	})
 }
+
+// An edition that comes late can drain a worker from a round that has already stored its replies there.
+func TestAWorkerThatALateEditionDrainedGetsASuccessor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, founders := nt.Found(func(d *netconf.Configuration) {
+			d.Genesis = time.Now()
+			d.Period = 30 * time.Second
+			d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}
+		})
+		for k, worker := range []netconf.Node{{Address: "a:1", Drained: true}, {}} {
+			d := n.Newest().Next(uint64(10+10*k), time.Now())
+			d.Positions[0].Workers[0] = worker
+			for _, a := range founders.Authorities {
+				d.Signatures = append(d.Signatures, a.Sign(d))
+			}
+			nt.Must(n.Adopt(nt.Must(d.Marshal())))
+		}
+		time.Sleep(time.Until(n.Deadline(21)))
+
+		if got := record.Holders(n, 10, [2]int{0, 1}); !slices.Equal(got, record.Workers(1, 2)) {
+			t.Errorf("the holders are %v", got)
+		}
+		if got := record.Holders(n, 30, [2]int{3, 1}); !slices.Equal(got, record.Workers(3, 1)) {
+			t.Errorf("with a worker of an edition that is not known yet, the holders are %v", got)
+		}
+	})
+}

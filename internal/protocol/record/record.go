@@ -160,7 +160,8 @@ func Workers(indexes ...int) []netconf.ID {
 
 // Holders returns the workers that should now store a shard's replies and its page of the board. Those are
 // the two that the outcome names, but another takes the place of each that a later edition has removed.
-// A worker that the round's own edition does not list is kept, because that means n is out of date.
+// A worker that no known edition has a place for is kept, because that means n is out of date. It is not enough
+// to ask whether the round's edition has it serve, since an edition that came late may have drained or removed it.
 //
 // Successors come in an order that later editions only extend. So one that has fetched its copies stays a
 // holder until it is removed itself, or until n no longer has the round's edition. See Sources.
@@ -170,7 +171,10 @@ func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.I
 		_, listed := n.Node(id)
 		return listed
 	}
-	isRemoved := func(id netconf.ID) bool { return !isListed(id) && (n.Forgot(round) || slices.Contains(served, id)) }
+	isRemoved := func(id netconf.ID) bool {
+		hasPlace := func(e *netconf.Edition) bool { return id.Index < len(e.Nodes(1, netconf.Worker)) }
+		return !isListed(id) && (n.Forgot(round) || slices.ContainsFunc(n.Since(0), hasPlace))
+	}
 	holders := slices.DeleteFunc(Workers(replyReplicas[:]...), isRemoved)
 	if len(holders) == len(replyReplicas) {
 		return holders

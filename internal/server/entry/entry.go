@@ -43,7 +43,8 @@ type store struct {
 	reads     reads
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
-	readOnly  atomic.Bool // the last write of ProbeFile failed
+	holders   atomic.Pointer[[]netconf.ID] // the workers that were listed when the last finished repair pass began
+	readOnly  atomic.Bool                  // the last write of ProbeFile failed
 	probing   durable.Stall
 	lastShard atomic.Int64 // how many onions the last intake shard had
 }
@@ -167,8 +168,15 @@ func (s *store) Sweep() {
 	}
 }
 
-// CaughtUp implements worker.Store.
-func (s *store) CaughtUp() bool { return s.caughtUp.Load() }
+// CaughtUp implements worker.Store. A removal comes into force by the clock, and this worker may be the successor.
+func (s *store) CaughtUp() bool {
+	isRemoved := func(id netconf.ID) bool {
+		_, listed := s.Net.Node(id)
+		return !listed
+	}
+	holders := s.holders.Load()
+	return holders != nil && !slices.ContainsFunc(*holders, isRemoved) && s.caughtUp.Load()
+}
 
 // HasCopies implements worker.Store.
 func (s *store) HasCopies() bool {

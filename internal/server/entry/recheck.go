@@ -72,15 +72,19 @@ func (s *store) dueAsSuccessor() (due []repair) {
 	c.workers = workers
 	c.earliest = earliest
 	for round, r := range c.rounds {
-		succeeds := func(named [2]int) bool {
-			return !slices.Contains(named[:], s.Self.Index) && slices.Contains(record.Holders(s.Net, round, named), s.Self)
-		}
-		if slices.ContainsFunc(r.ended.ReplyReplicas, succeeds) {
+		if s.succeedsIn(round, *r.ended) {
 			due = append(due, repair{round: round, ended: r.ended, again: true, succeeds: true})
 			delete(c.rounds, round)
 		}
 	}
 	return due
+}
+
+// succeedsIn reports whether this worker holds a removed worker's place in a round.
+func (s *store) succeedsIn(round uint64, ended record.Ended) bool {
+	return slices.ContainsFunc(ended.ReplyReplicas, func(named [2]int) bool {
+		return !slices.Contains(named[:], s.Self.Index) && slices.Contains(record.Holders(s.Net, round, named), s.Self)
+	})
 }
 
 // reads notices reads of stored files that hang or fail. It is safe for concurrent use.

@@ -76,6 +76,7 @@ func (s *store) Run(ctx context.Context) {
 			}
 		}
 
+		workers := s.Net.All(1, netconf.Worker)
 		if succeeded := s.dueAsSuccessor(); len(succeeded) > 0 {
 			s.caughtUp.Store(false)
 			queue = append(queue, succeeded...)
@@ -96,7 +97,11 @@ func (s *store) Run(ctx context.Context) {
 		}
 		g.Wait()
 		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || r.round < oldest })
+		for k, r := range queue { // it may have been in the queue since before the removal
+			queue[k].succeeds = r.succeeds || (r.ended != nil && s.succeedsIn(r.round, *r.ended))
+		}
 		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.succeeds || (r.round < started && !r.again) }))
+		s.holders.Store(&workers)
 
 		select {
 		case <-tick:

@@ -3,10 +3,13 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -238,6 +241,22 @@ func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error)
 		case <-time.After(prefetchGrace):
 		}
 	}
-	calls := l.call(api.Lookup, end.Round).Each(record.Sources(r.net, end.Round, end.storedBy[l.shard]))
-	return r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true})
+
+	// A lookup may wait for many rounds, and a removed worker's successor may meanwhile become the only one that answers.
+	sources := func() []netconf.ID { return record.Sources(r.net, end.Round, end.storedBy[l.shard]) }
+	for {
+		asked := sources()
+		asking, cancel := context.WithCancel(ctx)
+		go func() {
+			for sleep.For(asking, r.net.Period/2) && slices.Equal(sources(), asked) {
+			}
+			cancel()
+		}()
+		found, err := r.client.First(asking, rpc.Hedge{Calls: l.call(api.Lookup, end.Round).Each(asked), Eager: true})
+		changed := asking.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil || !changed {
+			return found, err
+		}
+	}
 }
