@@ -333,6 +333,8 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |
 | 166 | [`knock --tip --wait` gave up at the first failed write](bug-166-knock-wait-gave-up.md) | fixed |
 | 167 | [A desk was told that a cancelled tip was being sent again](bug-167-cancelled-tip-promised.md) | fixed |
+| 168 | [Two refusals that the guide promises did not happen](bug-168-two-refusals-did-not-happen.md) | fixed |
+| 169 | [The recovery from the loss of all replicas' disks left the network stalled](bug-169-recovery-left-out-the-renewal.md) | fixed |
 
 ## Old names
 

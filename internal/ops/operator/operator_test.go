@@ -110,15 +110,16 @@ var tricks = map[string]trick{
 	"a vacant place": {"not as you wrote it", func(d *netconf.Configuration) {
 		d.Positions[2].Workers = append(d.Positions[2].Workers, netconf.Node{})
 	}},
-	"our ledger elsewhere":  {"replica0.p3", func(d *netconf.Configuration) { d.Positions[2].Replicas[0].Ledger = "evil:1" }},
-	"our shards":            {"shards.p3", func(d *netconf.Configuration) { d.Positions[2].Shards = 1 }},
-	"their key as ours":     {"signing key.p3", func(d *netconf.Configuration) { d.Positions[2].SigningKey = outsider().SigningKey }},
-	"our key as theirs":     {"key of another position", func(d *netconf.Configuration) { d.Positions[0].SigningKey = d.Positions[2].SigningKey }},
-	"clients at our worker": {"which is yours", func(d *netconf.Configuration) { d.Positions[0].Gateways[0] = d.Positions[2].Workers[0] }},
-	"an escape in a host":   {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "\x1bc:1" }},
-	"an escape in a zone":   {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "[::1%\r]:1" }},
-	"a line in a port":      {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "a:1\n  noise 9" }},
-	"the last number":       {"its number", func(d *netconf.Configuration) { d.Edition = netconf.MaxEdition }},
+	"our ledger elsewhere":   {"replica0.p3", func(d *netconf.Configuration) { d.Positions[2].Replicas[0].Ledger = "evil:1" }},
+	"our shards":             {"shards.p3", func(d *netconf.Configuration) { d.Positions[2].Shards = 1 }},
+	"their key as ours":      {"signing key.p3", func(d *netconf.Configuration) { d.Positions[2].SigningKey = outsider().SigningKey }},
+	"our key as theirs":      {"key of another position", func(d *netconf.Configuration) { d.Positions[0].SigningKey = d.Positions[2].SigningKey }},
+	"clients at our worker":  {"which is yours", func(d *netconf.Configuration) { d.Positions[0].Gateways[0] = d.Positions[2].Workers[0] }},
+	"a ledger at our worker": {"which is yours", func(d *netconf.Configuration) { d.Positions[1].Replicas[0].Ledger = d.Positions[2].Workers[0].Address }},
+	"an escape in a host":    {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "\x1bc:1" }},
+	"an escape in a zone":    {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "[::1%\r]:1" }},
+	"a line in a port":       {"not host:port", func(d *netconf.Configuration) { d.Positions[0].Workers[0].Address = "a:1\n  noise 9" }},
+	"the last number":        {"its number", func(d *netconf.Configuration) { d.Edition = netconf.MaxEdition }},
 	"too long to follow": {"bytes at most", func(d *netconf.Configuration) {
 		d.Positions[1].Workers = slices.Repeat([]netconf.Node{{Address: strings.Repeat("a", 200) + ":1"}}, 2000)
 	}},

@@ -95,9 +95,9 @@ func (o *Operator) checkOwnPart(d netconf.Configuration, now time.Time) error {
 	ours := addresses(own)
 	for i, p := range d.Positions {
 		// Their peers and all clients would be sent to our machine.
-		for _, n := range slices.Concat(p.Replicas, p.Workers, p.Gateways) {
-			if i+1 != o.Position && slices.Contains(ours, n.Address) {
-				return fmt.Errorf("position %d lists %s, which is yours", i+1, n.Address)
+		for _, address := range addresses(p) {
+			if i+1 != o.Position && slices.Contains(ours, address) {
+				return fmt.Errorf("position %d lists %s, which is yours", i+1, address)
 			}
 		}
 	}

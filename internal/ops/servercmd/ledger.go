@@ -51,6 +51,7 @@ func (ledgerReplaceCommand) Help() string {
 	return "Stop all the replicas, check their clocks, and run this on each with the same --from. " +
 		"The new ledger refuses every earlier round, since the lost one may have opened it. " +
 		"It keeps the commits of a ledger that is still there, and so the boards and replies. " +
+		"Once the replicas run, run deaddrop-server operator renew, since renewed certificates may have been lost with the disks. " +
 		"Without --from, it says which round to choose.\n\n" +
 		"Example:\n\n\tdeaddrop-server ledger replace replica0/node.toml --from 90210"
 }

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"strings"
@@ -231,5 +232,17 @@ func TestAnUpgradeOfTheWrongHalfIsReported(t *testing.T) {
 		if !strings.Contains(problems, c.want) || strings.Contains(problems, "format") != (c.want != "") {
 			t.Errorf("%s: got %q, want %q", name, problems, c.want)
 		}
+	}
+}
+
+// Renewed certificates are kept in the data folders. So replicas that have all lost theirs may have only expired ones.
+func TestAnExpiredCertificateCallsForARenewal(t *testing.T) {
+	n, _ := netconftest.Found(func(*netconf.Configuration) {})
+	answers := calm(time.Now())
+	for k := range 3 {
+		answers[k] = survey.Answer{ID: answers[k].ID, Err: fmt.Errorf("ask: %w", x509.CertificateInvalidError{Reason: x509.Expired})}
+	}
+	if text := Summarize(n, 3, time.Now(), answers).Text(false); !strings.Contains(text, "operator renew") {
+		t.Error(text)
 	}
 }

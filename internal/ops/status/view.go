@@ -1,6 +1,7 @@
 package status
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math"
@@ -266,6 +267,10 @@ func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 	reportNodes("Slow", func(n Node, _ survey.Answer) bool { return n.State == Slow })
 	reportNodes(fmt.Sprint("Without edition ", newest), func(n Node, _ survey.Answer) bool { return n.reportsEdition() && n.Edition < newest })
 	reportNodes("Run deaddrop-server operator renew, because certificates are due for renewal", func(n Node, _ survey.Answer) bool { return v.renewalDue(n) })
+	reportNodes("Check this machine's clock, and run deaddrop-server operator renew, because certificates are out of date", func(_ Node, a survey.Answer) bool {
+		invalid, ok := errors.AsType[x509.CertificateInvalidError](a.Err)
+		return ok && invalid.Reason == x509.Expired
+	})
 	reportNodes("Clock off by over a second", func(_ Node, a survey.Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
 	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
