@@ -237,6 +237,10 @@ Clients that lose their connections in other ways still need a handshake; see [b
 
 **Cost.** Such a client has two connections until the handshake ends. An onion that falls due meanwhile goes to the old gateway first, so a later refusal of it is not final, and the client has to claim its outcome.
 
+**The tester of this fix found** a regression, on real processes. A client that kept such a connection sent no Claim by datagram. If its path lost only long datagrams, its gateway was really cut off, and the others granted no connection, it asked only that gateway:
+32 of 74 onions were told *expired*, and none before the fix. Such a client now also sends each Claim to another gateway by datagram, unless it uses only TLS, and the same run lost none.
+That costs one datagram for each Claim on such a connection, whoever talks. `core.TestAClientThatKeepsAConnectionAlsoClaimsElsewhereByDatagram` fails without it.
+
 ## A stolen gateway
 
 Only a gateway that is itself too slow refuses onions. A stolen one can take an onion in every round, and answer no Claim. If all the others are overloaded for 24 rounds, replies then expire before they are fetched.

@@ -82,7 +82,16 @@ func (m *Machine) leave(why error) {
 			c.gateway = other.gateway
 			c.why = nil
 		}
+		for k := range m.requests {
+			m.copyClaim(&m.requests[k])
+		}
 	}
+}
+
+// copyClaim has a Claim sent to another gateway by datagram too, if it is on a connection that the client has
+// left. That connection may never bring the outcome, and a path that loses every probe may still carry Claims.
+func (m *Machine) copyClaim(r *request) {
+	r.copyPending = r.asks == claim && r.onStream && m.handingOver() && m.old.left && !m.tlsOnly
 }
 
 // owedOnStream reports whether the connection carries an onion that may be in its round.

@@ -165,3 +165,37 @@ func TestATLSClientKeepsAConnectionThatSaysCutOffAfterASilence(t *testing.T) {
 		t.Errorf("it dialed %d times, and has not claimed for %v", c.dials, since)
 	}
 }
+
+// The path loses every probe, but carries Claims. The gateway that the client has left is really cut off.
+// The others answer datagrams, and grant no connection.
+func TestAClientThatKeepsAConnectionAlsoClaimsElsewhereByDatagram(t *testing.T) {
+	for _, tlsOnly := range []bool{false, true} {
+		n := network(3)
+		c := newClient(n, tlsOnly)
+		c.connect()
+		c.Deliver(c.now, 1, &anOnion)
+		upload := c.until(core.Write)
+		c.answer(upload, wire.Accepted{Round: 1})
+		c.now = n.Deadline(1)
+
+		copies := 0
+		for c.now.Before(n.Deadline(netconf.Retention)) {
+			switch a := c.Next(c.now); a.Kind {
+			case core.Wait:
+				c.now = a.Until
+			case core.Dial:
+				c.Disconnected(c.now, a.Link)
+			case core.Write:
+				c.answer(a, wire.Waiting{Round: a.Round, State: wire.CutOff})
+			case core.Send:
+				if _, ok := c.Frame(a).(wire.Claim); ok && a.Gateway != upload.Gateway {
+					copies++
+				}
+				c.seal(a, nil)
+			}
+		}
+		if tlsOnly && copies > 0 || !tlsOnly && copies < netconf.Retention/4 {
+			t.Errorf("with tlsOnly %v, it sent %d Claims by datagram", tlsOnly, copies)
+		}
+	}
+}

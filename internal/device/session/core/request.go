@@ -60,6 +60,7 @@ type request struct {
 	accepted     bool
 	newRound     bool // a poll has not been sent since it began to ask for this round
 	hedgePending bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
+	copyPending  bool // a Claim is still to be sent by datagram too; see copyClaim
 }
 
 // forOnion reports whether the request is an upload or a claim.
@@ -238,6 +239,9 @@ func (m *Machine) stepRequest(r *request) Action {
 	case transport == Send && r.hedgePending && m.reached(m.hedgeAt(r)):
 		r.hedgePending = false
 		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.secondGateway(r.gateway)), Round: r.round}
+	case r.copyPending:
+		r.copyPending = false
+		return Action{Kind: Send, asks: claim, Gateway: int(m.secondGateway(r.gateway)), Round: r.round}
 	}
 	if !m.reached(r.due) {
 		return Action{}
@@ -318,6 +322,7 @@ func (m *Machine) probeFailed(r *request) {
 // restart makes a request due at once. It is for a new request, or one whose transport has changed.
 func (m *Machine) restart(r *request) {
 	r.onStream = false
+	r.copyPending = false
 	r.awaiting = false
 	r.misses = 0
 	r.gateway = m.order[0]
@@ -332,6 +337,7 @@ func (m *Machine) transmit(r *request) Action {
 	if a.Kind == Write {
 		a.Link, r.gateway = m.carrier()
 		r.onStream = true
+		m.copyClaim(r)
 	}
 	a.Gateway = int(r.gateway)
 	if !r.forOnion() && r.round == 0 {
