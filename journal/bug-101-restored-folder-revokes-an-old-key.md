@@ -59,3 +59,16 @@ Without that exception, replacing a dead replica during a stall would end in an 
 **Test.** `operator.TestAStaleMajorityDoesNotRuleOutALaterKey`.
 
 **Cost.** During such a stall, `revoke` of any other silent node reports that it cannot rule out a later key. So does `revoke` of two dead replicas of five. It has still revoked the keys that it knows, and the nodes can be enrolled again.
+
+## A replica whose certificate is withheld could not be called
+
+**Found by** the tester of the fix that withholds a new replica's certificate, on real processes. It was a regression. One replica was dead, and another had a new key. `publish` and `revoke` could not call the latter, so they reached no majority,
+and the dead one could not be given a new machine. That in turn kept the certificate withheld.
+
+**Cause.** Only `renew` knew such a replica by its key.
+
+**Fix.** Every command that sends something to the replicas does (`knowWithheld`).
+
+**Test.** `operator.TestTheOperatorReachesAReplicaWhoseCertificateIsWithheld`.
+
+**Cost.** None.

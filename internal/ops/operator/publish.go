@@ -129,6 +129,7 @@ func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update,
 	if err != nil {
 		return err
 	}
+	o.knowWithheld(cfg)
 	client := rpc.Connect(cfg)
 	update.Revocations = cfg.Net.Revocations()
 
@@ -144,6 +145,17 @@ func (o *Operator) sendToReplicas(ctx context.Context, update configsync.Update,
 		}
 		if released, _ := o.releasable(listed); len(released) <= len(update.Renewals) {
 			return nil
+		}
+	}
+}
+
+// knowWithheld lets the operator call a replica whose certificate is withheld, by its key. Otherwise it could
+// not publish the new address of a dead replica, without which that certificate is never released.
+func (o *Operator) knowWithheld(cfg *config.Node) {
+	chains, _ := o.certificates()
+	for _, der := range chains {
+		if _, withheld := o.releasable([]netconf.Bytes{der}); len(withheld) > 0 {
+			cfg.AdoptRenewal(der) // if it fails, so does the call to that replica
 		}
 	}
 }

@@ -228,6 +228,23 @@ func TestANewReplicasKeyWorksOnlyOnceTheOthersKnowOfItsRevocation(t *testing.T) 
 	}
 }
 
+// With another replica dead, a majority needs the one whose certificate is withheld. Without it, the dead
+// one could not be replaced, and that certificate would never be released.
+func TestTheOperatorReachesAReplicaWhoseCertificateIsWithheld(t *testing.T) {
+	p := startPosition(t, 0)
+	o := p.ops[0]
+	revokeInVain(p, o, p.ids("replica0"))
+	later := enrolAgain(p, "replica0")
+	route(p, o, later.ID, serve(p, later))
+	path := filepath.Join(o.Dir, operator.NodeFile)
+	p.check(os.WriteFile(path, fmt.Appendf(nt.Must(os.ReadFile(path)), "%q = \"127.0.0.1:1\"\n", p.replicas[2].ID), 0o600))
+
+	err := o.Revoke(t.Context(), p.ids("replica2"), p.now)
+	if works(p.replicas[2], later) {
+		t.Errorf("the new replica was not told of the revocation: %v", err)
+	}
+}
+
 // The advice of a revoke command that leaves no majority must end it, and must not be to repeat the command.
 func TestTheAdviceAfterRevokingMostReplicasWorks(t *testing.T) {
 	p := startPosition(t, 0)
