@@ -35,3 +35,4 @@ when both folders go back by hand, too. Two tests expected certainty after a rep
 Each message has two more optional fields in the store.
 
 The count goes by the device's clock, so it is too low if that was set back together with the folder. No input then shows that any time has passed, which is the case above that has no fix.
+`messenger.TestBugAClockThatGoesBackWithTheFolderMakesNoCancellationCertain` shows it, as an expected failure. By reading, the count is also too low for a message that was written while the clock was ahead.

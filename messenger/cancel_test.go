@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // A long message is queued when both folders are copied. It is delivered, and both folders are put back. Alice
@@ -31,6 +32,28 @@ func TestAMessageThatAnAbandonedCopyDeliveredIsNotCertainlyCancelled(t *testing.
 			h.checkCancelled(alice)
 		})
 	}
+}
+
+// Bug 124. As above, but Alice's clock goes back with her folder, so nothing shows that another copy had time.
+func TestBugAClockThatGoesBackWithTheFolderMakesNoCancellationCertain(t *testing.T) {
+	if knownbug.Fails(t, "is called certainly cancelled") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		h, alice, bob := newCalmHistory(t, 0)
+		h.write(alice, 12)
+		copied := time.Now()
+		aliceGoesBack, bobGoesBack := h.keep(alice, byHand), h.keep(bob, byHand)
+		h.settle()
+
+		aliceGoesBack()
+		bobGoesBack()
+		alice.clockError.Store(int64(time.Until(copied)))
+		check(alice.Cancel(alice.id, 1))
+		alice.clockError.Store(0)
+		h.settle()
+		h.checkCancelled(alice)
+	})
 }
 
 // Alice's messenger is off for fewer rounds than another copy would have needed to finish the message.
