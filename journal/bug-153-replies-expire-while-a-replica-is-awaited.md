@@ -39,6 +39,9 @@ The wait for a dead replica is still in the code, but it is reached only if no r
 Those began a ledger beside a replica that never handed over its commits, which `ledger.TestANewLedgerDoesNotBeginWhileAReplicaIsUncopied` now shows to be impossible. In the new ones, it falls silent at the first moment at which a ledger can run.
 `ledger.TestAnEmptiedReplicaDoesNotWaitForADeadOne` covers the lost disk. The older tests of the wait now reach it by deleting the copies on two of three replicas, and demand what they did before.
 
+A review of the changed tests found that the second fix had weakened `ledger.TestARestartBeginsNoNewWaitForAReplicaThatWasCopied`. The restarted replica could now learn from another whom it had copied, so the test caught a replica that ignored its own disk in only 5 of 8 runs.
+The test now drops that replica's requests for copies after the restart, and caught the same fault in 6 of 6.
+
 On real processes, both cases above then gave all ten lines their results in the first round after they asked. With a replica killed or its disk frozen as the new ledger started, as in bug 150, lines uploaded and had their results in each of the new ledger's rounds.
 
 **Its cost.** A new ledger's first start is later by the time that the copying takes, and by at least a few tenths of a second. A replica that dies, or cannot write to its disk, during that time stalls the position until it is back or [has a new machine](../docs/operating.md#when-a-dead-replica-stalls-the-position).

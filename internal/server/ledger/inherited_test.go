@@ -422,6 +422,14 @@ func TestARestartBeginsNoNewWaitForAReplicaThatWasCopied(t *testing.T) {
 	c := bootCluster(t)
 	c.commit(2, 3)
 	silent := c.muteInheritance()
+	var alone atomic.Bool // replica 0 must go by its own disk, and not by what replica 1 has copied
+	call := c.cfg[0].Call
+	c.cfg[0].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
+		if alone.Load() && strings.Contains(string(req), `"Page":true`) {
+			return nil, errors.New("lost")
+		}
+		return call(ctx, peer, req)
+	}
 	c.replace()
 	c.eventually("replica 0 has stored the others' commits", func() bool {
 		from := readEvidence(c.cfg[0].Dir).Copied.From
@@ -429,12 +437,14 @@ func TestARestartBeginsNoNewWaitForAReplicaThatWasCopied(t *testing.T) {
 	})
 
 	silent.Store(true)
+	alone.Store(true)
 	c.stop(0)
 	c.start(0)
 	if list, err := c.node(0).Commits(c.within(patience), 1); err != nil || !slices.Contains(list.Rounds, 3) {
 		t.Errorf("after a restart, the list is %+v, and the error %v", list, err)
 	}
 
+	alone.Store(false)
 	c.stop(0, 1)
 	for i := range 2 {
 		check(t, os.Remove(filepath.Join(c.cfg[i].Dir, inheritedFile)))
