@@ -69,6 +69,7 @@ var (
 	ErrLocked      = store.ErrLocked
 	ErrInMemory    = store.ErrInMemory
 	ErrMoved       = store.ErrMoved
+	ErrGone        = store.ErrGone
 	ErrUncertain   = store.ErrUncertain
 	ErrNoStore     = store.ErrMissing
 	ErrExists      = store.ErrExists
@@ -264,6 +265,10 @@ func DestroyKey(dir string) error { return store.DestroyKey(dir) }
 // Moved reports whether the store's files are no longer in the folder that was opened. Wipe then
 // overwrites the files that it has open, and returns ErrMoved, because a move may have left a copy.
 func (m *Messenger) Moved() bool { return m.store.Moved() }
+
+// Gone reports whether the store's files have been deleted or replaced, so that every write fails
+// with ErrGone. The caller should then close the messenger, which a wipe of a copy cannot reach.
+func (m *Messenger) Gone() bool { return m.store.Gone() }
 
 // Wipe closes the messenger and destroys its store. It destroys the key first, before it waits
 // for the lines to stop.

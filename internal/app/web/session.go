@@ -135,8 +135,15 @@ func (s *Server) openStore(passphrase []byte) error {
 
 // keepAddress writes the address file again whenever it is missing: the disk was full, or commands that
 // cleared up after a crash have deleted it. Without it, a service's owner cannot reach the service at all.
+// It ends the chat once the store's files are gone, because a wipe of their copies could not find it.
 func (s *Server) keepAddress(open *session, address *lockfile.Lock) {
 	for sleep.For(open.ctx, time.Second) {
+		// The chat's own wipe also deletes the files, but it ends open.ctx before that.
+		if open.m.Gone() && open.ctx.Err() == nil {
+			s.stop(messenger.ErrGone)
+			return
+		}
+
 		held := address != nil && address.InPlace()
 		if (held && !addressIsEmpty(s.cfg.Dir)) || open.m.Moved() {
 			continue

@@ -249,9 +249,9 @@ func (v *Store) Moved() bool {
 	return gone(v.folder, ".") || (gone(v.files[0], mirrorFiles[0]) && gone(v.files[1], mirrorFiles[1]))
 }
 
-// gone reports whether both mirrors have been deleted, or replaced in their folder. A store that has
+// Gone reports whether both mirrors have been deleted, or replaced in their folder. A store that has
 // only been renamed is not gone.
-func (v *Store) gone() bool {
+func (v *Store) Gone() bool {
 	if v.folder == nil || !v.Moved() {
 		return false
 	}

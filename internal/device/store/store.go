@@ -153,7 +153,7 @@ func (v *Store) Put(name string, data []byte) error {
 }
 
 func (v *Store) put(r *record, name string, data []byte) error {
-	if v.gone() {
+	if v.Gone() {
 		return ErrGone
 	}
 	if r.erasing {
@@ -197,7 +197,7 @@ func (v *Store) write(r *record, content func(index int) page) error {
 		}
 		r.first = 1 - r.first
 	}
-	if v.gone() {
+	if v.Gone() {
 		return ErrGone // they went during the write
 	}
 	return nil
