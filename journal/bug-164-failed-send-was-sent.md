@@ -11,3 +11,5 @@
 **Test.** `messenger.TestAFailedChangeIsUndone` and `TestAnErrorWithoutDoubtMeansThatNothingChanged`.
 
 **Cost.** See bug 163.
+
+**A late warning, found by a tester of the fix.** [scripts.md](../docs/scripts.md) allows a script to repeat a command if `inbox` shows neither the change nor a warning. Only the periodic clean-up set that warning, up to a tenth of a period later, so a script that asked at once queued its tip twice. Now `Status` asks the store whether any write has yet to be undone. The test is `messenger.TestAWarningLastsFromAFailedWriteUntilItIsUndone`.

@@ -3,6 +3,7 @@ package messenger
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -87,5 +88,24 @@ func TestNothingIsSavedForAContactThatTheNextOpeningWouldRemove(t *testing.T) {
 		if u.crash(); !slices.Equal(u.texts(id, true), []string{"hello"}) {
 			b.Error("a queued message is gone")
 		}
+	})
+}
+
+func TestAWarningLastsFromAFailedWriteUntilItIsUndone(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		u := b.create(Options{})
+		expect := func(when string, want int) {
+			if all := strings.Join(u.Status().Warnings, " "); strings.Count(all, ErrUncertain.Error()) != want {
+				b.Errorf("%s, the warnings are %q", when, all)
+			}
+		}
+		u.failSyncs()
+		b.want(errorOf(u.Invite("Bob")), ErrUncertain)
+		expect("at once", 1)
+		u.cleanUp(u.erasable())
+		expect("while the disk fails", 1)
+		u.disk.set(nil)
+		u.cleanUp(u.erasable())
+		expect("after the undoing", 0)
 	})
 }

@@ -160,10 +160,14 @@ func (m *Messenger) cleanUp(erase time.Time) {
 		m.admin.Unlock()
 	}
 	if err != nil && !errors.Is(err, store.ErrGone) { // the lines report that, and room would not help
-		m.warn("disk", "The disk is full or failing. Make room soon, or messages will wait: "+err.Error()+".")
+		m.warn("disk", diskWarning(err))
 	} else {
 		m.warn("disk", "")
 	}
+}
+
+func diskWarning(err error) string {
+	return "The disk is full or failing. Make room soon, or messages will wait: " + err.Error() + "."
 }
 
 func (m *Messenger) forgetRemoved(now time.Time) error {

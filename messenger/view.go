@@ -361,6 +361,11 @@ func (m *Messenger) Status() Status {
 	if m.saving.hangs() {
 		s.Warnings = append(s.Warnings, diskHangs)
 	}
+	// A script may ask before cleanUp has run, and cleanUp may have reported another error.
+	saysSo := func(warning string) bool { return strings.Contains(warning, ErrUncertain.Error()) }
+	if m.store.Uncertain() && !slices.ContainsFunc(s.Warnings, saysSo) {
+		s.Warnings = append(s.Warnings, diskWarning(ErrUncertain))
+	}
 	m.describeLines(&s, lines)
 	m.describeExpiry(&s)
 	s.ClockWrong = m.clockWrong()

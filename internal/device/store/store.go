@@ -102,7 +102,9 @@ type Store struct {
 
 	ancestry    []byte      // encoded; nil for a new store
 	ancestryDue atomic.Bool // this opening has yet to write it
-	opened      uint64      // the version when Open returned
+
+	anyFailed atomic.Bool // whether failed has an entry
+	opened    uint64      // the version when Open returned
 
 	growing      sync.Mutex // held across writes
 	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing

@@ -43,6 +43,9 @@ func (v *Store) UndoAll() (err error) {
 	return uncertain(err)
 }
 
+// Uncertain reports whether any failed write has yet to be undone. It never waits for the disk.
+func (v *Store) Uncertain() bool { return v.anyFailed.Load() }
+
 func uncertain(err error) error {
 	if err == nil {
 		return nil
@@ -77,6 +80,7 @@ func (v *Store) setFailed(r *record, name string, failed bool) {
 	if !failed {
 		delete(v.failed, name)
 	}
+	v.anyFailed.Store(len(v.failed) > 0)
 }
 
 // remember copies data, which may be r.value itself, and erases the value before.
