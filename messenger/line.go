@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -330,6 +331,8 @@ func (m *Messenger) addLines(n int) error {
 	return nil
 }
 
+var errLeftParked = errors.New("a conversation was left parked, so resume it once the disk works")
+
 func (m *Messenger) dropLines(n int) error {
 	if s := m.Status(); s.Lines-s.FreeLines > n {
 		return fmt.Errorf("%d contacts have a line; park %d of them first", s.Lines-s.FreeLines, s.Lines-s.FreeLines-n)
@@ -343,6 +346,9 @@ func (m *Messenger) dropLines(n int) error {
 				return err
 			}
 			if err := m.move(c, freeLine(m.lines[:n]), nil); err != nil {
+				if err := m.move(c, l, nil); err != nil {
+					return fmt.Errorf("%w; %w", err, errLeftParked)
+				}
 				return err
 			}
 		}
