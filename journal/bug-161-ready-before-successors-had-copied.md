@@ -12,3 +12,6 @@ The operator's clock may be ahead, so `status` also shows a worker as waiting wh
 **Tests.** `sim.TestASuccessorIsNotReadyBeforeItHasItsCopies` and `status.TestAWorkerThatHasYetToSeeARemovalIsNotReady` fail without the fix.
 
 **Cost.** After any removal of one of position 1's workers, all the others report for about a second that they are not ready. They go on working meanwhile.
+
+**The tester of this fix found** one more case, on real processes. If the edition was released after its first round, `status` had no line for the lost worker, and showed workers that lacked the edition as ready. A restart then lost 20 posted knocks.
+A worker of position 1 that lacks the edition in force is now shown as waiting, and the same test of `status` covers that.

@@ -11,3 +11,6 @@
 **Tests.** `status.TestARoundThatRestartedWorkersForgotIsNotCalledFailed` and `status.TestARoundThatRestartedReplicasForgotIsNotCalledStalled` fail without the fix.
 
 **Cost.** `status --json` has one more value for a round's result. A round that really failed after its last record is also *unknown* once any worker has restarted.
+
+**The tester of this fix found** a regression, on real processes. If position 3's workers were killed in every round, all its rounds were *unknown*, and `status` said DEGRADED and exited with 0.
+The position now counts as stalled if a recent round is unknown and no worker is ready, which a rolling restart never causes. `status.TestWorkersThatKeepCrashingStallThePosition` fails without that.

@@ -48,6 +48,25 @@ func TestARoundThatRestartedWorkersForgotIsNotCalledFailed(t *testing.T) {
 	}
 }
 
+// Workers that are killed in every round never remember one, and are never ready.
+func TestWorkersThatKeepCrashingStallThePosition(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Edition = 1 })
+	now := time.Now()
+	answers := calm(now)
+	for k := range answers {
+		report := &answers[k].Report
+		report.Rounds = []health.Round{{Number: 99, Moments: map[health.Moment]float64{"input": 1}}}
+		if answers[k].ID.Role == netconf.Worker {
+			*report = health.Report{First: 101, Open: 101, Waiting: "a round that opened after its start"}
+		} else {
+			report.First = 99
+		}
+	}
+	if v := Summarize(n, 3, now, answers); v.State != Stalled {
+		t.Error(v.Text(false))
+	}
+}
+
 // Only the replicas see that a round aborted.
 func TestARoundThatRestartedReplicasForgotIsNotCalledStalled(t *testing.T) {
 	answers := []survey.Answer{
@@ -78,10 +97,15 @@ func TestAWorkerThatHasYetToSeeARemovalIsNotReady(t *testing.T) {
 		time.Sleep(time.Until(n.Deadline(10).Add(time.Millisecond)))
 
 		for open, want := range map[uint64]string{10: Waiting, 11: Ready} {
-			answers := []survey.Answer{{ID: netconf.ID{Position: 1, Role: netconf.Worker}, Report: health.Report{Open: open}}}
+			answers := []survey.Answer{{ID: netconf.ID{Position: 1, Role: netconf.Worker}, Report: health.Report{Open: open, NewestEdition: d.Edition}}}
 			if got := Summarize(n, 1, time.Now(), answers).Nodes[0]; got.State != want {
 				t.Errorf("in round %d by its own clock, the worker is %+v", open, got)
 			}
+		}
+
+		late := []survey.Answer{{ID: netconf.ID{Position: 1, Role: netconf.Worker}, Report: health.Report{Open: 11, NewestEdition: d.Edition - 1}}}
+		if got := Summarize(n, 1, time.Now(), late).Nodes[0]; got.State != Waiting {
+			t.Errorf("without the edition, the worker is %+v", got)
 		}
 	})
 }

@@ -189,7 +189,7 @@ func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 		node.Detail = "for " + a.Report.Waiting
 	case awaitsRemoval(n, a):
 		node.State = Waiting
-		node.Detail = "for its clock to reach a worker's removal"
+		node.Detail = "for an edition to come into force there, since it may remove a worker"
 	case late > 1:
 		node.State = Slow
 		node.Detail = fmt.Sprintf("in %d of the last %d rounds", late, len(v.ended()))
@@ -197,11 +197,14 @@ func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 	return node
 }
 
-// awaitsRemoval reports whether a worker of position 1 still counts on another that this machine's clock shows as
-// removed. That one has no line any more, and its successor has yet to begin copying.
+// awaitsRemoval reports whether a worker of position 1 may still count on another that this machine shows as
+// removed, because its clock is behind or it lacks the edition. That one has no line any more, and its successor has yet to begin copying.
 func awaitsRemoval(n *netconf.Network, a survey.Answer) bool {
 	if a.ID.Position != 1 || a.ID.Role != netconf.Worker {
 		return false
+	}
+	if a.Report.NewestEdition < n.At(a.Report.Open).Edition {
+		return true
 	}
 	for index, worker := range n.At(a.Report.Open-1).Nodes(1, netconf.Worker) {
 		if _, listed := n.Node(netconf.ID{Position: 1, Role: netconf.Worker, Index: index}); worker.Address != "" && !listed {
@@ -222,6 +225,13 @@ func (v *View) checkRounds() (state string) {
 	}
 	if v.Quorum == 0 {
 		v.problem("The ledger has no majority, so no round can run. Bring back all the replicas.")
+		return Stalled
+	}
+	// Workers that crash in every round have always forgotten it. A rolling restart leaves some worker ready.
+	forgotten := slices.ContainsFunc(v.Rounds[:min(len(v.Rounds), recentRounds)], func(r Round) bool { return r.Result == Unknown })
+	works := func(n Node) bool { return n.ID.Role == netconf.Worker && (n.State == Ready || n.State == Slow) }
+	if v.Position > 1 && forgotten && !slices.ContainsFunc(v.Nodes, works) {
+		v.problem("No worker is ready, and none remembers serving the latest rounds. If they keep restarting, see their logs.")
 		return Stalled
 	}
 	ended := v.ended()
