@@ -25,7 +25,11 @@ These are all the runs with real processes. The test for them is not in the repo
 **Tests.** `gateway.TestAGatewayWithTooFewHandshakesMakesNoCommitCount` fails without the fix. `replica.TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive` guards what the replicas make of such reports.
 
 **Cost.** In an overload, up to 48 more rounds' replies are on the workers' disks, which `doctor` already allows for. No client is turned away that would have been let in.
-A flood of handshakes can cause that only if every gateway is too slow for its quota. Those rounds then take the room that an outage of workers might need at the same time.
+A flood of handshakes can cause that only if every gateway is too slow for its quota.
+
+**The tester of this fix found** a regression, on real processes. A stranger who dialed busy gateways had every round paused, until the pauses ran out. The two workers of a later round were then down, and 3 to 6 connected lines were told *expired*.
+A round whose workers are down, or are known to be cut off, now takes the pause of one that waits only for handshakes (`record.TestARoundThatNobodyCanFetchTakesThePauseOfAnother`).
+The cost is that the older round then lapses, although a client may still be waiting for a handshake.
 
 **Rejected.** Taking no onions while connections wait would need no disk, and would last for ever. But anyone could then close a gateway that is only a little too slow, by dialing it.
 

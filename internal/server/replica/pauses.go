@@ -52,12 +52,12 @@ func (r round) askServable(ctx context.Context) servable {
 
 // awaits reports whether a table of an earlier round is waiting for a worker or a link to come back. No gateway
 // can fetch it, but a worker has it or is silent. If both workers answer without it, it is lost for good.
-func (r round) awaits(workers servable, earlier uint64, ended record.Ended) bool {
+func (r round) awaits(workers servable, isReached func(worker int) bool, earlier uint64, ended record.Ended) bool {
 	return slices.ContainsFunc(ended.ReplyReplicas, func(pair [2]int) bool {
 		mayReturn := false
 		for _, id := range record.Holders(r.Net, earlier, pair) {
 			serves := slices.Contains(workers[id.Index], earlier)
-			if serves && r.reachedByGateway(id.Index) {
+			if serves && isReached(id.Index) {
 				return false
 			}
 			mayReturn = mayReturn || serves
@@ -120,13 +120,18 @@ func (r round) pauses(ctx context.Context, workers servable, earlier earlierComm
 	allAnswered := !slices.ContainsFunc(r.Net.All(1, netconf.Worker), func(id netconf.ID) bool {
 		return !workers.has(id.Index) || !r.reachedByGateway(id.Index)
 	})
-	pauses := list.NextPauses(netconf.Retention, func(round uint64) bool {
-		if empty || allAnswered {
+	waits := func(round uint64, isReached func(worker int) bool) bool {
+		if allAnswered {
 			return false
 		}
 		ended := outcome(round)
-		return !ended.Committed || r.awaits(workers, round, ended) // if its record was not read, it may be waiting
-	})
+		return !ended.Committed || r.awaits(workers, isReached, round, ended) // if its record was not read, it may be waiting
+	}
+	// Busy gateways pause every round, although clients that are connected can fetch their replies. If the pauses
+	// run out, those rounds must give way to the ones that nobody can fetch.
+	pauses := list.NextPausesFavouring(netconf.Retention,
+		func(round uint64) bool { return !empty && waits(round, r.reachedByGateway) },
+		func(round uint64) bool { return waits(round, r.mayBeReached) })
 	return pauses, ctx.Err()
 }
 

@@ -157,6 +157,22 @@ func (r round) reachedByGateway(worker int) bool {
 	return !reported
 }
 
+// mayBeReached is reachedByGateway, but is also true if the gateways are too busy to say.
+func (r round) mayBeReached(worker int) bool {
+	if r.reachedByGateway(worker) {
+		return true
+	}
+
+	s := &r.reach
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	verdicts := s.sharedVerdicts(r.number, worker)
+	if reporters := r.reporters(r.number); len(reporters) > 0 {
+		verdicts = append(verdicts, s.verdict(r.number, reporters, worker))
+	}
+	return !slices.Contains(verdicts, api.WorkerSilent)
+}
+
 // verdict sums up some gateways' reports on a worker. It is api.WorkerSilent if all their links to it are
 // broken, except those of idle gateways, or so many that clients may not find a good one. The lock must be held.
 func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) byte {

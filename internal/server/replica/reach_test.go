@@ -119,7 +119,7 @@ func TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive(t *testing.T) {
 			known.reports[gateways[0]] = []byte{unknown, unknown}
 			known.reports[gateways[1]] = []byte{other, other}
 		})
-		if skipped := r.awaits(servable{0: {1}, 1: {1}}, 1, ended); skipped == counts {
+		if skipped := r.awaits(servable{0: {1}, 1: {1}}, r.reachedByGateway, 1, ended); skipped == counts {
 			t.Errorf("the other gateway reports %d, and the commit is skipped: %v", other, skipped)
 		}
 	}
