@@ -48,6 +48,7 @@ type Ledger struct {
 	syncPath    func(path string)
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
 	damaged     bool          // the disk counts as lost until etcd has started afresh; only Run uses it
+	confirmed   []string      // the addresses, if all replicas confirmed them as this one started first; only Run writes it
 
 	mu         sync.Mutex
 	status     status

@@ -307,6 +307,16 @@ func (m *member) setAgreedAddresses(ctx context.Context, addresses []string) err
 	return err
 }
 
+// initAgreedAddresses is setAgreedAddresses for a ledger that has none. It never replaces a list, which may be newer.
+func (m *member) initAgreedAddresses(ctx context.Context, addresses []string) error {
+	ctx, cancel := m.attempt(ctx, admitTimeout)
+	defer cancel()
+	_, err := m.client.Do(ctx, clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(addressesKey), "=", 0)},
+		[]clientv3.Op{checkedPut(addressesKey, strings.Join(addresses, " "))}, nil))
+	return err
+}
+
 // transferLeadership makes a peer the leader in place of this member.
 func (m *member) transferLeadership(ctx context.Context, peer int) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)

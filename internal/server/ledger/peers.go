@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -238,6 +239,39 @@ func (l *Ledger) checkAddress(ctx context.Context, m *member, joining int, their
 		return 0, fmt.Errorf("a new address needs every replica: %w", err)
 	}
 	return successor, m.setAgreedAddresses(ctx, peers)
+}
+
+// confirmedByAll returns the addresses if there are five replicas and every other one confirms them now.
+func (l *Ledger) confirmedByAll(ctx context.Context) []string {
+	peers := l.cfg.peers()
+	if len(peers) == netconf.MinReplicas { // see checkAddress
+		return nil
+	}
+
+	failures := make([]error, len(peers))
+	var calls sync.WaitGroup
+	for peer := range peers {
+		if peer != l.cfg.Self {
+			calls.Go(func() {
+				_, failures[peer] = l.call(ctx, peer, request{Op: opCheck, Peers: peers}, peerTimeout)
+			})
+		}
+	}
+	calls.Wait()
+	if errors.Join(failures...) != nil {
+		return nil
+	}
+	return peers
+}
+
+// recordConfirmed gives a ledger its first agreed addresses. Without them the first admission needs
+// every replica, so one that died just after the start would keep the other spare out.
+func (l *Ledger) recordConfirmed(ctx context.Context, m *member) {
+	if l.confirmed == nil {
+		return
+	}
+	for m.initAgreedAddresses(ctx, l.confirmed) != nil && sleep.For(ctx, pollEvery) {
+	}
 }
 
 // compareAddresses waits until need replicas, apart from this one and the joining one, have confirmed

@@ -158,6 +158,10 @@ func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (mo
 // start on the assumption that this one is still waiting.
 func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term uint64, ok bool) {
 	l.update(func() { l.status.Phase = busy })
+	l.confirmed = nil
+	if mv.action == startFirst { // before the last look at the others, so a replica that dies now prevents the start
+		l.confirmed = l.confirmedByAll(ctx)
+	}
 	if mv.action == askAdmission {
 		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch, Disk: before[l.cfg.Self].Disk, Peers: l.cfg.peers()}, admitTimeout)
 		term = admitted.Term
@@ -192,7 +196,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term ui
 // participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
 func (l *Ledger) participate(ctx context.Context, m *member) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context, *member){l.follow, l.copyInheritance, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.resignIfHalfCut, l.replaceSilentLeader} {
+	for _, loop := range []func(context.Context, *member){l.follow, l.copyInheritance, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.resignIfHalfCut, l.replaceSilentLeader, l.recordConfirmed} {
 		loops.Go(func() { loop(m.ctx, m) })
 	}
 	for {
