@@ -24,18 +24,21 @@ These are all the runs with real processes. The test for them is not in the repo
 
 **Tests.** `gateway.TestAGatewayWithTooFewHandshakesMakesNoCommitCount` fails without the fix. `replica.TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive` guards what the replicas make of such reports.
 
-**Cost.** In an overload, up to 48 more rounds' replies are on the workers' disks, which `doctor` already allows for. No client is turned away that would have been let in.
+**Cost.** In an overload, up to 24 more rounds' replies are on the workers' disks, which `doctor` already allows for. No client is turned away that would have been let in.
 A flood of handshakes can cause that only if every gateway is too slow for its quota.
 
 **The tester of this fix found** a regression, on real processes. A stranger who dialed busy gateways had every round paused, until the pauses ran out. The two workers of a later round were then down, and 3 to 6 connected lines were told *expired*.
-A round whose workers are down, or are known to be cut off, now takes the pause of one that waits only for handshakes (`record.TestARoundThatNobodyCanFetchTakesThePauseOfAnother`).
-The cost is that the older round then lapses, although a client may still be waiting for a handshake.
+Busy gateways alone now skip at most 24 commits for a round (`awaitsBusyGateways`), so each round is kept for 48, and half of the room stays free for an outage. `replica.TestBusyGatewaysLeaveRoomForAnOutageOfWorkers` fails without that limit.
+The cost is that an overload's first rounds are kept for 48 commits, and no longer for a day, while its later rounds are kept for 48 in place of 24. The same limit applies if a table is cut off from gateways that are all too busy to say so.
+The table's run above was not repeated with this limit; its longest wait was 36 periods.
+
+A first attempt let rounds whose workers were down take the pauses of others. It failed on real processes, because the older rounds had tables on the same two workers.
 
 **Rejected.** Taking no onions while connections wait would need no disk, and would last for ever. But anyone could then close a gateway that is only a little too slow, by dialing it.
 
 ## What is still open
 
-At most 48 rounds are kept besides the latest 24, and for a day at most. If every gateway stays short of handshakes for more than 48 rounds that take onions, later rounds' replies expire as they did before.
+If every gateway stays short of handshakes, a client that gets none for 48 rounds that take onions is still told *expired*.
 One gateway that has time for its handshakes also makes commits count, and the clients must then find it.
 
 `gateway.TestBugAGatewayWithTooFewHandshakesTakesNoOnionOnceNoMoreRepliesCanBeKept` is the expected failure. It shows that such a gateway still takes onions when no more replies can be kept. We have not run that case with real processes.

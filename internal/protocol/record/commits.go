@@ -85,11 +85,6 @@ func (c Commits) skipped(round uint64) uint32 {
 // If too many rounds are overdue, those lose their pause for which the most commits have counted, because
 // their clients have had the most time to fetch the replies. Of equals, the newest does.
 func (c Commits) NextPauses(n int, skips func(round uint64) bool) []Pause {
-	return c.NextPausesFavouring(n, skips, func(uint64) bool { return false })
-}
-
-// NextPausesFavouring is NextPauses, except that a favoured round loses its pause only to another such round.
-func (c Commits) NextPausesFavouring(n int, skips, isFavoured func(round uint64) bool) []Pause {
 	var overdue, latest []Pause
 	// Workers keep a table for one more commit, so its pause must last that long.
 	for _, round := range c.Since(c.FirstOfLatest(n + 1)) {
@@ -108,15 +103,7 @@ func (c Commits) NextPausesFavouring(n int, skips, isFavoured func(round uint64)
 
 	if len(overdue) > MaxOverdue {
 		counted := func(p Pause) int64 { return max(int64(c.UsedAfter(p.Round)+1)-int64(p.Skipped), noticeCommits) }
-		rank := map[uint64]int{}
-		for _, p := range overdue {
-			if !isFavoured(p.Round) {
-				rank[p.Round] = 1
-			}
-		}
-		slices.SortStableFunc(overdue, func(a, b Pause) int {
-			return cmp.Or(cmp.Compare(rank[a.Round], rank[b.Round]), cmp.Compare(counted(a), counted(b)))
-		})
+		slices.SortStableFunc(overdue, func(a, b Pause) int { return cmp.Compare(counted(a), counted(b)) })
 		overdue = overdue[:MaxOverdue]
 		slices.SortFunc(overdue, func(a, b Pause) int { return cmp.Compare(a.Round, b.Round) })
 	}

@@ -91,7 +91,7 @@ func TestAGatewayWithTooFewHandshakesMakesNoCommitCount(t *testing.T) {
 	}
 }
 
-// Only record.MaxOverdue rounds can be kept besides the latest ones. After that, each round that takes an
+// Busy gateways can have a round's replies kept for only so many more commits. After that, each round that takes an
 // onion makes some round's replies expire, although their clients may still be waiting for a handshake.
 func TestBugAGatewayWithTooFewHandshakesTakesNoOnionOnceNoMoreRepliesCanBeKept(t *testing.T) {
 	effort.SkipUnlessFull(t)

@@ -120,19 +120,24 @@ func (r round) pauses(ctx context.Context, workers servable, earlier earlierComm
 	allAnswered := !slices.ContainsFunc(r.Net.All(1, netconf.Worker), func(id netconf.ID) bool {
 		return !workers.has(id.Index) || !r.reachedByGateway(id.Index)
 	})
-	waits := func(round uint64, isReached func(worker int) bool) bool {
-		if allAnswered {
+	pauses := list.NextPauses(netconf.Retention, func(round uint64) bool {
+		if empty || allAnswered {
 			return false
+		}
+		isReached := r.mayBeReached
+		if awaitsBusyGateways(list, round) {
+			isReached = r.reachedByGateway
 		}
 		ended := outcome(round)
 		return !ended.Committed || r.awaits(workers, isReached, round, ended) // if its record was not read, it may be waiting
-	}
-	// Busy gateways pause every round, although clients that are connected can fetch their replies. If the pauses
-	// run out, those rounds must give way to the ones that nobody can fetch.
-	pauses := list.NextPausesFavouring(netconf.Retention,
-		func(round uint64) bool { return !empty && waits(round, r.reachedByGateway) },
-		func(round uint64) bool { return waits(round, r.mayBeReached) })
+	})
 	return pauses, ctx.Err()
+}
+
+// awaitsBusyGateways reports whether a commit may still be skipped for a round only because the gateways are too
+// busy. They pause every round, so without a limit they would use up the room that an outage of workers needs.
+func awaitsBusyGateways(list record.Commits, round uint64) bool {
+	return !slices.ContainsFunc(list.Pauses, func(p record.Pause) bool { return p.Round == round && p.Skipped >= netconf.Retention })
 }
 
 func (r *Replica) pausesOf(ctx context.Context, commit uint64) []record.Pause {

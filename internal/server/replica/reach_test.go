@@ -124,3 +124,26 @@ func TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive(t *testing.T) {
 		}
 	}
 }
+
+// Busy gateways pause every round for a long time. Then two workers, which have a table of every earlier round, are down.
+func TestBusyGatewaysLeaveRoomForAnOutageOfWorkers(t *testing.T) {
+	const last = 2 * record.MaxOverdue // the last round that is stored on them
+	list := record.Commits{From: 1}
+	for number := uint64(1); number < 2*last; number++ {
+		list.Pauses = list.NextPauses(netconf.Retention, func(round uint64) bool {
+			return (number > last && round <= last) || awaitsBusyGateways(list, round)
+		})
+		list.Rounds = append(list.Rounds, number)
+		list.Below = number + 1
+
+		if round := number - 2*netconf.Retention + 2; number >= 2*netconf.Retention && number <= last && !list.AmongLatest(round, netconf.Retention) {
+			t.Fatalf("round %d has lapsed by round %d", round, number)
+		}
+	}
+
+	for round := uint64(last - netconf.Retention + 1); round <= last; round++ {
+		if !list.AmongLatest(round, netconf.Retention) {
+			t.Errorf("round %d lapsed while its workers were down", round)
+		}
+	}
+}
