@@ -29,8 +29,10 @@ A flood of handshakes can cause that only if every gateway is too slow for its q
 
 **The tester of this fix found** a regression, on real processes. A stranger who dialed busy gateways had every round paused, until the pauses ran out. The two workers of a later round were then down, and 3 to 6 connected lines were told *expired*.
 Busy gateways alone now skip at most 24 commits for a round (`awaitsBusyGateways`), so each round is kept for 48, and half of the room stays free for an outage. `replica.TestBusyGatewaysLeaveRoomForAnOutageOfWorkers` fails without that limit.
-The cost is that an overload's first rounds are kept for 48 commits, and no longer for a day, while its later rounds are kept for 48 in place of 24. The same limit applies if a table is cut off from gateways that are all too busy to say so.
+The cost is that an overload's first rounds are kept for 48 commits, and no longer for a day, while its later rounds are kept for 48 in place of 24. The same limit applies if a table is cut off from gateways that are all too busy to say so, and commits that were skipped for an outage count towards it.
 The table's run above was not repeated with this limit; its longest wait was 36 periods.
+
+The tester of the limit found that one busy gateway was enough to apply it to a table that was cut off, and 2 lines were told *expired*. It no longer applies if any gateway is known to have a broken link to the worker (`replica.TestABusyGatewayDoesNotHideAnothersBrokenLink`).
 
 A first attempt let rounds whose workers were down take the pauses of others. It failed on real processes, because the older rounds had tables on the same two workers.
 

@@ -157,7 +157,7 @@ func (r round) reachedByGateway(worker int) bool {
 	return !reported
 }
 
-// mayBeReached is reachedByGateway, but is also true if the gateways are too busy to say.
+// mayBeReached is reachedByGateway, but is also true if the gateways are too busy to say, and none has a broken link.
 func (r round) mayBeReached(worker int) bool {
 	if r.reachedByGateway(worker) {
 		return true
@@ -166,11 +166,8 @@ func (r round) mayBeReached(worker int) bool {
 	s := &r.reach
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	verdicts := s.sharedVerdicts(r.number, worker)
-	if reporters := r.reporters(r.number); len(reporters) > 0 {
-		verdicts = append(verdicts, s.verdict(r.number, reporters, worker))
-	}
-	return !slices.Contains(verdicts, api.WorkerSilent)
+	isBroken := func(gateway netconf.ID) bool { return s.isBroken(r.number, gateway, worker) }
+	return !slices.Contains(s.sharedVerdicts(r.number, worker), api.WorkerSilent) && !slices.ContainsFunc(r.reporters(r.number), isBroken)
 }
 
 // verdict sums up some gateways' reports on a worker. It is api.WorkerSilent if all their links to it are

@@ -147,3 +147,24 @@ func TestBusyGatewaysLeaveRoomForAnOutageOfWorkers(t *testing.T) {
 		}
 	}
 }
+
+// One gateway is too busy to say whether it reaches a worker. If the other's link is broken, the pause has no limit.
+func TestABusyGatewayDoesNotHideAnothersBrokenLink(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) {
+		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
+	})
+	for other, want := range map[byte]bool{api.WorkerSilent: false, api.WorkerUnknown: true, api.WorkerAnswered: true} {
+		r := round{&Replica{Config: Config{Net: n}}, 2}
+		for _, number := range []uint64{1, 2} {
+			r.reach.update(number, 1, func(known *roundReach) {
+				known.heard = servable{0: nil}
+				for k, verdict := range []byte{api.WorkerUnknown, other} {
+					known.reports[netconf.ID{Position: 1, Role: netconf.Gateway, Index: k}] = []byte{verdict}
+				}
+			})
+		}
+		if got := r.mayBeReached(0); got != want {
+			t.Errorf("with the other's report of %d, it is %v", other, got)
+		}
+	}
+}
