@@ -89,9 +89,10 @@ func (m *Machine) leave(why error) {
 }
 
 // copyClaim has a Claim sent to another gateway by datagram too, if it is on a connection that the client has
-// left. That connection may never bring the outcome, and a path that loses every probe may still carry Claims.
+// left, or that has long been silent. That connection may never bring the outcome, and a path that loses every
+// probe may still carry Claims.
 func (m *Machine) copyClaim(r *request) {
-	r.copyPending = r.asks == claim && r.onStream && m.handingOver() && m.old.left && !m.tlsOnly
+	r.copyPending = r.asks == claim && r.onStream && m.handingOver() && (m.old.left || m.old.extensions > 0) && !m.tlsOnly
 }
 
 // owedOnStream reports whether the connection carries an onion that may be in its round.

@@ -199,3 +199,34 @@ func TestAClientThatKeepsAConnectionAlsoClaimsElsewhereByDatagram(t *testing.T) 
 		}
 	}
 }
+
+// As above, but the gateway has fallen silent. The client must ask elsewhere while the reply is still kept.
+func TestAClientThatKeepsASilentConnectionAlsoClaimsElsewhereByDatagram(t *testing.T) {
+	for _, tlsOnly := range []bool{false, true} {
+		n := network(3)
+		c := newClient(n, tlsOnly)
+		c.connect()
+		c.Deliver(c.now, 1, &anOnion)
+		upload := c.until(core.Write)
+		c.answer(upload, wire.Accepted{Round: 1})
+		c.now = n.Deadline(1)
+
+		copies := 0
+		for c.now.Before(n.Deadline(netconf.Retention)) {
+			switch a := c.Next(c.now); a.Kind {
+			case core.Wait:
+				c.now = a.Until
+			case core.Dial:
+				c.Disconnected(c.now, a.Link)
+			case core.Write, core.Send:
+				if _, ok := c.Frame(a).(wire.Claim); ok && a.Kind == core.Send && a.Gateway != upload.Gateway {
+					copies++
+				}
+				c.seal(a, nil)
+			}
+		}
+		if tlsOnly && copies > 0 || !tlsOnly && copies < netconf.Retention/4 {
+			t.Errorf("with tlsOnly %v, it sent %d Claims by datagram", tlsOnly, copies)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# Bug 171: a client that kept a silent connection sent no Claim by datagram
+
+**Found by** a tester of [bug 33's eighth fix](bug-33-overload.md), by reading.
+
+**How it showed.** A client's path loses long datagrams, so it uses TLS. Its gateway hangs, and the other gateways answer datagrams but grant no connection. The client kept the silent connection for 48 periods, asked only there, and its reply expired meanwhile.
+
+**Cause.** During a handover all requests go on the old connection until a probe is answered. Probes are long, and such a path loses them all, although it would carry a Claim.
+
+**Fix.** Once the connection has been silent for four periods, each Claim also goes to another gateway by datagram, as it does on a connection that the client has left. A client that uses only TLS, or a proxy, sends none.
+
+**Test.** `core.TestAClientThatKeepsASilentConnectionAlsoClaimsElsewhereByDatagram` fails without the fix.
+
+**Cost.** Such a client sends one more datagram with each Claim. That depends only on the connection's silence, and not on who talks.
