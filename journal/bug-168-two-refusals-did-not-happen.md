@@ -6,8 +6,11 @@
 
 **Causes.** `checkOwnPart` compared only the other nodes' main addresses. `checkRemoval` had no case for gateways.
 
-**Fix.** The first compares both addresses, and the second waits ten rounds for a gateway.
+**Fix.** `sign` compares both addresses. For the gateway, the guide was wrong to say that `part` enforces ten rounds, and now says what it does enforce.
 
-**Tests.** The case "a ledger at our worker" among the drafts that `sign` must refuse, and `operator.TestAGatewayIsNotRemovedBeforeItsClientsCanMove`. Both fail without the fix.
+**Test.** The case "a ledger at our worker" in `operator.TestASignerResistsAFirstDraft` fails without the fix.
 
-**Cost.** An operator who did not follow the guide now waits nine more rounds.
+**Cost.** None.
+
+**An attempt that was undone.** `part` was made to wait ten rounds for a gateway. That failed `bench.TestChangeMachines`, which removes a gateway two rounds after its drain, under load, and checks that its clients have moved in time.
+So the earlier removal is harmless, and the test stayed as it was. The tester's own run with an early removal lost no round either.

@@ -187,9 +187,6 @@ func checkRemoval(n *netconf.Network, id netconf.ID, now time.Time) error {
 	if id.Role == netconf.Worker && id.Position == 1 {
 		needed = n.OldestBoard(now)
 		wait = "a day, since it keeps boards"
-	} else if id.Role == netconf.Gateway {
-		needed = max(n.RoundAt(now), 10) - 10
-		wait = "ten rounds, so that its clients can move"
 	}
 	for _, e := range n.Since(needed) {
 		if slices.Contains(e.Serving(id.Position, id.Role), id) {

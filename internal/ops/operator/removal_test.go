@@ -90,19 +90,3 @@ func TestAWorkerThatStillKeepsRepliesIsNotRemoved(tt *testing.T) {
 	nt.Must(t.edit("", "worker0 = { lost = true }\n"))
 	t.check(c.Part.Run(t.Context()))
 }
-
-// The guide gives a drained gateway's clients ten rounds to move.
-func TestAGatewayIsNotRemovedBeforeItsClientsCanMove(tt *testing.T) {
-	t := meet(tt)
-	t.agree(t.first)
-	t.now = t.first.Genesis
-	nt.Must(t.edit("", "gateway1 = { address = 'g1:1' }\n"))
-	nt.Must(t.edit("gateway0 = .", "gateway0 = { drained = true,"))
-	t.agree(t.draft(operator.Terms{From: 20}))
-
-	t.now = nt.Must(t.ops[0].Network()).Opens(29)
-	_, err := t.edit("gateway0.*", "")
-	t.refused(err, "wait ten rounds")
-	t.now = t.now.Add(t.first.Period + time.Second)
-	nt.Must(t.edit("", ""))
-}
