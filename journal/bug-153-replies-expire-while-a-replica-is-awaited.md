@@ -48,3 +48,5 @@ On real processes, both cases above then gave all ten lines their results in the
 One that died a moment earlier always did. A replica's status has one more field. An earlier release does not send it, so all of a position's replicas must be upgraded before a new ledger begins, and those that wait log that.
 
 **Rejected.** Workers could keep an earlier ledger's tables for a day while a replica is uncopied, and repair later rounds from a partial list. Neither gives an outcome to the rounds that the old ledger left open.
+
+The tester of the exchange of commits measured its cost once, on loopback: a new ledger started after 2.1 s with 8,640 commits, and after 16 s with 34,000.

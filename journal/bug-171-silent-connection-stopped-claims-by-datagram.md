@@ -1,8 +1,9 @@
 # Bug 171: a client that kept a silent connection sent no Claim by datagram
 
-**Found by** a tester of [bug 33's eighth fix](bug-33-overload.md), by reading.
+**Found by** a tester of [bug 33's eighth fix](bug-33-overload.md), by reading. It was then shown on real processes.
 
 **How it showed.** A client's path loses long datagrams, so it uses TLS. Its gateway hangs, and the other gateways answer datagrams but grant no connection. The client kept the silent connection for 48 periods, asked only there, and its reply expired meanwhile.
+With one of two gateways paused for 30 rounds, 15 of 75 results were *expired*. With the fix none was, and the last came 4.8 periods late. Those are one run each.
 
 **Cause.** During a handover all requests go on the old connection until a probe is answered. Probes are long, and such a path loses them all, although it would carry a Claim.
 
