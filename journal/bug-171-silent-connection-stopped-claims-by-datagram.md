@@ -12,3 +12,6 @@ With one of two gateways paused for 30 rounds, 15 of 75 results were *expired*. 
 **Test.** `core.TestAClientThatKeepsASilentConnectionAlsoClaimsElsewhereByDatagram` fails without the fix.
 
 **Cost.** Such a client sends one more datagram with each Claim. That depends only on the connection's silence, and not on who talks.
+
+**The tester of this fix found** a regression, with a unit test. A client remembered the keys of a request's last 32 attempts, so the copies by datagram pushed out those on the connection, and an outcome that came there 22 periods late was dropped.
+It now remembers 32 for each transport (`core.TestClaimsByDatagramDoNotDisplaceThoseOnASlowConnection`), which can double that memory.

@@ -36,7 +36,7 @@ func (a *attempt) belongsTo(r *request) bool {
 	return a.asks == r.asks
 }
 
-// maxAttempts is how many attempts are remembered for each request. A gateway sends the outcome
+// maxAttempts is how many attempts are remembered for each request and transport. A gateway sends the outcome
 // under the key of the latest attempt that reached it, and under overload that may be any of them.
 // The retry budget allows about this many in five periods.
 const maxAttempts = 32
@@ -110,13 +110,13 @@ func (m *Machine) AppendRequest(dst []byte, a Action, id ticket.RequestID) []byt
 // owner returns the request of which an attempt was a sending, unless that has ended.
 func (m *Machine) owner(a *attempt) *request { return m.find(a.belongsTo) }
 
-// remember adds an attempt, and forgets the request's oldest if it has maxAttempts already.
+// remember adds an attempt, and forgets the request's oldest on that transport if it has maxAttempts already.
 func (m *Machine) remember(added attempt) {
 	r := m.owner(&added)
 	count := 0
 	oldest := 0
 	for k := len(m.sent) - 1; k >= 0; k-- {
-		if m.sent[k].belongsTo(r) {
+		if m.sent[k].belongsTo(r) && m.sent[k].stream == added.stream {
 			count++
 			oldest = k
 		}
