@@ -333,7 +333,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |
 | 166 | [`knock --tip --wait` gave up at the first failed write](bug-166-knock-wait-gave-up.md) | fixed |
 | 167 | [A desk was told that a cancelled tip was being sent again](bug-167-cancelled-tip-promised.md) | fixed |
-| 168 | [Two refusals that the guide promises did not happen](bug-168-two-refusals-did-not-happen.md) | fixed |
+| 168 | [Two refusals that the guide promises did not happen](bug-168-two-refusals-did-not-happen.md) | one refusal is added, and the guide is corrected for the other |
 | 169 | [The recovery from the loss of all replicas' disks left the network stalled](bug-169-recovery-left-out-the-renewal.md) | fixed |
 | 170 | [With five replicas, one that died as a new ledger began kept a healthy fourth out](bug-170-new-ledger-keeps-a-fourth-out.md) | fixed |
 | 171 | [A client that kept a silent connection sent no Claim by datagram](bug-171-silent-connection-stopped-claims-by-datagram.md) | fixed |

@@ -41,6 +41,7 @@ A first attempt let rounds whose workers were down take the pauses of others. It
 ## What is still open
 
 If every gateway stays short of handshakes, a client that gets none for 48 rounds that take onions is still told *expired*.
+So is one whose reply is cut off for as long from gateways that are all too busy to say so, and no test shows that case. By reading, a gateway that is cut off from all workers, while the others are busy, lifts the limit for every round, so the pauses could still run out.
 One gateway that has time for its handshakes also makes commits count, and the clients must then find it.
 
 `gateway.TestBugAGatewayWithTooFewHandshakesTakesNoOnionOnceNoMoreRepliesCanBeKept` is the expected failure. It shows that such a gateway still takes onions when no more replies can be kept. We have not run that case with real processes.

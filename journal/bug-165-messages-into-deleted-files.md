@@ -11,6 +11,6 @@ What the chat writes between the making of the copies and the removal of the ori
 
 **Test.** `store.TestWritesFailOnceTheFilesAreGone`.
 
-**Cost.** Four calls of `stat` for every write, whoever talks. Such a chat is offline until it is restarted.
+**Cost.** Four calls of `stat` for every write, whoever talks. Such a chat exits within about a second.
 
 **A gap, found by a tester of the fix.** The chat ran on, and its page still showed every message, even after `deaddrop wipe` had succeeded on the moved folder. The command cannot find the chat, because nobody holds the copy of its lock. Now the chat looks every second, and once its files are gone it closes the store and exits with that error. The test is `web.TestAChatEndsOnceItsFilesAreGone`. The cost is that the reason appears on the terminal or in the service's log, and not on the page. The deleted originals are not overwritten, as with any file that `mv` has deleted.

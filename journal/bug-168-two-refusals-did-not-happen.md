@@ -8,9 +8,9 @@
 
 **Fix.** `sign` compares both addresses. For the gateway, the guide was wrong to say that `part` enforces ten rounds, and now says what it does enforce.
 
-**Test.** The case "a ledger at our worker" in `operator.TestASignerResistsAFirstDraft` fails without the fix.
+**Test.** The case "a ledger at our worker" in `operator.TestASignerResistsAFirstDraft` fails without the fix. `operator.TestAGatewayIsNotRemovedUntilARoundAfterItsDrain` guards the wait that `part` does enforce.
 
 **Cost.** None.
 
-**An attempt that was undone.** `part` was made to wait ten rounds for a gateway. That failed `bench.TestChangeMachines`, which removes a gateway two rounds after its drain, under load, and checks that its clients have moved in time.
-So the earlier removal is harmless, and the test stayed as it was. The tester's own run with an early removal lost no round either.
+**An attempt that was undone.** `part` was made to wait ten rounds for a gateway. That failed `bench.TestChangeMachines`, which publishes a gateway's removal two rounds after its drain, stops it after six, and checks under load that its clients have moved in time.
+So the earlier removal is harmless without an overload, and the test stayed as it was. The tester's own run with an early removal lost no round either.

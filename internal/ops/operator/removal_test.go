@@ -90,3 +90,19 @@ func TestAWorkerThatStillKeepsRepliesIsNotRemoved(tt *testing.T) {
 	nt.Must(t.edit("", "worker0 = { lost = true }\n"))
 	t.check(c.Part.Run(t.Context()))
 }
+
+// The second edition then takes effect only after the gateway's clients have moved.
+func TestAGatewayIsNotRemovedUntilARoundAfterItsDrain(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+	t.now = t.first.Genesis
+	nt.Must(t.edit("", "gateway1 = { address = 'g1:1' }\n"))
+	nt.Must(t.edit("gateway0 = .", "gateway0 = { drained = true,"))
+	t.agree(t.draft(operator.Terms{From: 20}))
+
+	t.now = nt.Must(t.ops[0].Network()).Opens(20).Add(time.Second)
+	_, err := t.edit("gateway0.*", "")
+	t.refused(err, "wait a round")
+	t.now = t.now.Add(t.first.Period)
+	nt.Must(t.edit("", ""))
+}
