@@ -135,5 +135,5 @@ In a network with very few clients, one gateway's broken links can pause rounds 
 
 **Cost.** Such a worker gets no intake logs, although some gateways could use it.
 
-**Versions.** The new reports and the longer list of pauses must be understood by every node of position 1. So the configuration sync message is now version 6, a node refuses peers of an earlier release with a clear error,
+**Versions.** The new reports and the longer list of pauses must be understood by every node of position 1. So the configuration sync message became version 6, a node refuses peers of an earlier release with a clear error,
 and [all three positions upgrade together](../docs/operating.md#when-two-releases-cannot-be-mixed). No stored file needs converting.

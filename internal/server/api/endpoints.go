@@ -116,13 +116,14 @@ var (
 // The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed. So has
 // the answer of Reach, which sums up those bodies, unless it is empty because there are none.
 const (
-	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault. It also
-	// replaces WorkerAnswered while the gateway is too busy to give every client a handshake.
+	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault.
 	WorkerUnknown byte = iota
 	WorkerAnswered
 	WorkerSilent
 	// WorkerAnsweredIdle replaces WorkerAnswered if the gateway has had no upload lately. Clients may be unable to reach it.
 	WorkerAnsweredIdle
+	// WorkerAnsweredBusy replaces WorkerAnswered while the gateway is too busy to give every client a handshake.
+	WorkerAnsweredBusy
 )
 
 // Record returns the endpoint at which replicas serve one kind of ledger record.

@@ -242,7 +242,7 @@ func (g *Gateway) reportReached(ctx context.Context, round uint64) {
 	case g.overload.withholdsHandshakes():
 		// A client without a connection or a ticket cannot claim here. If that is so at every gateway,
 		// the commits do not count towards the expiry of its reply.
-		answered = api.WorkerUnknown
+		answered = api.WorkerAnsweredBusy
 	case g.admitted.Load()+2 < round: // no upload in the open round, nor in the one before
 		answered = api.WorkerAnsweredIdle
 	}

@@ -62,7 +62,7 @@ func TestAGatewayWithTooFewHandshakesMakesNoCommitCount(t *testing.T) {
 		handshakes int
 		want       byte
 	}{
-		"busy, with many handshakes": {133, 20, api.WorkerUnknown},
+		"busy, with many handshakes": {133, 20, api.WorkerAnsweredBusy},
 		"busy, with few":             {133, 2, api.WorkerAnswered},
 		"fast enough, with many":     {1200, 20, api.WorkerAnswered},
 	} {

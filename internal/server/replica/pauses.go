@@ -120,11 +120,12 @@ func (r round) pauses(ctx context.Context, workers servable, earlier earlierComm
 	allAnswered := !slices.ContainsFunc(r.Net.All(1, netconf.Worker), func(id netconf.ID) bool {
 		return !workers.has(id.Index) || !r.reachedByGateway(id.Index)
 	})
+	mayBeReached := r.mayBeReached()
 	pauses := list.NextPauses(netconf.Retention, func(round uint64) bool {
 		if empty || allAnswered {
 			return false
 		}
-		isReached := r.mayBeReached
+		isReached := func(worker int) bool { return mayBeReached[worker] }
 		if awaitsBusyGateways(list, round) {
 			isReached = r.reachedByGateway
 		}

@@ -25,7 +25,7 @@ import (
 //
 // It is no use that a gateway reaches a worker if no client reaches that gateway. So the word of one that has had
 // no upload lately counts only if all the gateways say the same. And one that is too busy to give every client
-// a handshake reports that it does not know whether it reaches any worker.
+// a handshake says so. Its word counts only once a round's replies have been kept for twice as long as usual.
 
 // maxBrokenLinks is the most that a status report names.
 const maxBrokenLinks = 100
@@ -140,15 +140,9 @@ func (s *reachState) sharedVerdicts(round uint64, worker int) (verdicts []byte) 
 // round or the next. It is true if no replica has a report. Otherwise every round would get a pause,
 // new ones too, and they would crowd out those that wait for a worker.
 func (r round) reachedByGateway(worker int) bool {
-	s := &r.reach
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	reported := false
 	for _, round := range []uint64{r.number, r.number + 1} {
-		verdicts := s.sharedVerdicts(round, worker)
-		if reporters := r.reporters(round); len(reporters) > 0 {
-			verdicts = append(verdicts, s.verdict(round, reporters, worker))
-		}
+		verdicts := r.verdicts(round, worker)
 		if slices.Contains(verdicts, api.WorkerAnswered) || allAre(verdicts, api.WorkerAnsweredIdle) {
 			return true
 		}
@@ -157,30 +151,50 @@ func (r round) reachedByGateway(worker int) bool {
 	return !reported
 }
 
-// mayBeReached is reachedByGateway, but is also true if the gateways are too busy to say, and none has a broken link.
-func (r round) mayBeReached(worker int) bool {
-	if r.reachedByGateway(worker) {
-		return true
+// mayBeReached returns, by a worker's index, whether it is reachedByGateway or only the gateways' load is in the way.
+// That is so if it answers a gateway that is short of handshakes. It is also so if nothing is known of any worker,
+// since a round that has onions then shows that the pings were merely too slow.
+func (r round) mayBeReached() map[int]bool {
+	workers := r.Net.All(1, netconf.Worker)
+	verdicts := map[int][]byte{}
+	nothingKnown := true
+	for _, id := range workers {
+		verdicts[id.Index] = slices.Concat(r.verdicts(r.number, id.Index), r.verdicts(r.number+1, id.Index))
+		nothingKnown = nothingKnown && allAre(verdicts[id.Index], api.WorkerUnknown)
 	}
 
+	reached := map[int]bool{}
+	for worker, said := range verdicts {
+		reached[worker] = nothingKnown || slices.Contains(said, api.WorkerAnsweredBusy) || r.reachedByGateway(worker)
+	}
+	return reached
+}
+
+// verdicts returns the verdict on a worker of each replica that has had reports for a round, this one included.
+func (r *Replica) verdicts(round uint64, worker int) []byte {
 	s := &r.reach
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isBroken := func(gateway netconf.ID) bool { return s.isBroken(r.number, gateway, worker) }
-	return !slices.Contains(s.sharedVerdicts(r.number, worker), api.WorkerSilent) && !slices.ContainsFunc(r.reporters(r.number), isBroken)
+	verdicts := s.sharedVerdicts(round, worker)
+	if reporters := r.reporters(round); len(reporters) > 0 {
+		verdicts = append(verdicts, s.verdict(round, reporters, worker))
+	}
+	return verdicts
 }
 
 // verdict sums up some gateways' reports on a worker. It is api.WorkerSilent if all their links to it are
 // broken, except those of idle gateways, or so many that clients may not find a good one. The lock must be held.
 func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) byte {
 	known := s.rounds[round]
-	var answered, idle, broken, misleading int
+	var answered, idle, busy, broken, misleading int
 	for _, gateway := range gateways {
 		switch {
 		case known.says(gateway, worker, api.WorkerAnswered):
 			answered++
 		case known.says(gateway, worker, api.WorkerAnsweredIdle):
 			idle++
+		case known.says(gateway, worker, api.WorkerAnsweredBusy):
+			busy++
 		case s.isBroken(round, gateway, worker):
 			broken++
 			if known.reachesAny(gateway) { // one that reaches no worker sends its clients away
@@ -194,6 +208,8 @@ func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) by
 		return api.WorkerSilent
 	case answered > 0:
 		return api.WorkerAnswered
+	case busy > 0:
+		return api.WorkerAnsweredBusy
 	case idle == len(gateways):
 		return api.WorkerAnsweredIdle
 	case idle+broken == len(gateways):

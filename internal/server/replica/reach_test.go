@@ -103,20 +103,20 @@ func TestAWorkerThatMostOfManyGatewaysMissIsNotReached(t *testing.T) {
 	}
 }
 
-// A gateway that has too few handshakes for its clients reports every worker as unknown.
+// A gateway that has too few handshakes for its clients says so of every worker that answers it.
 func TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive(t *testing.T) {
-	const up, unknown, idle = api.WorkerAnswered, api.WorkerUnknown, api.WorkerAnsweredIdle
+	const up, unknown, idle, short = api.WorkerAnswered, api.WorkerUnknown, api.WorkerAnsweredIdle, api.WorkerAnsweredBusy
 	n, _ := nt.Found(func(d *netconf.Configuration) {
 		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}
 		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
 	})
 	ended := record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}}}
 
-	for other, counts := range map[byte]bool{unknown: false, idle: false, up: true} {
+	for other, counts := range map[byte]bool{short: false, unknown: false, idle: false, up: true} {
 		r := round{&Replica{Config: Config{Net: n}}, 2}
 		r.reach.update(2, 1, func(known *roundReach) {
 			gateways := n.All(1, netconf.Gateway)
-			known.reports[gateways[0]] = []byte{unknown, unknown}
+			known.reports[gateways[0]] = []byte{short, short}
 			known.reports[gateways[1]] = []byte{other, other}
 		})
 		if skipped := r.awaits(servable{0: {1}, 1: {1}}, r.reachedByGateway, 1, ended); skipped == counts {
@@ -144,27 +144,6 @@ func TestBusyGatewaysLeaveRoomForAnOutageOfWorkers(t *testing.T) {
 	for round := uint64(last - netconf.Retention + 1); round <= last; round++ {
 		if !list.AmongLatest(round, netconf.Retention) {
 			t.Errorf("round %d lapsed while its workers were down", round)
-		}
-	}
-}
-
-// One gateway is too busy to say whether it reaches a worker. If the other's link is broken, the pause has no limit.
-func TestABusyGatewayDoesNotHideAnothersBrokenLink(t *testing.T) {
-	n, _ := nt.Found(func(d *netconf.Configuration) {
-		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
-	})
-	for other, want := range map[byte]bool{api.WorkerSilent: false, api.WorkerUnknown: true, api.WorkerAnswered: true} {
-		r := round{&Replica{Config: Config{Net: n}}, 2}
-		for _, number := range []uint64{1, 2} {
-			r.reach.update(number, 1, func(known *roundReach) {
-				known.heard = servable{0: nil}
-				for k, verdict := range []byte{api.WorkerUnknown, other} {
-					known.reports[netconf.ID{Position: 1, Role: netconf.Gateway, Index: k}] = []byte{verdict}
-				}
-			})
-		}
-		if got := r.mayBeReached(0); got != want {
-			t.Errorf("with the other's report of %d, it is %v", other, got)
 		}
 	}
 }

@@ -29,7 +29,8 @@ import (
 //
 // Version 6 has the same bytes as 5. It keeps out releases whose replicas and gateways lack the reports of
 // reachable workers, and the checks of an inherited ledger, since those would let replies expire.
-const version = 6
+// Version 7 has them too. It keeps out releases that lack api.WorkerAnsweredBusy in those reports.
+const version = 7
 
 // maxRenewal is two certificates of the greatest size that a handshake accepts.
 const maxRenewal = 2 * 768
