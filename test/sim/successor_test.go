@@ -170,3 +170,57 @@ func TestASuccessorIsNotReadyBeforeItHasItsCopies(t *testing.T) {
 		})
 	})
 }
+
+// The workers are cut off from their replicas from a round's commit until after the removal of one that stores
+// its replies. When the links return, the successor has yet to learn that the round concerns it.
+func TestASuccessorIsNotReadyBeforeItHasReadTheOutcomes(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		w.sendOne(ctx, 2, true)
+
+		fromReplicas := &cut{blocks: func(from, to netconf.ID) bool {
+			return from.Position == 1 && from.Role == netconf.Replica && to.Position == 1 && to.Role == netconf.Worker
+		}}
+		var ended record.Ended
+		w.await(ctx, func() bool {
+			outcome := w.value(1, 2, string(record.Outcome))
+			if outcome != nil {
+				ended = nt.Must(record.Outcome.Decode(outcome))
+				w.cuts[fromReplicas] = true
+			}
+			return outcome != nil
+		})
+
+		lost := record.Workers(ended.ReplyReplicas[0][0])[0]
+		w.change(func() { w.stop(w.nodes[lost]) })
+		from := w.net.RoundAt(time.Now()) + netconf.Notice
+		w.publish(from, func(d *netconf.Configuration) { d.Positions[0].Workers[lost.Index] = netconf.Node{} })
+		w.each(w.inform)
+		time.Sleep(time.Until(w.net.Deadline(from).Add(period / 2)))
+		w.change(func() { delete(w.cuts, fromReplicas) })
+
+		isBehind := func(id netconf.ID) bool {
+			var k *worker.Worker
+			w.do(func() { k = w.nodes[id].process.handler.(*worker.Worker) })
+			_, inTouch := k.Clock.Contact()
+			return !inTouch || !k.CaughtUp()
+		}
+		for healed := time.Now(); slices.ContainsFunc(w.net.All(1, netconf.Worker), isBehind); time.Sleep(time.Millisecond) {
+			if time.Since(healed) > period {
+				t.Fatal("the workers do not become ready")
+			}
+		}
+
+		w.do(func() {
+			for _, id := range record.Holders(w.net, 2, ended.ReplyReplicas[0]) {
+				if w.nodes[id].files[durable.Name(entry.RepliesFile, 2, 0)] == nil {
+					t.Errorf("every worker is ready, but %v lacks the table", id)
+				}
+			}
+		})
+	})
+}

@@ -52,7 +52,7 @@ func (s *store) Run(ctx context.Context) {
 	s.sweepBoards()
 
 	// Only earlier rounds can have had files before this process began. It is zero while a slow clock
-	// may have set the time.
+	// may have set the time. A worker's removal raises it, since that hands out files of earlier rounds too.
 	var started uint64
 	var list record.Commits
 	var queue []repair // in order
@@ -77,6 +77,10 @@ func (s *store) Run(ctx context.Context) {
 		}
 
 		workers := s.Net.All(1, netconf.Worker)
+		if started > 0 && s.anyRemoved(workers) {
+			// Any earlier round whose outcome has not been read may make this worker a successor.
+			started = max(started, s.Net.RoundAt(s.Clock.Now())-1)
+		}
 		if succeeded := s.dueAsSuccessor(); len(succeeded) > 0 {
 			s.caughtUp.Store(false)
 			queue = append(queue, succeeded...)
@@ -109,6 +113,12 @@ func (s *store) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// anyRemoved reports whether a worker that was listed at the last pass is not among these.
+func (s *store) anyRemoved(workers []netconf.ID) bool {
+	before := s.holders.Load()
+	return before != nil && slices.ContainsFunc(*before, func(id netconf.ID) bool { return !slices.Contains(workers, id) })
 }
 
 // oldestStored is the first round that may have files. After a long stall, replies outlast their boards.
