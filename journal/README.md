@@ -338,6 +338,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 170 | [With five replicas, one that died as a new ledger began kept a healthy fourth out](bug-170-new-ledger-keeps-a-fourth-out.md) | fixed |
 | 171 | [A client that kept a silent connection sent no Claim by datagram](bug-171-silent-connection-stopped-claims-by-datagram.md) | fixed |
 | 173 | [A successor was ready before it had read the outcomes of earlier rounds](bug-173-successor-ready-before-reading-outcomes.md) | fixed |
+| 174 | [After `ledger replace`, an emptied replica called a committed round gone](bug-174-emptied-replica-calls-a-board-gone.md) | fixed |
 
 ## Old names
 

@@ -371,18 +371,23 @@ func (l *Ledger) serveInherited(r request) (response, error) {
 // askInherited returns the commit record of a round before the epoch, if any replica has it. Otherwise it
 // returns the latest of all the replicas' inherited commits. Workers delete the replies of a round that is left
 // out. So until those have lapsed anyway, it waits for every replica whose commits this one has not copied.
+// Boards last longer. So it never gives up on a round until it has copied or heard a majority, itself included.
 func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte, latest []uint64, err error) {
 	ask := request{Op: opInherited, Round: round}
 	answers := make([]*response, l.cfg.replicas())
 	answers[l.cfg.Self] = new(response)
 	for {
 		var awaited []int
+		var copied [netconf.MaxReplicas]bool
+		var needsMajority bool
 		if err := l.await(ctx, func() bool {
 			if !l.inDoubt() {
 				commit, latest = bytes.Clone(l.inherited[round]), slices.Clone(l.inheritedLatest)
 			}
 			ask.Epoch = l.epoch
 			awaited = l.awaitedPeers()
+			copied = l.copiedFrom
+			needsMajority = round > 0 && l.inherits()
 			return !l.inDoubt() || !l.inherits()
 		}); err != nil {
 			return nil, nil, err
@@ -406,12 +411,18 @@ func (l *Ledger) askInherited(ctx context.Context, round uint64) (commit []byte,
 			}
 		}
 		calls.Wait()
-		for _, a := range answers {
+		heard := 0
+		for peer, a := range answers {
 			if a != nil && isCommit(a.Commit) {
 				commit = a.Commit
 			}
+			if a != nil || copied[peer] {
+				heard++
+			}
 		}
-		if commit != nil || !slices.ContainsFunc(awaited, func(peer int) bool { return answers[peer] == nil }) {
+		tooFew := needsMajority && heard < netconf.Majority(len(answers))
+		awaits := slices.ContainsFunc(awaited, func(peer int) bool { return answers[peer] == nil })
+		if commit != nil || (!tooFew && !awaits) {
 			break
 		}
 		if !sleep.For(ctx, pollEvery) {
