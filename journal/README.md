@@ -339,6 +339,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 171 | [A client that kept a silent connection sent no Claim by datagram](bug-171-silent-connection-stopped-claims-by-datagram.md) | fixed |
 | 173 | [A successor was ready before it had read the outcomes of earlier rounds](bug-173-successor-ready-before-reading-outcomes.md) | fixed |
 | 174 | [After `ledger replace`, an emptied replica called a committed round gone](bug-174-emptied-replica-calls-a-board-gone.md) | fixed |
+| 175 | [Two commands in one operator's folder could undo each other's writes](bug-175-operator-commands-overlap.md) | fixed |
 
 ## Old names
 

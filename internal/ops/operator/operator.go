@@ -3,8 +3,8 @@
 //
 // It trusts nothing that the other two operators send. It sends them only two kinds of file,
 // both public: a part (one position's section of the configuration) and a draft (a proposed
-// edition). Only Init creates a folder, and it never overwrites an existing key. Run only one
-// command at a time in a folder.
+// edition). Only Init creates a folder, and it never overwrites an existing key. Only one
+// Operator may use a folder at a time, so the commands lock it.
 package operator
 
 import (

@@ -2,12 +2,15 @@ package servercmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/host/lockfile"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -45,12 +48,51 @@ type folderFlags struct {
 	cli.JSONFlag
 }
 
-func (f folderFlags) use(command func(*operator.Operator) (cli.Answer, error)) error {
-	o, err := operator.Open(f.Dir)
+const (
+	lockName = "lock"
+	lockWait = 2 * time.Minute
+)
+
+// use runs a command while no other runs in the folder.
+func (f folderFlags) use(ctx context.Context, command func(*operator.Operator) (cli.Answer, error)) error {
+	if _, err := operator.Open(f.Dir); err != nil { // so that no other folder gets a lock's file
+		return f.Print(cli.Answer{}, err)
+	}
+	unlock, err := f.lock(ctx)
+	if err != nil {
+		return f.Print(cli.Answer{}, err)
+	}
+	defer unlock()
+
+	o, err := operator.Open(f.Dir) // another command may have changed the settings
 	if err != nil {
 		return f.Print(cli.Answer{}, err)
 	}
 	return f.Print(command(o))
+}
+
+// lock waits for any other command in the folder to end.
+func (f folderFlags) lock(ctx context.Context) (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, lockWait)
+	defer cancel()
+	for first := true; ; first = false {
+		lock, err := lockfile.Exclusive(filepath.Join(f.Dir, lockName))
+		if err == nil {
+			return func() { lock.Remove() }, nil
+		}
+		if !errors.Is(err, lockfile.ErrHeld) && !errors.Is(err, lockfile.ErrRemoved) {
+			// A file system without locks must not prevent a revocation, and a read-only copy needs none.
+			cli.Notice("The folder could not be locked, so run no other command in it meanwhile: %v.", err)
+			return func() {}, nil
+		}
+
+		if first {
+			cli.Notice("Waiting for another command in this folder to end.")
+		}
+		if !sleep.For(ctx, 100*time.Millisecond) {
+			return nil, fmt.Errorf("another command is still running in %s, so this one has done nothing; end that one, and run this again", f.Dir)
+		}
+	}
 }
 
 type rootFlag struct {
@@ -111,7 +153,7 @@ func (operatorPartCommand) Help() string {
 }
 
 func (c operatorPartCommand) Run(ctx context.Context) error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		if err := o.ConfirmRemovals(ctx, time.Now()); err != nil {
 			return cli.Answer{}, err
 		}
@@ -135,8 +177,8 @@ func (operatorRekeyCommand) Help() string {
 	return examples("The signing key authenticates to clients each round's keys, and every replica has it. Replace it when one is stolen.", "rekey")
 }
 
-func (c operatorRekeyCommand) Run() error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+func (c operatorRekeyCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		if !c.KeyLost {
 			if err := o.CheckKeyInForce(); err != nil {
 				return cli.Answer{}, err

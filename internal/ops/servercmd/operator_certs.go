@@ -37,8 +37,8 @@ func (operatorEnrolCommand) Help() string {
 		"enrol worker3 --into ../machines")
 }
 
-func (c operatorEnrolCommand) Run() error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+func (c operatorEnrolCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		ids, err := nodeNames(o, c.Nodes)
 		if len(c.Nodes) == 0 {
 			if ids, err = o.Unenrolled(); err == nil && len(ids) == 0 {
@@ -87,7 +87,7 @@ func (operatorRenewCommand) Help() string {
 }
 
 func (c operatorRenewCommand) Run(ctx context.Context) error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) { return renew(ctx, o, c.Life) })
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) { return renew(ctx, o, c.Life) })
 }
 
 func renew(ctx context.Context, o *operator.Operator, life time.Duration) (cli.Answer, error) {
@@ -124,7 +124,7 @@ func (operatorIssuerCommand) Help() string {
 }
 
 func (c operatorIssuerCommand) Run(ctx context.Context) error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
 		if err := o.ReplaceIssuer(ctx, time.Now()); err != nil {
 			return cli.Answer{}, err
@@ -153,7 +153,7 @@ func (operatorRevokeCommand) Help() string {
 }
 
 func (c operatorRevokeCommand) Run(ctx context.Context) error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
 		switch {
 		case c.OldIssuers == (len(c.Nodes) > 0):

@@ -46,7 +46,7 @@ func (operatorDraftCommand) Help() string {
 }
 
 func (c operatorDraftCommand) Run(ctx context.Context) error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		var parts []operator.Part
 		for _, path := range c.Part {
 			part, err := operator.ReadPart(path)
@@ -103,7 +103,7 @@ func (operatorSignCommand) Help() string {
 }
 
 func (c operatorSignCommand) Run(ctx context.Context) error {
-	return c.use(func(o *operator.Operator) (cli.Answer, error) {
+	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
 		d, err := operator.ReadDraft(c.File) // once, so that what is shown is what is signed
 		if err != nil {
@@ -145,8 +145,8 @@ type signedFiles struct {
 	folderFlags
 }
 
-func (f signedFiles) apply(done string, apply func(*operator.Operator, netconf.Configuration) (*netconf.Network, error)) error {
-	return f.use(func(o *operator.Operator) (cli.Answer, error) {
+func (f signedFiles) apply(ctx context.Context, done string, apply func(*operator.Operator, netconf.Configuration) (*netconf.Network, error)) error {
+	return f.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		d, err := operator.ReadDraft(f.Files...)
 		if err != nil {
 			return cli.Answer{}, err
@@ -181,8 +181,8 @@ func (operatorAcceptCommand) Help() string {
 	return examples("It tells no node. Before anyone uses a new network, compare its fingerprint with both other operators, by voice.", "accept edition1.signed?.toml --enrol ../machines")
 }
 
-func (c operatorAcceptCommand) Run() error {
-	return c.apply("Accepted", func(o *operator.Operator, d netconf.Configuration) (*netconf.Network, error) {
+func (c operatorAcceptCommand) Run(ctx context.Context) error {
+	return c.apply(ctx, "Accepted", func(o *operator.Operator, d netconf.Configuration) (*netconf.Network, error) {
 		return o.Accept(d, time.Now())
 	})
 }
@@ -195,7 +195,7 @@ func (operatorPublishCommand) Help() string {
 }
 
 func (c operatorPublishCommand) Run(ctx context.Context) error {
-	return c.apply("Published", func(o *operator.Operator, d netconf.Configuration) (*netconf.Network, error) {
+	return c.apply(ctx, "Published", func(o *operator.Operator, d netconf.Configuration) (*netconf.Network, error) {
 		return o.Publish(ctx, d, time.Now())
 	})
 }

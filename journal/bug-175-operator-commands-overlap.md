@@ -1,0 +1,15 @@
+# Bug 175: two commands in one operator's folder could undo each other's writes
+
+**Found by** a tester, by reading. A developer then reproduced it.
+
+**How it showed.** A renewal ran beside a revocation, as the daily timer can. In 7 of 200 trials it put back the certificate that the revocation had just removed, so the folder still counted the revoked key as enrolled.
+The revocation is a file of its own, which a renewal does not write.
+
+**Cause.** Nothing kept two commands apart. Only a comment in the code said to run one at a time.
+
+**Fix.** Each command locks the folder before it reads the settings that it uses. It waits for up to two minutes, and then fails without having done anything.
+If the lock cannot be made at all, as in a read-only copy, the command warns and goes on, because that must not prevent a revocation.
+
+**Tests.** `servercmd.TestCommandsInOneFolderTakeTurns` and `servercmd.TestACommandDoesNotWaitForItsTurnForEver`.
+
+**Cost.** A command can be delayed by another. A `sign` that is left at its question makes the timer's renewal fail.
