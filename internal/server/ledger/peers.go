@@ -22,6 +22,9 @@ const (
 	admitTimeout = 10 * time.Second
 	slowestVote  = 1200 * time.Millisecond // a vote is synced, and a candidate waits 1 to 2 s for it
 	maxRequest   = 1 << 10
+
+	// requestVersion keeps out releases that would begin a ledger without gathering. Those sent none.
+	requestVersion = 1
 )
 
 const (
@@ -38,6 +41,7 @@ const (
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
 
 type request struct {
+	Version int
 	Op      string
 	Waiting bool     // status: the sender's etcd is not running
 	Epoch   uint64   // admit, digest, take-over, inherited and evidence: the ledger that is meant
@@ -69,6 +73,9 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	var r request
 	if len(req) > maxRequest || json.Unmarshal(req, &r) != nil {
 		return nil, errors.New("ledger: malformed request")
+	}
+	if r.Version != requestVersion {
+		return nil, errors.New("ledger: the caller runs another release; run the same one on all nodes, as docs/operating.md says")
 	}
 	if r.Address != l.cfg.peers()[from] {
 		return nil, errors.New("ledger: the caller is not at that replica's address")
@@ -112,6 +119,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 func (l *Ledger) call(ctx context.Context, peer int, r request, timeout time.Duration) (resp response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	r.Version = requestVersion
 	r.Address = l.address
 	b, err := json.Marshal(r)
 	if err != nil {

@@ -193,7 +193,9 @@ func TestServeRefusesBadRequests(t *testing.T) {
 	cfg := newCluster(t).cfg[0]
 	l, err := New(cfg)
 	check(t, err)
-	request := func(op string, at int) string { return fmt.Sprintf(`{"Op":%q,"Address":%q}`, op, cfg.peers()[at]) }
+	request := func(op string, at int) string {
+		return fmt.Sprintf(`{"Version":%d,"Op":%q,"Address":%q}`, requestVersion, op, cfg.peers()[at])
+	}
 	for _, bad := range []struct {
 		from int
 		req  string

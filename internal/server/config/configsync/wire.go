@@ -30,6 +30,7 @@ import (
 // Version 6 has the same bytes as 5. It keeps out releases whose replicas and gateways lack the reports of
 // reachable workers, and the checks of an inherited ledger, since those would let replies expire.
 // Version 7 has them too. It keeps out releases that lack api.WorkerAnsweredBusy in those reports.
+// It also reports releases whose requests the ledger refuses; see ledger.Ledger.Serve.
 const version = 7
 
 // maxRenewal is two certificates of the greatest size that a handshake accepts.
