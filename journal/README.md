@@ -341,6 +341,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 174 | [After `ledger replace`, an emptied replica called a committed round gone](bug-174-emptied-replica-calls-a-board-gone.md) | fixed |
 | 175 | [Two commands in one operator's folder could undo each other's writes](bug-175-operator-commands-overlap.md) | fixed |
 | 176 | [A replica of an earlier release could begin a ledger without the exchange of commits](bug-176-earlier-release-begins-a-ledger.md) | fixed |
+| 177 | [A kill during `deaddrop lines` left a contact parked](bug-177-kill-during-lines-parks-a-contact.md) | fixed |
 
 ## Old names
 

@@ -29,9 +29,8 @@ func TestAFailedSetLinesParksNobodySilently(t *testing.T) {
 				u.disk.set(nil)
 				done = err == nil
 
-				parked := c.now.Load().Line == 0
-				if parked != errors.Is(err, errLeftParked) || (parked && failures == 3) {
-					b.Errorf("%d failures after %d syncs: the error is %v, and the contact is parked: %v", failures, first, err, parked)
+				if line := c.now.Load().Line; line == 0 || u.lines[line-1].contact() != c {
+					b.Errorf("%d failures after %d syncs: the error is %v, and no line serves the contact", failures, first, err)
 				}
 			}
 		}

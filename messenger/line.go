@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -331,8 +330,6 @@ func (m *Messenger) addLines(n int) error {
 	return nil
 }
 
-var errLeftParked = errors.New("a conversation was left parked, so resume it once the disk works")
-
 func (m *Messenger) dropLines(n int) error {
 	if s := m.Status(); s.Lines-s.FreeLines > n {
 		return fmt.Errorf("%d contacts have a line; park %d of them first", s.Lines-s.FreeLines, s.Lines-s.FreeLines-n)
@@ -341,14 +338,11 @@ func (m *Messenger) dropLines(n int) error {
 	knocks := 0
 	for _, l := range dropped {
 		if c := l.contact(); c != nil {
-			// Parking comes first, so that the old line has stopped composing when the round is chosen.
-			if err := m.move(c, nil, nil); err != nil {
-				return err
-			}
+			// The old line must have stopped composing when the round is chosen. That is not saved,
+			// so the move is one write, and no crash or failure leaves the contact parked.
+			l.assign(nil)
 			if err := m.move(c, freeLine(m.lines[:n]), nil); err != nil {
-				if err := m.move(c, l, nil); err != nil {
-					return fmt.Errorf("%w; %w", err, errLeftParked)
-				}
+				l.assign(c)
 				return err
 			}
 		}

@@ -389,7 +389,6 @@ export default {
     "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost.": "Se perdió el estado guardado de una línea. Por precaución, la línea se salta una ronda y luego empieza de nuevo. No se pierde ningún mensaje.",
     "%s contacts have a line; park %s of them first": "%s contactos tienen línea; pause antes %s de ellos",
     "there is no such contact": "ese contacto no existe",
-    "a conversation was left parked, so resume it once the disk works": "una conversación ha quedado en pausa, así que reanúdela cuando el disco funcione",
     "every line is taken; park another contact, or add a line": "todas las líneas están ocupadas; pause otro contacto, o añada una línea",
     "this messenger is not a desk": "este programa no funciona como mesa",
     "the messenger is closed": "el programa está cerrado",
