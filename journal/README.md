@@ -342,6 +342,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 175 | [Two commands in one operator's folder could undo each other's writes](bug-175-operator-commands-overlap.md) | fixed |
 | 176 | [A replica of an earlier release could begin a ledger without the exchange of commits](bug-176-earlier-release-begins-a-ledger.md) | fixed |
 | 177 | [A kill during `deaddrop lines` left a contact parked](bug-177-kill-during-lines-parks-a-contact.md) | fixed |
+| 178 | [`dismiss` cleared a notice that the user had not seen](bug-178-dismiss-clears-an-unseen-notice.md) | fixed |
 
 ## Old names
 

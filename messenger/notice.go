@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -23,8 +24,22 @@ type notice struct {
 
 // Dismiss says that the user has read a contact's Problem. The part of it that is
 // about the past is not shown again, unless it happens again.
-func (m *Messenger) Dismiss(id ID) error {
+func (m *Messenger) Dismiss(id ID) error { return m.DismissShown(id, "") }
+
+var errNoticeChanged = errors.New("the notice has changed; read it again")
+
+// DismissShown is like Dismiss, but fails if it would clear something that is not in shown, the
+// Problem that the user has read. An empty text stands for whatever the Problem is now.
+func (m *Messenger) DismissShown(id ID, shown string) error {
 	return m.edit(id, func(s *snapshot) error {
+		cleared := m.explain(s)
+		if s.missedTip() {
+			cleared = s.explainTip() + " " + cleared
+		}
+		if shown != "" && !strings.Contains(shown, strings.Join(strings.Fields(cleared), " ")) {
+			return errNoticeChanged
+		}
+
 		s.Notice = notice{}
 		if s.missedTip() {
 			s.Tip = Tip{}

@@ -4,6 +4,7 @@ package appcmd
 // contact, as package messenger defines it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -247,7 +248,19 @@ func (*dismissCommand) Help() string {
 	return "A notice about a restored store, or about messages that failed, stays in the contact's problem until you dismiss it.\n\nExample:\n\n  deaddrop dismiss Bob"
 }
 
-func (c *dismissCommand) Run(ctx context.Context) error { return c.do(ctx, "dismiss", web.Request{}) }
+// Run prints the notice, because it may have changed since the user last read it.
+func (c *dismissCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		before, err := s.find(c.Contact)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		if before.Dismissible {
+			cli.Notice("Dismissing: %s", before.Problem)
+		}
+		return s.change(string(before.ID), "dismiss", web.Request{Text: cmp.Or(before.Problem, "No notice.")})
+	})
+}
 
 type removeCommand struct{ contactArgs }
 

@@ -23,7 +23,8 @@ package web
 //	POST   api/contacts/ID/shown       {"number"}            starts their lifetimes, and leaves them unread
 //	POST   api/contacts/ID/cancel      {"number"}
 //	POST   api/contacts/ID/delete      {"number"}
-//	POST   api/contacts/ID/VERB        decline, dismiss, park, remove or resume
+//	POST   api/contacts/ID/dismiss     {"text"}              the problem that was shown, or none for any
+//	POST   api/contacts/ID/VERB        decline, park, remove or resume
 //
 // These are for the store's owner, and give a journalist 403:
 //
@@ -177,7 +178,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/decline": a.ending(m.Decline),
 		"POST /api/contacts/{id}/remove":  a.ending(m.Remove),
 		"POST /api/contacts/{id}/shown":   func(r Request) (any, error) { return nil, m.MarkShownTo(r.id, r.Number) },
-		"POST /api/contacts/{id}/dismiss": func(r Request) (any, error) { return nil, m.Dismiss(r.id) },
+		"POST /api/contacts/{id}/dismiss": func(r Request) (any, error) { return nil, m.DismissShown(r.id, r.Text) },
 		"POST /api/contacts/{id}/park":    func(r Request) (any, error) { return nil, m.Park(r.id) },
 		"POST /api/contacts/{id}/resume":  func(r Request) (any, error) { return nil, m.Resume(r.id) },
 		"POST /api/contacts/{id}/read": func(r Request) (any, error) {

@@ -388,6 +388,7 @@ export default {
     "%s journalists have access already; revoke some": "ya tienen acceso %s periodistas; revoque algunos",
     "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost.": "Se perdió el estado guardado de una línea. Por precaución, la línea se salta una ronda y luego empieza de nuevo. No se pierde ningún mensaje.",
     "%s contacts have a line; park %s of them first": "%s contactos tienen línea; pause antes %s de ellos",
+    "the notice has changed; read it again": "el aviso ha cambiado; vuelva a leerlo",
     "there is no such contact": "ese contacto no existe",
     "every line is taken; park another contact, or add a line": "todas las líneas están ocupadas; pause otro contacto, o añada una línea",
     "this messenger is not a desk": "este programa no funciona como mesa",

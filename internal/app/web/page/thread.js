@@ -9,6 +9,7 @@ const composer = $("#composer");
 const field = $("textarea", composer);
 const assignee = $("#assignee");
 let shown = ""; // the conversation that the composer's text is for
+let problem = ""; // the contact's, as it was last drawn
 let marking = false;
 let looked = false; // the user has opened or touched the conversation since it was last drawn
 let readTo = 0; // the number of the newest message that the user has been there to see
@@ -43,6 +44,7 @@ export function drawThread() {
   const notice = words.notice(c, status, messages.some(words.unfinished));
   put($("#notice-text"), notice);
   $("#notice").hidden = !notice;
+  problem = c.problem ?? "";
   $("#dismiss").hidden = !c.dismissible;
   const wasHidden = composer.hidden;
   composer.hidden = c.state === "request" || c.state === "expired";
@@ -202,7 +204,8 @@ onSubmit(composer, async () => {
 });
 
 $("#dismiss").addEventListener("click", () => {
-  tell(shown, "dismiss").catch(error => complain(composer, error.message));
+  // The padding keeps the notice's length from whoever watches a journalist's tunnel.
+  tell(shown, "dismiss", { text: problem.padEnd(4096) }).catch(error => complain(composer, error.message));
   field.focus(); // the button is about to be hidden
 });
 
