@@ -343,6 +343,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 176 | [A replica of an earlier release could begin a ledger without the exchange of commits](bug-176-earlier-release-begins-a-ledger.md) | fixed |
 | 177 | [A kill during `deaddrop lines` left a contact parked](bug-177-kill-during-lines-parks-a-contact.md) | fixed |
 | 178 | [`dismiss` cleared a notice that the user had not seen](bug-178-dismiss-clears-an-unseen-notice.md) | fixed |
+| 179 | [The page exported a disappearing message without starting its lifetime](bug-179-export-starts-no-lifetime.md) | fixed |
 
 ## Old names
 

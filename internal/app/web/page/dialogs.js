@@ -42,6 +42,8 @@ const dialogs = {
     async submit(_, c) {
       const messages = await get(`contacts/${encodeURIComponent(c.id)}/messages`);
       saveFile("conversation.txt", words.transcript(c, messages));
+      // The dialog has kept the newest messages from being marked as read.
+      if (messages.length) await tell(c.id, "shown", { number: messages.at(-1).number });
     },
   },
 
