@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/app/web"
@@ -111,7 +113,11 @@ Example:
   deaddrop chat --socks5 127.0.0.1:9050`
 }
 
+// surviveClosedOutput makes a write to a broken pipe fail. Go would end the process, if that is its standard output or error.
+func surviveClosedOutput() { signal.Ignore(syscall.SIGPIPE) }
+
 func (c *chatCommand) Run(ctx context.Context) error {
+	surviveClosedOutput()
 	server, err := c.start(ctx)
 	if err != nil {
 		return c.Print(cli.Answer{}, err)

@@ -31,6 +31,7 @@ Example:
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {
+	surviveClosedOutput()
 	server, err := c.start(ctx)
 	if err != nil {
 		return c.Print(cli.Answer{}, err)
