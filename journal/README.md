@@ -345,6 +345,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 178 | [`dismiss` cleared a notice that the user had not seen](bug-178-dismiss-clears-an-unseen-notice.md) | fixed |
 | 179 | [The page exported a disappearing message without starting its lifetime](bug-179-export-starts-no-lifetime.md) | fixed |
 | 180 | [`chat` and `serve` died if their output was a closed pipe](bug-180-closed-output-ends-a-chat.md) | fixed |
+| 181 | [`doctor` passed a data folder on which the node would not start](bug-181-doctor-passes-old-files.md) | fixed |
 
 ## Old names
 

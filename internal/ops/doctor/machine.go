@@ -21,7 +21,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/ledger"
+	"github.com/harborline/deaddrop/internal/server/node"
 )
 
 const (
@@ -39,6 +42,7 @@ func (r *Report) disk(n *config.Node) {
 		r.add("disk", Fail, "mount or create the data folder, and let the node's user write to it", "%v", err)
 		return
 	}
+	r.formats(n)
 	r.add("disk", grade(took > slowSync, false), "rounds wait for several syncs; use a local SSD, or move other work off this one",
 		"a sync takes %v", took.Round(10*time.Microsecond))
 	free, inMemory, err := space(n.Data)
@@ -54,6 +58,19 @@ func (r *Report) disk(n *config.Node) {
 		return
 	}
 	r.room(free, used(os.DirFS(n.Data)), spaceNeeded(n)+n.DiskReserve())
+}
+
+// formats looks for the files of an earlier release on which the node would not start.
+func (r *Report) formats(n *config.Node) {
+	failures := []error{boardstore.CheckFormat(durable.Dir(n.Data)), entry.CheckFormat(durable.Dir(n.Data))}
+	if n.ID.Role == netconf.Replica {
+		failures = append(failures, ledger.CheckFormat(node.LedgerDir(n)))
+	}
+	for _, err := range failures {
+		if err != nil {
+			r.add("disk", Fail, "the node will not start until this is fixed; docs/operating.md says how to upgrade", "%v", err)
+		}
+	}
 }
 
 func (r *Report) room(free, used, need int64) {

@@ -101,7 +101,7 @@ func (n *Node) loadFile(name string, apply func(text []byte) (intact bool, err e
 		return fmt.Errorf("%s: %w; is this the right data folder? If so, remove the file", path, err)
 	}
 	if !intact {
-		n.Damaged = errors.Join(n.Damaged, fmt.Errorf("%s is damaged", path))
+		n.Damaged = errors.Join(n.Damaged, fmt.Errorf("%s is damaged, or is from an earlier release", path))
 	}
 	n.lastSeen[path] = text
 	return nil

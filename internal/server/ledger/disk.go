@@ -101,6 +101,12 @@ func dataDir(dir string, epoch uint64) string {
 	return filepath.Join(dir, epochPrefix+strconv.FormatUint(epoch, 10))
 }
 
+// CheckFormat returns an error if dir holds a ledger in an earlier format, or cannot be listed.
+func CheckFormat(dir string) error {
+	_, err := epochs(dir)
+	return err
+}
+
 // epochs lists the ledgers in dir. There are two only after a crash inside reset.
 func epochs(dir string) (found []uint64, err error) {
 	entries, err := os.ReadDir(dir)
