@@ -265,7 +265,7 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 	if r.ticketKeys != nil && !answer.Stale {
 		switch req.From.Role {
 		case netconf.Gateway:
-			answer.TicketKeys = record.EncodeTicketKeys(r.ticketKeys.list())
+			answer.TicketKeys = record.EncodeTicketKeys(r.ticketKeys.give())
 		case netconf.Replica:
 			answer.Salts = r.ticketKeys.encodeSalts()
 		}

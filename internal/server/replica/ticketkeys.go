@@ -49,6 +49,7 @@ type saltedKey struct {
 	// signer is the public half of the signing key from which key derives. It is read first, so it is never the newer.
 	signer   []byte
 	unstored bool // it has been derived again, and its file still has the earlier key's name
+	given    bool // a gateway has had it
 }
 
 // A ticketKeyStore is safe for concurrent use.
@@ -58,6 +59,8 @@ type ticketKeyStore struct {
 
 	mu   sync.Mutex
 	keys []saltedKey // oldest first
+	// superseded holds the keys that gateways had before followEdition replaced them. Tickets may be sealed with those.
+	superseded []record.TicketKey
 }
 
 // copiedSalts is one answer from another replica.
@@ -113,6 +116,7 @@ func (s *ticketKeyStore) eraseExpired(open uint64) {
 	expired := func(round uint64) bool { return r.Net.TicketKeyExpired(round, open) }
 	s.mu.Lock()
 	s.keys = slices.DeleteFunc(s.keys, func(k saltedKey) bool { return expired(k.key.Round) })
+	s.superseded = slices.DeleteFunc(s.superseded, func(k record.TicketKey) bool { return expired(k.Round) })
 	s.mu.Unlock()
 
 	// The disk may also have keys that could not be loaded, or erased at the first try.
@@ -201,7 +205,21 @@ func (s *ticketKeyStore) encodeSalts() (b []byte) {
 	return b
 }
 
-// list returns the keys to give to gateways.
+// give returns the keys for a gateway. Superseded ones come first, since a gateway seals with the last.
+func (s *ticketKeyStore) give() []record.TicketKey {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.followEdition()
+
+	keys := slices.Clone(s.superseded)
+	for i := range s.keys {
+		s.keys[i].given = true
+		keys = append(keys, s.keys[i].key)
+	}
+	return keys[max(0, len(keys)-record.MaxTicketKeys):]
+}
+
+// list returns the keys of the latest salts.
 func (s *ticketKeyStore) list() (keys []record.TicketKey) {
 	for _, k := range s.latest() {
 		keys = append(keys, k.key)
@@ -224,6 +242,9 @@ func (s *ticketKeyStore) followEdition() {
 		signer := s.signer(k.salt)
 		if bytes.Equal(signer, k.signer) {
 			continue
+		}
+		if k.given {
+			s.superseded = append(s.superseded, k.key)
 		}
 		if key, err := s.derive(k.salt); err == nil {
 			s.keys[i] = saltedKey{salt: k.salt, key: key, signer: signer, unstored: true}
