@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -109,6 +110,9 @@ type Node struct {
 	TLS     tls.Certificate      // as loaded; see Certificate
 	Signing []ed25519.PrivateKey // the present key, and perhaps the next, as loaded; see SigningKeyFor
 	Damaged error                // names the files in Data that counted as missing; see persist.go
+
+	// Refusals is shared by all of the node's connections to other nodes.
+	Refusals connlimit.Refusals
 	live
 }
 

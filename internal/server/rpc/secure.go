@@ -36,6 +36,14 @@ func dial(ctx context.Context, node *config.Node, to netconf.ID, address string,
 	if !node.MayDial(to) {
 		return nil, errStale
 	}
+	connect := func() (net.Conn, error) { return dialOnce(ctx, node, to, address, wan, timeout) }
+	if node.ID.Role == netconf.Operator {
+		return connect() // its few calls may themselves end the refusals, by a renewal
+	}
+	return node.Refusals.Dial(to.String()+" at "+address, connect)
+}
+
+func dialOnce(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	dialer := net.Dialer{Control: tune(node.PaceMbit)}
