@@ -125,11 +125,24 @@ func (s *ticketKeyStore) eraseExpired(open uint64) {
 	}
 }
 
+// hasCurrent reports whether no new key is needed. The revocation level falls when an issuer expires. A key of the
+// higher level then needs a successor, since adopt refuses it. Gateways trust that only if it is from a later round.
 func (s *ticketKeyStore) hasCurrent(open uint64, revoked int64) bool {
+	keys := s.list()
 	current := func(k record.TicketKey) bool {
-		return k.Revoked >= revoked && !s.replica.Net.TicketKeyDue(k.Round, open)
+		if k.Revoked > revoked {
+			return k.Round >= open
+		}
+		return k.Revoked == revoked && !replaced(k, keys) && !s.replica.Net.TicketKeyDue(k.Round, open)
 	}
-	return slices.ContainsFunc(s.list(), current)
+	return slices.ContainsFunc(keys, current)
+}
+
+// replaced reports whether another key shows that a revocation followed this one. Gateways apply the same rule.
+func replaced(key record.TicketKey, all []record.TicketKey) bool {
+	return slices.ContainsFunc(all, func(other record.TicketKey) bool {
+		return other.Round >= key.Round && other.Revoked > key.Revoked
+	})
 }
 
 // copyFirst gives a replica that has lost its disk time to copy a current key. If each such start drew a new
@@ -197,9 +210,16 @@ func (s *ticketKeyStore) adopt(salts []ticketSalt, revoked int64) {
 	}
 }
 
-// encodeSalts returns the salts to give to other replicas.
+// encodeSalts returns the salts to give to other replicas. It leaves out a key from before a revocation that
+// has expired: they would refuse its replacement, and nothing else shows that a revoked node may have it.
 func (s *ticketKeyStore) encodeSalts() (b []byte) {
-	for _, k := range s.latest() {
+	latest := s.latest()
+	keys := s.list()
+	revoked := s.replica.Net.RevocationLevel(1)
+	for _, k := range latest {
+		if k.key.Revoked >= revoked && replaced(k.key, keys) {
+			continue
+		}
 		b, _ = binary.Append(b, binary.BigEndian, k.salt) // it fails only for a type of no fixed size
 	}
 	return b
