@@ -63,5 +63,29 @@ If every gateway stays short of handshakes, a client that gets none for 48 round
 The same holds if only the gateways that reach its reply are short of them, or if all the gateways' pings of all workers time out for as long.
 One gateway that has time for its handshakes also makes commits count, and the clients must then find it.
 
-`gateway.TestBugAGatewayWithTooFewHandshakesTakesNoOnionOnceNoMoreRepliesCanBeKept` is the expected failure. It shows that such a gateway still takes onions when no more replies can be kept. We have not run that case with real processes.
-The only fix that we know is to stop taking onions then, which lets a flood that lasts for so long keep every client out.
+`gateway.TestBugAGatewayWithTooFewHandshakesTakesNoOnionOnceNoMoreRepliesCanBeKept` is the expected failure. It shows that such a gateway still takes onions when no more replies can be kept.
+
+### Attempts that failed
+
+A fix must give every accepted onion its outcome, however long the overload lasts, and must give a flood no new way to keep honest clients out. We built two, and kept neither.
+
+**Taking no onions after 40 periods in a row with too few handshakes.** The expected failure's check then passed. But that test's load is only a stranger who dials 20 times in each period.
+We ran it for 100 rounds on a fake clock. Without the change, an honest client's onion got into all 100. With it, the onion got into the first 40 and none of the other 60.
+
+**Giving handshakes three quarters of the time, after 8 such periods.** That turns nobody away. We ran the storm on real processes, with 16,000 clients of which 90% used TLS. Each row is one run.
+
+| code | the gateways get | rounds that took no onion | result |
+|---|---|---|---|
+| unchanged | 1/2, for 58 rounds | 0 | Every uploader had its outcome, the last after 29 periods. |
+| unchanged | 0.3, for 62 rounds | 33 | Nobody was told *expired*. But 188 accepted onions, and 1,750 other uploads, had no outcome yet at the end. |
+| with more handshakes | 0.3, for 62 rounds | 11 | **42 uploaders were told *expired*,** and 2 had no outcome yet. |
+
+Nearly all the clients came back sooner. But more rounds took a few onions, so the 48 commits were over before the last client had its handshake. No run has shown this expiry with the unchanged code.
+
+We rejected two more by reasoning alone.
+
+- **Taking no onions only while the gateway owes an outcome on a lost connection.** An attacker creates that debt by uploading once and hanging up. Before a handshake, the gateway cannot tell whether such a client is waiting, has claimed elsewhere, or has gone.
+- **Keeping the replies for longer.** If onions are taken in every round, finite disks only change the number 48.
+
+A gateway cannot tell an honest client in its queue of connections from a flood. So it must either stop for both, or go on for both until the disks are full.
+A real fix needs a way for a client to prove that it is owed an outcome before its handshake, and a bound on how long one proof can hold up others. That would be a new client protocol.
