@@ -22,3 +22,7 @@ On separate machines, a replica set 40 s behind and one set 40 s ahead cost noth
   have fetched. It took 10,000 simulated schedules to show that, three times ([bugs.md](bugs.md)).
 
 **Left.** A freeze that no clock on the machine shows is caught only by the seal. Two wrong clocks in one position move its deadlines.
+
+**A suspension of everything at once.** A machine that ran a whole test network was suspended for 31 s, and `bench.TestChangeGateway` reported a broken promise. We reproduced that by stepping the wall clock of every process, and the kernel's timestamps with it.
+The only violation was *nothing checked*: the step had skipped all five measured rounds, so the checker had no reply to check. In 15 runs that went on for longer, with steps of 0.7 to 31 s or with every process stopped for 31 s,
+at the start and at several moments of a round, there was no violation, every accepted onion had its outcome, and rounds resumed by themselves.
