@@ -27,7 +27,7 @@ and `connlimit.TestACrashThatEndsManyNewConnectionsCausesNoPause` check the back
 **What is left.** Such a replica still counts as down, so if one of the other two is down as well, the position stalls until either returns. That takes a clock which is ahead by more than the certificates have left, at most seven days by default,
 or which shows a time more than a day before they were issued. `rpc.TestBugAReplicaWhoseClockIsDaysWrongStillReachesTheOthers` shows it.
 
-A second run with the fix, at e888bbd2, also passed. Run 71 lost a fifth round, four periods after all workers and gateways had restarted while a replica was down. None of these three runs lost that one, but that restart filled the three cores for about 15 s, with or without the fix.
+A second run with the fix, at e888bbd2, also passed. Run 71 lost a fifth round, four periods after all workers and gateways had restarted while a replica was down. None of these three runs lost that one, but that restart filled the three cores for 8 to 15 s, with or without the fix.
 
 **Rejected.** A running node could check certificates against the position's agreed time. But to a node, a jump of its clock looks like the end of a suspension, after which the agreed time is the one that is wrong.
 It could learn which only from peers whose certificates may really have expired, so stolen keys would outlive their certificates. We did not try it.
