@@ -349,6 +349,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 181 | [`doctor` passed a data folder on which the node would not start](bug-181-doctor-passes-old-files.md) | fixed |
 | 182 | [A late edition with a new signing key took away a ticket key that was in use](bug-182-late-rekey-drops-a-ticket-key.md) | fixed |
 | 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | **open in part** |
+| 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
 
 ## Old names
 

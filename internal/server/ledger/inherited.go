@@ -69,10 +69,14 @@ func Replace(dir string, lowWater, open uint64, keep int) error {
 			return fmt.Errorf("ledger: %w", err)
 		}
 	}
-	if err := Init(dir, lowWater); err != nil {
-		return fmt.Errorf("%w. If that ledger begins far in the future, by a mistake or a thief's doing, delete its folder on every replica and run this again", err)
+
+	epoch, found, _ := latestEpoch(dir) // Init reports an error
+	err = Init(dir, lowWater)
+	if err != nil && found && epoch >= lowWater {
+		return fmt.Errorf("%w. If that ledger begins far in the future, by a mistake or a thief's doing, delete only its subfolder %s on every replica and run this again. "+
+			"Keep the rest of %s, or the boards and replies of earlier rounds are lost", err, filepath.Base(dataDir(dir, epoch)), dir)
 	}
-	return nil
+	return err
 }
 
 // namesIn lists the names in dir that have a prefix.
