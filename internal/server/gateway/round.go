@@ -38,6 +38,7 @@ type round struct {
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
+	nowOverdue  chan struct{}                // tells watchExpiry of another such fetch
 	lostWarning sync.Once                    // logs that some of those had been accepted
 	found       foundOutcomes
 
@@ -59,12 +60,13 @@ func (g *Gateway) round(number uint64) *round {
 	quota := g.Net.At(number).GatewayQuota()
 	g.budget.setAllowance(quota, g.Net.Period) // an edition may have changed the quota
 	r := &round{
-		gateway:   g,
-		number:    number,
-		quota:     quota,
-		done:      make(chan struct{}),
-		table:     newTable(quota),
-		admission: newAdmission(quota, g.Net.ConnectionQuota(number, g.Self.Index)),
+		gateway:    g,
+		number:     number,
+		quota:      quota,
+		done:       make(chan struct{}),
+		nowOverdue: make(chan struct{}, 1),
+		table:      newTable(quota),
+		admission:  newAdmission(quota, g.Net.ConnectionQuota(number, g.Self.Index)),
 	}
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
@@ -145,6 +147,7 @@ func (r *round) run() {
 		if end.Status == wire.Replied {
 			g.recentCommits.add(r.number)
 		}
+		g.tasks.Go(r.watchExpiry)
 		r.answerTable(ctx, prefetched)
 	} else {
 		close(r.done)
@@ -265,7 +268,7 @@ func (r *round) answer(group *group, rows []row) {
 	g := r.gateway
 	fetching, cancel := context.WithCancel(r.kept)
 	defer cancel()
-	watch := time.AfterFunc(lookupOverdue, func() { r.watchExpiry(fetching) })
+	watch := time.AfterFunc(lookupOverdue, func() { r.countOverdue(fetching) })
 	defer watch.Stop()
 
 	g.Relay.Answer(fetching, *r.ending.Load(), group.ids, group.early, func(answers relay.Answers) {
@@ -296,16 +299,34 @@ func (r *round) noteNotIncluded(p progress) {
 	}
 }
 
-// watchExpiry runs while a fetch of replies is overdue. The position may have lost its disks
-// and been given a new ledger, and the round has then expired early.
-func (r *round) watchExpiry(ctx context.Context) {
+// countOverdue counts a fetch of replies as overdue until ctx ends.
+func (r *round) countOverdue(ctx context.Context) {
 	r.overdue.Add(1)
 	defer r.overdue.Add(-1)
-	for more := true; more; more = sleep.For(ctx, lookupOverdue) {
-		end, err := r.gateway.Relay.End(ctx, r.number)
-		if err == nil && end.Status == wire.Expired {
-			r.ending.Store(&end)
-			r.expire()
+	select {
+	case r.nowOverdue <- struct{}{}:
+	default:
+	}
+	<-ctx.Done()
+}
+
+// watchExpiry asks for the round's outcome again while any fetch of replies is overdue. The position may
+// have lost its disks and been given a new ledger, and the round has then expired early. It asks once for
+// all the fetches, since they are also overdue when the servers are overloaded.
+func (r *round) watchExpiry() {
+	for {
+		select {
+		case <-r.nowOverdue:
+		case <-r.kept.Done():
+			return
+		}
+
+		for more := true; more && r.overdue.Load() > 0; more = sleep.For(r.kept, lookupOverdue) {
+			end, err := r.gateway.Relay.End(r.kept, r.number)
+			if err == nil && end.Status == wire.Expired {
+				r.ending.Store(&end)
+				r.expire()
+			}
 		}
 	}
 }
