@@ -67,13 +67,15 @@ type Client struct {
 	detector     *detector
 	warming      chan struct{} // held during a call by Warm
 
-	mu    sync.Mutex
-	pools map[string]http.RoundTripper // by Call.Dedicated
+	mu     sync.Mutex
+	pools  map[string]http.RoundTripper // by Call.Dedicated
+	probes map[probeTarget]*sharedPing  // the latest to each, while it is unanswered
 }
 
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
 	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
+	c.probes = map[probeTarget]*sharedPing{}
 	c.warming = make(chan struct{}, 1)
 	// Pings have their own connections, so that they never wait for a handshake behind other calls.
 	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.pingToTheEnd(ctx, id, "pings") })

@@ -309,21 +309,6 @@ func (c *Client) pingToTheEnd(ctx context.Context, id netconf.ID, dedicated stri
 	return c.ping(ctx, id, dedicated)
 }
 
-// probe returns nil once a call's node has answered a ping in time. It pings on the call's own
-// connection, which is then open when the call is made.
-func (c *Client) probe(ctx context.Context, call Call) error {
-	for {
-		deadline := time.Now().Add(minPingTimeout + c.detector.allowance(call.To))
-		err := c.pingToTheEnd(ctx, call.To, call.Dedicated)
-		if errors.Is(err, ErrImpaired) {
-			err = nil // it may be wrong about that, or have the answer already
-		}
-		if err != nil || time.Now().Before(deadline) || c.Starved() {
-			return err
-		}
-	}
-}
-
 // Watch monitors a node until ctx ends. If the node falls silent, a later hedged request
 // need not wait for it.
 func (c *Client) Watch(ctx context.Context, id netconf.ID) {
