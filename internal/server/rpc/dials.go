@@ -21,6 +21,9 @@ const (
 	// The unanswered dials may have been lost. So one more begins after each redialInterval,
 	// and finds the peer if it has returned.
 	redialInterval = 500 * time.Millisecond
+	// A handshake that takes this long shows that one side is overloaded. More handshakes at once would
+	// all time out, so such an answer lets only one more begin.
+	slowHandshake = time.Second
 )
 
 var errNotWanted = errors.New("the call no longer needs a connection")
@@ -39,7 +42,7 @@ type pool struct {
 type unanswered struct {
 	count    int
 	latest   time.Time
-	answered chan struct{}
+	answered chan struct{} // closed to let all begin; a value lets one try
 }
 
 // newPool takes over a transport, and makes its connections with dial.
@@ -50,7 +53,12 @@ func newPool(transport *http.Transport, starved func() bool, dial func(ctx conte
 			return nil, errNotWanted
 		}
 
+		began := time.Now()
 		conn, err := dial(ctx, peer)
+		if err == nil && time.Since(began) >= slowHandshake {
+			p.noteSlowAnswer(peer)
+			return conn, nil
+		}
 		// A refusal is an answer too: the calls that wait should fail at once, and turn to other nodes.
 		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() {
 			p.noteAnswer(peer)
@@ -86,8 +94,10 @@ func (p *pool) awaitTurn(needed context.Context, peer string) bool {
 		}
 
 		select {
-		case <-answered:
-			return needed.Err() == nil
+		case _, onlyOne := <-answered:
+			if !onlyOne {
+				return needed.Err() == nil
+			}
 		case <-time.After(wait):
 		case <-needed.Done():
 		}
@@ -133,6 +143,19 @@ func (p *pool) noteAnswer(peer string) {
 	if u := p.peers[peer]; u != nil {
 		close(u.answered)
 		delete(p.peers, peer)
+	}
+}
+
+// noteSlowAnswer lets one more dial to a peer begin.
+func (p *pool) noteSlowAnswer(peer string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if u := p.peers[peer]; u != nil {
+		u.count = max(min(u.count, maxUnansweredDials)-1, 0)
+		select {
+		case u.answered <- struct{}{}:
+		default:
+		}
 	}
 }
 
