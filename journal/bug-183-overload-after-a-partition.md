@@ -35,6 +35,7 @@ These are all the runs of `split` with seed 9803. Other work used the machine's 
 | all three, logged | 2 | Rounds resumed four periods after the heal, and no promise was broken. **The run failed as *untested*,** because too few rounds committed during the partition. |
 
 The plan `standard`, which usually has nine cores, was run once with the fix on six. All 29 rounds that had to commit did. **It failed with 173 violations of *left out*,** around the start of its flood.
+The commit before the fix (e888bbd2) failed in the same way on those cores, with 14. One run of each, on a shared machine, cannot show whether the fix made the difference.
 
 **Cost.** While handshakes with a peer take a second or more, calls that need new connections get them about four at a time, or two in a second if that is more. After a peer's pause they wait for one more handshake.
 A call whose probe shared another's ping may have to open its own connection afterwards. A probe may wait for a lost ping that was sent up to 500 ms before it began.
