@@ -12,18 +12,29 @@ mkdir "$work/jobs"
 
 logged() { ("$@") </dev/null >"$JOB/log" 2>&1; }
 
+# clock_offset prints how far the wall clock is from the time since boot, in seconds. It changes
+# when the clock is set, which also happens after a virtual machine has been suspended.
+clock_offset() {
+	local uptime
+	read -r uptime _ </proc/uptime
+	echo $((EPOCHSECONDS - ${uptime%.*}))
+}
+
 # job NAME COMMAND... runs a command once, and prints its result with its wall and CPU time.
 # The command can leave files that explain a failure in the folder $JOB.
 job() {
-	local name=$1 result=ok TIMEFORMAT='%0R %0U %0S' wall user system
+	local name=$1 result=ok TIMEFORMAT='%0R %0U %0S' wall user system offset
 	shift
 	local -x JOB
 	JOB=$(mktemp -d "$work/jobs/XXXXXX")
+	offset=$(clock_offset)
 
 	{ time logged "$@"; } 2>"$JOB/time" || result=FAIL
 	read -r wall user system < <(tail -n 1 "$JOB/time")
 	local line
 	printf -v line '%-4s %4d s %5d CPU-s  %s' "$result" "$wall" $((user + system)) "$name"
+	local jump=$(($(clock_offset) - offset))
+	((${jump#-} < 2)) || line+=" (the machine's clock jumped by $jump s during this job)"
 	echo "$line" >>"$work/results"
 
 	if [ $result = ok ]; then

@@ -52,3 +52,15 @@ then pauses as well. The test has the same limits, and now plays the case 30 tim
 **`TestThreeOperators` ran out of processor time under `-race`.** It failed once in CI, because an operator's `publish` came after its deadline. It follows the operators' guide, which includes stopping nodes and replacing ledgers, with 29 servers under the race detector and rounds of 2 s.
 Those used 3.1 to 3.6 of the job's four processors with nothing else running. In the failed run, rounds aborted from the third edition on, and the operators' commands took 24 s for one edition.
 On four processors that were partly shared, it failed at commit 6428c95 too, so the later fixes are not the cause. The job now gets six processors, like the other two large networks in the race build. The script, its waits and its deadlines are unchanged. Someone else checked the change, and accepted it, noting that it does ease the timing.
+
+**Four jobs failed at one moment, when the machine's clock jumped by 31 s.** In one CI run at 9c31a127, `TestChangeNoise`, both transports of `TestChangeGateway` and `TestInventedClaimsDelayNoOutcome` lost rounds. The same commit had passed whole on that machine just before.
+CI times a job by the wall clock, and Go times a test by the monotonic clock. The four jobs took 79, 60, 61 and 80 s, and their tests 48, 29, 29 and 48 s. `TestChangeGateway` needs 55 s to reach its twelfth round, and reached it in 29.
+So the wall clock moved 31 s further than the monotonic clock, most likely because the host suspended the virtual machine. Rounds are scheduled by the wall clock, so the deadlines and cutoffs of six rounds passed in no time. No system could have committed those rounds, and the tests demand that all commit.
+
+| option | |
+|---|---|
+| run a job again if the clock jumped | A failed fault test is never retried, and this could hide a real failure. |
+| build the programs with a clock that cannot jump | CI would test a changed Go library, whose time would disagree with the kernel's timestamps on datagrams. |
+| say that the clock jumped | Chosen: a job's line now says so, and its verdict stands. |
+
+The tests are unchanged, so **another such jump would fail CI again.** CI needs a machine that is not suspended while it runs.
