@@ -24,6 +24,10 @@ and `connlimit.TestACrashThatEndsManyNewConnectionsCausesNoPause` check the back
 
 **Cost.** Once the clock or the certificate is put right, the two nodes may take up to a second longer to connect.
 
+**The tester of this fix found** a regression. `doctor` took the word "refused" in the error of a skipped dial for a refused connection, and said that nothing listened at a running replica. The error is reworded, and `doctor.TestAdviceIsTheSameWhileAPeerIsNotDialled` fails without that.
+The tester also found that a node does not back off from a revoked peer that still runs, which cost about 150 connections a second in a small network, and no round. That is unchanged.
+After a late renewal of expired certificates, nodes were ready in 1.6 to 3.8 s, against 1.3 to 2.5 s without the fix.
+
 **What is left.** Such a replica still counts as down, so if one of the other two is down as well, the position stalls until either returns. That takes a clock which is ahead by more than the certificates have left, at most seven days by default,
 or which shows a time more than a day before they were issued. `rpc.TestBugAReplicaWhoseClockIsDaysWrongStillReachesTheOthers` shows it.
 

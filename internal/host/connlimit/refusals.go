@@ -57,7 +57,7 @@ func (r *Refusals) Dial(peer string, dial func() (net.Conn, error)) (net.Conn, e
 	last := r.peers[peer]
 	r.mu.Unlock()
 	if time.Since(last.at) < last.pause() {
-		return nil, fmt.Errorf("the last handshakes were refused: %w", last.err)
+		return nil, fmt.Errorf("the last handshakes failed: %w", last.err)
 	}
 
 	conn, err := dial()
