@@ -19,5 +19,6 @@ In [four runs of a general overload](bug-114-slow-self-test.md#in-a-general-over
 
 **Cost and limits.** A starved worker's pieces are computed twice, and it is not *ready*. It fetches up to 40 KiB more each second, as does any worker whose timers are that late.
 The verdict takes four of the worker's pauses. A worker whose timers are less than 100 ms late is not found, and neither is one that is slow in some other way. Those are still replaced only when they are late.
+A starved worker still got intake logs, which is [bug 188](bug-188-starved-worker-gets-intake-logs.md).
 
 **What failed.** Limiting the wait for a backup by the median round trip of the position's workers. The test's rounds still took 6.5 to 10.5 s, so we did not keep it.

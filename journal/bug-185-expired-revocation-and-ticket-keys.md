@@ -17,8 +17,9 @@ A replica also stops passing on the keys from before the expired revocation. Wha
 
 **What is left.** An emptied replica still refuses the key from before the expiry, whose tickets are valid for 24 more rounds. That matters only if all the replicas are emptied in that time, and a gateway then restarts.
 `replica.TestBugAnEmptyReplicaCopiesTheKeyOfAnExpiredRevocation` shows the refusal.
-By reading, a replica that was down from before the revocation until after the expiry, or whose clock is behind, can also still pass on the earlier key, until that key is 12 hours old.
-Gateways distrust it for as long as they, or any replica, have its replacement.
+A replica that was down from before the revocation until after the expiry also still passes on the earlier key, until that key is 12 hours old. It never learns of the revocation, and it refuses the replacement.
+`replica.TestBugAReplicaThatMissedAWholeRevocationDoesNotListTheStolenKey` shows that. By reading, a replica whose clock is behind can pass the key on too.
+Gateways distrust the key for as long as they, or any replica, have its replacement. So the revoked node can forge tickets only if every replica that had the replacement is down or has been emptied, and a gateway then restarts.
 
 **Rejected, without being built.** Accepting a key of a higher level lets a stolen replica plant one. Counting revocations after their issuer has expired gives that power to whoever holds the expired issuer's key,
 and only postpones the fall.

@@ -39,6 +39,9 @@ type schedule struct {
 	machines, shards [onion.Positions]int
 	faults           []fault
 	change           *change // nil if there is one edition
+
+	// period, if set, replaces the constant. Only a test that takes all its times from world.net may set it.
+	period time.Duration
 }
 
 type fault struct {

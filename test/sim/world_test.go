@@ -109,7 +109,7 @@ type cut struct {
 }
 
 func newWorld(ctx context.Context, s schedule) *world {
-	d := netconf.Configuration{Name: "sim", Genesis: time.Now(), Period: period, Noise: noise.MinMean, Capacity: cmp.Or(s.capacity, 100)}
+	d := netconf.Configuration{Name: "sim", Genesis: time.Now(), Period: cmp.Or(s.period, period), Noise: noise.MinMean, Capacity: cmp.Or(s.capacity, 100)}
 	nodes := func(n int) []netconf.Node {
 		list := make([]netconf.Node, n)
 		for k := range list {

@@ -22,7 +22,7 @@ var (
 
 // Served by position 1's workers, in package entry: uploads on their way in.
 var (
-	Boot   = define[None]("/boot", 0, 8, replicas)
+	Boot   = define[None]("/boot", 0, 9, replicas)
 	Append = define[LogArgs]("/append/{round}/{log}", intake.MaxBatch*onion.Size, 4, gateways)
 	Copy   = define[CopyArgs]("/copy/{round}/{log}/{offset}", intake.MaxBacklog*onion.Size, 0, workers)
 	Freeze = define[LogArgs]("/freeze/{round}/{log}", 0, 512, replicas, workers)

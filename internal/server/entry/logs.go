@@ -39,13 +39,19 @@ const ProbeFile = "probe"
 func (s *store) expectedShardLen() int { return int(s.lastShard.Load()) * 9 / 8 }
 
 // serveBoot offers this worker for the next round's intake logs, if its disk still takes
-// writes. The answer is the ID of this process, Config.Boot.
+// writes. The answer is the ID of this process, Config.Boot. A starved worker adds a byte. It
+// does not refuse, since only the replica knows whether enough others have offered.
 func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error) {
 	if err := s.probe(); err != nil {
 		s.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
 		return nil, err
 	}
-	return binary.BigEndian.AppendUint64(nil, s.Boot), nil
+
+	answer := binary.BigEndian.AppendUint64(nil, s.Boot)
+	if s.Starved() {
+		answer = append(answer, 1)
+	}
+	return answer, nil
 }
 
 // probe tests whether the disk takes writes.

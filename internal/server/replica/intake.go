@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -60,24 +61,36 @@ func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round 
 	return r.Ledger.Wait(ctx, round, string(record.Reassignment))
 }
 
-// writableWorkers returns the workers that answer now and can write to their disks. It fails if
-// there are not enough.
-func (r round) writableWorkers(ctx context.Context, enough int) ([]record.IntakeReplica, error) {
+// writableWorkers returns the workers that answer now and can write to their disks, and the indexes
+// of those among them that say that they are starved. It fails if there are not enough.
+func (r round) writableWorkers(ctx context.Context, enough int) (live []record.IntakeReplica, starved []int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
 	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
 
-	var live []record.IntakeReplica
 	for i, boot := range boots {
-		if len(boot) == 8 {
+		if len(boot) >= 8 {
 			live = append(live, record.IntakeReplica{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
+		}
+		if len(boot) > 8 {
+			starved = append(starved, workers[i].Index)
 		}
 	}
 	if len(live) < enough {
-		return nil, fmt.Errorf("fewer than %d workers can hold uploads", enough)
+		return nil, nil, fmt.Errorf("fewer than %d workers can hold uploads", enough)
 	}
-	return live, nil
+	return live, starved, nil
+}
+
+// withoutStarved leaves out the starved workers, whose logs would be slow to accept uploads. It does so only if
+// they are a minority. So a log's two workers always remain, and an overload is not moved onto a few machines.
+func withoutStarved(live []record.IntakeReplica, starved []int) []record.IntakeReplica {
+	others := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return slices.Contains(starved, w.Worker) })
+	if 2*len(others) <= len(live) {
+		return live
+	}
+	return others
 }
 
 // assign gives each intake log to two workers.
@@ -85,15 +98,16 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	live, err := r.writableWorkers(ctx, 2)
+	live, starved, err := r.writableWorkers(ctx, 2)
 	if err != nil {
 		return record.Assignment{}, err
 	}
-	return record.NewAssignment(shards, r.withoutUnreached(live), r.Random)
+	return record.NewAssignment(shards, withoutStarved(r.withoutUnreached(live), starved), r.Random)
 }
 
 // reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
 // restart it waits for most of the workers, so that the first two do not get the whole round.
+// The reserve is the last resort, so starved workers are not left out of it.
 func (r round) reassign(ctx context.Context, assignment record.Assignment) (record.Reserve, error) {
 	assigned := map[int]bool{}
 	for _, pair := range assignment.Logs {
@@ -106,7 +120,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 		if !r.intake.isStuck(r.number) {
 			continue
 		}
-		if live, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
+		if live, _, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
 			return record.NewReserve(assignment.Shards(), r.withoutUnreached(live)), nil
 		}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -74,6 +75,36 @@ func TestBugAnEmptyReplicaCopiesTheKeyOfAnExpiredRevocation(t *testing.T) {
 		f.loseDisk()
 		if !slices.Contains(f.listed(), replacement) {
 			t.Error("the key from before the expiry is lost")
+		}
+	})
+}
+
+// A replica that was down from before a revocation until after its expiry never learns of it, and refuses the
+// replacement that shows it. A gateway that hears only of the earlier key trusts it, although the revoked node has it.
+func TestBugAReplicaThatMissedAWholeRevocationDoesNotListTheStolenKey(t *testing.T) {
+	if knownbug.Fails(t, "the revoked node's key is listed without its replacement") {
+		return
+	}
+	withKeyFixture(t, func(t *testing.T, f *keyFixture) {
+		time.Sleep(time.Minute)
+		f.stop()
+		missed := durable.Dir(t.TempDir())
+		nt.Must(0, os.CopyFS(string(missed), os.DirFS(string(f.disk))))
+
+		// The fixture's replica plays those that stayed up, and then the one that returns.
+		f.restartAfter(0)
+		stolen, replacement := f.revokeUntilExpiry(time.Hour)
+		salts := f.poll(netconf.Replica).Salts
+		f.stop()
+		f.peerSalts = salts
+		f.disk = missed
+		f.restartAfter(0)
+		time.Sleep(time.Minute)
+
+		// Another replica then loses its disk, and copies from that one.
+		f.loseDisk()
+		if keys := f.listed(); slices.Contains(keys, stolen) && !slices.Contains(keys, replacement) {
+			t.Error("the revoked node's key is listed without its replacement, so gateways trust it again")
 		}
 	})
 }

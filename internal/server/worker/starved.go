@@ -58,6 +58,9 @@ func (t *timers) punctual() bool {
 	return time.Since(t.testedAt) < punctualFor && time.Since(t.lateAt) > punctualFor
 }
 
+// Starved reports whether this worker gets too little processor time, while most others get enough.
+func (w *Worker) Starved() bool { return w.starved.Load() }
+
 // testTimers runs until ctx ends. It tests while this worker is pinged, or is starved. A worker stays
 // starved until it is punctual again, or the others no longer are.
 func (w *Worker) testTimers(ctx context.Context) {
