@@ -131,3 +131,28 @@ func TestPausesForBusyGatewaysDoNotRunOut(t *testing.T) {
 		})
 	}
 }
+
+// Worker 2 stays down throughout, so each table is looked at. Once a gateway reaches the other two
+// again, commits must count, also for the rounds that have had their share of pauses for busy gateways.
+func TestCommitsCountAgainOnceOneGatewayReachesTheTable(t *testing.T) {
+	const up, silent, unknown = api.WorkerAnswered, api.WorkerSilent, api.WorkerUnknown
+	const idle, short = api.WorkerAnsweredIdle, api.WorkerAnsweredBusy
+
+	for name, reports := range map[string][2][]byte{
+		"both reach it":                    {{up, up, silent}, {up, up, silent}},
+		"the other has no answer in time":  {{unknown, unknown, unknown}, {up, up, silent}},
+		"the other is short of handshakes": {{short, short, unknown}, {up, up, silent}},
+		"both have no clients":             {{idle, idle, silent}, {idle, idle, silent}},
+	} {
+		withPausingWorlds(t, name, func(w *pausingWorld) {
+			w.commit(netconf.Retention+6, [2][]byte{{silent, silent, up}, {silent, silent, up}}, 0, 1)
+			if !w.keeps(1) {
+				w.t.Fatal("the first round lapsed while its workers were down")
+			}
+			w.commit(netconf.Retention, reports, 2)
+			if kept := slices.DeleteFunc(slices.Clone(w.list.Rounds), func(round uint64) bool { return !w.keeps(round) }); len(kept) != netconf.Retention {
+				w.t.Errorf("the rounds %v are kept, want the latest %d", kept, netconf.Retention)
+			}
+		})
+	}
+}

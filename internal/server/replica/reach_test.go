@@ -112,15 +112,17 @@ func TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive(t *testing.T) {
 	})
 	ended := record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}}}
 
-	for other, counts := range map[byte]bool{short: false, unknown: false, idle: false, up: true} {
-		r := round{&Replica{Config: Config{Net: n}}, 2}
-		r.reach.update(2, 1, func(known *roundReach) {
-			gateways := n.All(1, netconf.Gateway)
-			known.reports[gateways[0]] = []byte{short, short}
-			known.reports[gateways[1]] = []byte{other, other}
-		})
-		if skipped := r.awaits(servable{0: {1}, 1: {1}}, r.reachedByGateway, 1, ended); skipped == counts {
-			t.Errorf("the other gateway reports %d, and the commit is skipped: %v", other, skipped)
+	for _, first := range []byte{short, unknown} {
+		for other, counts := range map[byte]bool{short: false, unknown: false, idle: false, up: true} {
+			r := round{&Replica{Config: Config{Net: n}}, 2}
+			r.reach.update(2, 1, func(known *roundReach) {
+				gateways := n.All(1, netconf.Gateway)
+				known.reports[gateways[0]] = []byte{first, first}
+				known.reports[gateways[1]] = []byte{other, other}
+			})
+			if skipped := r.awaits(servable{0: {1}, 1: {1}}, r.reachedByGateway, 1, ended); skipped == counts {
+				t.Errorf("the gateways report %d and %d, and the commit is skipped: %v", first, other, skipped)
+			}
 		}
 	}
 }
