@@ -57,6 +57,10 @@ The first replaces `TestABusyGatewayDoesNotHideAnothersBrokenLink`, which tested
 If the only gateways that reach a table are short of handshakes, and another has a broken link to it, each round is now kept for 48 commits. Before, the first 48 such rounds were kept for a day, and the later ones for only 24 commits.
 A busy gateway's failed pings still move no intake logs. So a cut from busy gateways pauses the later rounds too, and the limit of 48 overdue rounds is reached after at most 72 commits.
 
+**The tester of this fix** cut two busy gateways off from two of three workers, on real processes. In a cut of 60 rounds, 107 results were *expired* before the fix, and none with it.
+In a cut of 86 rounds, the lines that began in round 58 were told *expired* 25 and 13 times with the fix, and never before it, because earlier rounds now fill the 48 places, and later ones lapse after 24 commits. We kept the fix, since the old code lost replies in the shorter cut.
+The tester also found that the replaced tests missed one of 15 planted faults and three earlier cases, and restored them.
+
 ## What is still open
 
 If every gateway stays short of handshakes, a client that gets none for 48 rounds that take onions is still told *expired*.
