@@ -12,4 +12,7 @@ If the lock cannot be made at all, as in a read-only copy, the command warns and
 
 **Tests.** `servercmd.TestCommandsInOneFolderTakeTurns` and `servercmd.TestACommandDoesNotWaitForItsTurnForEver`.
 
-**Cost.** A command can be delayed by another. A `sign` that is left at its question makes the timer's renewal fail.
+**The tester of this fix found** a regression: a `sign` that was left at its question made `revoke` fail after two minutes. `sign` now gives up the lock while it asks, and checks the draft again afterwards.
+`servercmd.TestAnUnansweredSignHoldsUpNoOtherCommand` fails without that.
+
+**Cost.** A command can be delayed by another. With one replica paused, a `revoke` that followed a `renew` took 14 s.

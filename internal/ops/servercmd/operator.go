@@ -53,22 +53,29 @@ const (
 	lockWait = 2 * time.Minute
 )
 
-// use runs a command while no other runs in the folder.
+// use runs a command while no other runs in the folder, and prints its answer.
 func (f folderFlags) use(ctx context.Context, command func(*operator.Operator) (cli.Answer, error)) error {
-	if _, err := operator.Open(f.Dir); err != nil { // so that no other folder gets a lock's file
-		return f.Print(cli.Answer{}, err)
-	}
-	unlock, err := f.lock(ctx)
+	o, unlock, err := f.open(ctx)
 	if err != nil {
 		return f.Print(cli.Answer{}, err)
 	}
 	defer unlock()
-
-	o, err := operator.Open(f.Dir) // another command may have changed the settings
-	if err != nil {
-		return f.Print(cli.Answer{}, err)
-	}
 	return f.Print(command(o))
+}
+
+// open locks the folder, and reads its settings.
+func (f folderFlags) open(ctx context.Context) (o *operator.Operator, unlock func(), err error) {
+	if _, err := operator.Open(f.Dir); err != nil { // so that no other folder gets a lock's file
+		return nil, nil, err
+	}
+	if unlock, err = f.lock(ctx); err != nil {
+		return nil, nil, err
+	}
+	if o, err = operator.Open(f.Dir); err != nil { // another command may have changed the settings
+		unlock()
+		return nil, nil, err
+	}
+	return o, unlock, nil
 }
 
 // lock waits for any other command in the folder to end.

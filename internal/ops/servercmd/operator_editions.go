@@ -102,26 +102,43 @@ func (operatorSignCommand) Help() string {
 		"a changed past, a beginning that is too soon or over 90 days away, an expiry over two years away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
 }
 
+// review reads the draft once, so that what is shown is what is signed.
+func (c operatorSignCommand) review(ctx context.Context) (d netconf.Configuration, r *operator.Review, position int, err error) {
+	o, unlock, err := c.open(ctx)
+	if err != nil {
+		return d, nil, 0, err
+	}
+	defer unlock()
+	c.apply(o)
+
+	if d, err = operator.ReadDraft(c.File); err != nil {
+		return d, nil, 0, err
+	}
+	if r, err = o.Review(d, time.Now()); err == nil {
+		err = o.ConfirmRemovals(ctx, time.Now())
+	}
+	if err != nil {
+		return d, nil, 0, fmt.Errorf("%s is not signed: %w", c.File, err)
+	}
+	return d, r, o.Position, nil
+}
+
+// Run does not hold the folder's lock while it waits for an answer, since that would hold up a
+// revocation. Sign checks the draft against the folder again.
 func (c operatorSignCommand) Run(ctx context.Context) error {
+	d, r, position, err := c.review(ctx)
+	if err != nil {
+		return c.Print(cli.Answer{}, err)
+	}
+	cli.Notice("%v\n", r)
+	if c.Approve != "" && c.Approve != r.Draft {
+		return c.Print(cli.Answer{}, errors.New("this is not the draft that you approved; read it again"))
+	} else if c.Approve == "" && !cli.Confirm(ctx, fmt.Sprintf("Sign this as position %d?", position)) {
+		return c.Print(cli.Answer{}, errors.New("not signed"))
+	}
+
 	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
-		d, err := operator.ReadDraft(c.File) // once, so that what is shown is what is signed
-		if err != nil {
-			return cli.Answer{}, err
-		}
-		r, err := o.Review(d, time.Now())
-		if err == nil {
-			err = o.ConfirmRemovals(ctx, time.Now())
-		}
-		if err != nil {
-			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
-		}
-		cli.Notice("%v\n", r)
-		if c.Approve != "" && c.Approve != r.Draft {
-			return cli.Answer{}, errors.New("this is not the draft that you approved; read it again")
-		} else if c.Approve == "" && !cli.Confirm(ctx, fmt.Sprintf("Sign this as position %d?", o.Position)) {
-			return cli.Answer{}, errors.New("not signed")
-		}
 		if d, err = o.Sign(d, c.Abandon, time.Now()); err != nil {
 			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
 		}
