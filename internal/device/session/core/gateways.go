@@ -66,6 +66,17 @@ func (m *Machine) demote(gateway uint16) {
 	m.moveToEnd(func(g uint16) bool { return g == gateway })
 }
 
+// choosesByDialing reports whether lost datagrams must leave the order alone. A path that blocks datagrams
+// loses them to every gateway, and that would bring one whose dial has just failed ahead of one not yet tried.
+func (m *Machine) choosesByDialing() bool {
+	return !m.datagramsWork && (m.blocked > 0 || m.conn.dialFailed)
+}
+
+// gatewayAfter returns the next gateway in the order, or the first if there is no next.
+func (m *Machine) gatewayAfter(gateway uint16) uint16 {
+	return m.order[(slices.Index(m.order, gateway)+1)%len(m.order)]
+}
+
 // secondGateway returns the best gateway that is unlikely to fail together with the given one.
 func (m *Machine) secondGateway(gateway uint16) uint16 {
 	best := gateway

@@ -95,6 +95,20 @@ func (m *Machine) copyClaim(r *request) {
 	r.copyPending = r.asks == claim && r.onStream && m.handingOver() && (m.old.left || m.old.extensions > 0) && !m.tlsOnly
 }
 
+// nextCopyGateway returns where a Claim's next copy goes. The copies go to the other gateways in turn,
+// because the first in the order may be one at which a dial hangs.
+func (m *Machine) nextCopyGateway(r *request) uint16 {
+	g := m.secondGateway(r.gateway)
+	for range int(r.copies) % max(len(m.order)-1, 1) {
+		g = m.gatewayAfter(g)
+		if g == r.gateway {
+			g = m.gatewayAfter(g)
+		}
+	}
+	r.copies++
+	return g
+}
+
 // owedOnStream reports whether the connection carries an onion that may be in its round.
 func (m *Machine) owedOnStream() bool {
 	return m.find(func(r *request) bool { return r.forOnion() && r.onStream && r.refusal == nil }) != nil

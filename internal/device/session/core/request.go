@@ -53,6 +53,7 @@ type request struct {
 	uploads      uint8
 	misses       uint8 // sends in a row that brought no usable answer
 	waits        uint8 // times that it has been told to wait
+	copies       uint8 // Claims that were sent by datagram too; see copyClaim
 	uploadedLate bool  // its first upload was in the burst window
 	uploadPutOff bool  // its latest upload was answered with "stalled" or "early"
 	awaiting     bool  // an answer to the last send is expected
@@ -241,7 +242,7 @@ func (m *Machine) stepRequest(r *request) Action {
 		return Action{Kind: Send, asks: claim, Hedged: true, Gateway: int(m.secondGateway(r.gateway)), Round: r.round}
 	case r.copyPending:
 		r.copyPending = false
-		return Action{Kind: Send, asks: claim, Gateway: int(m.secondGateway(r.gateway)), Round: r.round}
+		return Action{Kind: Send, asks: claim, Gateway: int(m.nextCopyGateway(r)), Round: r.round}
 	}
 	if !m.reached(r.due) {
 		return Action{}
@@ -276,7 +277,11 @@ func (m *Machine) timedOut(r *request) bool {
 			increment(&m.longMisses)
 		}
 	}
-	if !repeat {
+	switch {
+	case repeat:
+	case m.choosesByDialing():
+		r.gateway = m.gatewayAfter(r.gateway)
+	default:
 		m.demote(r.gateway)
 		r.gateway = m.order[0]
 	}
@@ -384,7 +389,7 @@ func (m *Machine) wait(r *request) {
 		r.due = m.now + max(m.backoff(period/15, left/2, 0), minTimeout)
 	case r.asks == poll:
 		// The next poll goes to another gateway, as far as the transport allows.
-		r.gateway = m.order[(slices.Index(m.order, r.gateway)+1)%len(m.order)]
+		r.gateway = m.gatewayAfter(r.gateway)
 		r.due = m.now + m.backoff(period/30, m.maxInterval(), r.waits)
 		increment(&r.waits)
 	case m.now < m.claimAt(r):
