@@ -10,7 +10,7 @@ The clients never stopped asking, and were told *expired*. With 300 audit lines 
 **Fix in the servers.** A commit does not count for a round while one of that round's tables waits for a worker.
 
 - In each round, a replica asks every worker which of the kept rounds it can serve (`/servable`). A table waits if neither of its two workers can serve it, and one of them is silent. That also covers one worker that is down while the other has lost its disk.
-  If both answer without it, as their replacements or successors would, it is lost for good, and lapses as before.
+  If both answer without it, as their replacements or successors would, it is lost for good, and lapses as before. Since [bug 189](bug-189-workers-that-missed-a-commit.md), the gateways must also reach both.
 - The outcome record says how many commits have been skipped for which earlier rounds (`record.Pause`, `replica/pauses.go`). The list of commits carries the pauses of its last commit, so gateways, workers and the repair loop agree on them, even after a restart.
 - The question is asked a period before the commit, which never waits for the answers. No claim causes it. Rounds that commit during the outage are stored on other workers, and lapse as usual.
 

@@ -86,7 +86,7 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 	})
 	select {
 	case r := <-answered:
-		if r == nil {
+		if r == nil || (to.Role == netconf.Replica && p.missesReplicas.Load()) {
 			return nil, errReset
 		}
 		return &http.Response{StatusCode: r.status, ContentLength: int64(r.Len()), Body: io.NopCloser(r)}, nil

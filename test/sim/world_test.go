@@ -77,6 +77,8 @@ type node struct {
 	unreadable map[string]bool
 	// readsHang makes every read wait while it is set.
 	readsHang atomic.Bool
+	// missesReplicas makes its calls to the replicas end without an answer, although it still answers theirs.
+	missesReplicas atomic.Bool
 
 	paused, slow int // faults in force
 	flaky, full  int

@@ -51,19 +51,18 @@ func (r round) askServable(ctx context.Context) servable {
 }
 
 // awaits reports whether a table of an earlier round is waiting for a worker or a link to come back. No gateway
-// can fetch it, but a worker has it or is silent. If both workers answer without it, it is lost for good.
+// can fetch it, but a worker has it, is silent, or is out of the gateways' reach. A worker also leaves out a round
+// that it has yet to hear of or to check, and then serves the table all the same to any gateway that reaches it.
+// So a table is left to lapse only if the gateways reach both workers that answer without it.
 func (r round) awaits(workers servable, isReached func(worker int) bool, earlier uint64, ended record.Ended) bool {
 	return slices.ContainsFunc(ended.ReplyReplicas, func(pair [2]int) bool {
-		mayReturn := false
 		for _, id := range record.Holders(r.Net, earlier, pair) {
-			serves := slices.Contains(workers[id.Index], earlier)
-			if serves && isReached(id.Index) {
+			if slices.Contains(workers[id.Index], earlier) && isReached(id.Index) {
 				return false
 			}
-			mayReturn = mayReturn || serves
 		}
-		isSilent := func(id netconf.ID) bool { return !workers.has(id.Index) }
-		return mayReturn || slices.ContainsFunc(record.Sources(r.Net, earlier, pair), isSilent)
+		isAway := func(id netconf.ID) bool { return !workers.has(id.Index) || !isReached(id.Index) }
+		return slices.ContainsFunc(record.Sources(r.Net, earlier, pair), isAway)
 	})
 }
 

@@ -156,3 +156,22 @@ func TestCommitsCountAgainOnceOneGatewayReachesTheTable(t *testing.T) {
 		})
 	}
 }
+
+// A worker that has not heard of a commit, or has yet to check its files, leaves that round out of its answer.
+func TestAWorkerThatNoGatewayReachesMayHaveATableThatItDoesNotList(t *testing.T) {
+	withPausingWorlds(t, "neither lists it", func(w *pausingWorld) {
+		r := round{w.writer, 2}
+		ended := record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}}}
+		for reached, want := range map[[3]bool]bool{
+			{false, false, true}: true,
+			{true, false, true}:  true,
+			{false, true, true}:  true,
+			{true, true, false}:  false,
+		} {
+			isReached := func(worker int) bool { return reached[worker] }
+			if got := r.awaits(servable{0: nil, 1: nil, 2: nil}, isReached, 1, ended); got != want {
+				w.t.Errorf("the workers that are reached are %v: the commit is skipped: %v, want %v", reached, got, want)
+			}
+		}
+	})
+}
