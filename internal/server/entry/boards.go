@@ -9,9 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
@@ -106,8 +108,10 @@ func (s *store) serveLeaf(_ context.Context, _ rpc.Request, args api.LeafArgs) (
 }
 
 func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
-	page, err := readAll(s.boards.Page(args.Round, args.Shard))
-	return s.stored(args.Round, page, err)
+	return s.copies.read(durable.Name(boardstore.PageFile, args.Round, args.Shard), s.Net.Period, func() ([]byte, error) {
+		page, err := readAll(s.boards.Page(args.Round, args.Shard))
+		return s.stored(args.Round, page, err)
+	})
 }
 
 func (s *store) sweepBoards() {

@@ -41,6 +41,7 @@ type store struct {
 	wake      chan struct{} // tells the repair loop that a round has stopped
 	rechecks  rechecks
 	reads     reads
+	copies    copyReads
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
 	holders   atomic.Pointer[[]netconf.ID] // the workers that were listed when the last finished repair pass began

@@ -176,7 +176,10 @@ func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardAr
 }
 
 func (s *store) serveStoredTable(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
-	defer s.reads.begin()()
-	table, err := durable.ReadChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
-	return s.stored(args.Round, table, err)
+	name := durable.Name(RepliesFile, args.Round, args.Shard)
+	return s.copies.read(name, s.Net.Period, func() ([]byte, error) {
+		defer s.reads.begin()()
+		table, err := durable.ReadChecked(s.Disk, name)
+		return s.stored(args.Round, table, err)
+	})
 }

@@ -1,0 +1,57 @@
+package entry
+
+import (
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// maxHungCopies is how many files' reads may hang before the whole disk is taken to hang.
+const maxHungCopies = maxConcurrentRepairs
+
+// copyReads limits how long another worker's repair loop waits for this worker's disk. A call that waits
+// for a read gets heartbeats, so the caller would never give up. The limit is on the read and not on the
+// call, because a large file may rightly take long on a slow link. It is safe for concurrent use.
+type copyReads struct {
+	mu   sync.Mutex
+	hung map[string]bool // the files with a read that exceeded its limit, and has not returned
+}
+
+// read returns the result of f, which reads the named file, or rpc.ErrUnavailable if that takes longer than
+// limit. It returns that error at once while an earlier read of the file hangs, or those of many files do.
+func (c *copyReads) read(name string, limit time.Duration, f func() ([]byte, error)) ([]byte, error) {
+	c.mu.Lock()
+	refused := c.hung[name] || len(c.hung) >= maxHungCopies
+	c.mu.Unlock()
+	if refused {
+		return nil, rpc.ErrUnavailable
+	}
+
+	var body []byte
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		body, err = f()
+	}()
+	select {
+	case <-done:
+		return body, err
+	case <-time.After(limit):
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hung == nil {
+		c.hung = map[string]bool{}
+	}
+	c.hung[name] = true
+	go func() {
+		<-done
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.hung, name)
+	}()
+	return nil, rpc.ErrUnavailable
+}
