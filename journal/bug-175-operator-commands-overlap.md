@@ -14,5 +14,6 @@ If the lock cannot be made at all, as in a read-only copy, the command warns and
 
 **The tester of this fix found** a regression: a `sign` that was left at its question made `revoke` fail after two minutes. `sign` now gives up the lock while it asks, and checks the draft again afterwards.
 `servercmd.TestAnUnansweredSignHoldsUpNoOtherCommand` fails without that.
+Another tester then found that an edition published or signed during the question could be cancelled or abandoned unseen. `sign` now refuses if its warnings have changed (`servercmd.TestSignAbandonsNoEditionThatItDidNotShow`).
 
 **Cost.** A command can be delayed by another. With one replica paused, a `revoke` that followed a `renew` took 14 s.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -139,6 +140,9 @@ func (c operatorSignCommand) Run(ctx context.Context) error {
 
 	return c.use(ctx, func(o *operator.Operator) (cli.Answer, error) {
 		c.apply(o)
+		if now, err := o.Review(d, time.Now()); err == nil && !(slices.Equal(now.Changes, r.Changes) && slices.Equal(now.Abandons, r.Abandons)) {
+			return cli.Answer{}, fmt.Errorf("%s is not signed: another command has changed what signing it would mean; run this again, and read it again", c.File)
+		}
 		if d, err = o.Sign(d, c.Abandon, time.Now()); err != nil {
 			return cli.Answer{}, fmt.Errorf("%s is not signed: %w", c.File, err)
 		}

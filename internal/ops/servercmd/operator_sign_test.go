@@ -61,11 +61,9 @@ func pipeFor(t *testing.T, standard **os.File) *os.File {
 	return ours
 }
 
-func TestAnUnansweredSignHoldsUpNoOtherCommand(t *testing.T) {
-	var sign operatorSignCommand
-	sign.Dir, sign.File = firstDraft(t)
+// answerYes runs sign, and calls meanwhile before it answers sign's question.
+func answerYes(t *testing.T, sign operatorSignCommand, meanwhile func()) error {
 	keyboard, screen := pipeFor(t, &os.Stdin), pipeFor(t, &os.Stderr)
-
 	done := make(chan error, 1)
 	go func() {
 		defer screen.Close()
@@ -81,13 +79,39 @@ func TestAnUnansweredSignHoldsUpNoOtherCommand(t *testing.T) {
 		}
 	}
 
-	if lock, err := lockfile.Exclusive(filepath.Join(sign.Dir, lockName)); err != nil {
-		t.Errorf("no other command can run: %v", err)
-	} else {
-		lock.Remove()
-	}
+	meanwhile()
 	io.WriteString(keyboard, "yes\n")
-	if err := <-done; err != nil {
+	return <-done
+}
+
+func TestAnUnansweredSignHoldsUpNoOtherCommand(t *testing.T) {
+	var sign operatorSignCommand
+	sign.Dir, sign.File = firstDraft(t)
+	err := answerYes(t, sign, func() {
+		if lock, err := lockfile.Exclusive(filepath.Join(sign.Dir, lockName)); err != nil {
+			t.Errorf("no other command can run: %v", err)
+		} else {
+			lock.Remove()
+		}
+	})
+	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestSignAbandonsNoEditionThatItDidNotShow(t *testing.T) {
+	sign := operatorSignCommand{Abandon: true}
+	sign.Dir, sign.File = firstDraft(t)
+	first := nt.Must(operator.ReadDraft(sign.File))
+	second := first
+	second.Edition = 2
+	sign.File = filepath.Join(t.TempDir(), "edition2.toml")
+	if err := operator.WriteDraft(sign.File, second); err != nil {
+		t.Fatal(err)
+	}
+
+	err := answerYes(t, sign, func() { nt.Must(nt.Must(operator.Open(sign.Dir)).Sign(first, false, time.Now())) })
+	if err == nil || !strings.Contains(err.Error(), "read it again") {
+		t.Errorf("got %v, want a refusal that asks for another reading", err)
 	}
 }
