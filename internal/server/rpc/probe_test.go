@@ -18,6 +18,7 @@ func TestManyHedgedRequestsShareTheirProbes(t *testing.T) {
 		slow := peer{after: overload, roundTrip: func() time.Duration { return 4 * time.Second }}
 		p := &peers{list: []peer{slow, slow}}
 		client := NewClient(p)
+		client.overTCP = true // as between real nodes, a ping outlasts the request that sent it
 
 		var requests sync.WaitGroup
 		for range 200 {
@@ -29,7 +30,7 @@ func TestManyHedgedRequestsShareTheirProbes(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 		}
 		requests.Wait()
-		time.Sleep(2 * linger)
+		time.Sleep(2*linger + maxIdleTimeouts*idleTimeout) // until the last ping has ended
 
 		p.mu.Lock()
 		defer p.mu.Unlock()
