@@ -30,3 +30,5 @@ The verdict can also lapse, for instance if the other workers' timers are late t
 
 **Rejected, without being built.** If a starved worker simply refused `/boot`, a position with two workers, or with three of which one has a full disk, would run no round at all.
 A gateway could stop allowing for slow round trips near the deadline. But in a general overload it would then send each batch to every log, just when the workers have the least time.
+
+**The tester of this fix** saw no accepted onion lost, and measured a cost. With three workers, of which one is starved, every log is on the other two. So all 10 rounds in which one of those restarted left lines out, against 5 of 10 without the fix. Fewer lines were left out in all: 58 against 142.
