@@ -352,7 +352,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 184 | [Hung disks cost rounds on servers with little processor time to spare](bug-184-hung-disks-on-busy-processors.md) | **open in part** |
 | 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | **open in part** |
 | 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
-| 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | fixed |
+| 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | **open in part** |
 | 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | **open in part** |
 | 189 | [Replies expired on workers that had not heard of their commit](bug-189-workers-that-missed-a-commit.md) | fixed |
 | 190 | [One worker's hung reads stopped another worker's repair loop](bug-190-a-hung-source-stops-repair.md) | fixed |
