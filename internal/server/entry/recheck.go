@@ -3,6 +3,8 @@ package entry
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -90,7 +93,7 @@ func (s *store) succeedsIn(round uint64, ended record.Ended) bool {
 // reads notices reads of stored files that hang or fail. It is safe for concurrent use.
 type reads struct {
 	began  sync.Map                  // the start of each that has not returned, as a key of type *time.Time
-	failed atomic.Pointer[time.Time] // when a check of a table last ended in an error of the disk
+	failed atomic.Pointer[time.Time] // when a read of a table last ended in an error of the disk
 }
 
 // begin returns the function to call when the read has returned.
@@ -98,6 +101,14 @@ func (r *reads) begin() (end func()) {
 	now := new(time.Now())
 	r.began.Store(now, nil)
 	return func() { r.began.Delete(now) }
+}
+
+// note takes the result of reading a table. An absent or damaged file is not an error of the disk, and
+// neither is a malformed lookup. Callers' reads count too, since the repair loop may not have reached the round.
+func (r *reads) note(err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, intake.ErrMalformed) {
+		r.failed.Store(new(time.Now()))
+	}
 }
 
 func (r *reads) anyExceeds(limit time.Duration) bool {

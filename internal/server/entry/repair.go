@@ -221,9 +221,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 func (s *store) verifyTable(name string) error {
 	defer s.reads.begin()()
 	err := durable.Verify(s.Disk, name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.reads.failed.Store(new(time.Now()))
-	}
+	s.reads.note(err)
 	return err
 }
 

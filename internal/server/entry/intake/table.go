@@ -84,7 +84,8 @@ func (index Index) Table(replies []byte) []byte {
 	return table
 }
 
-var errMalformed = errors.New("malformed lookup or table")
+// ErrMalformed means that a lookup or a table does not have a whole number of entries.
+var ErrMalformed = errors.New("malformed lookup or table")
 
 // A Table is a table in memory, with a directory that leads straight to an ID's row. Gateways ask
 // for each row twice while the round is waiting, and a search would miss the cache at every step.
@@ -96,7 +97,7 @@ type Table struct {
 // NewTable makes the directory for a table. It does not copy rows.
 func NewTable(rows []byte) (*Table, error) {
 	if len(rows)%RowSize != 0 {
-		return nil, errMalformed
+		return nil, ErrMalformed
 	}
 	n := len(rows) / RowSize
 	t := &Table{rows: rows, starts: make([]int32, n+2)}
@@ -120,7 +121,7 @@ func (t *Table) candidates(id []byte) (from, to int) {
 // Lookup returns an answer for each ID, in order.
 func (t *Table) Lookup(ids []byte) ([]byte, error) {
 	if len(ids)%IDSize != 0 {
-		return nil, errMalformed
+		return nil, ErrMalformed
 	}
 	answers := make([]byte, len(ids)/IDSize*AnswerSize)
 	answer := answers
@@ -156,7 +157,7 @@ func (t *Table) preload(ids []byte) {
 // Lookup is Table.Lookup for a table on disk.
 func Lookup(table io.ReaderAt, size int64, ids []byte) (answers []byte, err error) {
 	if len(ids)%IDSize != 0 || size%int64(RowSize) != 0 {
-		return nil, errMalformed
+		return nil, ErrMalformed
 	}
 	rows := int(size / int64(RowSize))
 	buf := make([]byte, IDSize)
