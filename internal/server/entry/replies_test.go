@@ -3,12 +3,14 @@ package entry
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -91,4 +93,22 @@ func TestAWorkerIsSilentOnceACallerHasFailedToReadATable(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The rest of bug 191: nobody has asked the restarted worker for the table.
+func TestBugAWorkerThatHasCheckedNoTableDoesNotListNone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		net, _ := netconftest.Found()
+		s := &store{
+			Config: Config{Disk: oneTable{openErr: errDisk}},
+			Worker: &worker.Worker{Config: worker.Config{Net: net}, Clock: clock.New(net, 1)},
+		}
+		s.commits.Store(new(record.Commits))
+
+		var failure error
+		if list, err := s.serveServable(t.Context(), rpc.Request{}, api.None{}); err == nil {
+			failure = fmt.Errorf("a worker that has not read its disk lists its tables as %s", list)
+		}
+		knownbug.FailsWith(t, failure)
+	})
 }
