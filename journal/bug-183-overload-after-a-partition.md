@@ -46,4 +46,5 @@ A call whose probe shared another's ping may have to open its own connection aft
 An earlier tester had seen all three positions stall when a long overload of the gateways ended (plan `long`, seed 5121, with a heavier load on three cores). With the fixes, rounds resumed in both runs of that case. One of them had [another violation](../README.md#known-issues).
 
 `TestManyHedgedRequestsShareTheirProbes` failed about once in a hundred runs. Its client cut a ping short when the request that had sent it ended, which a client over TCP does not do, so the count depended on which request that was.
-Its client now behaves as one over TCP. With the same limit of 40, it counted 23 pings in each of 2,000 runs, and 1,211 without the sharing.
+Its client now behaves as one over TCP. It counted 23 pings in each of 2,000 runs, and 1,211 without the sharing.
+A reviewer found that the old limit of 40 then missed a fault that the old test had caught, so the limit is now 25, as that reviewer proposed.

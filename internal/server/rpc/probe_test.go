@@ -34,7 +34,7 @@ func TestManyHedgedRequestsShareTheirProbes(t *testing.T) {
 
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if most := int(overload / shareProbeFor); p.pings > most {
+		if most := 25; p.pings > most { // 23 are needed, and sharing for half as long makes 35
 			t.Errorf("%d pings, want at most %d", p.pings, most)
 		}
 	})
