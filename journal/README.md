@@ -160,7 +160,7 @@ translates them.
 ## The numbered bugs
 
 Independent reviews of commit 4cd39cd found bugs 1 to 67, and the later ones were found while those were being fixed. Each page says who found the bug, how it showed, its cause, the fix, its tests and its cost.
-Several pages also say what the fix leaves. The README describes the [open ones](../README.md#known-issues), and [limits](limits.md) says why the remaining limits have no fix.
+Several pages also say what the fix leaves. The README describes the [open ones](../docs/known-issues.md#open-bugs), and [limits](limits.md) says why the remaining limits have no fix.
 
 | | bug | state |
 |---|---|---|
