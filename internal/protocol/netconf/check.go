@@ -120,6 +120,8 @@ func (d Configuration) checkEdition(roots []string) error {
 		return errors.New("edition or from is out of range")
 	case d.Capacity < 1 || d.Capacity > MaxCapacity:
 		return fmt.Errorf("capacity %d is not between 1 and %d", d.Capacity, MaxCapacity)
+	case d.Retention != 0 && (d.Retention < MinRetentionRounds*d.Period || d.Retention > MaxRetention):
+		return fmt.Errorf("retention %v is not between %v, which is %d periods, and %v", d.Retention, MinRetentionRounds*d.Period, MinRetentionRounds, MaxRetention)
 	case d.Expires.IsZero():
 		return errors.New("it has no expiry date, so it is of format 1, which is no longer accepted; its operators must sign a new one with this release")
 	case d.Expires.UTC().Year() < 2000 || d.Expires.UTC().Year() > 2200:
@@ -160,7 +162,7 @@ func (p Position) Check(position int) error {
 	}
 
 	for _, replica := range p.Replicas {
-		if err := errors.Join(CheckAddress(replica.Address), CheckAddress(replica.Ledger)); err != nil {
+		if err := errors.Join(CheckAddress(replica.Address), CheckAddress(replica.Ledger), CheckZone(replica.Zone)); err != nil {
 			return err
 		}
 	}
@@ -172,7 +174,7 @@ func (p Position) Check(position int) error {
 			if node.Ledger != "" {
 				return errors.New("only replicas have a ledger address")
 			}
-			if err := CheckAddress(node.Address); err != nil {
+			if err := errors.Join(CheckAddress(node.Address), CheckZone(node.Zone)); err != nil {
 				return err
 			}
 		}
@@ -221,8 +223,12 @@ func validHost(host string) bool {
 		ip, err := netip.ParseAddr(host[1 : len(host)-1])
 		return err == nil && ip.Is6() && ip.Zone() == ""
 	}
+	return host != "" && len(host) <= maxHost && plainName(host)
+}
 
-	for i, c := range []byte(host) {
+// plainName accepts ASCII letters and digits, and after the first character also '.', '-' and '_'.
+func plainName(name string) bool {
+	for i, c := range []byte(name) {
 		switch {
 		case 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z', '0' <= c && c <= '9':
 		case i > 0 && (c == '.' || c == '-' || c == '_'):
@@ -230,7 +236,7 @@ func validHost(host string) bool {
 			return false
 		}
 	}
-	return len(host) > 0 && len(host) <= maxHost
+	return true
 }
 
 func validPort(port string) bool {

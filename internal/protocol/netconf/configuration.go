@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -26,6 +25,13 @@ func Majority(replicas int) int { return replicas/2 + 1 }
 // MaxCapacity keeps every count of onions within 32 bits.
 const MaxCapacity = 200_000_000
 
+// The limits of an edition's Retention, and the value of one that gives none.
+const (
+	MinRetentionRounds = 24
+	DefaultRetention   = 24 * time.Hour
+	MaxRetention       = 7 * 24 * time.Hour
+)
+
 // MaxEdition keeps an edition's number within 32 bits.
 const MaxEdition = math.MaxInt32
 
@@ -43,6 +49,8 @@ type Configuration struct {
 	From     uint64        // this edition's first round
 	Noise    int           // mean noise onions a position
 	Capacity int           // most uploads a round, resends included
+	// Retention is how long replies and boards are kept. Zero means DefaultRetention.
+	Retention time.Duration
 	// Expires ends clients' trust in the signing keys. Only the newest edition's counts.
 	Expires time.Time
 	// Signatures holds one signature by each position's root key, in order.
@@ -70,11 +78,16 @@ type Position struct {
 	Gateways []Node // position 1 only
 }
 
+// lists returns the position's nodes by role, in the order in which they are encoded.
+func (p Position) lists() [][]Node { return [][]Node{p.Replicas, p.Workers, p.Gateways} }
+
 // A Node is the address of one process. Records refer to a node by its index in the
 // list, so a node that is removed keeps its index, with an empty address.
 type Node struct {
 	Address string // host:port
 	Ledger  string // replicas only: host:port for etcd's peers
+	// Zone names the machines of a position that may fail together. It may be empty; see Edition.Zone.
+	Zone string
 	// A Drained node gets no new rounds or clients, and still serves what it keeps.
 	Drained bool
 }
@@ -98,17 +111,6 @@ func (b *Bytes) UnmarshalText(text []byte) (err error) {
 	}
 	*b, err = base64.StdEncoding.Strict().AppendDecode(nil, text)
 	return err
-}
-
-// An encoding is the form that docs/protocol.md specifies: each number in 8
-// bytes, and each string or list after its length.
-type encoding []byte
-
-func (e *encoding) number(n int64) { *e = binary.BigEndian.AppendUint64(*e, uint64(n)) }
-
-func (e *encoding) text(s string) {
-	e.number(int64(len(s)))
-	*e = append(*e, s...)
 }
 
 // ID is the hash of the network's identity. It never changes.
@@ -137,78 +139,6 @@ func Fingerprint(id [32]byte) string {
 
 // Digest names one edition, whichever file carries it.
 func (d Configuration) Digest() [32]byte { return sha256.Sum256(d.Canonical()) }
-
-// Canonical encodes the edition, however its file is laid out.
-func (d Configuration) Canonical() []byte {
-	id := d.ID()
-	e := make(encoding, 0, d.canonicalSize())
-	e = append(e, editionLabel...)
-	e = append(e, id[:]...)
-	e.number(int64(d.Edition))
-	e.number(int64(d.From))
-	e.number(int64(d.Noise))
-	e.number(int64(d.Capacity))
-	e.number(d.Expires.UnixNano()) // Check refuses a year that would not fit
-	for _, p := range d.Positions {
-		e.text(string(p.SigningKey))
-		e.number(int64(p.Shards))
-		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {
-			e.number(int64(len(nodes)))
-			for _, node := range nodes {
-				e.text(node.Address)
-				e.text(node.Ledger)
-				if node.Drained {
-					e.number(1)
-				} else {
-					e.number(0)
-				}
-			}
-		}
-	}
-	if d.limitsIssuers() {
-		for _, p := range d.Positions {
-			e.number(int64(p.IssuersFrom))
-		}
-	}
-	return e
-}
-
-func (d Configuration) limitsIssuers() bool {
-	return slices.ContainsFunc(d.Positions, func(p Position) bool { return p.IssuersFrom != 0 })
-}
-
-const (
-	// editionLabel names the format. The first had no expiry date.
-	editionLabel = "deaddrop edition v2"
-	// encodedNodeSize is the canonical size of a node without its addresses.
-	encodedNodeSize = 3 * 8
-)
-
-// canonicalSize is the length of Canonical.
-func (d Configuration) canonicalSize() int {
-	size := len(editionLabel) + sha256.Size + 5*8
-	if d.limitsIssuers() {
-		size += 8 * len(d.Positions)
-	}
-	for _, p := range d.Positions {
-		size += len(p.SigningKey) + 5*8
-		for _, nodes := range [][]Node{p.Replicas, p.Workers, p.Gateways} {
-			for _, node := range nodes {
-				size += encodedNodeSize + len(node.Address) + len(node.Ledger)
-			}
-		}
-	}
-	return size
-}
-
-// encodedSize is the canonical size of all its editions together.
-func (d Configuration) encodedSize() int {
-	size := d.canonicalSize()
-	for _, earlier := range d.Earlier {
-		size += earlier.canonicalSize()
-	}
-	return size
-}
 
 // Hash is what is signed: the digests of all its editions, oldest first.
 func (d Configuration) Hash() [32]byte {

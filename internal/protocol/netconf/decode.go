@@ -141,6 +141,8 @@ func (d *Configuration) field(key string) any {
 		return &d.Noise
 	case "capacity":
 		return &d.Capacity
+	case "retention":
+		return &d.Retention
 	case "expires":
 		return &d.Expires
 	case "signatures":
@@ -169,6 +171,8 @@ func (n *Node) field(key string) any {
 		return &n.Address
 	case "ledger":
 		return &n.Ledger
+	case "zone":
+		return &n.Zone
 	case "drained":
 		return &n.Drained
 	}

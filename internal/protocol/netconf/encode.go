@@ -71,6 +71,9 @@ func (t *fileText) edition(d Configuration, prefix string) {
 	t.pair("from", strconv.FormatUint(d.From, 10))
 	t.pair("noise", strconv.Itoa(d.Noise))
 	t.pair("capacity", strconv.Itoa(d.Capacity))
+	if d.Retention != 0 {
+		t.text("retention", d.Retention.String())
+	}
 	t.pair("expires", d.Expires.Format(time.RFC3339Nano))
 
 	if len(d.Signatures) > 0 {
@@ -105,6 +108,9 @@ func (t *fileText) nodes(prefix string, role Role, nodes []Node) {
 		t.text("address", node.Address)
 		if node.Ledger != "" {
 			t.text("ledger", node.Ledger)
+		}
+		if node.Zone != "" {
+			t.text("zone", node.Zone)
 		}
 		if node.Drained {
 			t.pair("drained", "true")

@@ -1,0 +1,63 @@
+package netconf
+
+import "slices"
+
+// GatewayQuota is how many uploads a gateway admits as they arrive, in each round. The
+// quotas add up to the capacity even when one gateway has failed.
+func (e *Edition) GatewayQuota() int {
+	others := max(len(e.Serving(1, Gateway))-1, 1)
+	return (e.Capacity + others - 1) / others
+}
+
+// SettleRounds is how long TLS clients may take to spread over new gateways. They begin to move within
+// half as many rounds.
+const SettleRounds = 8
+
+// ConnectionQuota is how many uploads a gateway admits from TLS connections that were open before a round.
+// That is normally one quota. But an edition that more than doubles the gateways shrinks the quota before
+// those clients have moved. So in its first rounds the new gateways lend part of theirs to the old ones, whose
+// connections then fit in this quota and the one for arrivals. The sum does not grow, so MaxUploads holds.
+func (n *Network) ConnectionQuota(round uint64, gateway int) int {
+	e := n.At(round)
+	quota := e.GatewayQuota()
+	if round < e.From || round >= e.From+SettleRounds {
+		return quota
+	}
+
+	before := n.At(max(e.From, 1) - 1)
+	earlier := before.Nodes(1, Gateway)
+	var old, added []int
+	for i, node := range e.Nodes(1, Gateway) {
+		switch {
+		case node.Address == "":
+		case i < len(earlier) && earlier[i].Serves() && earlier[i].Address == node.Address:
+			old = append(old, i)
+		default:
+			added = append(added, i)
+		}
+	}
+	if len(old) == 0 || len(added) == 0 {
+		return quota
+	}
+
+	served := len(before.Serving(1, Gateway))
+	clients := (min(before.Capacity, e.Capacity) + served - 1) / served
+	borrowed := min(max(clients-2*quota, 0), quota*len(added)/len(old))
+	if slices.Contains(old, gateway) {
+		return quota + borrowed
+	}
+	return quota - (borrowed*len(old)+len(added)-1)/len(added)
+}
+
+// MaxUploads is the most that the gateways together admit to a flooded round. Each admits
+// a quota on arrival, a quota by a draw, and a quota from TLS connections that were open
+// before the round. A drained gateway does too, since its clients leave it gradually.
+func (e *Edition) MaxUploads() int {
+	gateways := 0
+	for _, node := range e.Nodes(1, Gateway) {
+		if node.Address != "" {
+			gateways++
+		}
+	}
+	return 3 * e.GatewayQuota() * gateways
+}

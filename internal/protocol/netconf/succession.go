@@ -1,0 +1,63 @@
+package netconf
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Next returns an unsigned copy to edit, as the edition that begins at a given round.
+func (d Configuration) Next(from uint64, now time.Time) Configuration {
+	earlier := d.before(from)
+	for len(earlier) > 1 && earlier[1].From <= (Schedule{d.Genesis, d.Period}).OldestBoard(now) {
+		earlier = earlier[1:]
+	}
+
+	d.Edition++
+	d.From = from
+	d.Signatures = nil
+	d.Earlier = earlier
+	d.Positions = slices.Clone(d.Positions)
+	for i := range d.Positions {
+		p := &d.Positions[i]
+		p.Replicas = slices.Clone(p.Replicas)
+		p.Workers = slices.Clone(p.Workers)
+		p.Gateways = slices.Clone(p.Gateways)
+	}
+	return d
+}
+
+// before returns the editions that would remain if a new one began at round from.
+func (d Configuration) before(from uint64) []Configuration {
+	return slices.DeleteFunc(d.editions(), func(e Configuration) bool { return e.From >= from })
+}
+
+// Majorities of three replicas and of five need not overlap, so a ledger cannot change its size.
+var errReplicaCount = errors.New("it changes the number of a position's replicas, which is fixed for the network's life")
+
+func (d Configuration) sameReplicaCounts(other Configuration) bool {
+	return slices.EqualFunc(d.Positions, other.Positions, func(a, b Position) bool { return len(a.Replicas) == len(b.Replicas) })
+}
+
+// Follows checks that d may replace old. It must not change the configuration of any
+// round that is already planned, or whose board is still kept.
+func (d Configuration) Follows(old Configuration, now time.Time) error {
+	same := func(a, b Configuration) bool { return a.Digest() == b.Digest() }
+	all := old.before(d.From)
+	kept := len(d.Earlier)
+	soonest := Schedule{old.Genesis, old.Period}.RoundAt(now) + Notice
+	switch {
+	case d.ID() != old.ID():
+		return errors.New("it is for another network: the name, genesis, period or a root certificate differs")
+	case d.Edition <= old.Edition:
+		return fmt.Errorf("it is edition %d, and edition %d is already signed", d.Edition, old.Edition)
+	case !d.sameReplicaCounts(old):
+		return errReplicaCount
+	case d.From < soonest:
+		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)
+	case kept < len(old.Next(d.From, now).Earlier) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
+		return fmt.Errorf("it does not keep the editions before it; draft it again from edition %d", old.Edition)
+	}
+	return nil
+}
