@@ -19,6 +19,7 @@ type Terms struct {
 	Period time.Duration // likewise
 
 	Noise, Capacity int
+	Retention       time.Duration
 	Begin           time.Time // when its first round opens
 	From            uint64    // in a later edition, that round itself
 	Expires         time.Time // if zero, a year from now, in a later edition too
@@ -43,6 +44,10 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Config
 	}
 	d.Noise = cmp.Or(t.Noise, d.Noise)
 	d.Capacity = cmp.Or(t.Capacity, d.Capacity)
+	d.Retention = cmp.Or(t.Retention, d.Retention)
+	if d.Retention == netconf.DefaultRetention {
+		d.Retention = 0
+	}
 	d.Expires = t.Expires.UTC()
 	if t.Expires.IsZero() {
 		d.Expires = now.Add(netconf.ConfigurationLife).Truncate(time.Second).UTC()

@@ -25,6 +25,7 @@ type Inventory struct {
 type Entry struct {
 	Address string `toml:"address"`
 	Ledger  string `toml:"ledger,omitempty"`  // a replica's second address
+	Zone    string `toml:"zone,omitempty"`    // of its machine; without one, the machine is its own zone
 	Metrics string `toml:"metrics,omitempty"` // goes into the node's own file, and into no edition
 	// Drained takes new work from a node, which still serves what it holds. It is off by default, because
 	// a drained node adds no capacity. Turn it on one edition before removing the node. In a run that
@@ -117,7 +118,7 @@ func (o *Operator) fill(p *Part, inv Inventory, n *netconf.Network, now time.Tim
 			*list = append(*list, netconf.Node{})
 		}
 		if !e.Lost {
-			(*list)[id.Index] = netconf.Node{Address: e.Address, Ledger: e.Ledger, Drained: e.Drained}
+			(*list)[id.Index] = netconf.Node{Address: e.Address, Ledger: e.Ledger, Zone: e.Zone, Drained: e.Drained}
 		}
 	}
 

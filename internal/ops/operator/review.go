@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -54,13 +55,12 @@ func Describe(d netconf.Configuration) *Review {
 		fact("network", d.Name), fact("fingerprint", r.Fingerprint), fact("genesis", formatTime(d.Genesis)), fact("period", d.Period),
 		fact("edition", d.Edition), fact("first round", fmt.Sprintf("%d, which opens at %s", d.From, formatTime(r.Begins))),
 	}
-	all := editionFacts(d)
-	r.Terms = append(r.Terms, all[:3]...)
-	r.Parts = all[3:]
+	r.Terms = append(r.Terms, settingFacts(d)...)
+	r.Parts = positionFacts(d)
 	if len(d.Earlier) > 0 {
 		r.PublishBy = r.Begins.Add(-(netconf.Notice - 1) * d.Period)
 		r.Terms = append(r.Terms, Fact{"earlier editions", strings.Join(history, ", ")}, fact("publish before", formatTime(r.PublishBy)))
-		r.Changes = append(r.Changes, differences(editionFacts(d.Earlier[len(d.Earlier)-1]), all)...)
+		r.Changes = append(r.Changes, differences(editionFacts(d.Earlier[len(d.Earlier)-1]), editionFacts(d))...)
 	}
 	r.Terms = append(r.Terms, fact("draft", r.Draft))
 	for p := range d.Positions {
@@ -72,7 +72,17 @@ func Describe(d netconf.Configuration) *Review {
 }
 
 func editionFacts(d netconf.Configuration) []Fact {
-	facts := []Fact{fact("noise", d.Noise), fact("capacity", d.Capacity), fact("expires", formatTime(d.Expires))}
+	return append(settingFacts(d), positionFacts(d)...)
+}
+
+func settingFacts(d netconf.Configuration) []Fact {
+	return []Fact{
+		fact("noise", d.Noise), fact("capacity", d.Capacity),
+		fact("retention", cmp.Or(d.Retention, netconf.DefaultRetention)), fact("expires", formatTime(d.Expires)),
+	}
+}
+
+func positionFacts(d netconf.Configuration) (facts []Fact) {
 	for i, p := range d.Positions {
 		facts = append(facts, partFacts(i+1, p)...)
 	}
@@ -96,6 +106,9 @@ func partFacts(position int, p netconf.Position) []Fact {
 			}
 			if n.Ledger != "" {
 				value += ", ledger " + sanitize(n.Ledger)
+			}
+			if n.Zone != "" {
+				value += ", zone " + sanitize(n.Zone)
 			}
 			if n.Drained {
 				value += ", drained"

@@ -26,16 +26,17 @@ func (m *timeFlag) UnmarshalText(text []byte) error {
 }
 
 type operatorDraftCommand struct {
-	File     string        `arg:"" help:"The draft to write."`
-	Part     []string      `placeholder:"FILE" sep:"none" help:"Another operator's part. A later edition needs only those that changed."`
-	Begin    timeFlag      `xor:"start" required:"" placeholder:"WHEN" help:"When its first round opens: 72h from now, or 2030-01-31T09:00:00Z."`
-	From     uint64        `xor:"start" required:"" placeholder:"ROUND" help:"Its first round, in place of --begin. Not for a first edition."`
-	Name     string        `help:"The network's name. First edition only."`
-	Period   time.Duration `help:"Time between deadlines. First edition only."`
-	Noise    int           `placeholder:"N" help:"Mean noise onions a position."`
-	Capacity int           `placeholder:"N" help:"Most uploads a round, resends included."`
-	Expires  timeFlag      `placeholder:"WHEN" help:"When clients stop trusting it, at most two years from now. The default is a year from now."`
-	Edition  int           `placeholder:"N" help:"Its number, if a signer has used up the next one."`
+	File      string        `arg:"" help:"The draft to write."`
+	Part      []string      `placeholder:"FILE" sep:"none" help:"Another operator's part. A later edition needs only those that changed."`
+	Begin     timeFlag      `xor:"start" required:"" placeholder:"WHEN" help:"When its first round opens: 72h from now, or 2030-01-31T09:00:00Z."`
+	From      uint64        `xor:"start" required:"" placeholder:"ROUND" help:"Its first round, in place of --begin. Not for a first edition."`
+	Name      string        `help:"The network's name. First edition only."`
+	Period    time.Duration `help:"Time between deadlines. First edition only."`
+	Noise     int           `placeholder:"N" help:"Mean noise onions a position."`
+	Capacity  int           `placeholder:"N" help:"Most uploads a round, resends included."`
+	Retention time.Duration `placeholder:"TIME" help:"How long replies and boards are kept, from one period to 24h. A first edition's default is 24h."`
+	Expires   timeFlag      `placeholder:"WHEN" help:"When clients stop trusting it, at most two years from now. The default is a year from now."`
+	Edition   int           `placeholder:"N" help:"Its number, if a signer has used up the next one."`
 	folderFlags
 }
 
@@ -56,7 +57,10 @@ func (c operatorDraftCommand) Run(ctx context.Context) error {
 			}
 			parts = append(parts, part)
 		}
-		terms := operator.Terms{Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Begin: c.Begin.Time, From: c.From, Expires: c.Expires.Time, Edition: c.Edition}
+		terms := operator.Terms{
+			Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Retention: c.Retention,
+			Begin: c.Begin.Time, From: c.From, Expires: c.Expires.Time, Edition: c.Edition,
+		}
 		d, err := o.Draft(terms, parts, time.Now())
 		if err == nil {
 			err = o.ConfirmRemovals(ctx, time.Now())

@@ -120,8 +120,8 @@ func (d Configuration) checkEdition(roots []string) error {
 		return errors.New("edition or from is out of range")
 	case d.Capacity < 1 || d.Capacity > MaxCapacity:
 		return fmt.Errorf("capacity %d is not between 1 and %d", d.Capacity, MaxCapacity)
-	case d.Retention != 0 && (d.Retention < MinRetentionRounds*d.Period || d.Retention > MaxRetention):
-		return fmt.Errorf("retention %v is not between %v, which is %d periods, and %v", d.Retention, MinRetentionRounds*d.Period, MinRetentionRounds, MaxRetention)
+	case d.Retention != 0 && (d.Retention < d.Period || d.Retention > DefaultRetention):
+		return fmt.Errorf("retention %v is not between the period, %v, and %v", d.Retention, d.Period, DefaultRetention)
 	case d.Expires.IsZero():
 		return errors.New("it has no expiry date, so it is of format 1, which is no longer accepted; its operators must sign a new one with this release")
 	case d.Expires.UTC().Year() < 2000 || d.Expires.UTC().Year() > 2200:

@@ -25,12 +25,9 @@ func Majority(replicas int) int { return replicas/2 + 1 }
 // MaxCapacity keeps every count of onions within 32 bits.
 const MaxCapacity = 200_000_000
 
-// The limits of an edition's Retention, and the value of one that gives none.
-const (
-	MinRetentionRounds = 24
-	DefaultRetention   = 24 * time.Hour
-	MaxRetention       = 7 * 24 * time.Hour
-)
+// DefaultRetention is the Retention of an edition that gives none. It is also the longest, because
+// the ledger and the lists of past rounds are sized for it.
+const DefaultRetention = 24 * time.Hour
 
 // MaxEdition keeps an edition's number within 32 bits.
 const MaxEdition = math.MaxInt32
