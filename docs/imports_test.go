@@ -47,7 +47,7 @@ var importRules = []struct {
 // from the layers below its own. Each name is one package, without its subfolders.
 var layers = map[string][]string{
 	"protocol": {
-		"onion noise ticket",
+		"onion noise ticket plaintext",
 		"netconf mix exchange privacy",
 		"record wire board convo privacy/plot",
 	},
@@ -82,6 +82,7 @@ var messengerModules = []string{
 	"golang.org/x/net",
 	"golang.org/x/sys",
 	"golang.org/x/term",
+	"golang.org/x/text",
 }
 
 // goList runs go list in the module's root, for the given operating system.

@@ -21,7 +21,7 @@ var (
 )
 
 func cleanName(name, otherwise string) (string, error) {
-	name = cmp.Or(strings.Join(strings.Fields(convo.Clean(name)), " "), otherwise)
+	name = cmp.Or(strings.Join(strings.Fields(convo.CleanName(name)), " "), otherwise)
 	if name == "" || len(name) > MaxName {
 		return "", fmt.Errorf("a name must have from 1 to %d bytes", MaxName)
 	}
@@ -206,6 +206,11 @@ func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
 
 // SendAs is Send for a desk's journalist, whose name is stored with the message and is not sent.
 func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64, err error) {
+	// A refusal would let a journalist test guesses at the owner's passphrase.
+	if journalist == "" && m.passphrases.occurIn(text) {
+		return 0, ErrHasPassphrase
+	}
+	stripped := Stripped(text)
 	text, packed, err := m.prepare(text)
 	if err != nil {
 		return 0, err
@@ -219,7 +224,7 @@ func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64
 		if err != nil {
 			return err
 		}
-		s.add(entry{Mine: true, By: journalist, Text: text, Item: item, Keep: s.Talk.Lifetime()}, m.now())
+		s.add(entry{Mine: true, By: journalist, Text: text, Stripped: stripped, Item: item, Keep: s.Talk.Lifetime()}, m.now())
 		queued := 0
 		for _, e := range s.Recent {
 			if e.Item != 0 {
@@ -236,18 +241,6 @@ func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64
 		return 0, err
 	}
 	return number, nil
-}
-
-// prepare checks, cleans and compresses a text. Compression takes up to tens of milliseconds, so
-// it starts only while no line is sending.
-func (m *Messenger) prepare(text string) (clean string, packed []byte, err error) {
-	clean, err = convo.CheckText(text)
-	if err != nil {
-		return "", nil, err
-	}
-
-	m.awaitQuiet()
-	return clean, m.pack(clean), nil
 }
 
 // Rounds says how many rounds a text would take to reach a contact, if nothing is ahead of it

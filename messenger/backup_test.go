@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/store"
 )
 
-func otherSecret([]byte) []byte { return bytes.Repeat([]byte{1}, 32) }
+func otherSecret([]byte, store.Form) []byte { return bytes.Repeat([]byte{1}, 32) }
 
 func TestARestoredDeskKeepsItsIdentityAndConversations(t *testing.T) {
 	withFixture(t, func(b fixture) {

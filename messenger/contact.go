@@ -96,6 +96,7 @@ type entry struct {
 	Number         uint64
 	Mine           bool `json:",omitzero"`
 	Text           string
+	Stripped       int    `json:",omitzero"` // see Message.Stripped
 	By             string `json:",omitzero"` // see Messenger.SendAs
 	At             time.Time
 	Item           uint64        `json:",omitzero"` // its number in the conversation's queue, until it is delivered or has failed

@@ -31,7 +31,7 @@ var (
 )
 
 // secret stands in for a passphrase, which takes the race detector a second to stretch.
-func secret([]byte) []byte { return make([]byte, 32) }
+func secret([]byte, store.Form) []byte { return make([]byte, 32) }
 
 func must[T any](v T, err error) T {
 	check(err)

@@ -123,7 +123,8 @@ type Messenger struct {
 	origin origin
 	desk   *desk // nil unless this messenger is a desk
 
-	newsroom newsroom
+	newsroom    newsroom
+	passphrases passphrases
 
 	life    context.Context // ends with Close
 	end     context.CancelFunc
@@ -215,7 +216,12 @@ func Open(dir string, passphrase []byte) (*Messenger, error) {
 // messenger's traffic: its lines' onions and timing, message IDs and backoff. The source
 // must be cryptographically secure and safe for concurrent use.
 func OpenWithRand(dir string, passphrase []byte, random io.Reader) (*Messenger, error) {
-	return open(dir, store.Passphrase(passphrase), nil, random)
+	m, err := open(dir, store.Passphrase(passphrase), nil, random)
+	if err != nil {
+		return nil, explainWrong(passphrase, err)
+	}
+	m.passphrases.add(passphrase)
+	return m, nil
 }
 
 func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Messenger, error) {

@@ -2,18 +2,25 @@ package messenger
 
 import (
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/sethvargo/go-diceware/diceware"
 
 	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
 // ErrTrivial is the error for a new passphrase that would be among an attacker's first guesses.
 var ErrTrivial = errors.New("that passphrase is too easy to guess; use several random words, with at least 10 characters in all")
+
+// ErrHasPassphrase is the error for a message or a tip that holds the store's own passphrase.
+var ErrHasPassphrase = errors.New("this text holds your passphrase, which nobody else ever needs; nothing was sent, so take it out and try again")
 
 var errNotUTF8 = errors.New("the new passphrase is not text in UTF-8; save its file as UTF-8, or set the terminal to UTF-8")
 
@@ -45,7 +52,7 @@ func CheckNewPassphrase(passphrase []byte) error {
 		return errInvisible
 	}
 
-	text := strings.ToLower(strings.TrimSpace(string(passphrase)))
+	text := strings.ToLower(string(store.Normalised.Of(passphrase)))
 	characters := []rune(text)
 	word := strings.TrimFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
 
@@ -87,7 +94,15 @@ func unpredictable(characters []rune) int {
 
 // CheckPassphrase returns ErrPassphrase unless this is the store's passphrase.
 func (m *Messenger) CheckPassphrase(passphrase []byte) error {
-	return m.do(func() error { return m.store.CheckSecret(store.Passphrase(passphrase)) })
+	return explainWrong(passphrase, m.do(func() error { return m.store.CheckSecret(store.Passphrase(passphrase)) }))
+}
+
+// explainWrong adds the likely cause to ErrPassphrase, if the passphrase is not text.
+func explainWrong(passphrase []byte, err error) error {
+	if cause := plaintext.Check(string(passphrase)); cause != nil && errors.Is(err, ErrPassphrase) {
+		return fmt.Errorf("%w; %w", err, cause)
+	}
+	return err
 }
 
 // ChangePassphrase takes effect at once, and the lines keep running. It does not change the key
@@ -97,5 +112,57 @@ func (m *Messenger) ChangePassphrase(old, next []byte) error {
 	if err := CheckNewPassphrase(next); err != nil {
 		return err
 	}
-	return m.do(func() error { return m.store.ChangeSecret(store.Passphrase(old), store.Passphrase(next)) })
+	err := m.do(func() error { return m.store.ChangeSecret(store.Passphrase(old), store.Passphrase(next)) })
+	if !errors.Is(err, ErrPassphrase) {
+		m.passphrases.add(next) // an interrupted change may have taken effect
+	}
+	return err
+}
+
+// passphrases recognises, inside a text, the passphrases that the store has had since it was opened.
+// It keeps their lengths and hashes in memory, and not the passphrases.
+type passphrases struct {
+	mu    sync.Mutex
+	known []passphraseHash
+}
+
+type passphraseHash struct {
+	length int
+	seed   maphash.Seed
+	hash   uint64
+}
+
+// shortestRecognised is in bytes. Anything shorter would be found in innocent texts.
+const shortestRecognised = 6
+
+// squeeze drops what may differ when a passphrase is written down: case, accents and separators.
+func squeeze(text string) string {
+	isSeparator := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",.-_", r) }
+	return strings.Join(strings.FieldsFunc(plaintext.Fold(text), isSeparator), "")
+}
+
+func (p *passphrases) add(passphrase []byte) {
+	text := squeeze(string(passphrase))
+	if len(text) < shortestRecognised {
+		return
+	}
+
+	seed := maphash.MakeSeed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.known = append(p.known, passphraseHash{len(text), seed, maphash.String(seed, text)})
+}
+
+func (p *passphrases) occurIn(text string) bool {
+	text = squeeze(text)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, k := range p.known {
+		for end := k.length; end <= len(text); end++ {
+			if maphash.String(k.seed, text[end-k.length:end]) == k.hash {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -90,10 +90,14 @@ func (m *Messenger) affordableTip(packed []byte) (TipCost, error) {
 }
 
 func (m *Messenger) prepareTip(text string) (clean string, packed []byte, err error) {
-	if utf8.RuneCountInString(convo.Clean(text)) > MaxTip {
+	if m.passphrases.occurIn(text) {
+		return "", nil, ErrHasPassphrase
+	}
+	clean, packed, err = m.prepare(text)
+	if errors.Is(err, ErrTooLong) || utf8.RuneCountInString(clean) > MaxTip {
 		return "", nil, ErrTipTooLong
 	}
-	return m.prepare(text)
+	return clean, packed, err
 }
 
 func tipCost(packed []byte, noise int, period time.Duration) (TipCost, error) {
@@ -129,6 +133,7 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
+	stripped := Stripped(text)
 	text, packed, err := m.prepareTip(text)
 	if err == nil {
 		_, err = m.affordableTip(packed) // the first call is slow, so it holds no lock
@@ -138,7 +143,7 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	}
 
 	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
-	s.add(entry{Mine: true, Text: text, Item: convo.TipItem}, m.now())
+	s.add(entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.now())
 	return m.add(name, desk.Name, s.saved, desk, func() (*convo.Conversation, error) {
 		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
 			return nil, err

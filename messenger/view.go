@@ -96,7 +96,8 @@ const (
 )
 
 // A Message is one message, as of one moment. Text is valid UTF-8 without
-// control characters other than newline and tab; it may hold markup, so escape it.
+// control characters other than newline and tab; it may hold markup, so escape it. Right-to-left
+// text may hold direction marks, so isolate it from the text around it.
 type Message struct {
 	// Number counts the messages of one contact, both ways, from 1.
 	Number uint64       `json:"number"`
@@ -104,6 +105,8 @@ type Message struct {
 	Text   string       `json:"text"`
 	At     time.Time    `json:"at"`
 	State  MessageState `json:"state"`
+	// Stripped is how many invisible characters were removed from it before it was sent.
+	Stripped int `json:"stripped,omitempty"`
 	// By is the journalist who wrote it, at a desk that several share.
 	By string `json:"by,omitempty"`
 	// Sent is how many of the message's Total bytes have been sent. Left is how long the rest
@@ -304,6 +307,7 @@ func (m *Messenger) show(s *snapshot, entries []entry) []Message {
 			continue
 		}
 		v.By = e.By
+		v.Stripped = e.Stripped
 		v.MayBeMissing = s.mayBeMissing(e)
 		v.State = Delivered
 		v.Sent = len(e.Text)

@@ -22,7 +22,7 @@ import (
 // programFiles are the Go files whose errors and notices can reach the page.
 var programFiles = []string{
 	"*.go", "../../device/store/*.go", "../../../messenger/*.go", "../../protocol/convo/*.go",
-	"../../protocol/privacy/level.go", "../../../client/network.go",
+	"../../protocol/plaintext/*.go", "../../protocol/privacy/level.go", "../../../client/network.go",
 }
 
 // assembledTexts are the program's texts that programTexts cannot find, because they are short or
@@ -113,7 +113,7 @@ func neverShown(n ast.Node) bool {
 	case *ast.BasicLit:
 		return notProse.MatchString(n.Value)
 	}
-	return name != nil && slices.Contains([]string{"panic", "policy", "sequences", "commonWords"}, name.Name)
+	return name != nil && slices.Contains([]string{"panic", "policy", "sequences", "commonWords", "documents"}, name.Name)
 }
 
 // format returns the text of a string constant or a concatenation, with %s for anything else.

@@ -43,7 +43,7 @@ func SealBackup(secret Secret, records map[string][]byte) []byte {
 
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	file := newCipher(secret(salt)).Seal(slices.Concat([]byte(backupMagic), salt), zeroNonce, padded, []byte(backupMagic))
+	file := newCipher(secret(salt, Exact)).Seal(slices.Concat([]byte(backupMagic), salt), zeroNonce, padded, []byte(backupMagic))
 	sum := sha256.Sum256(file)
 	return append(file, sum[:]...)
 }
@@ -62,7 +62,7 @@ func OpenBackup(secret Secret, file []byte) (map[string][]byte, error) {
 		return nil, ErrBackupVersion
 	}
 
-	padded, err := newCipher(secret(rest[:saltSize])).Open(nil, zeroNonce, rest[saltSize:], []byte(backupMagic))
+	padded, err := newCipher(secret(rest[:saltSize], Exact)).Open(nil, zeroNonce, rest[saltSize:], []byte(backupMagic))
 	if err != nil {
 		return nil, ErrBackupPassphrase
 	}

@@ -7,9 +7,13 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/unicode/norm"
 )
 
 // The key file is two copies of one page:
@@ -38,13 +42,33 @@ func newCipher(key []byte) cipher.AEAD {
 	return aead
 }
 
+// A Form says which bytes of a passphrase are used. The header of a key file or a backup names it.
+type Form int
+
+// The forms of a passphrase.
+const (
+	Exact Form = iota
+	// Normalised is Unicode's NFKC, without format characters, and with one space between words and
+	// none around them. So it is the same however a keyboard or an editor has encoded it.
+	Normalised
+)
+
+// Of returns a passphrase in this form. One that is not UTF-8 has only its exact form.
+func (f Form) Of(passphrase []byte) []byte {
+	if f == Exact || !utf8.Valid(passphrase) {
+		return passphrase
+	}
+	visible := runes.Remove(runes.In(unicode.Cf)).Bytes(passphrase)
+	return bytes.Join(bytes.Fields(norm.NFKC.Bytes(visible)), []byte{' '})
+}
+
 // A Secret gives the 32 bytes that seal a store's master key.
-type Secret func(salt []byte) []byte
+type Secret func(salt []byte, form Form) []byte
 
 // Passphrase derives a Secret from a passphrase with Argon2id.
 func Passphrase(passphrase []byte) Secret {
-	return func(salt []byte) []byte {
-		return argon2.IDKey(passphrase, salt, argonPasses, argonKiB, argonLanes, chacha20poly1305.KeySize)
+	return func(salt []byte, form Form) []byte {
+		return argon2.IDKey(form.Of(passphrase), salt, argonPasses, argonKiB, argonLanes, chacha20poly1305.KeySize)
 	}
 }
 
@@ -60,7 +84,7 @@ func newKey(secret Secret) (cipher.AEAD, []byte) {
 func keyPage(master []byte, secret Secret) []byte {
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	page := newCipher(secret(salt)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
+	page := newCipher(secret(salt, Exact)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
 	sum := sha256.Sum256(page)
 	return slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
 }
@@ -76,7 +100,7 @@ func openKey(copies [2][]byte, readErr error, secret Secret) (master, intact []b
 			continue
 		}
 		rest := page[len(magic):summedSize]
-		master, err := newCipher(secret(rest[:saltSize])).Open(nil, zeroNonce, rest[saltSize:], nil)
+		master, err := newCipher(secret(rest[:saltSize], Exact)).Open(nil, zeroNonce, rest[saltSize:], nil)
 		if err != nil {
 			return nil, nil, ErrPassphrase
 		}

@@ -28,7 +28,7 @@ func (f messengerFlakyFile) ReadAt(data []byte, at int64) (int, error) {
 
 // Reads fail in both mirrors while the store opens, and writes work.
 func TestAPassingReadErrorDestroysNoRecord(t *testing.T) {
-	key := func([]byte) []byte { return make([]byte, 32) }
+	key := func([]byte, Form) []byte { return make([]byte, 32) }
 	dir := filepath.Join(t.TempDir(), "store")
 	records := map[string][]byte{"desk": []byte("the desk's keys"), "contact/1": []byte("a conversation"), "contact/2": []byte("another")}
 	if err := Create(dir, key, records); err != nil {

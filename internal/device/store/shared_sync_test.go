@@ -55,7 +55,7 @@ func (f *knownCachedFile) Sync() error {
 // writer's write and its sync, another record's sync fails. That happens once in each mirror.
 func TestAPutThatSucceedsSurvivesAnotherWritersFailedSync(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "store")
-	secret := func([]byte) []byte { return make([]byte, 32) }
+	secret := func([]byte, Form) []byte { return make([]byte, 32) }
 	if err := Create(dir, secret, map[string][]byte{"contact": []byte("old"), "line": []byte("old")}); err != nil {
 		t.Fatal(err)
 	}

@@ -466,7 +466,7 @@ func TestFalseAcknowledgements(t *testing.T) {
 func TestSayErrors(t *testing.T) {
 	c := Invite(net, 1)
 	for want, err := range map[error]error{
-		ErrEmpty:    second(c.Say(" \x00\n")),
+		ErrEmpty:    second(c.Say(" \u200b\n")),
 		ErrNotText:  second(c.Say("\xff")),
 		ErrTooLong:  second(c.Say(strings.Repeat("é", MaxText) + "a")),
 		ErrLifetime: c.SetLifetime(time.Millisecond, 1),

@@ -51,7 +51,7 @@ type Desk struct {
 func (Desk) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
 func validName(name string) bool {
-	return name != "" && len(name) <= MaxName && name == strings.TrimSpace(Clean(name)) && !strings.ContainsAny(name, "\n\t")
+	return name != "" && len(name) <= MaxName && name == strings.TrimSpace(CleanName(name)) && !strings.ContainsAny(name, "\n\t")
 }
 
 // NewDesk makes a desk.

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
 // Limits.
@@ -24,7 +24,7 @@ const (
 var (
 	ErrEmpty   = errors.New("the message is empty")
 	ErrTooLong = errors.New("the message is longer than 10,000 characters; split it in two")
-	ErrNotText = errors.New("the message is not valid UTF-8 text")
+	ErrNotText = plaintext.ErrNotText
 	ErrFull    = errors.New("too many messages are waiting for this contact; try again when some are delivered")
 )
 
@@ -34,7 +34,7 @@ type Item struct {
 	Lifetime time.Duration `json:",omitzero"` // how long it stays once delivered or read; 0 is for ever
 }
 
-// Say queues Clean(text) with the present Lifetime, and returns its number. Items count from 1.
+// Say queues CheckText(text) with the present Lifetime, and returns its number. Items count from 1.
 // It changes c.
 func (c *Conversation) Say(text string) (uint64, error) {
 	text, err := CheckText(text)
@@ -111,22 +111,8 @@ func Rounds(packed []byte, lifetime time.Duration) int {
 	return piecesFor(len(encodeBody(packed, lifetime)))
 }
 
-// lineBreaks are the characters that separate lines or pages. Dropping one would join the words
-// or numbers on its two sides.
-const lineBreaks = "\n\v\f\r\x1c\x1d\x1e\x1f\u0085\u2028\u2029"
+// Clean is the text that a receiver shows for a message.
+func Clean(text string) string { return plaintext.Clean(text) }
 
-// Clean removes the characters that could move a cursor, control a terminal or reorder the
-// text around them. It keeps tabs and the joiners of emoji, and makes every line break a newline.
-func Clean(text string) string {
-	text = strings.ToValidUTF8(text, "\uFFFD")
-	text = strings.ReplaceAll(text, "\r\n", "\n")
-	return strings.Map(func(r rune) rune {
-		switch {
-		case strings.ContainsRune(lineBreaks, r):
-			return '\n'
-		case r != '\t' && unicode.In(r, unicode.Cc, unicode.Bidi_Control):
-			return -1
-		}
-		return r
-	}, text)
-}
+// CleanName is Clean for a name, which keeps no direction marks.
+func CleanName(name string) string { return plaintext.WithoutDirectionMarks(Clean(name)) }

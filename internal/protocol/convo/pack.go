@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/andybalholm/brotli"
+
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
 const (
@@ -60,13 +62,17 @@ func Unpack(packed []byte) (string, error) {
 	return string(text[:min(len(text), MaxText)]), nil
 }
 
-// CheckText returns Clean(text), or the reason why it cannot be a message.
+// CheckText returns a text as it will be sent, without the invisible characters that could be a
+// watermark, or else the reason why it cannot be a message.
 func CheckText(text string) (string, error) {
-	if !utf8.ValidString(text) {
-		return "", ErrNotText
+	if err := plaintext.Check(text); err != nil {
+		return "", err
 	}
 
-	text = Clean(text)
+	text, _ = plaintext.Strip(text)
+	if err := plaintext.CheckNotDocument(text); err != nil {
+		return "", err
+	}
 	switch {
 	case utf8.RuneCountInString(text) > MaxText:
 		return "", ErrTooLong

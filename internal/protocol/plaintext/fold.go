@@ -1,0 +1,66 @@
+package plaintext
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// plainForms are what people type for the characters that Unicode does not decompose.
+var plainForms = map[rune]string{
+	'ł': "l", 'ø': "o", 'đ': "d", 'ħ': "h", 'ı': "i", 'ß': "ss", 'æ': "ae", 'œ': "oe", 'ς': "σ",
+	'‘': "'", '’': "'", '“': `"`, '”': `"`,
+	'\u06cc': "\u064a", '\u06a9': "\u0643", '\u0640': "", // Persian yeh and kaf, and the stroke that stretches a word
+}
+
+// isAccent is true of the marks that writers leave out. In Indic scripts and in kana, a mark makes another word.
+func isAccent(r rune) bool {
+	return unicode.Is(unicode.Mn, r) && unicode.In(r, unicode.Inherited, unicode.Arabic, unicode.Hebrew) && r != '\u3099' && r != '\u309a'
+}
+
+// Fold returns a text without its case, accents and invisible characters, for comparison with another.
+func Fold(text string) string {
+	folded := make([]byte, 0, len(text))
+	for _, r := range text {
+		folded = appendFolded(folded, r)
+	}
+	return string(folded)
+}
+
+func appendFolded(folded []byte, r rune) []byte {
+	if r <= unicode.MaxASCII {
+		return append(folded, byte(unicode.ToLower(r)))
+	}
+	for _, part := range norm.NFKD.String(string(r)) {
+		part = unicode.ToLower(part)
+		if plain, ok := plainForms[part]; ok {
+			folded = append(folded, plain...)
+		} else if !isAccent(part) && !isInvisible(part) {
+			folded = utf8.AppendRune(folded, part)
+		}
+	}
+	return folded
+}
+
+// Search returns the index of the character at which query first occurs in text, once both are
+// folded, or -1.
+func Search(text, query string) int {
+	query = Fold(query)
+	at := strings.Index(Fold(text), query)
+	if at < 0 || query == "" {
+		return -1
+	}
+
+	var folded []byte
+	index := 0
+	for _, r := range text {
+		folded = appendFolded(folded, r)
+		if len(folded) > at {
+			break
+		}
+		index++
+	}
+	return index
+}
