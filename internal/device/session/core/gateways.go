@@ -8,8 +8,8 @@ import (
 )
 
 // A client keeps the gateways in a random order. It uses the first, and a gateway that fails
-// it goes to the end. Drained gateways start at the end: they may be all that is left of the
-// gateways that a client knows, if it has been away for weeks.
+// it goes to the end, with its zone. Drained gateways start at the end: they may be all that is
+// left of the gateways that a client knows, if it has been away for weeks.
 
 const (
 	// MoveRounds is the number of rounds over which TLS clients leave a drained gateway, or fill a new one.
@@ -25,13 +25,22 @@ func (m *Machine) serves(gateway uint16) bool {
 	return int(gateway) < len(m.nodes()) && m.nodes()[gateway].Serves()
 }
 
-// sameHost reports whether two gateways are on one machine, and so fail together.
+// sameHost reports whether two gateways' addresses differ only in the port.
 func (m *Machine) sameHost(a, b uint16) bool {
 	host := func(gateway uint16) string {
 		address := m.nodes()[gateway].Address
 		return address[:max(strings.LastIndexByte(address, ':'), 0)]
 	}
 	return int(max(a, b)) < len(m.nodes()) && host(a) == host(b)
+}
+
+// failTogether reports whether two gateways are in one zone. If either names none, their hosts decide.
+func (m *Machine) failTogether(a, b uint16) bool {
+	nodes := m.nodes()
+	if int(max(a, b)) < len(nodes) && nodes[a].Zone != "" && nodes[b].Zone != "" {
+		return nodes[a].Zone == nodes[b].Zone
+	}
+	return m.sameHost(a, b)
 }
 
 // shuffle draws a new order, which begins with the given gateway if that one serves.
@@ -60,9 +69,10 @@ func (m *Machine) moveToEnd(chosen func(gateway uint16) bool) {
 	}
 }
 
-// demote moves a gateway that has failed to the end, behind the others on its host.
+// demote moves a gateway that has failed to the end, behind the others in its zone and on its host.
 func (m *Machine) demote(gateway uint16) {
-	m.moveToEnd(func(g uint16) bool { return m.sameHost(g, gateway) })
+	m.moveToEnd(func(g uint16) bool { return m.failTogether(g, gateway) })
+	m.moveToEnd(func(g uint16) bool { return m.failTogether(g, gateway) && m.sameHost(g, gateway) })
 	m.moveToEnd(func(g uint16) bool { return g == gateway })
 }
 
@@ -83,7 +93,7 @@ func (m *Machine) secondGateway(gateway uint16) uint16 {
 	for _, g := range m.order {
 		switch {
 		case !m.serves(g):
-		case !m.sameHost(g, gateway):
+		case !m.failTogether(g, gateway):
 			return g
 		case best == gateway:
 			best = g
@@ -121,7 +131,7 @@ func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
 	// drawn a new one, so that all clients together stay evenly spread and as few as possible move.
 	old := before.Positions[0].Gateways
 	first := m.order[0]
-	drewNew := int(first) >= len(old) || old[first] != m.nodes()[first]
+	drewNew := int(first) >= len(old) || old[first].Address != m.nodes()[first].Address || old[first].Drained != m.nodes()[first].Drained
 	if m.conn.state == open && (drewNew || !m.serves(m.conn.gateway)) {
 		m.renewAt = min(m.renewAt, opens+m.draw(opens, MoveRounds, saltDelay)*m.net.Period)
 	}
