@@ -3,10 +3,28 @@ package netconf
 import "slices"
 
 // GatewayQuota is how many uploads a gateway admits as they arrive, in each round. The
-// quotas add up to the capacity even when one gateway has failed.
+// quotas add up to the capacity even when the gateways of one zone have failed.
 func (e *Edition) GatewayQuota() int {
-	others := max(len(e.Serving(1, Gateway))-1, 1)
-	return (e.Capacity + others - 1) / others
+	needed := e.Positions[0].GatewaysNeeded()
+	return (e.Capacity + needed - 1) / needed
+}
+
+// GatewaysNeeded is how many gateways' quotas add up to the capacity: those that serve outside the
+// largest zone. It is at least a third of them, because a flood fills the quotas of all.
+func (p Position) GatewaysNeeded() int {
+	total, largest := 0, 1
+	inZone := map[string]int{}
+	for _, node := range p.Gateways {
+		if !node.Serves() {
+			continue
+		}
+		total++
+		if node.Zone != "" {
+			inZone[node.Zone]++
+			largest = max(largest, inZone[node.Zone])
+		}
+	}
+	return max(total-largest, (total+2)/3)
 }
 
 // SettleRounds is how long TLS clients may take to spread over new gateways. They begin to move within

@@ -2,8 +2,10 @@ package netconf_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -42,6 +44,32 @@ func TestConnectionQuotasCarryTheOldGatewaysClientsWithinMaxUploads(t *testing.T
 			if sum > e.MaxUploads() {
 				t.Errorf("%v: round %d admits %d uploads, of at most %d", counts, round, sum, e.MaxUploads())
 			}
+		}
+	}
+}
+
+func TestTheQuotasAddUpToTheCapacityWithoutAnyOneZone(t *testing.T) {
+	const capacity = 9000
+	for zones, want := range map[string]int{
+		"-":         capacity,
+		"----":      capacity / 3, // no zone is named
+		"aaabbbccc": capacity / 6,
+		"abaacabac": capacity / 4,
+		"aa---":     capacity / 3,
+		"aaAAbbcc":  capacity / 4, // those in upper case are drained
+		"aaaaaaaab": capacity / 3, // the loss of zone a is not allowed for
+	} {
+		n, _ := nt.Found(func(d *netconf.Configuration) {
+			d.Capacity = capacity
+			d.Positions[0].Gateways = nil
+			for k, zone := range zones {
+				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{
+					Address: fmt.Sprintf("gateway%d:443", k), Zone: strings.Trim(strings.ToLower(string(zone)), "-"), Drained: unicode.IsUpper(zone),
+				})
+			}
+		})
+		if got := n.Newest().GatewayQuota(); got != want {
+			t.Errorf("gateways in the zones %s have a quota of %d, want %d", zones, got, want)
 		}
 	}
 }
