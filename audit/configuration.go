@@ -30,8 +30,8 @@ func (b *base64Bytes) UnmarshalText(text []byte) (err error) {
 }
 
 type place struct {
-	Address, Ledger string
-	Drained         bool
+	Address, Ledger, Zone string
+	Drained               bool
 }
 
 type position struct {
@@ -48,7 +48,8 @@ func (p position) root() *x509.Certificate { return must(x509.ParseCertificate(p
 type description struct {
 	Name                           string
 	Genesis, Expires               time.Time
-	Period                         time.Duration `toml:"-"`
+	Period, Retention              time.Duration `toml:"-"`
+	WrittenRetention               any           `toml:"retention"`
 	WrittenPeriod                  any           `toml:"period"`
 	Edition, From, Noise, Capacity int
 	Signatures                     []base64Bytes
@@ -66,21 +67,32 @@ func (d *description) id() []byte {
 
 func (d *description) canonical() []byte {
 	b := join([]byte("deaddrop edition v2"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity), u64(int(d.Expires.UnixNano())))
+	var zones, extensions []byte
+	named := false
 	for _, p := range d.Position {
 		b = join(b, str(p.SigningKey), u64(p.Shards))
 		for _, list := range [][]place{p.Replica, p.Worker, p.Gateway} {
 			b = join(b, u64(len(list)))
 			for _, n := range list {
 				b = join(b, str([]byte(n.Address)), str([]byte(n.Ledger)), u64(map[bool]int{true: 1}[n.Drained]))
+				zones = append(zones, str([]byte(n.Zone))...)
+				named = named || n.Zone != ""
 			}
 		}
 	}
-	if slices.ContainsFunc(d.Position, func(p position) bool { return p.IssuersFrom != 0 }) {
+
+	if d.Retention != 0 {
+		extensions = join(str([]byte("retention")), str(u64(int(d.Retention))))
+	}
+	if named {
+		extensions = join(extensions, str([]byte("zones")), str(zones))
+	}
+	if len(extensions) > 0 || slices.ContainsFunc(d.Position, func(p position) bool { return p.IssuersFrom != 0 }) {
 		for _, p := range d.Position {
 			b = join(b, u64(p.IssuersFrom))
 		}
 	}
-	return b
+	return join(b, extensions)
 }
 
 // editions lists them oldest first.
@@ -142,7 +154,8 @@ func parseUnverified(file []byte) (*description, error) {
 	all := d.editions()
 	size := 0
 	for i, e := range all {
-		e.Period = readPeriod(e.WrittenPeriod)
+		e.Period = readDuration(e.WrittenPeriod)
+		e.Retention = readDuration(e.WrittenRetention)
 		size += len(e.canonical())
 		switch {
 		case !e.withinLimits() || !e.keysAreSound():
@@ -168,6 +181,7 @@ func within(n, least, most int) bool { return least <= n && n <= most }
 func (d *description) withinLimits() bool {
 	ok := len(d.Name) <= 255 && within(d.Genesis.UTC().Year(), 2000, 2200) && time.Second <= d.Period && d.Period <= time.Hour &&
 		within(d.Edition, 0, 1<<31-1) && d.From >= 0 && within(d.Expires.UTC().Year(), 2000, 2200) &&
+		(d.Retention == 0 || (d.Period <= d.Retention && d.Retention <= 24*time.Hour)) &&
 		within(d.Noise, 60, 100_000_000) && within(d.Capacity, 1, 200_000_000) && len(d.Position) == 3
 	for i, p := range d.Position {
 		ok = ok && p.withinLimits(i == 0)

@@ -27,8 +27,9 @@ var (
 	lineForm = regexp.MustCompile(`^` + space + `(` + strings.Join([]string{
 		`\[\[(earlier|(earlier\.)?position(\.(replica|worker|gateway))?)\]\]`,
 		`(name|ca|signing_key|address|ledger)` + equals + aString,
-		`(period|edition|from|noise|capacity|shards|issuers_from)` + equals + anInteger,
-		`period` + equals + `"(` + aTerm + `)+"`,
+		`zone` + equals + `"([0-9A-Za-z][0-9A-Za-z._-]{0,62})?"`,
+		`(period|retention|edition|from|noise|capacity|shards|issuers_from)` + equals + anInteger,
+		`(period|retention)` + equals + `"(` + aTerm + `)+"`,
 		`(genesis|expires)` + equals + aTime,
 		`drained` + equals + `(true|false)`,
 		`signatures` + equals + `\[` + space + aString + space + `(,` + space + aString + space + `)*\]`,
@@ -50,14 +51,14 @@ func checkLines(text string) error {
 	return nil
 }
 
-// readPeriod returns 0 for one that is not valid.
-func readPeriod(written any) time.Duration {
+// readDuration returns 0 for one that is absent, and -1 for one that is not valid.
+func readDuration(written any) time.Duration {
 	if nanoseconds, ok := written.(int64); ok {
 		return time.Duration(nanoseconds)
 	}
 	text, _ := written.(string)
 	if len(text) > 64 {
-		return 0
+		return -1
 	}
 
 	// The sum is in units of 10^-64 ns, so every fraction is exact.
@@ -69,7 +70,7 @@ func readPeriod(written any) time.Duration {
 	}
 	whole, fraction := new(big.Int).QuoRem(sum, new(big.Int).Exp(big.NewInt(10), big.NewInt(64), nil), new(big.Int))
 	if fraction.Sign() != 0 || !whole.IsInt64() {
-		return 0
+		return -1
 	}
 	return time.Duration(whole.Int64())
 }

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/edwards25519"
 
@@ -150,7 +151,52 @@ func valueCases(n *netconf.Network, f *nt.Founders) (cases []vector) {
 	place(false, "a vacant gateway in position 2", gateways, netconf.Node{})
 	place(false, "a drained gateway in position 2", gateways, netconf.Node{Address: "a:1", Drained: true})
 
-	return append(cases, signatureCases(n, f)...)
+	zone := func(valid bool, what, zone string) {
+		add(valid, what, func(d *D, _ *nt.Founders) { d.Positions[1].Replicas[1].Zone = zone })
+	}
+	zone(true, "a zone of 63 bytes", strings.Repeat("z", 63))
+	zone(false, "a zone of 64 bytes", strings.Repeat("z", 64))
+	zone(false, "a zone with a space", "rack 1")
+	zone(false, "a zone that begins with a hyphen", "-a")
+	place(false, "a vacant worker with a zone", workers, netconf.Node{Zone: "a"})
+
+	retention := func(valid bool, what string, retention time.Duration) {
+		add(valid, what, func(d *D, _ *nt.Founders) { d.Retention = retention })
+	}
+	retention(true, "a retention of one period", n.Period)
+	retention(true, "a retention of 24 hours", 24*time.Hour)
+	retention(false, "a retention of less than a period", n.Period-1)
+	retention(false, "a retention of over 24 hours", 24*time.Hour+1)
+
+	return slices.Concat(cases, signatureCases(n, f), extensionCases(n, f))
+}
+
+// extensionCases are of an edition with every extension, which follows one with none.
+func extensionCases(n *netconf.Network, f *nt.Founders) (cases []vector) {
+	d := n.Newest().Next(100, n.Genesis)
+	d.Retention = 6 * time.Hour
+	d.Positions[1].IssuersFrom = netconf.BaseGeneration + 1
+	d.Positions[0].Replicas[2].Zone = "eu-west_1.A"
+	d.Positions[0].Gateways[0].Zone = "north"
+	d.Positions[2].Workers = append(d.Positions[2].Workers, netconf.Node{}, netconf.Node{Address: "a:1", Zone: "south"})
+	text := string(nt.Must(nt.Sign(d, f).Marshal()))
+
+	add := func(valid bool, name, text, old, replacement string) {
+		cases = append(cases, vector{Name: name, Valid: valid, TOML: strings.Replace(text, old, replacement, 1)})
+	}
+	add(true, "an edition with extensions after one without", text, "", "")
+	add(true, "a retention in nanoseconds", text, `"6h0m0s"`, "21_600_000_000_000")
+	add(false, "a retention changed after signing", text, `"6h0m0s"`, `"5h"`)
+	add(false, "a zone changed after signing", text, `"north"`, `"North"`)
+	add(false, "a zone removed after signing", text, `zone = "south"`, "")
+
+	plain := string(n.Text())
+	add(true, "an empty zone written out", plain, "[[position.worker]]\n", "[[position.worker]]\nzone = \"\"\n")
+	add(true, "a retention of 0 written out", plain, "noise =", "retention = \"0s\"\nnoise =")
+	add(false, "a retention of half a nanosecond", plain, "noise =", "retention = \"0.5ns\"\nnoise =")
+	add(false, "a zone added after signing", plain, "[[position.worker]]\n", "[[position.worker]]\nzone = \"a\"\n")
+	add(false, "a zone of a whole position", plain, "shards =", "zone = \"\"\nshards =")
+	return cases
 }
 
 // signatureCases tell the Ed25519 verification rules apart.
