@@ -59,12 +59,11 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 		return nil, err
 	}
 	b := &Bench{workload: w, binary: binary, generators: load.Processes(w, cluster.Capacity(w.Uploads()), cluster.MaxConnections)}
-	cfg := cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Replicas: w.Replicas, Cores: w.Cores}
-	cfg = SizeFor(w, cfg)
+	cfg := SizeFor(w, cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Cores: w.Cores})
 	// Sorting and copying a shard is one core's work, so a big machine wants
 	// several, as long as they are large enough for padding to stay small.
 	cores := cmp.Or(w.Cores, runtime.GOMAXPROCS(0))
-	cfg.Shards = cmp.Or(w.Shards, w.Machines*max(1, min(cores/2, w.Clients/50_000)/w.Machines))
+	cfg.ShardsEach = func(workers int) int { return max(1, min(cores/2, w.Clients/50_000)/workers) }
 	if w.Direct {
 		b.generators = min((w.Clients-1)/perPlayed+1, maxPlayed)
 		cfg.ExternalGateways = b.generators
@@ -83,13 +82,18 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	return b, nil
 }
 
-// SizeFor sets the fields of a cluster's configuration that decide its capacity and its
-// number of gateways.
+// SizeFor sets the fields of a cluster's configuration that decide its capacity, its machines
+// and its number of nodes.
 func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
 	_, tls := w.TLSShares()
 	cfg.Clients = w.Uploads()
 	cfg.Connectionless = cfg.Clients - int(math.Ceil(tls*float64(w.Clients)))
-	cfg.MinGateways = cmp.Or(w.Gateways, w.Machines)
+	cfg.MinGateways = cmp.Or(w.Gateways, w.Topology().MachinesIn(1))
+	cfg.Machines = w.Machines
+	cfg.Workers = w.Workers
+	cfg.Zones = w.Zones
+	cfg.Replicas = w.Replicas
+	cfg.Shards = w.Shards
 	return cfg
 }
 
@@ -162,7 +166,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		})
 		group.Go(func() error { return b.injector.Run(loaded, measured) })
 	}
-	group.Go(func() (err error) { ledgers, err = followLedgers(loaded, c, spec); return err })
+	group.Go(func() (err error) { ledgers, err = followLedgers(loaded, c, spec, b.committed); return err })
 	if b.Meanwhile != nil {
 		group.Go(func() error { return b.Meanwhile(running, measured) })
 	}

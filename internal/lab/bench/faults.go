@@ -76,6 +76,13 @@ func (b *Bench) halfway(p load.Progress, generators int) {
 	}
 }
 
+// committed tells the fault injector of a commit.
+func (b *Bench) committed(round uint64) {
+	if b.injector != nil {
+		b.injector.Committed(round)
+	}
+}
+
 // faultsOf lists what has been injected in a measured round, to end a line with.
 func (b *Bench) faultsOf(round int) (text string) {
 	if b.injector == nil {
@@ -186,6 +193,9 @@ func (t FaultReport) Table() string {
 		fmt.Fprintf(&s, "%4d %-9s %7d accepted", row.Round, row.Verdict, row.Accepted)
 		if row.Verdict == check.Committed {
 			fmt.Fprintf(&s, ", %d outside; half in %5.2f s, 99.9%% in %5.2f s, all in %5.2f s", row.Outside, row.P50, row.P999, row.Max)
+		}
+		if row.OnTime != nil {
+			fmt.Fprintf(&s, "; %.3f%% of on-time uploads in", 100**row.OnTime)
 		}
 		if row.Commit != nil {
 			fmt.Fprintf(&s, "; commit at %.2f s", *row.Commit)

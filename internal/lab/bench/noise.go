@@ -77,7 +77,7 @@ type ledgerReadings struct {
 }
 
 // followLedgers is FollowCommits and FollowOutputs for a local cluster.
-func followLedgers(ctx context.Context, c *cluster.Cluster, spec load.Spec) (read ledgerReadings, err error) {
+func followLedgers(ctx context.Context, c *cluster.Cluster, spec load.Spec, committed func(round uint64)) (read ledgerReadings, err error) {
 	var workers []*config.Node
 	for position := 1; position <= onion.Positions; position++ {
 		id := c.Net.All(position, netconf.Worker)[0]
@@ -90,6 +90,7 @@ func followLedgers(ctx context.Context, c *cluster.Cluster, spec load.Spec) (rea
 
 	var mu sync.Mutex
 	noteCommit := func(commit Commit) {
+		committed(commit.Round)
 		mu.Lock()
 		defer mu.Unlock()
 		read.commits = append(read.commits, commit)

@@ -132,10 +132,15 @@ func (c *Cluster) Position(position int) []*Node {
 	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.ID.Position != position })
 }
 
-// Machine lists the nodes that fail together: worker k, replica k if there is
-// one, and a share of the gateways.
+// Machine lists the nodes that fail together: at most one worker and one replica,
+// and a share of the gateways.
 func (c *Cluster) Machine(position, k int) []*Node {
-	return slices.DeleteFunc(c.Position(position), func(n *Node) bool { return n.ID.Index%c.cfg.Machines != k })
+	return slices.DeleteFunc(c.Position(position), func(n *Node) bool { return n.Machine != k })
+}
+
+// Zone lists the nodes of all the machines in one zone of a position.
+func (c *Cluster) Zone(position, zone int) []*Node {
+	return slices.DeleteFunc(c.Position(position), func(n *Node) bool { return n.Zone != zone })
 }
 
 // Identity issues a certificate under any name, so that a test can impersonate a node.

@@ -22,6 +22,8 @@ type Node struct {
 	ID      netconf.ID
 	Address string // as listed in the network configuration
 	Dir     string
+	// Machine and Zone say where in its position the node runs.
+	Machine, Zone int
 	// File is written to disk at each Start, so a change to it, such as a route through a
 	// proxy, takes effect at the next Start.
 	File config.File

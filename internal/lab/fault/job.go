@@ -154,9 +154,15 @@ func (j *job) await(ctx context.Context, at time.Time) (why string, err error) {
 		}
 		return nil
 	})
-	// Nobody knows yet who the victims will be, so all disks are copied.
+	// Without an index nobody knows yet who the victims will be, so all disks are copied.
+	var named []*victim
+	if j.Index != nil {
+		if named, err = j.choose(ctx, j.Fault, nil); err != nil {
+			return err.Error(), before.Wait()
+		}
+	}
 	for _, n := range j.cluster.Position(j.Position[0]) {
-		if j.Disk == workload.OldDisk && n.ID.Role != netconf.Gateway && (j.Index == nil || n.ID.Index == *j.Index%j.workload.Machines) {
+		if j.Disk == workload.OldDisk && n.ID.Role != netconf.Gateway && (j.Index == nil || slices.Contains(named, j.victims[n.ID])) {
 			before.Go(func() error {
 				sleep.For(ctx, time.Until(at.Add(-j.DiskAge.Of(period))))
 				return j.victims[n.ID].copyDisk(filepath.Join(j.copies, n.ID.String()))

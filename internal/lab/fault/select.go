@@ -12,6 +12,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
+// byLeader lists the victims that, without an index, depend on which replica leads the ledger.
+var byLeader = []workload.Who{workload.Leader, workload.Minority, workload.Majority, workload.Machine, workload.Zone}
+
 // choose selects a fault's victims. used is each worker's processor time one period
 // ago.
 func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netconf.ID]time.Duration) ([]*victim, error) {
@@ -22,11 +25,14 @@ func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netcon
 	if f.Index != nil {
 		index = *f.Index
 	}
-	if f.Who == workload.Leader || f.Who == workload.Minority || f.Who == workload.Majority || (f.Who == workload.Machine && f.Index == nil) {
+	machine, zone := index, index
+	if f.Index == nil && slices.Contains(byLeader, f.Who) {
 		var led bool
 		if index, led = c.Leader(ctx, p); !led && f.Who == workload.Leader {
 			return nil, errors.New("the ledger had no leader")
 		}
+		leader := c.Node(netconf.ID{Position: p, Role: netconf.Replica, Index: index})
+		machine, zone = leader.Machine, leader.Zone
 	}
 
 	keep := func(role netconf.Role, indexes ...int) {
@@ -47,7 +53,9 @@ func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netcon
 	replicas := c.Net.Replicas(p)
 	switch follower := (index + 1) % replicas; f.Who {
 	case workload.Machine:
-		nodes = c.Machine(p, index)
+		nodes = c.Machine(p, machine)
+	case workload.Zone:
+		nodes = c.Zone(p, zone)
 	case workload.Replica, workload.Worker, workload.Gateway:
 		keep(netconf.Role(f.Who), index)
 	case workload.Leader:
@@ -69,7 +77,7 @@ func (b *Injector) choose(ctx context.Context, f workload.Fault, used map[netcon
 	var victims []*victim
 	for _, n := range c.Position(p) {
 		if slices.ContainsFunc(nodes, func(m *cluster.Node) bool {
-			return m == n || (f.Whole && m.ID.Index%b.workload.Machines == n.ID.Index%b.workload.Machines)
+			return m == n || (f.Whole && m.Machine == n.Machine)
 		}) {
 			victims = append(victims, b.victims[n.ID])
 		}

@@ -9,10 +9,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// These name the clients' progress, as the kinds of tap.Piece name the servers'.
+// These name the progress that no tap sees, as the kinds of tap.Piece name the rest.
 const (
 	uploads  = "uploads"
 	outcomes = "outcomes"
+	commit   = "commit"
 )
 
 // A mark is a point in a position's sending of one kind of piece: either its first
@@ -27,6 +28,8 @@ type mark struct {
 // markOf returns the mark by which a stage can be observed from outside a position.
 func markOf(stage workload.Stage, round uint64, p int) mark {
 	switch last := p == onion.Positions; {
+	case stage == workload.Commit:
+		return mark{round, 0, commit, false}
 	case stage == workload.HalfInput && p == 1:
 		return mark{round, 0, uploads, true}
 	case stage == workload.HalfInput:
@@ -99,8 +102,14 @@ func (s *stages) whole(p tap.Piece) bool {
 	return s.shares[p] == 1
 }
 
+// Committed says that position 1's ledger holds a round's commit.
+func (b *Injector) Committed(round uint64) { b.stages.reach(mark{round, 0, commit, false}) }
+
 // HalfSent says that half of a round's onions have been uploaded.
 func (b *Injector) HalfSent(round uint64) { b.stages.reach(mark{round, 0, uploads, true}) }
 
 // HalfReplied says that half of a round's clients hold a reply.
-func (b *Injector) HalfReplied(round uint64) { b.stages.reach(mark{round, 0, outcomes, true}) }
+func (b *Injector) HalfReplied(round uint64) {
+	b.Committed(round) // the ledger's observer may be waiting on a replica that has failed
+	b.stages.reach(mark{round, 0, outcomes, true})
+}

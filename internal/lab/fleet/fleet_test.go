@@ -64,3 +64,30 @@ func TestAPlanAtFullSize(t *testing.T) {
 		t.Errorf("%d clients, %d gateways, %d nodes", clients, gateways, nodes)
 	}
 }
+
+func TestAPlanWithZonesAndUnequalPositions(t *testing.T) {
+	dir, w := filepath.Join(t.TempDir(), "plan"), workload.Default()
+	w.Zones = []int{0, 0, 1, 1, 2, 2}
+	h := hosts(7, 1)
+	h.Positions[0] = h.Positions[0][:6]
+	h.Positions[1] = h.Positions[1][:6]
+	if _, err := Plan(h, w, dir, time.Minute); err == nil {
+		t.Fatal("a host was left without a node")
+	}
+
+	w.Workers = []int{6, 6, 7}
+	_, err := Plan(h, w, dir, time.Minute)
+	must(t, err)
+	p, n, err := readPlan(dir)
+	must(t, err)
+	var got []string
+	for _, host := range h.Positions[2] {
+		listed, _ := n.Node(p.Hosts[host].Nodes[0])
+		got = append(got, fmt.Sprint(listed.Zone, p.Hosts[host].Nodes))
+	}
+	want := "zone0[replica0.p3 worker0.p3] zone0[worker1.p3] zone1[replica1.p3 worker2.p3] zone1[worker3.p3] " +
+		"zone2[replica2.p3 worker4.p3] zone2[worker5.p3] zone0[worker6.p3]"
+	if strings.Join(got, " ") != want {
+		t.Errorf("the hosts of position 3 run %s", got)
+	}
+}

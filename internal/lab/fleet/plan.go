@@ -70,10 +70,20 @@ func (h Hosts) validate(w workload.Workload) error {
 			return fmt.Errorf("host %q is listed twice, or is no name or IP address", name)
 		}
 	}
+	if w.Machines < cluster.MinMachines {
+		return fmt.Errorf("every position needs at least %d hosts", cluster.MinMachines)
+	}
+	if err := w.Validate(); err != nil {
+		return err
+	}
+	for i, hosts := range h.Positions {
+		if want := w.Topology().MachinesIn(i + 1); len(hosts) != want {
+			return fmt.Errorf("position %d has %d hosts, and needs %d: the same number as the others, unless the workload gives it more workers", i+1, len(hosts), want)
+		}
+	}
+
 	_, tls := w.TLSShares()
 	switch machines := len(h.Positions[0]); {
-	case machines < cluster.MinMachines || len(h.Positions[1]) != machines || len(h.Positions[2]) != machines:
-		return fmt.Errorf("every position needs the same number of hosts, at least %d", cluster.MinMachines)
 	case len(h.Load) == 0 || len(h.Load) > w.Clients:
 		return errors.New("list at least one load host, and no more than there are clients")
 	case int(tls*float64(w.Clients))/len(h.Load) > perAddress*(machines-1):
@@ -85,7 +95,7 @@ func (h Hosts) validate(w workload.Workload) error {
 	case w.Direct:
 		return errors.New("direct is for one machine; use bench, or real connections")
 	}
-	return w.Validate()
+	return nil
 }
 
 // A plan is what every host, and Judge, is told.
@@ -124,7 +134,8 @@ type Timetable struct {
 // Plan makes dir, and in it a folder named after each host, with the keys
 // that it needs. All hosts must be running within the given time.
 func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Timetable, error) {
-	w.Machines, w.Cores = len(h.Positions[0]), 0
+	w.Machines = min(len(h.Positions[0]), len(h.Positions[1]), len(h.Positions[2]))
+	w.Cores = 0
 	if err := h.validate(w); err != nil {
 		return nil, err
 	}
@@ -134,7 +145,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 	var p *plan
 	taken := map[string]int{}
 	c, err := cluster.New(bench.SizeFor(w, cluster.Config{
-		Dir: dir, Period: w.Period, Noise: w.Noise, Machines: w.Machines, Replicas: w.Replicas, Shards: w.Shards, Lead: within + w.Period*3/2,
+		Dir: dir, Period: w.Period, Noise: w.Noise, Lead: within + w.Period*3/2,
 		Address: func(position, machine int) string {
 			host := h.Positions[position-1][machine]
 			taken[host]++

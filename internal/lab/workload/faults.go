@@ -74,6 +74,7 @@ type (
 // Who.
 const (
 	Machine        Who = "machine"
+	Zone           Who = "zone"
 	Replica        Who = "replica"
 	Worker         Who = "worker"
 	Gateway        Who = "gateway"
@@ -107,6 +108,7 @@ const (
 	HalfOutput  Stage = "half_output"
 	HalfReturn  Stage = "half_return"
 	HalfReplies Stage = "half_replies"
+	Commit      Stage = "commit"
 )
 
 // What a node finds when it restarts.
@@ -117,9 +119,9 @@ const (
 )
 
 var (
-	whos   = []Who{Machine, Replica, Worker, Gateway, Leader, Minority, Majority, BusiestWorker, FullestGateway, All, Link}
+	whos   = []Who{Machine, Zone, Replica, Worker, Gateway, Leader, Minority, Majority, BusiestWorker, FullestGateway, All, Link}
 	whats  = []What{Kill, Pause, PowerLoss, Slow, Cut, CutIn, CutOut, FullDisk, Skewed, ChangedBatch}
-	stages = []Stage{HalfInput, FirstOutput, HalfOutput, HalfReturn, HalfReplies}
+	stages = []Stage{HalfInput, FirstOutput, HalfOutput, HalfReturn, HalfReplies, Commit}
 )
 
 // Kills reports whether the victims' processes end, and restart at the repair.
@@ -274,8 +276,19 @@ func (w Workload) validateDisruptions() error {
 	return nil
 }
 
+// has reports whether a position has the machine, zone or node that an index names. The number of
+// gateways is not known until the network is laid out.
+func (w Workload) has(position int, who Who, index int) bool {
+	t := w.Topology()
+	if who == Zone {
+		return t.HasZone(position, index)
+	}
+	count := map[Who]int{Machine: t.MachinesIn(position), Worker: t.WorkersIn(position), Replica: w.Replicas, Gateway: math.MaxInt}
+	return 0 <= index && index < count[who]
+}
+
 func (f Fault) validate(w Workload) error {
-	among := map[Who]int{Machine: w.Machines, Worker: w.Machines, Replica: w.Replicas, Gateway: math.MaxInt}[f.Who]
+	lacksVictim := func(position int) bool { return !w.has(position, f.Who, *f.Index) }
 	switch {
 	case !slices.Contains(whos, f.Who):
 		return fmt.Errorf("who must be one of %q", whos)
@@ -285,9 +298,9 @@ func (f Fault) validate(w Workload) error {
 		return errors.New(`disk must be "kept", "empty" or "old"`)
 	case f.Disk != KeptDisk && !f.What.Kills():
 		return errors.New(`a disk can be changed only if what is "kill" or "power_loss"`)
-	case f.Index != nil && among == 0:
-		return errors.New(`index goes with who = "machine", "replica", "worker" or "gateway"`)
-	case f.Index != nil && (*f.Index < 0 || *f.Index >= among):
+	case f.Index != nil && !slices.Contains([]Who{Machine, Zone, Replica, Worker, Gateway}, f.Who):
+		return errors.New(`index goes with who = "machine", "zone", "replica", "worker" or "gateway"`)
+	case f.Index != nil && slices.ContainsFunc(f.Position.List(), lacksVictim):
 		return fmt.Errorf("there is no %s %d; they count from 0", f.Who, *f.Index)
 	case (f.Who == Gateway || f.Who == FullestGateway) && !slices.Equal(f.Position.List(), []int{1}):
 		return errors.New("only position 1 has gateways")

@@ -56,6 +56,11 @@ func TestInvalidDisruptionsAreRefused(t *testing.T) {
 		`fault = [{ who = "link" }]`:                  "only be cut",
 		`fault = [{ who = "gateway", position = 2 }]`: "only position 1",
 		`fault = [{ what = "skew" }]`:                 "go together",
+		`fault = [{ who = "zone", index = 3 }]`:       "no zone 3",
+		`workers = [3, 60]`:                           "one number for each position",
+		`workers = [3, 2, 3]`:                         "between 3 and",
+		`zones = [0, -1]`:                             "count from 0",
+		`zones = [0, 1, 2, 3]`:                        "no position has more than 3",
 		`links.delay = 80`:                            "need a unit",
 		`skew = [{ replica = 3, by = "1s" }]`:         "from 0 to 2",
 	} {
@@ -70,7 +75,8 @@ func TestInvalidDisruptionsAreRefused(t *testing.T) {
 }
 
 func TestFaultFilesAreValid(t *testing.T) {
-	for _, name := range []string{"faults.toml", "disasters.toml"} {
+	for _, name := range []string{"faults.toml", "disasters.toml", "zones.toml", "zone-disks-replies.toml", "zone-p1-block.toml",
+		"zone-p3-block.toml", "zone-p3-striped.toml", "cold-start-5.toml", "all-restart.toml"} {
 		w, err := Load(filepath.Join("../../../workloads", name))
 		if err != nil || w.Validate() != nil || w.FaultFree() {
 			t.Errorf("%s: %v, %v", name, err, w.Validate())

@@ -11,6 +11,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/harborline/deaddrop/internal/lab/topology"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -23,6 +24,8 @@ type Workload struct {
 	Period   time.Duration `toml:"period"`
 	Noise    int           `toml:"noise"`
 	Machines int           `toml:"machines"` // a position
+	Workers  []int         `toml:"workers"`  // by position, where that is not to be Machines
+	Zones    []int         `toml:"zones"`    // by machine
 	Replicas int           `toml:"replicas"` // a position
 	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
 	Gateways int           `toml:"gateways"` // the fewest; one for each machine if zero
@@ -104,6 +107,9 @@ func (w Workload) Validate() error {
 	case w.Cores < 0:
 		return errors.New("cores must not be negative")
 	}
+	if err := w.Topology().Validate(); err != nil {
+		return err
+	}
 	for i, p := range w.Phases {
 		if p.First < 1 || p.Last < p.First || i > 0 && p.First <= w.Phases[i-1].Last {
 			return fmt.Errorf("phase %d needs first and last rounds, from 1, after those of the phase before", i+1)
@@ -116,6 +122,11 @@ func (w Workload) Validate() error {
 		return err
 	}
 	return w.validate()
+}
+
+// Topology returns the machines and zones that the workload asks for.
+func (w Workload) Topology() topology.Topology {
+	return topology.Topology{Machines: w.Machines, Workers: w.Workers, Zones: w.Zones}
 }
 
 // At is the traffic of a round, counted from 1 after the warm-up.
