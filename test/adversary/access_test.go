@@ -47,17 +47,17 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/config":  append(own(worker, gateway, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
 		"/publish": own(operator),
 
-		"/secret/R": own(replica, worker), "/share/R": own(replica), "/reach/R": own(replica), "/rejoin": own(replica),
+		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
 		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
-		"/commits/R": own(worker, gateway), "/known/R": own(gateway), "/summary/R": own(gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/reached/R": own(gateway),
+		"/commits/R": own(worker, gateway), "/summary/R": own(gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/reached/R": own(gateway),
 
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
-		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica), "/servable": own(replica),
+		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/append/R/0": own(gateway), "/lookup/R/0": own(gateway), "/prefetch/R/0": own(gateway),
 		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker),
 	}

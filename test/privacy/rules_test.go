@@ -33,7 +33,7 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits servable")
+	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
 		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Pauses Skipped Logs UpstreamKey`)
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
@@ -135,8 +135,6 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
 		case x.endpoint == "reached": // a byte for each worker
 			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
-		case x.endpoint == "reach": // the same, summed up for another replica
-			ok = asked == 0 && (got == 0 || got == len(v.net.All(1, netconf.Worker)))
 		case x.endpoint == "copy":
 			ok = asked%onion.Size == 0 && got == 0
 		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count

@@ -22,8 +22,7 @@ func (w *world) replaceLedgerKeepingCommits() {
 	time.Sleep(time.Until(w.net.Opens(from - 1)))
 }
 
-// Both workers of a table are down while the ledger is replaced, and for over 25 commits after that. The
-// ledger then lists no earlier commit by itself. If the outage began long before, it never lists this one.
+// Both workers of a table are down while the ledger is replaced, and for over 25 commits after that.
 func TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger(t *testing.T) {
 	for name, c := range map[string]struct {
 		commitsBefore int
@@ -45,13 +44,6 @@ func TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger(t *testing.T) {
 				w.skip(period)
 				time.Sleep(4 * period)
 				wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
-
-				if c.commitsBefore == 0 {
-					w.commitOnions(ctx, netconf.Retention+2)
-					time.Sleep(period)
-					wantStatus(t, "after the usual number of commits", w.claimAnew(1, client.id), wire.Expired)
-					w.wantNoTables(t, "-1-")
-				}
 			})
 		})
 	}

@@ -40,14 +40,14 @@ func TestAReplyOutlastsAStallThatBeginsAfterTheCommit(t *testing.T) {
 }
 
 // The whole network is down for three days just after a commit, and a worker loses its disk. The reply
-// must get its second copy back, must last until Retention later rounds have committed with onions,
+// must get its second copy back, must last until fewCommits later rounds have committed with onions,
 // and must then be deleted.
 func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}, commitsKept: fewCommits})
 		defer w.finish(t, cancel)
 		client := w.sendOne(ctx, 1, false)
 		w.sleepUntil(period + period/3)
@@ -67,11 +67,11 @@ func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 			t.Errorf("after the repair, the copies of two tables are %v", got)
 		}
 
-		w.commitOnions(ctx, netconf.Retention-2)
+		w.commitOnions(ctx, fewCommits-2)
 		time.Sleep(period)
 		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
 		w.commitOnions(ctx, 1)
-		time.Sleep(period)
+		time.Sleep(2 * period) // the record goes at the cutoff, and the gateways hear of that with the next commit
 		wantStatus(t, "at the expiry", w.claimAnew(1, client.id), wire.Expired)
 		w.commitOnions(ctx, 2)
 		time.Sleep(period)

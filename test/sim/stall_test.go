@@ -100,7 +100,7 @@ func wantStatus(t *testing.T, what string, got, want wire.Status) {
 // round that did or may have committed.
 func TestLongStallIsReportedAsAborted(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	const stallEnds = (netconf.Retention + 10) * period
+	const stallEnds = (netconf.RecentRounds + 10) * period
 
 	// Round 1 commits. Then position 1 loses its majority, with round 2's onions accepted.
 	type script func(t *testing.T, w *world, committed, stalled *sender)
@@ -155,15 +155,15 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 		})
 		wantStatus(t, "the committed round, after a few more commits", w.claimAnew(1, committed.id), wire.Replied)
 
-		w.commitOnions(w.ctx, netconf.Retention)
+		w.commitOnions(w.ctx, netconf.RecentRounds)
 		time.Sleep(period)
-		w.position1(netconf.Worker, w.stop) // such claims must not need them
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Replied)
+		w.position1(netconf.Worker, w.stop) // a claim for an aborted round must not need them
 		wantStatus(t, "after later commits", w.claimAnew(2, stalled.id), wire.Aborted)
-		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
 
 		w.skip(24 * time.Hour)
 		wantStatus(t, "a day later", w.claimAnew(2, stalled.id), wire.Aborted)
-		wantStatus(t, "the committed round, a day later", w.claimAnew(1, committed.id), wire.Expired)
+		wantStatus(t, "the committed round, a day later", w.claimAnew(1, committed.id), wire.Replied)
 	})
 
 	scenario("the stall lasts for three days", func(t *testing.T, w *world, committed, stalled *sender) {

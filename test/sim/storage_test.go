@@ -135,12 +135,11 @@ func (r *records) inherits() bool { return r.epoch > 0 && r.keptFrom == r.epoch 
 
 // inherited lists the earlier ledger's commits that the real one adds to an answer.
 func (r *records) inherited() []uint64 {
-	if !r.inherits() || r.commits().UsedAfter(0) > netconf.Retention {
+	if !r.inherits() {
 		return nil
 	}
 	earlier := (&records{values: r.values, floor: r.epoch}).commits().Before(r.epoch)
-	used := slices.DeleteFunc(slices.Clone(earlier.Rounds), earlier.IsEmpty)
-	return used[max(len(used)-netconf.Retention-1, 0):]
+	return slices.DeleteFunc(slices.Clone(earlier.Rounds), earlier.IsEmpty)
 }
 
 func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
@@ -301,10 +300,6 @@ func (l ledgerOf) Commits(ctx context.Context, next uint64) (update record.Commi
 		return update, err
 	}
 
-	// A new ledger waits for every replica's inherited commits, and returns those that it has even if ctx ends.
 	update.Rounds = slices.Concat(inherited, update.Rounds)
-	return update, l.w.await(ctx, func() bool {
-		r := l.records()
-		return l.w.peers(l.process, true) == l.w.net.Replicas(1)-1 || r.firstOpen() >= r.epoch+netconf.Retention
-	})
+	return update, nil
 }

@@ -24,7 +24,7 @@ func cutAllGatewaysOff(w *world, keepers [2]*node) {
 }
 
 // The replicas reach both workers of a table, and no gateway does. The client must get its reply once the
-// links are back. Later rounds must use other workers, or they would soon need more pauses than there can be.
+// links are back. Later rounds must use other workers.
 func TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways(t *testing.T) {
 	afterUnfetchedCommit(t, 0, cutAllGatewaysOff, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
 		w.commitOnions(ctx, 20)
@@ -40,15 +40,11 @@ func TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways(t *testing.T) {
 		w.change(func() { clear(w.cuts) })
 		time.Sleep(4 * period)
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
-
-		w.commitOnions(ctx, netconf.Retention)
-		time.Sleep(period)
-		wantStatus(t, "after the usual number of commits", w.claimAnew(1, client.id), wire.Expired)
 	})
 }
 
-// One gateway reaches both workers of a table, but no client reaches that gateway. Its word must neither make
-// commits count, nor bring those workers more replies to store.
+// One gateway reaches both workers of a table, but no client reaches that gateway. Every reply
+// that those workers store meanwhile must be delivered once the links are back.
 func TestAGatewayThatNoClientReachesMakesNoReplyExpire(t *testing.T) {
 	deaf := netconf.ID{Position: 1, Role: netconf.Gateway, Index: 4}
 	fail := func(w *world, keepers [2]*node) {
@@ -62,12 +58,12 @@ func TestAGatewayThatNoClientReachesMakesNoReplyExpire(t *testing.T) {
 			later = append(later, w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true))
 		}
 		time.Sleep(2 * period)
-		if slices.ContainsFunc(later, func(s *sender) bool { return s.told() != wire.Replied }) {
-			t.Error("later rounds' replies are still stored where no client can get them")
-		}
 
 		w.change(func() { clear(w.cuts) })
 		time.Sleep(4 * period)
+		for _, s := range later {
+			wantStatus(t, "a client of a later round", s.told(), wire.Replied)
+		}
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 	})
 }
@@ -80,44 +76,32 @@ func missReplica(w *world, replica int) {
 	w.cuts[&cut{func(from, to netconf.ID) bool { return between(from, to) || between(to, from) }}] = true
 }
 
-// A replica that hears from no gateway must not pause rounds whose replies anyone can fetch, or none
-// lapses and the pauses run out. It must still pause those that no gateway can fetch.
-func TestAReplicaThatNoGatewayReachesPausesTheRightRounds(t *testing.T) {
-	t.Run("all workers are reached", func(t *testing.T) {
-		fail := func(w *world, _ [2]*node) { missReplica(w, 0) }
-		afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
-			w.commitOnions(ctx, netconf.Retention)
-			time.Sleep(period)
-			wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
-		})
-	})
-
-	t.Run("two workers are not", func(t *testing.T) {
-		fail := func(w *world, keepers [2]*node) {
-			missReplica(w, 0)
-			cutAllGatewaysOff(w, keepers)
+// The same cut, while one replica hears from no gateway.
+func TestAReplyOutlastsACutThatAReplicaDoesNotHearOf(t *testing.T) {
+	fail := func(w *world, keepers [2]*node) {
+		missReplica(w, 0)
+		cutAllGatewaysOff(w, keepers)
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.commitOnions(ctx, 20)
+		var later []*sender
+		for range 8 {
+			later = append(later, w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true))
 		}
-		afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
-			w.commitOnions(ctx, 20)
-			var later []*sender
-			for range 8 {
-				later = append(later, w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true))
-			}
-			time.Sleep(2 * period)
-			if slices.ContainsFunc(later, func(s *sender) bool { return s.told() != wire.Replied }) {
-				t.Error("later rounds' replies are still stored where no gateway can fetch them")
-			}
+		time.Sleep(2 * period)
+		if slices.ContainsFunc(later, func(s *sender) bool { return s.told() != wire.Replied }) {
+			t.Error("later rounds' replies are still stored where no gateway can fetch them")
+		}
 
-			w.change(func() { clear(w.cuts) })
-			time.Sleep(4 * period)
-			w.commitOnions(ctx, netconf.Retention-1)
-			time.Sleep(period)
-			wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
-		})
+		w.change(func() { clear(w.cuts) })
+		time.Sleep(4 * period)
+		w.commitOnions(ctx, netconf.RecentRounds-1)
+		time.Sleep(period)
+		wantStatus(t, "long after the cut", w.claimAnew(1, client.id), wire.Replied)
 	})
 }
 
-// Commits count if any gateway that has clients reaches a table. So a client must find that gateway in time.
+// A client must find the one gateway that reaches its table, without a long wait.
 func TestAClientFindsTheOneGatewayThatReachesItsReply(t *testing.T) {
 	for name, working := range map[string]int{"the first": 0, "the last": 4} {
 		t.Run(name, func(t *testing.T) {
@@ -133,7 +117,7 @@ func TestAClientFindsTheOneGatewayThatReachesItsReply(t *testing.T) {
 					overTLS <- outcome.Status
 				})
 
-				time.Sleep(netconf.Retention / 2 * period)
+				time.Sleep(netconf.RecentRounds / 2 * period)
 				wantStatus(t, "by datagram", client.told(), wire.Replied)
 				wantStatus(t, "over TLS", (&sender{outcome: overTLS}).told(), wire.Replied)
 			})

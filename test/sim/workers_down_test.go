@@ -35,6 +35,9 @@ func afterUnfetchedCommit(t *testing.T, commitsKept int, fail func(w *world, kee
 	})
 }
 
+// fewCommits stands in for a day of commits, in the cases that wait for a reply to expire.
+const fewCommits = 24
+
 func stopBoth(w *world, keepers [2]*node) {
 	w.stop(keepers[0])
 	w.stop(keepers[1])
@@ -50,29 +53,25 @@ func (w *world) wantNoTables(t *testing.T, prefix string) {
 }
 
 // The two workers stop, with their disks intact, while the others carry on. The client must get its reply
-// once they are back. The reply must then be kept for the usual number of commits, and no longer.
+// once they are back. The reply must be kept for as long as its commit record, and no longer.
 func TestAReplyOutlastsAnOutageOfBothItsWorkers(t *testing.T) {
-	afterUnfetchedCommit(t, 0, stopBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
+	const kept = 50
+	afterUnfetchedCommit(t, kept, stopBoth, func(ctx context.Context, t *testing.T, w *world, keepers [2]*node, client *sender) {
 		w.commitOnions(ctx, 26)
 		w.change(func() { w.start(keepers[0]); w.start(keepers[1]) })
 		time.Sleep(4 * period)
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 
-		w.commitOnions(ctx, netconf.Retention-1)
-		time.Sleep(period)
+		w.sleepUntil(kept * period)
 		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
-		w.commitOnions(ctx, 1)
-		time.Sleep(period)
-		wantStatus(t, "at the expiry", w.claimAnew(1, client.id), wire.Expired)
-		w.commitOnions(ctx, 2)
-		time.Sleep(period)
+		w.sleepUntil((kept + 4) * period)
+		wantStatus(t, "after the expiry", w.claimAnew(1, client.id), wire.Expired)
 		w.wantNoTables(t, "-1-")
 	})
 }
 
 // One worker stops, and the other loses its disk. Every replica and gateway restarts during the outage.
-// Afterwards the client must get its reply, and the table its second copy. The outage must not
-// keep the tables of later rounds.
+// Afterwards the client must get its reply, and the table its second copy.
 func TestAReplyOutlastsAnOutageOfItsOnlyCopy(t *testing.T) {
 	fail := func(w *world, keepers [2]*node) {
 		stopBoth(w, keepers)
@@ -87,7 +86,6 @@ func TestAReplyOutlastsAnOutageOfItsOnlyCopy(t *testing.T) {
 		}
 		time.Sleep(4 * period)
 		w.commitOnions(ctx, 2)
-		w.wantNoTables(t, "-4-")
 
 		w.change(func() { w.start(keepers[0]) })
 		time.Sleep(4 * period)
@@ -175,26 +173,14 @@ func TestAReplyIsNotKeptForGoodForWorkersThatNeverReturn(t *testing.T) {
 	})
 }
 
-// No reply is kept for longer when one of its workers can serve it, or when both are back without it.
+// No reply is kept for longer because one of its workers is down.
 func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
-	for name, fail := range map[string]func(*world, [2]*node){
-		"one is down": func(w *world, keepers [2]*node) { w.stop(keepers[0]) },
-		"both lost their disks": func(w *world, keepers [2]*node) {
-			for _, n := range keepers {
-				w.stop(n)
-				clear(n.files)
-				w.start(n)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
-				w.commitOnions(ctx, netconf.Retention)
-				time.Sleep(period)
-				wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
-			})
-		})
-	}
+	fail := func(w *world, keepers [2]*node) { w.stop(keepers[0]) }
+	afterUnfetchedCommit(t, fewCommits, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.commitOnions(ctx, fewCommits)
+		time.Sleep(2 * period)
+		wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
+	})
 }
 
 // A restarted line first claims the ID of all zeros. That must be answered although its shard's workers are down,

@@ -112,6 +112,9 @@ type cut struct {
 
 func newWorld(ctx context.Context, s schedule) *world {
 	d := netconf.Configuration{Name: "sim", Genesis: time.Now(), Period: cmp.Or(s.period, period), Noise: noise.MinMean, Capacity: cmp.Or(s.capacity, 100)}
+	if s.commitsKept > 0 {
+		d.Retention = d.Period
+	}
 	nodes := func(n int) []netconf.Node {
 		list := make([]netconf.Node, n)
 		for k := range list {

@@ -18,7 +18,6 @@ import (
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry"
@@ -117,7 +116,7 @@ func spaceNeeded(n *config.Node) int64 {
 		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
 	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
 		e := n.Net.Current()
-		each := int64(2*onion.Size + (netconf.Retention+2+record.MaxOverdue)*intake.RowSize)
+		each := int64(2*onion.Size + e.CommitsKept()*intake.RowSize)
 		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
 	}
 	return minSpace

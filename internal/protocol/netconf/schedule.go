@@ -1,21 +1,27 @@
 package netconf
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
-// Retention is how many later rounds must commit before a reply can no longer be claimed. Aborted
-// and empty rounds do not count, because clients may have been unable to claim anything in those.
-// Nor do rounds in which the reply's workers were down, or reached by no gateway (record.Pause).
-const Retention = 24
+// A round's replies and its board are kept for as long as the ledger keeps its commit record. That is for
+// Configuration.CommitsKept commits, and for longer while the round is among the SparedCommits.
 
-// BoardsKept is how long after its deadline a round's board can be read.
-const BoardsKept = 24 * time.Hour
+// RecentRounds is for how many periods a round counts as recent. Servers keep such a round's state in memory, and
+// clients time their retries to find a reply within it. Nothing that a client needs is deleted when it ends.
+const RecentRounds = 24
 
-// AbortsKept is how long after the Expiry of the last round of a stall a claim for any
-// of its rounds is still told "aborted".
-const AbortsKept = 24 * time.Hour
+// Retention is RecentRounds.
+const Retention = RecentRounds
+
+// SparedCommits is how many of the latest commits with onions are kept, however many empty commits follow.
+// Empty rounds commit even while no client can reach the position.
+const SparedCommits = 25
+
+// BoardsKept is how long after its deadline a round's board can be read, at the default retention.
+const BoardsKept = DefaultRetention
 
 // A Schedule says when each step of a round happens. For round r, in periods
 // from its deadline:
@@ -45,13 +51,12 @@ func (s Schedule) RoundAt(t time.Time) uint64 {
 	return uint64(max(0, t.Sub(s.genesis)/s.period)) + 1
 }
 
-// Oldest is the first round whose Expiry is after t. An earlier round's replies can be claimed only
-// if it is among the latest Retention commits.
+// Oldest is the first round whose Expiry is after t. An earlier round is no longer recent.
 func (s Schedule) Oldest(t time.Time) uint64 {
-	return max(s.RoundAt(t), Retention+2) - Retention - 1
+	return max(s.RoundAt(t), RecentRounds+2) - RecentRounds - 1
 }
 
-// OldestBoard is the first round whose board can still be read at t.
+// OldestBoard is the first round whose deadline is at most BoardsKept before t.
 func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsKept)) }
 
 // Plan is when a position opens the round.
@@ -96,8 +101,8 @@ func (s Schedule) LastFreeze(round uint64) time.Time {
 // Cutoff is when the round ends, one way or the other.
 func (s Schedule) Cutoff(round uint64) time.Time { return s.Deadline(round).Add(s.period * 5 / 6) }
 
-// Expiry is when the round's replies can no longer be claimed, if all later rounds commit.
-func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + Retention + 1) }
+// Expiry is when the round stops being recent. Its replies can still be claimed.
+func (s Schedule) Expiry(round uint64) time.Time { return s.Deadline(round + RecentRounds + 1) }
 
 // Overdue is when a client that has no outcome yet reports that the round is slow.
 func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add(s.period / 5) }
@@ -153,9 +158,15 @@ func (s Schedule) ClientIdleTimeout() time.Duration { return 2*s.period + time.M
 // ServerIdleTimeout is how long a server keeps an unused connection from another server.
 func (s Schedule) ServerIdleTimeout() time.Duration { return 2*s.period + 2*time.Minute }
 
-// CommitsKept is how many commit records the ledger keeps. At most one round commits in a period, so
-// they cover every board that can be read, and every stall that must still be reported as aborted.
-func (s Schedule) CommitsKept() int { return int(max(BoardsKept, AbortsKept)/s.period) + Retention + 3 }
+// CommitsKept is for how many commits a commit record is kept at the default retention.
+func (s Schedule) CommitsKept() int { return Configuration{Period: s.period}.CommitsKept() }
+
+// KeptFor is the least time for which the replies and boards of an edition's rounds are kept.
+func (d Configuration) KeptFor() time.Duration { return cmp.Or(d.Retention, DefaultRetention) }
+
+// CommitsKept is for how many commits the commit records of an edition's rounds are kept. At most one round commits
+// in a period, so they last for KeptFor after a round has stopped being recent. A stall is reported as aborted for as long.
+func (d Configuration) CommitsKept() int { return int(d.KeptFor()/d.Period) + RecentRounds + 3 }
 
 // GatewaySyncInterval is how often a gateway polls each replica, and checks whether it is cut off.
 func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 250*time.Millisecond) }

@@ -45,7 +45,7 @@ func TestScheduleInequalities(t *testing.T) {
 			t.Fatalf("period %v: %d boards are kept, but CommitsKept is %d", period, kept, s.CommitsKept())
 		}
 		// A stall ends with round r, and every round after it commits.
-		if commits := s.RoundAt(s.Expiry(r).Add(AbortsKept)) - r; commits > uint64(s.CommitsKept()) {
+		if commits := s.RoundAt(s.Expiry(r).Add(DefaultRetention)) - r; commits > uint64(s.CommitsKept()) {
 			t.Fatalf("period %v: a stall must be remembered for %d commits, but CommitsKept is %d", period, commits, s.CommitsKept())
 		}
 	}

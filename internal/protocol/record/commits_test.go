@@ -100,3 +100,11 @@ func TestAFollowerKeepsSparedCommits(t *testing.T) {
 		follow(Commits{From: 50, Below: 50}) // the ledger was replaced
 	}
 }
+
+// The first release logged the rounds whose replies it kept for longer.
+func TestAnOutcomeRecordWithPausesIsStillRead(t *testing.T) {
+	ended, err := Outcome.Decode([]byte(`{"Committed":true,"ReplyReplicas":[[0,1]],"Pauses":[{"Round":4,"Skipped":5}]}`))
+	if err != nil || !ended.Committed || len(ended.ReplyReplicas) != 1 || ended.Kept != 0 {
+		t.Errorf("got %+v and the error %v", ended, err)
+	}
+}

@@ -28,7 +28,7 @@ func FuzzRecord(f *testing.F) {
 	f.Add(Announcement.Encode(nt.Announce(keys, founders)))
 	f.Add(Intake.Encode(Assignment{Logs: [][2]IntakeReplica{{{0, 1}, {1, 2}}}}))
 	f.Add(Input.Encode(mix.Input{Shards: []mix.Manifest{{{Len: 3, Digest: mix.Digest{1}}}}, UpstreamKey: mix.ShuffleKey{2}}))
-	f.Add(Outcome.Encode(Ended{true, true, [][2]int{{0, 1}}, ShardKey{1}, PageDigests{2}, []int{3}, []Pause{{4, 5}}}))
+	f.Add(Outcome.Encode(Ended{true, true, [][2]int{{0, 1}}, ShardKey{1}, PageDigests{2}, []int{3}, 4}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		settles(t, Plan, b)
 		settles(t, Keys, b)

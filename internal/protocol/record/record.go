@@ -106,8 +106,9 @@ type Ended struct {
 	PageDigests PageDigests `json:",omitempty"`
 	// PageBoxes holds the number of boxes in each page of the board.
 	PageBoxes []int `json:",omitempty"`
-	// Pauses names the earlier rounds whose replies are kept for longer, as of this commit.
-	Pauses []Pause `json:",omitempty"`
+	// Kept is for how many commits, counting this one, the record is kept, and with it the round's replies and
+	// its board. It is zero in a record of the first release, which may have deleted those files sooner.
+	Kept int `json:",omitempty"`
 }
 
 // DescribesBoard reports whether the record gives each page's digest and size. An earlier

@@ -2,8 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -21,7 +19,6 @@ func TestADaysCommitsFitOneAnswer(t *testing.T) {
 		list.Rounds = append(list.Rounds, round)
 	}
 	list.Empty = list.Rounds
-	list.Pauses = slices.Repeat([]record.Pause{{Round: first, Skipped: math.MaxUint32}}, record.MaxPauses)
 	if size := len(nt.Must(json.Marshal(list.Update(1)))); size > Commits.MaxAnswer {
 		t.Errorf("%d commits take %d bytes, and the limit is %d", len(list.Rounds), size, Commits.MaxAnswer)
 	}

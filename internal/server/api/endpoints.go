@@ -62,7 +62,6 @@ const MaxFiller = 16 << 20
 // Served by position 1's workers, in package entry: replies and boards on their way out.
 var (
 	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, board.EntrySize, replicas)
-	Servable = define[None]("/servable", 0, 4<<10, replicas)
 	Table    = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
 	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
 	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
@@ -87,11 +86,9 @@ var (
 	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
 	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
 	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
-	Known     = define[uint64]("/known/{round}", 0, maxCommits, gateways)
 	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	Reached   = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
-	Reach     = define[uint64]("/reach/{round}", 0, netconf.MaxNodes, replicas)
 	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
 	Leader    = define[None]("/leader", 0, 0, operators)
@@ -113,17 +110,12 @@ var (
 	}
 )
 
-// The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed. So has
-// the answer of Reach, which sums up those bodies, unless it is empty because there are none.
+// The body of Reached has one of these bytes for each index of a worker, up to the highest that is listed.
 const (
 	// WorkerUnknown is for an index that is not listed, and for a silence that may be the gateway's own fault.
 	WorkerUnknown byte = iota
 	WorkerAnswered
 	WorkerSilent
-	// WorkerAnsweredIdle replaces WorkerAnswered if the gateway has had no upload lately. Clients may be unable to reach it.
-	WorkerAnsweredIdle
-	// WorkerAnsweredBusy replaces WorkerAnswered while the gateway is too busy to give every client a handshake.
-	WorkerAnsweredBusy
 )
 
 // Record returns the endpoint at which replicas serve one kind of ledger record.

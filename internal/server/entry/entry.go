@@ -40,7 +40,6 @@ type store struct {
 	boards    *boardstore.Store
 	wake      chan struct{} // tells the repair loop that a round has stopped
 	rechecks  rechecks
-	reads     reads
 	copies    copyReads
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
@@ -87,7 +86,6 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Onions.Serve(w.Mux, s.serveOnions)
 
 	api.Keep.Serve(w.Mux, worker.Timed(w, health.Replied, s.serveKeep))
-	api.Servable.Serve(w.Mux, s.serveServable)
 	api.Table.Serve(w.Mux, s.serveTable)
 	api.Lookup.Serve(w.Mux, s.serveLookup)
 	api.Prefetch.Serve(w.Mux, s.servePrefetch)
@@ -141,11 +139,11 @@ func (s *store) round(number uint64) (*round, error) {
 	return mixing.Store.(*round), nil
 }
 
-// repliesLapsed reports whether a round's tables may be deleted. They stay for one period and one commit
-// longer than gateways look them up. They also stay while it is not known how the round ended.
+// repliesLapsed reports whether a round's tables may be deleted. They stay for as long as its
+// commit record. They also stay while it is not known how the round ended.
 func (s *store) repliesLapsed(round uint64, now time.Time) bool {
 	list := s.commits.Load()
-	return round+1 < s.Net.Oldest(now) && list.Covers(round) && !list.AmongLatest(round, netconf.Retention+1)
+	return round+1 < s.Net.Oldest(now) && list.Covers(round) && !list.Has(round)
 }
 
 // Sweep implements worker.Store.

@@ -1,21 +1,13 @@
 package entry
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
-	"github.com/harborline/deaddrop/internal/server/entry/intake"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // rechecks holds the committed rounds that have been repaired, and hands them back to the repair loop
@@ -88,64 +80,6 @@ func (s *store) succeedsIn(round uint64, ended record.Ended) bool {
 	return slices.ContainsFunc(ended.ReplyReplicas, func(named [2]int) bool {
 		return !slices.Contains(named[:], s.Self.Index) && slices.Contains(record.Holders(s.Net, round, named), s.Self)
 	})
-}
-
-// reads notices reads of stored files that hang or fail. It is safe for concurrent use.
-type reads struct {
-	began  sync.Map                  // the start of each that has not returned, as a key of type *time.Time
-	failed atomic.Pointer[time.Time] // when a read of a table last ended in an error of the disk
-}
-
-// begin returns the function to call when the read has returned.
-func (r *reads) begin() (end func()) {
-	now := new(time.Now())
-	r.began.Store(now, nil)
-	return func() { r.began.Delete(now) }
-}
-
-// note takes the result of reading a table. An absent or damaged file is not an error of the disk, and
-// neither is a malformed lookup. Callers' reads count too, since the repair loop may not have reached the round.
-func (r *reads) note(err error) {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, intake.ErrMalformed) {
-		r.failed.Store(new(time.Now()))
-	}
-}
-
-func (r *reads) anyExceeds(limit time.Duration) bool {
-	for began := range r.began.Range {
-		if time.Since(*began.(*time.Time)) > limit {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *reads) failedWithin(d time.Duration) bool {
-	failed := r.failed.Load()
-	return failed != nil && time.Since(*failed) < d
-}
-
-// serveServable lists the rounds whose replies are still kept, and for which this worker has no repair
-// to make. The replicas keep a round's replies for longer if neither of a table's workers lists it.
-// While reads hang or fail, this worker counts as silent, because it may have a table that it cannot serve.
-// A table that callers fail to read is checked again in each period.
-func (s *store) serveServable(context.Context, rpc.Request, api.None) ([]byte, error) {
-	if s.reads.anyExceeds(s.Net.Period/2) || s.reads.failedWithin(2*s.Net.Period) {
-		return nil, rpc.ErrUnavailable
-	}
-
-	list := s.commits.Load()
-	c := &s.rechecks
-	c.mu.Lock()
-	defer c.mu.Unlock()
-
-	rounds := []uint64{}
-	for _, round := range list.Since(list.FirstOfLatest(netconf.Retention)) {
-		if r := c.rounds[round]; r != nil && !r.due && list.AmongLatest(round, netconf.Retention) {
-			rounds = append(rounds, round)
-		}
-	}
-	return json.Marshal(rounds)
 }
 
 // dueAgain takes out the rounds whose files should be read now.

@@ -71,7 +71,7 @@ func (s *store) Run(ctx context.Context) {
 			if list.Aborted(next) {
 				r.ended = new(record.Ended)
 			}
-			if next >= min(s.Net.OldestBoard(now), s.Net.Oldest(now)) || list.AmongLatest(next, netconf.Retention) { // no other has files
+			if next >= min(s.Net.OldestBoard(now), s.Net.Oldest(now)) || list.Has(next) { // no other has files
 				queue = append(queue, r)
 			}
 		}
@@ -123,7 +123,8 @@ func (s *store) anyRemoved(workers []netconf.ID) bool {
 
 // oldestStored is the first round that may have files. After a long stall, replies outlast their boards.
 func (s *store) oldestStored(now time.Time) uint64 {
-	return min(s.Net.OldestBoard(now), s.commits.Load().FirstOfLatest(netconf.Retention))
+	list := s.commits.Load()
+	return min(s.Net.OldestBoard(now), list.FirstOfLatest(len(list.Rounds)))
 }
 
 // updateCommits asks the ledger for the rounds that have ended since list was made, if there should
@@ -176,7 +177,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	edition := s.Net.At(number)
 	now := s.Clock.Now()
 	recent := number >= s.Net.Oldest(now)
-	claimable := recent || s.commits.Load().AmongLatest(number, netconf.Retention)
+	claimable := recent || s.commits.Load().Has(number)
 	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
 		var holders []netconf.ID
 		if i < len(ended.ReplyReplicas) {
@@ -219,15 +220,12 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 }
 
 func (s *store) verifyTable(name string) error {
-	defer s.reads.begin()()
 	err := durable.Verify(s.Disk, name)
-	s.reads.note(err)
 	return err
 }
 
 // verifyPage reads a page, and compares it with its digest in the outcome record.
 func (s *store) verifyPage(ended record.Ended, number uint64, i int) error {
-	defer s.reads.begin()() // it holds up the repair of tables too
 	if err := durable.Verify(s.Disk, durable.Name(boardstore.PageFile, number, i)); err != nil {
 		return err // reading an empty page would not have touched its file
 	}

@@ -165,24 +165,19 @@ func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardAr
 		return t.Lookup(req.Body)
 	}
 
-	defer s.reads.begin()()
 	file, err := durable.OpenChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
 	if err != nil {
-		s.reads.note(err)
 		return s.stored(args.Round, nil, err)
 	}
 	defer file.Close()
 	answers, err := intake.Lookup(file, file.Size(), req.Body)
-	s.reads.note(err)
 	return s.stored(args.Round, answers, err)
 }
 
 func (s *store) serveStoredTable(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {
 	name := durable.Name(RepliesFile, args.Round, args.Shard)
 	return s.copies.read(name, s.Net.Period, func() ([]byte, error) {
-		defer s.reads.begin()()
 		table, err := durable.ReadChecked(s.Disk, name)
-		s.reads.note(err)
 		return s.stored(args.Round, table, err)
 	})
 }

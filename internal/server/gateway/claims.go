@@ -153,9 +153,6 @@ func (q *claimQueue) leave(l lane) {
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
 	claim := row{requester: req.requester, id: req.ID}
 	c := classOf(req)
-	if req.Round < open {
-		g.overload.owed(req.Round+busyPatience < open)
-	}
 	r := g.round(req.Round)
 	a, lookUp := r.await(&claim, c)
 	if lookUp {

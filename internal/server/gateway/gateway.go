@@ -36,7 +36,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -90,7 +89,6 @@ type Gateway struct {
 	committed     atomic.Pointer[record.Commits]    // never nil; see oldrounds.go
 	state         atomic.Uint32                     // a wire.State
 	keys          *keyring
-	known         atomic.Pointer[[]record.Commits] // nil unless committed is far behind; see followKnown
 	recentCommits recentCommits
 
 	// Requests.
@@ -99,7 +97,6 @@ type Gateway struct {
 	claims         *claimQueue
 	batches        sync.Pool     // of *batch
 	unconfirmed    atomic.Int64  // uploads that wait for an intake log
-	admitted       atomic.Uint64 // the round of the latest upload that was admitted on arrival
 	flooded        atomic.Uint64 // the latest round that had entrants
 	unsentRefusals atomic.Int64  // losers of a draw that wait to be told
 	refusedFull    atomic.Uint64
@@ -187,7 +184,6 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.prepareRound) })
 	g.tasks.Go(g.recallCommits)
 	g.tasks.Go(g.followCommits)
-	g.tasks.Go(g.followKnown)
 	g.tasks.Go(g.watchPosition)
 	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.overload.isBusy) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.CheckLinks, g.reportReached) })
@@ -237,16 +233,7 @@ func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 }
 
 func (g *Gateway) reportReached(ctx context.Context, round uint64) {
-	answered := api.WorkerAnswered
-	switch {
-	case g.overload.withholdsHandshakes():
-		// A client without a connection or a ticket cannot claim here. If that is so at every gateway,
-		// the commits do not count towards the expiry of its reply.
-		answered = api.WorkerAnsweredBusy
-	case g.admitted.Load()+2 < round: // no upload in the open round, nor in the one before
-		answered = api.WorkerAnsweredIdle
-	}
-	g.Relay.ReportReached(ctx, round, answered, g.overload.isBusy)
+	g.Relay.ReportReached(ctx, round, g.overload.isBusy)
 }
 
 // announcement returns a round's Announce frame, or nil.

@@ -18,8 +18,8 @@ import (
 // A gateway that is short of processor time sheds load, so that it can finish what it has begun. A client
 // that is left out of a round by chance costs more than one that is served, since it retries and claims.
 // So the gateway sheds whole clients, before they upload: it gives each round's announcement to only a
-// share of them, and tells the others that it is busy. It never sheds an ordinary Claim. It sheds an upload that
-// could still be in its round only to keep older replies from expiring (see closed).
+// share of them, and tells the others that it is busy. It never sheds an ordinary Claim, nor an upload that
+// could still be in its round.
 //
 // The share falls while a socket's queue is standing, which means that its reader does not keep
 // up. It rises at all other times. A flood makes queues stand too, and must not be able to keep
@@ -65,11 +65,9 @@ const (
 	longestQueue = time.Second
 	minQueue     = 4 * batchSize
 
-	// swampedPeriods is how long a standing queue or a Claim counts towards swamped. Claims are repeated sooner.
-	swampedPeriods = 2
-	// swampedShare is how far the share must have fallen first. One short pause can make the floor seem low.
-	swampedShare = 0.25
-	// starvedFloor is half of the floor under which a gateway can be swamped.
+	// A gateway is starved once its floor is under starvedFloor, and its share has fallen under starvedShare.
+	// The floor alone does not show that, because one short pause can make it seem low.
+	starvedShare = 0.25
 	starvedFloor = 0.5 / readsPerClient
 	// busyPatience is for how many periods after a deadline a busy gateway tells a Claim to wait.
 	busyPatience = 4
@@ -101,10 +99,6 @@ type overload struct {
 	safe    float64   // the share up to which it rises quickly
 	lowest  float64   // the share when a queue last stood
 	stoodAt time.Time // when that was
-
-	owedAt     time.Time // when a client last showed that it may lack an outcome
-	longOwedAt time.Time // the same, for an outcome that is over busyPatience periods late
-	withheldAt time.Time // when a connection last had to wait for its handshake, or had given that up
 
 	laggedAt   time.Time // when a queue last stood, or a datagram had waited for lagLimit
 	speed      float64   // requests a second, as a moving average
@@ -196,70 +190,14 @@ func (o *overload) waited(d time.Duration) {
 	}
 }
 
-// swamped reports whether a busy gateway is in debt, is behind, and is too slow to read even one request in a
-// period for each client of its quota. It then loses most Claims. Only rounds that take onions make replies
-// expire, so a gateway that lets nobody in has as long as it needs to answer them.
-func (o *overload) swamped() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.floor*readsPerClient < 1 && o.lowest < swampedShare && o.lately(o.stoodAt) && o.lately(o.owedAt)
-}
-
 // starved reports whether the gateway is so slow that its own calls would time out, and take all its time.
 func (o *overload) starved() bool {
-	if o.share() >= swampedShare {
+	if o.share() >= starvedShare {
 		return false
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.floor < starvedFloor
-}
-
-// closed reports whether a swamped gateway takes no new onion at all. Withholding announcements is not
-// enough, because a junk onion needs none, and one is enough to make a round count. Until its debts are old,
-// a gateway that is not starved still takes the onions of the clients that it has let in.
-func (o *overload) closed() bool {
-	if !o.isBusy() || !o.swamped() {
-		return false
-	}
-	if o.starved() {
-		return true
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.lately(o.longOwedAt)
-}
-
-func (o *overload) lately(t time.Time) bool { return time.Since(t) < swampedPeriods*o.period }
-
-// owed records that a client may lack the outcome of a round that has closed, and whether for long.
-func (o *overload) owed(long bool) {
-	if !o.busy.Load() {
-		return
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.owedAt = time.Now()
-	if long {
-		o.longOwedAt = o.owedAt
-	}
-}
-
-// withheld records that a connection has had to wait for its handshake, if the gateway is busy.
-func (o *overload) withheld() {
-	if !o.isBusy() {
-		return
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.withheldAt = time.Now()
-}
-
-// withholdsHandshakes reports whether clients have lately wanted more handshakes than the gateway had time for.
-func (o *overload) withholdsHandshakes() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.lately(o.withheldAt)
 }
 
 // letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
@@ -271,7 +209,7 @@ func (g *Gateway) letsIn(serial ticket.Serial, round uint64) bool {
 	if share == 1 {
 		return true
 	}
-	if wire.State(g.state.Load()) != wire.Slow || g.overload.swamped() {
+	if wire.State(g.state.Load()) != wire.Slow {
 		return false // it could not answer for more onions
 	}
 	draw := sha256.Sum256(binary.BigEndian.AppendUint64(serial[:], round/turnRounds))
@@ -298,9 +236,6 @@ func (g *Gateway) paceHandshakes() {
 	if !g.overload.isBusy() {
 		return
 	}
-	if g.overload.handshakes.Tokens() < 1 {
-		g.overload.withheld()
-	}
 	g.overload.handshakes.Wait(g.ctx)
 }
 
@@ -310,18 +245,11 @@ type queueLimiter interface {
 	LimitQueue(datagrams int)
 }
 
-// A lengthFilter is a Socket that can drop datagrams by their length, before they enter its queue.
-type lengthFilter interface {
-	// KeepOnly drops the datagrams of every other length. Zero keeps all again.
-	KeepOnly(length int)
-}
-
 // A queueWatch tells the gateway when a socket's queue is standing. It belongs to the socket's reader.
 type queueWatch struct {
-	gateway    *Gateway
-	socket     Socket
-	limited    bool
-	onlyClaims bool // see keepOnlyClaims
+	gateway *Gateway
+	socket  Socket
+	limited bool
 
 	lastBatch time.Time
 	paused    bool // after the last batch
@@ -344,9 +272,6 @@ func (w *queueWatch) note(batch []Datagram) {
 	}
 	if w.limited && !g.overload.isBusy() {
 		w.limit(0)
-	}
-	if len(batch) < batchSize {
-		w.keepOnlyClaims(false)
 	}
 
 	now := time.Now()
@@ -372,7 +297,6 @@ func (w *queueWatch) note(batch []Datagram) {
 		if stood {
 			w.report()
 		}
-		w.keepOnlyClaims(stood && g.overload.starved() && g.overload.closed())
 		w.restart(now)
 	}
 }
@@ -424,21 +348,4 @@ func (w *queueWatch) limit(datagrams int) {
 		socket.LimitQueue(datagrams)
 	}
 	w.limited = datagrams > 0
-}
-
-// keepOnlyClaims gives the whole queue to Claims, or ends that. A full queue takes a random sample of what
-// clients send, which is mostly Polls, and a starved gateway that is closed can only turn those away. The filter
-// goes as soon as the queue is empty, so other requests get whatever time the Claims leave.
-func (w *queueWatch) keepOnlyClaims(only bool) {
-	socket, ok := w.socket.(lengthFilter)
-	if !ok || only == w.onlyClaims {
-		return
-	}
-
-	w.onlyClaims = only
-	if only {
-		socket.KeepOnly(wire.ClaimDatagram)
-	} else {
-		socket.KeepOnly(0)
-	}
 }

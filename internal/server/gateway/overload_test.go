@@ -23,11 +23,9 @@ type backloggedSocket struct {
 	perSecond atomic.Int64
 	age       atomic.Int64 // of its datagrams, if not 1.5 s
 	limit     atomic.Int64
-	only      atomic.Int64 // the length that it has been told to keep
 }
 
 func (b *backloggedSocket) LimitQueue(datagrams int) { b.limit.Store(int64(datagrams)) }
-func (b *backloggedSocket) KeepOnly(length int)      { b.only.Store(int64(length)) }
 
 func (b *backloggedSocket) ReadBatch(datagrams []gateway.Datagram) (n int, err error) {
 	perSecond := b.perSecond.Load()
@@ -376,43 +374,6 @@ func TestABusyGatewayThatLosesItsPositionKeepsItsClientsAndTakesNoMore(t *testin
 	})
 }
 
-// Rounds without onions make no reply expire, so such a gateway's debts can wait until it has paid them.
-func TestAVerySlowGatewayLetsNobodyInWhileItOwesOutcomes(t *testing.T) {
-	withFixture(t, 1, 4*overloadCapacity, func(f *fixture) {
-		s, queue := f.startBacklogged(0)
-		clients := s.newClients(300, 0, 300)
-		queue.perSecond.Store(128) // its floor is 0.06
-
-		f.sleepUntil(4, time.Second)
-		if _, n := s.letIn(clients); n == 0 { // 18, give or take 4
-			f.Error("nobody was let in, although nobody had asked for an outcome")
-		}
-
-		owed := s.newClient(300)
-		owed.send(s, claimOf(upload(3)))
-		f.sleepUntil(5, time.Second)
-		if _, n := s.letIn(clients); n != 0 {
-			f.Errorf("%d clients were let in", n)
-		}
-		// Such a gateway reads many Polls after their round has closed.
-		clients[0].send(s, wire.Poll{Round: 5})
-		time.Sleep(3 * time.Second)
-		if got := clients[0].receive(s); !isBusy(got) || len(all[wire.Announce](got)) > 0 {
-			f.Errorf("a late Poll was answered with %v", got)
-		}
-
-		f.sleepUntil(7, 0)
-		if _, n := s.letIn(clients); n == 0 {
-			f.Error("nobody was let in, two periods after the last Claim")
-		}
-		queue.perSecond.Store(0)
-		f.sleepUntil(9, 0)
-		if _, n := s.letIn(clients); n != len(clients) {
-			f.Errorf("two rounds after it had caught up, %d clients were let in", n)
-		}
-	})
-}
-
 // A client that had to ask before it heard this would meanwhile take silence as a reason for a handshake.
 func TestAcceptedSaysBusyInPlaceOfTheNextAnnouncement(t *testing.T) {
 	withFixture(t, 1, overloadCapacity, func(f *fixture) {
@@ -524,69 +485,4 @@ func TestNoTicketLapsesAtAVerySlowGateway(t *testing.T) {
 			f.Errorf("after the overload, an old ticket got %v", got)
 		}
 	})
-}
-
-// Most datagrams that reach a starved gateway are Polls, which would crowd the Claims out of its queue.
-func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
-	// The floors are 0.05 and 0.025. Only the second gateway is starved.
-	for perSecond, kept := range map[int64]int64{213: 0, 106: wire.ClaimDatagram} {
-		withFixture(t, 1, 8*overloadCapacity, func(f *fixture) {
-			s, queue := f.startBacklogged(0)
-			owed := s.newClient(0)
-			want := func(length int64, when string) {
-				if got := queue.only.Load(); got != length {
-					f.Errorf("at %d requests a second and %s, the socket's filter is %d, want %d", perSecond, when, got, length)
-				}
-			}
-			claim := func(round uint64) {
-				f.sleepUntil(round, -period/2)
-				owed.send(s, claimOf(upload(4)))
-				time.Sleep(3 * time.Second)
-			}
-
-			queue.perSecond.Store(perSecond)
-			f.sleepUntil(9, 0)
-			want(0, "with nothing owed")
-			claim(10)
-			want(kept, "after a Claim")
-			f.sleepUntil(13, 0)
-			want(0, "long after the last Claim")
-
-			claim(14)
-			want(kept, "after another Claim")
-			queue.perSecond.Store(0)
-			time.Sleep(time.Second)
-			want(0, "with an empty queue")
-		})
-	}
-}
-
-// A junk onion needs no announcement, and one in each round would make the replies that are owed expire.
-func TestAVerySlowGatewayTakesNoOnionWhileItOwesOldOutcomes(t *testing.T) {
-	// The floors are 0.05 and 0.025. Only the second gateway is starved, and so closes at once.
-	for perSecond, closesIn := range map[int64]uint64{213: 9, 106: 5} {
-		withFixture(t, 1, 8*overloadCapacity, func(f *fixture) {
-			s, queue := f.startBacklogged(0)
-			owed, stranger := s.newClient(0), s.newClient(1)
-			queue.perSecond.Store(perSecond)
-
-			for round := uint64(5); round <= 14; round++ {
-				f.sleepUntil(round, -period*3/4)
-				if round <= 11 {
-					owed.send(s, claimOf(upload(4)))
-				}
-				f.sleepUntil(round, -period/2)
-				stranger.send(s, upload(round))
-				f.sleepUntil(round, -period/4)
-
-				closed := closesIn <= round && round <= 12
-				if taken := f.inRound(round) > 0; taken == closed {
-					f.Errorf("at %d requests a second, round %d took the onion: %v", perSecond, round, taken)
-				}
-				if got := stranger.receive(s); closed && !isBusy(got) {
-					f.Errorf("the upload was answered with %v", got)
-				}
-			}
-		})
-	}
 }

@@ -83,10 +83,6 @@ func (g *Gateway) startStream(raw net.Conn) {
 		// wait. If it made their handshakes all the same, it would never reach one that is wanted.
 		if wrapped.HungUp() {
 			wrapped.Close()
-			g.overload.withheld()
-			if g.overload.starved() {
-				g.overload.owed(true) // a TLS client can claim nothing without a connection
-			}
 			return
 		}
 		raw = segmentCounter{wrapped, &s.surplus}

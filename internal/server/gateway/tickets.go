@@ -42,7 +42,7 @@ func (g *Gateway) checkTicket(r *requester, open uint64) error {
 	switch {
 	case key == nil || (key.replacedIn != 0 && open > key.replacedIn+graceRounds):
 		return errStolen
-	case r.ticket.Issued < g.recentCommits.oldest.Load() && !g.overload.starved() && !g.overload.swamped():
+	case r.ticket.Issued < g.recentCommits.oldest.Load() && !g.overload.starved():
 		// A gateway that is that slow has no time for handshakes, and the client may still be owed an outcome.
 		return errLapsed
 	case g.Net.Deadline(open).Sub(g.Net.Deadline(r.ticket.Handshake)) > chainLife:

@@ -52,10 +52,7 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 		return answer{refusal: refusal}
 	case g.unconfirmed.Load() >= maxUnconfirmed:
 		return answer{refusal: wire.Closed}
-	case g.overload.closed():
-		return answer{waiting: true} // a refusal as closed would make a TLS client hang up
 	case r.admission.admitNow(req.established):
-		g.admitted.Store(r.number)
 		r.enqueue(r.writableTable().add(&latest), req.Onion)
 		return answer{waiting: !g.Relay.IsOpen(r.number) || g.turnsAway()}
 	case r.admission.drawn:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -15,24 +16,15 @@ import (
 
 // A worker may answer the replicas and not the gateways, as behind a wrong firewall rule. So half a period
 // before each round's intake logs are assigned, every gateway reports which workers answer its pings
-// (relay.ReportReached). The reports are kept in memory, and have three uses:
-//
-//   - A commit does not count for replies that no gateway can fetch (pauses.go).
-//   - A worker that no gateway reaches gets no intake log, and so no more replies to store.
-//   - The status report names the broken links.
-//
-// The gateways may miss one replica too, and any replica may write a record. So the replicas pass on what they hear.
-//
-// It is no use that a gateway reaches a worker if no client reaches that gateway. So the word of one that has had
-// no upload lately counts only if all the gateways say the same. And one that is too busy to give every client
-// a handshake says so. Its word counts only once a round's replies have been kept for twice as long as usual.
+// (relay.ReportReached). The reports are kept in memory, and are only hints. A worker that no gateway reaches
+// gets no intake log, and so no more replies to store, and the status report names the broken links.
 
 // maxBrokenLinks is the most that a status report names.
 const maxBrokenLinks = 100
 
 // longestSearch is how many gateways a client can be expected to try in vain for a reply. The slowest try about
-// one in each period, so this leaves most of netconf.Retention to spare.
-const longestSearch = netconf.Retention / 3
+// one in each period.
+const longestSearch = 8
 
 // reachState is safe for concurrent use.
 type reachState struct {
@@ -42,8 +34,7 @@ type reachState struct {
 
 type roundReach struct {
 	reports map[netconf.ID][]byte // by gateway; each is a body of api.Reached
-	heard   servable              // the workers' answers to this replica, after those reports
-	shared  [][]byte              // the other replicas' answers of api.Reach, except empty ones
+	heard   []int                 // the workers that answered this replica, after those reports
 }
 
 // says reports whether a gateway's report has the given verdict on a worker.
@@ -52,11 +43,11 @@ func (r *roundReach) says(gateway netconf.ID, worker int, verdict byte) bool {
 }
 
 func (r *roundReach) reachesAny(gateway netconf.ID) bool {
-	return slices.Contains(r.reports[gateway], api.WorkerAnswered) || slices.Contains(r.reports[gateway], api.WorkerAnsweredIdle)
+	return slices.Contains(r.reports[gateway], api.WorkerAnswered)
 }
 
 func (r *roundReach) answered(worker int) bool {
-	return r != nil && r.heard.has(worker)
+	return r != nil && slices.Contains(r.heard, worker)
 }
 
 // update calls f with a round's state, and forgets the rounds that are long before the open one.
@@ -79,41 +70,23 @@ func (r *Replica) serveReached(_ context.Context, req rpc.Request, round uint64)
 	return nil, nil
 }
 
-// serveReach sums up the reports that this replica has had from the gateways themselves.
-func (r *Replica) serveReach(_ context.Context, _ rpc.Request, number uint64) ([]byte, error) {
-	s := &r.reach
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	reporters := r.reporters(number)
-	if len(reporters) == 0 {
-		return nil, nil
-	}
-
-	workers := r.Net.All(1, netconf.Worker)
-	summary := make([]byte, workers[len(workers)-1].Index+1)
-	for worker := range summary {
-		summary[worker] = s.verdict(number, reporters, worker)
-	}
-	return summary, nil
-}
-
-// askReach asks the other replicas for their summaries, once this round's reports are due.
-func (r round) askReach(ctx context.Context) {
-	if r.clock.SleepUntil(ctx, r.Net.Opens(r.number)) != nil {
+// pingWorkers notes which workers answer this replica, once the gateways' reports for the round are due.
+func (r round) pingWorkers(ctx context.Context) {
+	if r.clock.SleepUntil(ctx, r.Net.Assign(r.number)) != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
-	others := slices.DeleteFunc(slices.Clone(r.Net.All(1, netconf.Replica)), func(id netconf.ID) bool { return id == r.Self })
-	bodies, errs := r.Client.BroadcastAll(ctx, api.Reach.Call(r.number, nil).Each(others))
+	workers := r.Net.All(1, netconf.Worker)
+	_, errs := r.Client.BroadcastAll(ctx, rpc.Call{Path: rpc.PingPath}.Each(workers))
 
-	var shared [][]byte
-	for i, summary := range bodies {
-		if errs[i] == nil && len(summary) > 0 {
-			shared = append(shared, summary)
+	var heard []int
+	for i, id := range workers {
+		if errs[i] == nil {
+			heard = append(heard, id.Index)
 		}
 	}
-	r.reach.update(r.number, r.Net.RoundAt(r.clock.Now()), func(known *roundReach) { known.shared = shared })
+	r.reach.update(r.number, r.Net.RoundAt(r.clock.Now()), func(known *roundReach) { known.heard = heard })
 }
 
 // reporters lists the gateways that clients are sent to, and that have reported for a round. The lock must be held.
@@ -124,77 +97,15 @@ func (r *Replica) reporters(round uint64) []netconf.ID {
 	})
 }
 
-// sharedVerdicts returns what each of the other replicas' summaries says of a worker. The lock must be held.
-func (s *reachState) sharedVerdicts(round uint64, worker int) (verdicts []byte) {
-	if known := s.rounds[round]; known != nil {
-		for _, summary := range known.shared {
-			if worker < len(summary) {
-				verdicts = append(verdicts, summary[worker])
-			}
-		}
-	}
-	return verdicts
-}
-
-// reachedByGateway reports whether a gateway that clients are sent to has reached a worker, for this
-// round or the next. It is true if no replica has a report. Otherwise every round would get a pause,
-// new ones too, and they would crowd out those that wait for a worker.
-func (r round) reachedByGateway(worker int) bool {
-	reported := false
-	for _, round := range []uint64{r.number, r.number + 1} {
-		verdicts := r.verdicts(round, worker)
-		if slices.Contains(verdicts, api.WorkerAnswered) || allAre(verdicts, api.WorkerAnsweredIdle) {
-			return true
-		}
-		reported = reported || len(verdicts) > 0
-	}
-	return !reported
-}
-
-// mayBeReached returns, by a worker's index, whether it is reachedByGateway or only the gateways' load is in the way.
-// That is so if it answers a gateway that is short of handshakes. It is also so if nothing is known of any worker,
-// since a round that has onions then shows that the pings were merely too slow.
-func (r round) mayBeReached() map[int]bool {
-	workers := r.Net.All(1, netconf.Worker)
-	verdicts := map[int][]byte{}
-	nothingKnown := true
-	for _, id := range workers {
-		verdicts[id.Index] = slices.Concat(r.verdicts(r.number, id.Index), r.verdicts(r.number+1, id.Index))
-		nothingKnown = nothingKnown && allAre(verdicts[id.Index], api.WorkerUnknown)
-	}
-
-	reached := map[int]bool{}
-	for worker, said := range verdicts {
-		reached[worker] = nothingKnown || slices.Contains(said, api.WorkerAnsweredBusy) || r.reachedByGateway(worker)
-	}
-	return reached
-}
-
-// verdicts returns the verdict on a worker of each replica that has had reports for a round, this one included.
-func (r *Replica) verdicts(round uint64, worker int) []byte {
-	s := &r.reach
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	verdicts := s.sharedVerdicts(round, worker)
-	if reporters := r.reporters(round); len(reporters) > 0 {
-		verdicts = append(verdicts, s.verdict(round, reporters, worker))
-	}
-	return verdicts
-}
-
-// verdict sums up some gateways' reports on a worker. It is api.WorkerSilent if all their links to it are
-// broken, except those of idle gateways, or so many that clients may not find a good one. The lock must be held.
-func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) byte {
+// isUnreached reports whether some gateways' links to a worker are all broken, or so many of them that clients
+// may not find a good one. The lock must be held.
+func (s *reachState) isUnreached(round uint64, gateways []netconf.ID, worker int) bool {
 	known := s.rounds[round]
-	var answered, idle, busy, broken, misleading int
+	var answered, broken, misleading int
 	for _, gateway := range gateways {
 		switch {
 		case known.says(gateway, worker, api.WorkerAnswered):
 			answered++
-		case known.says(gateway, worker, api.WorkerAnsweredIdle):
-			idle++
-		case known.says(gateway, worker, api.WorkerAnsweredBusy):
-			busy++
 		case s.isBroken(round, gateway, worker):
 			broken++
 			if known.reachesAny(gateway) { // one that reaches no worker sends its clients away
@@ -202,26 +113,7 @@ func (s *reachState) verdict(round uint64, gateways []netconf.ID, worker int) by
 			}
 		}
 	}
-
-	switch {
-	case misleading > max(longestSearch, answered+idle):
-		return api.WorkerSilent
-	case answered > 0:
-		return api.WorkerAnswered
-	case busy > 0:
-		return api.WorkerAnsweredBusy
-	case idle == len(gateways):
-		return api.WorkerAnsweredIdle
-	case idle+broken == len(gateways):
-		return api.WorkerSilent
-	default:
-		return api.WorkerUnknown
-	}
-}
-
-// allAre reports whether there are verdicts, and none but the given one.
-func allAre(verdicts []byte, want byte) bool {
-	return len(verdicts) > 0 && !slices.ContainsFunc(verdicts, func(verdict byte) bool { return verdict != want })
+	return (broken > 0 && broken == len(gateways)) || misleading > max(longestSearch, answered)
 }
 
 // isBroken reports whether a gateway's pings of a worker failed for this round and the one before, although the
@@ -231,8 +123,19 @@ func (s *reachState) isBroken(round uint64, gateway netconf.ID, worker int) bool
 	return before.says(gateway, worker, api.WorkerSilent) && before.answered(worker) && s.rounds[round].says(gateway, worker, api.WorkerSilent)
 }
 
-// withoutUnreached leaves out the workers whose verdict is that their links to the gateways are
-// broken. An intake log needs two workers, and it is enough if gateways reach one of them.
+// yieldIfUninformed waits a moment if no gateway has reported to this replica for the round. The gateways may miss
+// only this one, and a replica that has their reports then logs its choice of workers first.
+func (r round) yieldIfUninformed(ctx context.Context) {
+	r.reach.mu.Lock()
+	informed := len(r.reporters(r.number)) > 0
+	r.reach.mu.Unlock()
+	if !informed && r.clock.Now().Before(r.Net.Opens(r.number)) {
+		sleep.For(ctx, r.Net.PlanStagger())
+	}
+}
+
+// withoutUnreached leaves out the workers whose links to the gateways are broken.
+// An intake log needs two workers, and it is enough if gateways reach one of them.
 func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeReplica {
 	s := &r.reach
 	s.mu.Lock()
@@ -241,11 +144,7 @@ func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeRepl
 
 	var reached, unreached []record.IntakeReplica
 	for _, w := range live {
-		broken := s.verdict(r.number, reporters, w.Worker) == api.WorkerSilent
-		if len(reporters) == 0 { // this round's summaries come too late
-			broken = allAre(s.sharedVerdicts(r.number-1, w.Worker), api.WorkerSilent)
-		}
-		if !broken {
+		if !s.isUnreached(r.number, reporters, w.Worker) {
 			reached = append(reached, w)
 		} else {
 			unreached = append(unreached, w)

@@ -14,33 +14,31 @@ import (
 
 // A worker that has just restarted is ready, so it must get its intake logs, and its links must not be blamed.
 func TestOnlyALastingCutCountsAsABrokenLink(t *testing.T) {
-	const up, silent, unknown, idle = api.WorkerAnswered, api.WorkerSilent, api.WorkerUnknown, api.WorkerAnsweredIdle
+	const up, silent, unknown = api.WorkerAnswered, api.WorkerSilent, api.WorkerUnknown
 	n, _ := nt.Found(func(d *netconf.Configuration) {
 		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}
 		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
 	})
 	live := []record.IntakeReplica{{Worker: 0}, {Worker: 1}, {Worker: 2}}
-	all := servable{0: nil, 1: nil, 2: nil}
+	all := []int{0, 1, 2}
 
 	for name, c := range map[string]struct {
 		reports       [][]byte // by gateway, in both rounds
-		heardBefore   servable
+		heardBefore   []int
 		assigned      []int
 		brokenReports int
 	}{
 		"no reports":          {nil, all, []int{0, 1, 2}, 0},
-		"the worker was down": {[][]byte{{silent, up, up}, {silent, up, up}}, servable{1: nil, 2: nil}, []int{0, 1, 2}, 0},
+		"the worker was down": {[][]byte{{silent, up, up}, {silent, up, up}}, []int{1, 2}, []int{0, 1, 2}, 0},
 		"gateways are busy":   {[][]byte{{unknown, up, up}, {unknown, up, up}}, all, []int{0, 1, 2}, 0},
 		"one gateway's cut":   {[][]byte{{silent, up, up}, {up, up, up}}, all, []int{0, 1, 2}, 1},
 		"both gateways' cut":  {[][]byte{{silent, up, up}, {silent, up, up}}, all, []int{1, 2}, 2},
-		"the other is idle":   {[][]byte{{silent, up, up}, {idle, idle, idle}}, all, []int{1, 2}, 1},
-		"both are idle":       {[][]byte{{idle, idle, idle}, {idle, idle, idle}}, all, []int{0, 1, 2}, 0},
 		"one worker is left":  {[][]byte{{silent, silent, up}}, all, []int{2, 0}, 2},
 		"no worker is left":   {[][]byte{{silent, silent, silent}}, all, []int{0, 1, 2}, 3},
 		"reports are short":   {[][]byte{{}, {silent}}, all, []int{0, 1, 2}, 1},
 	} {
 		r := round{&Replica{Config: Config{Net: n}}, 2}
-		for number, heard := range map[uint64]servable{1: c.heardBefore, 2: all} {
+		for number, heard := range map[uint64][]int{1: c.heardBefore, 2: all} {
 			r.reach.update(number, 1, func(known *roundReach) {
 				known.heard = heard
 				for k, report := range c.reports {
@@ -87,7 +85,7 @@ func TestAWorkerThatMostOfManyGatewaysMissIsNotReached(t *testing.T) {
 		r := round{&Replica{Config: Config{Net: n}}, 2}
 		for _, number := range []uint64{1, 2} {
 			r.reach.update(number, 1, func(known *roundReach) {
-				known.heard = servable{0: nil, 1: nil, 2: nil}
+				known.heard = []int{0, 1, 2}
 				for k, gateway := range n.All(1, netconf.Gateway) {
 					known.reports[gateway] = []byte{up, up, up}
 					if k < c.cut {
@@ -97,55 +95,8 @@ func TestAWorkerThatMostOfManyGatewaysMissIsNotReached(t *testing.T) {
 			})
 		}
 
-		if reached, logs := r.reachedByGateway(0), r.withoutUnreached(live); reached != c.reached || slices.Contains(logs, live[0]) != c.reached {
-			t.Errorf("%d of %d gateways report %v: reached is %v, and the logs go to %v", c.cut, c.gateways, c.report, reached, logs)
-		}
-	}
-}
-
-// A gateway that has too few handshakes for its clients says so of every worker that answers it.
-func TestACommitCountsOnlyIfSomeGatewayHasHandshakesToGive(t *testing.T) {
-	const up, unknown, idle, short = api.WorkerAnswered, api.WorkerUnknown, api.WorkerAnsweredIdle, api.WorkerAnsweredBusy
-	n, _ := nt.Found(func(d *netconf.Configuration) {
-		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}}
-		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
-	})
-	ended := record.Ended{Committed: true, ReplyReplicas: [][2]int{{0, 1}}}
-
-	for _, first := range []byte{short, unknown} {
-		for other, counts := range map[byte]bool{short: false, unknown: false, idle: false, up: true} {
-			r := round{&Replica{Config: Config{Net: n}}, 2}
-			r.reach.update(2, 1, func(known *roundReach) {
-				gateways := n.All(1, netconf.Gateway)
-				known.reports[gateways[0]] = []byte{first, first}
-				known.reports[gateways[1]] = []byte{other, other}
-			})
-			if skipped := r.awaits(servable{0: {1}, 1: {1}}, r.reachedByGateway, 1, ended); skipped == counts {
-				t.Errorf("the gateways report %d and %d, and the commit is skipped: %v", first, other, skipped)
-			}
-		}
-	}
-}
-
-// Busy gateways pause every round for a long time. Then two workers, which have a table of every earlier round, are down.
-func TestBusyGatewaysLeaveRoomForAnOutageOfWorkers(t *testing.T) {
-	const last = 2 * record.MaxOverdue // the last round that is stored on them
-	list := record.Commits{From: 1}
-	for number := uint64(1); number < 2*last; number++ {
-		list.Pauses = list.NextPauses(netconf.Retention, func(round uint64) bool {
-			return (number > last && round <= last) || awaitsBusyGateways(list, round)
-		})
-		list.Rounds = append(list.Rounds, number)
-		list.Below = number + 1
-
-		if round := number - 2*netconf.Retention + 2; number >= 2*netconf.Retention && number <= last && !list.AmongLatest(round, netconf.Retention) {
-			t.Fatalf("round %d has lapsed by round %d", round, number)
-		}
-	}
-
-	for round := uint64(last - netconf.Retention + 1); round <= last; round++ {
-		if !list.AmongLatest(round, netconf.Retention) {
-			t.Errorf("round %d lapsed while its workers were down", round)
+		if logs := r.withoutUnreached(live); slices.Contains(logs, live[0]) != c.reached {
+			t.Errorf("%d of %d gateways report %v, and the logs go to %v", c.cut, c.gateways, c.report, logs)
 		}
 	}
 }

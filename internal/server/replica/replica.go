@@ -108,11 +108,9 @@ func New(cfg Config) *Replica {
 		r.serve(api.Record(record.Reassignment), r.serveReassignment)
 		serveRecord(r, record.Outcome)
 		r.serve(api.Commits, r.serveCommits)
-		r.serve(api.Known, r.serveKnown)
 		r.serve(api.Summary, r.serveSummary)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
-		r.serve(api.Reach, r.serveReach)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.ticketKeys = newTicketKeyStore(r)
 		r.Recorder.AddSource(r.intake.report)
@@ -160,7 +158,7 @@ func (r *Replica) expireRounds(ctx context.Context) {
 		}
 		below := max(r.Net.Oldest(r.clock.Now()), 2) - 2
 		if r.Self.Position == 1 {
-			if r.Ledger.Close(ctx, round+1, r.Net.CommitsKept()) != nil {
+			if r.closeRounds(ctx, round+1) != nil {
 				return
 			}
 			// Not Wait, which asks the other replicas about a round from before the ledger was replaced.
@@ -217,22 +215,6 @@ func (r *Replica) serveCommits(ctx context.Context, _ rpc.Request, next uint64) 
 	if err != nil {
 		return nil, err
 	}
-	if update, err = r.withPauses(ctx, update); err != nil {
-		return nil, err
-	}
-	return json.Marshal(update)
-}
-
-// serveKnown is serveCommits with only a short wait for other replicas. Each commit in the answer
-// is final, but an earlier ledger's commits and their pauses may be missing.
-func (r *Replica) serveKnown(ctx context.Context, _ rpc.Request, next uint64) ([]byte, error) {
-	listing, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
-	defer cancel()
-	update, _ := r.Ledger.Commits(listing, next)
-
-	reading, cancel := context.WithTimeout(ctx, r.Net.Period)
-	defer cancel()
-	update, _ = r.withPauses(reading, update)
 	return json.Marshal(update)
 }
 

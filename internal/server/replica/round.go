@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,14 +81,10 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	var workers atomic.Pointer[servable]
-	workers.Store(new(servable)) // the commit does not wait, so until then every worker counts as silent
-	wg.Go(func() { workers.Store(new(r.askServable(ctx))) })
-	wg.Go(func() { r.askReach(ctx) })
-	earlier := sync.OnceValue(func() earlierCommits { return r.recallEarlier(ctx) })
-	wg.Go(func() { earlier() }) // only a replica that has just started can get to the commit before this ends
+	wg.Go(func() { r.pingWorkers(ctx) })
 
 	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
+		defer r.yieldIfUninformed(ctx)
 		return r.assign(ctx, int(plan.Offer.Shards))
 	})
 	if err != nil {
@@ -99,7 +94,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	// The freeze runs beside commit, and not before it, so that commit's requests for the
 	// replies are already waiting in every position when the input is logged.
 	wg.Go(func() { r.closeIntake(ctx, assignment) })
-	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment, &workers, earlier) })
+	_, err = decide(ctx, r, record.Outcome, func(ctx context.Context) (record.Ended, error) { return r.commit(ctx, assignment) })
 	return err
 }
 
@@ -342,7 +337,7 @@ func (r round) freezeLog(ctx context.Context, i int, pair [2]record.IntakeReplic
 
 // commit waits until two workers have synced each shard's replies, and its page
 // of the board.
-func (r round) commit(ctx context.Context, assignment record.Assignment, workers *atomic.Pointer[servable], earlier func() earlierCommits) (record.Ended, error) {
+func (r round) commit(ctx context.Context, assignment record.Assignment) (record.Ended, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
@@ -373,8 +368,8 @@ func (r round) commit(ctx context.Context, assignment record.Assignment, workers
 		ended.PageDigests = append(ended.PageDigests, digest...)
 		ended.PageBoxes = append(ended.PageBoxes, boxes)
 	}
-	ended.Pauses, err = r.pauses(ctx, *workers.Load(), earlier(), ended.Empty)
-	return ended, err
+	ended.Kept = r.Net.At(r.number).CommitsKept()
+	return ended, nil
 }
 
 func isEmpty(input mix.Input) bool {

@@ -122,23 +122,6 @@ func (c *Client) Commits(ctx context.Context, list record.Commits, now func() ti
 	return updated, nil
 }
 
-// Known asks each replica once for the commits that it knows of, from the round next on. The lists are in
-// the order of the replicas, and that of a silent one is empty. A round that none has may still have committed.
-func (c *Client) Known(ctx context.Context, next uint64) []record.Commits {
-	call := api.Known.Call(next, nil)
-	call.Check = c.checkTrusted(next)
-	bodies, errs := c.rpc.BroadcastAll(ctx, call.Each(c.replicas))
-
-	lists := make([]record.Commits, len(bodies))
-	for i, body := range bodies {
-		var update record.Commits
-		if errs[i] == nil && json.Unmarshal(body, &update) == nil {
-			lists[i] = record.Commits{}.Apply(update)
-		}
-	}
-	return lists
-}
-
 // SecretCall asks a replica for the secret that a round's plan names.
 func SecretCall(round uint64, hash mix.Digest) rpc.Call {
 	call := api.Secret.Call(round, nil)

@@ -92,10 +92,9 @@ func isAnswer(err error) bool {
 
 // ReportReached pings every worker, and tells the replicas which ones answered (replica/reach.go). Call it
 // once in each round, at netconf.Schedule.CheckLinks. A silence proves nothing while busy reports true.
-// The report has the value answered for each worker that answers. It says how well clients reach this gateway.
-func (r *Relay) ReportReached(ctx context.Context, round uint64, answered byte, busy func() bool) {
+func (r *Relay) ReportReached(ctx context.Context, round uint64, busy func() bool) {
 	if r.client.Starved() {
-		return // it takes no onions, so no reply lapses on its account
+		return // its pings would only add to its work
 	}
 	// A gateway that has just started reports on several rounds at once. Those must not count as separate failures.
 	late := r.Now().After(r.net.Assign(round))
@@ -109,7 +108,7 @@ func (r *Relay) ReportReached(ctx context.Context, round uint64, answered byte, 
 	for i, id := range workers {
 		switch {
 		case isAnswer(errs[i]):
-			report[id.Index] = answered
+			report[id.Index] = api.WorkerAnswered
 		case !late && !busy():
 			report[id.Index] = api.WorkerSilent
 		}
