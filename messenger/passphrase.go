@@ -105,14 +105,13 @@ func explainWrong(passphrase []byte, err error) error {
 	return err
 }
 
-// ChangePassphrase takes effect at once, and the lines keep running. It does not change the key
-// that encrypts the store, so whoever has an earlier copy of the folder and its passphrase can
-// still open later copies. Restoring a backup makes a store with a new key.
+// ChangePassphrase also changes the key that encrypts the store, so an earlier copy of the folder and
+// its passphrase open no later copy. It writes the whole store again, while the lines keep running.
 func (m *Messenger) ChangePassphrase(old, next []byte) error {
 	if err := CheckNewPassphrase(next); err != nil {
 		return err
 	}
-	err := m.do(func() error { return m.store.ChangeSecret(store.Passphrase(old), store.Passphrase(next)) })
+	err := m.do(func() error { return m.store.ChangeSecret(store.Passphrase(old), store.Passphrase(next), m.awaitQuiet) })
 	if !errors.Is(err, ErrPassphrase) {
 		m.passphrases.add(next) // an interrupted change may have taken effect
 	}

@@ -101,7 +101,7 @@ func TestAnOlderStoreKeepsAPassphraseThatIsNotUTF8(t *testing.T) {
 		old := devicestore.Passphrase([]byte(messengerPassphrase))
 		v, _, err := devicestore.Open(flags.Store, old, nil)
 		messengerMust(0, err)
-		messengerMust(0, v.ChangeSecret(old, devicestore.Passphrase(flags.known)))
+		messengerMust(0, v.ChangeSecret(old, devicestore.Passphrase(flags.known), func() {}))
 		v.Close()
 
 		backup := backupCommand{File: filepath.Join(t.TempDir(), "backup"), storeFlags: flags}

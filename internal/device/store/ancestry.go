@@ -122,9 +122,15 @@ func (v *Store) WriteAncestry() {
 		return // growth writes the size record itself
 	}
 	defer v.growing.Unlock()
-	if r := v.record(sizeRecord); len(r.pages) > 0 { // or else the record is lost, until the next growth
-		v.putSize(v.pages)
+	v.rewriteSize()
+}
+
+// rewriteSize needs v.growing held.
+func (v *Store) rewriteSize() error {
+	if len(v.record(sizeRecord).pages) == 0 {
+		return nil // the record is lost, until the next growth
 	}
+	return v.putSize(v.pages)
 }
 
 // putSize writes the size record.

@@ -17,9 +17,12 @@ import (
 // sealed part a power of two, so a series of backups does not show how much was said each day.
 const (
 	backupName     = "deaddrop backup "
-	backupMagic    = backupName + "1"
+	backupMagic    = backupName + "2"
 	smallestBackup = 256 << 10
 )
+
+// backupForms has the form of the passphrase for each magic string that can be opened.
+var backupForms = map[string]Form{backupName + "1": Exact, backupMagic: Normalised}
 
 // Errors from OpenBackup.
 var (
@@ -43,7 +46,7 @@ func SealBackup(secret Secret, records map[string][]byte) []byte {
 
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	file := newCipher(secret(salt, Exact)).Seal(slices.Concat([]byte(backupMagic), salt), zeroNonce, padded, []byte(backupMagic))
+	file := newCipher(secret(salt, Normalised)).Seal(slices.Concat([]byte(backupMagic), salt), zeroNonce, padded, []byte(backupMagic))
 	sum := sha256.Sum256(file)
 	return append(file, sum[:]...)
 }
@@ -57,12 +60,14 @@ func OpenBackup(secret Secret, file []byte) (map[string][]byte, error) {
 	if end < len(backupMagic)+saltSize || sha256.Sum256(file[:end]) != [sha256.Size]byte(file[end:]) {
 		return nil, ErrBackupDamaged
 	}
-	rest, current := bytes.CutPrefix(file[:end], []byte(backupMagic))
-	if !current {
+	header := file[:len(backupMagic)]
+	form, known := backupForms[string(header)]
+	if !known {
 		return nil, ErrBackupVersion
 	}
 
-	padded, err := newCipher(secret(rest[:saltSize], Exact)).Open(nil, zeroNonce, rest[saltSize:], []byte(backupMagic))
+	rest := file[len(header):end]
+	padded, err := newCipher(secret(rest[:saltSize], form)).Open(nil, zeroNonce, rest[saltSize:], header)
 	if err != nil {
 		return nil, ErrBackupPassphrase
 	}

@@ -106,7 +106,7 @@ func (f *memory) Stat() (os.FileInfo, error) { return f, nil }
 func (f *memory) Size() int64                { return int64(len(f.cache)) * pageSize }
 
 func (m *machine) attach() *Store {
-	return &Store{aead: newCipher(make([]byte, 32)), opening: newOpening(), mirrors: [2]File{m.files[0], m.files[1]}, records: map[string]*record{}}
+	return &Store{keys: newKeyring(make([]byte, 32)), opening: newOpening(), mirrors: [2]File{m.files[0], m.files[1]}, records: map[string]*record{}}
 }
 
 func (m *machine) open(t *testing.T) (*Store, Contents) {

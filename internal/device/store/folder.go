@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -68,11 +67,11 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	if Exists(dir) {
 		return ErrExists
 	}
-	aead, key := newKey(secret)
+	keys, key := newKey(secret)
 	if err := errors.Join(durable.WriteAt(filepath.Join(dir, newFile), os.O_CREATE, 0, key), durable.SyncDir(dir)); err != nil {
 		return err
 	}
-	v, err := attach(dir, aead, os.O_TRUNC, nil)
+	v, err := attach(dir, keys, os.O_TRUNC, nil)
 	if err != nil {
 		return err
 	}
@@ -110,15 +109,19 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 			lock.Close()
 		}
 	}()
-	aead, repaired, err := loadKey(filepath.Join(dir, keyFile), secret)
+	keys, repaired, err := loadKey(filepath.Join(dir, keyFile), secret)
+	defer clear(keys)
 	if err != nil {
 		return nil, c, err
 	}
-	v, err := attach(dir, aead, 0, tap)
+	v, err := attach(dir, newKeyring(keys), 0, tap)
 	if err != nil {
 		return nil, c, err
 	}
 	c, err = v.recover()
+	if err == nil && keys.changing() {
+		err = repairError(v.changeKey(keys, secret, unpaced))
+	}
 	if err != nil {
 		v.closeMirrors()
 		return nil, c, err
@@ -142,19 +145,19 @@ func holdKey(dir string) *os.File {
 }
 
 // loadKey opens the key file, and repairs a copy in it that differs from the one that it used.
-func loadKey(path string, secret Secret) (aead cipher.AEAD, repaired int, err error) {
+func loadKey(path string, secret Secret) (keys masterKeys, repaired int, err error) {
 	copies, readErr := readKey(path)
-	master, intact, err := openKey(copies, readErr, secret)
+	keys, intact, err := openKey(copies, readErr, secret)
 	if err != nil {
 		return nil, 0, err
 	}
 	for i, page := range copies {
-		if err == nil && page != nil && !bytes.Equal(page[:summedSize+32], intact[:summedSize+32]) {
+		if err == nil && page != nil && !bytes.Equal(page, intact) {
 			repaired = 1
 			err = durable.WriteAt(path, 0, int64(i)*pageSize, intact)
 		}
 	}
-	return newCipher(master), repaired, err
+	return keys, repaired, err
 }
 
 // readKey returns the two pages of the key file. One that the disk failed to read is nil, and
@@ -183,13 +186,13 @@ func readKeyPages(f io.ReaderAt) (copies [2][]byte, failed error) {
 }
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.
-func attach(dir string, aead cipher.AEAD, flags int, tap Tap) (*Store, error) {
+func attach(dir string, keys *keyring, flags int, tap Tap) (*Store, error) {
 	folder, err := os.Stat(dir)
 	if err != nil {
 		return nil, err
 	}
 
-	v := &Store{dir: dir, folder: folder, aead: aead, opening: newOpening(), records: map[string]*record{}}
+	v := &Store{dir: dir, folder: folder, keys: keys, writeKey: durable.WriteAt, opening: newOpening(), records: map[string]*record{}}
 	for m, name := range mirrorFiles {
 		f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
 		if err != nil {

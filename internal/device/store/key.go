@@ -18,15 +18,14 @@ import (
 
 // The key file is two copies of one page:
 //
-//	magic | salt | the master key, sealed under the passphrase | checksum | zeros
+//	magic | salt | the master keys, sealed under the passphrase | checksum | zeros
 //
 // The checksum needs no passphrase, so damage is never mistaken for a wrong passphrase. The
-// magic string fixes Argon2id's cost, so a hostile file cannot choose it.
+// magic string fixes the passphrase's form, and Argon2id's cost, so a hostile file cannot choose that.
 const (
-	magic      = "deaddrop vault 2"
-	saltSize   = 32
-	sealedSize = chacha20poly1305.KeySize + chacha20poly1305.Overhead
-	summedSize = len(magic) + saltSize + sealedSize
+	magic    = "deaddrop vault 3"
+	saltSize = 32
+	keySize  = chacha20poly1305.KeySize
 
 	// RFC 9106's second recommendation, which a phone can afford.
 	argonPasses = 3
@@ -72,39 +71,68 @@ func Passphrase(passphrase []byte) Secret {
 	}
 }
 
-// newKey draws a master key, and returns it with its file.
-func newKey(secret Secret) (cipher.AEAD, []byte) {
-	master := make([]byte, chacha20poly1305.KeySize)
-	rand.Read(master)
-	page := keyPage(master, secret)
-	return newCipher(master), slices.Concat(page, page)
+// keyFormats are the key files that can be opened, by their magic strings.
+var keyFormats = map[string]struct {
+	form Form
+	keys int
+}{
+	"deaddrop vault 2": {Exact, 1},
+	magic:              {Normalised, 2},
 }
 
-// keyPage seals a master key with a new salt.
-func keyPage(master []byte, secret Secret) []byte {
+// masterKeys begin with the key that seals pages, and end with the one that sealed them before. The two
+// are the same unless a change of key is unfinished.
+type masterKeys []byte
+
+func (k masterKeys) current() []byte  { return k[:keySize] }
+func (k masterKeys) previous() []byte { return k[len(k)-keySize:] }
+func (k masterKeys) changing() bool   { return !bytes.Equal(k.current(), k.previous()) }
+
+func settledKeys(key []byte) masterKeys { return slices.Concat(key, key) }
+
+func drawKey() []byte {
+	key := make([]byte, keySize)
+	rand.Read(key)
+	return key
+}
+
+// newKey draws a master key, and returns it with its file.
+func newKey(secret Secret) (*keyring, []byte) {
+	keys := settledKeys(drawKey())
+	defer clear(keys)
+	page := keyPage(keys, secret)
+	return newKeyring(keys), slices.Concat(page, page)
+}
+
+// keyPage seals two master keys with a new salt.
+func keyPage(keys masterKeys, secret Secret) []byte {
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	page := newCipher(secret(salt, Exact)).Seal(append([]byte(magic), salt...), zeroNonce, master, nil)
+	page := newCipher(secret(salt, Normalised)).Seal(append([]byte(magic), salt...), zeroNonce, keys, nil)
 	sum := sha256.Sum256(page)
-	return slices.Concat(page, sum[:], make([]byte, pageSize-summedSize-len(sum)))
+	return slices.Concat(page, sum[:], make([]byte, pageSize-len(page)-len(sum)))
 }
 
-// openKey returns the master key, and an intact copy of the page that held it. It takes
+// openKey returns the master keys, and an intact copy of the page that held them. It takes
 // both results of readKey.
-func openKey(copies [2][]byte, readErr error, secret Secret) (master, intact []byte, err error) {
+func openKey(copies [2][]byte, readErr error, secret Secret) (keys masterKeys, intact []byte, err error) {
 	for _, page := range copies {
-		if !bytes.HasPrefix(page, []byte(magic)) {
+		format, known := keyFormats[string(page[:min(len(page), len(magic))])]
+		if !known {
 			continue
 		}
-		if sum := sha256.Sum256(page[:summedSize]); !bytes.HasPrefix(page[summedSize:], sum[:]) {
+		summed := len(magic) + saltSize + format.keys*keySize + chacha20poly1305.Overhead
+		if sum := sha256.Sum256(page[:summed]); !bytes.HasPrefix(page[summed:], sum[:]) {
 			continue
 		}
-		rest := page[len(magic):summedSize]
-		master, err := newCipher(secret(rest[:saltSize], Exact)).Open(nil, zeroNonce, rest[saltSize:], nil)
+
+		rest := page[len(magic):summed]
+		keys, err := newCipher(secret(rest[:saltSize], format.form)).Open(nil, zeroNonce, rest[saltSize:], nil)
 		if err != nil {
 			return nil, nil, ErrPassphrase
 		}
-		return master, page, nil
+		clear(page[summed+sha256.Size:]) // the checksum does not vouch for the rest
+		return keys, page, nil
 	}
 	if readErr != nil {
 		return nil, nil, readErr

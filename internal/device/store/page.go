@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 
@@ -48,7 +47,8 @@ func pageOf(name string, s stamp, data []byte, index int) page {
 // associatedData binds a page to its position in the file.
 func associatedData(at int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(at)) }
 
-func (p page) seal(aead cipher.AEAD, at int) []byte {
+func (p page) seal(keys *keyring, at int) []byte {
+	aead := keys.all()[0]
 	out := make([]byte, pageSize)
 	nonce := out[:aead.NonceSize()]
 	plain := out[aead.NonceSize():][:plainSize]
@@ -64,11 +64,16 @@ func (p page) seal(aead cipher.AEAD, at int) []byte {
 }
 
 // openPage returns nil for a page that is torn or damaged.
-func openPage(aead cipher.AEAD, sealed []byte, at int) *page {
-	plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], associatedData(at))
-	if err != nil {
-		return nil
+func openPage(keys *keyring, sealed []byte, at int) *page {
+	for _, aead := range keys.all() {
+		if plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], associatedData(at)); err == nil {
+			return decodePage(plain)
+		}
 	}
+	return nil
+}
+
+func decodePage(plain []byte) *page {
 	p := &page{
 		stamp: stamp{version: binary.BigEndian.Uint64(plain), opening: binary.BigEndian.Uint64(plain[8:])},
 		size:  int(binary.BigEndian.Uint32(plain[16:])),

@@ -30,6 +30,13 @@ func readError(err error) error {
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)
 }
 
+func repairError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the store needs repair, and could not be written; check that the disk has room: %w", err)
+}
+
 // A candidate collects the pages of one version of a record, from either mirror.
 type candidate struct {
 	page         // any one of its pages, for the common header
@@ -62,7 +69,7 @@ func (v *Store) scan() (s scan, err error) {
 			if n, err := f.ReadAt(sealed, int64(at)*pageSize); n < pageSize {
 				return s, readError(err)
 			}
-			s[m][at] = openPage(v.aead, sealed, at)
+			s[m][at] = openPage(v.keys, sealed, at)
 		}
 	}
 	return s, nil
@@ -205,7 +212,7 @@ func (v *Store) recover() (Contents, error) {
 	}
 	delete(c.Records, sizeRecord)
 	if err := v.repair(s, want, &c); err != nil {
-		return c, fmt.Errorf("the store needs repair, and could not be written; check that the disk has room: %w", err)
+		return c, repairError(err)
 	}
 	for name, data := range c.Records {
 		if len(data) == 0 {
@@ -247,7 +254,7 @@ func (v *Store) repair(s scan, want map[int]*page, c *Contents) error {
 			case p == nil:
 				sealed = make([]byte, pageSize)
 			case have == nil || have.stamp != p.stamp || have.name != p.name:
-				sealed = p.seal(v.aead, at)
+				sealed = p.seal(v.keys, at)
 			default:
 				continue
 			}

@@ -58,10 +58,7 @@ func (v *Store) read(r *record, name string) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 
-	v.mu.Lock()
-	deleted := v.records[name] != r
-	v.mu.Unlock()
-	if deleted || r.dirty == 0 {
+	if v.deleted(r, name) || r.dirty == 0 {
 		return nil, nil
 	}
 
@@ -84,7 +81,7 @@ func (v *Store) readMirror(f File, name string, r *record) (data []byte, whole b
 		if _, err := f.ReadAt(sealed, int64(at)*pageSize); err != nil {
 			return nil, false
 		}
-		p := openPage(v.aead, sealed, at)
+		p := openPage(v.keys, sealed, at)
 		if p == nil {
 			return nil, false
 		}

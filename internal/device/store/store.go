@@ -24,7 +24,6 @@ package store
 // though each waits for the syncs that overlap its own. The files grow before the space is needed.
 
 import (
-	"crypto/cipher"
 	"errors"
 	"fmt"
 	"io"
@@ -94,11 +93,13 @@ type Store struct {
 	files   [2]os.FileInfo // likewise, the mirrors
 	lock    *lockfile.Lock
 	key     *os.File // see holdKey
-	aead    cipher.AEAD
+	keys    *keyring
 	mirrors [2]File
 	syncs   [2]syncs
 	version atomic.Uint64 // the last version number that was assigned
 	opening uint64        // see stamp
+
+	writeKey func(path string, flags int, at int64, data []byte) error // durable.WriteAt, except in tests
 
 	ancestry    []byte      // encoded; nil for a new store
 	ancestryDue atomic.Bool // this opening has yet to write it
@@ -109,6 +110,7 @@ type Store struct {
 	growing      sync.Mutex // held across writes
 	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing
 	keying       sync.Mutex // held while the key file is read or rewritten
+	borrowed     record     // the free pages that a change of key is writing; guarded by keying
 	snapshotting sync.Mutex // held for the whole of a Snapshot
 
 	mu      sync.Mutex // never held across a write
@@ -144,6 +146,13 @@ func (v *Store) record(name string) *record {
 		v.records[name] = new(record)
 	}
 	return v.records[name]
+}
+
+// deleted reports whether a record has been deleted since the caller found it.
+func (v *Store) deleted(r *record, name string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.records[name] != r
 }
 
 // Put replaces a record. The data must not be empty.
@@ -188,7 +197,7 @@ func (v *Store) write(r *record, content func(index int) page) error {
 		f := v.mirrors[r.first]
 		err := v.syncs[r.first].writeAndSync(f, func() error {
 			for i, at := range r.pages[:r.dirty] {
-				if _, err := f.WriteAt(content(i).seal(v.aead, at), int64(at)*pageSize); err != nil {
+				if _, err := f.WriteAt(content(i).seal(v.keys, at), int64(at)*pageSize); err != nil {
 					return err
 				}
 			}
@@ -211,6 +220,9 @@ func (v *Store) Delete(name string) error {
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if v.keys.changing() {
+		r.dirty = len(r.pages) // its spare pages may have the previous key
+	}
 	if err := v.blank(r, name); err != nil {
 		return uncertain(err)
 	}
@@ -308,7 +320,7 @@ func (v *Store) double(from int, pace func()) error {
 			pace()
 			blank := make([]byte, 0, growStep*pageSize)
 			for at := start; at < start+growStep; at++ {
-				blank = append(blank, page{}.seal(v.aead, at)...)
+				blank = append(blank, page{}.seal(v.keys, at)...)
 			}
 			err := v.syncs[m].writeAndSync(f, func() error {
 				_, err := f.WriteAt(blank, int64(start)*pageSize)

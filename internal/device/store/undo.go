@@ -54,10 +54,15 @@ func uncertain(err error) error {
 }
 
 func (v *Store) undo(r *record, name string) error {
-	switch {
-	case !r.failed:
+	if !r.failed {
 		return nil
-	case len(r.value) == 0:
+	}
+	return v.rewrite(r, name)
+}
+
+// rewrite makes the disk hold r.value.
+func (v *Store) rewrite(r *record, name string) error {
+	if len(r.value) == 0 {
 		return v.blank(r, name)
 	}
 	return v.put(r, name, r.value)
