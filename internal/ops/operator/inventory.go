@@ -138,7 +138,13 @@ func (o *Operator) fill(p *Part, inv Inventory, n *netconf.Network, now time.Tim
 
 	serving := len(slices.DeleteFunc(slices.Clone(p.Workers), func(w netconf.Node) bool { return !w.Serves() }))
 	p.Shards = cmp.Or(inv.Shards, min(max(serving, 1), onion.MaxShards))
-	return cmp.Or(err, p.Check(o.Position))
+	if err := cmp.Or(err, checkZoneNames(inv, ids), p.Check(o.Position)); err != nil {
+		return err
+	}
+	if n == nil {
+		return checkLayout(o.Position, p.Position, nil)
+	}
+	return checkLayout(o.Position, p.Position, &old.Position)
 }
 
 // checkEntries checks what needs no edition to compare with, and returns the nodes in the order of their indexes.

@@ -116,7 +116,7 @@ func partFacts(position int, p netconf.Position) []Fact {
 			facts = append(facts, Fact{fmt.Sprint(role, i, of), value})
 		}
 	}
-	return facts
+	return append(facts, zoneFacts(position, p)...)
 }
 
 func differences(before, after []Fact) (lines []string) {

@@ -104,7 +104,7 @@ type operatorSignCommand struct {
 
 func (operatorSignCommand) Help() string {
 	return examples("It needs the root key, and no network unless you remove a worker and have not run part. It refuses noise under your floor, a part of yours that is not as you wrote it, "+
-		"a changed past, a beginning that is too soon or over 90 days away, an expiry over two years away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
+		"a position that would not survive one of its zones, a changed past, a beginning that is too soon or over 90 days away, an expiry over two years away, and a second draft under one number. The rest is for you to read.", "sign edition2.toml")
 }
 
 // review reads the draft once, so that what is shown is what is signed.

@@ -61,6 +61,9 @@ func (v View) Text(colour bool) string {
 	if v.Capacity > 0 {
 		p.line("Clients  %d in the last round; the capacity is %d", v.Uploads, v.Capacity)
 	}
+	if v.Survives != nil {
+		v.Survives.print(p)
+	}
 	p.line("")
 	v.printRounds(p)
 	p.line("")
@@ -107,7 +110,7 @@ func cell(seconds float64, known bool) string {
 func (v View) printNodes(p *screen) {
 	width := 0
 	for _, n := range v.Nodes {
-		width = max(width, len(n.Address))
+		width = max(width, len(n.place()))
 	}
 	p.line("%s", p.styled("heading", fmt.Sprintf("%-11s %-8s %-*s  %-7s  %s", "NODE", "STATE", width, "ADDRESS", "EDITION", "CERT"), 0))
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
@@ -153,7 +156,14 @@ func (v View) printNode(p *screen, n Node, width int) {
 	} else if n.Drained {
 		n.Detail = strings.TrimSuffix("drained; "+n.Detail, "; ")
 	}
-	p.line("%-11s %s %-*s  %-7s  %s %s", name(n.ID), p.styled(n.State, n.State, 8), width, n.Address, edition, p.styled(urgency, left, 5), n.Detail)
+	p.line("%-11s %s %-*s  %-7s  %s %s", name(n.ID), p.styled(n.State, n.State, 8), width, n.place(), edition, p.styled(urgency, left, 5), n.Detail)
+}
+
+func (n Node) place() string {
+	if n.Zone == "" {
+		return n.Address
+	}
+	return n.Address + " in " + n.Zone
 }
 
 // span gives a length of time in its largest useful unit, rounded down.

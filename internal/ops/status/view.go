@@ -69,6 +69,9 @@ type View struct {
 	// LeftOutRound is the latest round that committed without uploads that came in time.
 	LeftOutRound uint64 `json:"left_out_round,omitempty"`
 
+	// Survives is absent before the first round, and while the position cannot run rounds.
+	Survives *Survival `json:"survives,omitempty"`
+
 	Rounds []Round `json:"rounds"` // newest first
 	Nodes  []Node  `json:"nodes"`
 }
@@ -77,6 +80,7 @@ type View struct {
 type Node struct {
 	ID      netconf.ID `json:"id"`
 	Address string     `json:"address"`
+	Zone    string     `json:"zone,omitempty"`
 	State   string     `json:"state"`
 	Detail  string     `json:"detail,omitempty"`
 	Drained bool       `json:"drained,omitempty"`
@@ -144,6 +148,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	}
 	v.checkFormats(n.At(v.Open), answers)
 	v.checkMachines(n, answers)
+	v.checkSurvival(n, answers)
 	v.checkLinks(answers)
 	if v.LeftOutRound > 0 && v.LeftOutRound+recentRounds >= v.Open {
 		v.problem("Round %d committed without some uploads that came in time. Check the workers' disks, and the gateways' links to them.", v.LeftOutRound)
@@ -169,7 +174,7 @@ func (v *View) ended() []Round {
 
 func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 	listed, _ := n.Node(a.ID)
-	node := Node{ID: a.ID, Address: listed.Address, Drained: listed.Drained, State: Ready, Edition: a.Report.NewestEdition, Expires: a.Report.Expires}
+	node := Node{ID: a.ID, Address: listed.Address, Zone: listed.Zone, Drained: listed.Drained, State: Ready, Edition: a.Report.NewestEdition, Expires: a.Report.Expires}
 	node.Spare = a.Report.Spare
 	late := 0
 	for _, r := range v.ended() {

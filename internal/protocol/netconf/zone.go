@@ -25,6 +25,21 @@ func (e *Edition) Zone(id ID) string {
 	return "machine of " + id.String() // no zone's name has a space
 }
 
+// ReplicasShareAZone reports whether two of a position's replicas are in one zone, in the edition in
+// force or in the newest.
+func (n *Network) ReplicasShareAZone(position int) bool {
+	for _, e := range []*Edition{n.Current(), n.Newest()} {
+		taken := map[string]bool{}
+		for _, id := range e.Serving(position, Replica) {
+			if taken[e.Zone(id)] {
+				return true
+			}
+			taken[e.Zone(id)] = true
+		}
+	}
+	return false
+}
+
 func (p Position) namesZones() bool {
 	return slices.ContainsFunc(p.lists(), func(nodes []Node) bool {
 		return slices.ContainsFunc(nodes, func(n Node) bool { return n.Zone != "" })

@@ -1,0 +1,186 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/harborline/deaddrop/internal/ops/layout"
+	"github.com/harborline/deaddrop/internal/ops/survey"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// A Survival says which further failures the position would survive, with the nodes that work now. To
+// survive is to lose no round, no reply and no capacity, even if the disks that fail never come back.
+type Survival struct {
+	AnyMachine bool     `json:"any_machine"`
+	AnyZone    bool     `json:"any_zone"` // a machine that names no zone counts as one
+	Zones      []string `json:"zones"`    // those whose loss it would survive
+	Risks      []Risk   `json:"risks"`    // the failures that it would not survive
+	PowerCut   Restart  `json:"power_cut"`
+}
+
+// A Risk is a zone or a machine on which the position depends.
+type Risk struct {
+	Kind        Unit   `json:"kind"`
+	Name        string `json:"name"`
+	StopsRounds bool   `json:"stops_rounds"`
+	Leaves      string `json:"leaves"`
+}
+
+// A Unit is a set of nodes that fail together.
+type Unit string
+
+// The units of failure.
+const (
+	Zone    Unit = "zone"
+	Machine Unit = "machine"
+)
+
+// A Restart is what the ledger does if all the replicas that are up restart together.
+type Restart string
+
+// The kinds of restart.
+const (
+	Resumes      Restart = "resumes"
+	NeedsCommand Restart = "needs_command" // deaddrop-server ledger resume
+	Stalls       Restart = "stalls"
+)
+
+const noCopy layout.Lack = "some replies and boards perhaps without a copy"
+
+// checkSurvival leaves Survives nil if the position has no rounds to lose.
+func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
+	down := map[netconf.ID]bool{}
+	listed := map[netconf.ID]layout.Node{} // drained nodes too
+	for i, node := range v.Nodes {
+		works := (node.State == Ready || node.State == Slow) && (node.ID.Role != netconf.Replica || answers[i].Report.Majority)
+		down[node.ID] = !works
+		if !node.Spare {
+			listed[node.ID] = layout.Node{ID: node.ID, Machine: layout.Machine(node.ID, node.Address), Zone: node.Zone}
+		}
+	}
+	all := layout.Of(v.Position, n.At(v.Open).Positions[v.Position-1])
+	working := all.Without(func(n layout.Node) bool { return down[n.ID] })
+	if !v.started() || v.State == Stalled || slices.ContainsFunc(working.Lacks(), stopsRounds) {
+		return
+	}
+
+	s := &Survival{AnyMachine: true, Zones: []string{}, Risks: []Risk{}, PowerCut: v.restart(n)}
+	placements := v.placements(n)
+	survives := func(kind Unit, name string, fails func(layout.Node) bool) bool {
+		lacks := working.Without(fails).Lacks()
+		remains := func(then layout.Node) bool {
+			now, found := listed[then.ID] // if not, a successor has its copies
+			return !found || !(down[now.ID] || fails(now))
+		}
+		if slices.ContainsFunc(placements, func(l layout.Layout) bool { return l.Without(remains).WorkersSpanZones() }) {
+			lacks = append(lacks, noCopy)
+		}
+		if len(lacks) > 0 {
+			s.Risks = append(s.Risks, Risk{kind, name, slices.ContainsFunc(lacks, stopsRounds), joinLacks(lacks)})
+		}
+		return len(lacks) == 0
+	}
+
+	var needed []string
+	for _, zone := range all.Zones() {
+		if survives(Zone, zone, func(n layout.Node) bool { return n.Zone == zone }) {
+			s.Zones = append(s.Zones, zone)
+		} else {
+			needed = append(needed, zone)
+		}
+	}
+	for _, machine := range all.Machines() {
+		if !survives(Machine, machine, func(n layout.Node) bool { return n.Machine == machine }) {
+			s.AnyMachine = false
+		}
+	}
+	s.AnyZone = len(s.Risks) == 0
+
+	v.Survives = s
+	if len(needed) > 0 {
+		v.problem("Zones that the position cannot lose now: %s.", joinFew(needed))
+	}
+}
+
+// placements returns the layouts under which the kept replies and boards were stored. Any two workers that
+// were in different zones then may hold both copies of one, even if they are in one zone now.
+func (v *View) placements(n *netconf.Network) (layouts []layout.Layout) {
+	retention := cmp.Or(n.At(v.Open).Retention, netconf.DefaultRetention)
+	for _, e := range n.Since(min(n.RoundAt(v.Time.Add(-retention)), v.Open)) {
+		if v.Position == 1 && e.From <= v.Open {
+			layouts = append(layouts, layout.Of(1, e.Positions[0]))
+		}
+	}
+	return layouts
+}
+
+func stopsRounds(lack layout.Lack) bool { return lack != layout.NoCapacity && lack != noCopy }
+
+func joinLacks(lacks []layout.Lack) string {
+	var texts []string
+	for _, lack := range lacks {
+		texts = append(texts, string(lack))
+	}
+	return strings.Join(texts, ", and ")
+}
+
+// restart follows the ledger's rules for a cold start.
+func (v *View) restart(n *netconf.Network) Restart {
+	switch {
+	case !slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.ID.Role == netconf.Replica && !n.answers() }):
+		return Resumes
+	case v.Quorum < netconf.MaxReplicas-1:
+		return Stalls
+	case n.ReplicasShareAZone(v.Position):
+		return NeedsCommand
+	}
+	return Resumes
+}
+
+// print gives one line to the risks of each kind that have the same effect.
+func (s *Survival) print(p *screen) {
+	var survived []string
+	if s.AnyMachine {
+		survived = append(survived, "the loss of any one machine")
+	}
+	if s.AnyZone && len(s.Zones) > 0 {
+		survived = append(survived, "the loss of any one zone ("+joinFew(s.Zones)+")")
+	} else if len(s.Zones) > 0 {
+		survived = append(survived, "the loss of "+anyOf(Zone, s.Zones))
+	}
+	if s.PowerCut == Resumes {
+		survived = append(survived, "a power cut")
+	}
+	if len(survived) > 0 {
+		p.line("Survives %s", strings.Join(survived, "; "))
+	}
+
+	var effects []Risk
+	names := map[Risk][]string{}
+	for _, r := range s.Risks {
+		effect := Risk{Kind: r.Kind, Leaves: r.Leaves}
+		if names[effect] == nil {
+			effects = append(effects, effect)
+		}
+		names[effect] = append(names[effect], r.Name)
+	}
+	for _, e := range effects {
+		p.line("Risk     the loss of %s would leave %s", anyOf(e.Kind, names[e]), e.Leaves)
+	}
+
+	switch s.PowerCut {
+	case NeedsCommand:
+		p.line("Risk     a power cut would stall the ledger until all replicas are back, or you run deaddrop-server ledger resume")
+	case Stalls:
+		p.line("Risk     a power cut would stall the ledger until more replicas are back")
+	}
+}
+
+func anyOf(kind Unit, names []string) string {
+	if len(names) == 1 {
+		return string(kind) + " " + names[0]
+	}
+	return "one of the " + string(kind) + "s " + joinFew(names)
+}

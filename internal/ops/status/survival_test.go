@@ -1,0 +1,105 @@
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/ops/survey"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/health"
+)
+
+// machines gives position 1 a machine for each letter, which is its zone, or a hyphen for none. Each has a
+// worker and a gateway, and the first five a replica.
+func machines(zones string) func(*netconf.Configuration) {
+	return func(d *netconf.Configuration) {
+		p := &d.Positions[0]
+		p.Replicas, p.Workers, p.Gateways = nil, nil, nil
+		for m, zone := range zones {
+			node := netconf.Node{Address: fmt.Sprintf("m%d:1", m), Zone: strings.Trim(string(zone), "-")}
+			p.Workers = append(p.Workers, node)
+			p.Gateways = append(p.Gateways, node)
+			if node.Ledger = node.Address; m < 5 {
+				p.Replicas = append(p.Replicas, node)
+			}
+		}
+	}
+}
+
+// viewOf shows a position in which the named nodes and machines are silent.
+func viewOf(zones string, silent ...string) func() View {
+	n, _ := nt.Found(machines(zones))
+	return viewIn(n, 101, silent...)
+}
+
+func viewIn(n *netconf.Network, open uint64, silent ...string) func() View {
+	now := n.Opens(open).Add(time.Second)
+	var answers []survey.Answer
+	for _, id := range slices.Concat(n.All(1, netconf.Replica), n.All(1, netconf.Worker), n.All(1, netconf.Gateway)) {
+		a := survey.Answer{ID: id, Report: health.Report{Majority: true, First: open, Open: open, NewestEdition: n.Newest().Edition}}
+		if slices.Contains(silent, name(id)) || slices.Contains(silent, fmt.Sprint("m", id.Index)) {
+			a = survey.Answer{ID: id, Err: context.DeadlineExceeded}
+		}
+		answers = append(answers, a)
+	}
+	return func() View { return Summarize(n, 1, now, answers) }
+}
+
+func TestWhichFailuresThePositionWouldSurviveNow(t *testing.T) {
+	for _, c := range []struct{ zones, silent, text, json string }{
+		{"abcabcabc", "", "Survives the loss of any one machine; the loss of any one zone (a, b, c); a power cut\n",
+			`"survives":{"any_machine":true,"any_zone":true,"zones":["a","b","c"],"risks":[],"power_cut":"resumes"}`},
+		{"-----", "", "Survives the loss of any one machine; a power cut\n", `"any_machine":true,"any_zone":true,"zones":[]`},
+
+		// Zones a and b have two replicas each.
+		{"abcabcabc", "replica0", "Risk     the loss of zone b would leave no majority of the replicas\n",
+			`"any_machine":true,"any_zone":false,"zones":["a","c"],"risks":[{"kind":"zone","name":"b","stops_rounds":true,`},
+		{"abcabcabc", "replica0", "or you run deaddrop-server ledger resume", `"power_cut":"needs_command"`},
+		{"abcde", "replica0", "(a, b, c, d, e); a power cut", `"power_cut":"resumes"`},
+		{"-----", "replica0", "any one machine; a power cut", `"power_cut":"resumes"`},
+		{"-----", "replica0 replica1", "one of the machines m2, m3, m4 would leave no majority", `"power_cut":"stalls"`},
+
+		{"abcabcabc", "gateway8", "one of the zones a, b would leave gateways whose quotas add up to less", `"name":"a","stops_rounds":false`},
+		{"abcabcabc", "worker8", "one of the machines m0, m1, m3, m4, m6, m7 would leave some replies", `"any_machine":false,"any_zone":false,"zones":["c"]`},
+		{"abcabcabc", "m2 m5 m8", "Zones that the position cannot lose now: a, b.", `"name":"a","stops_rounds":true,"leaves":"no majority of the replicas, and workers in fewer than two zones`},
+	} {
+		v := viewOf(c.zones, strings.Fields(c.silent)...)()
+		text, encoded := v.Text(false), string(nt.Must(json.Marshal(v)))
+		if !strings.Contains(text, c.text) || !strings.Contains(encoded, c.json) || (v.State == Well) != (c.silent == "") {
+			t.Errorf("zones %s without %q: want %q and %s, and got\n%s\n%s", c.zones, c.silent, c.text, c.json, text, encoded)
+		}
+	}
+}
+
+func TestAPositionThatCannotRunRoundsSurvivesNothing(t *testing.T) {
+	if v := viewOf("abcab", "worker0", "worker2", "worker3")(); v.Survives != nil || strings.Contains(v.Text(false), "Survives") {
+		t.Errorf("with workers in one zone:\n%s", v.Text(false))
+	}
+}
+
+func TestNewlyNamedZonesDoNotProtectWhatWasStoredBefore(t *testing.T) {
+	n, founders := nt.Found(machines("---------"))
+	next := n.Newest().Next(100, n.Genesis)
+	machines("abcabcabc")(&next)
+	nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
+
+	aDay := uint64(netconf.DefaultRetention / n.Period)
+	for open, want := range map[uint64]bool{101: false, 101 + aDay: true} {
+		if s := viewIn(n, open)().Survives; s.AnyZone != want || !s.AnyMachine {
+			t.Errorf("in round %d: %+v", open, s)
+		}
+	}
+}
+
+func BenchmarkAViewOf330Machines(b *testing.B) {
+	view := viewOf(strings.Repeat("abc", 110), "m7")
+	for b.Loop() {
+		view().Text(false)
+	}
+}
