@@ -1,4 +1,4 @@
-# One node. Fill in NODE (worker0), ROLE (worker) and IMAGE, as ../README.md shows.
+# One node. Fill in NODE (worker0), ROLE (worker), ZONE and IMAGE, as ../README.md shows.
 #
 # Each node is a StatefulSet of its own. The pods of one set share their Secrets,
 # so a stolen machine would hold the keys of all.
@@ -17,6 +17,13 @@ spec:
       enableServiceLinks: false
       terminationGracePeriodSeconds: 90 # a gateway takes up to a period to stop
       affinity:
+        # The signed configuration says where each node is, and copies are placed by it. So a pod is pinned
+        # to its zone: a spread constraint would let the scheduler put both copies in one.
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions:
+                  - {key: topology.kubernetes.io/zone, operator: In, values: ["ZONE"]}
         podAntiAffinity: # two copies on one machine are one copy
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
