@@ -232,7 +232,14 @@ func (o *Operator) applyRevocations(n *netconf.Network) error {
 	if err != nil {
 		return err
 	}
-	for some := range slices.Chunk(revoked, netconf.MaxRevocations) {
+	return revokeAll(n, revoked)
+}
+
+// revokeAll takes more revocations than can be in force, because the folder keeps those that have ended
+// too. The root's go first, so that those which they have undone take no room.
+func revokeAll(n *netconf.Network, list []netconf.Revocation) error {
+	rootsFirst := func(a, b netconf.Revocation) int { return len(a.Issuer) - len(b.Issuer) }
+	for some := range slices.Chunk(slices.SortedFunc(slices.Values(list), rootsFirst), netconf.MaxRevocations) {
 		if err := n.Revoke(some...); err != nil {
 			return err
 		}
@@ -256,10 +263,16 @@ func (o *Operator) revocations() (list []netconf.Revocation, err error) {
 		if err := decodeOwn(path, &r); err != nil {
 			return nil, fmt.Errorf("%w; restore it from the folder's backup", err)
 		}
-		if err := n.Revoke(r); err != nil {
-			return nil, fmt.Errorf("%s: %w; restore it from the folder's backup", path, err)
-		}
 		list = append(list, r)
+	}
+	if revokeAll(n, list) == nil {
+		return list, nil
+	}
+
+	for i, r := range list { // one at a time is slower, and finds the damaged file
+		if err := n.Revoke(r); err != nil {
+			return nil, fmt.Errorf("%s: %w; restore it from the folder's backup", paths[i], err)
+		}
 	}
 	return list, nil
 }
@@ -299,17 +312,27 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 
 // revoke replaces each certificate file with a revocation file, and publishes the revocations.
 func (o *Operator) revoke(ctx context.Context, by *netconf.Issuer, paths []string, renewals []netconf.Bytes, now time.Time) error {
+	var certs []*x509.Certificate
+	var revocations []netconf.Revocation
 	for _, path := range paths {
 		cert, err := o.readCert(path)
 		if err != nil {
 			return err
 		}
-		r := by.Revoke(cert, now)
+		certs = append(certs, cert)
+		revocations = append(revocations, by.Revoke(cert, now))
+	}
+	if err := o.checkRoomFor(revocations); err != nil {
+		return err
+	}
+
+	for i, path := range paths {
+		r := revocations[i]
 		text, err := toml.Marshal(r)
 		if err == nil {
 			err = replaceFile(o.path(revokedDir, fmt.Sprintf("%s.%x.toml", strings.TrimSuffix(filepath.Base(path), ".pem"), r.Key[:8])), text)
 		}
-		if id, unnamed := netconf.Named(cert); err == nil && unnamed == nil { // an issuer has no name
+		if id, unnamed := netconf.Named(certs[i]); err == nil && unnamed == nil { // an issuer has no name
 			err = replaceFile(o.unpublished(id), nil)
 		}
 		if err == nil {

@@ -101,6 +101,9 @@ func renew(ctx context.Context, o *operator.Operator, life time.Duration) (cli.A
 	if n, err := o.Network(); err == nil && n.CheckExpiry(time.Now()) != nil {
 		cli.Notice("Warning: %v.", n.CheckExpiry(time.Now()))
 	}
+	if err := o.CheckRevocationRoom(); err != nil {
+		cli.Notice("Warning: %v.", err)
+	}
 	if err := o.PublishRenewals(ctx, time.Now()); err != nil {
 		return cli.Answer{}, err
 	}

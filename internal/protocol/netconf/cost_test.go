@@ -130,6 +130,15 @@ func TestHostileRevocationsCostLittleMemory(t *testing.T) {
 	list := slices.Repeat([]netconf.Revocation{issuer.Revoke(root.Cert, n.Genesis)}, 3*netconf.MaxRevocations)
 	list[len(list)-1].Signature = nil
 	wantCheapRefusal(t, "revocations", func() error { return n.Revoke(list...) })
+
+	// An issuer is parsed once, so the costliest list has another for each revocation.
+	list = nil
+	for serial := range int64(netconf.MaxRevocations) {
+		template.SerialNumber = big.NewInt(serial + 1)
+		issuer.Cert = nt.Must(x509.ParseCertificate(nt.Must(x509.CreateCertificate(nil, template, root.Cert, f.SigningKeys[1].Public(), root.Key))))
+		list = append(list, issuer.Revoke(root.Cert, n.Genesis))
+	}
+	wantCheapRefusal(t, "issuers", func() error { return n.Revoke(list...) })
 }
 
 func TestAHugeFileIsNotRead(t *testing.T) {

@@ -19,10 +19,13 @@ import (
 )
 
 const (
-	// MaxRevocations is the most that are kept for one position. The root's have priority,
-	// then the newest. The certificates that older ones name have long expired.
-	MaxRevocations = 256
+	// MaxRevocations is the most that one position can have in force, which is one for each node of the
+	// largest position. Its operator and its replicas refuse more; see HasRoomFor. Only a thief or a corrupt
+	// position gets past them, and then the root's are kept first, and then the newest.
+	MaxRevocations = 1024
 
+	// maxSigners limits their issuers in the same way, because each may cost 30 kB to parse.
+	maxSigners    = 256
 	maxIssuerSize = 600 // ours are under 400 bytes
 )
 
@@ -90,6 +93,7 @@ func (v verifiedRevocation) same(r Revocation) bool {
 type trust struct {
 	mu      sync.Mutex
 	revoked [onion.Positions][]verifiedRevocation // replaced, never changed
+	digest  [sha256.Size]byte                     // of revoked
 	watched map[*watch]bool
 	levels  [onion.Positions]int64 // see RevocationLevel
 
@@ -137,12 +141,17 @@ func (n *Network) RevokedByRoot(position int, cert *x509.Certificate) bool {
 	return rootRevokes(n.trust.list(position), cert)
 }
 
-func (n *Network) verify(r Revocation) (v verifiedRevocation, err error) {
-	v = verifiedRevocation{r, n.roots[r.Position-1]}
-	if !v.byRoot() {
+// verify takes the signers of the position that are already verified, by their certificates, and adds r's.
+func (n *Network) verify(r Revocation, signers map[string]*x509.Certificate) (v verifiedRevocation, err error) {
+	v = verifiedRevocation{r, signers[string(r.Issuer)]}
+	if v.signer == nil {
+		if len(signers) > maxSigners {
+			return v, errors.New("revocations from too many issuers of one position at once")
+		}
 		if v.signer, err = x509.ParseCertificate(r.Issuer); err != nil || !v.signer.IsCA || v.signer.CheckSignatureFrom(n.roots[r.Position-1]) != nil {
 			return v, fmt.Errorf("a revocation is not from an issuer of position %d; is it another network's?", r.Position)
 		}
+		signers[string(r.Issuer)] = v.signer
 	}
 	if key, ok := v.signer.PublicKey.(ed25519.PublicKey); !ok || !ed25519.Verify(key, r.message(), r.Signature) {
 		return v, fmt.Errorf("position %d did not sign a revocation; is it another network's?", r.Position)
@@ -153,33 +162,59 @@ func (n *Network) verify(r Revocation) (v verifiedRevocation, err error) {
 // Revoke applies revocations, all or none, and closes the watched connections of the
 // revoked nodes. The result does not depend on the order of arrival.
 func (n *Network) Revoke(list ...Revocation) error {
+	fresh, err := n.verifyNew(list)
+	if err == nil {
+		n.enforce(fresh)
+	}
+	return err
+}
+
+// HasRoomFor reports whether Revoke would drop no revocation for lack of room.
+func (n *Network) HasRoomFor(list ...Revocation) bool {
+	fresh, err := n.verifyNew(list)
+	if err != nil {
+		return true // Revoke would change nothing
+	}
+	for i := range fresh {
+		if all := inForce(slices.Concat(n.trust.list(i+1), fresh[i])); len(withinLimits(all)) < len(all) {
+			return false
+		}
+	}
+	return true
+}
+
+// verifyNew returns the revocations that are not yet held, by position.
+func (n *Network) verifyNew(list []Revocation) (fresh [onion.Positions][]verifiedRevocation, err error) {
 	var counts [onion.Positions]int
-	var fresh [onion.Positions][]verifiedRevocation
+	var signers [onion.Positions]map[string]*x509.Certificate
+	for i, root := range n.roots {
+		signers[i] = map[string]*x509.Certificate{"": root}
+	}
+
 	for _, r := range list {
 		if r.Position < 1 || r.Position > onion.Positions || len(r.Key) != sha256.Size || len(r.Issuer) > maxIssuerSize {
-			return errors.New("a revocation is malformed")
+			return fresh, errors.New("a revocation is malformed")
 		}
 		if r.OldIssuers && len(r.Issuer) > 0 {
-			return errors.New("only a root can revoke issuers")
+			return fresh, errors.New("only a root can revoke issuers")
 		}
 
-		// Each may cost 30 kB to verify, and an honest node never holds more than this.
+		// An honest node never holds more than this.
 		counts[r.Position-1]++
 		if counts[r.Position-1] > MaxRevocations {
-			return errors.New("too many revocations of one position at once")
+			return fresh, errors.New("too many revocations of one position at once")
 		}
 
 		if slices.ContainsFunc(n.trust.list(r.Position), func(v verifiedRevocation) bool { return v.same(r) }) {
 			continue
 		}
-		v, err := n.verify(r)
+		v, err := n.verify(r, signers[r.Position-1])
 		if err != nil {
-			return err
+			return fresh, err
 		}
 		fresh[r.Position-1] = append(fresh[r.Position-1], v)
 	}
-	n.enforce(fresh)
-	return nil
+	return fresh, nil
 }
 
 // enforce adds verified revocations, and then applies all that are in force.
@@ -187,10 +222,15 @@ func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
 	n.trust.enforcing.Lock()
 	defer n.trust.enforcing.Unlock()
 
-	n.trust.mu.Lock()
-	for i, held := range n.trust.revoked {
-		n.trust.revoked[i] = inForce(slices.Concat(held, fresh[i]))
+	var revoked [onion.Positions][]verifiedRevocation
+	for i := range revoked {
+		revoked[i] = withinLimits(inForce(slices.Concat(n.trust.list(i+1), fresh[i])))
 	}
+	digest := digestOf(slices.Concat(revoked[:]...))
+
+	n.trust.mu.Lock()
+	n.trust.revoked = revoked
+	n.trust.digest = digest
 	all := slices.Collect(maps.Keys(n.trust.watched))
 	n.trust.mu.Unlock()
 	for _, w := range all {
@@ -215,8 +255,40 @@ func inForce(list []verifiedRevocation) []verifiedRevocation {
 	slices.SortFunc(list, func(a, b verifiedRevocation) int {
 		return cmp.Or(cmp.Compare(min(len(a.Issuer), 1), min(len(b.Issuer), 1)), cmp.Compare(b.Unix, a.Unix), bytes.Compare(a.Signature, b.Signature))
 	})
-	list = slices.CompactFunc(list, func(a, b verifiedRevocation) bool { return a.same(b.Revocation) })
-	return list[:min(len(list), MaxRevocations)]
+	return slices.CompactFunc(list, func(a, b verifiedRevocation) bool { return a.same(b.Revocation) })
+}
+
+// withinLimits returns the longest beginning of a list that a node keeps.
+func withinLimits(list []verifiedRevocation) []verifiedRevocation {
+	signers := map[string]bool{}
+	for i, v := range list {
+		if !signers[string(v.Issuer)] {
+			signers[string(v.Issuer)] = true
+		}
+		if i == MaxRevocations || len(signers) > maxSigners {
+			return slices.Clone(list[:i]) // so that the rest can be collected
+		}
+	}
+	return list
+}
+
+// digestOf is zero for no revocations, as it is in a new Network.
+func digestOf(list []verifiedRevocation) (digest [sha256.Size]byte) {
+	if len(list) == 0 {
+		return digest
+	}
+	hash := sha256.New()
+	for _, v := range list {
+		hash.Write(v.Signature)
+	}
+	return [sha256.Size]byte(hash.Sum(nil))
+}
+
+// RevocationDigest is the same on two nodes exactly if their Revocations are.
+func (n *Network) RevocationDigest() [sha256.Size]byte {
+	n.trust.mu.Lock()
+	defer n.trust.mu.Unlock()
+	return n.trust.digest
 }
 
 // Revocations lists those in force, in an order that every node shares.

@@ -118,6 +118,23 @@ func TestAFloodDisplacesOnlyItsOwnPosition(t *testing.T) {
 	}
 }
 
+// A node that held a list which its peers refuse would keep them from catching up.
+func TestWhatAFloodOfIssuersLeavesCanBePassedOn(t *testing.T) {
+	n, f := nt.Found()
+	for range 300 {
+		if err := n.Revoke(issuer(f, 2).Revoke(f.Authorities[1].Cert, time.Now())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	peer, _ := nt.Found()
+	if peer.RevocationDigest() == n.RevocationDigest() {
+		t.Error("two lists have one digest")
+	}
+	if err := peer.Revoke(n.Revocations()...); err != nil || peer.RevocationDigest() != n.RevocationDigest() {
+		t.Errorf("the peer did not catch up: %v", err)
+	}
+}
+
 type closer struct{ closed bool }
 
 func (c *closer) Close() error {

@@ -95,8 +95,8 @@ var (
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
 	// position's renewed certificates in under 1.6 MB.
-	ConfigSync = define[None]("/config", 256, 4*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
-	Publish    = define[None]("/publish", 4*netconf.MaxFile, 0, operators)
+	ConfigSync = define[None]("/config", 256, 5*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
+	Publish    = define[None]("/publish", 5*netconf.MaxFile, 0, operators)
 
 	records = map[string]Endpoint[uint64]{
 		string(record.Plan):         define[uint64]("/plan/{round}", 0, record.MaxSize, workers),

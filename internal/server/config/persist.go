@@ -31,6 +31,24 @@ type revokedFile struct {
 	Revoked []netconf.Revocation `toml:"revoked"`
 }
 
+// revokedText remembers the file's text, since Persist runs every second and a full list is slow to encode.
+type revokedText struct {
+	digest [sha256.Size]byte
+	text   []byte
+}
+
+func (r *revokedText) of(n *netconf.Network) ([]byte, error) {
+	digest := n.RevocationDigest() // read first, so that the text is at least as new
+	if r.text == nil || digest != r.digest {
+		text, err := toml.Marshal(revokedFile{n.Revocations()})
+		if err != nil {
+			return nil, err
+		}
+		*r = revokedText{digest, withChecksum(text)}
+	}
+	return r.text, nil
+}
+
 // withChecksum ends a TOML file with a comment that holds its hash. Signatures alone cannot
 // show that a list has lost entries.
 func withChecksum(text []byte) []byte {
@@ -58,7 +76,7 @@ func (n *Node) persist(all bool) error {
 	defer n.files.Unlock()
 	waiting := n.unstoredRenewal() // read first, so that the files below include it
 	all = all || waiting != nil
-	revoked, err := toml.Marshal(revokedFile{n.Net.Revocations()})
+	revoked, err := n.revoked.of(n.Net)
 	if err != nil {
 		return err
 	}
@@ -67,7 +85,7 @@ func (n *Node) persist(all bool) error {
 		renewals = append(base64.StdEncoding.AppendEncode(renewals, chain), '\n')
 	}
 
-	for name, text := range map[string][]byte{persistedRevocations: withChecksum(revoked), persistedNetwork: n.Net.Text(), persistedRenewals: renewals} {
+	for name, text := range map[string][]byte{persistedRevocations: revoked, persistedNetwork: n.Net.Text(), persistedRenewals: renewals} {
 		path := filepath.Join(n.Data, name)
 		if !all && bytes.Equal(n.lastSeen[path], text) {
 			continue
@@ -117,20 +135,24 @@ func (n *Node) loadNetwork(text []byte) (intact bool, err error) {
 
 // loadRevocations keeps each entry of a damaged file whose signature still verifies.
 func (n *Node) loadRevocations(text []byte) (intact bool, err error) {
-	apply := func(text []byte) error {
-		var f revokedFile
-		if err := netconf.DecodeTOML(text, &f); err != nil {
-			return err
-		}
-		return n.Net.Revoke(f.Revoked...)
-	}
-	if hasChecksum(text) {
-		return true, apply(text)
-	}
-
+	intact = hasChecksum(text)
+	var list []netconf.Revocation
 	const header = "[[revoked]]"
 	for entry := range bytes.SplitSeq(text, []byte(header)) {
-		apply(append([]byte(header), entry...))
+		var r netconf.Revocation
+		if err := netconf.DecodeTOML(entry, &r); err != nil && intact {
+			return true, err
+		}
+		if r.Signature != nil {
+			list = append(list, r)
+		}
+	}
+
+	if intact {
+		return true, n.Net.Revoke(list...)
+	}
+	for _, r := range list {
+		n.Net.Revoke(r)
 	}
 	return false, nil
 }

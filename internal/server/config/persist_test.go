@@ -132,3 +132,24 @@ func TestAnImitationOfARevocationDoesNotCountAsStoringIt(t *testing.T) {
 		t.Error("the node has confirmed the revocation, and trusts the thief after a restart")
 	}
 }
+
+// The file is then longer than any other that a node reads.
+func TestANodeRestartsWithEveryPositionsListFull(t *testing.T) {
+	f := newFolder(t, netconf.Replica)
+	n := nt.Must(f.load())
+	for _, root := range f.founders.Authorities {
+		issuer := nt.Must(root.Delegate(time.Now(), time.Hour))
+		var list []netconf.Revocation
+		for i := range int64(netconf.MaxRevocations) {
+			list = append(list, issuer.Revoke(issuer.Cert, time.Unix(i, 0)))
+		}
+		f.check(n.Net.Revoke(list...))
+	}
+	f.check(n.Persist())
+
+	restarted, err := f.load()
+	f.check(err)
+	if got := len(restarted.Net.Revocations()); got != 3*netconf.MaxRevocations || restarted.Damaged != nil {
+		t.Errorf("it has %d revocations, and noticed %v", got, restarted.Damaged)
+	}
+}

@@ -24,6 +24,7 @@ type live struct {
 
 	files    sync.Mutex        // held by Reload and Persist
 	lastSeen map[string][]byte // by path: what was last read with success, or written
+	revoked  revokedText
 }
 
 // Certificate returns the node's newest certificate, from its files or from a renewal.

@@ -65,6 +65,7 @@ type Follower struct {
 	log    *slog.Logger
 
 	mismatches mismatches
+	publishing sync.Mutex
 }
 
 // Follow marks the node as stale. Call it before the node serves or makes any call.
@@ -99,11 +100,8 @@ func (f *Follower) Run(ctx context.Context) {
 
 // held describes what this node holds, counting only the renewals that another node should have.
 func (f *Follower) held(other netconf.ID) syncRequest {
-	digest := sha256.New()
-	for _, r := range f.node.Net.Revocations() {
-		digest.Write(r.Signature)
-	}
-	return syncRequest{Edition: f.node.Net.Newest().Edition, Digest: digest.Sum(nil), Renewals: digestOf(f.node.RenewalsFor(other)), Version: version}
+	digest := f.node.Net.RevocationDigest()
+	return syncRequest{Edition: f.node.Net.Newest().Edition, Digest: digest[:], Renewals: digestOf(f.node.RenewalsFor(other)), Version: version}
 }
 
 // Describe returns the fields Config and Stale of a replica's api.PollAnswer.
@@ -294,7 +292,7 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 	var message syncResponse
 	err := message.decode(req.Body)
 	if err == nil {
-		err = f.apply(message.Update)
+		err = f.applyPublished(message.Update)
 	}
 	if err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
@@ -308,6 +306,17 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 	return nil, f.node.Rewrite()
 }
 
+// applyPublished leaves out the issuers' revocations if they would displace others, so that checkInForce
+// refuses them. The root's always apply, because they are what ends a flood by a thief.
+func (f *Follower) applyPublished(update Update) error {
+	f.publishing.Lock()
+	defer f.publishing.Unlock()
+	if !f.node.Net.HasRoomFor(update.Revocations...) {
+		update.Revocations = slices.DeleteFunc(slices.Clone(update.Revocations), func(r netconf.Revocation) bool { return len(r.Issuer) > 0 })
+	}
+	return f.apply(update)
+}
+
 // checkInForce returns an error if an update is correctly signed but has no effect.
 func (f *Follower) checkInForce(update Update) error {
 	if n, err := netconf.Parse(update.Configuration); err == nil && n.Newest().Hash() != f.node.Net.Newest().Hash() {
@@ -316,7 +325,7 @@ func (f *Follower) checkInForce(update Update) error {
 	held := f.node.Net.Revocations()
 	for _, r := range update.Revocations {
 		if !slices.ContainsFunc(held, func(h netconf.Revocation) bool { return slices.Equal(h.Signature, r.Signature) }) {
-			return errors.New("a revocation has no force: its issuer has expired or is revoked, or newer ones fill the list")
+			return errors.New("a revocation has no force: its issuer has expired or is revoked, or the list is full")
 		}
 	}
 	return nil

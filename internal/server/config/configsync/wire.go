@@ -27,11 +27,9 @@ import (
 // A corrupt position writes these bytes, so decoding them must be cheap. Version 1
 // was JSON, in which three bytes made the decoder allocate a whole revocation.
 //
-// Version 6 has the same bytes as 5. It keeps out releases whose replicas and gateways lack the reports of
-// reachable workers, and the checks of an inherited ledger, since those would let replies expire.
-// Version 7 has them too. It keeps out releases that lack api.WorkerAnsweredBusy in those reports.
-// It also reports releases whose requests the ledger refuses; see ledger.Ledger.Serve.
-const version = 7
+// The version also keeps out releases that write the same bytes but cannot work with this one. Those of
+// version 7 enforce only the newest 256 revocations.
+const version = 8
 
 // maxRenewal is two certificates of the greatest size that a handshake accepts.
 const maxRenewal = 2 * 768

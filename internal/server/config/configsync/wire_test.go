@@ -17,12 +17,13 @@ import (
 func TestAHostileMessageCostsLittleMemory(t *testing.T) {
 	n, _ := nt.Found()
 	follower := Follow(&config.Node{Net: n}, slog.New(slog.DiscardHandler))
+	current := string([]byte{version})
 	for name, body := range map[string]string{
 		"empty revocations in JSON": `{"Revocations":[` + strings.Repeat("{},", api.ConfigSync.MaxAnswer/3-10) + "{}]}",
-		"empty revocations":         "\x04" + strings.Repeat("\x00", api.ConfigSync.MaxAnswer-1),
-		"long revocations":          "\x04\x00\x00\x00\x00\x00\x00\x01\x00" + strings.Repeat("\xff", api.ConfigSync.MaxAnswer-9),
-		"long renewals":             "\x04\x00\x00\x00\x00\x04\x00" + strings.Repeat("\x06\x00"+strings.Repeat("0", maxRenewal), config.MaxRenewals),
-		"a long configuration":      "\x04\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000) + "\x00\x00",
+		"empty revocations":         current + strings.Repeat("\x00", api.ConfigSync.MaxAnswer-1),
+		"long revocations":          current + "\x00\x00\x00\x00\x00\x00\x01\x00" + strings.Repeat("\xff", api.ConfigSync.MaxAnswer-9),
+		"long renewals":             current + "\x00\x00\x00\x00\x04\x00" + strings.Repeat("\x06\x00"+strings.Repeat("0", maxRenewal), config.MaxRenewals),
+		"a long configuration":      current + "\x00\x0f\x42\x40" + strings.Repeat("[[position.worker]]\n", 50_000) + "\x00\x00",
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
