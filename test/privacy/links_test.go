@@ -81,7 +81,7 @@ func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
 
 	v := newView(c.Net, w.seen())
 	t.Run("bodies", v.checkBodies)
-	t.Run("wire", v.checkWire)
+	t.Run("wire", func(t *testing.T) { v.checkWire(t, w.oddities) })
 	t.Run("rounds", func(t *testing.T) { v.checkRounds(t, rounds) })
 	t.Run("logs", func(t *testing.T) { checkLogs(t, c, rounds) })
 }

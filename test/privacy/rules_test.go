@@ -3,7 +3,6 @@
 package privacy
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -202,31 +201,6 @@ func onlyFields(body []byte, allowed []string) bool {
 	return len(body) == 0 || json.Valid(body)
 }
 
-// checkWire checks that HTTP and TLS reveal nothing beyond a body's length: there is
-// no compression, headers do not vary, and records are split by length alone.
-func (v *view) checkWire(t *testing.T) {
-	kinds := map[string][]message{}
-	for _, x := range v.exchanges {
-		for _, m := range []message{x.request, x.answer} {
-			kind := x.endpoint + " " + m.form
-			kinds[kind] = append(kinds[kind], m)
-		}
-	}
-	var failures []string
-	head := func(m message) int { return m.plaintext() - len(m.body) - m.variable }
-	for kind, all := range kinds {
-		slices.SortFunc(all, func(a, b message) int { return cmp.Compare(a.plaintext(), b.plaintext()) })
-		for k, b := range all[1:] {
-			a := all[k]
-			if head(a) != head(b) || a.records > b.records || a.plaintext() == b.plaintext() && a.records != b.records {
-				failures = append(failures, fmt.Sprintf("%s: a body of %d bytes took %+v on the wire, and one of %d took %+v",
-					kind, len(a.body), a.cost, len(b.body), b.cost))
-			}
-		}
-	}
-	report(t, failures, 2*len(v.exchanges))
-}
-
 // checkRounds compares the rounds. The same pieces must cross the same links, each
 // client's link must carry the same number of bytes, and the batch must grow by an
 // amount that the noise distribution allows.
@@ -267,7 +241,7 @@ func (v *view) checkRounds(t *testing.T, rounds []played) {
 		for _, n := range pieces {
 			bytes += n
 		}
-		t.Logf("round %d, %+v: %d onions reach position 3; %d pieces take %d bytes of TLS, and the ledgers %d",
+		t.Logf("round %d, %+v: %d onions reach position 3; %d pieces take %d bytes of frames, and the ledgers %d",
 			r.number, r.crowd, before, len(pieces), bytes, r.ledger)
 	}
 }

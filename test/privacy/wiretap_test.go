@@ -3,23 +3,17 @@
 package privacy
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"net"
-	"net/http"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // recordOverhead is what TLS 1.3 adds to each record: a header, a type and a tag.
@@ -62,10 +56,12 @@ func (m *meter) take() (c cost) {
 
 // A message is a request or an answer, as its real sender put it on the wire.
 type message struct {
-	cost
-	body []byte
-	// form and variable account for the HTTP head: what picks its lines, and how
-	// many of its bytes are the path, the host and the body's length.
+	body   []byte
+	length int // of the body, as the head states it
+	// bytes and frames are those of its HEADERS and DATA frames, without heartbeats.
+	bytes, frames int
+	// form and variable account for the head. The first is all of its fields, with their values. It leaves
+	// out the values of the path, the host and the body's length, and variable is the bytes that those take.
 	form     string
 	variable int
 }
@@ -90,6 +86,7 @@ type wiretap struct {
 
 	mu        sync.Mutex
 	exchanges []exchange
+	oddities  []string // whatever a connection carried that is not explained by its calls
 }
 
 func newWiretap(ctx context.Context, c *cluster.Cluster) *wiretap {
@@ -156,55 +153,13 @@ func (w *wiretap) calls(server netconf.ID, rawDown, rawUp net.Conn) {
 	}
 	fromCaller.take()
 	fromServer.take()
-	requests, answers := bufio.NewReader(io.TeeReader(down, up)), bufio.NewReader(io.TeeReader(up, down))
-	for {
-		x := exchange{caller: caller, server: server}
-		if x.readRequest(requests, fromCaller) != nil || x.readAnswer(answers, fromServer) != nil {
-			return
-		}
-		w.mu.Lock()
-		w.exchanges = append(w.exchanges, x)
-		w.mu.Unlock()
-	}
-}
 
-func (x *exchange) readRequest(r *bufio.Reader, m *meter) error {
-	req, err := http.ReadRequest(r)
-	if err != nil {
-		return err
-	}
-	body, err := io.ReadAll(req.Body)
-	form := req.Method + " " + req.Header.Get("Deaddrop-Late") + " " + req.Header.Get(rpc.ProbesHeader)
-	x.request = message{m.take(), body, form, len(req.RequestURI) + len(req.Host) + len(req.Header.Get("Content-Length"))}
-	parts := strings.Split(req.RequestURI, "/")[1:]
-	x.endpoint = parts[0]
-	for k, part := range parts[1:] {
-		if n, _ := strconv.Atoi(part); k == 0 {
-			x.round = uint64(n)
-		} else {
-			x.numbers = append(x.numbers, n)
-		}
-	}
-	return err
-}
-
-// readAnswer skips heartbeats, which depend only on the time.
-func (x *exchange) readAnswer(r *bufio.Reader, m *meter) error {
-	for {
-		resp, err := http.ReadResponse(r, nil)
-		if err != nil {
-			return err
-		}
-		body, err := io.ReadAll(resp.Body)
-		form := resp.Status + " " + strconv.FormatBool(resp.Close)
-		if resp.Header.Get(rpc.ProbesHeader) != "" {
-			body = bytes.TrimSuffix(body, make([]byte, rpc.LossProbes)) // any other ending makes the piece too long
-		}
-		x.status, x.answer = resp.StatusCode, message{m.take(), body, form, len(resp.Header.Get("Content-Length"))}
-		if err != nil || x.status != http.StatusProcessing {
-			return err
-		}
-	}
+	link := &tappedLink{wiretap: w, caller: caller, server: server, open: map[uint32]*exchange{}}
+	w.tasks.Go(func() {
+		defer rawUp.Close()
+		link.readRequests(&direction{from: down, to: up, meter: fromCaller})
+	})
+	link.readAnswers(&direction{from: up, to: down, meter: fromServer})
 }
 
 func (w *wiretap) seen() []exchange {

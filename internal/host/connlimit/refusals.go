@@ -51,13 +51,28 @@ func (r refusal) pause() time.Duration {
 	return min(minRefusalPause<<doublings, maxRefusalPause)
 }
 
-// Dial calls dial, which must connect to the peer and run Client, unless a pause is under way.
-func (r *Refusals) Dial(peer string, dial func() (net.Conn, error)) (net.Conn, error) {
+// pausing returns an error if the pause after this refusal is under way.
+func (r refusal) pausing() error {
+	if time.Since(r.at) < r.pause() {
+		return fmt.Errorf("the last handshakes failed: %w", r.err)
+	}
+	return nil
+}
+
+func (r *Refusals) latest(peer string) refusal {
 	r.mu.Lock()
-	last := r.peers[peer]
-	r.mu.Unlock()
-	if time.Since(last.at) < last.pause() {
-		return nil, fmt.Errorf("the last handshakes failed: %w", last.err)
+	defer r.mu.Unlock()
+	return r.peers[peer]
+}
+
+// Pausing returns the error with which Dial would fail at once, or nil.
+func (r *Refusals) Pausing(peer string) error { return r.latest(peer).pausing() }
+
+// Dial calls dial, which must run Client with the peer, unless a pause is under way.
+func (r *Refusals) Dial(peer string, dial func() (net.Conn, error)) (net.Conn, error) {
+	last := r.latest(peer)
+	if err := last.pausing(); err != nil {
+		return nil, err
 	}
 
 	conn, err := dial()

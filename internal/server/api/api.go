@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -51,6 +52,18 @@ type Spec struct {
 	MaxBody   int    // in bytes
 	MaxAnswer int    // in bytes, or Varies
 	Callers   []Caller
+}
+
+// maxShort is the longest request or answer that shares a connection with pings.
+const maxShort = 8 << 10
+
+// bulk depends on the endpoint alone, so the connection that carries a call shows nothing of its content.
+func (s Spec) bulk() bool { return s.MaxAnswer == Varies || max(s.MaxBody, s.MaxAnswer) > maxShort }
+
+// crossesLongLink reports whether the answer is a long one for a neighbouring position.
+func (s Spec) crossesLongLink() bool {
+	isNeighbour := func(c Caller) bool { return c.From == Next || c.From == Previous }
+	return s.MaxAnswer == Varies && slices.ContainsFunc(s.Callers, isNeighbour)
 }
 
 // All lists every endpoint.
@@ -101,7 +114,7 @@ func (e Endpoint[A]) Call(args A, body []byte) rpc.Call {
 
 // CallUpTo is Call for an endpoint whose answer has no fixed limit.
 func (e Endpoint[A]) CallUpTo(maxAnswer int, args A, body []byte) rpc.Call {
-	return rpc.Call{Path: e.Path(args), Body: body, Limit: maxAnswer}
+	return rpc.Call{Path: e.Path(args), Body: body, Limit: maxAnswer, Bulk: e.bulk(), LossProbes: e.crossesLongLink()}
 }
 
 // Serve adds the endpoint to a node's endpoints.
@@ -128,7 +141,7 @@ func (e Endpoint[A]) Serve(mux *rpc.Mux, handle Handler[A]) {
 func NewMux(position int, client *rpc.Client) *rpc.Mux {
 	mux := rpc.NewMux(position)
 	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {
-		return json.Marshal(StatsAnswer{WANBytes: client.WANBytes()})
+		return json.Marshal(StatsAnswer{WANBytes: client.Traffic().WANBytes.Load()})
 	})
 	return mux
 }

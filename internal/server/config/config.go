@@ -113,6 +113,7 @@ type Node struct {
 
 	// Refusals is shared by all of the node's connections to other nodes.
 	Refusals connlimit.Refusals
+	Traffic  Traffic
 	live
 }
 

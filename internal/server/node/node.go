@@ -41,6 +41,7 @@ import (
 type server struct {
 	cfg      *config.Node
 	listener net.Listener
+	client   *rpc.Client
 	follower *configsync.Follower
 	recorder *health.Recorder
 	log      *slog.Logger
@@ -121,7 +122,10 @@ func runOnce(stop context.Context, cfg *config.Node, log *slog.Logger, backgroun
 	follower := configsync.Follow(cfg, log)
 	recorder.SetCause(follower.Waiting)
 	background.Go(func() { follower.Run(ctx) })
-	return run(server{cfg, l, follower, recorder, log}, stop)
+
+	client := rpc.Connect(cfg)
+	defer client.KeepConnected(func() []netconf.ID { return peersOf(cfg) })()
+	return run(server{cfg, l, client, follower, recorder, log}, stop)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -141,13 +145,12 @@ func openLedger(cfg *config.Node, client *rpc.Client, log *slog.Logger) (*ledger
 }
 
 func (s server) runReplica(stop context.Context) error {
-	client := rpc.Connect(s.cfg)
-	records, err := openLedger(s.cfg, client, s.log)
+	records, err := openLedger(s.cfg, s.client, s.log)
 	if err != nil {
 		return err
 	}
 	r := replica.New(replica.Config{
-		Net: s.cfg.Net, Self: s.cfg.ID, Signing: s.cfg.SigningKeyFor, Ledger: records, Client: client,
+		Net: s.cfg.Net, Self: s.cfg.ID, Signing: s.cfg.SigningKeyFor, Ledger: records, Client: s.client,
 		Disk: durable.Dir(s.cfg.Data), Random: rand.Reader, Wall: time.Now, Log: s.log, Recorder: s.recorder,
 		CatchUp: s.follower.CatchUp, Sync: s.follower.Sync, Describe: s.follower.Describe,
 	})
@@ -188,7 +191,7 @@ func (s server) runWorker(ctx context.Context) error {
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
-		Net: s.cfg.Net, Self: s.cfg.ID, Client: rpc.Connect(s.cfg),
+		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client,
 		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp, Sync: s.follower.Sync,
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), BoardRoom: int64(s.cfg.BoardMiB) << 20}.Open,
 	})
@@ -203,7 +206,7 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	position := relay.Connect(s.cfg)
+	position := relay.New(s.cfg.Net, s.client)
 	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net.Schedule)
 
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))

@@ -18,9 +18,6 @@ type Broadcast struct {
 // repeats the calls that fail until ctx ends.
 func (c *Client) Broadcast(ctx context.Context, b Broadcast) ([]Answer, error) {
 	h := Hedge{Calls: b.Calls, Need: b.Need, Once: b.Once, Final: b.Final}
-	if c.Starved() {
-		return c.askInTurn(ctx, h)
-	}
 	return c.fanOut(ctx, h, len(b.Calls))
 }
 

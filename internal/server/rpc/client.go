@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,9 +23,12 @@ type Call struct {
 	Path  string
 	Body  []byte
 	Limit int // the longest answer to accept
-	// Dedicated, if set, names a connection that carries only this piece, in every round. TCP
-	// needs most of a second to reach full speed on a long link, and a shared pool might supply a
-	// connection that has only ever carried small calls.
+	// Bulk says that the request or the answer may be long. Such calls share a connection of their own to
+	// each peer, so that pings and other short calls never wait behind them.
+	Bulk bool
+	// LossProbes asks for the padding that speeds up the end of an answer on a long link; see lossprobes.go.
+	LossProbes bool
+	// Dedicated has no effect.
 	Dedicated string
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
@@ -55,80 +55,47 @@ func (c Call) Each(nodes []netconf.ID) []Call {
 
 // A Client makes calls. It is safe for concurrent use.
 type Client struct {
-	newPool      func() http.RoundTripper
-	wan          atomic.Int64
+	send         func(*http.Request, Call) (*http.Response, error)
+	pool         *pool // nil unless the client makes its own connections
+	traffic      *config.Traffic
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
-	overTCP      bool                        // the transport can lose packets, so loss probes help
 	stale        func() bool                 // nil without a node; see servedWhileStale
 	cutOffFor    func() time.Duration        // nil without a node
 	starved      atomic.Pointer[func() bool] // see SetStarved
 	detector     *detector
+	budget       budget
 	warming      chan struct{} // held during a call by Warm
-
-	mu     sync.Mutex
-	pools  map[string]http.RoundTripper // by Call.Dedicated
-	probes map[probeTarget]*sharedPing  // the latest to each, while it is unanswered
 }
 
 // NewClient calls over any transport. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
-	c := &Client{newPool: func() http.RoundTripper { return transport }, pools: map[string]http.RoundTripper{}}
-	c.probes = map[probeTarget]*sharedPing{}
-	c.warming = make(chan struct{}, 1)
-	// Pings have their own connections, so that they never wait for a handshake behind other calls.
-	c.detector = newDetector(func(ctx context.Context, id netconf.ID) error { return c.pingToTheEnd(ctx, id, "pings") })
+	c := &Client{traffic: new(config.Traffic), warming: make(chan struct{}, 1)}
+	c.send = func(req *http.Request, _ Call) (*http.Response, error) { return transport.RoundTrip(req) }
+	c.detector = newDetector(c.ping)
 	return c
 }
 
 // Connect returns a client that calls over mutual TLS as the given node.
 func Connect(node *config.Node) *Client {
-	c := NewClient(nil)
-	c.overTCP = true
+	c := newPooledClient(nodeDialer{node: node}, node.Net.Schedule)
+	c.traffic = &node.Traffic
 	c.stale = node.Stale
 	c.cutOffFor = node.CutOffFor
 	_, c.routedToSelf = node.Routes[node.ID.String()]
-	c.newPool = func() http.RoundTripper {
-		transport := &http.Transport{
-			DisableCompression: true,
-			// Two workers with five shards each have 50 calls open to each other in every round.
-			MaxIdleConnsPerHost: 64,
-			// Connections stay warm from one round to the next.
-			IdleConnTimeout:        node.Net.ClientIdleTimeout(),
-			MaxResponseHeaderBytes: 4 << 10,
-		}
-		return newPool(transport, c.Starved, func(ctx context.Context, host string) (net.Conn, error) {
-			return c.dial(ctx, node, strings.TrimSuffix(host, ":443"))
-		})
-	}
 	return c
 }
 
-func (c *Client) pool(name string) http.RoundTripper {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.pools[name] == nil {
-		c.pools[name] = c.newPool()
-	}
-	return c.pools[name]
+func newPooledClient(d dialer, schedule netconf.Schedule) *Client {
+	c := NewClient(nil)
+	c.pool = newPool(d, schedule)
+	c.send = c.pool.send
+	return c
 }
 
-func (c *Client) dial(ctx context.Context, node *config.Node, name string) (net.Conn, error) {
-	to, err := netconf.ParseID(name)
-	if err != nil {
-		return nil, err
-	}
-	address, routed := node.Routes[name]
-	if !routed {
-		listed, _ := node.Net.Node(to)
-		address = listed.Address
-	}
-	return dial(ctx, node, to, address, &c.wan, c.dialTimeout())
-}
-
-// WANBytes counts the bytes, in both directions, on connections dialled to other positions.
-func (c *Client) WANBytes() int64 { return c.wan.Load() }
+// Traffic returns the counters of the calling node.
+func (c *Client) Traffic() *config.Traffic { return c.traffic }
 
 // CutOffFor is config.Node.CutOffFor of the calling node, or zero if there is none.
 func (c *Client) CutOffFor() time.Duration {
@@ -145,6 +112,7 @@ func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
 
 var (
 	errSilent = errors.New("the peer stopped sending")
+	errChatty = errors.New("the peer sent too many heartbeats")
 	errStale  = errors.New("this node has yet to hear from its replicas")
 )
 
@@ -166,17 +134,15 @@ func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err
 	return body, nil
 }
 
-// askOther cancels the call if its connection carries nothing for idleTimeout.
+// askOther cancels the call if the peer sends nothing for it during idleTimeout.
 func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, error) {
-	ctx, release := c.outlast(ctx)
-	defer release()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := newIdleTimer(func() { cancel(errSilent) })
-	defer silence.stop()
+	silence := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
+	defer silence.Stop()
 
 	body, err := c.roundTrip(ctx, call, late, func(heartbeat bool) {
-		silence.reset()
+		silence.Reset(idleTimeout)
 		if !heartbeat {
 			c.detector.heard(call.To)
 		}
@@ -196,7 +162,7 @@ func newRequest(ctx context.Context, call Call, late bool) (*http.Request, error
 	if err != nil {
 		return nil, err
 	}
-	req.Header["Idempotency-Key"] = nil // lets net/http resend on a stale connection
+	req.Header["User-Agent"] = nil // leaves it out
 	if late {
 		req.Header.Set(lateHeader, "1")
 	}
@@ -210,20 +176,34 @@ func withinLimit(length int64, limit int) error {
 	return nil
 }
 
-func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity func(heartbeat bool)) ([]byte, error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { onActivity(true); return nil },
+// withHeartbeats returns a context for one request, which fails if it gets heartbeats much faster
+// than a server sends them. Their average rate counts, since those of a long delay arrive together.
+func withHeartbeats(ctx context.Context, onHeartbeat func()) context.Context {
+	began := time.Now()
+	var count atomic.Int64
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			if count.Add(1) > spareHeartbeats+int64(time.Since(began)/minHeartbeatInterval) {
+				return errChatty
+			}
+			onHeartbeat()
+			return nil
+		},
 	})
+}
+
+func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity func(heartbeat bool)) ([]byte, error) {
+	ctx = withHeartbeats(ctx, func() { onActivity(true) })
 	req, err := newRequest(ctx, call, late)
 	if err != nil {
 		return nil, err
 	}
 	finish := func(resp *http.Response) { resp.Body.Close() }
-	if c.overTCP && call.Dedicated != "" {
+	if c.pool != nil && call.LossProbes {
 		req, finish = askForProbes(req)
 	}
 
-	resp, err := c.pool(call.Dedicated).RoundTrip(req)
+	resp, err := c.send(req, call)
 	if err != nil {
 		return nil, err
 	}
@@ -248,7 +228,7 @@ func readAnswer(resp *http.Response, call Call, onProgress func()) ([]byte, erro
 
 	body := make([]byte, length)
 	for rest := body; len(rest) > 0; onProgress() {
-		n, err := io.ReadFull(resp.Body, rest[:min(len(rest), 64<<10)])
+		n, err := io.ReadAtLeast(resp.Body, rest, min(len(rest), minProgress))
 		if err != nil {
 			return nil, err
 		}
@@ -258,21 +238,4 @@ func readAnswer(resp *http.Response, call Call, onProgress func()) ([]byte, erro
 		}
 	}
 	return body, nil
-}
-
-type counted struct {
-	net.Conn
-	total *atomic.Int64
-}
-
-func (c counted) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	c.total.Add(int64(n))
-	return n, err
-}
-
-func (c counted) Write(b []byte) (int, error) {
-	n, err := c.Conn.Write(b)
-	c.total.Add(int64(n))
-	return n, err
 }

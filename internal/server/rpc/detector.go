@@ -286,27 +286,13 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 	d.schedule(p)
 }
 
-// ping returns nil or ErrImpaired if a node answers at all. dedicated is as in a Call.
-func (c *Client) ping(ctx context.Context, id netconf.ID, dedicated string) error {
-	_, err := c.Do(ctx, Call{To: id, Path: PingPath, Dedicated: dedicated})
+// ping returns nil or ErrImpaired if a node answers at all.
+func (c *Client) ping(ctx context.Context, id netconf.ID) error {
+	_, err := c.Do(ctx, Call{To: id, Path: PingPath})
 	if status, answered := errors.AsType[Status](err); answered && status != ErrImpaired {
 		return nil
 	}
 	return err
-}
-
-// pingToTheEnd is ping, but the end of ctx does not cut it short over TCP. Cancelling a call closes its
-// connection, so a node that is slow to read its answers would pay a handshake for nearly every ping.
-func (c *Client) pingToTheEnd(ctx context.Context, id netconf.ID, dedicated string) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	if c.overTCP {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), maxIdleTimeouts*idleTimeout)
-		defer cancel()
-	}
-	return c.ping(ctx, id, dedicated)
 }
 
 // Watch monitors a node until ctx ends. If the node falls silent, a later hedged request

@@ -9,18 +9,19 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 const (
 	// MinHedgeDelay is the shortest time that an overdue answer is still waited for.
 	MinHedgeDelay = 300 * time.Millisecond
 
-	maxBackups   = 2 // extra nodes that are asked because the first ones are late
-	maxSuspected = 4 // calls left open to silent nodes
+	maxBackups = 2 // extra nodes that are asked because the first ones are late
 
-	// Calls that are no longer needed get this long to finish, so that their connections stay
-	// open. It is also long enough for a silent node to become suspected, even if a backup
-	// answered first. The next request then need not wait for that node.
+	// When a broadcast has its quorum, its other calls get this long to finish, so that a write reaches
+	// every node that works. A hedged request cancels its other calls at once, but watches their nodes for this long.
+	// A silent one then becomes suspected even if a backup answered first, and the next request need not wait for it.
 	linger = 2 * time.Second
 
 	minBackoff = 50 * time.Millisecond
@@ -115,6 +116,7 @@ type fanOutState struct {
 	Hedge
 	client    *Client
 	ctx       context.Context // for the calls
+	lingering context.Context // ends linger after the request
 	events    chan event
 	suspicion chan struct{}
 
@@ -125,31 +127,60 @@ type fanOutState struct {
 	// doubtful is set once a node has been silent or late. The cause may be that this node cannot
 	// hear, or that all are overloaded, and more calls would then only add load. So from then on
 	// a node is asked only if it answers a ping in time, and if it is still needed by then.
-	doubtful bool
-	missing  int // calls that failed with ErrMissing
-	answers  []Answer
-	lastErr  error
+	doubtful     bool
+	lookingAhead bool // see lookAhead
+	overBudget   bool // a backup is wanted, and the budget has refused it
+	missing      int  // calls that failed with ErrMissing
+	answers      []Answer
+	lastErr      error
 }
 
 // hedged reports whether some calls are held in reserve. If none is, a suspicion would change nothing.
 func (f *fanOutState) hedged() bool { return f.width < len(f.Calls) }
 
 // count returns how many calls are in a state, and divides them: those whose nodes are suspected,
-// those of the others that are overdue, and the rest.
+// those of the others that are overdue, and the rest. A running call that the budget does not let
+// this node bypass is among the rest.
 func (f *fanOutState) count(s callState) (suspected, overdue, trusted int) {
 	for i, state := range f.states {
-		switch {
-		case state != s:
-		case f.hedged() && f.client.detector.suspects(f.Calls[i].To):
-			suspected++
+		if state != s {
+			continue
+		}
+		isSuspected := f.hedged() && f.client.detector.suspects(f.Calls[i].To)
+		if isSuspected {
 			f.doubtful = true
-		case i < f.overdue:
-			overdue++
-		default:
+			f.lookAhead()
+		}
+
+		switch {
+		case !isSuspected && i >= f.overdue:
 			trusted++
+		case s == running && f.hedged() && !f.client.budget.bypass(f.Calls[i].To):
+			trusted++
+			f.overBudget = true
+		case isSuspected:
+			suspected++
+		default:
+			overdue++
 		}
 	}
 	return suspected, overdue, trusted
+}
+
+// lookAhead watches the next third of the list until the request ends. A silent node may have been lost
+// with its whole zone. The others are then found together, and do not cost one timeout each.
+func (f *fanOutState) lookAhead() {
+	if f.lookingAhead {
+		return
+	}
+	f.lookingAhead = true
+
+	next := f.Calls[f.cursor:]
+	for _, call := range next[:min(len(next), len(f.Calls)/3)] {
+		if !f.client.isSelf(call.To) {
+			context.AfterFunc(f.ctx, f.client.detector.watch(f.lingering, call.To, nil))
+		}
+	}
 }
 
 // wantsMore reports whether too few nodes are believed to be working on an answer, or about to be.
@@ -164,7 +195,7 @@ func (f *fanOutState) wantsMore() bool {
 // up to a limit for each kind.
 func (f *fanOutState) shortfall() int {
 	suspected, overdue, trusted := f.count(running)
-	if suspected >= maxSuspected {
+	if suspected >= bypassLimit(len(f.Calls)) {
 		return 0
 	}
 	return f.width - len(f.answers) - trusted - max(overdue-maxBackups, 0)
@@ -187,7 +218,7 @@ func (f *fanOutState) startMore() {
 	for ; f.cursor < len(f.Calls) && f.wantsMore(); f.cursor++ {
 		switch {
 		case f.states[f.cursor] != idle:
-		case f.doubtful && !f.client.Starved() && !f.client.isSelf(f.Calls[f.cursor].To):
+		case f.doubtful && !f.client.isSelf(f.Calls[f.cursor].To):
 			f.start(f.cursor, probing)
 		default:
 			f.start(f.cursor, running)
@@ -200,20 +231,39 @@ func (f *fanOutState) start(i int, state callState) {
 	call := f.Calls[i]
 	late := f.overdue > 0
 	unwatch := func() {}
-	if f.hedged() && !f.client.Starved() && !f.client.isSelf(call.To) {
-		unwatch = f.client.detector.watch(f.ctx, call.To, f.suspicion)
+	if f.hedged() && !f.client.isSelf(call.To) {
+		unwatch = f.client.detector.watch(f.lingering, call.To, f.suspicion)
 	}
 
 	go func() {
 		e := event{Answer: Answer{Index: i}}
 		if state == probing {
-			e.err = f.client.probe(f.ctx, call)
+			e.err = f.client.probe(f.ctx, call.To)
 		} else {
 			e.Body, e.err = f.client.do(f.ctx, call, late)
 		}
-		unwatch()
+
+		if f.ctx.Err() != nil {
+			context.AfterFunc(f.lingering, unwatch)
+		} else {
+			unwatch()
+		}
 		f.events <- e
 	}()
+}
+
+// probe returns nil once a node has answered a ping in time.
+func (c *Client) probe(ctx context.Context, id netconf.ID) error {
+	for {
+		deadline := time.Now().Add(minPingTimeout + c.detector.allowance(id))
+		// An impaired node may be wrong about that, or have the answer already.
+		if err := c.ping(ctx, id); err != nil && !errors.Is(err, ErrImpaired) {
+			return err
+		}
+		if time.Now().Before(deadline) {
+			return nil
+		}
+	}
 }
 
 func (f *fanOutState) handle(e event) {
@@ -262,9 +312,6 @@ func (f *fanOutState) failure() error {
 
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
-	if f.client.Starved() {
-		return max(f.Delay, starvedHedgeDelay)
-	}
 	return max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
 }
 
@@ -273,17 +320,23 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 	if len(h.Calls) == 0 {
 		return nil, errors.New("there is no node to ask")
 	}
-	callCtx, cancel := context.WithCancel(ctx)
-	defer func() { time.AfterFunc(linger, cancel) }()
+	lingering, stopLingering := context.WithCancel(ctx)
+	defer func() { time.AfterFunc(linger, stopLingering) }()
 
 	h.Need = max(h.Need, 1)
 	f := &fanOutState{
-		Hedge: h, client: c, ctx: callCtx, width: max(width, h.Need), states: make([]callState, len(h.Calls)),
+		Hedge: h, client: c, ctx: lingering, lingering: lingering, width: max(width, h.Need), states: make([]callState, len(h.Calls)),
 		events:    make(chan event, len(h.Calls)), // each call runs once at a time, so no send blocks
 		suspicion: make(chan struct{}, 1),
 	}
+	if f.hedged() {
+		var cancel context.CancelFunc
+		f.ctx, cancel = context.WithCancel(lingering)
+		defer cancel()
+		c.budget.note(h.Calls)
+	}
 
-	var retry, addBackup <-chan time.Time
+	var retry, addBackup, askBudget <-chan time.Time
 	if f.Eager {
 		addBackup = time.After(f.hedgeDelay())
 	}
@@ -293,11 +346,11 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 			return nil, err
 		}
 		if !f.Once && retry == nil && f.wantsMore() && slices.Contains(f.states, idle) {
-			if c.Starved() {
-				backoff = starvedPause
-			}
 			retry = time.After(backoff)
 			backoff = min(2*backoff, maxBackoff)
+		}
+		if f.overBudget && askBudget == nil {
+			askBudget = time.After(overdraftInterval)
 		}
 
 		select {
@@ -309,6 +362,9 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 				addBackup = time.After(f.hedgeDelay())
 			}
 		case <-f.suspicion:
+		case <-askBudget:
+			askBudget = nil
+			f.overBudget = false
 		case <-retry:
 			retry = nil
 			f.cursor = 0

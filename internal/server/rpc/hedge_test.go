@@ -159,27 +159,22 @@ func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 	}
 }
 
-// A dedicated connection stays warm only if nothing else borrows it, and if answering
-// second does not close it.
-func TestADedicatedConnectionIsKept(t *testing.T) {
+// A broadcast may be a write, which every node should get. The answer to a hedged request is needed only once.
+func TestOnlyABroadcastsSlowerCallsFinish(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var pools []*peers
-		c := NewClient(nil)
-		c.newPool = func() http.RoundTripper {
-			pools = append(pools, &peers{list: []peer{{after: time.Second}, {}}})
-			return pools[len(pools)-1]
-		}
-		c.Do(t.Context(), Call{To: netconf.ID{Position: 1, Role: netconf.Worker, Index: 1}})
+		c := NewClient(&peers{list: []peer{{after: time.Second}, {}}})
 		finished := make(chan bool, 4)
-		calls := Call{Dedicated: "a", Check: func([]byte) error { finished <- true; return nil }}.Each([]netconf.ID{
-			{Position: 1, Role: netconf.Worker}, {Position: 1, Role: netconf.Worker, Index: 1},
-		})
-		for range 2 {
-			c.Broadcast(t.Context(), Broadcast{Calls: calls})
-			time.Sleep(idleTimeout)
+		calls := Call{Check: func([]byte) error { finished <- true; return nil }}.Each(someWorkers(2))
+
+		c.Broadcast(t.Context(), Broadcast{Calls: calls})
+		time.Sleep(idleTimeout)
+		if len(finished) != 2 {
+			t.Errorf("%d of a broadcast's two calls finished", len(finished))
 		}
-		if len(pools) != 2 || len(pools[0].asked) != 1 || len(finished) != 4 {
-			t.Errorf("%d pools, %d calls on the shared one, %d transfers finished; want 2, 1 and 4", len(pools), len(pools[0].asked), len(finished))
+		c.Hedge(t.Context(), Hedge{Calls: calls, Eager: true})
+		time.Sleep(idleTimeout)
+		if len(finished) != 3 {
+			t.Errorf("%d of a hedged request's two calls finished", len(finished)-2)
 		}
 	})
 }

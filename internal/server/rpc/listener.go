@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 const (
 	// maxHandshakes is the most handshakes under way in each of a listener's two queues.
 	maxHandshakes = 512
-	// maxForeignConns is the most connections of one other organisation.
-	maxForeignConns = 2048
 	// maxAddresses is the most source addresses remembered for one organisation.
 	maxAddresses = 1024
 
@@ -40,7 +40,8 @@ type listener struct {
 	closed         chan struct{}
 	close          func() error
 
-	listed map[netip.Addr]int // see owners
+	listed     map[netip.Addr]int              // see owners
+	foreigners [1 + onion.Positions]*foreigner // by organisation; nil for our own
 
 	mu      sync.Mutex
 	open    map[int]int                 // open connections, by organisation
@@ -71,6 +72,9 @@ func newListener(tcp net.Listener, config *tls.Config, organisationOf func(tls.C
 	}
 	for _, server := range listed {
 		l.listed[connlimit.Source(server.address)] |= 1 << server.organisation
+	}
+	for organisation := 1; organisation < len(l.foreigners); organisation++ {
+		l.foreigners[organisation] = newForeigner()
 	}
 	l.close = sync.OnceValue(func() error {
 		close(l.closed)
@@ -153,7 +157,7 @@ func (l *listener) admit(pending *connlimit.Pending, source netip.Addr) {
 		return
 	}
 
-	conn := &accepted{Conn: secure, leave: sync.OnceFunc(func() { l.leave(organisation) })}
+	conn := &accepted{Conn: secure, foreigner: l.foreigners[organisation], leave: sync.OnceFunc(func() { l.leave(organisation) })}
 	select {
 	case l.ready <- conn:
 	case <-l.closed:
@@ -188,7 +192,20 @@ func (l *listener) leave(organisation int) {
 // An accepted connection counts against its organisation's limit until it is closed.
 type accepted struct {
 	*connlimit.Conn
-	leave func()
+	foreigner *foreigner // nil if the peer is of our own organisation
+	leave     func()
+
+	// ServeTLS sets these before the first request.
+	peer   netconf.ID
+	lapsed bool // the peer's certificate has expired, and this node holds its renewal
+}
+
+func (c *accepted) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if c.foreigner != nil {
+		c.foreigner.pace(n)
+	}
+	return n, err
 }
 
 func (c *accepted) Close() error {

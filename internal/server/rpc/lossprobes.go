@@ -14,7 +14,7 @@ import (
 // an answer has no later packet, and nor has a retransmission of it. Their loss is found only by
 // timers, which on a long link cost from three round trips to most of a second.
 //
-// So an answer on a dedicated connection is followed by loss probes: bytes of padding, which are sent
+// So a piece that passes between positions is followed by loss probes: bytes of padding, which are sent
 // one at a time. The caller has its answer before they arrive, and discards them. Their number
 // and times are the same for every answer.
 const (
@@ -50,9 +50,9 @@ func probesIn(resp *http.Response) int64 {
 	return LossProbes
 }
 
-// askForProbes returns a request that asks for loss probes. Cancelling a request closes its
-// connection, so the original's context ends this one only until finish is called. Call finish once the
-// answer has been read. It reads the probes in the background, so that the connection can be used again.
+// askForProbes returns a request that asks for loss probes. Cancelling a request would stop them, so
+// the original's context ends this one only until finish is called. Call finish once the answer has been
+// read. It reads the probes in the background.
 func askForProbes(original *http.Request) (req *http.Request, finish func(*http.Response)) {
 	ctx, hangUp := context.WithCancel(context.WithoutCancel(original.Context()))
 	detach := context.AfterFunc(original.Context(), hangUp)

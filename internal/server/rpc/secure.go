@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -29,34 +29,64 @@ import (
 
 // Dial connects to a node at the given address.
 func Dial(ctx context.Context, node *config.Node, to netconf.ID, address string) (net.Conn, error) {
-	return dial(ctx, node, to, address, new(atomic.Int64), idleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+	d := nodeDialer{node, address}
+	raw, err := d.connect(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	return d.handshake(ctx, to, raw)
 }
 
-func dial(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64, timeout time.Duration) (net.Conn, error) {
+// A nodeDialer dials over TCP and TLS, as a node.
+type nodeDialer struct {
+	node    *config.Node
+	address string // if empty, it comes from the node's routes or from the network configuration
+}
+
+func (d nodeDialer) addressOf(to netconf.ID) string {
+	listed, _ := d.node.Net.Node(to)
+	return cmp.Or(d.address, d.node.Routes[to.String()], listed.Address)
+}
+
+// nameOf is a peer's name in the node's Refusals.
+func (d nodeDialer) nameOf(to netconf.ID) string { return to.String() + " at " + d.addressOf(to) }
+
+func (d nodeDialer) connect(ctx context.Context, to netconf.ID) (net.Conn, error) {
+	node := d.node
 	if !node.MayDial(to) {
 		return nil, errStale
 	}
-	connect := func() (net.Conn, error) { return dialOnce(ctx, node, to, address, wan, timeout) }
-	if node.ID.Role == netconf.Operator {
-		return connect() // its few calls may themselves end the refusals, by a renewal
+	if err := node.Refusals.Pausing(d.nameOf(to)); err != nil {
+		return nil, err
 	}
-	return node.Refusals.Dial(to.String()+" at "+address, connect)
-}
 
-func dialOnce(ctx context.Context, node *config.Node, to netconf.ID, address string, wan *atomic.Int64, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	dialer := net.Dialer{Control: tune(node.PaceMbit)}
 	if node.Source != "" {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(node.Source)}
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	raw, err := dialer.DialContext(ctx, "tcp", d.addressOf(to))
+	if err == nil && to.Position != node.ID.Position {
+		raw = counted{raw, &node.Traffic.WANBytes}
+	}
+	return raw, err
+}
+
+func (d nodeDialer) handshake(ctx context.Context, to netconf.ID, raw net.Conn) (net.Conn, error) {
+	secure := func() (net.Conn, error) { return authenticate(ctx, d.node, to, raw) }
+	if d.node.ID.Role == netconf.Operator {
+		return secure() // its few calls may themselves end the refusals, by a renewal
+	}
+	conn, err := d.node.Refusals.Dial(d.nameOf(to), secure)
 	if err != nil {
-		return nil, err
+		raw.Close()
 	}
-	if to.Position != node.ID.Position {
-		raw = counted{raw, wan}
-	}
+	return conn, err
+}
+
+// authenticate runs the caller's side of TLS.
+func authenticate(ctx context.Context, node *config.Node, to netconf.ID, raw net.Conn) (net.Conn, error) {
 	cfg := node.Present(node.Net.DialTLS(to))
 	cfg.DynamicRecordSizingDisabled = true
 	if renewal := node.Renewal(to); renewal != nil && node.ID.Role == netconf.Operator {
@@ -93,6 +123,23 @@ func (c watched) Close() error {
 	return c.Conn.Close()
 }
 
+type counted struct {
+	net.Conn
+	total *atomic.Int64
+}
+
+func (c counted) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.total.Add(int64(n))
+	return n, err
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.total.Add(int64(n))
+	return n, err
+}
+
 // Peer is the node at the other end of a connection that ServeTLS accepted.
 func Peer(s *tls.ConnectionState) netconf.ID {
 	id, _ := netconf.Named(s.PeerCertificates[0]) // the handshake verified it
@@ -100,7 +147,7 @@ func Peer(s *tls.ConnectionState) netconf.ID {
 }
 
 // ServeTLS runs server for the network's nodes, or only for those of one group. With no
-// group it admits lapsed peers too, so the server's handler must check each request with lapsed.
+// group it admits lapsed peers too, so the server's handler must check each request's connection.
 func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Group) error {
 	cfg := node.Present(node.Net.ListenTLS(node.TLS))
 	cfg.DynamicRecordSizingDisabled = true
@@ -118,15 +165,20 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 
 	var releases sync.Map
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		conn := c.(*accepted)
+		conn := acceptedBelow(c)
 		s := conn.ConnectionState()
+		conn.peer = Peer(&s)
+		if conn.peer.Role != netconf.Operator {
+			node.Traffic.Handshakes.Add(1)
+		}
+
 		chain := s.PeerCertificates
 		if renewal := node.RenewalOfLapsed(chain); renewal != nil && only == nil {
 			chain = renewal
-			ctx = context.WithValue(ctx, lapsedKey{}, true)
+			conn.lapsed = true
 		}
-		releases.Store(c, node.Net.Watch(Peer(&s), chain, conn.NetConn()))
-		return ctx
+		releases.Store(c, node.Net.Watch(conn.peer, chain, conn.NetConn()))
+		return context.WithValue(ctx, acceptedKey{}, conn)
 	}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		if state != http.StateClosed {
@@ -137,13 +189,24 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 		}
 	}
 	organisationOf := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
-	return server.Serve(newListener(l, cfg, organisationOf, serverAddresses(node)...))
+	l = newListener(l, cfg, organisationOf, serverAddresses(node)...)
+	if server.Protocols != nil && server.Protocols.UnencryptedHTTP2() {
+		l = opaqueListener{l}
+	}
+	return server.Serve(l)
 }
 
-type lapsedKey struct{}
+func acceptedBelow(c net.Conn) *accepted {
+	if opaque, ok := c.(opaqueConn); ok {
+		c = opaque.Conn
+	}
+	return c.(*accepted)
+}
 
-// lapsed reports whether a request's connection was made with a lapsed certificate.
-func lapsed(r *http.Request) bool { return r.Context().Value(lapsedKey{}) != nil }
+type acceptedKey struct{}
+
+// connectionOf returns the connection on which ServeTLS received a request.
+func connectionOf(r *http.Request) *accepted { return r.Context().Value(acceptedKey{}).(*accepted) }
 
 // organisation numbers a position as a listener does: 0 is the node's own.
 func organisation(node *config.Node, position int) int {

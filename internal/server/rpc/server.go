@@ -63,7 +63,7 @@ func NewMux(position int) *Mux {
 }
 
 func (m *Mux) servePing(w http.ResponseWriter, r *http.Request) {
-	from, _ := r.Context().Value(callerKey{}).(netconf.ID)
+	from := Caller(r)
 	waitsForPieces := from.Role == netconf.Replica || from.Role == netconf.Worker
 	if waitsForPieces && m.Impaired != nil && m.Impaired() {
 		w.WriteHeader(int(ErrImpaired))
@@ -77,6 +77,12 @@ func WithCaller(ctx context.Context, id netconf.ID) context.Context {
 	return context.WithValue(ctx, callerKey{}, id)
 }
 
+// Caller returns who a request is from, if its context is from WithCaller.
+func Caller(r *http.Request) netconf.ID {
+	id, _ := r.Context().Value(callerKey{}).(netconf.ID)
+	return id
+}
+
 // ServeHTTP answers a request whose context is from WithCaller.
 func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
 
@@ -85,7 +91,7 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
 		var answerBy time.Time
-		req, err := parse(r, limit, allowed)
+		req, err := parse(w, r, limit, allowed)
 		req.answerBy = &answerBy
 		if err == nil {
 			body, err = await(r.Context(), w, h, req)
@@ -96,9 +102,7 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 		if err == nil && !answerBy.IsZero() && answerBy.Before(deadline) {
 			deadline = answerBy
 		}
-		control := http.NewResponseController(w)
-		control.SetWriteDeadline(deadline)
-		defer control.SetWriteDeadline(time.Time{})
+		http.NewResponseController(w).SetWriteDeadline(deadline)
 		if err != nil {
 			w.WriteHeader(int(statusOf(err))) // the reason stays here: the caller may be the adversary
 			return
@@ -113,8 +117,8 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	})
 }
 
-func parse(r *http.Request, limit int, allowed []Group) (req Request, err error) {
-	req.From, _ = r.Context().Value(callerKey{}).(netconf.ID)
+func parse(w http.ResponseWriter, r *http.Request, limit int, allowed []Group) (req Request, err error) {
+	req.From = Caller(r)
 	if !slices.Contains(allowed, Group{req.From.Position, req.From.Role}) {
 		return req, ErrForbidden
 	}
@@ -138,11 +142,28 @@ func parse(r *http.Request, limit int, allowed []Group) (req Request, err error)
 	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
 		return req, ErrBadRequest
 	}
-	req.Body = make([]byte, r.ContentLength)
-	if _, err := io.ReadFull(r.Body, req.Body); err != nil {
-		return req, ErrBadRequest
+	req.Body, err = readBody(w, r)
+	return req, err
+}
+
+// readBody gives up on a caller that stops sending. Heartbeats begin only after the body.
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	body := make([]byte, r.ContentLength)
+	if len(body) == 0 {
+		return body, nil
 	}
-	return req, nil
+
+	control := http.NewResponseController(w)
+	for rest := body; len(rest) > 0; {
+		control.SetReadDeadline(time.Now().Add(requestTimeout))
+		n, err := io.ReadAtLeast(r.Body, rest, min(len(rest), minProgress))
+		if err != nil {
+			return nil, ErrBadRequest
+		}
+		rest = rest[n:]
+	}
+	control.SetReadDeadline(time.Time{})
+	return body, nil
 }
 
 // await runs a handler, and sends heartbeats until it returns.
@@ -189,29 +210,43 @@ const syncPath = "/config"
 
 // Serve answers calls over mutual TLS until ctx ends.
 func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
-	server := &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			from := Peer(r.TLS)
-			allowed := node.MayServe(from, slices.Contains(servedWhileStale, r.URL.Path))
-			if lapsed(r) {
-				allowed = r.URL.Path == syncPath
-				w.Header().Set("Connection", "close") // the next connection will present the renewal
-			}
-			if !allowed {
-				w.WriteHeader(int(ErrUnavailable))
-				return
-			}
-			h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), from)))
-		}),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: 2 * idleTimeout,
-		IdleTimeout:       node.Net.ServerIdleTimeout(),
-		MaxHeaderBytes:    4 << 10,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
+	h = admit(node, h)
+	server := serverSettings(node.Net.Schedule)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelDebug)
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Date"] = nil // leaves it out
+		if conn := connectionOf(r); conn.foreigner != nil {
+			conn.foreigner.serve(w, r, h, conn.NetConn().Close)
+		} else {
+			h.ServeHTTP(w, r)
+		}
+	})
+
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := ServeTLS(server, l, node, nil); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// admit passes a call on to h if the node may answer that caller now.
+func admit(node *config.Node, h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn := connectionOf(r)
+		if conn.peer.Role != netconf.Operator {
+			node.Traffic.Calls.Add(1)
+		}
+
+		allowed := node.MayServe(conn.peer, slices.Contains(servedWhileStale, r.URL.Path))
+		if conn.lapsed {
+			allowed = r.URL.Path == syncPath
+			w.Header().Set("Connection", "close") // the next connection will present the renewal
+		}
+		if !allowed {
+			w.WriteHeader(int(ErrUnavailable))
+			return
+		}
+		h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), conn.peer)))
+	})
 }

@@ -36,7 +36,14 @@ type Tap struct {
 	Modify func(caller, server netconf.ID, resp *http.Response) error
 
 	mu      sync.Mutex
-	proxies map[netconf.ID]http.Handler // by caller
+	proxies map[downstream]http.Handler
+}
+
+// A downstream is one connection of a caller. Each has its own connection to the server, so that
+// the calls which share a connection are the same as without the tap.
+type downstream struct {
+	caller  netconf.ID
+	address string
 }
 
 // Serve runs until ctx ends.
@@ -45,17 +52,17 @@ func (t *Tap) Serve(ctx context.Context, l net.Listener) error {
 	if err != nil {
 		return err
 	}
-	t.proxies = map[netconf.ID]http.Handler{}
+	t.proxies = map[downstream]http.Handler{}
 	return rpc.Serve(ctx, l, &config.Node{ID: t.Server, Net: t.Net, TLS: cert}, http.HandlerFunc(t.pass), slog.New(slog.DiscardHandler))
 }
 
 func (t *Tap) pass(w http.ResponseWriter, r *http.Request) {
-	caller, _ := netconf.Named(r.TLS.PeerCertificates[0])
+	from := downstream{rpc.Caller(r), r.RemoteAddr}
 	t.mu.Lock()
-	if t.proxies[caller] == nil {
-		t.proxies[caller] = t.proxy(caller)
+	if t.proxies[from] == nil {
+		t.proxies[from] = t.proxy(from.caller)
 	}
-	proxy := t.proxies[caller]
+	proxy := t.proxies[from]
 	t.mu.Unlock()
 	proxy.ServeHTTP(w, r)
 }
@@ -66,14 +73,18 @@ func (t *Tap) proxy(caller netconf.ID) http.Handler {
 		cert, err := t.Identity(caller)
 		return &cert, err
 	}
+	dialer := tls.Dialer{Config: cfg, NetDialer: &net.Dialer{Timeout: 10 * time.Second}}
+	transport := rpc.NewTransport(t.Net.Schedule, func(ctx context.Context) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", t.Address)
+	})
+	transport.MaxConnsPerHost = 1
+	transport.IdleConnTimeout = time.Hour
+
 	return &httputil.ReverseProxy{
-		Transport: &http.Transport{
-			TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, DisableCompression: true,
-			TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: 2*t.Net.Period + time.Minute,
-		},
-		ErrorLog: log.New(io.Discard, "", 0),
+		Transport: transport,
+		ErrorLog:  log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.Scheme = "https"
+			r.Out.URL.Scheme = "http"
 			r.Out.URL.Host = t.Address
 			r.Out.Header.Del(rpc.ProbesHeader) // so that a body is only the answer
 		},

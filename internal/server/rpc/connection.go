@@ -1,0 +1,198 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+const (
+	// A connection that delivers nothing for quietAfter since a call was sent gets a ping. After as
+	// long again it counts as silent. This is longer than heartbeatInterval, so waiting causes no ping.
+	quietAfter = 2 * time.Second
+
+	// reconnectInterval is how soon a peer is found when it returns. TCP alone would take seconds.
+	reconnectInterval = 500 * time.Millisecond
+
+	// Each call lets the peer send its answer, and framingAllowance for headers and heartbeats. Anything more
+	// is read at unaskedRate, in bytes a second, so that a corrupt peer's frames cannot keep a processor busy.
+	framingAllowance = 4 << 10
+	unaskedRate      = 64 << 10
+)
+
+var errOldRelease = errors.New("the peer speaks only HTTP/1.1, so it runs an earlier release; run the same release on all nodes")
+
+// A connection is one HTTP/2 connection to a peer. It is safe for concurrent use.
+type connection struct {
+	net.Conn // below HTTP/2
+	streams  *http.ClientConn
+	to       netconf.ID
+	warmed   atomic.Bool // see Client.Warm
+
+	allowance  atomic.Int64 // bytes that the peer may still send at full speed
+	greeted    bool         // something has been read
+	oldRelease atomic.Bool
+
+	expecting atomic.Bool // a call has been sent since the last bytes arrived
+	watchdog  *time.Timer // runs check
+	checking  atomic.Bool
+	onSilence func(recovered context.Context, c *connection)
+}
+
+// open makes a new connection.
+func (p *pool) open(ctx context.Context, to netconf.ID, onSilence func(context.Context, *connection)) (*connection, error) {
+	raw, err := connectPromptly(ctx, p.dialer, to)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secure, err := p.dialer.handshake(ctx, to, raw)
+	if err != nil {
+		return nil, err
+	}
+
+	c := &connection{Conn: secure, to: to, onSilence: onSilence}
+	c.allowance.Store(framingAllowance)
+	c.watchdog = time.AfterFunc(quietAfter, c.check)
+
+	transport := NewTransport(p.schedule, func(context.Context) (net.Conn, error) { return c, nil })
+	if p.keeping.Load() {
+		transport.IdleConnTimeout = 0
+	}
+	c.streams, err = transport.NewClientConn(ctx, "http", to.String()+":80")
+	if err != nil {
+		secure.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// connectPromptly begins another attempt in each reconnectInterval, until one of them ends.
+func connectPromptly(ctx context.Context, d dialer, to netconf.ID) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan result)
+	attempt := func() {
+		conn, err := d.connect(ctx, to)
+		select {
+		case first <- result{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+
+	for ctx.Err() == nil {
+		go attempt()
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-time.After(reconnectInterval):
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (c *connection) send(req *http.Request, limit int) (*http.Response, error) {
+	const frameHeaders = 1024 // are less than this fraction of an answer
+	c.allowance.Add(int64(limit) + int64(limit/frameHeaders) + framingAllowance)
+	if !c.expecting.Swap(true) {
+		c.watchdog.Reset(quietAfter)
+	}
+
+	resp, err := c.streams.RoundTrip(req)
+	if err != nil && c.oldRelease.Load() {
+		return nil, errOldRelease
+	}
+	return resp, err
+}
+
+// Read is called only by net/http, from one goroutine.
+func (c *connection) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n == 0 {
+		return 0, err
+	}
+
+	c.expecting.Store(false)
+	if !c.greeted {
+		c.greeted = true
+		c.oldRelease.Store(bytes.HasPrefix(b[:n], []byte("HTTP/1.")))
+	}
+
+	unasked := -c.allowance.Add(int64(-n))
+	if unasked > 0 {
+		c.allowance.Add(unasked)
+		time.Sleep(time.Duration(unasked) * time.Second / unaskedRate)
+	}
+	return n, err
+}
+
+// check finds out whether a quiet connection is silent. The quiet alone does not show that, because the
+// calls may all have been cancelled. net/http's own PING frames are too rare for this: it would send
+// them on every idle connection, and would close the connection of a peer that is only slow.
+func (c *connection) check() {
+	if !c.expecting.Load() || !c.isOpen() {
+		return
+	}
+	defer c.watchdog.Reset(quietAfter)
+	if c.checking.Swap(true) {
+		return
+	}
+	defer c.checking.Store(false)
+
+	recovered, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		if c.ping(recovered) {
+			cancel()
+		}
+	}()
+	if sleep.For(recovered, quietAfter) {
+		c.onSilence(recovered, c)
+	}
+}
+
+// ping reports whether the peer answered.
+func (c *connection) ping(ctx context.Context) bool {
+	req, err := newRequest(ctx, Call{To: c.to, Path: PingPath}, false)
+	if err != nil {
+		return false
+	}
+	resp, err := c.send(req, 0)
+	if err != nil {
+		return false
+	}
+	resp.Body.Close()
+	return true
+}
+
+func (c *connection) isSilent() bool { return c.expecting.Load() && c.isOpen() }
+
+// takesCalls reports whether the connection has room for a call, and the peer has not asked to end it.
+func (c *connection) takesCalls() bool { return c.streams.Available() > 0 }
+
+// isOpen is false for nil.
+func (c *connection) isOpen() bool { return c != nil && c.streams.Err() == nil }
+
+// close does nothing to nil. It does not wait, since TLS would try to tell a silent peer.
+func (c *connection) close() {
+	if c != nil {
+		go c.streams.Close()
+	}
+}
