@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // Seconds is a latency. JSON has no infinity, so an infinite one is null.
@@ -79,6 +80,8 @@ type Result struct {
 	OtherCPU       Seconds `json:"other_servers_cpu_s_per_round"`
 	OtherPeakRSS   int64   `json:"other_servers_peak_rss_bytes"`
 	WANBytes       int64   `json:"wan_bytes_per_round"`
+	Calls          int64   `json:"server_calls_per_round"`
+	Handshakes     float64 `json:"server_handshakes_per_round"`
 	Growth         *Growth `json:"growth,omitempty"`
 
 	FaultReport
@@ -104,7 +107,9 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		Capacity:       n.Newest().Capacity,
 		MaxUploads:     n.Newest().MaxUploads(),
 		GeneratorDrops: report.Overflows,
-		WANBytes:       cost.WAN / int64(w.Rounds),
+		WANBytes:       cost.Traffic.WANBytes / int64(w.Rounds),
+		Calls:          cost.Traffic.Calls / int64(w.Rounds),
+		Handshakes:     float64(cost.Traffic.Handshakes) / float64(w.Rounds),
 		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
 	for i, round := range report.Rounds[w.Warmup:] {
@@ -162,6 +167,7 @@ func (r *Result) String() string {
 	}
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
+	fmt.Fprintf(&s, "            %d calls and %.1f handshakes between them a round\n", r.Calls, r.Handshakes)
 	if !r.Direct {
 		fmt.Fprintf(&s, "gateways    %d of the servers, with %.1f of those CPU-seconds and %.0f MB of that memory\n",
 			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
@@ -180,7 +186,9 @@ type Costs struct {
 	CPU map[uint64]CPUTime // by round
 
 	// These are in bytes.
-	PeakRSS, GatewayPeakRSS, WAN int64
+	PeakRSS, GatewayPeakRSS int64
+
+	Traffic api.Traffic // between the servers
 }
 
 // CPUTime is the processor time of all the servers, and the gateways' part of it.
@@ -205,6 +213,7 @@ func (c Costs) totalCPU() (total CPUTime) {
 func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs, error) {
 	cost := Costs{CPU: map[uint64]CPUTime{}}
 	var before CPUTime
+	var atFirst api.Traffic
 	for round := first; round <= last+1; round++ {
 		if !sleep.For(ctx, time.Until(c.Net.Prepare(round))-c.Net.Period/100) {
 			return Costs{}, ctx.Err()
@@ -222,14 +231,18 @@ func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs
 		cost.PeakRSS = all.PeakRSS
 		cost.GatewayPeakRSS = gateways.PeakRSS
 
+		// Traffic is read in every round, because a node that is killed takes its latest counts with it.
+		asking, cancel := context.WithTimeout(ctx, c.Net.Period/2)
+		traffic := c.Traffic(asking)
+		cancel()
 		if round == first {
-			cost.WAN = -c.WANBytes(ctx)
+			atFirst = traffic
 		} else {
+			cost.Traffic = traffic.Since(atFirst)
 			cost.CPU[round-1] = CPUTime{all.CPU - before.All, gateways.CPU - before.Gateways}
 		}
 		before = CPUTime{all.CPU, gateways.CPU}
 	}
 
-	cost.WAN += c.WANBytes(ctx)
 	return cost, nil
 }

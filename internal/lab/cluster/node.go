@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
@@ -37,7 +38,7 @@ type Node struct {
 	process *proc.Process // the latest, running or not
 	earlier proc.Usage    // the usage of the earlier processes
 
-	wan, earlierWAN int64 // bytes between positions, of the latest and the earlier processes
+	stats, earlierStats api.Traffic // of the latest and the earlier processes
 }
 
 // Config is the path of the node's file.
@@ -97,8 +98,8 @@ func (n *Node) Start() error {
 
 	n.earlier = n.usage()
 	n.process = p
-	n.earlierWAN += n.wan
-	n.wan = 0
+	n.earlierStats = n.earlierStats.Plus(n.stats)
+	n.stats = api.Traffic{}
 
 	go func() {
 		<-p.Done()

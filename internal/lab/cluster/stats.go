@@ -6,35 +6,39 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 )
 
-// WANBytes is the traffic between positions so far, by the nodes' own count. A
+// Traffic is what has passed between the servers so far, by their own count. A
 // node that is down or has restarted counts for what it last reported.
-func (c *Cluster) WANBytes(ctx context.Context) int64 {
-	var total atomic.Int64
+func (c *Cluster) Traffic(ctx context.Context) (total api.Traffic) {
+	nodes := c.Nodes()
+	counts := make([]api.Traffic, len(nodes))
 	var wg sync.WaitGroup
-	for _, n := range c.Nodes() {
+	for i, n := range nodes {
 		if n.ID.Role != netconf.Gateway {
-			wg.Go(func() { total.Add(n.wanBytes(ctx)) })
+			wg.Go(func() { counts[i] = n.traffic(ctx) })
 		}
 	}
 	wg.Wait()
-	return total.Load()
+
+	for _, count := range counts {
+		total = total.Plus(count)
+	}
+	return total
 }
 
-func (n *Node) wanBytes(ctx context.Context) int64 {
-	var stats api.StatsAnswer
+func (n *Node) traffic(ctx context.Context) api.Traffic {
+	var stats api.Traffic
 	body, err := n.cluster.operators[n.ID.Position-1].Do(ctx, api.Stats.Call(api.None{}, nil).At(n.ID))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil && json.Unmarshal(body, &stats) == nil {
-		n.wan = stats.WANBytes
+		n.stats = stats
 	}
-	return n.earlierWAN + n.wan
+	return n.earlierStats.Plus(n.stats)
 }
 
 // A Footprint is the resources that some nodes use at one moment, measured from

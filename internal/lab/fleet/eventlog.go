@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // The event log is what a host reports to Judge, one line of JSON at a time, across all of its
@@ -30,10 +31,11 @@ type entry struct {
 	Died     string `json:",omitempty"` // how a node exited unexpectedly
 
 	// What the host's nodes used in the period of one round.
-	Round        uint64        `json:",omitempty"`
-	CPU          time.Duration `json:",omitempty"`
-	PeakRSS, WAN int64         `json:",omitempty"`
-	Gateways     proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
+	Round    uint64        `json:",omitempty"`
+	CPU      time.Duration `json:",omitempty"`
+	Traffic  api.Traffic   `json:",omitzero"`
+	PeakRSS  int64         `json:",omitempty"`
+	Gateways proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
 
 	Clock  *offset       `json:",omitempty"` // a load host's clock, during the intake of Round
 	Output *bench.Output `json:",omitempty"` // the input that the host's position logged

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // A Result is bench's, and what only a fleet has. Faults come from outside, so
@@ -39,7 +40,7 @@ type hostReports struct {
 	deaths  []string
 	cpu     map[uint64]bench.CPUTime // by round
 	peakRSS map[string]int64         // by host
-	wan     int64
+	traffic api.Traffic
 
 	gatewayRSS map[string]int64 // by host
 }
@@ -56,7 +57,7 @@ func Judge(dir, gathered string) (*Result, error) {
 		return nil, err
 	}
 	r := &Result{FirstDeadline: n.Deadline(p.Spec.Measured()), Deaths: ev.deaths}
-	cost := bench.Costs{CPU: ev.cpu, WAN: ev.wan}
+	cost := bench.Costs{CPU: ev.cpu, Traffic: ev.traffic}
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
 		case len(p.Hosts[host].Loads) > 0 && ev.records[host] == "":
@@ -137,7 +138,8 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 			case p.Spec.Measured() <= e.Round && e.Round <= p.Spec.Last():
 				ev.cpu[e.Round] = ev.cpu[e.Round].Plus(bench.CPUTime{All: e.CPU, Gateways: e.Gateways.CPU})
 				ev.gatewayRSS[e.Host] = max(ev.gatewayRSS[e.Host], e.Gateways.PeakRSS)
-				ev.wan, ev.peakRSS[e.Host] = ev.wan+e.WAN, max(ev.peakRSS[e.Host], e.PeakRSS)
+				ev.traffic = ev.traffic.Plus(e.Traffic)
+				ev.peakRSS[e.Host] = max(ev.peakRSS[e.Host], e.PeakRSS)
 			}
 		}
 		return err

@@ -283,7 +283,8 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 		return err
 	}
 	end := func(round uint64) time.Time { return h.net.Prepare(round + 1).Add(-h.net.Period / 100) }
-	cpu, wan := map[netconf.ID]time.Duration{}, map[netconf.ID]int64{}
+	cpu := map[netconf.ID]time.Duration{}
+	traffic := map[netconf.ID]api.Traffic{}
 	for round := uint64(0); ; round++ {
 		if time.Now().After(end(round)) {
 			continue
@@ -303,10 +304,11 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 				e.Gateways.PeakRSS += u.PeakRSS
 				continue
 			}
-			var stats api.StatsAnswer
+			var stats api.Traffic
 			body, err := client.Do(ctx, api.Stats.Call(api.None{}, nil).At(id))
 			if err == nil && json.Unmarshal(body, &stats) == nil {
-				e.WAN, wan[id] = e.WAN+stats.WANBytes-wan[id], stats.WANBytes
+				e.Traffic = e.Traffic.Plus(stats.Since(traffic[id]))
+				traffic[id] = stats
 			}
 		}
 		h.note(e) // an error is ignored, since a full disk may be an injected fault

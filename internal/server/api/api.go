@@ -141,7 +141,23 @@ func (e Endpoint[A]) Serve(mux *rpc.Mux, handle Handler[A]) {
 func NewMux(position int, client *rpc.Client) *rpc.Mux {
 	mux := rpc.NewMux(position)
 	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {
-		return json.Marshal(StatsAnswer{WANBytes: client.Traffic().WANBytes.Load()})
+		t := client.Traffic()
+		return json.Marshal(Traffic{WANBytes: t.WANBytes.Load(), Calls: t.Calls.Load(), Handshakes: t.Handshakes.Load()})
 	})
 	return mux
+}
+
+// A Traffic is a node's answer to Stats, in JSON. config.Traffic says what each field counts.
+type Traffic struct {
+	WANBytes, Calls, Handshakes int64
+}
+
+// Plus returns the sum of two counts.
+func (s Traffic) Plus(t Traffic) Traffic {
+	return Traffic{s.WANBytes + t.WANBytes, s.Calls + t.Calls, s.Handshakes + t.Handshakes}
+}
+
+// Since returns what has been added to an earlier count.
+func (s Traffic) Since(earlier Traffic) Traffic {
+	return Traffic{s.WANBytes - earlier.WANBytes, s.Calls - earlier.Calls, s.Handshakes - earlier.Handshakes}
 }

@@ -1,0 +1,20 @@
+//go:build cluster
+
+package bench_test
+
+import "testing"
+
+// Promise: servers open their connections when they start, so a steady round makes no handshake between them.
+func TestASteadyRoundMakesNoHandshakeBetweenServers(t *testing.T) {
+	s := newScenario(t, mostlyDatagrams, 6)
+	r, err := s.bench.Run(t.Context(), t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Committed != s.load.Rounds || r.Violations > 0 || r.Calls == 0 || r.Handshakes != 0 {
+		t.Errorf("want every round committed, with calls and without handshakes:\n%v", r)
+	}
+	if s.Traffic(t.Context()).Handshakes == 0 {
+		t.Error("the handshakes at the start were not counted")
+	}
+}
