@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -291,6 +292,12 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 	if err != nil {
 		return err
 	}
+	askReplicas := sync.OnceValues(func() (*netconf.Network, error) {
+		renewals, _ := o.certificates()
+		theirs, _, err := o.revokedElsewhere(ctx, renewals, now)
+		return theirs, err
+	})
+
 	var paths []string
 	var repeated []netconf.ID
 	for _, id := range ids {
@@ -300,7 +307,7 @@ func (o *Operator) Revoke(ctx context.Context, ids []netconf.ID, now time.Time) 
 			return err
 		} else if !o.hasRevoked(id) {
 			return fmt.Errorf("%v is not enrolled from this folder; check the name, or replace and revoke the issuer", id)
-		} else if !o.isUnsent(ctx, id, now) {
+		} else if !o.isUnsent(id, askReplicas) {
 			repeated = append(repeated, id)
 		}
 	}

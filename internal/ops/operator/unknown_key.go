@@ -84,12 +84,12 @@ func (o *Operator) releasable(renewals []netconf.Bytes) (released []netconf.Byte
 }
 
 // isUnsent reports whether an earlier command failed to revoke a node, and the replicas still lack that revocation.
-func (o *Operator) isUnsent(ctx context.Context, id netconf.ID, now time.Time) bool {
+// askReplicas returns the network with their revocations.
+func (o *Operator) isUnsent(id netconf.ID, askReplicas func() (*netconf.Network, error)) bool {
 	if _, err := os.Stat(o.unpublished(id)); err != nil {
 		return false
 	}
-	renewals, _ := o.certificates()
-	theirs, _, err := o.revokedElsewhere(ctx, renewals, now)
+	theirs, err := askReplicas()
 	if !heardEnough(err, id) {
 		return false
 	}
@@ -107,6 +107,9 @@ func heardEnough(err error, id netconf.ID) bool {
 	}
 	return err == nil
 }
+
+// maxQuestions is how many nodes the replicas are asked about at once.
+const maxQuestions = 16
 
 // revokeLaterKeys revokes any valid key that the nodes still have, after the folder's own are revoked. It
 // fails if a node may have a key that cannot be found. repeated lists the nodes whose last keys in this folder
@@ -137,8 +140,11 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 		})
 	}
 
+	// Only the questions to the replicas take turns. The nodes may all be silent, so they are called together.
+	turns := make(chan struct{}, maxQuestions)
 	for i, id := range ids {
 		g.Go(func() error {
+			turns <- struct{}{}
 			chain, unheard := configsync.LearnRenewal(ctx, client, theirs, id)
 			switch {
 			case slices.Contains(repeated, id) || o.wasRevokedBefore(theirs, id):
@@ -148,6 +154,7 @@ func (o *Operator) revokeLaterKeys(ctx context.Context, by *netconf.Issuer, ids,
 			case !heardEnough(unheard, id):
 				doubts[i] = sanitize(unheard.Error())
 			}
+			<-turns
 
 			if chain == nil {
 				chain, _ = survey.Chain(ctx, cfg, id) // it fails unless the node presents a valid key

@@ -115,6 +115,8 @@ func ask(ctx context.Context, client *rpc.Client, n *netconf.Network, position i
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request.Version = version
+	held := n.RevocationDigest() // a replica that has the same list does not send it
+	request.Digest = held[:]
 	body, _ := json.Marshal(request)
 
 	var answered, current atomic.Int32
