@@ -31,7 +31,7 @@ type Source struct {
 }
 
 // Receive handles a frame. It returns true if the frame is the Outcome that ends a request,
-// which happens once, however often an outcome arrives.
+// which happens once, however often an outcome arrives. See denial.go for an Outcome without a reply.
 //
 // The caller verifies and keeps announcements, and adopts editions. It passes on those
 // frames too, except for an announcement that fails verification.
@@ -42,7 +42,7 @@ func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done b
 	}
 	// An outcome counts even from a connection that has been given up. Nothing else does.
 	if f, ok := frame.(wire.Outcome); ok && f.Status >= wire.Replied && f.Status <= wire.Expired {
-		return m.receiveOutcome(from, f.Round)
+		return m.receiveOutcome(from, f.Round, f.Status)
 	}
 	established := m.conn.state == greeting || m.conn.state == open
 	if from.Stream && (from.Link != m.conn.link || !established) {
@@ -113,9 +113,9 @@ func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
 	m.stopUploading(r)
 }
 
-func (m *Machine) receiveOutcome(from *Source, round uint64) bool {
+func (m *Machine) receiveOutcome(from *Source, round uint64, status wire.Status) bool {
 	r := m.answeredRequest(from, round)
-	if r == nil {
+	if r == nil || (status != wire.Replied && !m.believes(r, from, status)) {
 		return false
 	}
 
@@ -155,6 +155,9 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 	}
 
 	m.stalled = f.State == wire.Stalled
+	if fresh {
+		r.denials.heardWaiting(r.gateway)
+	}
 	if fresh && r.awaiting {
 		m.wait(r)
 	}

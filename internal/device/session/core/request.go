@@ -47,6 +47,7 @@ type request struct {
 	// refusal is set if the onion was uploaded only once, over TLS, and was refused. It is
 	// final unless the onion is uploaded again.
 	refusal *RefusedError
+	denials denials
 
 	gateway      uint16 // where it went last, or goes next
 	asks         question
@@ -244,7 +245,7 @@ func (m *Machine) stepRequest(r *request) Action {
 		r.copyPending = false
 		return Action{Kind: Send, asks: claim, Gateway: int(m.nextCopyGateway(r)), Round: r.round}
 	}
-	if !m.reached(r.due) {
+	if !m.reached(r.due) || m.leavesDenier(r) {
 		return Action{}
 	}
 
