@@ -163,8 +163,8 @@ func TestAnOnionFromLongAgoIsNamedIfItsReplyIsKept(t *testing.T) {
 			u.want(2, Idle)
 
 			claims := slices.DeleteFunc(gw.Seen[wire.Claim](w), func(e gw.Event) bool { return e.At.Before(w.Net.Deadline(3)) })
-			if len(claims) != 2 || claims[0].Frame != (wire.Claim{Round: 2}) {
-				t.Errorf("it did not ask first whether the replies are kept: %+v", claims)
+			if len(claims) != 3 || claims[0].Frame != (wire.Claim{Round: 2}) || claims[1].Frame != claims[0].Frame {
+				t.Errorf("it did not first ask both gateways whether the replies are kept: %+v", claims)
 			}
 		})
 	})

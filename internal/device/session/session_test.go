@@ -193,8 +193,8 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 	})
 	play(t, "lost just before the deadline", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
-		s.wantOutcome(-0.1, wire.NotIncluded, gw.Latency)
-		s.wantSeen(2, 1, 1)
+		s.wantOutcome(-0.1, wire.NotIncluded, gw.Latency+gw.Period/30+gw.Period/75) // a second gateway must confirm it
+		s.wantSeen(3, 1, 2)
 	})
 	play(t, "closed", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })

@@ -48,18 +48,6 @@ func TestOneSlowAnswerDoesNotDrawOutTheFirstClaims(t *testing.T) {
 	}
 }
 
-// Outcomes are not signed, so a stolen gateway needs no overload to make a client lose a reply. This is a
-// documented limit (docs/privacy.md), and journal/bug-33-overload.md relies on it.
-func TestOneGatewaysWordThatAReplyHasExpiredIsFinal(t *testing.T) {
-	c := newDatagramClient(network(3))
-	c.Deliver(c.now, 1, &anOnion)
-	c.answer(c.until(core.Send), wire.Accepted{Round: 1})
-	claim := c.seal(c.until(core.Send), nil)
-	if c.take(claim.answer(wire.Outcome{Round: 1, Status: wire.Expired})) != 1 {
-		t.Error("the client did not take the outcome")
-	}
-}
-
 // An outage begins just after an onion is accepted, and its claims leave the retry budget in debt for two periods.
 func TestEveryWantedRoundGetsAPollWhileClaimsAreInDebt(t *testing.T) {
 	n, _ := nt.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })

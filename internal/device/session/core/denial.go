@@ -2,7 +2,6 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -11,6 +10,9 @@ import (
 // stolen gateway could send one for a reply that the other gateways have. So a denial ends a request only
 // when two gateways have sent the same one. A datagram client normally has both at once, because of its
 // hedged Claim. A TLS client needs a handshake with a second gateway.
+//
+// The exception is an abort over TLS. Every client hears of an abort at once, and their handshakes could
+// make the next round abort too. docs/known-issues.md lists this.
 
 // believedAfter is how many denials in a row end a request in a network of two gateways. Two cannot
 // allow for both a theft and a failure, so there the client gives up on a gateway that it has asked in
@@ -19,8 +21,9 @@ const believedAfter = 3
 
 // denials is what gateways have denied about one request.
 type denials struct {
-	by    [wire.Expired - wire.Replied]uint16 // for each status, one more than the gateway that sent it, or zero
-	inRow uint8                               // since another gateway last said that it had no outcome yet
+	by        [wire.Expired - wire.Replied]uint16 // for each status, one more than the gateway that sent it, or zero
+	refusedBy uint16                              // likewise; see noteRefusal
+	inRow     uint8                               // since another gateway last said that it had no outcome yet
 }
 
 func (d *denials) include(gateway uint16) bool { return slices.Contains(d.by[:], gateway+1) }
@@ -32,11 +35,25 @@ func (d *denials) heardWaiting(gateway uint16) {
 	}
 }
 
+// noteRefusal counts the refusal of an upload as that gateway's "not included", if no other has been sent the onion.
+// So a client that loses a flooded round's draw needs only its hedged Claim.
+func (m *Machine) noteRefusal(r *request, gateway uint16) {
+	elsewhere := func(a attempt) bool { return a.belongsTo(r) && a.asks == upload && a.gateway != gateway }
+	if !slices.ContainsFunc(m.sent, elsewhere) {
+		r.denials.refusedBy = gateway + 1
+	}
+}
+
 // believes takes a denial, and reports whether it ends the request. If not, another gateway will be asked.
 func (m *Machine) believes(r *request, from *Source, status wire.Status) bool {
 	gateway := from.attempt.gateway
 	by := &r.denials.by[status-wire.Aborted]
-	if len(m.order) == 1 || (*by != 0 && *by != gateway+1) {
+	if from.Stream && status == wire.Aborted {
+		return true
+	}
+	another := func(witness uint16) bool { return witness != 0 && witness != gateway+1 }
+	refused := status == wire.NotIncluded && !r.accepted && another(r.denials.refusedBy)
+	if len(m.order) == 1 || another(*by) || refused {
 		return true
 	}
 
@@ -52,12 +69,12 @@ func (m *Machine) believes(r *request, from *Source, status wire.Status) bool {
 	if len(m.order) == 2 && r.denials.inRow >= believedAfter {
 		return true
 	}
-	m.askAnother(r, gateway, status)
+	m.askAnother(r, gateway)
 	return false
 }
 
 // askAnother turns a request away from a gateway that has denied it.
-func (m *Machine) askAnother(r *request, gateway uint16, status wire.Status) {
+func (m *Machine) askAnother(r *request, gateway uint16) {
 	m.demote(gateway)
 	if r.gateway != gateway && r.awaiting {
 		return // another is being asked already
@@ -66,7 +83,7 @@ func (m *Machine) askAnother(r *request, gateway uint16, status wire.Status) {
 	r.awaiting = false
 	r.misses = 0
 	if r.onStream && !m.datagramsWork {
-		r.due = m.now + m.handshakeDelay(r, status)
+		r.due = m.handshakeAt(r)
 		return
 	}
 	r.onStream = false
@@ -74,20 +91,18 @@ func (m *Machine) askAnother(r *request, gateway uint16, status wire.Status) {
 	r.due = m.now + minTimeout // the answer to the hedged Claim may be on its way
 }
 
-// handshakeDelay is how long a TLS client waits before it leaves a gateway that has denied a request. Every
-// client hears of an abort at the cutoff, so those handshakes are spread out, and begin after the next round's mixing.
-func (m *Machine) handshakeDelay(r *request, status wire.Status) time.Duration {
+// handshakeAt is when a TLS client leaves a gateway that has denied a request. Overload and congestion keep many
+// clients out of a round, and their handshakes would prolong both. So a client that has seen signs of either waits
+// for the quiet part of a later round. So does one that has already failed to get a second gateway's answer.
+func (m *Machine) handshakeAt(r *request) instant {
 	period := m.net.Period
-	least := period / 30
-	switch {
-	case r.asks == upload: // no honest gateway knows an outcome yet, and there is still time to upload elsewhere
-	case m.sparing():
-		least = period
-	case status == wire.Aborted && r.denials.inRow == 1:
-		least = period / 3
+	troubled := m.sparing() || m.conn.timeouts > 0 || m.budgetFullAt > m.now+period/2 || r.denials.inRow > 1
+	if r.asks == upload || !troubled {
+		return m.now + m.draw(m.now, period/30, saltDelay)
 	}
-	least = doubled(least, 4*period, r.denials.inRow-1)
-	return least + m.draw(m.now, least, saltDelay)
+
+	wait := doubled(period, 4*period, r.denials.inRow/believedAfter)
+	return m.quietMoment(m.now + wait + m.draw(m.now, wait, saltDelay))
 }
 
 // leavesDenier is called when a request is due. It reports whether the request is on a connection whose gateway

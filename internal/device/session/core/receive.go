@@ -300,6 +300,7 @@ func (m *Machine) refuse(r *request, from *Source, f wire.Refused) {
 	switch {
 	case f.Reason == wire.Late, f.Reason == wire.Full, f.Reason == wire.Second, f.Reason == wire.Early && final:
 		if ofUpload {
+			m.noteRefusal(r, r.gateway)
 			m.stopUploading(r)
 		} else if r.isFresh(from) && from.attempt.asks == claim {
 			m.wait(r)

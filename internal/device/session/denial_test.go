@@ -1,0 +1,107 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// steal makes the chosen gateways put an onion in its round, and answer every request about it with
+// several copies of a denial.
+func (s *scenario) steal(stolen func(*gw.Conn) bool, status wire.Status) {
+	s.Script = func(c *gw.Conn, f wire.Frame) bool {
+		if _, poll := f.(wire.Poll); poll || !stolen(c) {
+			return false
+		}
+		if u, ok := f.(wire.Upload); ok {
+			s.Take(u)
+			c.Accept(u.Round)
+		}
+		for range 4 {
+			c.Send(wire.Outcome{Round: 1, Status: status})
+		}
+		return true
+	}
+}
+
+func firstGateway(c *gw.Conn) bool { return c.Gateway == 0 }
+
+// Promise: one stolen gateway cannot end a client's wait for a reply that the others have.
+func TestOneGatewaysDenialEndsNoWait(t *testing.T) {
+	for _, status := range []wire.Status{wire.Aborted, wire.NotIncluded, wire.Expired} {
+		play := playBoth
+		if status == wire.Aborted {
+			play = playDatagrams // see TestBugAFalseAbortOverTLSEndsNoWait
+		}
+		play(t, status.String(), func(s *scenario) {
+			s.steal(firstGateway, status)
+			s.wantOutcome(-10, wire.Replied, gw.Latency)
+		})
+		playDatagrams(t, status.String()+" in answer to the hedged claim", func(s *scenario) {
+			s.steal(func(c *gw.Conn) bool { return c.Hedged }, status)
+			s.wantOutcome(-10, wire.Replied, gw.Latency)
+		})
+		play(t, status.String()+" while the others are down", func(s *scenario) {
+			const periods = 100
+			s.steal(firstGateway, status)
+			s.after(-20, func() { s.Set(1, gw.Down); s.Set(2, gw.Down) })
+			s.after(periods*30, func() { s.Set(2, gw.Up) })
+			s.wantOutcome(-10, wire.Replied, (periods+10)*gw.Period)
+			if dials, claims := len(s.Dials()), len(gw.Seen[wire.Claim](s.World)); dials > periods || claims > 12*periods {
+				s.Errorf("%d dials and %d claims in %d periods", dials, claims, periods)
+			}
+		})
+	}
+}
+
+func TestBugAFalseAbortOverTLSEndsNoWait(t *testing.T) {
+	if knownbug.Fails(t, "got aborted") {
+		return
+	}
+	play(t, "over TLS", func(s *scenario) {
+		s.steal(firstGateway, wire.Aborted)
+		s.wantOutcome(-10, wire.Replied, gw.Period)
+	})
+}
+
+func TestBugAFalseRefusalOverTLSEndsNoWait(t *testing.T) {
+	if knownbug.Fails(t, "the gateway refused") {
+		return
+	}
+	play(t, "over TLS", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn, u wire.Upload) {
+			s.Take(u)
+			c.Send(wire.Refused{Round: 1, Reason: wire.Full, Open: 1})
+		})
+		s.wantOutcome(-10, wire.Replied, gw.Period)
+	})
+}
+
+func TestATrueAbortCostsADatagramClientNoTime(t *testing.T) {
+	playDatagrams(t, "abort", func(s *scenario) {
+		s.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, true }
+		s.wantOutcome(-10, wire.Aborted, gw.Latency)
+		s.wantSeen(1, 1, 0)
+	})
+}
+
+// With two gateways, a client waits for the other while it answers, and not for ever if it is down.
+func TestDenialsInANetworkOfTwoGateways(t *testing.T) {
+	for _, datagrams := range []bool{false, true} {
+		for mode, want := range map[gw.Mode]wire.Status{gw.Up: wire.Replied, gw.Down: wire.NotIncluded} {
+			bubble.Test(t, func(t *testing.T) {
+				w := gw.New(t, 2)
+				s := &scenario{t, w, newSession(w, w.Net, 0, datagrams), datagrams}
+				s.Takes = func(uint64) (time.Duration, bool) { return 10 * gw.Period, false }
+				s.steal(firstGateway, wire.NotIncluded)
+				s.Set(1, mode)
+				within := map[gw.Mode]time.Duration{gw.Up: 10 * gw.Period, gw.Down: 3 * gw.Period}[mode]
+				s.wantOutcome(-10, want, within)
+			})
+		}
+	}
+}
