@@ -2,6 +2,7 @@ package socks
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -58,6 +59,27 @@ func TestNoDirectConnectionWhenTheProxyFails(t *testing.T) {
 	gateway.SetDeadline(time.Now().Add(100 * time.Millisecond))
 	if _, err := gateway.Accept(); err == nil {
 		t.Error("the gateway was reached directly")
+	}
+}
+
+func TestAProxyThatTakesNoLoginIsToldNoDestination(t *testing.T) {
+	proxy := listen(t)
+	heard := make(chan []byte)
+	go func() {
+		conn, _ := proxy.Accept()
+		defer conn.Close()
+		io.ReadFull(conn, make([]byte, 4))
+		conn.Write([]byte{5, 0, 5, 0, 0, 1, 127, 0, 0, 1, 0, 1}) // no login, and then success
+		rest, _ := io.ReadAll(conn)
+		heard <- rest
+	}()
+
+	conn, err := Proxy(proxy.Addr().String()).Dial(t.Context(), "tcp", "gateway.invalid:1")
+	if err == nil {
+		conn.Close()
+	}
+	if rest := <-heard; !errors.Is(err, ErrNoLogin) || len(rest) > 0 {
+		t.Errorf("got %v, and the proxy was sent %q", err, rest)
 	}
 }
 
