@@ -127,6 +127,8 @@ type Config struct {
 	// once 26 later rounds have overtaken one whose reply has not come, as when both servers that store it are
 	// down. With Resends, the line then reports that round as Expired, and carries on. Without it, the line
 	// loses no reply that the network still keeps: it waits for up to a day, and misses every round meanwhile.
+	// A line with Resends that is restarted over 26 rounds after an onion also reports that round as Expired, and
+	// asks no gateway about it. Any other line claims the reply, which lets a gateway link its two runs.
 	// The gateways can find out which it does, so do not let it depend on the conversation.
 	//
 	// It gains a conversation that goes on after about 13 minutes, and not after a day; that was not
@@ -193,6 +195,9 @@ type Status struct {
 	Transport Transport
 	// ClockWrong says that this machine's clock is wrong, according to the gateway.
 	ClockWrong bool
+	// DatesDisagree says that the line cannot connect because the clock is outside the dates of a gateway's
+	// certificate, which Err gives. Either the clock or the certificate is wrong, and nothing shows which.
+	DatesDisagree bool
 	// Signed is the latest round whose keys have come, signed by all three positions. Unlike
 	// ClockWrong it cannot be forged: that round's deadline is at most three periods away.
 	Signed uint64
@@ -267,7 +272,7 @@ func New(cfg Config) (*Line, error) {
 // Status returns the present state. It may be called at any time.
 func (l *Line) Status() Status {
 	s := l.session.Status()
-	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, Signed: s.Signed, Err: s.Err, Expiry: l.cfg.Network.CheckExpiry(time.Now())}
+	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, DatesDisagree: s.DatesDisagree, Signed: s.Signed, Err: s.Err, Expiry: l.cfg.Network.CheckExpiry(time.Now())}
 	switch {
 	case s.Datagrams:
 		status.Transport = Datagrams

@@ -8,7 +8,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
@@ -45,13 +44,10 @@ func TestRoundsInWhichTheCertificatesHadExpiredGetAResult(t *testing.T) {
 	})
 }
 
-func TestBugExpiredCertificatesDoNotCallARightClockWrong(t *testing.T) {
-	if knownbug.Fails(t, "a right clock is called wrong") {
-		return
-	}
+func TestExpiredCertificatesDoNotCallARightClockWrong(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		if _, during := runThroughAnExpiry(t); during.ClockWrong {
-			t.Error("a right clock is called wrong")
+		if _, during := runThroughAnExpiry(t); during.ClockWrong || !during.DatesDisagree {
+			t.Errorf("with a right clock, the status is %+v", during)
 		}
 	})
 }

@@ -82,7 +82,13 @@ func (l *Line) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, l.end)
 
 	for _, e := range slices.Clone(l.state.entries) {
-		if e.Outcome == pending {
+		switch {
+		case e.Outcome != pending:
+		case l.cfg.Resends && l.net.RoundAt(time.Now()) > e.Round+maxOvertaken+1:
+			// Had it kept running, the line would have given up by now. Even the round's number would let a
+			// gateway link this run to the last.
+			l.update(func(s *state) { s.finish(entry{Round: e.Round, Kind: e.Kind, Outcome: Expired}) })
+		default:
 			due := l.net.Opens(e.Round).Add(offset(l.state.Phase, l.net.Period)) // as when it was built
 			l.startDelivery(ctx, e, due, true)
 		}
@@ -181,7 +187,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	// A certificate that seems to have expired may really have, so that round is kept until keys confirm it.
 	dates, outdated := errors.AsType[*DatesError](status.Err)
 	expired := outdated && time.Now().After(dates.NotAfter)
-	if route == nil && status.ClockWrong && !expired && round > status.Signed {
+	if route == nil && (status.ClockWrong || status.DatesDisagree) && !expired && round > status.Signed {
 		return nil // the round may be still to come, and would then get a second result
 	}
 	if route == nil {

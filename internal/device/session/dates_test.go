@@ -41,7 +41,7 @@ func TestOnlyAGatewayCanDisputeTheClockWithItsCertificate(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 4*gw.Period)
 				defer cancel()
 				s.Run(ctx)
-				if status := s.Status(); status.State != session.Offline || status.ClockWrong != (server == "the gateway") {
+				if status := s.Status(); status.State != session.Offline || status.ClockWrong || status.DatesDisagree != (server == "the gateway") {
 					t.Errorf("%s, with dates %v from now: %+v", server, offset, status)
 				}
 			})

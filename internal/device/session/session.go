@@ -72,6 +72,9 @@ const (
 // A Status is a session's state at one moment.
 type Status struct {
 	core.Status
+	// DatesDisagree says that Err is a *DatesError whose dates exclude the present time. Either the
+	// clock or the certificate is wrong, and nothing shows which.
+	DatesDisagree bool
 	// Err is why the last connection or dial ended, while no gateway is in reach.
 	Err error
 	// Signed is the latest round whose verified announcement has come, whatever the clock says.
@@ -260,7 +263,7 @@ func (s *Session) Status() Status {
 		status.Err = s.lastErr
 		// A clock that is wrong by days gets no further than the gateways' certificates.
 		if dates, ok := errors.AsType[*connlimit.DatesError](s.outdated); ok && dates.Excludes(time.Now()) {
-			status.ClockWrong = true
+			status.DatesDisagree = true
 			status.Err = s.outdated
 		}
 	}
