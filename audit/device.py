@@ -16,6 +16,10 @@ NOTICE, DRAIN = 8, 45  # rounds: for a warning to come or go; for the queues to 
 record, running, mounts = [], {}, []
 
 
+def warns_of_clock(status):
+    return status["clockWrong"] or status.get("datesDisagree", False)
+
+
 def within(seconds, test):
     end = time.time() + seconds
     while not (got := test()) and time.time() < end:
@@ -166,10 +170,10 @@ def wrong_clock(name, r, seconds):
     a, b = pair(name, r)
     b.set_clock(seconds)
     a.send(r, 30), b.send(r, 30), time.sleep((NOTICE + 4) * P)
-    during = dict(warned=b.status()["clockWrong"], delivered=bool(b.texts(True, "delivered")), partner_warned=a.status()["clockWrong"])
+    during = dict(warned=warns_of_clock(b.status()), delivered=bool(b.texts(True, "delivered")), partner_warned=warns_of_clock(a.status()))
     b.set_clock(0)
     a.send(r, 30), b.send(r, 30)
-    record.append(dict(during, kind="clock", case=name, cleared=within(NOTICE * P, lambda: not b.status()["clockWrong"])))
+    record.append(dict(during, kind="clock", case=name, cleared=within(NOTICE * P, lambda: not warns_of_clock(b.status()))))
     settle(name, a, b)
 
 

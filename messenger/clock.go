@@ -12,10 +12,9 @@ package messenger
 //     two runs in one boot. It misses the time for which the machine was off or asleep, so it also
 //     gives only a lower bound.
 //
-// Keys are erased only by the sum of the two, which is saved. A disappearing message is erased
-// once the messenger has run for its lifetime, or once its expiry has come. For that the machine's
-// clock is believed unless there is a reason for doubt, because it is all that an offline
-// messenger has.
+// Keys are erased only by the sum of the two, which is saved. The machine's clock hides a disappearing
+// message, which can be undone. The message is erased only once that sum has reached its expiry, or
+// the messenger has run for its lifetime.
 
 import (
 	"errors"
@@ -35,8 +34,6 @@ const (
 	agreesWithin = signedAhead + 1
 	// behindBy is how far a clock must be behind the lower bound to be called wrong.
 	behindBy = 2
-	// settlesAfter is how long the gateways get to dispute the clock after a start or a jump.
-	settlesAfter = 3
 )
 
 const (
@@ -54,8 +51,6 @@ type clockState struct {
 	Passed time.Time     // a lower bound on the true time
 	Ran    time.Duration // how long Run has run, in all
 	Agreed time.Duration // what Ran was when a new round last showed that the clock was right
-	// Doubt says that the gateways have disputed the clock, and that it has not agreed with Passed since.
-	Doubt bool
 	// NotBefore is when a gateway's certificate begins, if the clock was before that and has not
 	// been shown right since. It proves nothing, because position 1 chooses the dates.
 	NotBefore time.Time `json:",omitzero"`
@@ -86,9 +81,10 @@ type clock struct {
 
 // clockEvidence is what the lines have heard about the time.
 type clockEvidence struct {
-	signed    uint64    // the latest round whose signed keys have come
-	disputed  bool      // one line is enough, since a slow clock stops only those that upload last
-	notBefore time.Time // as in clockState
+	signed     uint64    // the latest round whose signed keys have come
+	disputed   bool      // one line is enough, since a slow clock stops only those that upload last
+	outOfDates bool      // the clock is outside the dates of a certificate that may be valid
+	notBefore  time.Time // as in clockState
 }
 
 // hear adds a line's status to the evidence.
@@ -105,6 +101,7 @@ func (m *Messenger) hear(e *clockEvidence, line client.Status) {
 		}
 	}
 	e.disputed = e.disputed || line.ClockWrong
+	e.outOfDates = e.outOfDates || line.DatesDisagree
 }
 
 // now is this machine's time.
@@ -155,26 +152,8 @@ func (m *Messenger) clockWrong() bool {
 	return behind || m.clock.suspectTicks > clockGraceTicks
 }
 
-// confirmedTime is the clock's time, but no later than what has certainly passed.
+// confirmedTime is the clock's time, but no later than what has certainly passed. What had expired by then may be erased.
 func (m *Messenger) confirmedTime() time.Time { return earlier(m.now(), m.passed()) }
-
-// erasable is the time up to which messages that have expired may be erased.
-func (m *Messenger) erasable() time.Time {
-	c := &m.clock
-	c.mu.Lock()
-	settling := !c.tickedAt.IsZero() && (c.suspectTicks > 0 || c.reading.Sub(c.steadySince) < m.periods(settlesAfter))
-	doubt := c.Doubt || settling
-	now := c.reading // the clock may have jumped since it was checked
-	if c.tickedAt.IsZero() {
-		now = m.now()
-	}
-	c.mu.Unlock()
-
-	if doubt {
-		return m.confirmedTime()
-	}
-	return now
-}
 
 // A moment is the present, as the timers of disappearing messages need it.
 type moment struct {
@@ -277,8 +256,7 @@ func (m *Messenger) tick(heard clockEvidence) error {
 	c.mu.Lock()
 	was := c.clockState
 	c.RoundsUsed = used
-	c.Doubt = !agrees && (c.Doubt || heard.disputed)
-	c.disputed = c.Doubt && (c.disputed || heard.disputed)
+	c.disputed = !agrees && (c.disputed || heard.disputed)
 	c.NotBefore = later(c.NotBefore, heard.notBefore).UTC()
 	if agrees && latest > c.latestRound {
 		c.Agreed = c.Ran
@@ -291,7 +269,7 @@ func (m *Messenger) tick(heard clockEvidence) error {
 		c.suspectTicks = 0
 	}
 	c.ticks++
-	due := c.ticks%ticksPerPeriod == 0 || c.Doubt != was.Doubt || c.NotBefore.IsZero() != was.NotBefore.IsZero()
+	due := c.ticks%ticksPerPeriod == 0 || c.NotBefore.IsZero() != was.NotBefore.IsZero()
 	state := c.clockState
 	c.mu.Unlock()
 

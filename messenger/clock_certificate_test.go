@@ -21,7 +21,7 @@ func TestAClockBehindTheCertificatesStartsNoTimerAfterARestart(t *testing.T) {
 		b.CertificatesAhead = 5 * day
 		time.Sleep(3 * day)
 		bob.start()
-		if b.rounds(4); !bob.Status().ClockWrong {
+		if b.rounds(4); bob.Status().ClockWrong || !bob.Status().DatesDisagree {
 			b.Fatalf("the test expects the certificate to dispute the clock: %+v", bob.Status())
 		}
 		check(bob.MarkRead(m.ids[1]))
@@ -35,8 +35,12 @@ func TestAClockBehindTheCertificatesStartsNoTimerAfterARestart(t *testing.T) {
 		}
 		check(bob.Close())
 		time.Sleep(time.Hour)
-		if bob.reopen().reopen().holds("fleeting") {
-			b.Error("the message is still there an hour after the clock was set")
+		if len(bob.reopen().Messages(m.ids[1])) != 0 {
+			b.Error("the message is still shown an hour after the clock was set")
+		}
+		bob.start()
+		if b.rounds(1); bob.holds("fleeting") {
+			b.Error("the message is still stored although the network has proved that its hour is over")
 		}
 	})
 }

@@ -167,3 +167,28 @@ func TestReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly(t *testing.T
 		}
 	})
 }
+
+// Bob's clock jumps ahead, and he runs a command, and then the messenger, before any gateway can tell him.
+func TestAnOfflineClockThatIsAheadHidesAMessageAndDoesNotEraseIt(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(48*time.Hour + 10*time.Minute)
+		check(bob.MarkRead(m.ids[1]))
+		b.Set(0, gw.Down)
+
+		for _, runs := range []bool{false, true} {
+			bob.clockError.Store(int64(2 * time.Hour))
+			if runs {
+				bob.start()
+				b.rounds(10)
+			}
+			if len(bob.Messages(m.ids[1])) != 0 {
+				b.Error("the message is shown after its lifetime, by the clock")
+			}
+			if len(bob.reopen().Messages(m.ids[1])) != 1 {
+				b.Fatal("the message is gone although the clock has been set")
+			}
+		}
+	})
+}

@@ -12,23 +12,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Bug 15. Bob's clock jumps ahead, and he runs a command before any gateway can tell him.
-func TestBugAnOfflineClockThatIsAheadErasesNoMessageEarly(t *testing.T) {
-	if knownbug.Fails(t, "the message went early") {
-		return
-	}
-	m := &timeMachine{t: t}
-	m.sendFleeting()
-	m.run(func(b fixture, _, bob *user) {
-		time.Sleep(48*time.Hour + 10*time.Minute)
-		check(bob.MarkRead(m.ids[1]))
-		bob.clockError.Store(int64(9 * time.Hour))
-		if len(bob.reopen().Messages(m.ids[1])) != 1 {
-			b.Error("the message went early")
-		}
-	})
-}
-
 // Bug 41. The desk's machine is off for three days, and then gets no round's keys.
 func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 	if knownbug.Fails(t, "still has the first day's key") {

@@ -220,7 +220,7 @@ func TestAClockThatIsDaysAheadIsReportedAndErasesNothing(t *testing.T) {
 		go alice.reopen().Run(context.Background(), Transport{Dial: dial, Listen: b.Listen})
 		b.rounds(10)
 
-		if s := alice.Status(); !s.ClockWrong {
+		if s := alice.Status(); !s.DatesDisagree {
 			b.Errorf("the wrong clock is not reported; the state is %q, with %q", s.State, s.Err)
 		}
 		if !bytes.Contains(alice.records()[contactRecord(toBob)], []byte("the secret")) {

@@ -35,7 +35,7 @@ func TestAFailedChangeIsUndone(t *testing.T) {
 	}
 	endings := map[string]func(u *user){
 		"close": func(u *user) { u.ran = true; u.reopen() },
-		"crash": func(u *user) { u.cleanUp(u.erasable()); u.crash() },
+		"crash": func(u *user) { u.cleanUp(u.confirmedTime()); u.crash() },
 	}
 	withFixtureOver(t, false, func(b fixture) {
 		u := b.create(Options{Lines: 2, Desk: "Desk"})
@@ -102,10 +102,10 @@ func TestAWarningLastsFromAFailedWriteUntilItIsUndone(t *testing.T) {
 		u.failSyncs()
 		b.want(errorOf(u.Invite("Bob")), ErrUncertain)
 		expect("at once", 1)
-		u.cleanUp(u.erasable())
+		u.cleanUp(u.confirmedTime())
 		expect("while the disk fails", 1)
 		u.disk.set(nil)
-		u.cleanUp(u.erasable())
+		u.cleanUp(u.confirmedTime())
 		expect("after the undoing", 0)
 	})
 }

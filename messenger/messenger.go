@@ -252,7 +252,7 @@ func (m *Messenger) Close() error {
 	m.halt()
 	if !m.ran {
 		m.countUptime()
-		m.cleanUp(m.erasable())
+		m.cleanUp(m.confirmedTime())
 	}
 	m.undoFailedWrites() // if this fails, their own errors have said that they may take effect
 	m.forget()

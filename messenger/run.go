@@ -132,7 +132,8 @@ func (m *Messenger) maintain(r *run) {
 	defer m.stopClock() // if this fails, erasure is later by up to a period
 	for sleep(r.ctx, m.net.Period()/ticksPerPeriod-m.net.Period()/120) && r.slots.Next(r.ctx) {
 		s := m.Status()
-		if s.State != was.State || s.Transport != was.Transport || s.ClockWrong != was.ClockWrong || s.Round != was.Round || s.Edition != was.Edition {
+		clockChanged := s.ClockWrong != was.ClockWrong || s.DatesDisagree != was.DatesDisagree
+		if s.State != was.State || s.Transport != was.Transport || clockChanged || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
 		was = s
@@ -142,7 +143,7 @@ func (m *Messenger) maintain(r *run) {
 
 		m.tick(s.heard) // if its write fails, it is repeated within a period
 		m.warnOfKeptKeys()
-		m.cleanUp(m.erasable())
+		m.cleanUp(m.confirmedTime())
 	}
 }
 

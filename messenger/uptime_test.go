@@ -70,10 +70,10 @@ func TestADisputeCannotHideTheTimeThatAMessengerWasStopped(t *testing.T) {
 		bob.uptime = host
 		bob.start()
 		b.rounds(5)
-		bob.reopen()
-		if !bob.clock.Doubt {
+		if !bob.Status().ClockWrong {
 			b.Fatal("the clock is not in doubt, so this tests nothing")
 		}
+		bob.reopen()
 
 		for _, want := range []bool{true, false} {
 			time.Sleep(45 * time.Minute)

@@ -137,8 +137,11 @@ type Status struct {
 	// Transport is the one that most connected lines use. It is empty if there are none.
 	Transport  client.Transport `json:"transport,omitempty"`
 	ClockWrong bool             `json:"clockWrong"`
-	heard      clockEvidence
-	Err        string `json:"err,omitempty"` // why there is no connection
+	// DatesDisagree says that a line cannot connect, because the clock is outside the dates of a gateway's
+	// certificate. Nothing shows which of the two is wrong.
+	DatesDisagree bool `json:"datesDisagree,omitempty"`
+	heard         clockEvidence
+	Err           string `json:"err,omitempty"` // why there is no connection
 	// Warnings are sentences about damage, a full disk, or an overflowing inbox.
 	Warnings  []string `json:"warnings,omitempty"`
 	Lines     int      `json:"lines"`
@@ -373,6 +376,7 @@ func (m *Messenger) Status() Status {
 	m.describeLines(&s, lines)
 	m.describeExpiry(&s)
 	s.ClockWrong = m.clockWrong()
+	s.DatesDisagree = s.heard.outOfDates
 	return s
 }
 

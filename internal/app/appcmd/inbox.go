@@ -182,7 +182,9 @@ func explain(s messenger.Status) []string {
 		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
 	}
 	if s.ClockWrong {
-		lines = append(lines, "This machine's clock looks wrong. Set it, or you will miss rounds. If it is right, the gateways' certificates may have expired.")
+		lines = append(lines, "This machine's clock disagrees with the network's, so you miss rounds. Check it against a clock that you trust. If it is right, the fault is in the servers.")
+	} else if s.DatesDisagree {
+		lines = append(lines, "This machine's date is outside the dates of a server's certificate. Check it against a clock that you trust. If it is right, do not change it.")
 	}
 	return append(lines, s.Warnings...)
 }

@@ -3,6 +3,8 @@
 export default {
   "caveat": "Esta traducción aún no ha sido revisada por un hablante nativo.",
   "page": {
+    "This computer's date is outside the dates of a server's certificate. Check it against a clock that you trust. If it is right, do not change it: the fault is then in that server.": "La fecha de este equipo queda fuera de las fechas del certificado de un servidor. Compárela con un reloj de confianza. Si está bien, no la cambie: el fallo es entonces de ese servidor.",
+    "This computer's clock disagrees with the network's, so it misses rounds. Check it against a clock that you trust. If it is right, the fault is in the network's servers.": "El reloj de este equipo no coincide con el de la red, y por eso pierde rondas. Compárelo con un reloj de confianza. Si está bien, el fallo es de los servidores de la red.",
     "Talk without showing who you talk to": "Hable sin mostrar con quién habla",
     "It always looks the same.": "Siempre se ve igual.",
     "deaddrop sends one sealed packet every round, whether you write or not.": "deaddrop envía un paquete sellado en cada ronda, escriba usted o no.",
@@ -224,7 +226,6 @@ export default {
     "The store's folder was moved while deaddrop ran, so a copy may be left. Run deaddrop wipe --store with the folder's new name.": "La carpeta del almacén se movió mientras deaddrop funcionaba, así que puede quedar una copia. Ejecute deaddrop wipe --store con el nuevo nombre de la carpeta.",
     "Your access has been revoked": "Se ha revocado su acceso",
     "This address no longer opens the desk. Your earlier answers stay there. If this is a mistake, ask the person who runs the desk for a new address.": "Esta dirección ya no abre la mesa. Sus respuestas anteriores siguen allí. Si es un error, pida una dirección nueva a quien administra la mesa.",
-    "This computer's clock looks wrong, so it misses rounds. Set the date and time, and messages will move again. If they are right, the fault is in the network's servers.": "El reloj de este equipo parece estar mal, y por eso pierde rondas. Ajuste la fecha y la hora, y los mensajes volverán a circular. Si son correctas, el fallo está en los servidores de la red.",
     "This network hides nothing. Use it only to try things out.": "Esta red no oculta nada. Úsela solo para hacer pruebas.",
     "Parked": "En pausa",
     "Accepted, and not heard from yet": "Aceptada, aún sin noticias",

@@ -70,7 +70,8 @@ export function banners({ gone, silent, ended, setup, state }) {
   if (silent) return [t("deaddrop is not answering, so this page may be out of date, and messages may not be moving.")];
   const { status } = state;
   return [
-    status.clockWrong && t("This computer's clock looks wrong, so it misses rounds. Set the date and time, and messages will move again. If they are right, the fault is in the network's servers."),
+    status.clockWrong && t("This computer's clock disagrees with the network's, so it misses rounds. Check it against a clock that you trust. If it is right, the fault is in the network's servers."),
+    status.datesDisagree && !status.clockWrong && t("This computer's date is outside the dates of a server's certificate. Check it against a clock that you trust. If it is right, do not change it: the fault is then in that server."),
     ...(status.warnings ?? []).map(fromProgram),
     trouble(status.state),
     hidesNothing(setup.level, state) && t("This network hides nothing. Use it only to try things out."),
