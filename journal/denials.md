@@ -1,0 +1,30 @@
+# One gateway's word ends no wait
+
+## The problem
+
+An Outcome without a reply (*aborted*, *not included* or *expired*) carries no proof. We call it a denial. A client took the first one that came, so a stolen gateway
+could make any client that asked it give up a reply that the other gateways had. A test, `TestOneGatewaysWordThatAReplyHasExpiredIsFinal`, even held that in place as a known limit.
+
+## Options
+
+| option | result |
+|---|---|
+| Position 1 signs each denial. | It is the only cure for a thief who is also on the client's path, because every gateway has the ticket keys. It needs a new frame, so it belongs to the next version of the protocol. |
+| Every denial needs a second gateway, on both transports. | Built, in the commit "session: believe a denial only when two gateways send it". Each abort then cost every TLS client a handshake, and they learned of it after 35 to 45 s, not 25. `TestASlowRoundMakesNobodyReconnect` failed, and rightly: by calculation a million handshakes take 9 s of all position 1's cores, which could abort the next round too. |
+| The same, except for an abort over TLS. | Chosen. A datagram client already has two answers, because of its hedged Claim, so a true abort costs it no time and no datagram. A TLS client pays a handshake only for the two rare denials. |
+
+The exception, and the final refusal of an upload over TLS, are open bugs with expected failures. A second opinion on refusals would cost a handshake for each TLS client that loses a flooded round.
+
+## What went wrong on the way
+
+- With handshakes about a second after the denial, `TestACrowdRecoversFromCongestion` failed: 91.5% of the clients had their reply in the first round after a squeeze, where 99% must. The congestion had left them out of a round, and their handshakes cost them the next one.
+- We first guessed that the datagram clients' extra Claims were the cause, and made those wait for a full retry budget. That gave 92.8%, so we removed it.
+- Waiting one to two periods gave 98.1%. A handover near the deadline can lose the upload. Waiting for the quiet part of a later round passed.
+- A datagram client that lost a flooded round's draw needed one more Claim, since its first gateway sends no Outcome. That gateway's refusal now counts as its denial, if no other gateway was sent the onion.
+
+## Limits
+
+- The two denials must be equal. Otherwise a thief could turn an honest *expired*, after which the partner may have the message, into *aborted*.
+- Two gateways cannot allow for both a theft and a failure. With only two, a client believes the third denial in a row, having asked the other gateway in vain between them.
+- With three or more there is no such timeout. A client that reaches only one gateway keeps asking, and its later results wait, as for any withheld outcome.
+- A stolen gateway can still send a false reply, which the line reports as *garbled*. Asking again then would make what a client sends depend on what its reply holds, which a corrupt position could use to follow a reply that it had damaged. A signature on the reply's bytes would not have that fault.
