@@ -111,8 +111,7 @@ func (w *world) synced(by netconf.ID, name string, data []byte) {
 	delete(w.nodes[by].damaged, name)
 }
 
-// logged checks that the data which a ledger record names was first synced on two
-// machines.
+// logged checks that the data which a ledger record names was first synced in two zones.
 func (w *world) logged(position int, k key, value []byte) {
 	w.tell("position %d logged %s %d", position, k.kind, k.round)
 	w.checkDuties(k, value)
@@ -132,11 +131,11 @@ func (w *world) logged(position int, k key, value []byte) {
 		}
 		for i, replyReplicas := range ended.ReplyReplicas {
 			held, ids := w.holders[durable.Name(entry.RepliesFile, k.round, i)], record.Workers(replyReplicas[:]...)
-			if ids[0] == ids[1] || !held[ids[0]] || !held[ids[1]] {
-				w.violate("round %d committed before two machines had synced shard %d", k.round, i)
+			if !w.net.At(k.round).SpansZones(ids) || !held[ids[0]] || !held[ids[1]] {
+				w.violate("round %d committed before two zones had synced shard %d", k.round, i)
 			}
 			if held = w.holders[durable.Name(boardstore.PageFile, k.round, i)]; !held[ids[0]] || !held[ids[1]] {
-				w.violate("round %d committed before two machines had synced page %d", k.round, i)
+				w.violate("round %d committed before two zones had synced page %d", k.round, i)
 			}
 		}
 	}
@@ -185,8 +184,9 @@ func (w *world) heard(client int, f wire.Frame) {
 	switch f := f.(type) {
 	case wire.Accepted:
 		u := w.uploads[[2]int{int(f.Round), client}]
-		if u.accepted = true; len(w.holders[string(u.onion[:])]) < 2 {
-			w.violate("round %d: client %d was accepted before two machines had synced", f.Round, client)
+		u.accepted = true
+		if !w.net.At(f.Round).SpansZones(slices.Collect(maps.Keys(w.holders[string(u.onion[:])]))) {
+			w.violate("round %d: client %d was accepted before two zones had synced", f.Round, client)
 		}
 	case wire.Refused:
 		w.checkRefusal(client, f)

@@ -12,6 +12,8 @@
 // node learns late. The test delivers the edition, so configuration sync between nodes
 // is not simulated.
 //
+// TestZoneSchedules runs a third as many, in which each fault strikes a whole zone.
+//
 // TestDamagedDiskSchedules runs a fifth as many, in which machines come back with damaged files.
 //
 // Two in three clients use datagrams, which are lost, duplicated, reordered and replayed,

@@ -31,9 +31,12 @@ type schedule struct {
 	replicas    int // in each position; three if zero
 	flood       int // further clients, which begin in round 2
 	commitsKept int // by the ledger; a day's worth if zero
+	// zones has a letter for each machine of a position, which names its zone, or for each of
+	// equal runs of machines. If it is empty, each machine is its own zone.
+	zones string
 
 	seed uint64
-	// A tolerable schedule fails only one machine of a position at a time. Every round
+	// A tolerable schedule fails only one zone of a position at a time. Every round
 	// must then commit on time.
 	tolerable        bool
 	machines, shards [onion.Positions]int
@@ -150,28 +153,28 @@ func newFault(r *rand.Rand, who []netconf.ID, at, until time.Duration) fault {
 	return f
 }
 
-// addTolerable fails one machine each round, and gives it five seconds to catch up
+// addTolerable fails one zone each round, and gives it five seconds to catch up
 // before the next fails.
 func (s *schedule) addTolerable(r *rand.Rand, position int) {
 	free := time.Second
 	for round := 1; round <= faultyRounds; round++ {
 		if at := moment(r, round); at > free {
 			lasts := pick(r, []time.Duration{between(r, 0, 2*time.Second), between(r, 0, period/2), period})
-			f := newFault(r, s.machine(position, r.IntN(s.machines[position-1])), at, at+lasts)
+			f := newFault(r, s.failsWith(position, r.IntN(s.machines[position-1])), at, at+lasts)
 			s.faults, free = append(s.faults, f), f.until+5*time.Second
 		}
 	}
 }
 
-// addSevere fails anything at any time. Its only limits are that one machine of the
+// addSevere fails anything at any time. Its only limits are that one zone of the
 // position loses data, and one has a wrong clock.
 func (s *schedule) addSevere(r *rand.Rand, position int) {
 	machines := s.machines[position-1]
-	odd := s.machine(position, r.IntN(machines))
+	odd := s.failsWith(position, r.IntN(machines))
 	for range r.IntN(5) {
 		var who []netconf.ID
 		for _, k := range r.Perm(machines)[:pick(r, []int{1, 1, 2, machines})] {
-			who = append(who, s.machine(position, k)...)
+			who = append(who, s.failsWith(position, k)...)
 		}
 		if r.IntN(4) == 0 {
 			who = []netconf.ID{pick(r, who)}

@@ -21,7 +21,8 @@ var search = flag.Uint64("search", 0, "how many schedules TestSearch runs, from 
 // mixture is the kinds of schedule in a search. Of any 100 consecutive seeds, percent are of each
 // kind. A seed gives the same schedule in the kind's own test.
 var mixture = []kind{
-	{"three", "TestSchedules", 55, newSchedule},
+	{"three", "TestSchedules", 40, newSchedule},
+	{"zones", "TestZoneSchedules", 15, newZoneSchedule},
 	{"five", "TestFiveReplicaSchedules", 25, newFiveReplicaSchedule},
 	{"edition", "TestEditionSchedules", 10, newEditionSchedule},
 	{"flood", "TestFloodSchedules", 7, withFlood(2)},

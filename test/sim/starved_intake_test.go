@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -33,7 +31,7 @@ func withShortPeriod(t *testing.T, workers int, test func(*testing.T, *world)) {
 }
 
 // starve lets position 1's worker 1 run for only 2 ms at a time, from a given moment on.
-// Among four workers, it is the tail of the shard's first log and the head of its second.
+// It is the tail of the shard's first log.
 func (w *world) starve(from time.Time, pause time.Duration) {
 	n := w.nodes[netconf.ID{Position: 1, Role: netconf.Worker, Index: 1}]
 	w.running.Go(func() {
@@ -115,20 +113,15 @@ func TestAStarvedWorkerGetsIntakeLogsIfTooFewOthersCan(t *testing.T) {
 }
 
 // The round's logs are assigned before the fault begins. Whether an upload is late depends on how
-// the pauses fall, so the test tries many lengths, until one keeps an upload out.
-func TestBugAWorkerThatStarvesAfterItWasGivenLogsKeepsNoUploadOut(t *testing.T) {
+// the pauses fall, so the test tries many lengths.
+func TestAWorkerThatStarvesAfterItWasGivenLogsKeepsNoUploadOut(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	lost := 0
-	for pause := 700 * time.Millisecond; pause <= 900*time.Millisecond && lost == 0; pause += 10 * time.Millisecond {
+	for pause := 700 * time.Millisecond; pause <= 900*time.Millisecond; pause += 10 * time.Millisecond {
 		withShortPeriod(t, 4, func(t *testing.T, w *world) {
 			w.starve(w.net.Opens(3), pause)
-			lost += w.unreplied(3)
+			if lost := w.unreplied(3); lost > 0 {
+				t.Errorf("with pauses of %v, %d punctual uploads got no reply", pause, lost)
+			}
 		})
 	}
-
-	var failure error
-	if lost > 0 {
-		failure = fmt.Errorf("%d punctual uploads got no reply", lost)
-	}
-	knownbug.FailsWith(t, failure)
 }

@@ -127,6 +127,13 @@ func newWorld(ctx context.Context, s schedule) *world {
 		d.Positions = append(d.Positions, netconf.Position{Shards: s.shards[p], Replicas: replicas, Workers: nodes(s.machines[p])})
 	}
 	d.Positions[0].Gateways = nodes(s.machines[0])
+	for p := 1; p <= onion.Positions; p++ {
+		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+			for k := range d.Nodes(p, role) {
+				d.Nodes(p, role)[k].Zone = s.zoneOf(netconf.ID{Position: p, Role: role, Index: k})
+			}
+		}
+	}
 	n, founders, err := nt.Fresh(d, time.Now())
 	if err != nil {
 		panic(err)

@@ -322,10 +322,10 @@ func (v *View) checkFormats(e *netconf.Edition, answers []survey.Answer) {
 	}
 
 	for _, format := range planned {
-		for shard := range e.Positions[v.Position-1].Shards {
+		for shard, order := range e.Orders(v.Position, nil) {
 			var others []string
 			able := false
-			for _, id := range e.Order(v.Position, shard) {
+			for _, id := range order.Allowed() {
 				if has, answered := formats[id]; answered && has == format {
 					able = true
 				} else if answered {

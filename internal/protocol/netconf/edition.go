@@ -1,8 +1,6 @@
 package netconf
 
 import (
-	"slices"
-
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
@@ -33,34 +31,6 @@ func (e *Edition) Serving(position int, role Role) (ids []ID) {
 		ids = append(ids, ID{position, role, i})
 	}
 	return ids
-}
-
-// lastPositionWorkers is how many workers of the last position may compute one piece. Each hides
-// its running time with a jitter of its own, so each gives an observer one more sample of that
-// time. A piece is lost only if all of them fail.
-const lastPositionWorkers = 5
-
-// Order is the agreed order in which a position's workers are asked for the pieces of a shard
-// or bucket. At the last position it names only a few workers, and the others refuse.
-func (e *Edition) Order(position, piece int) []ID {
-	order := Ranked(e.Serving(position, Worker), piece)
-	if position == len(e.Positions) {
-		return order[:min(len(order), lastPositionWorkers)]
-	}
-	return order
-}
-
-// Ranked puts n workers in order for a piece. The first is piece modulo n, and the second is the
-// backup worker. One worker's pieces have different backup workers, so that its work is spread over
-// several machines if it fails.
-func Ranked[W comparable](workers []W, piece int) []W {
-	n := len(workers)
-	first := workers[piece%n]
-	backup := (piece + 1 + piece/n%max(n-1, 1)) % n
-
-	order := slices.Concat(workers[backup:], workers[:backup])
-	order = slices.DeleteFunc(order, func(w W) bool { return w == first })
-	return slices.Insert(order, 0, first)
 }
 
 // LogsPerShard is the number of intake logs that one shard of position 1 starts a round with.

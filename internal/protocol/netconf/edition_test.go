@@ -76,7 +76,7 @@ func TestNodesComeEarlyAndLeaveLate(t *testing.T) {
 		d := n.Newest().Next(10, time.Now())
 		d.Positions[1].Workers = []netconf.Node{{}, {Address: "a:1", Drained: true}, {Address: "b:1"}, {Address: "c:1"}}
 		nt.Must(n.Adopt(signed(d, f)))
-		if before, after := places(n.At(9).Order(2, 1)), places(n.At(10).Order(2, 1)); !slices.Equal(before, []int{1, 0}) || !slices.Equal(after, []int{3, 2}) {
+		if before, after := places(n.At(9).Orders(2, nil)[1]), places(n.At(10).Orders(2, nil)[1]); !slices.Equal(before, []int{1, 0}) || !slices.Equal(after, []int{3, 2}) {
 			t.Errorf("the order is %v, and then %v", before, after)
 		}
 		time.Sleep(time.Until(n.Cutoff(9)))

@@ -31,7 +31,7 @@ func FuzzConfiguration(f *testing.F) {
 		if again, err := netconf.Parse(nt.Must(n.Newest().Marshal())); err != nil || again.ID != n.ID {
 			t.Fatalf("it did not survive its file: %v", err)
 		}
-		if n.RoundAt(n.Opens(7)) != 7 || n.Newest().ShardLimit(3) < 1 || len(n.Newest().Order(3, 7)) < 2 {
+		if n.RoundAt(n.Opens(7)) != 7 || n.Newest().ShardLimit(3) < 1 || len(n.Newest().Orders(3, nil)[0]) < 2 {
 			t.Fatal("it verified, and cannot be used")
 		}
 	})

@@ -186,12 +186,6 @@ func TestNames(t *testing.T) {
 			t.Errorf("found %v", absent)
 		}
 	}
-	if got := n.Newest().Order(2, 4); !slices.Equal(got, []netconf.ID{id("worker1.p2"), id("worker0.p2"), id("worker2.p2")}) {
-		t.Errorf("order %v", got)
-	}
-	if got := n.Newest().Order(2, 1); !slices.Equal(got, []netconf.ID{id("worker1.p2"), id("worker2.p2"), id("worker0.p2")}) {
-		t.Errorf("the same worker's other piece has the order %v", got)
-	}
 }
 
 func handshake(t *testing.T, client, server *tls.Config) error {

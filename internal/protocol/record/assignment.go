@@ -1,8 +1,10 @@
 package record
 
 import (
+	"cmp"
 	"crypto/aes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/bits"
@@ -26,23 +28,79 @@ type Assignment struct {
 	Logs [][2]IntakeReplica
 }
 
-// NewAssignment spreads the logs over at least two workers. A shard's first log goes to the shard's
-// worker and its backup worker. A shard's logs have as few workers in common as possible.
-func NewAssignment(shards int, workers []IntakeReplica, random io.Reader) (Assignment, error) {
-	a := Assignment{Logs: make([][2]IntakeReplica, shards*netconf.LogsPerShard)}
+// ErrOneZone means that an upload could not be stored in two zones.
+var ErrOneZone = errors.New("the workers that can hold uploads are not in two zones")
+
+// NewAssignment gives each log to two of the workers, in different zones. A shard's first log goes to the
+// shard's worker and its backup worker. A shard's logs have as few zones and workers in common as
+// possible. So if the workers are in three zones or more, one of the logs outlasts the loss of any zone.
+func NewAssignment(e *netconf.Edition, workers []IntakeReplica, random io.Reader) (Assignment, error) {
+	first, err := NewReserve(e, workers)
+	if err != nil {
+		return Assignment{}, err
+	}
+	a := Assignment{Logs: slices.Repeat(first, netconf.LogsPerShard)}
 	if _, err := io.ReadFull(random, a.ShardKey[:]); err != nil {
 		return Assignment{}, fmt.Errorf("draw the key for assigned shards: %w", err)
 	}
 
-	n := len(workers)
-	for shard := range shards {
-		ring := netconf.Ranked(workers, shard)
-		for k, log := range a.LogsOf(shard) {
-			head := k * n / netconf.LogsPerShard
-			a.Logs[log] = [2]IntakeReplica{ring[head], ring[(head+1)%n]}
+	s := spreader{workers: workers, zones: map[int]string{}, spares: [2]map[int]int{{}, {}}}
+	for _, id := range IDs(workers) {
+		s.zones[id.Index] = e.Zone(id)
+	}
+	for shard, pair := range first {
+		chosen := pair[:]
+		logs := a.LogsOf(shard)
+		for _, log := range logs[1:] {
+			chosen = append(chosen, s.next(chosen))
+			chosen = append(chosen, s.next(chosen))
+			a.Logs[log] = [2]IntakeReplica(chosen[len(chosen)-2:])
 		}
 	}
 	return a, nil
+}
+
+// A spreader chooses the workers of each shard's later logs. Its maps are by a worker's index.
+type spreader struct {
+	workers []IntakeReplica
+	zones   map[int]string
+	spares  [2]map[int]int // of how many later logs each is the head, and the tail
+}
+
+// next returns a shard's next head or tail, given the heads and tails that it has so far, in turn.
+func (s spreader) next(chosen []IntakeReplica) IntakeReplica {
+	end := len(chosen) % 2
+	candidates := slices.Clone(s.workers)
+	if isTail := end == 1; isTail {
+		head := chosen[len(chosen)-1]
+		candidates = slices.DeleteFunc(candidates, func(w IntakeReplica) bool { return s.zones[w.Worker] == s.zones[head.Worker] })
+	}
+
+	byZone := map[string]int{}
+	byWorker := map[int]int{}
+	atThisEnd := map[int]int{}
+	for k, w := range chosen {
+		byZone[s.zones[w.Worker]]++
+		byWorker[w.Worker]++
+		if k%2 == end {
+			atThisEnd[w.Worker]++
+		}
+	}
+
+	best := slices.MinFunc(candidates, func(x, y IntakeReplica) int {
+		a, b := x.Worker, y.Worker
+		return cmp.Or(byZone[s.zones[a]]-byZone[s.zones[b]], byWorker[a]-byWorker[b], atThisEnd[a]-atThisEnd[b], s.spares[end][a]-s.spares[end][b])
+	})
+	s.spares[end][best.Worker]++
+	return best
+}
+
+// IDs names the workers that some intake replicas are runs of.
+func IDs(workers []IntakeReplica) (ids []netconf.ID) {
+	for _, w := range workers {
+		ids = append(ids, Workers(w.Worker)...)
+	}
+	return ids
 }
 
 // Shards is the number of shards.
@@ -63,13 +121,18 @@ func (a Assignment) LogsOf(shard int) (logs [netconf.LogsPerShard]int) {
 // nothing. In most rounds none does, and an empty Reserve is logged just before the deadline.
 type Reserve [][2]IntakeReplica
 
-// NewReserve spreads the logs over at least two workers.
-func NewReserve(shards int, workers []IntakeReplica) Reserve {
-	reserve := make(Reserve, shards)
-	for shard := range reserve {
-		reserve[shard] = [2]IntakeReplica{workers[shard%len(workers)], workers[(shard+1)%len(workers)]}
+// NewReserve gives one log for each shard to two of the workers, in different zones. They must all serve in the edition.
+func NewReserve(e *netconf.Edition, workers []IntakeReplica) (Reserve, error) {
+	ids := IDs(workers)
+	if !e.SpansZones(ids) {
+		return nil, ErrOneZone
 	}
-	return reserve
+
+	var reserve Reserve
+	for _, pair := range e.Pairs(1, e.Positions[0].Shards, ids) {
+		reserve = append(reserve, [2]IntakeReplica{workers[slices.Index(ids, pair[0])], workers[slices.Index(ids, pair[1])]})
+	}
+	return reserve, nil
 }
 
 // A Log is one intake log.
@@ -120,15 +183,12 @@ func (a Assignment) Admits(log int, batch []byte) bool {
 	return true
 }
 
-// Order is the order in which position 1's workers are asked for a shard's pieces:
-// first the two that hold its first log.
-func (a Assignment) Order(e *netconf.Edition, shard int) []netconf.ID {
-	pair := a.Logs[shard]
-	order := Workers(pair[0].Worker, pair[1].Worker)
-	for _, id := range e.Order(1, pair[1].Worker) {
-		if id != order[0] && id != order[1] {
-			order = append(order, id)
-		}
+// Orders gives the order in which position 1's workers are asked for each shard's pieces. The two that
+// hold its first log come first, if they are among the working ones.
+func (a Assignment) Orders(e *netconf.Edition, working []netconf.ID) []netconf.Order {
+	pairs := make([][2]netconf.ID, a.Shards())
+	for shard := range pairs {
+		pairs[shard] = [2]netconf.ID(IDs(a.Logs[shard][:]))
 	}
-	return order
+	return e.OrdersFrom(1, pairs, working)
 }

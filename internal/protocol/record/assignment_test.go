@@ -2,9 +2,15 @@ package record_test
 
 import (
 	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
@@ -16,7 +22,9 @@ func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 		for k := range workers {
 			workers[k].Worker = k
 		}
-		a, err := record.NewAssignment(n*n, workers, rand.Reader)
+		e := nt.Zoned(strings.Repeat(".", n), n*n)
+		orders := e.Orders(1, nil)
+		a, err := record.NewAssignment(e, workers, rand.Reader)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -27,7 +35,7 @@ func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 		}
 		for shard := range a.Shards() {
 			logs := a.AllLogsOf(shard, nil)
-			if want := [2]record.IntakeReplica(netconf.Ranked(workers, shard)); logs[0].IntakeReplicas != want {
+			if want := orders[shard][:2]; !slices.Equal(record.IDs(logs[0].IntakeReplicas[:]), want) {
 				t.Errorf("with %d workers, the first log of shard %d is at %v, want %v", n, shard, logs[0].IntakeReplicas, want)
 			}
 
@@ -42,4 +50,46 @@ func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Promise: accepted means synced in two zones, and a shard still accepts uploads after any zone is lost.
+func TestLogsAreInTwoZonesAndOneOutlastsAnyZone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		e := nt.Zoned(rapid.StringMatching("[abcd.]{2,16}").Draw(t, "zones"), rapid.IntRange(1, 40).Draw(t, "shards"))
+		var live []record.IntakeReplica
+		zones := map[string]bool{}
+		for _, id := range e.Serving(1, netconf.Worker) {
+			if rapid.IntRange(0, 3).Draw(t, "is down if 3") < 3 {
+				live = append(live, record.IntakeReplica{Worker: id.Index, Boot: 7})
+				zones[e.Zone(id)] = true
+			}
+		}
+
+		a, err := record.NewAssignment(e, live, rand.Reader)
+		reserve, reserveErr := record.NewReserve(e, live)
+		for _, err := range []error{err, reserveErr} {
+			if errors.Is(err, record.ErrOneZone) != (len(zones) < 2) {
+				t.Fatalf("with %d zones: %v", len(zones), err)
+			}
+		}
+
+		for shard := range a.Shards() {
+			uses := map[string]int{}
+			for k, log := range a.AllLogsOf(shard, reserve) {
+				ids := record.IDs(log.IntakeReplicas[:])
+				if e.Zone(ids[0]) == e.Zone(ids[1]) || !slices.Contains(live, log.IntakeReplicas[0]) || !slices.Contains(live, log.IntakeReplicas[1]) {
+					t.Fatalf("log %d is on %v", log.Number, ids)
+				}
+				if k < netconf.LogsPerShard {
+					uses[e.Zone(ids[0])]++
+					uses[e.Zone(ids[1])]++
+				}
+			}
+			for zone, logs := range uses {
+				if len(zones) > 2 && logs == netconf.LogsPerShard {
+					t.Fatalf("every log of shard %d needs zone %s", shard, zone)
+				}
+			}
+		}
+	})
 }

@@ -81,3 +81,30 @@ func TestAWorkerThatALateEditionDrainedGetsASuccessor(t *testing.T) {
 		}
 	})
 }
+
+// An outcome from before the zones were named may have both copies in one zone. They must still be found there.
+func TestASuccessorIsInAnotherZone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, founders := nt.Found(func(d *netconf.Configuration) {
+			d.Genesis = time.Now()
+			d.Positions[0].Workers = nt.Zoned("......", 1).Positions[0].Workers
+		})
+		d := n.Newest().Next(10, time.Now())
+		d.Positions[0].Workers = nt.Zoned("aabbcc", 1).Positions[0].Workers
+		d.Positions[0].Workers[2] = netconf.Node{}
+		d.Positions[0].Workers[4] = netconf.Node{}
+		nt.Must(n.Adopt(nt.Must(nt.Sign(d, founders).Marshal())))
+		time.Sleep(time.Until(n.Deadline(11)))
+
+		for round := uint64(1); round < 10; round++ {
+			for _, named := range [][2]int{{0, 2}, {2, 4}, {4, 1}} {
+				if got := record.Holders(n, round, named); len(got) != 2 || !n.Newest().SpansZones(got) {
+					t.Errorf("round %d: the copies of %v are now on %v", round, named, got)
+				}
+			}
+			if got := record.Holders(n, round, [2]int{0, 1}); !slices.Equal(got, record.Workers(0, 1)) {
+				t.Errorf("round %d: the copies of workers 0 and 1 are looked for on %v", round, got)
+			}
+		}
+	})
+}

@@ -17,6 +17,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -164,6 +165,7 @@ func Workers(indexes ...int) []netconf.ID {
 // A worker that no known edition has a place for is kept, because that means n is out of date. It is not enough
 // to ask whether the round's edition has it serve, since an edition that came late may have drained or removed it.
 //
+// A successor is never in the other holder's zone.
 // Successors come in an order that later editions only extend. So one that has fetched its copies stays a
 // holder until it is removed itself, or until n no longer has the round's edition. See Sources.
 func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
@@ -187,11 +189,18 @@ func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.I
 		candidates = append(candidates, later.Serving(1, netconf.Worker)...)
 	}
 	for _, id := range candidates {
-		if len(holders) < len(replyReplicas) && isListed(id) && !slices.Contains(holders, id) {
+		sharesZone := func(holder netconf.ID) bool { return presentZone(n, holder) == presentZone(n, id) }
+		if len(holders) < len(replyReplicas) && isListed(id) && !slices.ContainsFunc(holders, sharesZone) {
 			holders = append(holders, id)
 		}
 	}
 	return holders
+}
+
+// presentZone is like netconf.Edition.Zone, for the latest edition that lists a node.
+func presentZone(n *netconf.Network, id netconf.ID) string {
+	node, _ := n.Node(id)
+	return cmp.Or(node.Zone, "machine of "+id.String())
 }
 
 // Sources returns the workers that may have a shard's replies, with its Holders first. Replies can outlast their

@@ -128,7 +128,7 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
 	case "intake":
 		zeroKey := bytes.NewReader(make([]byte, len(record.ShardKey{})))
-		return record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, zeroKey)))
+		return record.Intake.Encode(nt.Must(record.NewAssignment(nt.Zoned("..", 2), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, zeroKey)))
 	case "append":
 		for o := range slices.Chunk(body, onion.Size) {
 			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())

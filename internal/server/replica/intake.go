@@ -93,8 +93,16 @@ func withoutStarved(live []record.IntakeReplica, starved []int) []record.IntakeR
 	return others
 }
 
+// inTwoZones returns the preferred workers. If those are all in one zone, it returns all the live ones.
+func inTwoZones(e *netconf.Edition, preferred, live []record.IntakeReplica) []record.IntakeReplica {
+	if e.SpansZones(record.IDs(preferred)) {
+		return preferred
+	}
+	return live
+}
+
 // assign gives each intake log to two workers.
-func (r round) assign(ctx context.Context, shards int) (record.Assignment, error) {
+func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
@@ -102,7 +110,8 @@ func (r round) assign(ctx context.Context, shards int) (record.Assignment, error
 	if err != nil {
 		return record.Assignment{}, err
 	}
-	return record.NewAssignment(shards, withoutStarved(r.withoutUnreached(live), starved), r.Random)
+	edition := r.Net.At(r.number)
+	return record.NewAssignment(edition, inTwoZones(edition, withoutStarved(r.withoutUnreached(live), starved), live), r.Random)
 }
 
 // reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
@@ -121,7 +130,8 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 			continue
 		}
 		if live, _, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
-			return record.NewReserve(assignment.Shards(), r.withoutUnreached(live)), nil
+			edition := r.Net.At(r.number)
+			return record.NewReserve(edition, inTwoZones(edition, r.withoutUnreached(live), live))
 		}
 	}
 	return record.Reserve{}, ctx.Err()

@@ -85,7 +85,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 
 	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
 		defer r.yieldIfUninformed(ctx)
-		return r.assign(ctx, int(plan.Offer.Shards))
+		return r.assign(ctx)
 	})
 	if err != nil {
 		return err
@@ -276,11 +276,11 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 		return mix.Input{}, err
 	}
 
+	orders := r.Net.At(r.number).Orders(r.Self.Position, nil)
 	hedges := make([]rpc.Hedge, shards)
 	for i := range hedges {
 		call := api.Received.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
-		workers := r.Net.At(r.number).Order(r.Self.Position, i)
-		hedges[i] = rpc.Hedge{Calls: call.Each(workers), Delay: r.Net.HedgeDelay()}
+		hedges[i] = rpc.Hedge{Calls: call.Each(orders[i].Allowed()), Delay: r.Net.HedgeDelay()}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {
@@ -335,17 +335,17 @@ func (r round) freezeLog(ctx context.Context, i int, pair [2]record.IntakeReplic
 	return source, r.checkRollback(ctx, i, answered, source.Len)
 }
 
-// commit waits until two workers have synced each shard's replies, and its page
+// commit waits until workers in two zones have synced each shard's replies, and its page
 // of the board.
 func (r round) commit(ctx context.Context, assignment record.Assignment) (record.Ended, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
+	edition := r.Net.At(r.number)
 	hedges := make([]rpc.Hedge, assignment.Shards())
-	for i := range hedges {
-		call := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
-		call.Check = checkEntry
-		hedges[i] = rpc.Hedge{Calls: call.Each(assignment.Order(r.Net.At(r.number), i)), Need: 2, Delay: r.Net.HedgeDelay()}
+	for i, order := range assignment.Orders(edition, nil) {
+		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
+		hedges[i] = rpc.Hedge{Calls: oneForEachZone(edition, calls), Need: 2, Delay: r.Net.HedgeDelay()}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {
@@ -376,9 +376,20 @@ func isEmpty(input mix.Input) bool {
 	return !slices.ContainsFunc(slices.Concat(input.Shards...), func(log mix.Source) bool { return log.Len > 0 })
 }
 
-func checkEntry(b []byte) error {
-	if len(b) != board.EntrySize {
-		return errors.New("the worker did not give its page's digest and size; upgrade it")
+// oneForEachZone makes a call to api.Keep fail if another worker in its worker's zone has answered.
+// The hedged request then goes on to the next worker.
+func oneForEachZone(e *netconf.Edition, calls []rpc.Call) []rpc.Call {
+	var answered sync.Map // the first worker to answer, by zone
+	for k, call := range calls {
+		calls[k].Check = func(entry []byte) error {
+			if len(entry) != board.EntrySize {
+				return errors.New("the worker did not give its page's digest and size")
+			}
+			if first, _ := answered.LoadOrStore(e.Zone(call.To), call.To); first != call.To {
+				return errors.New("its zone has a copy of the replies already")
+			}
+			return nil
+		}
 	}
-	return nil
+	return calls
 }

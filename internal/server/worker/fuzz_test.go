@@ -44,7 +44,7 @@ func newLone(n *netconf.Network, position int, folder durable.Folder, piece []by
 		"/keys/1":         record.Keys.Encode(keys),
 		"/secret/1":       secret[:],
 		"/reassignment/1": record.Reassignment.Encode(record.Reserve{}),
-		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(2, []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
+		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(n.At(1), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
 	}}
 	// Each shard of position 1 is empty. Elsewhere the shards are what the neighbour answers.
 	var input mix.Input

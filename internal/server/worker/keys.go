@@ -32,7 +32,11 @@ func (r *Round) AskPosition(position, piece int, call rpc.Call, late <-chan stru
 		}
 	}
 
-	hedge := rpc.Hedge{Calls: call.Each(r.Edition.Order(position, piece)), Late: late, Final: rpc.ErrConflict}
+	order, err := r.order(position, piece)
+	if err != nil {
+		return nil, err
+	}
+	hedge := rpc.Hedge{Calls: call.Each(order), Late: late, Final: rpc.ErrConflict}
 	answer, err := r.Client.First(r.Ctx, hedge)
 	if errors.Is(err, rpc.ErrConflict) {
 		r.reportOtherKeys(position)

@@ -147,7 +147,9 @@ func (w *Worker) testLink(ctx context.Context, l *link) {
 // linkTest calls one worker of the other position, and a few more if that one is silent. It returns at
 // the first answer, or after linkTestTimeout. It adds the calls, which may outlast it, to a group.
 func (w *Worker) linkTest(ctx context.Context, l *link, calls *sync.WaitGroup) {
-	peers := netconf.Ranked(w.Net.Current().Serving(l.position, netconf.Worker), w.Self.Index)
+	peers := w.Net.Current().Serving(l.position, netconf.Worker)
+	first := w.Self.Index % len(peers)
+	peers = slices.Concat(peers[first:], peers[:first])
 	peers = peers[:min(len(peers), selfTestPeers)]
 
 	testing, end := context.WithTimeout(ctx, linkTestTimeout)

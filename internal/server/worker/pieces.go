@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -88,18 +87,6 @@ func (r *Round) mixer() *Future[*mix.Round] {
 		}
 		return mixer, err
 	})
-}
-
-// ShardOrder is the order in which this position's workers are asked for a shard's pieces.
-func (r *Round) ShardOrder(i int) ([]netconf.ID, error) {
-	if r.Self.Position > 1 {
-		return r.Edition.Order(r.Self.Position, i), nil
-	}
-	assignment, err := Fetch(r, record.Intake).Wait(r.Ctx)
-	if err != nil {
-		return nil, err
-	}
-	return assignment.Order(r.Edition, i), nil
 }
 
 // received fetches an input shard from the previous position, and describes it for
@@ -293,7 +280,8 @@ func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
 		back, err := r.pullAll(shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
 			limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))
 			call := api.Back.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
-			return call.Each(r.Edition.Order(r.Self.Position, j)), nil
+			order, err := r.order(r.Self.Position, j)
+			return call.Each(order), err
 		})
 		if err != nil {
 			return nil, err

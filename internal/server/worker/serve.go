@@ -22,7 +22,8 @@ const (
 )
 
 // maxLoad is how many times the average load of each duty a worker takes on in a round.
-// Without it, a corrupt neighbour could make every worker hold the whole batch in memory.
+// Without it, a corrupt neighbour could make every worker hold the whole batch in memory. Storing replies has
+// no limit: only this position's replicas ask for it, and the last worker in a second zone must store them all.
 const maxLoad = 5
 
 // Admit checks a request for a piece, and counts it against the worker's load. A piece that
@@ -49,12 +50,16 @@ func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Rou
 	if duty == GatherBucket {
 		index, total = piece.Bucket, shape.Buckets
 	}
-	if shape.Last() && !slices.Contains(r.Edition.Order(shape.Position, index), w.Self) {
+	allowed, err := r.order(shape.Position, index)
+	if err != nil {
+		return nil, shape, err
+	}
+	if !slices.Contains(allowed, w.Self) {
 		return nil, shape, rpc.ErrForbidden
 	}
 
 	average := 1 + (total-1)/len(r.Edition.Serving(w.Self.Position, netconf.Worker))
-	if !r.takeOn(duty, index, maxLoad*average) {
+	if duty != StoreReplies && !r.takeOn(duty, index, maxLoad*average) {
 		return nil, shape, rpc.ErrUnavailable
 	}
 	return r, shape, nil

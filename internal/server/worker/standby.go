@@ -43,25 +43,31 @@ func (r *Round) assignments(shape mix.Shape) (all []assignment) {
 		}
 		a := assignment{first: order[0], begin: func() { r.Replies(shape, i) }}
 		if p > 1 {
-			a.sources = r.Edition.Order(p-1, i)[:2]
+			a.sources = r.firstTwo(p-1, i)
 			a.connection = outputConnection(i)
 		}
 		all = append(all, a)
 	}
 
 	for j := range shape.Buckets {
-		order := r.Edition.Order(p, j)
-		if !slices.Contains(order[:2], r.Self) {
+		order := r.firstTwo(p, j)
+		if !slices.Contains(order, r.Self) {
 			continue
 		}
 		a := assignment{first: order[0], begin: func() { r.returned(shape, j) }}
 		if !shape.Last() {
-			a.sources = r.Edition.Order(p+1, j)[:2]
+			a.sources = r.firstTwo(p+1, j)
 			a.connection = replyConnection(j)
 		}
 		all = append(all, a)
 	}
 	return all
+}
+
+// firstTwo returns the first choice for a piece and its backup worker, or nothing if the round has ended.
+func (r *Round) firstTwo(position, piece int) []netconf.ID {
+	order, _ := r.order(position, piece)
+	return order[:min(len(order), 2)]
 }
 
 // standBy returns when the round has ended, or at WatchEnds.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -97,8 +98,8 @@ func TestOnlyAFewWorkersComputeOnePiece(t *testing.T) {
 			}
 		}
 	})
-	for piece := range workers * workers { // with every choice of backup
-		if asked := n.Newest().Order(onion.Positions, piece); len(asked) != 5 {
+	for piece, order := range nt.Zoned(strings.Repeat(".", workers), workers*workers).Orders(onion.Positions, nil) { // with every choice of backup
+		if asked := order.Allowed(); len(asked) != 5 {
 			t.Errorf("%d workers may compute piece %d, but docs/privacy.md allows for 5", len(asked), piece)
 		}
 	}

@@ -35,7 +35,7 @@ func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 			n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 			r := New(n, rpc.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1
-			assignment := netconftest.Must(record.NewAssignment(2, []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.Reader))
+			assignment := netconftest.Must(record.NewAssignment(n.Newest(), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.Reader))
 			r.intakes[round%2] = openIntake{round, assignment, new(lazyReserve)}
 			time.Sleep(time.Until(n.Opens(round)))
 			ctx, cancel := context.WithTimeout(t.Context(), n.Period*9/10)

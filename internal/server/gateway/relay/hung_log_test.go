@@ -29,7 +29,7 @@ func TestBugAHungIntakeLogDoesNotCostAConnectionForEachBatch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 		workers := []record.IntakeReplica{{Worker: 0}, {Worker: 1}, {Worker: 2}}
-		assignment := netconftest.Must(record.NewAssignment(1, workers, rand.Reader))
+		assignment := netconftest.Must(record.NewAssignment(netconftest.Zoned("...", 1), workers, rand.Reader))
 		hung := assignment.Logs[0][0].Worker
 
 		var cancelled atomic.Int64

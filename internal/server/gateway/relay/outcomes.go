@@ -173,8 +173,8 @@ func (r *Relay) Prefetch(ctx context.Context, round uint64, ids []onion.ID) *Pre
 	for _, l := range p.lookups {
 		// The first worker makes the table and sends it to the second. Asking the second
 		// keeps these transfers from competing with that one, which the commit waits for.
-		order := open.Order(r.net.At(round), l.shard)
-		calls := l.call(api.Prefetch, round).Each(record.Workers(order[1].Index, order[0].Index))
+		first := open.Logs[l.shard]
+		calls := l.call(api.Prefetch, round).Each(record.Workers(first[1].Worker, first[0].Worker))
 		l.prefetched = make(chan struct{})
 		go func() {
 			defer close(l.prefetched)

@@ -230,10 +230,7 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 
 // State says why an outcome may be late. It distinguishes a position that has lost its ledger
 // from a gateway that is cut off from its position, because clients should change gateway at
-// once in the second case. The small side of a partition can still look like the first.
-// If too few replicas have answered the polls, it pings the workers.
-// It needs as many answers as make a majority of the replicas, which shows that it can reach
-// machines other than its own.
+// once in the second case. A small side of a partition that spans zones can still look like the first.
 func (r *Relay) State(ctx context.Context) wire.State {
 	heard, healthy := r.Contact()
 	if healthy && r.client.CutOffFor() > 0 {
@@ -245,13 +242,32 @@ func (r *Relay) State(ctx context.Context) wire.State {
 	if healthy {
 		return wire.Slow
 	}
-	if heard < r.net.Majority(1) && !r.client.Starved() { // its pings would only time out
-		ctx, cancel := context.WithTimeout(ctx, r.net.PingTimeout())
-		defer cancel()
-		calls := rpc.Call{Path: rpc.PingPath}.Each(r.net.All(1, netconf.Worker))
-		if _, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: r.net.Majority(1), Once: true}); err != nil {
-			return wire.CutOff
-		}
+	if heard < r.net.Majority(1) && !r.client.Starved() && !r.reachesOtherZones(ctx) {
+		return wire.CutOff
 	}
 	return wire.Stalled
+}
+
+// reachesOtherZones pings the workers. It needs as many answers as make a majority of the replicas,
+// and not all from one zone, since a zone that is cut off still reaches its own machines.
+func (r *Relay) reachesOtherZones(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.net.PingTimeout())
+	defer cancel()
+
+	var mu sync.Mutex
+	var reached []netconf.ID
+	calls := rpc.Call{Path: rpc.PingPath}.Each(r.net.All(1, netconf.Worker))
+	for k, call := range calls {
+		calls[k].Check = func([]byte) error {
+			mu.Lock()
+			defer mu.Unlock()
+			reached = append(reached, call.To)
+			if len(reached) < r.net.Majority(1) || !r.net.Current().SpansZones(reached) {
+				return errors.New("too few workers have answered so far")
+			}
+			return nil
+		}
+	}
+	_, err := r.client.Broadcast(ctx, rpc.Broadcast{Calls: calls, Once: true})
+	return err == nil
 }
