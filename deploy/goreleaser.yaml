@@ -66,6 +66,7 @@ nfpms:
     contents:
       - {src: LICENSE, dst: /usr/share/doc/deaddrop/copyright, file_info: &text {mode: 0644, mtime: "{{ .CommitDate }}"}}
       - {src: bin/notices/deaddrop, dst: /usr/share/doc/deaddrop/NOTICES.txt, file_info: *text}
+      - {src: deploy/systemd/deaddrop-desk.socket, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-desk.service, dst: /usr/lib/systemd/system/, file_info: *text}
   - <<: *package
     id: deaddrop-server

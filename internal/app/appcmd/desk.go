@@ -17,7 +17,7 @@ import (
 const deskAddress = "127.0.0.1:8470"
 
 type serveCommand struct {
-	Listen string `placeholder:"HOST:PORT" default:"127.0.0.1:8470" help:"Where journalists' tunnels end, on loopback only (127.0.0.1:8470)."`
+	Listen string `placeholder:"HOST:PORT" default:"127.0.0.1:8470" help:"Where journalists' tunnels end, on loopback only (127.0.0.1:8470). A socket from systemd takes its place. Without one, choose a port below 1024, or another user can listen there while the desk is down."`
 	transportFlags
 	storeFlags
 }
@@ -62,6 +62,10 @@ func (c *serveCommand) start(ctx context.Context) (*web.Server, error) {
 	cfg.Listen = c.Listen
 	cfg.Service = true
 	cfg.Passphrase, err = c.passphrase(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Listener, err = heldPort()
 	if err != nil {
 		return nil, err
 	}

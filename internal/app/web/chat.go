@@ -49,6 +49,8 @@ type Config struct {
 	Dir string // the store's folder
 	// Listen is a loopback address. The default is a random one, with a free port.
 	Listen string
+	// Listener, if it is not nil, is used in place of Listen. It must be on loopback too.
+	Listener net.Listener
 	// Dial reaches the network through a proxy, such as Tor. It may be nil. A
 	// store that has once had one refuses to open without, unless Direct is set.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -103,7 +105,7 @@ type Server struct {
 
 // Start serves the page until ctx ends.
 func Start(ctx context.Context, cfg Config) (*Server, error) {
-	listener, err := listen(cfg.Listen)
+	listener, err := cfg.listen()
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +171,17 @@ func (s *Server) Wait() error {
 	return nil
 }
 
+func (cfg Config) listen() (net.Listener, error) {
+	if cfg.Listener == nil {
+		return listen(cfg.Listen)
+	}
+	if _, err := loopback(cfg.Listener.Addr().String()); err != nil {
+		cfg.Listener.Close()
+		return nil, err
+	}
+	return cfg.Listener, nil
+}
+
 func listen(address string) (net.Listener, error) {
 	if address == "" {
 		// A browser keeps a service worker for each origin, and anybody may have used an address
@@ -180,11 +193,19 @@ func listen(address string) (net.Listener, error) {
 		}
 		address = "127.0.0.1:0" // macOS and the BSDs have no other loopback address
 	}
-	at, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
-	if err != nil || !at.Addr().IsLoopback() {
-		return nil, fmt.Errorf("the page is served on loopback only, not on %q; leave the address out", address)
+	at, err := loopback(address)
+	if err != nil {
+		return nil, err
 	}
 	return net.Listen("tcp", at.String())
+}
+
+func loopback(address string) (netip.AddrPort, error) {
+	at, err := netip.ParseAddrPort(strings.Replace(address, "localhost:", "127.0.0.1:", 1))
+	if err != nil || !at.Addr().IsLoopback() {
+		return at, fmt.Errorf("the page is served on loopback only, not on %q; leave the address out", address)
+	}
+	return at, nil
 }
 
 func (s *Server) guard(host, secret string) http.Handler {
