@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/harborline/deaddrop/internal/device/spool"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
@@ -309,7 +310,7 @@ func DestroyKey(dir string) error {
 func removeAll(dir string, lock *lockfile.Lock) error {
 	// The pages are overwritten too, in case the disk has kept the key.
 	err := errors.Join(shred(filepath.Join(dir, mirrorFiles[0])), shred(filepath.Join(dir, mirrorFiles[1])))
-	err = errors.Join(err, lock.Remove(), durable.SyncDir(dir))
+	err = errors.Join(err, spool.Destroy(dir), lock.Remove(), durable.SyncDir(dir))
 	os.Remove(dir) // if nothing else is in it
 	return err
 }
