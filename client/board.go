@@ -5,22 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/price"
 )
 
 // BoardsKept is how long after its round's deadline a board can be read.
 const BoardsKept = netconf.BoardsKept
 
-// ErrExpired says that a round's board is no longer kept. A flood of knocks can
-// push a board out before BoardsKept has passed.
+// ErrExpired says that a round's board is no longer kept.
 var ErrExpired = session.ErrExpired
-
-// ErrProbablyExpired marks a failure to read a board that one gateway has lost, and that another
-// may still have. Ask again later. Older boards are likely to fail too, and each may take minutes.
-var ErrProbablyExpired = session.ErrProbablyExpired
 
 // A Board is every knock of one round, real and fake, or one section of those. See ReadInSections.
 type Board struct {
@@ -28,7 +25,21 @@ type Board struct {
 	round   uint64
 	boxes   []byte
 	total   int
+	price   price.Price
 }
+
+// KnockPrice is how many ephemeral keys a source must try, on average, to pay for a knock in a round.
+// A messenger's desk serves paid knocks first. docs/messenger.md defines the proof of work.
+func (n *Network) KnockPrice(round uint64) uint64 { return uint64(price.For(n.n.At(round).Capacity)) }
+
+// BoardKeptUntil is the time until which a round's board can be read. That is BoardsKept after its
+// deadline, unless the operators have agreed on a shorter retention.
+func (n *Network) BoardKeptUntil(round uint64) time.Time {
+	return n.Deadline(round).Add(min(BoardsKept, n.n.At(round).KeptFor()))
+}
+
+// An OpenedKnock is a note, and whether its sender has paid the KnockPrice.
+type OpenedKnock = onion.OpenedKnock
 
 // Len is the number of knocks. It is zero if the round aborted or never ran.
 func (b Board) Len() int { return len(b.boxes) / onion.BoxSize }
@@ -41,6 +52,12 @@ func (b Board) Total() int { return b.total }
 func (b Board) Open(private [32]byte) [][NoteSize]byte {
 	defer clear(private[:])
 	return onion.OpenKnocks(b.network, b.round, (*onion.PrivateKey)(&private), b.boxes)
+}
+
+// OpenPriced is like Open, and also says which knocks were paid for.
+func (b Board) OpenPriced(private [32]byte) []OpenedKnock {
+	defer clear(private[:])
+	return onion.OpenPricedKnocks(b.network, b.round, (*onion.PrivateKey)(&private), b.boxes, b.price)
 }
 
 // Contents returns what follows the public key in each box. See Knock.
@@ -73,7 +90,7 @@ func NewBoards(n *Network, dial func(ctx context.Context, network, address strin
 // program that must keep running should use ReadInSections.
 func (b *Boards) Read(ctx context.Context, round uint64) (Board, error) {
 	boxes, err := b.reader.Read(ctx, round)
-	return Board{b.net.ID, round, boxes, len(boxes) / onion.BoxSize}, readError(round, err)
+	return b.board(round, session.Section{Boxes: boxes, Total: len(boxes) / onion.BoxSize}), readError(round, err)
 }
 
 // ReadInSections is like Read, but divides a board of more than 32 MiB into sections no larger than
@@ -84,9 +101,12 @@ func (b *Boards) Read(ctx context.Context, round uint64) (Board, error) {
 // error, the next call gives the same sections again. Open each only once, or a gateway could time
 // that work as often as it liked.
 func (b *Boards) ReadInSections(ctx context.Context, round uint64, earlier func(Board)) (last Board, err error) {
-	board := func(s session.Section) Board { return Board{b.net.ID, round, s.Boxes, s.Total} }
-	section, err := b.reader.ReadInSections(ctx, round, func(s session.Section) { earlier(board(s)) })
-	return board(section), readError(round, err)
+	section, err := b.reader.ReadInSections(ctx, round, func(s session.Section) { earlier(b.board(round, s)) })
+	return b.board(round, section), readError(round, err)
+}
+
+func (b *Boards) board(round uint64, s session.Section) Board {
+	return Board{b.net.ID, round, s.Boxes, s.Total, price.For(b.net.At(round).Capacity)}
 }
 
 func readError(round uint64, err error) error {

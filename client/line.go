@@ -381,6 +381,10 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 	e.BodyKey = drop.Incoming()
 
 	k := cmp.Or(m.Knock, &Knock{To: basePoint})
+	if k.Ephemeral != nil {
+		copy(ephemeral, k.Ephemeral[:])
+		clear(k.Ephemeral[:])
+	}
 	knock, err := route.SealKnock(k.To, &k.Note, ephemeral)
 	if k.Content != nil {
 		copy(knock[len(knock)-len(k.Content):], k.Content[:])

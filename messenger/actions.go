@@ -129,7 +129,7 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
+	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return m.knockOnce(name, card, desk) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.
@@ -374,10 +374,8 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		for _, id := range oldest[:max(0, len(oldest)+len(ids)-maxRemoved)] {
 			delete(s.Removed, id)
 		}
-		for _, id := range ids {
-			s.Removed[id] = time.Now().UTC().Truncate(time.Hour).Add(time.Hour)
-		}
 		for _, c := range gone {
+			s.Removed[c.id] = m.removalTime(c.now.Load())
 			s.RemovedKnocks += c.now.Load().Knocks
 		}
 	})

@@ -34,7 +34,8 @@ type contact struct {
 	failing atomic.Bool // its last save failed
 	// card is set if we knocked, and the clock may have been days ahead. Its record stays as long as
 	// the contact, because deleting it after the knock would be a write that shows when that was.
-	card *convo.CardKeys
+	card  *convo.CardKeys
+	purse purse
 
 	mu            sync.Mutex // held across its writes
 	removed       bool

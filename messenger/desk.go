@@ -16,38 +16,60 @@ var errDeskLost = errors.New("the desk's keys were lost to damage, so nobody new
 
 // progress is how far the boards have been read.
 type progress struct {
-	Next     uint64    // the first round whose knocks may not all be saved
-	MissedAt time.Time `json:",omitzero"` // when a board was last found gone
-	FullAt   time.Time `json:",omitzero"` // when a knock last found the overflow full
-	// UnsearchedAt is when pieces of tips were last dropped for lack of room.
-	UnsearchedAt time.Time `json:",omitzero"`
+	Next  uint64 // the first round whose board may have anything that is not saved
+	Filed cursor // the first knock in the spool that may not be saved
+	// PricedFrom is the round in which the desk first asked a price. Earlier knocks count as paid.
+	PricedFrom uint64
+
+	Missed   span      `json:",omitzero"` // covers the boards that were lately found gone
+	MissedAt time.Time `json:",omitzero"` // when the last of those was
+	FullAt   time.Time `json:",omitzero"` // when an unpaid knock was last dropped
+}
+
+func (p *progress) noteMissed(rounds span) {
+	if rounds == (span{}) {
+		return
+	}
+	if time.Since(p.MissedAt) >= client.BoardsKept {
+		p.Missed = span{}
+	}
+	p.Missed = p.Missed.join(rounds)
+	p.MissedAt = time.Now()
 }
 
 type desk struct {
-	m          *Messenger
-	keys       atomic.Pointer[convo.Desk]
-	progress   atomic.Pointer[progress] // as saved
-	counted    atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
-	knocks     knockLog
-	maxHeld    int         // how many boxes searcher.held may have; tests lower it
-	maxWaiting int         // likewise, how many may wait for searchLoop
-	full       atomic.Bool // the inbox had no room when knocks were last moved to it
-	// arriving has the keys of the log's arriving tips, from the end of a save until searchLoop takes them.
-	arriving atomic.Pointer[[]convo.TipKey]
+	m        *Messenger
+	keys     atomic.Pointer[convo.Desk]
+	progress atomic.Pointer[progress] // as saved
+	counted  atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
+	knocks   knockLog
+
+	// These are the constants of the same names, except in tests.
+	unpaidRoom, paidRoom int
+	maxSpool             int64
+
+	full            atomic.Bool // the inbox had no room when knocks were last moved to it
+	logFull         atomic.Bool // paid knocks wait in the spool
+	spoolFull       atomic.Bool
+	spoolFails      atomic.Bool // it cannot be opened or written
+	spoolUnreadable atomic.Bool
 
 	mu    sync.Mutex  // never held across a write
 	shown map[ID]bool // the knocks that have left the log's queue, and are still in the log
 }
 
 func (m *Messenger) loadDesk(has func(name string, into any) bool, records map[string][]byte) {
-	d := &desk{m: m, maxHeld: maxBoxes, maxWaiting: maxBoxes, shown: map[ID]bool{}}
+	d := &desk{m: m, unpaidRoom: unpaidRoom, paidRoom: paidRoom, maxSpool: maxSpool, shown: map[ID]bool{}}
 	keys := new(convo.Desk)
 	p := new(progress)
 	if !has(deskRecord, keys) {
 		m.warn("desk", "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.")
 		return
 	}
-	has(boardsRecord, p) // if it is lost, every board is read again
+	has(boardsRecord, p)                                                 // if it is lost, every board is read again
+	if next := m.round() + 1; p.PricedFrom == 0 || p.PricedFrom > next { // the latter if the clock was ahead
+		p.PricedFrom = next
+	}
 	d.knocks.load(m, records)
 	d.keys.Store(keys)
 	d.progress.Store(p)
@@ -122,8 +144,7 @@ func (m *Messenger) Accept(id ID, name string) error {
 	})
 }
 
-// Decline erases a request. The source is told nothing, and the same knock is
-// ignored for about a week.
+// Decline erases a request. The source is told nothing. If it knocks again, that is a new request.
 func (m *Messenger) Decline(id ID) error {
 	return m.doExclusive(func() error {
 		if c, err := m.find(id); err == nil && c.now.Load().Note == nil {
@@ -144,20 +165,35 @@ func (d *desk) describe(s *Status) {
 	oldest := d.m.net.RoundAt(time.Now().Add(-client.BoardsKept))
 	// The board of the round that has just closed is not due yet.
 	s.BoardsBehind = max(0, int(s.Round)-int(max(d.counted.Load(), oldest))-1)
+	s.Warnings = append(s.Warnings, d.warnings()...)
+}
+
+func (d *desk) warnings() (list []string) {
 	p := d.progress.Load()
 	if time.Since(p.MissedAt) < client.BoardsKept {
-		s.Warnings = append(s.Warnings, "Some boards were gone before the desk could read them, and any knocks in them are lost. Boards are kept for a day at most, so keep the desk running.")
-	}
-	if time.Since(p.UnsearchedAt) < client.BoardsKept {
-		s.Warnings = append(s.Warnings, "The desk had more boards than it could search for the pieces of tips, so some tips may stay incomplete. Someone may be flooding the network. An incomplete tip is sent again once you accept it and its source is online.")
+		// An earlier version recorded only when it found boards gone.
+		missed := cmp.Or(p.Missed, span{1, d.m.net.RoundAt(p.MissedAt)})
+		from := d.m.net.Deadline(missed.First).Add(-d.m.net.Period())
+		until := d.m.net.Deadline(missed.Last).Add(time.Minute - 1)
+		list = append(list, fmt.Sprintf("Some boards were gone before the desk could read them, so knocks and tips from between %s and %s may be lost. "+
+			"Ask sources from that time to knock again. Boards are kept for a day, so keep the desk running.", showMinute(from), showMinute(until)))
 	}
 	if waiting := d.knocks.waiting.Load(); waiting > 0 && d.full.Load() {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("The inbox is full, and %d more knocks are waiting. Someone may be flooding the desk. Accept or decline requests to make room.", waiting))
+		list = append(list, fmt.Sprintf("The inbox is full, and %d more knocks are waiting. Someone may be flooding the desk. Accept or decline requests to make room.", waiting))
+	}
+	if d.logFull.Load() {
+		list = append(list, "So many knocks are waiting that newer ones are set aside on the disk, where a backup does not include them. They are shown as you accept or decline requests.")
+	}
+	if d.spoolFull.Load() || d.spoolFails.Load() || d.spoolUnreadable.Load() {
+		list = append(list, "The desk has stopped reading boards, because it has no room for them or its disk is failing. Boards that stay unread for a day are lost. Accept or decline requests, and check the disk.")
 	}
 	if time.Since(p.FullAt) < client.BoardsKept {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("Over %d knocks were waiting, and later ones were dropped. Their senders are not told, and must knock again.", MaxOverflow))
+		list = append(list, "Too many knocks came without a proof of work, and some of those were dropped. They come from a flood, or from sources whose deaddrop is out of date. Such sources must update it, and knock again.")
 	}
+	return list
 }
+
+func showMinute(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }
 
 // The user is warned once farBehind boards have been unread for behindFor periods, which leaves a desk that
 // has just started some time to catch up.

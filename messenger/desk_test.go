@@ -63,9 +63,11 @@ func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
 		check(desk.Decline(request))
 		desk.reopen().start()
 		check(source.KnockAgain(declined))
-		if b.rounds(4); len(desk.Contacts()) != 0 || source.sees(declined).State != Waiting || source.sees(declined).Knocks != 2 {
+		if b.rounds(4); len(desk.requests()) != 1 || source.sees(declined).State != Waiting || source.sees(declined).Knocks != 2 {
 			t.Fatalf("%+v\n%+v", desk.Contacts(), source.Contacts())
 		}
+		check(desk.DeclineAll())
+		check(source.Rename(declined, "Declined"))
 
 		toDesk, toSource := knock()
 		must(source.Send(toDesk, "I have documents"))

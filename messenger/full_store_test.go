@@ -1,7 +1,6 @@
 package messenger
 
 import (
-	"crypto/rand"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
@@ -29,19 +29,11 @@ func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 		const early, late, pieces, clients = 96_000, 200, 60, 1024
 		desk := b.create(Options{Desk: "Desk", Lines: 2})
 		friend := must(desk.Invite("Friend"))
-		s := saver{desk: desk.desk, pace: func() {}}
+		s := desk.desk
 
 		// knock adds tips, and returns a function that adds their next piece, while there is one.
 		knock := func(n int) (next func() bool) {
-			notes := make([]foundNote, n)
-			for i := range notes {
-				rand.Read(notes[i].note[:])
-				notes[i].note[len(notes[i].note)-1] |= 0x80
-				notes[i].round = 1
-			}
-			before := len(s.knocks.arriving())
-			s.addKnocks(notes)
-			tips, sent := s.knocks.arriving()[before:], 0
+			tips, sent := addTipKnocks(desk, n), 0
 			return func() bool {
 				if sent == len(tips)*pieces {
 					return false
@@ -104,20 +96,20 @@ func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 	})
 }
 
+func addTipKnocks(desk *user, n int) (added []knock) {
+	for _, note := range randomNotes(n) {
+		note[len(note)-1] |= 0x80
+		k, _ := desk.desk.addKnock(client.OpenedKnock{Note: note}, 1)
+		added = append(added, k)
+	}
+	return added
+}
+
 // addTips puts tips straight into a desk's log. Their pieces take turns, so that every part has
 // pieces of every tip.
 func addTips(desk *user, tips, pieces int) {
-	s := saver{desk: desk.desk, pace: func() {}}
-	notes := make([]foundNote, tips)
-	for i := range notes {
-		rand.Read(notes[i].note[:])
-		notes[i].note[len(notes[i].note)-1] |= 0x80
-		notes[i].round = 1
-	}
-	before := len(s.knocks.arriving())
-	s.addKnocks(notes)
-
-	added := s.knocks.arriving()[before:]
+	s := desk.desk
+	added := addTipKnocks(desk, tips)
 	for piece := range pieces {
 		for _, tip := range added {
 			s.knocks.addPiece(tip.id, convo.TipPiece{byte(piece), byte(pieces)})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -69,120 +70,77 @@ func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
 	})
 }
 
-// In a flood of knocks, the gateways keep only the last hour's boards. A desk comes back after six hours.
-// One of two gateways says nothing about the boards that are gone, so each takes over a period to fail.
-// The desk must still reach those that are left before they are evicted.
-func TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	bubble.Test(t, func(t *testing.T) {
-		const kept, absence = 120, 720
-		b := fixture{World: gw.New(t, 2), T: t}
-		var crowded atomic.Uint64 // a round whose board cannot be had for its first four periods
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+4)) {
-				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
-				return true
-			}
-			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
-				return false
-			}
-			if c.Gateway == 1 {
-				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
-			}
+// slowlyLost makes the boards up to a round fail slowly: one of two gateways has lost them, and the other is
+// silent. The board of the round that is then stored in the result cannot be had for its first six periods.
+func (b fixture) slowlyLost(last uint64) (crowded *atomic.Uint64) {
+	crowded = new(atomic.Uint64)
+	b.Script = func(c *gw.Conn, f wire.Frame) bool {
+		fetch, isFetch := f.(wire.Fetch)
+		if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+6)) {
+			c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
 			return true
 		}
+		if !isFetch || fetch.Round > last {
+			return false
+		}
+		if c.Gateway == 1 {
+			c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+		}
+		return true
+	}
+	return crowded
+}
 
+// A desk comes back after six hours. The boards of the first five are lost, and each takes over a period to
+// fail. The desk must still read every other board while it is kept, even one that fails at first.
+func TestBoardsThatFailSlowlyHideNoOther(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		const lost, absence = 600, 720
+		b := fixture{World: gw.New(t, 2), T: t}
+		crowded := b.slowlyLost(lost)
 		desk := b.create(Options{Desk: "Desk"})
-		b.rounds(absence - kept*3/4)
-		b.knock(desk, randomNotes(1)...)
-		b.rounds(kept * 3 / 4)
-		desk.start()
-		b.rounds(kept / 2)
-		if got := len(desk.requests()); got != 1 {
-			t.Errorf("the desk has %d requests from the boards that were left", got)
+		wantInTime := func(requests int, knocked uint64) {
+			for len(desk.requests()) != requests {
+				if b.rounds(1); time.Since(b.Net.Deadline(knocked)) > client.BoardsKept {
+					t.Fatalf("knock %d expired before the desk read it", requests)
+				}
+			}
 		}
 
+		b.rounds(lost + 30)
+		knocked := desk.round()
 		b.knock(desk, randomNotes(1)...)
-		if b.rounds(8); len(desk.requests()) != 2 {
-			t.Errorf("eight rounds after a new knock, the desk has %d requests", len(desk.requests()))
-		}
+		b.rounds(absence - lost - 30)
+		desk.start()
+		wantInTime(1, knocked)
 
 		crowded.Store(desk.round())
 		b.knock(desk, randomNotes(1)...)
-		if b.rounds(16); len(desk.requests()) != 3 {
-			t.Errorf("after a knock whose board failed at first, the desk has %d requests", len(desk.requests()))
-		}
+		wantInTime(2, crowded.Load())
 	})
 }
 
-// The same, but the desk has by now tried every evicted board once. A new board that fails must not queue behind them.
-func TestAFailedBoardIsRetriedBeforeItIsEvicted(t *testing.T) {
+// A running desk's link is down for 75 minutes, so many boards fail once.
+func TestTheBoardsOfALongOutageAreRead(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
-		const kept, absence = 30, 90
 		b := fixture{World: gw.New(t, 2), T: t}
-		var crowded atomic.Uint64 // a round whose board cannot be had for its first six periods
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+6)) {
-				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
-				return true
-			}
-			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
-				return false
-			}
-			if c.Gateway == 1 {
-				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
-			}
-			return true
-		}
-
-		desk := b.create(Options{Desk: "Desk"})
-		b.rounds(absence)
-		desk.start()
-		b.rounds(4 * absence)
-
-		crowded.Store(desk.round())
-		b.knock(desk, randomNotes(1)...)
-		if b.rounds(kept); len(desk.requests()) != 1 {
-			t.Error("the knock's board was evicted before the desk tried it again")
-		}
-	})
-}
-
-// In the same flood, a running desk's link is down for longer than boards last. So every board that
-// is left has failed once, and so have many evicted ones before them.
-func TestTheBoardsThatAreLeftAfterALongOutageAreRead(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	bubble.Test(t, func(t *testing.T) {
-		const kept, outage = 60, 150
-		b := fixture{World: gw.New(t, 2), T: t}
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
-				return false
-			}
-			if c.Gateway == 1 {
-				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
-			}
-			return true
-		}
 		desk := b.create(Options{Desk: "Desk"}).start()
 		b.rounds(5)
 
 		b.Set(0, gw.Down)
 		b.Set(1, gw.Down)
-		for _, wait := range []int{outage - kept/2, kept / 4} {
+		for _, wait := range []int{1, 119, 15} {
 			b.rounds(wait)
 			b.knock(desk, randomNotes(1)...)
 		}
-		b.rounds(kept / 4)
+		b.rounds(15)
 		b.Set(0, gw.Up)
 		b.Set(1, gw.Up)
 
-		if b.rounds(kept); len(desk.requests()) != 2 {
-			t.Errorf("the desk has %d of the two knocks that were kept when its link came back", len(desk.requests()))
+		if b.rounds(10); len(desk.requests()) != 3 {
+			t.Errorf("the desk has %d of the three knocks", len(desk.requests()))
 		}
 	})
 }

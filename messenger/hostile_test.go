@@ -249,12 +249,13 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 		if b.rounds(1); len(desk.requests()) != MaxRequests || !desk.warned(" 1 more") {
 			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
 		}
-		check(desk.reopen().DeclineAll())
+		// The source has paid, so it has gone ahead of the 150 that had not.
+		check(desk.reopen().Accept(desk.localID(must(source.find(toDesk)).now.Load().Talk.ID()), ""))
+		check(desk.DeclineAll())
 		desk.start()
 		if b.rounds(1); len(desk.requests()) != 1 || desk.warned("flooding") {
 			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
 		}
-		check(desk.Accept(desk.requests()[0], ""))
 		source.start()
 		b.until("the source is answered", func() bool { return source.sees(toDesk).State == Active })
 	})

@@ -22,7 +22,7 @@ const (
 
 	// packedRun is how many neighbouring parts are packed together, if their entries fit in fewer.
 	// So erased entries waste less than an eighth of the log, and freeing a part costs under eight
-	// writes. The largest log, of 101,000 tips with 60 pieces each, then takes 700 MiB of the store.
+	// writes. The largest log, of 110,000 tips with 60 pieces each, then takes 760 MiB of the store.
 	packedRun = 8
 )
 
@@ -39,9 +39,13 @@ const (
 	tipPiece                       // a convo.TipPiece; its round is not kept, because it shows when the source was online
 )
 
+// paidFlag is added to the stored kind of a knock that has paid the price.
+const paidFlag = 0x80
+
 // A logEntry is what one box held for the desk.
 type logEntry struct {
 	kind  entryKind
+	paid  bool
 	id    [idSize]byte // the contact's
 	round uint64
 	body  [client.NoteSize + 32]byte
@@ -52,14 +56,19 @@ type logEntry struct {
 const logEntrySize = 1 + idSize + 8 + len(logEntry{}.body)
 
 func (e *logEntry) append(data []byte) []byte {
-	data = append(data, byte(e.kind))
+	kind := byte(e.kind)
+	if e.paid {
+		kind |= paidFlag
+	}
+	data = append(data, kind)
 	data = append(data, e.id[:]...)
 	data = binary.BigEndian.AppendUint64(data, e.round)
 	return append(data, e.body[:]...)
 }
 
 func decodeLogEntry(data []byte) *logEntry {
-	e := &logEntry{kind: entryKind(data[0]), id: [idSize]byte(data[1:]), round: binary.BigEndian.Uint64(data[1+idSize:])}
+	e := &logEntry{kind: entryKind(data[0] &^ paidFlag), id: [idSize]byte(data[1:]), round: binary.BigEndian.Uint64(data[1+idSize:])}
+	e.paid = data[0]&paidFlag != 0
 	copy(e.body[:], data[1+idSize+8:])
 	return e
 }
@@ -69,13 +78,14 @@ func (e *logEntry) piece() convo.TipPiece { return convo.TipPiece(e.body[:]) }
 func (e *logEntry) contact() ID { return ID(hex.EncodeToString(e.id[:])) }
 
 func (e *logEntry) knock() knock {
-	return knock{id: e.contact(), kind: e.kind, round: e.round, note: convo.Note(e.body[:]), key: [32]byte(e.body[client.NoteSize:])}
+	return knock{id: e.contact(), kind: e.kind, paid: e.paid, round: e.round, note: convo.Note(e.body[:]), key: [32]byte(e.body[client.NoteSize:])}
 }
 
 // A knock is a copy of what the log knows about one source.
 type knock struct {
 	id     ID
 	kind   entryKind
+	paid   bool
 	round  uint64
 	note   convo.Note
 	key    [32]byte
@@ -93,7 +103,7 @@ func (s *source) hasAllPieces() bool {
 }
 
 // A knockLog stores knocks and their tips, oldest first, until a contact's own record holds
-// them or the user declines them. The first MaxRequests are shown as requests, and the rest
+// them or the user declines them. MaxRequests are shown as requests, paid ones first, and the rest
 // wait for room. Nothing displaces an entry.
 //
 // Changes are made in memory, and mark their records as dirty. Every record has the same size,
@@ -110,7 +120,7 @@ type knockLog struct {
 	grown   map[int]bool        // parts with entries that are not on the disk
 	dirty   map[int]bool        // parts with any other change
 	sources map[ID]*source
-	queue   []ID // those that are not shown yet
+	queues  [2][]ID // the paid and the unpaid ones that are not shown yet
 }
 
 var errLogBehind = errors.New("not all knocks have been saved yet")
@@ -154,8 +164,12 @@ func (l *knockLog) insert(e *logEntry) bool {
 	switch {
 	case e.kind != tipPiece && s == nil:
 		l.sources[id] = &source{head: e}
-		l.queue = append(l.queue, id)
-		l.waiting.Store(int64(len(l.queue)))
+		queue := &l.queues[1]
+		if e.paid {
+			queue = &l.queues[0]
+		}
+		*queue = append(*queue, id)
+		l.waiting.Add(1)
 	case e.kind != tipPiece || s == nil || s.hasAllPieces():
 		return false
 	case slices.ContainsFunc(s.pieces, func(p *logEntry) bool { return p.piece().Index() == e.piece().Index() }):
@@ -179,20 +193,27 @@ func (l *knockLog) append(id ID, e *logEntry) {
 	}
 }
 
-// add adds a knock, unless it is known. It reports false if the log is full. Earlier knocks
-// stay, so a flood displaces nobody.
-func (l *knockLog) add(k knock) bool {
+// count is the number of sources.
+func (l *knockLog) count() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.sources) >= MaxRequests+MaxOverflow {
-		return l.sources[k.id] != nil
-	}
+	return len(l.sources)
+}
 
-	e := &logEntry{kind: k.kind, round: k.round}
+func (l *knockLog) has(id ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sources[id] != nil
+}
+
+// add adds a knock, unless it is known. The caller limits the count.
+func (l *knockLog) add(k knock) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := &logEntry{kind: k.kind, paid: k.paid, round: k.round}
 	copy(e.body[:], k.note[:])
 	copy(e.body[client.NoteSize:], k.key[:])
 	l.append(k.id, e)
-	return true
 }
 
 // addPiece adds a piece to a tip, if that still needs it.
@@ -241,35 +262,37 @@ func (l *knockLog) get(id ID) (knock, bool) {
 	return k, true
 }
 
-// next takes the oldest knock that is not shown yet, unless it may not be on the disk.
+// next takes the knock whose turn it is to be shown, unless it may not be on the disk.
 func (l *knockLog) next() (ID, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) == 0 {
-		return "", false
+	for i, queue := range l.queues {
+		if len(queue) == 0 {
+			continue
+		}
+		if s := l.sources[queue[0]]; s == nil || !l.grown[s.head.part] {
+			l.queues[i] = queue[1:]
+			l.waiting.Add(-1)
+			return queue[0], true
+		}
 	}
-
-	id := l.queue[0]
-	if s := l.sources[id]; s != nil && l.grown[s.head.part] {
-		return "", false
-	}
-	l.queue = l.queue[1:]
-	l.waiting.Store(int64(len(l.queue)))
-	return id, true
+	return "", false
 }
 
 // takeKnown takes the knocks that already have a contact, or had one.
 func (l *knockLog) takeKnown() (ids []ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = slices.DeleteFunc(l.queue, func(id ID) bool {
-		known := l.m.known(id)
-		if known {
-			ids = append(ids, id)
-		}
-		return known
-	})
-	l.waiting.Store(int64(len(l.queue)))
+	for i := range l.queues {
+		l.queues[i] = slices.DeleteFunc(l.queues[i], func(id ID) bool {
+			known := l.m.known(id)
+			if known {
+				ids = append(ids, id)
+			}
+			return known
+		})
+	}
+	l.waiting.Add(-int64(len(ids)))
 	return ids
 }
 

@@ -95,14 +95,16 @@ func TestARetriedBoardHasNoSectionOpenedTwice(t *testing.T) {
 		ctx, cancel := context.WithTimeout(b.T.Context(), 6*gw.Period)
 		defer cancel()
 		var early, whole int
-		desk.desk.read(ctx, client.NewBoards(desk.net, b.Dial), func(f fetched) {
+		waiting := must(desk.desk.openSpool())
+		defer waiting.Close()
+		desk.desk.read(ctx, client.NewBoards(desk.net, b.Dial), waiting, func(f fetched) {
 			switch {
-			case f.round == round && f.early:
+			case f.round == round && f.reach == nil:
 				early++
 			case f.round == round:
 				whole++
-			case whole == 0 && f.through >= round:
-				t.Errorf("the boards up to round %d count as read", f.through)
+			case whole == 0 && f.reach.through >= round:
+				t.Errorf("the boards up to round %d count as read", f.reach.through)
 			}
 		})
 		if early != 2 || whole != 1 || attempts.Load() != 3 {

@@ -144,7 +144,7 @@ func (l *line) compose(round uint64) (m *client.Message) {
 	l.cost = budgetUse{Rounds: 1}
 	if l.serves != nil {
 		if s := l.serves.now.Load(); s.owns(l.number, round) {
-			m = s.Talk.Compose(round)
+			m = l.serves.compose(s.Talk, round)
 		}
 	}
 	if m == nil {

@@ -55,7 +55,7 @@ const (
 	MaxLines    = 1000
 	MaxContacts = 5000
 	MaxRequests = 1000    // knocks that a desk has neither accepted nor declined
-	MaxOverflow = 100_000 // knocks that wait for room among the requests
+	MaxOverflow = 100_000 // knocks that wait for room among the requests; only paid ones are kept beyond it
 )
 
 // Errors that a caller may want to tell apart, with errors.Is. Like all of this
@@ -118,8 +118,9 @@ type Messenger struct {
 	store  *store.Store
 	net    *client.Network
 	random io.Reader
-	pack   func(text string) []byte // convo.Pack, except in tests that need messages of a known length
-	uptime func() uptime            // systemUptime, except in tests
+	pack   func(text string) []byte    // convo.Pack, except in tests that need messages of a known length
+	uptime func() uptime               // systemUptime, except in tests
+	try    func(bill) ([32]byte, bool) // bill.try, except in tests
 	origin origin
 	desk   *desk // nil unless this messenger is a desk
 
@@ -195,7 +196,7 @@ func create(dir string, secret store.Secret, o Options) error {
 		}
 		first.Desk = keys.Name
 		records[deskRecord] = encode(keys)
-		records[boardsRecord] = encode(progress{Next: n.RoundAt(time.Now())})
+		records[boardsRecord] = encode(progress{Next: n.RoundAt(time.Now()), PricedFrom: 1})
 	}
 	for _, name := range originRecords {
 		records[name] = encode(first)
@@ -231,6 +232,7 @@ func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Me
 	}
 	m := &Messenger{dir: dir, store: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
 	m.pack = convo.Pack
+	m.try = bill.try
 	m.uptime = systemUptime
 	m.writers = make(chan struct{}, maxWriters)
 	m.changed.Store(new(make(chan struct{})))

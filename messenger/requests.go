@@ -8,9 +8,49 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
+
+// maxDeclines is how often one source can be declined, within removedFor, and still be shown again.
+const maxDeclines = 16
+
+// requestID returns the ID for a source's knock in a round, and whether that is a new request. It is
+// not if the desk has the source already, or has removed it since that round. A removed ID stays
+// removed, because changing that would take a write. So each source has a series of IDs.
+func (d *desk) requestID(name convo.ID, round uint64) (free ID, isNew bool) {
+	m := d.m
+	for range maxDeclines + 1 {
+		id := m.localID(name)
+		name = convo.ID(id)
+
+		logged := d.knocks.has(id) // first, because a knock leaves the log only for one of the other two
+		m.mu.Lock()
+		removedAt, removed := m.settings.Removed[id]
+		isContact := m.contacts[id] != nil
+		m.mu.Unlock()
+
+		switch {
+		case removed && m.net.Deadline(round).After(removedAt):
+		case removed, logged, isContact:
+			return "", false
+		case free == "":
+			free = id
+		}
+	}
+	return free, free != ""
+}
+
+// removalTime is what the store records about the removal of a contact. That is normally rounded up to
+// the hour. For a source that may knock again it is a time that has certainly passed, so that no
+// later knock counts as declined, whatever the clock says.
+func (m *Messenger) removalTime(s *snapshot) time.Time {
+	if s.Note == nil && (!s.Accepted || s.state() == Active) {
+		return time.Now().UTC().Truncate(time.Hour).Add(time.Hour)
+	}
+	return later(m.passed(), s.Added).UTC().Add(time.Second - 1).Truncate(time.Second)
+}
 
 // showRequests turns knocks from the log into requests until the inbox is full. It calls pace
 // before the work on each knock.

@@ -60,6 +60,7 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 		if m.desk != nil {
 			tasks.Go(func() { m.desk.run(r) })
 		}
+		tasks.Go(func() { m.payLoop(r) })
 		m.maintain(r)
 		tasks.Wait()
 		m.keepNetwork() // if this fails, a gateway sends the edition again

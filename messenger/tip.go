@@ -1,8 +1,11 @@
 package messenger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -18,6 +21,12 @@ var (
 	ErrTipTooLong    = convo.ErrTipTooLong
 	ErrTipNotCovered = errors.New("this network has too little cover traffic to hide this tip; knock without it, and write once the desk has answered")
 	ErrTipOverBudget = errors.New("what is left of this store's knock budget cannot hide this tip; knock without it, and write once the desk has answered")
+)
+
+// Errors of Knock and KnockWithTip for a call that seems to be repeated by accident.
+var (
+	ErrKnocked     = errors.New("you have knocked at this desk already, and it has not answered yet; knock again from that contact, or choose another name to start a second conversation")
+	ErrTipRepeated = errors.New("you have already written this tip to this desk, so it was not added again; to send it anew, remove that contact first")
 )
 
 // A TipState is how far a tip has come.
@@ -41,6 +50,9 @@ type Tip struct {
 	State  TipState `json:"state"`
 	Pieces int      `json:"pieces"`
 	Total  int      `json:"total"`
+	// KeptUntil is set once ours is posted. The boards keep all of it at least until then. A desk
+	// that has not read them in time gets the tip only after KnockAgain.
+	KeptUntil time.Time `json:"keptUntil,omitzero"`
 }
 
 // A TipCost is what posting a tip takes. Each piece of it counts as a knock.
@@ -145,11 +157,51 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
 	s.add(entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.now())
 	return m.add(name, desk.Name, s.saved, desk, func() (*convo.Conversation, error) {
+		if m.hasKnocked(desk, func(s *snapshot) bool { return s.beginsWith(text) }) {
+			return nil, ErrTipRepeated
+		}
 		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
 			return nil, err
 		}
 		return convo.KnockWithTip(m.net, card, packed, m.round())
 	})
+}
+
+// hasKnocked reports whether any contact that began with our knock at a desk matches.
+func (m *Messenger) hasKnocked(desk *convo.Card, matches func(*snapshot) bool) bool {
+	return slices.ContainsFunc(m.all(), func(c *contact) bool {
+		s := c.now.Load()
+		return s.Fingerprint == desk.Fingerprint && matches(s)
+	})
+}
+
+// beginsWith reports whether the first message is ours, has this text, and has arrived or still can.
+func (s *snapshot) beginsWith(text string) bool {
+	return slices.ContainsFunc(slices.Concat(s.history, s.Recent), func(e entry) bool {
+		return e.Number == 1 && e.Mine && !e.Cancelled && !e.Failed && strings.TrimSpace(e.Text) == strings.TrimSpace(text)
+	})
+}
+
+// knockOnce starts a conversation with a plain knock, unless one with that name is still unanswered.
+func (m *Messenger) knockOnce(name, card string, desk *convo.Card) (*convo.Conversation, error) {
+	name, _ = cleanName(name, desk.Name) // add has checked it
+	isSame := func(s *snapshot) bool {
+		return s.Name == name && s.tip() == nil && (s.state() == Knocking || s.state() == Waiting)
+	}
+	if m.hasKnocked(desk, isSame) {
+		return nil, ErrKnocked
+	}
+	return convo.Knock(m.net, card, m.round())
+}
+
+// showTip is the contact's tip, with the time until which a posted one is kept.
+func (m *Messenger) showTip(s *snapshot) *Tip {
+	t := s.tip()
+	if t != nil && t.State == TipPosted {
+		p, _ := s.Talk.Tip()
+		t.KeptUntil = m.net.BoardKeptUntil(cmp.Or(p.Since, m.net.RoundAt(s.Added))) // an earlier version did not record Since
+	}
+	return t
 }
 
 // tip returns the progress of a contact's tip, at either end, or nil.

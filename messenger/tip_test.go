@@ -339,7 +339,7 @@ func floodBox(key convo.TipKey, round uint64, index int) client.BoxContent {
 }
 
 // Promise: a flood of tips displaces no honest one, whether that began before it or after it.
-// The boards go straight to the searcher, because the scripted gateway serves only small ones.
+// The boards go straight to the spool, because the scripted gateway serves only small ones.
 func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		const floodRound = 5
@@ -352,10 +352,9 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 		}
 
 		flood := make([]convo.TipKey, effort.Pick(MaxRequests+100, 100_000))
-		s := saver{desk: desk.desk, pace: func() {}}
-		search := searcher{desk: desk.desk, pace: func() {}}
+		filer := desk.newFiler()
 		for round := uint64(1); round < floodRound+42; round++ {
-			next := batch{summary: summary{count: 1, through: round}}
+			var knocks []client.OpenedKnock
 			var boxes []client.BoxContent
 			for first, source := range honest {
 				if round < first {
@@ -365,7 +364,7 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 				if m.Knock != nil && m.Knock.Content != nil {
 					boxes = append(boxes, *m.Knock.Content)
 				} else if m.Knock != nil {
-					next.notes = append(next.notes, foundNote{m.Knock.Note, round})
+					knocks = append(knocks, client.OpenedKnock{Note: m.Knock.Note})
 				}
 				source.HandleResult(client.Result{Round: round, Outcome: client.Posted, Talked: true})
 			}
@@ -375,18 +374,13 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 					rand.Read(note[:])
 					note[len(note)-1] |= 0x80
 					_, flood[i], _ = keys.SplitNote(note)
-					next.notes = append(next.notes, foundNote{note, round})
+					knocks = append(knocks, client.OpenedKnock{Note: note})
 				} else if round > floodRound && int(round-floodRound) <= *floodPieces {
 					boxes = append(boxes, floodBox(flood[i], round, int(round-floodRound)))
 				}
 			}
 
-			next.boxes = len(boxes) + len(next.notes)
-			next.boards = []convo.TipBoard{convo.NewTipBoard(round, boxes)}
-			search.search(next)
-			found := search.found
-			search.handedOver()
-			check(s.save(found))
+			filer.fileBoard(round, knocks, boxes)
 		}
 
 		log := &desk.reopen().desk.knocks

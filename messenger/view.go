@@ -218,7 +218,7 @@ func (c *contact) view() Contact {
 		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s),
 	}
 	v.Problem = strings.Join(strings.Fields(c.problem(s)+" "+s.explainTip()+" "+m.explain(s)), " ")
-	v.Tip = s.tip()
+	v.Tip = m.showTip(s)
 	v.Dismissible = s.Notice != notice{} || s.missedTip()
 	v.Accepted = s.Accepted
 	v.Assignee = m.journalistNamed(s.Assignee)

@@ -203,7 +203,7 @@ func describe(c messenger.Contact) string {
 		text += ", a message is on its way"
 	}
 	if c.Tip != nil && c.Tip.State != messenger.TipWhole {
-		text += fmt.Sprintf("; tip %s", c.Tip.State)
+		text += describeTip(*c.Tip)
 	}
 	if c.Assignee != "" {
 		text += ", assigned to " + c.Assignee

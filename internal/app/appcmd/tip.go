@@ -55,6 +55,15 @@ func describeCost(cost messenger.TipCost) string {
 	return text + fmt.Sprintf(" It costs ε = %s of your knock budget.", showEpsilon(cost.Epsilon))
 }
 
+func describeTip(t messenger.Tip) string {
+	text := fmt.Sprintf("; tip %s", t.State)
+	if !t.KeptUntil.IsZero() {
+		text += fmt.Sprintf(", for the desk to collect until %s (if it has not answered by then, use knock --again)",
+			t.KeptUntil.Local().Format("2006-01-02 15:04 MST"))
+	}
+	return text
+}
+
 // awaitTip waits until all of a contact's tip is on the boards, and returns the contact.
 func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Contact, error) {
 	sending := func() bool { return c.Tip != nil && c.Tip.State == messenger.TipSending }

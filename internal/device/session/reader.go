@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -22,9 +21,6 @@ import (
 
 // ErrExpired is a board that the network no longer keeps.
 var ErrExpired = errors.New("the board of that round is no longer kept")
-
-// ErrProbablyExpired marks a failure to read a board that one of its home gateways has lost.
-var ErrProbablyExpired = errors.New("a home gateway of that board no longer keeps it")
 
 const (
 	readTimeout = 20 * time.Second // for a connection, or for one leaf
@@ -181,9 +177,6 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 			return ErrExpired
 		}
 		if s.failures == maxFailures {
-			if homes := board.Homes(r.net.Current(), round); len(without(homes, s.expired...)) < len(homes) {
-				return fmt.Errorf("%w; %w", ErrProbablyExpired, err)
-			}
 			return err
 		}
 

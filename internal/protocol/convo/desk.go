@@ -85,12 +85,17 @@ func (d *Desk) TipRounds() uint64 { return tipDays * d.Span }
 // their boards have been read or have expired, and only with a round whose outcome is
 // Confirmed. It changes d.
 func (d *Desk) Advance(round uint64) {
-	if next := (round + 1) / d.Span; next > 0 {
-		d.Keys.erase(next - 1)
-	}
+	d.EraseDailyKeys(round)
 	// A tip may be posted for some time after the week in which it was written.
 	if next := (max(round+1, d.TipRounds()) - d.TipRounds()) / d.kemSpan(); next > 0 {
 		d.KEMKeys.erase(next - 1)
+	}
+}
+
+// EraseDailyKeys is like Advance, but keeps the keys that OpenTip needs.
+func (d *Desk) EraseDailyKeys(round uint64) {
+	if next := (round + 1) / d.Span; next > 0 {
+		d.Keys.erase(next - 1)
 	}
 }
 

@@ -86,15 +86,25 @@ func (c *Conversation) Posted() bool { return c.s.Meeting != nil && c.s.Meeting.
 // knock returns the knock to send in a round, if any. Only one is outstanding at a time, so
 // that each is counted before the next is sent.
 func (c *Conversation) knock(round uint64) *exchange.Knock {
+	k := c.WantedKnock(round)
+	if k == nil || !c.history.counted(c.s.Round) {
+		return nil
+	}
+	c.history.add(step{round: round, knock: true})
+	return k
+}
+
+// WantedKnock returns the knock that Compose sends in a round unless one is outstanding, or nil.
+// It changes nothing, so the caller can pay for the knock beforehand.
+func (c *Conversation) WantedKnock(round uint64) *exchange.Knock {
 	m := c.s.Meeting
-	if m == nil || m.Desk == nil || c.s.Tries <= 0 || !c.history.counted(c.s.Round) {
+	if m == nil || m.Desk == nil || c.s.Tries <= 0 {
 		return nil
 	}
 	key, err := m.Desk.at(round)
 	if err != nil {
 		return nil
 	}
-	c.history.add(step{round: round, knock: true})
 	if c.sendsTip(round) {
 		return &exchange.Knock{To: key, Note: m.Tip.Note}
 	}
@@ -176,6 +186,9 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 	case step.knock && (r.Outcome == exchange.Posted || (tipping && onBoard(r))):
 		s.Tries = 0
 		m.Posted = true
+		if tipping && m.Tip.Since == 0 {
+			m.Tip.Since = max(1, r.Round-r.Round%max(1, m.Desk.Span/24))
+		}
 	case s.Tries > 0 && Confirmed(r.Outcome) && c.TooEarly(r.Round+1):
 		s.Tries = 0
 		m.Tip.finish()

@@ -35,6 +35,9 @@ const (
 type tip struct {
 	Pieces int
 	Posted uint64 // one bit for each piece that is on a board
+	// Since is at most an hour before the round of its first knock on a board. The exact round
+	// would show when the source was online.
+	Since uint64 `json:",omitzero"`
 
 	// The rest is erased once the tip is posted, or has failed.
 	Note   Note   `json:",omitzero"` // the note that announces it
@@ -46,7 +49,7 @@ type tip struct {
 
 func (t *tip) sending() bool { return t.Shards != nil }
 func (t *tip) posted() int   { return bits.OnesCount64(t.Posted) }
-func (t *tip) finish()       { *t = tip{Pieces: t.Pieces, Posted: t.Posted} }
+func (t *tip) finish()       { *t = tip{Pieces: t.Pieces, Posted: t.Posted, Since: t.Since} }
 
 func (t *tip) valid() bool {
 	return !t.sending() || (t.Pieces <= maxNeeded+sparePieces && len(t.Shards) == t.Pieces*shardSize)
@@ -107,6 +110,7 @@ func (t *tip) encrypt(desk *Card, packed []byte, round uint64) {
 type TipProgress struct {
 	Posted, Pieces int
 	Sending        bool
+	Since          uint64 // no box of it is on an earlier board; zero if that is not known
 	// Stuck says that no piece can go, because the first knock has used up its tries. KnockAgain ends that.
 	Stuck bool
 }
@@ -118,7 +122,7 @@ func (c *Conversation) Tip() (TipProgress, bool) {
 		return TipProgress{}, false
 	}
 	t := &m.Tip
-	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Stuck: !m.Posted && c.s.Tries <= 0}, true
+	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Since: t.Since, Stuck: !m.Posted && c.s.Tries <= 0}, true
 }
 
 func (s *saved) tipQueued() bool {

@@ -144,9 +144,14 @@ type TipBoard struct {
 	boxes []exchange.BoxContent
 }
 
+// SortBoxes does most of NewTipBoard's work beforehand.
+func SortBoxes(boxes []exchange.BoxContent) {
+	slices.SortFunc(boxes, func(a, b exchange.BoxContent) int { return bytes.Compare(a[:], b[:]) })
+}
+
 // NewTipBoard takes over the contents of a round's boxes. Its work depends on no secret.
 func NewTipBoard(round uint64, boxes []exchange.BoxContent) TipBoard {
-	slices.SortFunc(boxes, func(a, b exchange.BoxContent) int { return bytes.Compare(a[:], b[:]) })
+	SortBoxes(boxes)
 	boxes = slices.Compact(boxes)
 
 	// Callers limit their memory by Len, and a hostile board can be all duplicates.

@@ -70,6 +70,9 @@ type Knock struct {
 	To      [32]byte
 	Note    [NoteSize]byte
 	Content *BoxContent
+	// Ephemeral, if set, is the private key that seals the box, in place of a random one. The line
+	// erases it. It must be secret, and used only once.
+	Ephemeral *[32]byte
 }
 
 // A BoxContent is the part of a box that follows its public key.

@@ -15,6 +15,11 @@ const Batch = x25519.Batch
 // OpenBatch opens each onion k of sealed for which ok[k] is set. It writes what
 // is inside to dst, and sets keys[k]; or else it zeroes both and clears ok[k].
 func (o *Opener) OpenBatch(dst, sealed []byte, keys []ReplyKey, ok []bool) {
+	o.openBatch(dst, sealed, keys, ok, nil)
+}
+
+// openBatch also copies each onion's X25519 secret to shared, unless that is nil.
+func (o *Opener) openBatch(dst, sealed []byte, keys []ReplyKey, ok []bool, shared [][32]byte) {
 	if len(ok) == 0 {
 		return
 	}
@@ -34,6 +39,11 @@ func (o *Opener) OpenBatch(dst, sealed []byte, keys []ReplyKey, ok []bool) {
 			}
 		}
 		x25519.Mul(dh[:n], enc[:n], (*[32]byte)(&o.key))
+		if shared != nil {
+			for i, k := range index[:n] {
+				shared[k] = dh[i]
+			}
+		}
 		for from := 0; from < n; from += lanes {
 			to := min(from+lanes, n)
 			messages, replyKeys := s.derive(&o.layer, dh[from:to], enc[from:to])

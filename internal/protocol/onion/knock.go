@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/crypto/aead16"
 	"github.com/harborline/deaddrop/internal/crypto/x25519"
+	"github.com/harborline/deaddrop/internal/protocol/price"
 )
 
 // A knock is an ordinary onion to the round's board mailbox. Its body is a box:
@@ -59,31 +60,49 @@ func (r *Route) SealKnock(to PublicKey, note *Note, ephemeral []byte) (c Core, e
 	return c, nil
 }
 
-// OpenKnocks returns the notes in those of a round's boxes that were sealed to
+// OpenKnocks is OpenPricedKnocks for a reader who asks no price.
+func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (notes []Note) {
+	for _, k := range OpenPricedKnocks(network, round, key, boxes, 1) {
+		notes = append(notes, k.Note)
+	}
+	return notes
+}
+
+// An OpenedKnock is a note, and whether its box had paid the price.
+type OpenedKnock struct {
+	Note Note
+	Paid bool
+}
+
+// OpenPricedKnocks returns the notes in those of a round's boxes that were sealed to
 // key. It does the same cryptography on every box, whether or not it opens.
 // Duplicates are removed first, because they would amplify the small timing difference that remains.
-func OpenKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte) (notes []Note) {
+func OpenPricedKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte, asked price.Price) (knocks []OpenedKnock) {
 	const step = 8 * Batch
 	o := Opener{*key, knockLayer(network, round, key.Public())}
 	plain := make([]byte, step*NoteSize)
 	keys := make([]ReplyKey, step)
+	shared := make([][32]byte, step)
 	ok := make([]bool, step)
 	for some := range distinctBoxes(boxes, step) {
 		n := len(some) / BoxSize
 		for k := range n {
 			ok[k] = true
 		}
-		o.OpenBatch(plain[:n*NoteSize], some, keys[:n], ok[:n])
+		o.openBatch(plain[:n*NoteSize], some, keys[:n], ok[:n], shared)
 		for k := range n {
+			bill := price.Bill{Price: asked, Round: round, Note: Note(item(plain, NoteSize, k))}
+			paid := bill.PaidBy(&shared[k])
 			if ok[k] {
-				notes = append(notes, Note(item(plain, NoteSize, k)))
+				knocks = append(knocks, OpenedKnock{bill.Note, paid})
 			}
 		}
 	}
 	clear(o.key[:])
 	clear(plain)
 	clear(keys)
-	return notes
+	clear(shared)
+	return knocks
 }
 
 // distinctBoxes yields the boxes without their duplicates, count at a time. It reuses one buffer,

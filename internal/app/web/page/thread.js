@@ -119,7 +119,8 @@ function drawStage(c) {
   const arriving = c.tip?.state === "arriving" && c.tip.total > 0;
   Object.assign($("#tip-progress"), { hidden: !arriving, max: c.tip?.total || 1, value: c.tip?.pieces ?? 0 });
   $("#request").hidden = c.state !== "request";
-  $("#knock-again").hidden = c.state !== "waiting" || (!!c.tip && !c.problem);
+  const tipIsGone = !!c.tip?.keptUntil && new Date(c.tip.keptUntil) < new Date();
+  $("#knock-again").hidden = c.state !== "waiting" || (!!c.tip && !c.problem && !tipIsGone);
   $("#invitation").hidden = !c.invitation;
   put($("#invitation-text"), c.invitation ?? "");
   const picture = `api/contacts/${encodeURIComponent(c.id)}/qr`;

@@ -132,7 +132,7 @@ export function stage(c, status) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
   if (c.tip?.state === "posted") {
-    return [t("Your tip is posted"), t("The newsroom has a day to collect it, and an answer may take days. You get it when you are online after that. Keep to the hours that you chose, because stopping just after a tip would single you out.")];
+    return [t("Your tip is posted"), t("The newsroom can collect it until {time}. If it has not answered by then, knock again. An answer may take days, and comes while you are online. Keep to the hours that you chose, because stopping just after a tip would single you out.", { time: `${date(c.tip.keptUntil)}, ${clock(c.tip.keptUntil)}` })];
   }
   switch (c.state) {
     case "invited":

@@ -5,25 +5,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A desk comes back in a flood, and searches for the oldest board that is kept, so it reads later boards
-// first. It has room to hold two boxes of those. Wherever a tip lies among the boards, the desk must get all of it.
-func TestATipIsWholeAlthoughLaterBoardsCouldNotBeHeld(t *testing.T) {
+// A desk comes back, and the first boards fail slowly. Wherever a tip lies among the rest, the desk must get all of it.
+func TestATipIsWholeAlthoughEarlierBoardsFail(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	for _, after := range []int{0, 15, 30} { // rounds between the tip and the desk's return
 		bubble.Test(t, func(t *testing.T) {
-			const evicted = 20
+			const lost = 20
 			b := fixture{World: gw.New(t, 2), T: t}
 			b.Script = func(c *gw.Conn, f wire.Frame) bool {
 				fetch, isFetch := f.(wire.Fetch)
-				if !isFetch || fetch.Round > evicted {
+				if !isFetch || fetch.Round > lost {
 					return false
 				}
 				if c.Gateway == 1 {
@@ -32,8 +29,7 @@ func TestATipIsWholeAlthoughLaterBoardsCouldNotBeHeld(t *testing.T) {
 				return true
 			}
 			desk := b.create(Options{Desk: "Desk"})
-			desk.desk.maxHeld = 2
-			b.rounds(evicted + 2)
+			b.rounds(lost + 2)
 			b.postLongTip(desk)
 			b.rounds(after)
 
@@ -46,9 +42,9 @@ func TestATipIsWholeAlthoughLaterBoardsCouldNotBeHeld(t *testing.T) {
 	}
 }
 
-// The board of a tip's knock comes late, and after that the boards with its pieces fail for a while. They
-// must count as unread, so that even a desk that is restarted meanwhile gets the whole tip.
-func TestABoardThatMustBeReadAgainCountsAsUnread(t *testing.T) {
+// The board of a tip's knock comes late, and after that the boards with its pieces fail for a while. Even
+// a desk that is restarted meanwhile must get the whole tip.
+func TestBoardsThatCameEarlyAreSearchedForALateKnock(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	for _, restart := range []bool{false, true} {
 		withFixture(t, func(b fixture) {
@@ -62,7 +58,6 @@ func TestABoardThatMustBeReadAgainCountsAsUnread(t *testing.T) {
 				return true
 			}
 			desk := b.create(Options{Desk: "Desk"})
-			desk.desk.maxHeld = 2
 			b.postLongTip(desk)
 			knocked := uint64(1)
 			for len(b.Board(knocked)) == 0 {
@@ -101,33 +96,32 @@ func (u *user) hasWholeTip() bool {
 	return len(requests) == 1 && len(u.texts(requests[0], false)) == 1
 }
 
-// A flood has evicted the first boards of the queue, and evicts two more during each failure. New boards keep coming.
-func TestRereadsGetAheadOfTheEvictions(t *testing.T) {
-	const boards = 1000
-	r := newRereads(0)
-	for round := range uint64(boards) {
-		r.hold(2+round, 1)
-	}
-	r.opened(1)
+// The disk takes no write from before a tip's knock until after its last piece.
+func TestATipIsWholeAlthoughTheDiskWasFarBehind(t *testing.T) {
+	for _, hung := range []bool{false, true}[:effort.Pick(1, 2)] {
+		withFixtureOver(t, false, func(b fixture) {
+			desk := b.create(Options{Desk: "Desk"})
+			desk.start()
+			b.rounds(2)
 
-	for evicted := uint64(20); r.queue[0] <= evicted; evicted += 2 {
-		if evicted > 100 {
-			t.Fatalf("the boards up to round %d were each evicted before their turn", evicted)
-		}
-		r.failed()
-		r.opened(boards + evicted)
-	}
-}
+			back := make(chan struct{})
+			desk.disk.set(func(int64) error {
+				if !hung {
+					return errDisk
+				}
+				<-back
+				return nil
+			})
+			b.rounds(2)
+			b.postLongTip(desk)
+			b.rounds(2)
+			desk.disk.set(nil)
+			close(back)
 
-// The reader never waits for the search. It brings one more board while 4,000,000 boxes wait to be searched.
-func TestBugABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T) {
-	if knownbug.Fails(t, "counts as read, and will not be searched") {
-		return
-	}
-	found := batchBuffer{limit: maxBoxes}
-	found.searchable = maxBoxes
-	found.add(fetched{round: 11, contents: make([]client.BoxContent, 1), unheld: true, through: 11}, nil)
-	if b := found.take(); b.through >= 11 && len(b.boards) == 0 {
-		t.Error("the board counts as read, and will not be searched")
+			b.rounds(2)
+			if !desk.reopen().hasWholeTip() || desk.warned("boards") {
+				b.Errorf("hung %v: %d requests; whole tip: %v; %q", hung, len(desk.requests()), desk.hasWholeTip(), desk.Status().Warnings)
+			}
+		})
 	}
 }

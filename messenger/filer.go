@@ -1,0 +1,377 @@
+package messenger
+
+// The filer has one rule: a board leaves the spool only when its knocks, and those of every earlier
+// board, are in the store, and it has been searched for the pieces of all their tips. So a slow search,
+// a failing disk, a withheld board and a full log all have the same effect, which is that boards wait.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/spool"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+const (
+	// The log takes an unpaid knock while it has fewer than unpaidRoom sources, and drops it otherwise.
+	// It takes a paid one while it has fewer than paidRoom, and otherwise that waits in the spool.
+	unpaidRoom = MaxRequests + MaxOverflow
+	paidRoom   = unpaidRoom + 9*MaxRequests
+
+	// maxEntries is the most that the log can hold: a knock and 60 pieces for each source.
+	maxEntries = paidRoom * (1 + 60)
+
+	// maxUnpaidNotes is how many different unpaid notes are examined between two saves. It is enough to fill
+	// the log even if every note that the desk already knows is among them.
+	maxUnpaidNotes = unpaidRoom + MaxContacts + maxRemoved
+)
+
+// A cursor is a place among the knocks of the spool, in the order in which they were spooled.
+type cursor struct {
+	Entry uint64 // a spool.Entry's number
+	Knock int
+}
+
+// firstUnused is the lowest number for a new entry, all of which must come after the cursor.
+func (c cursor) firstUnused() uint64 { return c.Entry + uint64(min(c.Knock, 1)) }
+
+type filer struct {
+	*desk
+	spool *spool.Spool
+	pace  func() // waits until work on secrets may start
+
+	newsMu sync.Mutex
+	news   *reach // from the opener; nil once it has been taken
+
+	reach    reach
+	reached  progress // ahead of desk.progress until it is saved
+	searched map[spool.Entry]bool
+	resumeAt int // a full log takes knocks again once it has no more sources than this
+
+	// These describe the work since the last save.
+	unsaved bool
+	boxes   int
+	unpaid  map[convo.Note]bool
+}
+
+func (d *desk) newFiler(waiting *spool.Spool, pace func()) *filer {
+	d.logFull.Store(false)
+	d.spoolUnreadable.Store(false)
+	return &filer{
+		desk: d, spool: waiting, pace: pace, reached: *d.progress.Load(),
+		searched: map[spool.Entry]bool{}, unpaid: map[convo.Note]bool{}, unsaved: len(waiting.Entries()) > 0,
+	}
+}
+
+// report tells the filer that the spool has all that the reader had fetched. It does not wait.
+func (f *filer) report(r reach) {
+	f.newsMu.Lock()
+	defer f.newsMu.Unlock()
+	if f.news != nil {
+		r.missed = r.missed.join(f.news.missed)
+	}
+	f.news = &r
+}
+
+func (f *filer) takeNews() {
+	f.newsMu.Lock()
+	defer f.newsMu.Unlock()
+	if f.news == nil {
+		return
+	}
+
+	f.reach = *f.news
+	f.news = nil
+	f.unsaved = true
+	f.reached.noteMissed(f.reach.missed)
+}
+
+// run works in each slot until ctx ends, or it finds a damaged file.
+func (f *filer) run(ctx context.Context, slots quiet.Slots) error {
+	tipsShown := true
+	for slots.Next(ctx) {
+		f.spoolFull.Store(f.spool.Size() >= f.maxSpool)
+		f.takeNews()
+		if f.logFull.Load() && f.knocks.count() <= f.resumeAt {
+			f.logFull.Store(false)
+			f.unsaved = true
+		}
+
+		if f.unsaved {
+			if err := f.file(ctx); errors.Is(err, spool.ErrDamaged) { // anything else is tried again
+				return err
+			}
+			tipsShown = false
+		}
+		if !f.unsaved {
+			tipsShown = tipsShown || f.showTips(f.pace)
+		}
+		f.showRequests(f.pace) // even if the store is full, because declining requests frees it
+		f.eraseKeys(0)         // if this fails, the next iteration tries again
+	}
+	return ctx.Err()
+}
+
+// file works through the spool, and saves what it has found.
+func (f *filer) file(ctx context.Context) error {
+	tips := f.knocks.arriving()
+	defer func() { clear(tips) }()
+
+	// A late board can call for another search of the entries before it, so there are two passes.
+	entries := f.spool.Entries()
+	for _, e := range slices.Concat(entries, entries) {
+		hasKnocks := e.Number >= f.reached.Filed.Entry && !f.logFull.Load()
+		if !hasKnocks && f.searched[e] {
+			continue
+		}
+		b, err := f.load(e)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+
+		if hasKnocks {
+			tips = append(tips, f.fileKnocks(e, b.knocks)...)
+		}
+		if hasKnocks && len(b.contents) > 0 {
+			f.searchAgainAfter(e.Round)
+		}
+		clear(b.knocks)
+		f.boxes += len(b.contents)
+		f.pace()
+		f.addPieces(tips, convo.NewTipBoard(e.Round, b.contents))
+		f.searched[e] = true
+	}
+	return f.save(tips)
+}
+
+// discardDamaged takes every board with a damaged file out of the spool, so that the reader fetches it
+// again or reports it as missed. The opener must have stopped.
+func (f *filer) discardDamaged(ctx context.Context) {
+	for _, e := range f.spool.Entries() {
+		if ctx.Err() != nil {
+			return
+		}
+		if _, err := f.load(e); errors.Is(err, spool.ErrDamaged) {
+			f.discard(span{e.Round, e.Round}) // if this fails, the next filer finds the damage again
+		}
+	}
+}
+
+// load reads an entry. It gives up a file that the disk fails to read only if the network has a copy.
+func (f *filer) load(e spool.Entry) (openedBoard, error) {
+	data, err := f.spool.Read(e, f.pace)
+	defer clear(data)
+	f.spoolUnreadable.Store(err != nil)
+	recent := f.m.now().Sub(f.m.net.Deadline(e.Round)) < client.BoardsKept/2
+	if err != nil && recent {
+		err = spool.ErrDamaged
+	}
+
+	f.pace()
+	return decodeBoard(data), err
+}
+
+// searchAgainAfter is for a board that may have brought tips. It changes nothing if boards come in order.
+func (f *filer) searchAgainAfter(round uint64) {
+	last := round + f.keys.Load().TipRounds()
+	maps.DeleteFunc(f.searched, func(e spool.Entry, _ bool) bool { return round < e.Round && e.Round <= last })
+}
+
+// fileKnocks moves the cursor through an entry's knocks, unless the log fills up. It returns the new tips.
+func (f *filer) fileKnocks(e spool.Entry, knocks []client.OpenedKnock) (tips []knock) {
+	at := &f.reached.Filed
+	if at.Entry != e.Number {
+		*at = cursor{Entry: e.Number}
+	}
+
+	for ; at.Knock < len(knocks); at.Knock++ {
+		f.pace()
+		found := knocks[at.Knock]
+		found.Paid = found.Paid || e.Round < f.reached.PricedFrom
+		if found.Paid && f.knocks.count() >= f.paidRoom {
+			f.resumeAt = f.paidRoom - max(1, f.paidRoom/200) // each resumption searches the spool again
+			f.logFull.Store(true)
+			return tips
+		}
+		if !found.Paid && !f.admitUnpaid(found.Note) {
+			continue
+		}
+		if k, added := f.addKnock(found, e.Round); added && k.kind == arrivingTip {
+			tips = append(tips, k)
+		}
+	}
+	*at = cursor{Entry: e.Number + 1}
+	return tips
+}
+
+// admitUnpaid decides cheaply whether to examine an unpaid note, of which a board can have millions.
+func (f *filer) admitUnpaid(note convo.Note) bool {
+	if f.unpaid[note] {
+		return false
+	}
+	if f.knocks.count() >= f.unpaidRoom || len(f.unpaid) == maxUnpaidNotes {
+		f.reached.FullAt = time.Now()
+		return false
+	}
+	f.unpaid[note] = true
+	return true
+}
+
+// addKnock adds a knock to the log, if it is usable and new.
+func (d *desk) addKnock(found client.OpenedKnock, round uint64) (k knock, added bool) {
+	keys := d.keys.Load()
+	note, key, isTip := keys.SplitNote(found.Note)
+	name, usable := keys.Request(note)
+	id, isNew := d.requestID(name, round)
+	if !usable || !isNew {
+		return k, false
+	}
+
+	k = knock{id: id, kind: plainKnock, paid: found.Paid, round: round, note: note, key: key}
+	if isTip {
+		k.kind = arrivingTip
+	}
+	d.knocks.add(k)
+	return k, true
+}
+
+func (f *filer) addPieces(tips []knock, board convo.TipBoard) {
+	for some := range slices.Chunk(tips, 100) {
+		f.pace()
+		for i := range some {
+			if piece, found := board.Find((*convo.TipKey)(&some[i].key)); found {
+				f.knocks.addPiece(some[i].id, piece)
+			}
+		}
+	}
+}
+
+// save saves new knocks and pieces, then the progress, and only then empties the spool. After a
+// crash in between, the boards are filed again and their contents are recognised.
+func (f *filer) save(tips []knock) error {
+	// These writes would hold an entry for every box. The first may have room for only one.
+	boxes := min(f.boxes, maxEntries)
+	if err := f.knocks.save(1 + (boxes+entriesPerPart-1)/entriesPerPart); err != nil {
+		return err
+	}
+
+	// A tip's key is replaced only once its pieces are on the disk. These writes erase keys,
+	// and catch up within a few boards if there are too many.
+	read := f.finishedBy(f.lastRead())
+	finished := max(read, f.finishedBy(f.lastGone()))
+	f.endTips(tips, finished)
+	f.pace()
+	f.prune()
+	if err := f.knocks.save(1 + boxes/(8*entriesPerPart)); err != nil {
+		return err
+	}
+
+	if read > 0 {
+		f.reached.Next = read + 1
+	}
+	if err := f.m.put(boardsRecord, encode(f.reached)); err != nil {
+		return err
+	}
+	f.progress.Store(new(f.reached))
+	if err := errors.Join(f.eraseKeys(read), f.discard(span{0, finished})); err != nil {
+		return err
+	}
+
+	f.unsaved = false
+	f.boxes = 0
+	clear(f.unpaid)
+	f.pace()
+	return nil
+}
+
+// finishedBy returns the given round, or else the one before the first that has work left in the spool.
+func (f *filer) finishedBy(round uint64) uint64 {
+	for _, e := range f.spool.Entries() {
+		if e.Number >= f.reached.Filed.Entry || !f.searched[e] {
+			round = min(round, max(e.Round, 1)-1)
+		}
+	}
+	return round
+}
+
+// discard takes boards out of the spool. Later sections go first, so a crash leaves a board that is partly read.
+func (f *filer) discard(rounds span) error {
+	for _, e := range slices.Backward(f.spool.Entries()) {
+		if e.Round < rounds.First || e.Round > rounds.Last {
+			continue
+		}
+		if err := f.spool.Remove(e); err != nil {
+			return err
+		}
+		delete(f.searched, e)
+	}
+	return nil
+}
+
+// endTips opens the tips that have all their pieces, and gives up those that can get no more.
+// Every board up to the given round has been read.
+func (f *filer) endTips(tips []knock, through uint64) {
+	keys := f.keys.Load()
+	defer clear(tips)
+	for _, tip := range tips {
+		f.pace()
+		if !f.knocks.hasAllPieces(tip.id) {
+			if through >= tip.round+keys.TipRounds() {
+				f.knocks.endTip(tip.id, incompleteTip, convo.TextKey{})
+			}
+			continue
+		}
+
+		k, _ := f.knocks.get(tip.id)
+		textKey, err := keys.OpenTip((*convo.TipKey)(&k.key), k.round, k.pieces)
+		if err != nil {
+			f.knocks.endTip(tip.id, damagedTip, convo.TextKey{})
+		} else {
+			f.knocks.endTip(tip.id, wholeTip, textKey)
+		}
+	}
+}
+
+// lastGone is the latest round whose board is certainly no longer kept.
+func (d *desk) lastGone() uint64 {
+	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
+	return max(d.m.over(), kept) - kept
+}
+
+// lastRead says how much of the reader's progress is certain. It never goes past a round that is
+// over, so neither a wrong clock nor a gateway that calls every board expired can destroy a later
+// key. The reader skips the boards that are old by the clock, so that must have been right too.
+func (f *filer) lastRead() uint64 {
+	if f.reach.unsure {
+		return 0
+	}
+	return min(f.reach.through, f.m.over())
+}
+
+// eraseKeys erases the keys that are needed only up to a round that has been read, or for boards that
+// are gone. A spooled board has been opened already, but its tips still need their weekly keys.
+func (f *filer) eraseKeys(read uint64) error {
+	keys := *f.keys.Load()
+	gone := f.lastGone()
+	keys.EraseDailyKeys(gone)
+	if !f.unsaved {
+		read = max(read, f.finishedBy(gone))
+	}
+	keys.Advance(read)
+	if keys == *f.keys.Load() {
+		return nil
+	}
+
+	if err := f.m.put(deskRecord, encode(keys)); err != nil {
+		return err
+	}
+	f.keys.Store(&keys)
+	return nil
+}

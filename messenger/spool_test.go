@@ -1,0 +1,344 @@
+package messenger
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/price"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+const (
+	setAside = "set aside on the disk"
+	stopped  = "has stopped reading"
+	dropped  = "were dropped"
+	gone     = "boards were gone"
+)
+
+// knockAndPay is like knock, and pays for each note.
+func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
+	round := desk.round()
+	route := must(b.Net.Route(b.Announce(round).Announcement))
+	private, _ := desk.desk.keys.Load().Key(round)
+	to := (*onion.PrivateKey)(&private).Public()
+	for _, note := range notes {
+		bill := price.Bill{Price: price.Price(desk.net.KnockPrice(round)), Round: round, Note: note}
+		key, found := bill.Try(to)
+		for !found {
+			key, found = bill.Try(to)
+		}
+		core := must(route.SealKnock(to, &note, key[:]))
+		o, _, err := route.Wrap(&core, rand.Reader)
+		check(err)
+		b.Take(wire.Upload{Round: round, Onion: o})
+	}
+}
+
+func (u *user) newFiler() *filer {
+	waiting := must(u.desk.openSpool())
+	u.fixture.Cleanup(func() { waiting.Close() })
+	return u.desk.newFiler(waiting, func() {})
+}
+
+// fileBoard spools and files a board that has some knocks for the desk, and some other boxes.
+func (f *filer) fileBoard(round uint64, knocks []client.OpenedKnock, others []client.BoxContent) {
+	b := openedBoard{knocks, append(make([]client.BoxContent, len(knocks)), others...)}
+	check(f.spool.Add(round, true, b.encode()))
+	f.report(reach{through: round})
+	f.takeNews()
+	check(f.file(context.Background()))
+}
+
+// withRoom lowers the number of sources that a desk's log takes.
+func (u *user) withRoom(unpaid, paid int) *user {
+	u.desk.unpaidRoom = unpaid
+	u.desk.paidRoom = paid
+	return u
+}
+
+func (u *user) spooled() []string { return must(filepath.Glob(filepath.Join(u.dir, "spool.*"))) }
+
+// declineUntilEmpty returns how many requests a running desk showed, and their texts.
+func (u *user) declineUntilEmpty() (requests int, texts []string) {
+	for u.fixture.rounds(3); len(u.requests()) > 0; u.fixture.rounds(3) {
+		for _, id := range u.requests() {
+			requests++
+			texts = append(texts, u.texts(id, false)...)
+		}
+		check(u.DeclineAll())
+	}
+	return requests, texts
+}
+
+// withholdBoard makes one board fail until the result is set.
+func (b fixture) withholdBoard(round uint64) (released *atomic.Bool) {
+	released = new(atomic.Bool)
+	b.Script = func(c *gw.Conn, f wire.Frame) bool {
+		if fetch, _ := f.(wire.Fetch); fetch.Round != round || released.Load() {
+			return false
+		}
+		c.Close()
+		return true
+	}
+	return released
+}
+
+// The log is full before a tip comes, and stays full until the boards and the day's key are long gone.
+// The desk is restarted in the middle of a board. Every request must be shown once, and the tip whole.
+func TestPaidRequestsBeyondTheLogWaitInTheSpool(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).withRoom(2, 3).start()
+		b.knockAndPay(desk, randomNotes(10)...)
+		b.postLongTip(desk)
+		if b.rounds(1); len(desk.requests()) != 3 || !desk.warned(setAside) || desk.warned(dropped) {
+			b.Fatalf("%d requests, and the warnings %q", len(desk.requests()), desk.Status().Warnings)
+		}
+		check(desk.DeclineAll())
+		b.rounds(1)
+		check(desk.Close())
+
+		time.Sleep(20 * 24 * time.Hour)
+		desk.reopen().withRoom(2, 3).start()
+		b.rounds(10)
+		if _, kept := desk.desk.keys.Load().Key(1); kept {
+			b.Error("the spool made the desk keep an old daily key")
+		}
+		if requests, texts := desk.declineUntilEmpty(); requests != 8 || !slices.Equal(texts, []string{tipOf(1000)}) {
+			b.Errorf("%d of 8 requests were shown, with %d texts", requests, len(texts))
+		}
+		if len(desk.spooled()) > 1 || desk.warned(setAside) {
+			b.Errorf("%d boards are still spooled; %q", len(desk.spooled()), desk.Status().Warnings)
+		}
+	})
+}
+
+// The same with the real limits. One board has more paid knocks than the log takes.
+func TestNoPaidKnockIsDropped(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		if effort.Racing { // which would take minutes
+			desk.withRoom(2*MaxRequests, 3*MaxRequests)
+		}
+		var knocks []client.OpenedKnock
+		for _, note := range randomNotes(desk.desk.paidRoom + 2500) {
+			knocks = append(knocks, client.OpenedKnock{Note: note, Paid: true})
+		}
+		filer := desk.newFiler()
+		filer.fileBoard(1, knocks, nil)
+
+		for range 3 {
+			desk.desk.showRequests(func() {})
+			check(desk.DeclineAll())
+		}
+		desk.reopen().newFiler().fileBoard(2, nil, nil)
+		if left := desk.desk.knocks.count(); left != len(knocks)-3*MaxRequests {
+			b.Errorf("of %d knocks, %d were declined and %d are left", len(knocks), 3*MaxRequests, left)
+		}
+	})
+}
+
+func TestATipInAFullLogStillGetsItsPieces(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).withRoom(1, 1).start()
+		source, toDesk := b.sendTip(desk, shortTip)
+		b.rounds(3)
+		b.knockAndPay(desk, randomNotes(1)...)
+		b.until("it is posted", func() bool { return source.tipState(toDesk) == TipPosted })
+		if !desk.hasWholeTip() || !desk.warned(setAside) {
+			b.Errorf("the desk has %+v; %q", desk.Contacts(), desk.Status().Warnings)
+		}
+	})
+}
+
+// An unpaid flood has filled the inbox and all the room that it can get. A source's tip must be kept, and shown next.
+func TestAnUnpaidFloodKeepsNoSourceOut(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		const room = 2*MaxRequests + 10
+		desk := b.create(Options{Desk: "Desk"}).withRoom(room, room+1)
+		addTipKnocks(desk, room)
+		desk.start()
+		b.knock(desk, randomNotes(1)...)
+		b.postLongTip(desk)
+		if !desk.warned(dropped) {
+			b.Errorf("the warnings are %q", desk.Status().Warnings)
+		}
+
+		check(desk.DeclineAll())
+		desk.reopen()
+		if !slices.ContainsFunc(desk.requests(), func(id ID) bool { return desk.tipState(id) == TipWhole }) {
+			b.Error("the tip is not among the next requests")
+		}
+	})
+}
+
+// The desk's store is from a version that asked no price, and so are the knocks that wait on the boards.
+func TestKnocksFromBeforeAnUpgradeCountAsPaid(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		check(desk.put(boardsRecord, []byte(`{"Next":1}`)))
+		b.knock(desk, randomNotes(5)...)
+		b.rounds(2)
+
+		desk.reopen().withRoom(1, 2).start()
+		if requests, _ := desk.declineUntilEmpty(); requests != 5 {
+			b.Errorf("%d of 5 requests were shown", requests)
+		}
+	})
+}
+
+// The spool has room for one board, behind a full log or a withheld board.
+func TestADeskWithoutRoomStopsAndDropsNothing(t *testing.T) {
+	for _, withheld := range []bool{false, true} {
+		withFixtureOver(t, false, func(b fixture) {
+			released := b.withholdBoard(1)
+			released.Store(!withheld)
+			desk := b.create(Options{Desk: "Desk"})
+			if !withheld {
+				desk.withRoom(1, 1)
+			}
+			desk.desk.maxSpool = 150 // less than a board of one box
+			desk.start()
+			for range 6 {
+				b.knockAndPay(desk, randomNotes(1)...)
+				b.rounds(1)
+			}
+			if s := desk.Status(); !desk.warned(stopped) || s.BoardsBehind == 0 {
+				b.Errorf("withheld %v: %d boards behind, with the warnings %q", withheld, s.BoardsBehind, s.Warnings)
+			}
+
+			released.Store(true)
+			if requests, _ := desk.declineUntilEmpty(); requests != 6 || len(desk.Status().Warnings) > 0 {
+				b.Errorf("withheld %v: %d of 6 requests were shown; %q", withheld, requests, desk.Status().Warnings)
+			}
+		})
+	}
+}
+
+// A folder has the name of the first file, so that cannot be written.
+func TestABoardThatCannotBeSpooledIsNotRead(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).start()
+		obstacle := filepath.Join(desk.dir, "spool.0.1.true")
+		check(os.MkdirAll(filepath.Join(obstacle, "inner"), 0o700))
+		b.postLongTip(desk)
+		if next := desk.desk.progress.Load().Next; next != 1 || !desk.warned(stopped) {
+			b.Errorf("the desk is at round %d, with the warnings %q", next, desk.Status().Warnings)
+		}
+
+		check(os.RemoveAll(obstacle))
+		if b.rounds(2); !desk.hasWholeTip() || desk.warned(stopped) {
+			b.Errorf("the desk has %+v; %q", desk.Contacts(), desk.Status().Warnings)
+		}
+	})
+}
+
+func TestALostSpoolIsFetchedAgainOrReported(t *testing.T) {
+	losses := []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 40) }}
+	for _, lose := range losses {
+		for _, absence := range []time.Duration{0, 2 * client.BoardsKept}[:effort.Pick(1, 2)] {
+			withFixtureOver(t, false, func(b fixture) {
+				desk := b.create(Options{Desk: "Desk"}).withRoom(1, 1).start()
+				b.knockAndPay(desk, randomNotes(3)...)
+				b.rounds(20)
+				check(desk.Close())
+				for _, path := range desk.spooled() {
+					check(lose(path))
+				}
+
+				time.Sleep(absence)
+				desk.reopen().start()
+				b.rounds(4)
+				if complete := len(desk.requests()) == 3; complete != (absence == 0) || complete == desk.warned(gone) {
+					b.Errorf("after %v there are %d requests; %q", absence, len(desk.requests()), desk.Status().Warnings)
+				}
+			})
+		}
+	}
+}
+
+// Promises P50 and P65. A withheld board keeps the later ones in the spools of two desks.
+func TestTheSpoolShowsNoKnockAndIsWiped(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		b.withholdBoard(1)
+		desk, other := b.create(Options{Desk: "Desk"}).start(), b.create(Options{Desk: "Other"}).start()
+		notes := randomNotes(5)
+		b.rounds(1)
+		b.knockAndPay(desk, notes...)
+		b.rounds(3)
+
+		sizes := func(u *user) (list []int) {
+			for _, path := range u.spooled() {
+				data := must(os.ReadFile(path))
+				if bytes.Contains(data, notes[0][:8]) {
+					b.Error("a note is in plain text")
+				}
+				list = append(list, len(data))
+			}
+			return list
+		}
+		if got, want := sizes(desk), sizes(other); len(desk.requests()) != len(notes) || !slices.Equal(got[:2], want[:2]) {
+			b.Errorf("%d requests; the files have %v bytes, and at another desk %v", len(desk.requests()), got, want)
+		}
+
+		check(desk.Wipe())
+		check(other.Close())
+		check(Wipe(other.dir))
+		if left := append(desk.spooled(), other.spooled()...); len(left) > 0 {
+			b.Errorf("wiping left %v", left)
+		}
+	})
+}
+
+// Over 4,000,000 boxes come before the desk has searched any, and a tip is behind them.
+func TestABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		b.rounds(1)
+		b.postLongTip(desk)
+
+		boxes := 350_000
+		if !effort.Full || effort.Racing {
+			boxes = 1000
+		}
+		section := openedBoard{contents: make([]client.BoxContent, boxes)}.encode()
+		waiting := must(desk.desk.openSpool())
+		for i := range 12 {
+			check(waiting.Add(1, i == 11, section))
+		}
+		check(waiting.Close())
+
+		desk.start()
+		if b.rounds(2); !desk.hasWholeTip() {
+			b.Errorf("the desk has %+v", desk.Contacts())
+		}
+	})
+}
+
+func TestADeskSaysWhichTimeItMissed(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(10)
+		from := b.Net.Deadline(desk.round() - 1)
+		check(desk.Close())
+
+		time.Sleep(client.BoardsKept + 3*time.Hour)
+		desk.reopen().start()
+		b.rounds(2)
+		if want := showMinute(from) + " and " + showMinute(from.Add(3*time.Hour+time.Minute-1)); !desk.reopen().warned(want) {
+			b.Errorf("the warnings %q lack %q", desk.Status().Warnings, want)
+		}
+	})
+}
