@@ -26,7 +26,7 @@ var importRules = []struct {
 
 	// The client's side never imports the servers' side, nor the reverse.
 	{"app", "messenger client device protocol host", ""},
-	{"messenger", "client device/quiet device/store protocol", ""},
+	{"messenger", "client device/quiet device/spool device/store protocol", ""},
 	{"client", "device/quiet device/session protocol host/durable host/lockfile", ""},
 	{"device", "protocol host", ""},
 	{"ops", "server protocol host", ""},

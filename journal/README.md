@@ -137,6 +137,8 @@ translates them.
 | [statistics](statistics.md) | Tests of shuffle and noise with false alarms under 10⁻⁹, and the timing channel behind a random delay of up to 80 ms |
 | [traffic-and-work](traffic-and-work.md) | A bad TLS record timed a client's work on a reply, and late keys timed its disk. Traffic now waits at a gate below TLS, and the work is padded |
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
+| [price](price.md) | A proof of work for each knock, hidden in the ephemeral key of its box, and why it is not memory-hard |
+| [spool](spool.md) | A desk writes every board to disk before it searches it, which replaces four mechanisms and drops no paid request |
 | [messenger-review](messenger-review.md) | An independent attack on tips, turns and the shared desk. A failed tip lost its ML-KEM protection, a cancelled one stayed in the store, and one knock could double two sizes |
 | [final-privacy-attack](final-privacy-attack.md) | An independent attack on the second version. An outcome could time a client's work, a revoked gateway could keep the ticket keys, and a revoked replica could have commits called aborted |
 | [fuzzing](fuzzing.md) | 82 million inputs to 33 targets. Two bugs, of which fuzzing found one |
@@ -314,7 +316,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 146 | [A change of passphrase failed with a plain error, although the new one was in force](bug-146-failed-change-of-passphrase.md) | fixed |
 | 147 | [A messenger whose disk hung said that all was well](bug-147-hung-disk-says-connected.md) | fixed |
 | 148 | [After an outage, a path that lost long datagrams kept a client out of every round](bug-148-narrow-path-after-an-outage.md) | fixed |
-| 149 | [In a flood, a desk lost pieces of tips from boards that it had read ahead](bug-149-boards-read-ahead-lose-pieces.md) | **open in part** |
+| 149 | [In a flood, a desk lost pieces of tips from boards that it had read ahead](bug-149-boards-read-ahead-lose-pieces.md) | fixed by the [spool](spool.md) |
 | 150 | [After a ledger was replaced, one dead replica stalled all clients](bug-150-no-round-closes-after-a-replacement.md) | fixed |
 | 151 | [After an outage, a client could go two periods without asking for keys](bug-151-claims-starve-polls.md) | fixed |
 | 152 | [A gateway that was stopped across a deadline made a TLS uploader hang up](bug-152-stop-across-a-deadline.md) | fixed |
