@@ -63,6 +63,7 @@ func NewMux(position int) *Mux {
 }
 
 func (m *Mux) servePing(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Length", "0") // net/http leaves it out of an answer that is flushed
 	from := Caller(r)
 	waitsForPieces := from.Role == netconf.Replica || from.Role == netconf.Worker
 	if waitsForPieces && m.Impaired != nil && m.Impaired() {
