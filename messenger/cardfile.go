@@ -9,12 +9,12 @@ package messenger
 
 import (
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"encoding/base32"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -22,7 +22,7 @@ import (
 )
 
 // MaxCardFile is the size limit of a card file, in bytes.
-const MaxCardFile = 2 << 20
+const MaxCardFile = convo.MaxPasted
 
 const networkMarker = "+DEADDROP-NETWORK:"
 
@@ -47,17 +47,10 @@ func (m *Messenger) CardFile() (string, error) {
 	return card + networkMarker + networkLetters.EncodeToString(packed.Bytes()), nil
 }
 
-// splitCardFile ignores case and white space, as cards do.
-func splitCardFile(text string) (card, network string, found bool) {
-	return strings.Cut(strings.ToUpper(strings.Join(strings.Fields(text), "")), networkMarker)
-}
-
-// BareCard returns the card in a card file, or the text itself if it is not a card file.
+// BareCard returns the card inside a card file or any other text, or the text itself if it finds none.
 func BareCard(text string) string {
-	if card, _, found := splitCardFile(text); found {
-		return card
-	}
-	return text
+	card, _ := convo.FindCard(text)
+	return cmp.Or(card, text)
 }
 
 // ReadCardFile checks a card file's signatures. It returns what the card claims, and the
@@ -67,14 +60,16 @@ func BareCard(text string) string {
 // Use the configuration only for a new store. A running messenger that changed gateways on
 // reading a card would show the network when it did so.
 func ReadCardFile(text string) (claim Claim, network []byte, err error) {
-	card, attached, found := splitCardFile(text)
-	if !found {
+	card, err := convo.FindCard(text)
+	if err != nil {
+		return Claim{}, nil, err
+	}
+	attached := convo.After(networkMarker, text)
+	if attached == nil {
 		return Claim{}, nil, errNoNetworkInCard
 	}
-	packed, err := networkLetters.DecodeString(attached)
-	if err != nil {
-		return Claim{}, nil, errCardFileDamaged
-	}
+
+	packed := convo.DecodeRun(attached[0]) // DEFLATE marks its own end
 	network, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), netconf.MaxFile+1))
 	if err != nil || len(network) > netconf.MaxFile {
 		return Claim{}, nil, errCardFileDamaged

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/app/web"
@@ -35,6 +36,7 @@ func scriptCommands(t *testing.T) map[string]func(*testscript.TestScript, bool, 
 	for name, f := range map[string]func(*testscript.TestScript, []string){
 		"until": until, "capture": capture, "field": field, "repeat": repeat, "scramble": scramble, "typo": typo,
 		"start": start, "signal": sendSignal, "proxy": proxy, "oldnetwork": oldNetwork, "hostile": hostile, "hidden": hidden,
+		"utf16":  saveAsUTF16,
 		"latin1": func(ts *testscript.TestScript, args []string) { ts.Setenv(args[0], "Mu\xf1oz") },
 		"skewed": func(ts *testscript.TestScript, args []string) { skewed(t, ts, args[0]) },
 	} {
@@ -175,6 +177,13 @@ func typo(ts *testscript.TestScript, args []string) {
 		*at = 'A'
 	}
 	ts.Check(os.WriteFile(ts.MkAbs(args[1]), text, 0o600))
+}
+
+// utf16 FILE saves a file again as Windows does.
+func saveAsUTF16(ts *testscript.TestScript, args []string) {
+	text := strings.ReplaceAll(ts.ReadFile(args[0]), "\n", "\r\n")
+	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), checked(encoder.Bytes([]byte(text))), 0o600))
 }
 
 // proxy runs a SOCKS5 proxy at $PROXY. The file "logins" counts its different users.

@@ -48,7 +48,8 @@ func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
 }
 
 type inviteCommand struct {
-	Name string `arg:"" help:"What to call the person. It stays on this machine."`
+	Name  string `arg:"" help:"What to call the person. It stays on this machine."`
+	Again bool   `help:"Make a new contact although one has this name."`
 	storeFlags
 }
 
@@ -62,7 +63,11 @@ Example:
 
 func (c *inviteCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(s *store) (cli.Answer, error) {
-		made, err := s.add("invite", web.Request{Name: c.Name})
+		earlier, _ := s.find(c.Name)
+		made, err := s.add("invite", web.Request{Name: c.Name, Once: !c.Again})
+		if err == nil && made.ID == earlier.ID {
+			cli.Notice("You have already invited %s, and this is the same invitation. For someone else, choose another name, or add --again.", made.Name)
+		}
 		if err != nil || c.JSON {
 			return cli.Answer{Value: made}, err
 		}

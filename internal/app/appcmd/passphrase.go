@@ -16,9 +16,9 @@ type passphraseCommand struct {
 }
 
 func (*passphraseCommand) Help() string {
-	return `The change takes effect at once, and a running messenger keeps running. Earlier backups keep the old passphrase.
+	return `A running messenger keeps running. Earlier backups keep the old passphrase.
 
-If someone may have both the old passphrase and a copy of the store's folder, changing it is not enough, because the key behind it stays the same. Change it, make a backup, restore that to a new folder, and wipe the old one.
+The key that encrypts the store changes too, so an old copy of the folder and the old passphrase open no later copy. A large desk can take minutes.
 
 Example:
 

@@ -9,17 +9,18 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
 
 type sendCommand struct {
 	contactArgs
-	Text string        `arg:"" optional:"" default:"-" help:"Up to 10,000 characters. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
-	Wait time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
+	Text  string        `arg:"" optional:"" default:"-" help:"Up to 10,000 characters. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
+	Again bool          `help:"Send it although the same text is on its way to this contact, or was just sent."`
+	Wait  time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
 }
 
 func (*sendCommand) Help() string {
@@ -38,13 +39,19 @@ func (c *sendCommand) Run(ctx context.Context) (err error) {
 		err = errors.New("that looks like the name of a file, and nothing was sent: deaddrop carries only text. " +
 			"To send a text file's contents, or these very characters, put them on standard input")
 	}
-	if err == nil && !utf8.ValidString(c.Text) { // JSON encoding would silently change it
-		err = errors.New("the message is not text in UTF-8")
+	if err == nil {
+		err = plaintext.Check(c.Text) // before JSON encoding, which silently changes invalid UTF-8
 	}
 	if err != nil {
 		return c.Print(cli.Answer{}, err)
 	}
 	return c.use(ctx, c.send)
+}
+
+func noteStripped(count int) {
+	if count > 0 {
+		cli.Notice("Invisible characters removed: %d. They can mark one person's copy of a document. So can its wording, so it is safer to use your own words.", count)
+	}
 }
 
 // looksLikeFile reports whether an argument is more likely a file's path than a message. A plain
@@ -64,9 +71,10 @@ func (c *sendCommand) send(s *store) (cli.Answer, error) {
 		return cli.Answer{}, err
 	}
 	var sent messenger.Message
-	if err := s.post("contacts/"+string(to.ID)+"/send", web.Request{Text: c.Text}, &sent); err != nil {
+	if err := s.post("contacts/"+string(to.ID)+"/send", web.Request{Text: c.Text, Once: !c.Again}, &sent); err != nil {
 		return cli.Answer{}, err
 	}
+	noteStripped(messenger.Stripped(c.Text))
 	s.warnIfOffline(to)
 	problem := ""
 	settled := func(state web.State) bool {

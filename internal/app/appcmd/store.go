@@ -221,7 +221,11 @@ func (s *store) post(path string, in web.Request, out any) error {
 }
 
 func (s *store) call(method, path string, body []byte, out any) error {
-	ctx, cancel := context.WithTimeout(s.ctx, callLimit)
+	limit := callLimit
+	if path == "passphrase" {
+		limit = web.PassphraseLimit
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, limit)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, s.url+"api/"+path, bytes.NewReader(body))
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -44,7 +45,8 @@ func readPassphraseFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("read the passphrase: %w", err)
 	}
 	defer file.Close()
-	text, err := cli.FirstLine(file)
+	// An older store may have any bytes as its passphrase, so package messenger decides what is text.
+	text, err := cli.FirstLine(plaintext.NewReader(file))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("read the passphrase: %w", err)
@@ -117,11 +119,19 @@ func readText(ctx context.Context, path, what string) (string, error) {
 	} else if cli.IsTerminal(file) {
 		cli.Notice("Type or paste the %s. Then press Enter, and Ctrl-D.", what)
 	}
-	text, err := cli.Interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(file, maxInput+1)) })
-	if len(text) > maxInput {
+	raw, err := cli.Interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(file, maxInput+1)) })
+	if err != nil {
+		return "", err
+	}
+	if len(raw) > maxInput {
 		return "", fmt.Errorf("the %s is far too long", what)
 	}
-	return strings.TrimRight(string(text), "\r\n"), err
+
+	text, err := plaintext.Decode(raw)
+	if err != nil {
+		return "", fmt.Errorf("read the %s: %w", what, err)
+	}
+	return strings.TrimRight(text, "\r\n"), nil
 }
 
 // readToken takes an argument as the thing itself, unless it names a file or

@@ -65,6 +65,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/boombuler/barcode"
@@ -93,6 +94,7 @@ type Request struct {
 	Copy       bool   `json:"copy,omitempty"`   // Text is a draft as the page loaded it, so it is not saved again
 	Origin     uint32 `json:"origin,omitempty"` // of a draft
 	Parent     uint64 `json:"parent,omitempty"` // the revision of a draft that the page loaded
+	Once       bool   `json:"once,omitempty"`   // see duplicates.go
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
@@ -118,6 +120,7 @@ type Request struct {
 type api struct {
 	m      *messenger.Messenger
 	drafts drafts
+	once   sync.Mutex // held from the search for a duplicate until the change is made
 }
 
 // API serves the endpoints for an open store. It has none of a Server's guards,
@@ -155,20 +158,14 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		},
 		"GET /api/drafts":       func(r Request) (any, error) { return a.drafts.of(r.journalist), nil },
 		"POST /api/drafts/{id}": a.saveDraft,
-		"POST /api/inspect":     func(r Request) (any, error) { return m.Inspect(messenger.BareCard(r.Card)) },
-		"POST /api/invite":      func(r Request) (any, error) { return a.made(m.Invite(r.Name)) },
-		"POST /api/join":        func(r Request) (any, error) { return a.made(m.Join(r.Name, messenger.BareCard(r.Invitation))) },
+		"POST /api/inspect":     func(r Request) (any, error) { return m.Inspect(r.Card) },
+		"POST /api/invite":      a.invite,
+		"POST /api/join":        func(r Request) (any, error) { return a.made(m.Join(r.Name, r.Invitation)) },
 		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
 			_, err := m.Contact(r.id)
 			return append([]messenger.Message{}, m.Messages(r.id)...), err
 		},
-		"POST /api/contacts/{id}/send": func(r Request) (any, error) {
-			number, err := m.SendAs(r.journalist, r.id, r.Text)
-			if err == nil && r.Draft {
-				a.drafts.markSent(draftKey{r.journalist, r.id}, r)
-			}
-			return map[string]uint64{"number": number}, err
-		},
+		"POST /api/contacts/{id}/send":    a.send,
 		"POST /api/contacts/{id}/accept":  a.accept,
 		"POST /api/contacts/{id}/assign":  func(r Request) (any, error) { return nil, m.Assign(r.id, r.Name) },
 		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },

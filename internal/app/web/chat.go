@@ -37,6 +37,9 @@ import (
 // BusyLimit is how long to wait for a script's command to let go of the store.
 const BusyLimit = 10 * time.Second
 
+// PassphraseLimit is how long a change of passphrase may take, since it writes the whole store.
+const PassphraseLimit = time.Hour
+
 // DeskLines is the number of lines that a new desk gets unless its owner chooses another. An
 // observer sees the number change, so it leaves room for sources who have yet to write.
 const DeskLines = 32

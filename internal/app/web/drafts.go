@@ -74,7 +74,7 @@ func (a *api) saveTip(r Request) (any, error) {
 	if err != nil {
 		return map[string]string{"refusal": err.Error()}, nil
 	}
-	return map[string]any{"tip": cost, "revision": revision}, nil
+	return map[string]any{"tip": cost, "stripped": messenger.Stripped(r.Text), "revision": revision}, nil
 }
 
 // put saves a request's text, and returns its revision. It saves no copy of an earlier draft, which

@@ -255,6 +255,9 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
+	if r.URL.Path == "/api/passphrase" {
+		http.NewResponseController(w).SetWriteDeadline(time.Now().Add(PassphraseLimit))
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(access, cancel)()

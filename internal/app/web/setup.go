@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -122,7 +123,7 @@ type preview struct {
 // preview reads a card file or a network's configuration.
 func (s *Server) preview(file string) (p preview, err error) {
 	p.configuration = []byte(file)
-	if strings.HasPrefix(strings.ToUpper(strings.TrimSpace(file)), "DEADDROP-") {
+	if convo.HoldsCardOrInvitation(file) {
 		p.Desk = new(messenger.Claim)
 		*p.Desk, p.configuration, err = messenger.ReadCardFile(file)
 		if err != nil {

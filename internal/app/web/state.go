@@ -9,10 +9,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
-	"unicode/utf8"
 
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -46,6 +45,8 @@ type State struct {
 	// Found has, for each contact with a message that holds the text searched for, an excerpt
 	// of the newest such message.
 	Found map[messenger.ID]string `json:"found"`
+	// Matches has the numbers of all such messages of the contact that was asked for.
+	Matches []uint64 `json:"matches,omitempty"`
 	// Sent has the conversations in which this user has sent a draft, from any tab.
 	Sent map[messenger.ID]SentDrafts `json:"sent,omitempty"`
 
@@ -172,7 +173,13 @@ func (a *api) state(r *http.Request) State {
 		Sent:        a.drafts.sentBy(userOf(r).journalist),
 	}
 	s.Messages = slices.DeleteFunc(s.Messages, newerThan(s.Contacts, open))
-	s.Found = a.search(s.Contacts, r.FormValue("find"))
+	query := r.FormValue("find")
+	s.Found = a.search(s.Contacts, query)
+	for _, m := range s.Messages {
+		if match(m, query) >= 0 {
+			s.Matches = append(s.Matches, m.Number)
+		}
+	}
 	for _, c := range s.Contacts {
 		if r.FormValue("brief") != "" && c.ID != open && c.Last != nil {
 			c.Last.Text = excerpt(c.Last.Text, 0)
@@ -197,26 +204,29 @@ func newerThan(contacts []messenger.Contact, id messenger.ID) func(messenger.Mes
 	return func(m messenger.Message) bool { return m.Number > last }
 }
 
-// search looks through the stored messages, ignoring case. It leaves out a disappearing message that
-// has not been shown, because an excerpt would show it without starting its lifetime.
 func (a *api) search(contacts []messenger.Contact, query string) map[messenger.ID]string {
 	found := map[messenger.ID]string{}
 	if query == "" {
 		return found
 	}
-	query = strings.ToLower(query)
 	for _, c := range contacts {
 		for _, m := range slices.Backward(a.m.Messages(c.ID)) {
-			if !m.Mine && m.Lifetime > 0 && m.Expires.IsZero() {
-				continue
-			}
-			if before, _, ok := strings.Cut(strings.ToLower(m.Text), query); ok {
-				found[c.ID] = excerpt(m.Text, utf8.RuneCountInString(before))
+			if index := match(m, query); index >= 0 {
+				found[c.ID] = excerpt(m.Text, index)
 				break
 			}
 		}
 	}
 	return found
+}
+
+// match returns where a message holds a query, ignoring case and accents, or -1. It leaves out a disappearing
+// message that has not been shown, because an excerpt would show it without starting its lifetime.
+func match(m messenger.Message, query string) int {
+	if query == "" || (!m.Mine && m.Lifetime > 0 && m.Expires.IsZero()) {
+		return -1
+	}
+	return plaintext.Search(m.Text, query)
 }
 
 // excerpt returns the part of a text that begins a little before the character at an index.

@@ -2,12 +2,16 @@ package convo
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
+
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
 // Errors for a pasted invitation or card. They are wrapped in an error that says which it was.
@@ -15,6 +19,7 @@ var (
 	ErrMistyped = errors.New("it is mistyped or cut short; copy all of it again")
 	ErrForeign  = errors.New("it is for another network")
 	ErrVersion  = errors.New("it was made by a version of deaddrop that cannot talk to this one; both of you need the newest")
+	ErrSeveral  = errors.New("the text holds two different ones; copy only the one that you want")
 	ErrKind     = errors.New("an invitation is for joining a person, and a card for knocking at a desk; this is the other kind")
 )
 
@@ -31,7 +36,9 @@ var (
 const (
 	textVersion = 3
 	tagSize     = 4 // the length of the network ID's prefix, and of the checksum
-	maxPasted   = 128 << 10
+
+	// MaxPasted is the longest text in which a card or an invitation is looked for, in bytes.
+	MaxPasted = 2 << 20
 )
 
 func (k textKind) fail(err error) error { return fmt.Errorf("this %s cannot be used: %w", k.name, err) }
@@ -46,25 +53,98 @@ func (k textKind) encode(n Network, body []byte) string {
 	return k.seal(slices.Concat([]byte{textVersion}, id[:tagSize], body))
 }
 
-// open decodes a text and checks its checksum. It ignores case and white space, which mail and
-// paper may change.
+// After returns the base32 letters that follow each marker in a pasted text. It ignores case, white space,
+// invisible characters and most punctuation, which mail, web pages and paper may change or add. So
+// each run of letters may go on into the words after it.
+func After(marker, text string) (runs []string) {
+	squeeze := func(r rune) rune {
+		if r = unicode.ToUpper(r); (r >= 'A' && r <= 'Z') || (r >= '2' && r <= '7') || r == ':' {
+			return r
+		}
+		return -1
+	}
+	for _, rest := range strings.Split(strings.Map(squeeze, text), strings.Map(squeeze, marker))[1:] {
+		run, _, _ := strings.Cut(rest, ":")
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// HoldsCardOrInvitation reports whether a card or an invitation begins anywhere in a text.
+func HoldsCardOrInvitation(text string) bool {
+	return After(cardText.prefix, text) != nil || After(invitationText.prefix, text) != nil
+}
+
+// DecodeRun decodes a result of After, whatever its length. It may add zeros.
+func DecodeRun(run string) []byte {
+	raw, _ := letters.DecodeString(run + strings.Repeat("A", -len(run)&7)) // every letter is valid
+	return raw
+}
+
+// find returns the contents of the one text of this kind that is inside a pasted text.
+func (k textKind) find(text string) (found []byte, err error) {
+	if len(text) > MaxPasted {
+		return nil, ErrMistyped
+	}
+
+	runs := After(k.prefix, text)
+	for _, run := range runs {
+		switch raw := k.unseal(run); {
+		case found == nil:
+			found = raw
+		case raw != nil && !bytes.Equal(raw, found):
+			return nil, ErrSeveral
+		}
+	}
+
+	switch {
+	case found != nil:
+		return found, nil
+	case runs == nil && HoldsCardOrInvitation(text):
+		return nil, ErrKind
+	}
+	return nil, cmp.Or(plaintext.Check(text), ErrMistyped)
+}
+
+// unseal returns the bytes at the start of a run that are followed by their checksum, or nil.
+func (k textKind) unseal(run string) []byte {
+	raw := DecodeRun(run)
+	hash := sha256.New()
+	hash.Write([]byte(k.prefix))
+	var sum []byte
+	for end := 1; end+tagSize <= len(raw); end++ {
+		hash.Write(raw[end-1 : end])
+		sum = hash.Sum(sum[:0])
+		if end <= tagSize || !bytes.HasPrefix(raw[end:], sum[:tagSize]) {
+			continue
+		}
+		if strings.HasPrefix(k.prefix+run, k.seal(raw[:end])) { // which checks the last letter's spare bits too
+			return raw[:end]
+		}
+		break
+	}
+	return nil
+}
+
+// FindCard returns the card inside a pasted text. It checks no signature.
+func FindCard(text string) (string, error) {
+	raw, err := cardText.find(text)
+	if err != nil {
+		return "", cardText.fail(err)
+	}
+	return cardText.seal(raw), nil
+}
+
+// open finds a text, and checks its version.
 func (k textKind) open(text string) (network, body []byte, err error) {
-	if len(text) > maxPasted {
-		return nil, nil, k.fail(ErrMistyped)
-	}
-	text = strings.ToUpper(strings.Join(strings.Fields(text), ""))
-	rest, ok := strings.CutPrefix(text, k.prefix)
-	if !ok && (strings.HasPrefix(text, invitationText.prefix) || strings.HasPrefix(text, cardText.prefix)) {
-		return nil, nil, k.fail(ErrKind)
-	}
-	raw, _ := letters.DecodeString(rest) // an error makes the comparison below fail
-	if len(raw) < 1+2*tagSize || k.seal(raw[:len(raw)-tagSize]) != text {
-		return nil, nil, k.fail(ErrMistyped)
+	raw, err := k.find(text)
+	if err != nil {
+		return nil, nil, k.fail(err)
 	}
 	if raw[0] != textVersion {
 		return nil, nil, k.fail(ErrVersion)
 	}
-	return raw[1 : 1+tagSize], raw[1+tagSize : len(raw)-tagSize], nil
+	return raw[1 : 1+tagSize], raw[1+tagSize:], nil
 }
 
 func (k textKind) decode(n Network, text string) ([]byte, error) {

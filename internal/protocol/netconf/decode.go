@@ -25,6 +25,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
 const (
@@ -55,7 +56,15 @@ func ReadFile(path string) ([]byte, error) {
 	if len(text) > MaxFile {
 		return nil, fmt.Errorf("%s: %w", path, errTooLong)
 	}
-	return text, err
+	if err != nil {
+		return nil, err
+	}
+
+	decoded, err := plaintext.Decode(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return []byte(decoded), nil
 }
 
 // Decode reads the text of a configuration. It checks only the syntax, the keys and

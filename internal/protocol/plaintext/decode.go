@@ -6,8 +6,10 @@
 package plaintext
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"unicode"
@@ -38,15 +40,15 @@ var documents = []struct {
 	{"EML, MHTML", regexp.MustCompile(`(?i)^(From .*\n)?([\w-]+:.*\n([ \t].*\n)*)*(Return-Path:|Delivered-To:|Received: (from|by) \S*[.:]\w|Message-ID:\s+<|MIME-Version:)`)},
 }
 
-// ToUTF8 follows a file's byte order mark, if it has one, and otherwise changes nothing.
-func ToUTF8(file []byte) string {
-	text, _, _ := transform.Bytes(encoding.BOMOverride(transform.Nop), file) // no input makes it fail
-	return string(text)
+// NewReader converts a file to UTF-8 if it has a byte order mark, and otherwise changes nothing.
+func NewReader(file io.Reader) io.Reader {
+	return transform.NewReader(file, encoding.BOMOverride(transform.Nop))
 }
 
 // Decode returns the text of a file that is in UTF-8, or in UTF-16 with a byte order mark.
 func Decode(file []byte) (string, error) {
-	text := ToUTF8(file)
+	converted, _ := io.ReadAll(NewReader(bytes.NewReader(file))) // no input makes it fail
+	text := string(converted)
 	if err := Check(text); err != nil {
 		if document := CheckNotDocument(text); document != nil {
 			return "", document // the more useful cause

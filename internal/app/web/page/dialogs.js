@@ -41,7 +41,8 @@ const dialogs = {
   export: {
     async submit(_, c) {
       const messages = await get(`contacts/${encodeURIComponent(c.id)}/messages`);
-      saveFile("conversation.txt", words.transcript(c, messages));
+      const { contacts } = await get("state?brief=1"); // the name may have changed a moment ago
+      saveFile("conversation.txt", words.transcript(contacts.find(({ id }) => id === c.id) ?? c, messages));
       // The dialog has kept the newest messages from being marked as read.
       if (messages.length) await tell(c.id, "shown", { number: messages.at(-1).number });
     },
@@ -164,6 +165,17 @@ for (const [name, { submit }] of Object.entries(dialogs)) {
   });
 }
 
+// leaveDetails saves what was just typed in a conversation's options, and then opens the button's dialog.
+async function leaveDetails({ form, dataset }) {
+  const idle = idleFromNow();
+  try {
+    await dialogs.details.submit(Object.fromEntries(new FormData(form)), subject);
+  } catch (error) {
+    if (dataset.open !== "remove") return complain(form, error.message); // a full disk must not prevent a removal
+  }
+  if (idle() && model.state) await openDialog(dataset.open);
+}
+
 async function copy(button) {
   const source = $(`#${button.dataset.copy}`);
   getSelection().selectAllChildren(source);
@@ -177,6 +189,7 @@ async function copy(button) {
 document.addEventListener("click", event => {
   const button = event.target.closest("button");
   const { open, ...values } = button?.dataset ?? {};
-  if (open) openDialog(open, values);
+  if (open && button.form?.matches("#details form")) leaveDetails(button);
+  else if (open) openDialog(open, values);
   if (button?.dataset.copy) copy(button);
 });

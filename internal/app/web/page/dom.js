@@ -33,6 +33,12 @@ export function saveFile(name, content) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
+// readFile returns a file's text. Unlike File.text, it follows the byte order mark of UTF-16.
+export const readFile = file => new Promise((resolve, reject) => {
+  const reader = Object.assign(new FileReader(), { onload: () => resolve(reader.result), onerror: () => reject(reader.error) });
+  reader.readAsText(file);
+});
+
 let actions = 0;
 for (const type of ["keydown", "pointerdown", "input"]) document.addEventListener(type, () => actions++, { capture: true });
 

@@ -10,6 +10,14 @@ const filter = $("#filter");
 const latest = c => Date.parse(c.last?.at ?? c.added);
 const found = c => (model.query ? model.state.found[c.id] : undefined);
 
+const sameLetters = new Intl.Collator("en", { sensitivity: "base" }); // whatever their case and accents
+
+function nameMatches(c) {
+  const name = c.name.normalize();
+  const query = model.query.normalize();
+  return name.split("").some((_, i) => sameLetters.compare(name.slice(i, i + query.length), query) === 0);
+}
+
 // passesFilter applies a desk's choice of whose conversations to show.
 function passesFilter(c) {
   if (filter.hidden) return true;
@@ -17,10 +25,9 @@ function passesFilter(c) {
 }
 
 export function drawList() {
-  const query = model.query.toLowerCase();
   filter.hidden = !model.state.journalists.some(j => !j.revoked);
   const shown = model.state.contacts
-    .filter(c => passesFilter(c) && (c.name.toLowerCase().includes(query) || found(c)))
+    .filter(c => passesFilter(c) && (nameMatches(c) || found(c)))
     .sort((a, b) => latest(b) - latest(a));
   const requests = shown.filter(c => c.state === "request");
   const others = shown.filter(c => c.state !== "request");

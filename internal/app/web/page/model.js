@@ -59,6 +59,7 @@ function stop() {
     model.unsent = unsent;
     setTimeout(() => model.ended || end("stopped"), unsentLifetime);
   }
+  unsaved.clear();
   model.gone = true;
   watching.abort();
   queueMicrotask(draw);
@@ -145,8 +146,10 @@ export function prefer(changes) {
   return post("preferences", model.setup.preferences);
 }
 
-// unsaved holds the conversations whose drafts the server does not have yet.
-const unsaved = new Set();
+// unsaved holds the drafts that the server has yet to confirm, by conversation. Unlike the model it outlasts
+// a lock, so that the last keystrokes are not lost. due lists those that are waiting for their turn.
+const unsaved = new Map();
+const due = new Set();
 const draftGap = 400; // milliseconds between two saves, which also hides the rhythm of typing
 let saving = false;
 let turn = Promise.resolve();
@@ -163,7 +166,7 @@ function inTurn(action) {
 // be locked or closed before it can say more. What the user has typed since stays a draft.
 export const sendDraft = (id, path, body) => inTurn(async () => {
   const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id), parent: model.parents.get(id)?.revision });
-  const draft = model.drafts.get(id) ?? "";
+  const draft = model.drafts.get(id) ?? unsaved.get(id)?.text ?? "";
   const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
   forgetDraft(id);
   if (rest) keepDraft(id, rest);
@@ -173,6 +176,7 @@ export const sendDraft = (id, path, body) => inTurn(async () => {
 const newOrigin = () => crypto.getRandomValues(new Uint32Array(1))[0];
 
 function forgetDraft(id) {
+  unsaved.delete(id);
   model.drafts.delete(id);
   model.copies.delete(id);
   model.origins.delete(id);
@@ -213,13 +217,14 @@ export async function keepDraft(id, text) {
     model.parents.delete(id);
   }
   model.drafts.set(id, text);
-  unsaved.add(id);
+  unsaved.set(id, { text, copy: model.copies.has(id), origin: model.origins.get(id) });
+  due.add(id);
   if (saving) return;
 
   saving = true;
-  for (const next of unsaved) {
-    unsaved.delete(next);
-    await inTurn(() => model.drafts.has(next) && saveDraft(next, model.drafts.get(next)));
+  for (const next of due) {
+    due.delete(next);
+    await inTurn(() => saveDraft(next));
     await new Promise(resume => setTimeout(resume, draftGap));
   }
   saving = false;
@@ -231,16 +236,23 @@ export function lock() {
   model.setup.open = false;
   model.unconfirmedLock = true;
   forget();
-  locking = inTurn(() => send("lock")).then(() => (model.unconfirmedLock = false), () => end("stopped"));
+  locking = inTurn(() => saveDrafts().then(() => send("lock"))).then(() => (model.unconfirmedLock = false), () => end("stopped"));
   reload();
   draw();
 }
 
 export const unlock = passphrase => inTurn(() => post("unlock", { passphrase }));
 
-async function saveDraft(id, text) {
-  const copy = model.copies.has(id);
-  const cost = await send(`drafts/${encodeURIComponent(id)}`, { text, copy, origin: model.origins.get(id) }).catch(() => null); // the text is still in its field
+const saveDrafts = () => Promise.all([...unsaved.keys()].map(saveDraft));
+
+async function saveDraft(id) {
+  const draft = unsaved.get(id);
+  if (!draft) return;
+  const { text } = draft;
+  const cost = await send(`drafts/${encodeURIComponent(id)}`, draft).catch(error => {
+    if (error.status !== lockedStatus && unsaved.get(id) === draft) unsaved.delete(id); // the text is still in its field
+  });
+  if (cost && unsaved.get(id) === draft) unsaved.delete(id);
   if (!cost || !model.state) return;
   model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
   draw();
@@ -261,6 +273,7 @@ async function refresh(signal) {
     if (!model.setup.open) return forget();
   }
   if (!model.state) {
+    if (unsaved.size) await inTurn(saveDrafts); // another tab or a command locked the page before they were saved
     await loadDrafts(signal);
     model.open ||= [...model.drafts.keys()].find(id => id !== "tip") ?? "";
     seen = "";

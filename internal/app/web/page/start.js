@@ -1,6 +1,6 @@
 // The screens that come before the conversations: a first run, and unlocking.
 
-import { $, $$, complain, idleFromNow, onSubmit, put } from "./dom.js";
+import { $, $$, complain, idleFromNow, onSubmit, put, readFile } from "./dom.js";
 import { t } from "./language.js";
 import { get, model, post, send, unlock } from "./model.js";
 
@@ -46,7 +46,7 @@ fileField.addEventListener("change", async () => {
   drawWelcome();
   const [file] = fileField.files;
   try {
-    const preview = file && (await send("preview", { network: await file.text() }));
+    const preview = file && (await send("preview", { network: await readFile(file) }));
     if (file === fileField.files[0]) chosen = preview;
   } catch (error) {
     complain(create, error.message);
@@ -60,7 +60,7 @@ export function requireSame(passphrase, again) {
 
 onSubmit(create, async ({ passphrase, again, desk, lines, network }) => {
   requireSame(passphrase, again);
-  await post("create", { passphrase, desk, lines: +lines, network: await network?.text() });
+  await post("create", { passphrase, desk, lines: +lines, network: network && (await readFile(network)) });
   create.reset();
 });
 

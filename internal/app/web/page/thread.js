@@ -139,7 +139,7 @@ function drawBubble(item, m, before, c, moving) {
   item.className = `${m.mine ? "mine" : "theirs"} ${m.state}`;
   put($(".day", item), before && words.day(before.at) === words.day(m.at) ? "" : words.day(m.at));
   const withheld = c.unread > 0 && m.number > readTo && words.unstarted(m);
-  item.classList.toggle("match", !withheld && !!model.query && m.text.toLowerCase().includes(model.query.toLowerCase()));
+  item.classList.toggle("match", !withheld && !!model.query && !!model.state.matches?.includes(m.number));
   put($(".who", item), m.mine ? words.author(m, model.setup.journalist) : c.name);
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
@@ -147,6 +147,7 @@ function drawBubble(item, m, before, c, moving) {
   $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted";
   put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
   $(".text", item).classList.toggle("quiet", withheld);
+  put($(".stripped", item), words.stripped(m.stripped));
   put($(".meta span", item), words.progress(m, moving));
   $(".meta use", item).setAttribute("href", { delivered: "#i-check", posted: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });

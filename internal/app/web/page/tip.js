@@ -1,7 +1,7 @@
 // Writing to a newsroom, in two dialogs: first the card and how long to stay online, then the tip.
 // dialogs.js describes their form.
 
-import { $, complain, put } from "./dom.js";
+import { $, complain, put, readFile } from "./dom.js";
 import { locale, t } from "./language.js";
 import { keepDraft, model, onDraftDropped, post, prefer, send, sendDraft } from "./model.js";
 import * as words from "./words.js";
@@ -57,7 +57,7 @@ export const tipDialogs = {
     },
     async submit({ name, hours, card, file }) {
       if (!desk) {
-        await inspect(card || (await file.text()));
+        await inspect(card || (await readFile(file)));
         throw new Error(t("Compare the fingerprint first, and then go on."));
       }
       if (!stayUntil()) await chooseStay(+hours);
@@ -87,7 +87,7 @@ export function drawTip() {
   put($("#tip h2"), t("Your tip to {name}", desk));
   const cost = textField.value ? model.costs.get(tipDraft) : null;
   priced = cost?.tip ? cost.text : "";
-  put($("#tip-cost"), cost?.refusal ?? (cost?.tip ? describeCost(cost.tip) : ""));
+  put($("#tip-cost"), cost?.refusal ?? (cost?.tip ? `${describeCost(cost.tip)} ${words.stripped(cost.stripped)}`.trim() : ""));
   $("#tip-cost").classList.toggle("over", !!cost?.refusal);
 }
 
@@ -106,7 +106,7 @@ function describeCost({ knocks, mostKnocks, time, hidden, epsilon }) {
 $("#knock [name=file]").addEventListener("change", async ({ target }) => {
   complain(target.form, "");
   showDesk(null);
-  if (target.files.length) await inspect(await target.files[0].text()).catch(error => complain(target.form, error.message));
+  if (target.files.length) await inspect(await readFile(target.files[0])).catch(error => complain(target.form, error.message));
 });
 
 textField.addEventListener("input", () => {
