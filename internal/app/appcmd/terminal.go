@@ -8,12 +8,14 @@ import (
 	"image"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/boombuler/barcode/qr"
 	"golang.org/x/term"
 
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -131,13 +133,17 @@ func readText(ctx context.Context, path, what string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read the %s: %w", what, err)
 	}
+	if strings.TrimSpace(text) == "" {
+		return "", fmt.Errorf("the %s is empty", what)
+	}
 	return strings.TrimRight(text, "\r\n"), nil
 }
 
 // readToken takes an argument as the thing itself, unless it names a file or
 // standard input.
 func readToken(ctx context.Context, arg, what string) (string, error) {
-	if _, err := os.Stat(arg); err != nil && arg != "" && arg != "-" {
+	namedLikeFile := filepath.Ext(arg) != "" && !convo.HoldsCardOrInvitation(arg)
+	if _, err := os.Stat(arg); err != nil && arg != "" && arg != "-" && !namedLikeFile {
 		return arg, nil
 	}
 	return readText(ctx, arg, what)

@@ -64,6 +64,9 @@ func ReadFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if decoded == "" {
+		return nil, fmt.Errorf("%s is empty", path)
+	}
 	return []byte(decoded), nil
 }
 

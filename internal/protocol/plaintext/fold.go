@@ -2,6 +2,7 @@ package plaintext
 
 import (
 	"strings"
+	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -33,6 +34,20 @@ func appendFolded(folded []byte, r rune) []byte {
 	if r <= unicode.MaxASCII {
 		return append(folded, byte(unicode.ToLower(r)))
 	}
+	if int(r) >= len(foldings) {
+		return append(folded, foldRune(r)...)
+	}
+
+	if foldings[r].Load() == nil {
+		foldings[r].Store(new(foldRune(r)))
+	}
+	return append(folded, *foldings[r].Load()...)
+}
+
+// foldings caches foldRune for the common characters, since a search folds every stored message.
+var foldings [1 << 16]atomic.Pointer[[]byte]
+
+func foldRune(r rune) (folded []byte) {
 	for _, part := range norm.NFKD.String(string(r)) {
 		part = unicode.ToLower(part)
 		if plain, ok := plainForms[part]; ok {

@@ -140,3 +140,15 @@ func FuzzStrip(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkSearch(b *testing.B) {
+	for name, words := range map[string]string{"English": "The board agreed. ", "Russian": "Директор получил. ", "Chinese": "董事会同意了。"} {
+		text := strings.Repeat(words, 100)
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				Search(text, "absent")
+			}
+		})
+	}
+}
