@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -156,7 +157,7 @@ func (box inbox) String() string {
 			}
 			// The prefix stops a contact's text from imitating this program's output.
 			lines = append(lines, fmt.Sprintf("  %d. %s, %s", m.Number, m.At.Local().Format("2 Jan 15:04"), from),
-				"  | "+strings.ReplaceAll(m.Text, "\n", "\n  | "))
+				plaintext.Quote("  | ", m.Text))
 		}
 	}
 	return strings.Join(lines, "\n")
@@ -190,7 +191,7 @@ func explain(s messenger.Status) []string {
 }
 
 func describe(c messenger.Contact) string {
-	text := fmt.Sprintf("%s (%s): %s", c.Name, c.ID, c.State)
+	text := fmt.Sprintf("%s (%s): %s", plaintext.Isolate(c.Name), c.ID, c.State)
 	switch {
 	case c.State == messenger.Request:
 		text += "; accept or decline"

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -83,9 +84,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 
 // transcript prefixes each line of a message, so that no text can pass for a heading.
 func transcript(c messenger.Contact, messages []messenger.Message) string {
-	parts := []string{"Conversation with " + c.Name}
+	parts := []string{"Conversation with " + plaintext.Isolate(c.Name) + "\nDates are in UTC."}
 	for _, m := range messages {
-		author := c.Name
+		author := plaintext.Isolate(c.Name)
 		if m.Mine {
 			state := string(m.State)
 			if m.MayHaveArrived || m.MayBeMissing {
@@ -93,7 +94,7 @@ func transcript(c messenger.Contact, messages []messenger.Message) string {
 			}
 			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), state)
 		}
-		parts = append(parts, fmt.Sprintf("%s, %s\n| %s", m.At.UTC().Format(time.DateOnly), author, strings.ReplaceAll(m.Text, "\n", "\n| ")))
+		parts = append(parts, fmt.Sprintf("%s, %s\n%s", m.At.UTC().Format(time.DateOnly), author, plaintext.Quote("| ", m.Text)))
 	}
 	return strings.Join(parts, "\n\n")
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/messenger"
@@ -38,11 +37,10 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 	switch {
 	case err != nil:
 		return "", err
-	case !utf8.ValidString(text): // JSON encoding would silently change it
-		return "", errors.New("the tip is not text in UTF-8")
 	case strings.TrimSpace(text) == "":
 		return "", errors.New("the tip is empty")
 	}
+	noteStripped(messenger.Stripped(text))
 	return text, nil
 }
 

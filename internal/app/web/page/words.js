@@ -117,9 +117,9 @@ export const unstarted = m => !m.mine && !!m.lifetime && !m.expires;
 
 export function preview(c, draft, journalist) {
   if (c.dismissible) return t("Needs your attention");
-  if (draft) return t("Draft: {text}", { text: draft.slice(0, 120) });
+  if (draft) return t("Draft: {text}", { text: isolate(draft.slice(0, 120)) });
   if (c.incoming && !c.unread) return t("A message is on its way");
-  const text = c.last && (unstarted(c.last) ? t("A disappearing message") : c.last.text.slice(0, 120));
+  const text = c.last && (unstarted(c.last) ? t("A disappearing message") : isolate(c.last.text.slice(0, 120)));
   const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + text;
   if (!last || (c.state !== "active" && c.state !== "request" && !c.accepted)) return presence(c);
   return c.parked ? `${t("Parked")} · ${last}` : last;
@@ -216,9 +216,9 @@ function doubt(m, c) {
 export function transcript(c, messages) {
   const entries = messages.map(m => {
     const unsent = doubt(m, c) ? ` (${doubt(m, c)})` : "";
-    return `${m.at.slice(0, 10)}, ${m.mine ? m.by ?? t("You") : c.name}${unsent}\n| ${m.text.replaceAll("\n", "\n| ")}`;
+    return `${new Date(m.at).toJSON()?.slice(0, 10)}, ${m.mine ? m.by ?? t("You") : isolate(c.name)}${unsent}\n| ${m.text.split("\n").map(isolate).join("\n| ")}`;
   });
-  return [t("Conversation with {name}", c), ...entries].join("\n\n") + "\n";
+  return [`${t("Conversation with {name}", { name: isolate(c.name) })}\n${t("Dates are in UTC.")}`, ...entries].join("\n\n") + "\n";
 }
 
 // arrived reports whether a contact has a new request or message since it was last seen.
@@ -237,3 +237,11 @@ export function news(was, c, isOpen) {
   }
   return was.state !== c.state ? `${c.name}: ${presence(c)}.` : "";
 }
+
+// rightToLeft matches the direction marks, and the blocks that Unicode reserves for right-to-left scripts.
+const rightToLeft = /[\p{Bidi_Control}\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefe\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
+
+// isolate keeps a line of somebody's text from reordering the words beside it.
+const isolate = line => (rightToLeft.test(line) ? `\u2068${line}\u2069` : line);
+
+export const stripped = n => (n ? t("Invisible characters removed: {n}. They can mark one person's copy of a document. So can its wording, so it is safer to use your own words.", { n }) : "");
