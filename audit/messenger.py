@@ -117,7 +117,7 @@ def set_up():
         Path(f"inventory{p}.toml").write_text(f'data = "{Path.cwd()}/data{p}"\n[nodes]\n' + "".join(entries))
         must(dd("operator", "init", f"office{p}", "--inventory", f"inventory{p}.toml", "--position", p, "--floor", floor, "--root", f"root{p}.pem"))
     first = must(op(1, "draft", "1.toml", "--part", "office2/position2.part.toml", "--part", "office3/position3.part.toml", "--name", "Audit",
-                    "--period", f"{P}s", "--noise", 500, "--capacity", 1000, "--begin", "15s"))
+                    "--period", f"{P}s", "--noise", 500, "--capacity", 1000, "--retention", "1h", "--begin", "15s"))
     GENESIS = calendar.timegm(time.strptime(first["begins"], "%Y-%m-%dT%H:%M:%SZ"))
     copies = sign_all("1.toml")
     refused("accept with two signatures", op(1, "accept", *copies[:2]), "sign")

@@ -16,6 +16,7 @@ import (
 	"io"
 	"math/big"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -33,9 +34,9 @@ const (
 	idSize      = 8
 	hedgeSize   = 200 // of the datagram of a hedged Claim
 	maxResponse = 1200
-	headerSize  = 48 // what a gateway counts for a datagram's IP and UDP headers
-	ticketLife  = 24 // committed rounds
-	replyLife   = 24 // committed rounds
+	headerSize  = 48             // what a gateway counts for a datagram's IP and UDP headers
+	ticketLife  = 24             // committed rounds
+	replyLife   = 24 * time.Hour // of committed rounds
 )
 
 var lengths = map[byte]int{announce: 338, accepted: 12, refused: 21, outcome: 153, waiting: 9, leaf: 11, edition: 1034, newTicket: 172, summary: 74}

@@ -110,6 +110,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} has less free space than the node needs."
           runbook: docs/alerts.md#deaddropdiskfilling
+      - alert: DeaddropDiskFull
+        expr: max_over_time(deaddrop_disk_full[10m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is too full for more uploads."
+          runbook: docs/alerts.md#deaddropdiskfull
+      - alert: DeaddropDataLost
+        expr: deaddrop_lost_files > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} lacks replies or boards of which no worker has a copy."
+          runbook: docs/alerts.md#deaddropdatalost
       - alert: DeaddropGatewaysFull
         expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_connection_slots) > 0.8
         for: 10m

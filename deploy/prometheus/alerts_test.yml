@@ -232,6 +232,29 @@ tests:
         exp_alerts:
           - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "ticket"}
             exp_annotations: {summary: "The disk of worker0.p1 has less free space than the node needs.", runbook: "docs/alerts.md#deaddropdiskfilling"}
+  - name: "DeaddropDiskFull: it lasts while the disk is full in some rounds"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_disk_full{node="worker0.p1",role="worker",position="1"}', values: 0+0x3 1 0+0x30}
+    alert_rule_test:
+      - {alertname: DeaddropDiskFull, eval_time: 1m}
+      - alertname: DeaddropDiskFull
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "page"}
+            exp_annotations: {summary: "The disk of worker0.p1 is too full for more uploads.", runbook: "docs/alerts.md#deaddropdiskfull"}
+      - {alertname: DeaddropDiskFull, eval_time: 14m}
+  - name: "DeaddropDataLost: one file is enough"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_lost_files{node="worker0.p1",role="worker",position="1"}', values: 0+0x3 1+0x10}
+    alert_rule_test:
+      - {alertname: DeaddropDataLost, eval_time: 2m}
+      - alertname: DeaddropDataLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {node: "worker0.p1", role: "worker", position: "1", severity: "page"}
+            exp_annotations: {summary: "worker0.p1 lacks replies or boards of which no worker has a copy.", runbook: "docs/alerts.md#deaddropdatalost"}
   - name: "DeaddropGatewaysFull: one full gateway does not fire it"
     interval: 30s
     input_series:

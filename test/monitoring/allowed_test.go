@@ -9,7 +9,7 @@ var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		configuration_expiry_timestamp_seconds clock_skew_seconds period_seconds first_round open_round last_good_round disk_headroom_ratio moment_seconds
 		ledger_leader ledger_replicas rounds_total backup_requests_total clients connection_slots spare
-		capacity uploads refused_full_total left_out_total datagrams_dropped_total`)
+		capacity uploads refused_full_total left_out_total datagrams_dropped_total disk_full lost_files`)
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{
@@ -17,5 +17,5 @@ var (
 		"outcome": `committed|aborted`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|replicas|spare|format|edition|newest_edition|expires|configuration_expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links`
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links|disk_full|lost_files`
 )

@@ -143,7 +143,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{4, 2, 4}})
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{4, 3, 3}, shards: [3]int{4, 2, 4}, commitsKept: fewCommits})
 		ids := w.net.All(1, netconf.Worker)
 		drained, removed, third := w.nodes[ids[0]], w.nodes[ids[1]], w.nodes[ids[2]]
 		state := func(when string, n *node, caughtUp, needed bool) {
@@ -209,21 +209,11 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.sleepUntil(netconf.BoardsKept + 3*period)
 		w.each(w.start)
 		time.Sleep(period)
-		w.do(func() {
-			if pages := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(pages) > 0 {
-				t.Errorf("after a day, %v are left", pages)
-			}
-			for name := range drained.files {
-				if _, page := durable.RoundOf(name, boardstore.PageFile); page {
-					t.Errorf("after a day, the drained worker still has %s", name)
-				}
-			}
-		})
-		state("after a day without commits, with replies left", drained, true, true)
+		state("after a day without commits, with replies and boards left", drained, true, true)
 		if effort.Full {
-			w.commitOnions(ctx, netconf.Retention+1)
-			time.Sleep(period)
-			state("when those have lapsed too", drained, true, false)
+			w.commitOnions(ctx, fewCommits+1)
+			time.Sleep(2 * period)
+			state("when those have lapsed", drained, true, false)
 		}
 		w.finish(t, cancel)
 	})

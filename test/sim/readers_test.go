@@ -162,53 +162,6 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 	})
 }
 
-// One home gateway has evicted a board while the other still serves it. A desk takes
-// "expired" as final, so it must ask both.
-func TestABoardThatOneHomeEvictedIsStillRead(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	const rounds, room = 40, 100 << 10
-	bubble.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{8, 3, 3}, shards: [3]int{2, 2, 2}, gateways: gatewayLimits{boardRoom: room}})
-		w.sleepUntil(rounds*period + period/3)
-		read := 0
-		for round := uint64(1); round <= rounds; round++ {
-			askHomes := func() (errs []error) {
-				for _, home := range board.Homes(w.net.Current(), round) {
-					dial := func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, home.Index) }
-					_, err := session.NewReader(w.net, dial).Read(ctx, round)
-					errs = append(errs, err)
-				}
-				return errs
-			}
-			errs := askHomes()
-			if (errs[0] == nil) == (errs[1] == nil) {
-				continue
-			}
-			expired := 0
-			for range 10 {
-				if _, err := session.NewReader(w.net, w.dial).Read(ctx, round); err == nil {
-					read++
-				} else if errors.Is(err, session.ErrExpired) {
-					// Rounds go on while the readers back off, so the second home may have evicted it by now.
-					if now := askHomes(); errors.Is(now[0], session.ErrExpired) && errors.Is(now[1], session.ErrExpired) {
-						t.Logf("round %d: the second home has evicted the board too", round)
-						break
-					}
-					expired++
-				}
-			}
-			if expired > 0 {
-				t.Errorf("round %d: homes answer %v; %d of 10 ordinary readers got expired", round, errs, expired)
-			}
-		}
-		if read == 0 {
-			t.Error("no board was read that only one of its homes had")
-		}
-		w.finish(t, cancel)
-	})
-}
-
 // Promise: a reader gets the board that was committed, even if a worker's disk has lost or changed a page.
 // The damage does not spread to a worker that is repairing its disk.
 func TestADamagedPageIsNotCopied(t *testing.T) {

@@ -25,7 +25,6 @@ const (
 // A schedule is everything that a seed determines.
 type schedule struct {
 	gateways    gatewayLimits
-	workerRoom  int64 // for boards; the default if zero
 	datagrams   datagramFaults
 	capacity    int // 100 if zero
 	replicas    int // in each position; three if zero

@@ -50,7 +50,6 @@ type world struct {
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
 	boardCalls  int
 	gateways    gatewayLimits
-	workerRoom  int64
 	commitsKept int
 	flooded     bool // the schedule has a flood
 	udp         datagramNetwork
@@ -84,6 +83,8 @@ type node struct {
 	flaky, full  int
 	skew         time.Duration
 	syncBlocked  bool // its configuration sync fails, though its other calls succeed
+	// replyRoom, if not zero, is how many replies it stores before it calls its disk full.
+	replyRoom int
 	// losesNextWrite makes the next durable write fail with no effect.
 	losesNextWrite bool
 	// onWrite, if set, crashes the node in the middle of its next durable write.
@@ -140,7 +141,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 	}
 	w := &world{
 		ctx: ctx, net: n, founders: founders, changed: make(chan struct{}), random: mrand.New(mrand.NewPCG(s.seed, 1)),
-		nodes: map[netconf.ID]*node{}, hosts: map[string]netconf.ID{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways, workerRoom: s.workerRoom,
+		nodes: map[netconf.ID]*node{}, hosts: map[string]netconf.ID{}, cuts: map[*cut]bool{}, checker: newChecker(), gateways: s.gateways,
 		udp: newDatagramNetwork(s.datagrams), commitsKept: s.commitsKept, seed: s.seed, streams: map[string]int{},
 	}
 	w.flooded = s.flood > 0
@@ -248,7 +249,7 @@ func (w *world) start(n *node) {
 	case netconf.Worker:
 		k := worker.New(worker.Config{
 			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp, Recorder: n.recorder, Sleep: p.sleep,
-			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64(), BoardRoom: w.workerRoom}.Open,
+			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64(), DiskIsFull: p.diskIsFull}.Open,
 		})
 		p.handler = k
 		client.Shortcut(n.id, http.HandlerFunc(p.serveSelf))
@@ -259,7 +260,7 @@ func (w *world) start(n *node) {
 		}
 		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, client), MaxConns: 100, Handshakes: 100, Log: log}
 		cfg.MaxConns = max(cfg.MaxConns, w.gateways.connections)
-		cfg.BoardRoom = w.gateways.boardRoom
+		cfg.ExtraBoardRoom = w.gateways.boardRoom
 		cfg.Self = n.id
 		cfg.Disk = diskOf{p}
 		cfg.Sockets = []gateway.Socket{socketOf{p}}

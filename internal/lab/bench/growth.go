@@ -50,9 +50,9 @@ func median(samples []RoleFootprints) RoleFootprints {
 	return h
 }
 
-// lines says nothing of a run that ends while the disks are still filling.
+// lines says nothing of a run that ends while the servers still hold every round in memory.
 func (g *Growth) lines() string {
-	if g == nil || len(g.ByRound) <= netconf.Retention {
+	if g == nil || len(g.ByRound) <= netconf.RecentRounds {
 		return ""
 	}
 	var s strings.Builder

@@ -25,8 +25,8 @@ func testNoGrowth(t *testing.T, over transport) {
 	if r.Violations > 0 || r.Committed == 0 {
 		t.Error("a promise was broken, or nothing was tested")
 	}
-	// Aborted rounds leave no replies, so an early disk is no measure. This is twice what two copies need.
-	limits := map[netconf.Role]int64{netconf.Worker: int64(4 * (netconf.Retention + 4) * w.Clients * intake.RowSize)}
+	// Every round's replies are kept for a day. This is a quarter more than two copies need, which allows for boards and intake logs.
+	limits := map[netconf.Role]int64{netconf.Worker: int64((w.Warmup + w.Rounds) * w.Clients * intake.RowSize * 5 / 2)}
 	limits[netconf.Replica] = r.Growth.Early[netconf.Replica].Disk * 11 / 10
 	// A gateway keeps a day of boards, and nothing else. Nobody knocks here, so a board is
 	// at most every position's fake knocks, and an index.

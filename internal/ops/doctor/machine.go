@@ -17,11 +17,9 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry"
-	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/node"
 )
@@ -56,7 +54,14 @@ func (r *Report) disk(n *config.Node) {
 		r.add("disk", Warn, "fix the config, and run this again", "room not checked: it depends on the network configuration")
 		return
 	}
-	r.room(free, used(os.DirFS(n.Data)), spaceNeeded(n)+n.DiskReserve())
+	switch used := n.DiskUsed(); {
+	case n.StoresRounds():
+		r.roomForAFlood(free, used, n)
+	case n.ID.Role == netconf.Replica:
+		r.room(free, used, ledgerSpace+n.DiskReserve())
+	default:
+		r.room(free, used, minSpace+n.DiskReserve())
+	}
 }
 
 // formats looks for the files of an earlier release on which the node would not start.
@@ -77,6 +82,14 @@ func (r *Report) room(free, used, need int64) {
 		"%d MiB free; the node has %d MiB, and may grow to about %d", free>>20, used>>20, need>>20)
 }
 
+// roomForAFlood fails a disk that a flood could fill, because uploads would then be refused until its rounds had lapsed.
+func (r *Report) roomForAFlood(free, used int64, n *config.Node) {
+	need := n.DiskNeeded()
+	r.add("disk", grade(false, free+used < need || free < minSpace),
+		"enlarge the disk, or sign an edition with a shorter retention or a smaller capacity: uploads are refused while disks are full",
+		"%d MiB free; the node has %d MiB, and needs %d for a flood that lasts for the retention of %v", free>>20, used>>20, need>>20, n.Net.Newest().KeptFor())
+}
+
 // timeSync is the median of a few small durable writes.
 func timeSync(folder durable.Folder) (time.Duration, error) {
 	name := fmt.Sprint("doctor.", os.Getpid())
@@ -92,34 +105,6 @@ func timeSync(folder durable.Folder) (time.Duration, error) {
 	}
 	slices.Sort(times[:])
 	return times[len(times)/2], errors.Join(err, folder.Remove(name))
-}
-
-func used(folder fs.FS) (bytes int64) {
-	fs.WalkDir(folder, ".", func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil { // files come and go under a running node
-			if info, err := entry.Info(); err == nil {
-				bytes += info.Size()
-			}
-		}
-		return nil
-	})
-	return bytes
-}
-
-// spaceNeeded estimates a node's data with the network full. A worker of position 1
-// has boards, and its share of two copies of the onions and of the most replies that can be kept.
-func spaceNeeded(n *config.Node) int64 {
-	switch {
-	case n.ID.Role == netconf.Replica:
-		return ledgerSpace
-	case n.ID.Role == netconf.Gateway:
-		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*onion.BoxSize*int64(n.Net.Current().Capacity)
-	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
-		e := n.Net.Current()
-		each := int64(2*onion.Size + e.CommitsKept()*intake.RowSize)
-		return cmp.Or(int64(n.BoardMiB)<<20, boardstore.DefaultRoom) + 2*each*int64(e.Capacity)/int64(len(e.Serving(1, netconf.Worker)))
-	}
-	return minSpace
 }
 
 // machine checks the processor and the kernel, whose /proc and /sys are under root.

@@ -70,6 +70,8 @@ func TestALargePositionFitsAScreen(t *testing.T) {
 		},
 		"renewal: worker7.":           func(_ []survey.Answer, one *health.Report) { one.Expires = now.Add(47 * time.Hour) },
 		"a second: worker7.":          func(_ []survey.Answer, one *health.Report) { one.Skew = -1.1 },
+		"uploads: worker7.":           func(_ []survey.Answer, one *health.Report) { one.DiskFull = true },
+		"no copy: worker7.":           func(_ []survey.Answer, one *health.Report) { one.LostFiles = 1 },
 		"full: worker7.":              func(_ []survey.Answer, one *health.Report) { one.DiskHeadroom = new(0.9) },
 		"your network file only 1":    func(_ []survey.Answer, one *health.Report) { one.NewestEdition = 2 },
 		"cannot lose another replica": func(all []survey.Answer, _ *health.Report) { all[0].Report.Majority = false },
@@ -178,7 +180,10 @@ func TestADiskIsNearlyFullOnlyBelowTheNodesReserve(t *testing.T) {
 		{"worker0.p1", 2_000_000, 2 << 30, true},
 		{"worker0.p1", 2_000_000, 1 << 60, false},
 	} {
-		n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Capacity = c.capacity })
+		n, _ := netconftest.Found(func(d *netconf.Configuration) {
+			d.Capacity = c.capacity
+			d.Period = 30 * time.Second
+		})
 		node := config.Node{ID: netconftest.Must(netconf.ParseID(c.node)), Net: n}
 		now := time.Now()
 		answers := calm(now)

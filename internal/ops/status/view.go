@@ -287,6 +287,8 @@ func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 		return ok && invalid.Reason == x509.Expired
 	})
 	reportNodes("Clock off by over a second", func(_ Node, a survey.Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
+	reportNodes("Replies or boards are lost, and the other workers have no copy", func(_ Node, a survey.Answer) bool { return a.Report.LostFiles > 0 })
+	reportNodes("Disk too full for more uploads", func(_ Node, a survey.Answer) bool { return a.Report.DiskFull })
 	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
 	})

@@ -50,10 +50,9 @@ func PageLimit(e *netconf.Edition, page int) int {
 	return (to - from) * PartLimit(e)
 }
 
-// Homes lists the two gateways that keep a round's board the longest. Every gateway
-// keeps every board while it has room. In a flood of knocks none has, and each then
-// prefers the boards whose home it is, so that together they keep many times more
-// than one could. The edition is the current one, not the round's.
+// Homes lists the two gateways that keep a round's board until it lapses. The others keep it
+// only while they have room, so that together they can hold a flood of knocks that is many
+// times too large for one. The edition is the current one, not the round's.
 func Homes(current *netconf.Edition, round uint64) []netconf.ID {
 	gateways := current.Serving(1, netconf.Gateway)
 	if len(gateways) <= 2 {

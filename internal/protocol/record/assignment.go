@@ -26,6 +26,8 @@ type Assignment struct {
 	ShardKey ShardKey
 	// Logs holds the head and the tail of each intake log. See LogsOf.
 	Logs [][2]IntakeReplica
+	// DisksFull says that some of those workers have room only for empty rounds, so gateways must refuse uploads.
+	DisksFull bool `json:",omitempty"`
 }
 
 // ErrOneZone means that an upload could not be stored in two zones.

@@ -29,6 +29,12 @@ var (
 	Onions = define[OnionsArgs]("/onions/{round}/{log}/{count}", 0, Varies, workers)
 )
 
+// The last byte of Boot's answer has these bits.
+const (
+	BootStarved  = 1 << iota // the worker is short of processor time
+	BootDiskFull             // its disk has room only for empty rounds
+)
+
 // Served by workers, in package worker: the mixing. A call between positions carries the
 // hash of the round's key set.
 var (

@@ -1,4 +1,4 @@
-// Package boardstore keeps the pages of boards on disk, within a limit on space. A worker of
+// Package boardstore keeps the pages of boards on disk. A worker of
 // position 1 stores the pages that it replicates, one to a file. A gateway stores whole boards,
 // and writes many small pages to one file, because it would otherwise sync each of them.
 //
@@ -20,9 +20,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// DefaultRoom holds a day of a fault-free network's pages many times over.
-const DefaultRoom = 2 << 30
-
 const (
 	fileOverhead = 8 << 10 // an allowance for a file's last block, its inode and its name
 	maxReads     = 4       // files that are open for reading at one time
@@ -32,16 +29,11 @@ const (
 // empty until the first Sweep.
 type Store struct {
 	folder durable.Folder
-	room   int64
 	reads  chan struct{} // a semaphore
 
-	mu    sync.Mutex
-	index map[uint64][]*file // by round
-	used  int64
-	// The newest round that Trim has evicted, among the boards whose home is this node and
-	// among the others.
-	evictedHome  uint64
-	evictedOther uint64
+	mu      sync.Mutex
+	index   map[uint64][]*file // by round
+	trimmed uint64             // the newest round that Trim has removed
 }
 
 // A file is an entry of the index. It does not change.
@@ -72,9 +64,9 @@ func footprint(files ...*file) (total int64) {
 	return total
 }
 
-// New returns a store that keeps at most room bytes, in addition to the rounds that Trim spares.
-func New(folder durable.Folder, room int64) *Store {
-	return &Store{folder: folder, room: room, reads: make(chan struct{}, maxReads), index: map[uint64][]*file{}}
+// New returns the store in a folder.
+func New(folder durable.Folder) *Store {
+	return &Store{folder: folder, reads: make(chan struct{}, maxReads), index: map[uint64][]*file{}}
 }
 
 // Put syncs some pages, by number, of a board that has total pages. A total of 0 records that
@@ -112,7 +104,6 @@ func (s *Store) add(round uint64, f *file) {
 	defer s.mu.Unlock()
 	s.forget(round, f.name)
 	s.index[round] = append(s.index[round], f)
-	s.used += footprint(f)
 }
 
 // replace changes an entry of the index, unless its file has been written or removed since.
@@ -122,7 +113,6 @@ func (s *Store) replace(round uint64, old, f *file) {
 	if slices.Contains(s.index[round], old) {
 		s.forget(round, old.name)
 		s.index[round] = append(s.index[round], f)
-		s.used += footprint(f)
 	}
 }
 
@@ -135,7 +125,6 @@ func (s *Store) markDamaged(round uint64, f *file) {
 func (s *Store) forget(round uint64, name string) {
 	files := s.index[round]
 	if i := slices.IndexFunc(files, func(f *file) bool { return f.name == name }); i >= 0 {
-		s.used -= footprint(files[i])
 		s.index[round] = slices.Concat(files[:i], files[i+1:]) // a copy, since others may hold the old list
 	}
 	if len(s.index[round]) == 0 {
@@ -342,8 +331,8 @@ func (s *Store) remove(round uint64, name string) error {
 	return nil
 }
 
-// Sweep removes everything from before round first, and makes the index agree with the disk.
-func (s *Store) Sweep(first uint64) error {
+// Sweep removes the rounds that have lapsed, and makes the index agree with the disk.
+func (s *Store) Sweep(lapsed func(round uint64) bool) error {
 	s.mu.Lock()
 	known := maps.Clone(s.index) // taken before the listing, so that a concurrent Put is not forgotten
 	s.mu.Unlock()
@@ -368,7 +357,7 @@ func (s *Store) Sweep(first uint64) error {
 		round, ours := durable.RoundOf(name, PageFile)
 		switch old := named(known[round], name); {
 		case !ours:
-		case round < first:
+		case lapsed(round):
 			err = errors.Join(err, s.remove(round, name))
 		case old == nil:
 			if f, failed := s.load(round, name); !errors.Is(failed, fs.ErrNotExist) {
@@ -383,13 +372,12 @@ func (s *Store) Sweep(first uint64) error {
 	return err
 }
 
-// ScrubDue reports whether a round's files should be read again while round open is open. That is
-// so when their age in rounds is a power of two, which covers the short life of a reply table, and
-// then once in 120 rounds, which is normally an hour.
+// ScrubDue reports whether a round's files should be read again while round open is open. That is so when their
+// age in rounds is a power of two, or a multiple of 1,024. The newest files are the most likely to be needed,
+// and a day of 30 s rounds reads each file only 11 times.
 func ScrubDue(round, open uint64) bool {
-	const every = 120
 	age := open - round
-	return round+1 < open && (age%every == 0 || (age < every && age&(age-1) == 0))
+	return round+1 < open && (age&(age-1) == 0 || age%1024 == 0)
 }
 
 // Scrub reads the whole of each file that is due, so that damage is found before a reader needs
@@ -419,72 +407,43 @@ func (s *Store) Scrub(open uint64) (err error) {
 	return err
 }
 
-// Full reports whether the next Trim may evict boards.
-func (s *Store) Full() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.used >= s.room
-}
-
-// Trim evicts rounds until the rest fit the room, but none from round spared on. The oldest
-// go first. Boards whose home is elsewhere go before this node's own, until they are down to
-// a quarter of the room: that much is kept for desks that are only a little behind. Trim
-// returns how many of its own boards it evicted.
-func (s *Store) Trim(spared uint64, isHome func(round uint64) bool) (lost int, err error) {
-	for _, round := range s.chooseEvictions(spared, isHome) {
-		if isHome(round) {
-			lost++
-		}
+// Trim removes the oldest of a gateway's extra copies, until the rest fit the room. A copy is extra if other gateways
+// are the board's homes. Those never remove it before it has lapsed, and nor do its workers.
+func (s *Store) Trim(room int64, isExtra func(round uint64) bool) (err error) {
+	for _, round := range s.excess(room, isExtra) {
 		err = errors.Join(err, s.DropRound(round))
 	}
-	return lost, err
+	return err
 }
 
-func (s *Store) chooseEvictions(spared uint64, isHome func(round uint64) bool) (evicted []uint64) {
+func (s *Store) excess(room int64, isExtra func(round uint64) bool) (rounds []uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.used <= s.room {
+	var used int64
+	for _, files := range s.index {
+		used += footprint(files...)
+	}
+	if used <= room {
 		return nil
 	}
 
-	var own, others []uint64
-	var usedByOthers int64
-	for _, round := range slices.Sorted(maps.Keys(s.index)) {
-		switch files := s.index[round]; {
-		case round >= spared || slices.ContainsFunc(files, (*file).aborted):
-		case isHome(round):
-			own = append(own, round)
-		default:
-			others = append(others, round)
-			usedByOthers += footprint(files...)
+	for _, round := range slices.Backward(slices.Sorted(maps.Keys(s.index))) {
+		size := footprint(s.index[round]...)
+		if size == 0 || !isExtra(round) {
+			continue
+		}
+		room -= size
+		if room < 0 {
+			rounds = append(rounds, round)
+			s.trimmed = max(s.trimmed, round)
 		}
 	}
-
-	for used := s.used; used > s.room && len(own)+len(others) > 0; {
-		var round uint64
-		if len(own) == 0 || usedByOthers > s.room/4 {
-			round = others[0]
-			others = others[1:]
-			usedByOthers -= footprint(s.index[round]...)
-			s.evictedOther = max(s.evictedOther, round)
-		} else {
-			round = own[0]
-			own = own[1:]
-			s.evictedHome = max(s.evictedHome, round)
-		}
-		used -= footprint(s.index[round]...)
-		evicted = append(evicted, round)
-	}
-	return evicted
+	return rounds
 }
 
-// CrowdedOut reports whether a board has been evicted, or is older than one of its kind that
-// has, so that downloading it would be in vain.
-func (s *Store) CrowdedOut(round uint64, home bool) bool {
+// CrowdedOut reports whether Trim has removed a round or a later one, so that an extra copy of it would not last.
+func (s *Store) CrowdedOut(round uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if home {
-		return round <= s.evictedHome
-	}
-	return round <= s.evictedOther
+	return round <= s.trimmed
 }

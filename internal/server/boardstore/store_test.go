@@ -22,7 +22,9 @@ func randomBoxes(count int) []byte {
 	return boxes
 }
 
-func always(uint64) bool { return true }
+func before(first uint64) func(uint64) bool {
+	return func(round uint64) bool { return round < first }
+}
 
 func isWhole(s *Store, round uint64) bool {
 	_, whole := s.Whole(round)
@@ -33,7 +35,7 @@ func TestLeavesMakeUpThePagesAfterARestart(t *testing.T) {
 	pages := [][]byte{randomBoxes(1), nil, randomBoxes(board.LeafBoxes), randomBoxes(25*board.LeafBoxes + 1)}
 	for _, files := range [][][]int{{{0, 1, 2, 3}}, {{3, 1}, {0, 2}}, {{2}, {0}, {3}, {1}}} {
 		folder := durable.Dir(t.TempDir())
-		s := New(folder, DefaultRoom)
+		s := New(folder)
 		for _, numbers := range files {
 			if isWhole(s, 1) {
 				t.Errorf("in files %v, a part of the board passed for the whole", files)
@@ -45,8 +47,8 @@ func TestLeavesMakeUpThePagesAfterARestart(t *testing.T) {
 			nt.Must(0, s.Put(1, len(pages), some))
 		}
 
-		s = New(folder, DefaultRoom)
-		nt.Must(0, s.Sweep(1))
+		s = New(folder)
+		nt.Must(0, s.Sweep(before(1)))
 		if total, whole := s.Whole(1); !whole || total != len(pages) {
 			t.Errorf("in files %v, the board has %d pages, and whole is %v", files, total, whole)
 		}
@@ -73,9 +75,9 @@ func (unreadable) Open(string) (durable.File, error) { return nil, errors.New("t
 // Promise: a worker says that it lacks a page only if it does, since that can make a board expire.
 func TestOnlyTheDiskSaysThatAPageIsMissing(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
-	nt.Must(0, New(folder, DefaultRoom).Put(1, 3, map[int][]byte{2: randomBoxes(1)}))
+	nt.Must(0, New(folder).Put(1, 3, map[int][]byte{2: randomBoxes(1)}))
 
-	s := New(folder, DefaultRoom)
+	s := New(folder)
 	if !s.Has(1, 2) {
 		t.Error("a page is missing before the first sweep")
 	}
@@ -83,8 +85,8 @@ func TestOnlyTheDiskSaysThatAPageIsMissing(t *testing.T) {
 		t.Errorf("a missing page: %v", err)
 	}
 
-	s = New(unreadable{folder}, DefaultRoom)
-	nt.Must(0, s.Sweep(1))
+	s = New(unreadable{folder})
+	nt.Must(0, s.Sweep(before(1)))
 	if _, err := s.Leaf(1, 2, 0); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a page that cannot be opened: %v", err)
 	}
@@ -93,7 +95,7 @@ func TestOnlyTheDiskSaysThatAPageIsMissing(t *testing.T) {
 // Promise: a reader gets a whole board or an error, whatever a crash or an eviction has left.
 func TestAStoreOffersOnlyWhatIsWhole(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
-	s := New(folder, DefaultRoom)
+	s := New(folder)
 	name := func(round uint64) string { return durable.Name(PageFile, round, 0) }
 	pages := map[int][]byte{0: randomBoxes(2), 1: randomBoxes(2)}
 	nt.Must(0, s.Put(1, 3, pages))
@@ -110,13 +112,13 @@ func TestAStoreOffersOnlyWhatIsWhole(t *testing.T) {
 		t.Error("a truncated board was read without an error")
 	}
 
-	s = New(folder, DefaultRoom)
-	nt.Must(0, s.Sweep(1))
+	s = New(folder)
+	nt.Must(0, s.Sweep(before(1)))
 	if leftovers := int64(3*fileOverhead + 2*len(file) - onion.BoxSize); footprint(slices.Concat(s.index[2], s.index[3], s.index[4])...) != leftovers {
 		t.Errorf("the damaged and unfinished files should take %d bytes of the room", leftovers)
 	}
 	nt.Must(0, folder.Remove(name(5)))
-	nt.Must(0, s.Sweep(1))
+	nt.Must(0, s.Sweep(before(1)))
 	for round := uint64(1); round <= 5; round++ {
 		if isWhole(s, round) {
 			t.Errorf("round %d is still offered", round)
@@ -136,46 +138,22 @@ func TestAStoreOffersOnlyWhatIsWhole(t *testing.T) {
 		t.Error("a page was read from a file that had since been written without it")
 	}
 
-	nt.Must(0, s.Sweep(7))
-	if left := nt.Must(folder.List()); !slices.Equal(left, []string{name(7)}) || s.used != 0 {
-		t.Errorf("the folder holds %v, which count as %d bytes", left, s.used)
+	nt.Must(0, s.Sweep(before(7)))
+	if left := nt.Must(folder.List()); !slices.Equal(left, []string{name(7)}) {
+		t.Errorf("the folder holds %v", left)
 	}
 }
 
-// Promise: a flood cannot fill a worker's disk. The oldest pages go first.
-func TestAFloodPushesOutTheOldest(t *testing.T) {
-	boxes := randomBoxes(2000)
-	folder := durable.Dir(t.TempDir())
-	s := New(folder, 7*int64(len(boxes)))
-	for round := uint64(1); round <= 20; round++ {
-		nt.Must(0, errors.Join(s.Put(round, 2, map[int][]byte{0: boxes}), s.Put(round, 2, map[int][]byte{1: boxes})))
-		if early := nt.Must(s.Trim(round, always)); (early == 1) != (round > 3) || s.Full() {
-			t.Errorf("after round %d, %d went early", round, early)
-		}
-	}
-	if s.Has(17, 1) || !s.Has(18, 0) {
-		t.Errorf("the store holds %v", nt.Must(folder.List()))
-	}
-
-	s = New(folder, 1) // as after a restart
-	nt.Must(0, folder.Write(durable.Name(PageFile, 19, "0.1.tmp"), nil))
-	nt.Must(0, s.Sweep(19))
-	nt.Must(s.Trim(20, always))
-	if got := nt.Must(folder.List()); !slices.Equal(got, []string{PageFile + "-20-0", PageFile + "-20-1"}) || !s.Full() {
-		t.Errorf("the store holds %v", got)
-	}
-}
-
-// Promise: a flood cannot fill a gateway's disk. It keeps the latest boards, and then
-// those whose home it is.
-func TestAFullStorePrefersItsOwnBoards(t *testing.T) {
+// Promise: no flood removes a board from its home. Only the extra copies of other gateways' boards are limited.
+func TestAFloodPushesOutOnlyExtraCopies(t *testing.T) {
 	pages := map[int][]byte{0: randomBoxes(100)}
 	_, file := encodeFile(1, pages)
-	s := New(durable.Dir(t.TempDir()), 8*(int64(len(durable.WithSums("", file)))+fileOverhead))
-	isHome := func(round uint64) bool { return round%10 == 0 }
+	s := New(durable.Dir(t.TempDir()))
+	room := 3 * (int64(len(durable.WithSums("", file))) + fileOverhead)
+	isExtra := func(round uint64) bool { return round%10 != 0 }
 	for round := uint64(1); round <= 69; round++ {
 		nt.Must(0, s.Put(round, 1, pages))
-		nt.Must(s.Trim(round, isHome))
+		nt.Must(0, s.Trim(room, isExtra))
 	}
 
 	var kept []uint64
@@ -183,18 +161,18 @@ func TestAFullStorePrefersItsOwnBoards(t *testing.T) {
 		if isWhole(s, round) {
 			kept = append(kept, round)
 		}
-		if crowdedOut := s.CrowdedOut(round, isHome(round)); crowdedOut == isWhole(s, round) {
+		if crowdedOut := isExtra(round) && s.CrowdedOut(round); crowdedOut == isWhole(s, round) {
 			t.Errorf("round %d: crowded out is %v", round, crowdedOut)
 		}
 	}
-	if !slices.Equal(kept, []uint64{20, 30, 40, 50, 60, 67, 68, 69}) {
+	if !slices.Equal(kept, []uint64{10, 20, 30, 40, 50, 60, 67, 68, 69}) {
 		t.Errorf("the store holds %v", kept)
 	}
 }
 
 func TestTheOldFormatIsRefusedButDamageIsNot(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
-	nt.Must(0, New(folder, DefaultRoom).Put(7, 1, map[int][]byte{0: randomBoxes(1)}))
+	nt.Must(0, New(folder).Put(7, 1, map[int][]byte{0: randomBoxes(1)}))
 	nt.Must(0, folder.Write(durable.Name(PageFile, 8, 0), []byte("damaged")))
 	nt.Must(0, folder.Write(durable.Name("replies", 8, 0), nil))
 	if err := CheckFormat(folder); err != nil {
@@ -223,15 +201,15 @@ func TestADamagedFileCountsAsMissing(t *testing.T) {
 	} {
 		for finder, find := range map[string]func(*Store) error{
 			"a reader": func(s *Store) error { _, err := io.ReadAll(nt.Must(s.Page(1, 0))); return err },
-			"Scrub":    func(s *Store) error { return s.Scrub(121) },
+			"Scrub":    func(s *Store) error { return s.Scrub(129) },
 		} {
 			folder := durable.Dir(t.TempDir())
-			s := New(folder, DefaultRoom)
+			s := New(folder)
 			nt.Must(0, errors.Join(s.Put(1, 1, pages), s.Put(2, 1, map[int][]byte{0: randomBoxes(200)})))
 			nt.Must(0, folder.Write(name, damage(nt.Must(durable.Read(folder, name)), nt.Must(durable.Read(folder, durable.Name(PageFile, 2, 0))))))
 
 			err := find(s)
-			nt.Must(0, s.Sweep(1))
+			nt.Must(0, s.Sweep(before(1)))
 			if !errors.Is(err, fs.ErrNotExist) || isWhole(s, 1) || !isWhole(s, 2) {
 				t.Errorf("%s, found by %s: %v, and whole is %v", how, finder, err, isWhole(s, 1))
 			}
@@ -246,15 +224,15 @@ func TestADamagedFileCountsAsMissing(t *testing.T) {
 // Promise: a read error is no reason to overwrite a file, which may hold more pages than the new one.
 func TestAFileThatCannotBeReadIsNotReplaced(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
-	nt.Must(0, New(folder, DefaultRoom).Put(1, 2, map[int][]byte{0: randomBoxes(1), 1: randomBoxes(1)}))
+	nt.Must(0, New(folder).Put(1, 2, map[int][]byte{0: randomBoxes(1), 1: randomBoxes(1)}))
 
-	s := New(unreadable{folder}, DefaultRoom)
-	nt.Must(0, s.Sweep(1))
+	s := New(unreadable{folder})
+	nt.Must(0, s.Sweep(before(1)))
 	if s.Put(1, 2, map[int][]byte{0: randomBoxes(1)}) == nil {
 		t.Error("the file was replaced")
 	}
 	s.folder = folder
-	if nt.Must(0, s.Sweep(1)); !isWhole(s, 1) {
+	if nt.Must(0, s.Sweep(before(1))); !isWhole(s, 1) {
 		t.Error("the board did not come back with the disk")
 	}
 }

@@ -71,10 +71,8 @@ type File struct {
 	// other machines. With 120,000 clients a gateway, the last outcome came after 7.52 s without a limit,
 	// and after 3.61 s at 170,000. See journal/gateways-on-real-machines.md.
 	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
-	// BoardMiB is the most disk space that a gateway, or a worker of position 1, uses
-	// for boards; 2048 if zero. In a flood of knocks, the oldest boards are deleted
-	// before their day is over. Leave that much space free, plus two rounds' boards,
-	// because a full disk makes rounds abort.
+	// BoardMiB is the most disk space that a gateway uses for extra copies of boards, whose home is another
+	// gateway; 2048 if zero. It does not limit what a board's homes and its workers keep.
 	BoardMiB uint32 `toml:"board_mib,omitempty"`
 	// BoardMbit is the most megabits a second that a gateway sends to all readers of
 	// boards together; 256 if zero. The rest of its link is left to the rounds.

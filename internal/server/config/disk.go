@@ -1,42 +1,133 @@
 package config
 
 import (
+	"cmp"
+	"io/fs"
+	"os"
+
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
+// Nothing is deleted to make room. Admission bounds every round, so a disk is sized for a flood that lasts for the
+// whole retention (DiskNeeded). If it fills all the same, the operator is warned (DiskReserve), and then uploads are
+// refused until enough old rounds have lapsed (UploadReserve).
+
 const (
 	// minDiskReserve is ten times the usual size of a ledger, which a replica may have to copy.
 	minDiskReserve = 256 << 20
-	// reserveRounds is how many of the largest possible rounds the reserve holds besides.
-	reserveRounds = 4
+	// warningRounds is how many flooded rounds lie between the warning and the refusal of uploads.
+	warningRounds = 60
+	// roundsInFlight allows for the two rounds that may have been admitted when a disk is found to be full, each with
+	// twice the node's usual share, because other workers may have been left out.
+	roundsInFlight = 4
+	// reserveDivisor keeps the reserve of a small disk to a quarter of it.
+	reserveDivisor = 4
 	// roundOverhead allows for checksums and partly filled blocks, in a network of any size.
 	roundOverhead = 1 << 20
+	// blockSize is what even the smallest file takes.
+	blockSize = 4096
+	// defaultBoardMiB holds a calm day's boards several times over.
+	defaultBoardMiB = 2048
+
+	replyRowSize = len(onion.ID{}) + onion.ReplySize
 )
+
+// StoresRounds reports whether the node keeps replies or boards.
+func (n *Node) StoresRounds() bool { return n.ID.Position == 1 && n.ID.Role != netconf.Replica }
+
+// ExtraBoardRoom is the most bytes that a gateway uses for boards whose home is another gateway.
+func (n *Node) ExtraBoardRoom() int64 { return int64(cmp.Or(n.BoardMiB, defaultBoardMiB)) << 20 }
+
+// DiskNeeded is the room, in bytes, with which the node keeps its whole reserve even if every round is flooded with knocks.
+func (n *Node) DiskNeeded() int64 {
+	e := n.Net.Newest()
+	kept := int64(e.CommitsKept()) * n.keptPerRound(e, e.MaxUploads())
+	if n.ID.Role == netconf.Gateway {
+		kept += n.ExtraBoardRoom()
+	}
+	return max(kept+n.DiskReserve(), reserveDivisor*n.fullUploadReserve(e))
+}
 
 // DiskReserve is the free space, in bytes, below which the node's disk counts as nearly full.
 // It depends on what the node writes, and not on the size of the disk.
-func (n *Node) DiskReserve() int64 { return minDiskReserve + reserveRounds*n.largestRound() }
-
-// HasRoomForARound reports whether so much free space is enough for whatever a round may bring. It
-// judges only position 1's workers, whose test write is far smaller than a round.
-func (n *Node) HasRoomForARound(free int64) bool {
-	return n.ID.Role != netconf.Worker || n.ID.Position != 1 || free >= n.largestRound()+roundOverhead
+func (n *Node) DiskReserve() int64 {
+	e := n.Net.Current()
+	return max(minDiskReserve, n.fullUploadReserve(e)+warningRounds*n.keptPerRound(e, e.MaxUploads()))
 }
 
-// largestRound is the most bytes of clients' data that the node stores in a round.
-func (n *Node) largestRound() int64 {
-	edition := n.Net.Current()
-	capacity := int64(edition.Capacity)
+// UploadReserve is the free space below which the node wants no more uploads. Only commits make old rounds lapse, so
+// it leaves room for the rounds that were already admitted, and then for empty rounds through the whole retention.
+//
+// room is all the space that the node could use. The reserve is at most a quarter of that, so that a disk which is far
+// too small for a flood still serves a calm network.
+func (n *Node) UploadReserve(room int64) int64 {
+	return min(n.fullUploadReserve(n.Net.Current()), room/reserveDivisor)
+}
 
-	var perRound int64
+func (n *Node) fullUploadReserve(e *netconf.Edition) int64 {
+	return roundsInFlight*n.writtenPerRound(e, e.MaxUploads()) + int64(e.CommitsKept())*n.keptPerRound(e, 0)
+}
+
+// HasRoomForARound reports whether so much free space is enough for a round at the network's capacity. It
+// judges only position 1's workers, whose test write is far smaller than a round.
+func (n *Node) HasRoomForARound(free int64) bool {
+	e := n.Net.Current()
+	return n.ID.Role != netconf.Worker || n.ID.Position != 1 || free >= n.writtenPerRound(e, e.Capacity)+roundOverhead
+}
+
+// DiskUsed adds up the files in the node's data folder.
+func (n *Node) DiskUsed() (bytes int64) {
+	fs.WalkDir(os.DirFS(n.Data), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil { // files come and go under a running node
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+// keptPerRound is the most bytes that the node keeps until a round with so many uploads lapses.
+func (n *Node) keptPerRound(e *netconf.Edition, uploads int) int64 {
 	switch {
-	case n.ID.Role == netconf.Gateway:
-		perRound = capacity * onion.BoxSize // every client knocks
-	case n.ID.Role == netconf.Worker && n.ID.Position == 1:
-		// Two workers store each client's upload, its reply, which is smaller, and its knock.
-		const perClient = 2 * (2*onion.Size + onion.BoxSize)
-		perRound = capacity * perClient / int64(len(edition.Serving(1, netconf.Worker)))
+	case !n.StoresRounds():
+		return 0
+	case n.ID.Role == netconf.Gateway: // a board has two homes, and every gateway keeps its summary
+		return 2*boardSize(e, uploads)/int64(max(len(e.Serving(1, netconf.Gateway)), 2)) + blockSize
+	default:
+		tables := int64(uploads)*int64(replyRowSize) + int64(e.Positions[0].Shards)*blockSize
+		return workersShare(e, tables+boardSize(e, uploads))
 	}
-	return perRound
+}
+
+// writtenPerRound also counts what the node keeps only briefly: intake logs, or a new board whose home is elsewhere.
+func (n *Node) writtenPerRound(e *netconf.Edition, uploads int) int64 {
+	switch {
+	case !n.StoresRounds():
+		return 0
+	case n.ID.Role == netconf.Gateway:
+		return boardSize(e, uploads)
+	default:
+		return n.keptPerRound(e, uploads) + workersShare(e, int64(uploads)*onion.Size)
+	}
+}
+
+// boardSize is the size of a board if every upload is a knock, and each position adds the most noise.
+func boardSize(e *netconf.Edition, uploads int) int64 {
+	return int64(uploads+onion.Positions*e.Distribution.K)*onion.BoxSize + int64(e.Positions[0].Shards)*blockSize
+}
+
+// workersShare is how much of some data, which is stored twice, one of position 1's workers has. One of the two
+// copies is always outside the largest zone.
+func workersShare(e *netconf.Edition, bytes int64) int64 {
+	workers := e.Serving(1, netconf.Worker)
+	inZone := map[string]int{}
+	largest := 0
+	for _, id := range workers {
+		inZone[e.Zone(id)]++
+		largest = max(largest, inZone[e.Zone(id)])
+	}
+	return max(2*bytes/int64(len(workers)), bytes/int64(max(len(workers)-largest, 1)))
 }

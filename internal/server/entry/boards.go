@@ -115,13 +115,7 @@ func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.Shard
 }
 
 func (s *store) sweepBoards() {
-	now := s.Clock.Now()
-	swept := s.boards.Sweep(s.Net.OldestBoard(now))
-	early, err := s.boards.Trim(s.Net.RoundAt(now)-1, func(uint64) bool { return true }) // all its pages are its own
-	if early > 0 {
-		s.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
-	}
-	if err := errors.Join(swept, err); err != nil {
+	if err := s.boards.Sweep(s.lapsed); err != nil {
 		s.Log.Warn("could not remove old files", "err", err)
 	}
 }

@@ -10,8 +10,8 @@ import (
 // maxHungCopies is how many files' reads may hang before the whole disk is taken to hang.
 const maxHungCopies = maxConcurrentRepairs
 
-// copyReads limits how long another worker's repair loop waits for this worker's disk. A call that waits
-// for a read gets heartbeats, so the caller would never give up. The limit is on the read and not on the
+// copyReads limits how long another worker's repair loop, or a lookup in a cold round, waits for this worker's disk.
+// A call that waits for a read gets heartbeats, so the caller would never give up. The limit is on the read and not on the
 // call, because a large file may rightly take long on a slow link. It is safe for concurrent use.
 type copyReads struct {
 	mu   sync.Mutex

@@ -4,11 +4,11 @@
 // It stores uploads in intake logs (logs.go) and supplies them to the worker as input. It
 // stores the reply tables (replies.go) and boards (boards.go) that come back, and serves them
 // to the gateways. Everything is synced on two workers, and a repair loop (repair.go) fetches
-// the copies that this worker has lost. Every file has checksums, and a damaged copy counts as lost.
+// the copies that this worker has lost. Every file has checksums, and a damaged copy counts as missing.
+// Tables and pages stay for as long as their round's commit record.
 package entry
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,9 +30,11 @@ import (
 type Config struct {
 	Disk durable.Folder
 	Boot uint64 // identifies this incarnation: random, and new each time the process starts
-	// BoardRoom is the most bytes of boards to keep; boardstore.DefaultRoom if zero.
-	BoardRoom int64
+	// DiskIsFull, if set, reports whether Disk has room only for empty rounds. It must not block.
+	DiskIsFull func() bool
 }
+
+func (c Config) diskIsFull() bool { return c.DiskIsFull != nil && c.DiskIsFull() }
 
 type store struct {
 	Config
@@ -40,7 +42,9 @@ type store struct {
 	boards    *boardstore.Store
 	wake      chan struct{} // tells the repair loop that a round has stopped
 	rechecks  rechecks
+	lost      lostFiles
 	copies    copyReads
+	coldReads chan struct{}                  // a semaphore; see lookUpCold
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
 	holders   atomic.Pointer[[]netconf.ID] // the workers that were listed when the last finished repair pass began
@@ -69,11 +73,15 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	s := &store{
 		Config: c,
 		Worker: w,
-		boards: boardstore.New(c.Disk, cmp.Or(c.BoardRoom, boardstore.DefaultRoom)),
+		boards: boardstore.New(c.Disk),
 		wake:   make(chan struct{}, 1),
+
+		coldReads: make(chan struct{}, maxColdReads),
 	}
 	s.commits.Store(new(record.Commits))
 	w.Recorder.AddSource(func(r *health.Report) {
+		r.DiskFull = s.diskIsFull()
+		r.LostFiles, _ = s.lost.promised()
 		if s.readOnly.Load() || s.probing.Exceeds(s.Net.Period) {
 			r.Waiting = "a data folder that takes writes"
 		}
@@ -139,11 +147,11 @@ func (s *store) round(number uint64) (*round, error) {
 	return mixing.Store.(*round), nil
 }
 
-// repliesLapsed reports whether a round's tables may be deleted. They stay for as long as its
-// commit record. They also stay while it is not known how the round ended.
-func (s *store) repliesLapsed(round uint64, now time.Time) bool {
+// lapsed reports whether a round's tables and pages may be deleted.
+func (s *store) lapsed(round uint64) bool {
 	list := s.commits.Load()
-	return round+1 < s.Net.Oldest(now) && list.Covers(round) && !list.Has(round)
+	now := s.Clock.Now()
+	return list.Lapsed(s.Net, round, now) || (list.Aborted(round) && round+1 < s.Net.Oldest(now))
 }
 
 // Sweep implements worker.Store.
@@ -156,7 +164,7 @@ func (s *store) Sweep() {
 
 	err := errors.Join(
 		durable.Sweep(s.Disk, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
-		durable.Sweep(s.Disk, RepliesFile, func(r uint64) bool { return s.repliesLapsed(r, now) }, s.Disk.Remove),
+		durable.Sweep(s.Disk, RepliesFile, s.lapsed, s.Disk.Remove),
 	)
 	if err != nil {
 		s.Log.Warn("could not remove old files", "err", err)

@@ -47,11 +47,14 @@ func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error
 		return nil, err
 	}
 
-	answer := binary.BigEndian.AppendUint64(nil, s.Boot)
+	var troubles byte
 	if s.Starved() {
-		answer = append(answer, 1)
+		troubles |= api.BootStarved
 	}
-	return answer, nil
+	if s.diskIsFull() {
+		troubles |= api.BootDiskFull
+	}
+	return append(binary.BigEndian.AppendUint64(nil, s.Boot), troubles), nil
 }
 
 // probe tests whether the disk takes writes.

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 )
 
-// rechecks holds the committed rounds that have been repaired, and hands them back to the repair loop
+// rechecks holds the committed rounds that the repair loop has finished with, and hands them back to it
 // when their files should be read again. That is at once if a caller has found a file missing,
 // damaged or unreadable, and otherwise on a schedule (scrubbing), so that damage is found while the other copy
 // is still good. It keeps the outcomes, so this needs no ledger. It is safe for concurrent use.
@@ -85,7 +85,7 @@ func (s *store) succeedsIn(round uint64, ended record.Ended) bool {
 // dueAgain takes out the rounds whose files should be read now.
 func (s *store) dueAgain(now time.Time) (due []repair) {
 	open := s.Net.RoundAt(now.Add(-s.Net.Period / 2)) // it changes half way between two deadlines, when little else runs
-	oldest := s.oldestStored(now)
+	_, lost := s.lost.promised()
 
 	c := &s.rechecks
 	c.mu.Lock()
@@ -94,10 +94,11 @@ func (s *store) dueAgain(now time.Time) (due []repair) {
 	c.scrubbed = open
 	for round, r := range c.rounds {
 		r.asked = r.asked && !scheduled
+		itsTurn := boardstore.ScrubDue(round, open) || (lost[round] && (open-round)%lostRetryRounds == 0)
 		switch {
-		case round < oldest:
+		case s.lapsed(round):
 			delete(c.rounds, round)
-		case (r.due && !r.asked) || (scheduled && boardstore.ScrubDue(round, open)):
+		case (r.due && !r.asked) || (scheduled && itsTurn):
 			due = append(due, repair{round: round, ended: r.ended, again: true})
 			delete(c.rounds, round)
 		}

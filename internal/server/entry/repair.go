@@ -23,8 +23,8 @@ import (
 )
 
 // Repair is anti-entropy between position 1's workers. A round is repaired when this disk has
-// the tables and pages that the round's outcome assigns to this worker, or when no worker has
-// those any more. The loop goes through every round that may have files once, as the ledger's list
+// the tables and pages that the round's outcome assigns to this worker. A file that no worker has
+// any more is recorded as lost (lost.go). The loop goes through every round that may have files once, as the ledger's list
 // of commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
 // on a new machine. It reads the whole of each file, and a damaged one counts as missing. Rounds
 // come back to it later, to be read again, or because this worker succeeds a removed one (recheck.go).
@@ -34,10 +34,11 @@ const maxConcurrentRepairs = 8
 
 // A repair is a round that has ended, and whose files have yet to be checked.
 type repair struct {
-	round uint64
-	ended *record.Ended // nil until it has been read from the ledger
-	done  bool
-	again bool // it has been repaired once
+	round    uint64
+	ended    *record.Ended // nil until it has been read from the ledger
+	done     bool
+	failures int
+	again    bool // it has been repaired once
 	// succeeds is set if this worker has taken a removed worker's place in the round since then.
 	succeeds bool
 	// unreadable is set once a read has failed. If it fails again, the file gets a spare.
@@ -55,23 +56,23 @@ func (s *store) Run(ctx context.Context) {
 	// may have set the time. A worker's removal raises it, since that hands out files of earlier rounds too.
 	var started uint64
 	var list record.Commits
-	var queue []repair // in order
+	var queue []repair
 	for next := uint64(1); ctx.Err() == nil; {
 		tick := time.After(time.Second)
 		list = s.updateCommits(ctx, list)
 		s.commits.Store(new(list))
+		s.lost.keepOnly(list)
 
 		if started == 0 && s.Clock.Confirmed() {
 			started = s.Net.RoundAt(s.Clock.Now())
 		}
 		now := s.Clock.Now()
-		oldest := s.oldestStored(now)
-		for next = max(next, oldest); list.Covers(next) && next < s.Net.RoundAt(now); next++ {
+		for next = max(next, list.FirstKept(s.Net, now)); list.Covers(next) && next < s.Net.RoundAt(now); next++ {
 			r := repair{round: next}
 			if list.Aborted(next) {
 				r.ended = new(record.Ended)
 			}
-			if next >= min(s.Net.OldestBoard(now), s.Net.Oldest(now)) || list.Has(next) { // no other has files
+			if !s.lapsed(next) {
 				queue = append(queue, r)
 			}
 		}
@@ -86,21 +87,8 @@ func (s *store) Run(ctx context.Context) {
 			queue = append(queue, succeeded...)
 		}
 		queue = append(queue, s.dueAgain(now)...)
-		slices.SortFunc(queue, func(a, b repair) int { return cmp.Compare(a.round, b.round) })
-
-		var g errgroup.Group
-		g.SetLimit(maxConcurrentRepairs)
-		for k := range slices.Backward(queue) { // if disk space is short, the newest rounds get it
-			g.Go(func() error {
-				queue[k].done = ctx.Err() == nil && s.repairRound(ctx, &queue[k]) == nil
-				if queue[k].done {
-					s.rechecks.add(queue[k])
-				}
-				return nil
-			})
-		}
-		g.Wait()
-		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || r.round < oldest })
+		s.repairSome(ctx, queue)
+		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || s.lapsed(r.round) })
 		for k, r := range queue { // it may have been in the queue since before the removal
 			queue[k].succeeds = r.succeeds || (r.ended != nil && s.succeedsIn(r.round, *r.ended))
 		}
@@ -121,10 +109,29 @@ func (s *store) anyRemoved(workers []netconf.ID) bool {
 	return before != nil && slices.ContainsFunc(*before, func(id netconf.ID) bool { return !slices.Contains(workers, id) })
 }
 
-// oldestStored is the first round that may have files. After a long stall, replies outlast their boards.
-func (s *store) oldestStored(now time.Time) uint64 {
-	list := s.commits.Load()
-	return min(s.Net.OldestBoard(now), list.FirstOfLatest(len(list.Rounds)))
+// repairSome works on the newest rounds first, since their files are the most likely to be needed. An empty disk may take
+// many periods to fill. So it starts none after half a period, and rounds that have ended by the next pass go before the rest.
+// Rounds that keep failing go last, or they could use up every pass.
+func (s *store) repairSome(ctx context.Context, queue []repair) {
+	slices.SortFunc(queue, func(a, b repair) int { return cmp.Or(a.failures-b.failures, cmp.Compare(b.round, a.round)) })
+
+	began := time.Now()
+	var g errgroup.Group
+	g.SetLimit(maxConcurrentRepairs)
+	for k := 0; k < len(queue) && ctx.Err() == nil && time.Since(began) < s.Net.Period/2; k++ {
+		r := &queue[k]
+		g.Go(func() error {
+			switch err := s.repairRound(ctx, r); {
+			case err == nil:
+				r.done = true
+				s.rechecks.add(*r)
+			case !errors.Is(err, rpc.ErrEarly):
+				r.failures++
+			}
+			return nil
+		})
+	}
+	g.Wait()
 }
 
 // updateCommits asks the ledger for the rounds that have ended since list was made, if there should
@@ -175,9 +182,6 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	number, ended := r.round, *r.ended
 	edition := s.Net.At(number)
-	now := s.Clock.Now()
-	recent := number >= s.Net.Oldest(now)
-	claimable := recent || s.commits.Load().Has(number)
 	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
 		var holders []netconf.ID
 		if i < len(ended.ReplyReplicas) {
@@ -191,26 +195,20 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 		}
 
 		others := slices.DeleteFunc(record.Sources(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
-		if table := durable.Name(RepliesFile, number, i); claimable {
-			err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
-				name:      table,
-				found:     s.verifyTable(table),
-				save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
-				saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
-			}))
-		}
-		if number < s.Net.OldestBoard(now) {
-			continue
-		}
+		table := durable.Name(RepliesFile, number, i)
+		err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
+			name:      table,
+			found:     s.verifyTable(r, table),
+			save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
+			saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
+		}))
 
-		found := s.verifyPage(ended, number, i)
-		hasRoom := !s.boards.Full() && !s.boards.CrowdedOut(number, true)
-		if ended.DescribesBoard() && (recent || hasRoom || errors.Is(found, durable.ErrDamaged)) {
+		if ended.DescribesBoard() {
 			call := api.StoredPage.CallUpTo(ended.PageBoxes[i]*onion.BoxSize, api.ShardArgs{Round: number, Shard: i}, nil)
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
 			err = errors.Join(err, s.restore(ctx, r, others, call, storedFile{
 				name:      durable.Name(boardstore.PageFile, number, i),
-				found:     found,
+				found:     s.verifyPage(ended, number, i),
 				save:      func(b []byte) error { return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b}) },
 				saveSpare: func(b []byte) error { return s.boards.PutSpare(number, len(ended.ReplyReplicas), i, b) },
 			}))
@@ -219,8 +217,16 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	return err
 }
 
-func (s *store) verifyTable(name string) error {
-	err := durable.Verify(s.Disk, name)
+// verifyTable reads a table. A worker that starts would take many minutes to read a day of them, so it
+// only opens those of cold rounds, which checks their length. They are read when their turn to be scrubbed comes.
+func (s *store) verifyTable(r repair, name string) error {
+	if r.again || !s.commits.Load().IsCold(s.Net, r.round, s.Clock.Now()) {
+		return durable.Verify(s.Disk, name)
+	}
+	file, err := durable.OpenChecked(s.Disk, name)
+	if err == nil {
+		file.Close()
+	}
 	return err
 }
 
@@ -245,12 +251,27 @@ type storedFile struct {
 	save, saveSpare func([]byte) error
 }
 
-// restore fetches a file if reading it showed that it is absent or damaged. A file that could not be
-// read may be intact, so it is never replaced. If a later pass cannot read it either, it gets a spare.
+// restore returns nil once this worker has a file, or has recorded it as lost.
 func (s *store) restore(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
+	switch err := s.fetchIfNeeded(ctx, r, from, call, f); {
+	case err == nil:
+		s.lost.found(f.name)
+	case errors.Is(err, errLost):
+		s.noteLost(ctx, r, f.name)
+	default:
+		return err
+	}
+	return nil
+}
+
+// fetchIfNeeded fetches a file if reading it showed that it is absent or damaged. A file that could not be
+// read may be intact, so it is never replaced. If a later pass cannot read it either, it gets a spare.
+func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
 	switch {
 	case f.found == nil:
 		return nil
+	case s.diskIsFull() && s.commits.Load().IsCold(s.Net, r.round, s.Clock.Now()):
+		return errors.New("the disk's last room is needed for new rounds")
 	case errors.Is(f.found, fs.ErrNotExist):
 	case r.unreadable && durable.MayAddSpare(s.Disk, f.name):
 		return s.fetchCopy(ctx, from, call, f.saveSpare)
@@ -267,9 +288,9 @@ func (s *store) restore(ctx context.Context, r repair, from []netconf.ID, call r
 	})
 }
 
-// fetchCopy asks workers for a file in turn, and saves the first answer. It also returns nil if
-// all of them lack the file, since there is then nothing to repair it from.
-func (s *store) fetchCopy(ctx context.Context, from []netconf.ID, call rpc.Call, save func([]byte) error) (failed error) {
+// fetchCopy asks workers for a file in turn, and saves the first answer. It returns errLost if all of them lack it.
+func (s *store) fetchCopy(ctx context.Context, from []netconf.ID, call rpc.Call, save func([]byte) error) error {
+	failed := errLost
 	for _, id := range from {
 		if b, err := s.Client.DoUnlessSuspected(ctx, call.At(id)); err == nil {
 			return save(b)

@@ -2,6 +2,8 @@ package entry
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -24,6 +26,10 @@ const RepliesFile = "replies2"
 
 // maxOldTable bounds a table whose edition is no longer known. It is room for several million replies.
 const maxOldTable = 1 << 30
+
+// maxColdReads is how many lookups in cold rounds' tables run at once. They miss the page cache, and anybody
+// can cause them, so more would delay the syncs of the intake logs.
+const maxColdReads = 4
 
 // serveTable computes a shard's reply table.
 func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
@@ -160,18 +166,48 @@ func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.Sha
 
 // serveLookup finds replies by their onions' IDs. A table is either right or missing, so a
 // worker with an old, empty or damaged disk never wrongly reports an onion as absent.
-func (s *store) serveLookup(_ context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
+// The error is rpc.ErrGone if no other worker has the table either.
+func (s *store) serveLookup(ctx context.Context, req rpc.Request, args api.ShardArgs) (answers []byte, err error) {
 	if t := s.tableInMemory(args); t != nil {
 		return t.Lookup(req.Body)
 	}
 
-	file, err := durable.OpenChecked(s.Disk, durable.Name(RepliesFile, args.Round, args.Shard))
+	name := durable.Name(RepliesFile, args.Round, args.Shard)
+	ids := slices.Clone(req.Body) // a read that hangs outlasts the request
+	lookUp := func() ([]byte, error) {
+		answers, err := lookUpOnDisk(s.Disk, name, ids)
+		return s.stored(args.Round, answers, err)
+	}
+	if s.commits.Load().IsCold(s.Net, args.Round, s.Clock.Now()) {
+		answers, err = s.lookUpCold(ctx, name, lookUp)
+	} else {
+		answers, err = lookUp()
+	}
+
+	if errors.Is(err, rpc.ErrMissing) && s.lost.has(name) {
+		return nil, rpc.ErrGone
+	}
+	return answers, err
+}
+
+// lookUpCold waits for a turn to read the named file. A read that hangs gives up its turn after a period.
+func (s *store) lookUpCold(ctx context.Context, name string, lookUp func() ([]byte, error)) ([]byte, error) {
+	select {
+	case s.coldReads <- struct{}{}:
+		defer func() { <-s.coldReads }()
+		return s.copies.read(name, s.Net.Period, lookUp)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func lookUpOnDisk(disk durable.Folder, name string, ids []byte) ([]byte, error) {
+	file, err := durable.OpenChecked(disk, name)
 	if err != nil {
-		return s.stored(args.Round, nil, err)
+		return nil, err
 	}
 	defer file.Close()
-	answers, err := intake.Lookup(file, file.Size(), req.Body)
-	return s.stored(args.Round, answers, err)
+	return intake.Lookup(file, file.Size(), ids)
 }
 
 func (s *store) serveStoredTable(_ context.Context, _ rpc.Request, args api.ShardArgs) ([]byte, error) {

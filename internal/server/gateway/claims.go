@@ -11,13 +11,14 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 )
 
 // A claim for a round that has ended costs a worker a search on disk, and anyone can invent
 // claims. So one goroutine starts all their lookups, one batch at a time, with a pause after each.
 // No number of claims can then raise the load on the workers above a fixed level.
 //
-// A lookup lasts until it succeeds or the round expires, and must not hold up the others meanwhile.
+// A lookup lasts until it succeeds or the round becomes cold, and must not hold up the others meanwhile.
 // So each batch is divided by shard, and a lane has at most one lookup in progress. Further claims
 // for that lane are set aside until it ends, and take neither room nor time from other lanes.
 
@@ -41,6 +42,9 @@ var claimLimits = [classes]struct{ waiting, batch, aside int }{
 	other:       {waiting: 1 << 13, batch: 1 << 9, aside: 1 << 13},
 }
 
+// asideRounds is how many rounds' worth of claims of one class are set aside in all.
+const asideRounds = 4
+
 // A lane is the claims of one class for one shard of one round.
 type lane struct {
 	round uint64
@@ -57,7 +61,8 @@ type claimQueue struct {
 	// participants lists the waiting claims of the class participant. A client may have one for each round.
 	participants map[claimant]bool
 	// aside has an entry for each lane with a lookup in progress.
-	aside map[lane][]row
+	aside      map[lane][]row
+	asideInAll [classes]int
 }
 
 type lateClaim struct {
@@ -124,6 +129,20 @@ func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 	return round, rows
 }
 
+// takeOldest removes up to n claims of one class, for any rounds.
+func (q *claimQueue) takeOldest(c class, n int) []lateClaim {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	taken := q.waiting[c][:min(n, len(q.waiting[c]))]
+	q.waiting[c] = q.waiting[c][len(taken):]
+	if c == participant {
+		for _, claim := range taken {
+			delete(q.participants, claimant{claim.round, claim.row.requester.ticket.Serial})
+		}
+	}
+	return taken
+}
+
 // enter reports whether a lookup may start in a lane. If not, it sets the claims aside, as far as the
 // lane has room.
 func (q *claimQueue) enter(l lane, rows []row, room int) bool {
@@ -131,7 +150,10 @@ func (q *claimQueue) enter(l lane, rows []row, room int) bool {
 	defer q.mu.Unlock()
 	aside, occupied := q.aside[l]
 	if occupied {
-		aside = append(aside, rows[:min(len(rows), max(room-len(aside), 0))]...)
+		room = min(room-len(aside), asideRounds*claimLimits[l.class].aside-q.asideInAll[l.class])
+		rows = rows[:min(len(rows), max(room, 0))]
+		aside = append(aside, rows...)
+		q.asideInAll[l.class] += len(rows)
 	}
 	q.aside[l] = aside
 	return !occupied
@@ -142,6 +164,7 @@ func (q *claimQueue) leave(l lane) {
 	q.mu.Lock()
 	aside := q.aside[l]
 	delete(q.aside, l)
+	q.asideInAll[l.class] -= len(aside)
 	q.mu.Unlock()
 
 	for k := range aside {
@@ -149,22 +172,36 @@ func (q *claimQueue) leave(l lane) {
 	}
 }
 
-// handleClaim takes a claim for a round that is open, or whose replies are still kept.
+// handleClaim takes a claim for a round that is not cold.
 func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
-	claim := row{requester: req.requester, id: req.ID}
-	c := classOf(req)
 	r := g.round(req.Round)
-	a, lookUp := r.await(&claim, c)
-	if lookUp {
-		if outcome, ok := r.found.get(req.ID); ok {
-			respond(out, &req.requester, outcome)
-			return
-		}
-		g.claims.add(req.Round, &claim, c)
+	a, lookUp := r.await(&row{requester: req.requester, id: req.ID}, classOf(req))
+	if lookUp && g.queueClaim(out, req, g.claims) {
 		// A busy gateway's lookups take longer than a TLS client waits, and a new connection would cost it more.
 		a.waiting = req.requester.peer.stream != 0 && g.overload.isBusy() && r.overdue.Load() == 0
 	}
 	g.sendAnswer(out, req, a, open)
+}
+
+// queueClaim answers a claim at once if its outcome is cached, and otherwise leaves it to a queue.
+func (g *Gateway) queueClaim(out *outbox, req *request, queue *claimQueue) (queued bool) {
+	if outcome, ok := g.found.get(req.Round, req.ID); ok {
+		respond(out, &req.requester, outcome)
+		return false
+	}
+	queue.add(req.Round, &row{requester: req.requester, id: req.ID}, classOf(req))
+	return true
+}
+
+// byShard divides claims by the shard that has their outcomes. A round that did not commit has one shard.
+func byShard(end relay.Ending, rows []row) [][]row {
+	shardOf := end.ShardOf()
+	shards := make([][]row, max(end.Shards(), 1))
+	for k := range rows {
+		shard := shardOf(rows[k].id)
+		shards[shard] = append(shards[shard], rows[k])
+	}
+	return shards
 }
 
 // await gives a claim a row in the round's table, or else says whether it must be looked up.
@@ -199,7 +236,7 @@ func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
 }
 
 // answerClaims takes the classes in turn, until the gateway stops. Every other pass is for the
-// latest round. Otherwise one invented claim for each kept round would put 24 batches before it.
+// latest round. Otherwise one invented claim for each recent round would put 24 batches before it.
 func (g *Gateway) answerClaims() {
 	pace := claimPace{due: time.Now()}
 	for latest := true; g.ctx.Err() == nil; latest = !latest {
@@ -225,18 +262,11 @@ func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row
 	g.mu.Lock()
 	r := g.rounds[round]
 	g.mu.Unlock()
-	if len(rows) == 0 || r == nil || r.ending.Load() == nil { // the round may have expired meanwhile
+	if len(rows) == 0 || r == nil || r.ending.Load() == nil { // the round may have become cold meanwhile
 		return
 	}
 
-	end := r.ending.Load()
-	shardOf := end.ShardOf()
-	lanes := make([][]row, max(end.Shards(), 1))
-	for k := range rows {
-		shard := shardOf(rows[k].id)
-		lanes[shard] = append(lanes[shard], rows[k])
-	}
-
+	lanes := byShard(*r.ending.Load(), rows)
 	var lookups sync.WaitGroup
 	for shard, rows := range lanes {
 		l := lane{round, shard, c}

@@ -7,40 +7,46 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// maxFound is the most outcomes that are cached for one round. They take about a megabyte.
-const maxFound = 1 << 12
+// maxFound is the most outcomes that are cached, of all rounds together. They take about 10 MB.
+const maxFound = 1 << 15
 
-// A foundOutcomes caches what the lookups for one round's Claims over TLS have found. On a gateway that is
+// A foundOutcomes caches what the lookups for Claims over TLS have found. On a gateway that is
 // short of processor time, a Claim for an old round waits periods for its lookup, and its connection may not
 // last that long. Without the cache, every further Claim would begin the same wait, until the round expired.
 //
 // An onion's outcome never changes once its round has ended. The cache holds nothing about who asked.
 // The zero value is empty, and it is safe for concurrent use.
 type foundOutcomes struct {
-	mu   sync.Mutex
-	byID map[onion.ID]wire.Outcome
+	mu      sync.Mutex
+	byClaim map[wire.Claim]wire.Outcome
 }
 
 // add evicts an arbitrary entry from a full cache, so that invented Claims cannot close it for good.
 func (f *foundOutcomes) add(id onion.ID, outcome wire.Outcome) {
+	if outcome.Status == wire.Expired {
+		return // a table that is lost may yet be found
+	}
+	claim := wire.Claim{Round: outcome.Round, ID: id}
+
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.byID == nil {
-		f.byID = map[onion.ID]wire.Outcome{}
+	if f.byClaim == nil {
+		f.byClaim = map[wire.Claim]wire.Outcome{}
 	}
 
-	if _, ok := f.byID[id]; !ok && len(f.byID) == maxFound {
-		for evicted := range f.byID {
-			delete(f.byID, evicted)
+	if _, ok := f.byClaim[claim]; !ok && len(f.byClaim) == maxFound {
+		for evicted := range f.byClaim {
+			delete(f.byClaim, evicted)
 			break
 		}
 	}
-	f.byID[id] = outcome
+	f.byClaim[claim] = outcome
 }
 
-func (f *foundOutcomes) get(id onion.ID) (wire.Outcome, bool) {
+func (f *foundOutcomes) get(round uint64, id onion.ID) (wire.Outcome, bool) {
+	claim := wire.Claim{Round: round, ID: id}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	outcome, ok := f.byID[id]
+	outcome, ok := f.byClaim[claim]
 	return outcome, ok
 }

@@ -13,7 +13,7 @@ func TestAFullCacheOfOutcomesTakesNewOnesAndDoesNotGrow(t *testing.T) {
 	for k := range uint32(3 * maxFound) {
 		var id onion.ID
 		binary.BigEndian.PutUint32(id[:], k)
-		if _, ok := found.get(id); ok {
+		if _, ok := found.get(1, id); ok {
 			t.Fatalf("onion %d has an outcome that was never added", k)
 		}
 
@@ -21,11 +21,11 @@ func TestAFullCacheOfOutcomesTakesNewOnesAndDoesNotGrow(t *testing.T) {
 		copy(want.Reply[:], id[:])
 		found.add(id, want)
 		found.add(id, want)
-		if got, _ := found.get(id); got != want {
+		if got, _ := found.get(1, id); got != want {
 			t.Fatalf("onion %d has no outcome, or another's", k)
 		}
 	}
-	if len(found.byID) != maxFound {
-		t.Errorf("the cache holds %d outcomes, want %d", len(found.byID), maxFound)
+	if len(found.byClaim) != maxFound {
+		t.Errorf("the cache holds %d outcomes, want %d", len(found.byClaim), maxFound)
 	}
 }

@@ -13,7 +13,7 @@
 // deadline, and sends Accepted only once the onion is on two disks. It keeps nothing about
 // a client between rounds. That is all in the client's ticket, which every gateway can
 // open (tickets.go). So a client whose answer is lost, or whose gateway has failed, can
-// claim its outcome at any gateway (claims.go).
+// claim its outcome at any gateway, for a day (claims.go, coldclaims.go).
 //
 // A gateway that is short of processor time lets fewer clients into each round (overload.go).
 //
@@ -64,12 +64,14 @@ type Config struct {
 	Datagrams int
 	Log       *slog.Logger
 	Recorder  *health.Recorder // may be nil
-	// Self is this gateway's name, which decides the boards that it keeps the longest.
+	// Self is this gateway's name, which decides the boards whose home it is.
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
 	Disk durable.Folder
-	// BoardRoom is the most bytes of boards to keep; boardstore.DefaultRoom if zero.
-	BoardRoom int64
+	// ExtraBoardRoom, if not zero, is the most bytes of boards whose home is another gateway.
+	ExtraBoardRoom int64
+	// DiskIsFull, if set, reports whether Disk lacks room for the boards of more uploads. It must not block.
+	DiskIsFull func() bool
 	// BoardRate is the most bytes a second to all readers together; defaultBoardRate if zero.
 	BoardRate int
 	// ProcessorTime, if set, returns how much the process has used.
@@ -95,6 +97,8 @@ type Gateway struct {
 	budget         *budget
 	overload       *overload
 	claims         *claimQueue
+	cold           *coldRounds
+	found          foundOutcomes
 	batches        sync.Pool     // of *batch
 	unconfirmed    atomic.Int64  // uploads that wait for an intake log
 	flooded        atomic.Uint64 // the latest round that had entrants
@@ -146,6 +150,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		budget:       newBudget(),
 		overload:     newOverload(cfg.Net.Period),
 		claims:       newClaimQueue(),
+		cold:         newColdRounds(),
 		streamPace:   newPace(cfg.Writes, 1),
 		datagramPace: newPace(cfg.Datagrams, batchSize),
 		slots:        connlimit.NewQueue(cfg.MaxConns, cfg.Handshakes),
@@ -188,6 +193,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.overload.isBusy) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.CheckLinks, g.reportReached) })
 	g.tasks.Go(g.answerClaims)
+	g.tasks.Go(g.answerColdClaims)
 	for _, socket := range g.Sockets {
 		context.AfterFunc(ctx, func() { socket.Close() })
 		g.tasks.Go(func() { g.readDatagrams(socket) })
@@ -268,3 +274,5 @@ func (g *Gateway) watchPosition() {
 func (g *Gateway) turnsAway() bool {
 	return g.Relay.CutOffFromWorkers() && wire.State(g.state.Load()) == wire.CutOff
 }
+
+func (g *Gateway) diskIsFull() bool { return g.DiskIsFull != nil && g.DiskIsFull() }

@@ -1,6 +1,6 @@
 package gateway
 
-// The mirror copies every board of the last day from the workers to this gateway's disk. Only
+// The mirror copies every board that is kept from the workers to this gateway's disk. Only
 // the clock and the ledger drive it: readers look at what it has, and cannot make it call anyone.
 //
 // It is one loop. Each step chooses a board, newest first, and adds one file of pages to it. So a
@@ -10,11 +10,13 @@ package gateway
 // In a flood of knocks a board can take longer than a period, and newest first would finish none.
 // So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
-// A round that is not in the store is unknown, never absent. It counts as expired here only if this
-// gateway has had to evict it, or can no longer find it. Readers ask both homes, and other gateways too.
+// A board stays on its two homes until it has lapsed (record.Commits.Lapsed). The other gateways' copies only spread
+// the readers' load. A day's flood of knocks would not fit on one disk, so those extra copies have a limited room.
+//
+// A round that is not in the store is unknown, never absent. It counts as expired here only if it has
+// lapsed, or this gateway can no longer find it. Readers ask both homes, and other gateways too.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +47,7 @@ const (
 
 	stepSize = 1 << 20 // a step ends with the page that brings it to this many bytes
 
-	// An owed board loses its precedence after this many failures, or after netconf.Retention rounds.
+	// An owed board loses its precedence after this many failures, or after netconf.RecentRounds rounds.
 	owedFailures = 3
 )
 
@@ -64,7 +66,7 @@ type mirror struct {
 	storing     durable.Stall
 
 	mu sync.Mutex
-	// missing holds every closed round of the last day whose board is not whole here. Only the
+	// missing holds every closed round that has not lapsed, and whose board is not whole here. Only the
 	// loop writes to it, so the loop reads it without the lock.
 	missing map[uint64]missingBoard
 	changed chan struct{} // closed and replaced when a reader may have its answer
@@ -85,14 +87,14 @@ type missingBoard struct {
 // isLost reports whether a board can no longer be fetched, and is not on this disk either. A read error may
 // pass, so it leaves that in doubt, but only for a while, because a desk waits for the answer.
 func (b missingBoard) isLost() bool {
-	inDoubt := b.unread > 0 && b.unread <= netconf.Retention
+	inDoubt := b.unread > 0 && b.unread <= netconf.RecentRounds
 	return (b.gone || b.end.Status == wire.Expired) && !inDoubt
 }
 
 func newMirror(g *Gateway) *mirror {
 	return &mirror{
 		gateway:   g,
-		store:     boardstore.New(durable.WithSpares(g.Disk), cmp.Or(g.BoardRoom, boardstore.DefaultRoom)),
+		store:     boardstore.New(durable.WithSpares(g.Disk)),
 		summaries: &summaryStore{net: g.Net, disk: g.Disk, valid: map[uint64]board.Summary{}},
 		calls:     rate.NewLimiter(callsPerSecond, callBurst),
 		missing:   map[uint64]missingBoard{},
@@ -109,7 +111,15 @@ func (m *mirror) isHome(round uint64) bool {
 	return slices.Contains(board.Homes(m.gateway.Net.Current(), round), m.gateway.Self)
 }
 
-func (m *mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round, m.isHome(round)) }
+// isExtra reports whether this gateway may do without its copy of a board.
+func (m *mirror) isExtra(round uint64) bool { return round < m.firstRecent() && !m.isHome(round) }
+
+func (m *mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round) && m.isExtra(round) }
+
+func (m *mirror) lapsed(round uint64) bool {
+	g := m.gateway
+	return g.committed.Load().Lapsed(g.Net, round, g.Relay.Now())
+}
 
 // storedSummary returns a round's summary, if it is here. One of an abort counts only once the ledger has
 // ended the round without a commit. Replicas whose clocks were ahead have signed aborts of rounds that were
@@ -123,8 +133,7 @@ func (m *mirror) storedSummary(round uint64) (board.Summary, bool) {
 		return summary, end.Status != wire.Replied
 	}
 	list := m.gateway.committed.Load()
-	_, committed := slices.BinarySearch(list.Rounds, round)
-	return summary, list.Covers(round) && !committed
+	return summary, list.Covers(round) && !list.Has(round)
 }
 
 // whole reports whether a round's summary and all the pages that it lists are here.
@@ -154,11 +163,10 @@ func (m *mirror) run(ctx context.Context) {
 	}
 }
 
-// listMissing removes the boards whose day is over, and brings m.missing up to date.
+// listMissing removes the boards that have lapsed, and brings m.missing up to date.
 func (m *mirror) listMissing(open uint64) {
 	g := m.gateway
-	oldest := g.Net.OldestBoard(g.Relay.Now())
-	unswept := m.storing.Watch(func() error { return errors.Join(m.store.Sweep(oldest), m.summaries.sweep(oldest)) })
+	unswept := m.storing.Watch(func() error { return errors.Join(m.store.Sweep(m.lapsed), m.summaries.sweep(m.lapsed)) })
 	if unswept != nil {
 		g.Log.Warn("could not remove old boards", "err", unswept)
 	}
@@ -166,9 +174,18 @@ func (m *mirror) listMissing(open uint64) {
 		g.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
 	}
 
-	missing := map[uint64]missingBoard{}
+	m.trim()
+
+	// After a stall, commits outlast the day. Readers are told only of the last day's aborts.
+	oldest := g.Net.OldestBoard(g.Relay.Now())
+	rounds := slices.Clone(g.committed.Load().Before(oldest).Rounds)
 	for round := oldest; round < open; round++ {
-		if _, whole := m.whole(round); !whole {
+		rounds = append(rounds, round)
+	}
+
+	missing := map[uint64]missingBoard{}
+	for _, round := range rounds {
+		if _, whole := m.whole(round); !whole && !m.lapsed(round) {
 			b := m.missing[round]
 			b.owed = b.owed || (round+1 == open && m.isHome(round))
 			b.unread++
@@ -254,7 +271,7 @@ func (m *mirror) next() (best uint64, ok bool) {
 	for round, b := range m.missing {
 		rank := [2]int64{int64(b.failures), -int64(round)}
 		switch {
-		case b.owed && b.failures < owedFailures && round+netconf.Retention >= open:
+		case b.owed && b.failures < owedFailures && round+netconf.RecentRounds >= open:
 			rank = [2]int64{-1, int64(round)}
 		case round >= recent:
 			rank[0] = 0
@@ -295,7 +312,7 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	case errors.Is(err, rpc.ErrGone):
 		b.gone = true
 		if b.unread == 0 {
-			// If this fails, the pages only take room until their day is over.
+			// If this fails, the pages only take room until they lapse.
 			m.storing.Watch(func() error { return m.store.DropRound(round) })
 		}
 	case err != nil:
@@ -319,7 +336,7 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 	}
 	// Readers of older boards look again by themselves. A mirror that is catching up
 	// would otherwise wake every waiting reader hundreds of times a second.
-	if round+netconf.Retention >= m.openRound() {
+	if round+netconf.RecentRounds >= m.openRound() {
 		m.wakeReaders()
 	}
 	m.mu.Unlock()
@@ -425,41 +442,45 @@ func (m *mirror) diskFails(period time.Duration) bool {
 	return m.cannotStore.Load() || m.storing.Exceeds(period)
 }
 
-// put stores pages, and evicts older boards if they no longer fit.
+// put stores pages.
 func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
 	if err := m.storing.Watch(func() error { return m.store.Put(round, total, pages) }); err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 
-	var lost int
-	err := m.storing.Watch(func() (err error) {
-		lost, err = m.store.Trim(m.firstRecent(), m.isHome)
-		return err
-	})
-	if lost > 0 {
-		m.gateway.Log.Warn("removed the oldest boards before their day was over; board_mib gives them more room")
-	}
-	if err != nil {
-		m.gateway.Log.Warn("could not remove old boards", "err", err)
-	}
+	m.trim()
 	return nil
+}
+
+// trim removes the oldest extra copies, if those no longer fit. A full disk has room for none.
+func (m *mirror) trim() {
+	g := m.gateway
+	room := g.ExtraBoardRoom
+	if g.diskIsFull() {
+		room = 0
+	} else if room == 0 {
+		return
+	}
+	if err := m.storing.Watch(func() error { return m.store.Trim(room, m.isExtra) }); err != nil {
+		g.Log.Warn("could not remove old boards", "err", err)
+	}
 }
 
 // An availability is what a reader can expect for a round.
 type availability int
 
 const (
-	stored  availability = iota // the summary is here, with every page that it lists
-	expired                     // it will never be here, although other gateways may have it
-	coming                      // the round has not ended, or its board is on its way here
-	delayed                     // other gateways probably have it sooner
+	stored    availability = iota // the summary is here, with every page that it lists
+	expired                       // it will never be here, although other gateways may have it
+	coming                        // the round has not ended, or its board is on its way here
+	delayed                       // other gateways probably have it sooner
+	elsewhere                     // there is no room for an extra copy, and its homes have it
 )
 
 // look says what there is of a round, and gives its summary if its board is stored. The
 // channel is closed when that may have changed. look starts no work. The gateway's clock must
 // be the position's.
 func (m *mirror) look(round uint64) (_ availability, summary board.Summary, changed <-chan struct{}) {
-	g := m.gateway
 	m.mu.Lock()
 	b := m.missing[round]
 	changed = m.changed
@@ -468,12 +489,14 @@ func (m *mirror) look(round uint64) (_ availability, summary board.Summary, chan
 	summary, whole := m.whole(round)
 	_, waiting := m.followed(round)
 	switch {
-	case round < g.Net.OldestBoard(g.Relay.Now()):
+	case m.lapsed(round):
 		return expired, summary, nil
 	case whole:
 		return stored, summary, nil
-	case m.crowdedOut(round) || b.isLost():
+	case b.isLost():
 		return expired, summary, nil
+	case m.crowdedOut(round):
+		return elsewhere, summary, nil
 	case waiting || (round >= m.firstRecent() && b.failures == 0):
 		return coming, summary, changed
 	default:

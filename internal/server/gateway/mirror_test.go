@@ -148,8 +148,8 @@ func TestAGatewayFinishesItsOwnBoardsInAFloodOfKnocks(t *testing.T) {
 		})
 		f.sleepUntil(rounds, commitTime)
 
-		store := boardstore.New(disk, boardstore.DefaultRoom)
-		if err := store.Sweep(0); err != nil {
+		store := boardstore.New(disk)
+		if err := store.Sweep(func(uint64) bool { return false }); err != nil {
 			f.Fatal(err)
 		}
 		for _, own := range []uint64{gateways - 1, gateways} {

@@ -8,13 +8,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Replies are kept for as long as their round's commit record.
-// A claim for an older round is answered from
-// the gateway's copy of the ledger's list of commits (record.Commits):
-// "aborted" if the round never committed, and "expired" if it did or may have. An empty round needs no
-// replies, so the list answers for that sooner. Such a claim causes no call to any server, so invented
-// ones cost only a search in memory. During a stall the list stops growing, and the client is told to
-// wait and ask again.
+// Replies are kept for as long as their round's commit record, and the gateway follows the ledger's list of those
+// (record.Commits). Once a round is cold, the list answers its Claims: "aborted" if the round never committed, "not
+// included" if it was empty, and "expired" if its record is gone. That causes no call to any server. Only a Claim for
+// a round that has replies is looked up (coldclaims.go). During a stall the list stops growing, and the client is told
+// to wait and ask again.
 
 // followCommits brings the list up to date once a period, whatever clients ask.
 func (g *Gateway) followCommits() {
@@ -25,8 +23,9 @@ func (g *Gateway) followCommits() {
 			continue
 		}
 
-		next := g.Net.Oldest(g.Relay.Now()) // the next round to expire
+		next := g.Net.Oldest(g.Relay.Now()) // the oldest recent round
 		g.committed.Store(&list)
+		g.cold.keepOnly(list)
 		g.recentCommits.addFrom(list, next)
 		if list.Covers(next) {
 			g.Relay.SleepUntil(g.ctx, g.Net.Expiry(next))
@@ -34,39 +33,36 @@ func (g *Gateway) followCommits() {
 	}
 }
 
-// keeps reports whether a round's claims are still looked up. If the list lags, that may go on after
-// the workers have deleted the replies, but it never stops too soon.
-func (g *Gateway) keeps(round uint64, now time.Time) bool {
-	if round >= g.Net.Oldest(now) {
-		return true
-	}
-	list := g.committed.Load()
-	return list.Has(round) && !list.IsEmpty(round)
+// isCold reports whether a round is too old to have its state in memory (round.go).
+func (g *Gateway) isCold(round uint64, now time.Time) bool {
+	return g.committed.Load().IsCold(g.Net, round, now)
 }
 
-// whileKept returns a context that ends within a period of when keeps turns false.
-func (g *Gateway) whileKept(round uint64) (context.Context, context.CancelFunc) {
+// untilCold returns a context that ends within a period of when a round becomes cold.
+func (g *Gateway) untilCold(round uint64) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(g.ctx)
 	g.tasks.Go(func() {
 		defer cancel()
 		g.Relay.SleepUntil(ctx, g.Net.Expiry(round))
-		for ctx.Err() == nil && g.keeps(round, g.Relay.Now()) {
+		for ctx.Err() == nil && !g.isCold(round, g.Relay.Now()) {
 			sleep.For(ctx, g.Net.Period)
 		}
 	})
 	return ctx, cancel
 }
 
-// answerOldClaim answers for a round whose replies are no longer kept.
-func (g *Gateway) answerOldClaim(out *outbox, req *request, open uint64) {
+// handleColdClaim answers a Claim for a cold round, or queues it.
+func (g *Gateway) handleColdClaim(out *outbox, req *request, open uint64) {
 	switch list := g.committed.Load(); {
-	case !list.Covers(req.Round), list.Has(req.Round) && !list.IsEmpty(req.Round): // the list may have changed since keeps read it
+	case !list.Covers(req.Round):
 		g.sendAnswer(out, req, answer{waiting: true}, open)
 	case list.Aborted(req.Round):
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Aborted})
+	case !list.Has(req.Round):
+		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Expired})
 	case list.IsEmpty(req.Round):
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.NotIncluded})
 	default:
-		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Expired})
+		g.queueClaim(out, req, g.cold.claims)
 	}
 }

@@ -213,7 +213,7 @@ func (r *reader) awaitBoard(round uint64) (availability, board.Summary, error) {
 		switch {
 		case state == stored || state == expired:
 			return state, summary, nil
-		case state == delayed && reminded >= 2:
+		case state == elsewhere, state == delayed && reminded >= 2:
 			return state, summary, errNotHere
 		}
 

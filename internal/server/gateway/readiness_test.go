@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -175,6 +176,10 @@ func TestAGatewayWhoseDiskHangsInADeletionIsNotReady(t *testing.T) {
 		m := &faultyMachine{Folder: durable.Dir(f.TempDir()), fixture: f}
 		if err := m.Write(durable.Name("summary", 3, 0), nil); err != nil {
 			f.Fatal(err)
+		}
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			open := f.net.RoundAt(time.Now())
+			return fmt.Appendf(nil, `{"From": %d, "Below": %d}`, open, open), endpoint == "commits" // it has no record of round 3
 		}
 		f.sleepUntil(1, netconf.BoardsKept)
 		f.keys[0].Round = f.net.RoundAt(time.Now())

@@ -75,11 +75,11 @@ func (g *Gateway) handle(out *outbox, req *request) {
 		g.handleUpload(out, req, now)
 	case req.Round > open:
 		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
-	case !g.keeps(req.Round, now):
-		g.answerOldClaim(out, req, open)
-	case req.ID == onion.ID{} && req.Round < g.Net.Oldest(now):
+	case req.ID == onion.ID{} && req.Round < g.Net.Oldest(now) && g.committed.Load().Has(req.Round):
 		// A restarted line asks only whether the replies are kept. The workers of this ID's shard may be down.
 		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.NotIncluded})
+	case g.isCold(req.Round, now):
+		g.handleColdClaim(out, req, open)
 	default:
 		g.handleClaim(out, req, open)
 	}

@@ -24,14 +24,14 @@ const (
 	hedgeDelay = 100 * time.Millisecond
 )
 
-// A round is a gateway's part in one round, from its first request until its replies expire.
+// A round is a gateway's part in one round, from its first request until it is cold (record.Commits.IsCold).
 type round struct {
 	gateway *Gateway
 	number  uint64
 	quota   int
 	done    chan struct{} // closed once the table's clients have been answered, or that is overdue
 
-	// kept ends when the round's replies can no longer be fetched. It is set before ending.
+	// kept ends when the round is cold, or its replies are gone. It is set before ending.
 	kept   context.Context
 	expire context.CancelFunc
 
@@ -40,11 +40,11 @@ type round struct {
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
 	nowOverdue  chan struct{}                // tells watchExpiry of another such fetch
 	lostWarning sync.Once                    // logs that some of those had been accepted
-	found       foundOutcomes
 
 	mu        sync.Mutex
 	table     *table     // nil once the round has ended
 	admission *admission // likewise
+	admitted  bool       // it has admitted an onion
 	batch     *batch
 	answering *table // the table, from the round's end until its rows have been answered
 }
@@ -127,7 +127,7 @@ func (g *Gateway) groups(t *table, from int) []*group {
 // run takes a round through its steps. After the last, the list of commits answers for it (oldrounds.go).
 func (r *round) run() {
 	g := r.gateway
-	ctx, cancel := g.whileKept(r.number)
+	ctx, cancel := g.untilCold(r.number)
 	defer cancel()
 	defer r.forget()
 	r.kept, r.expire = context.WithCancel(ctx)
@@ -146,6 +146,7 @@ func (r *round) run() {
 		r.ending.Store(&end)
 		if end.Status == wire.Replied {
 			g.recentCommits.add(r.number)
+			g.cold.remember(end)
 		}
 		g.tasks.Go(r.watchExpiry)
 		r.answerTable(ctx, prefetched)
@@ -222,7 +223,7 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	}
 	answered := whenDone(&sending)
 
-	// A shard whose workers are down may keep its rows unanswered until the round expires.
+	// A shard whose workers are down may keep its rows unanswered until the round is cold.
 	select {
 	case <-answered:
 	case <-time.After(lookupOverdue):
@@ -261,8 +262,8 @@ func (r *round) reportLeftOut(ctx context.Context) {
 	}
 }
 
-// answer fetches a group's outcomes, and sends each shard's as they arrive. It keeps trying for as
-// long as the replies are kept. A fetch may be slow because this gateway is, and a fresh attempt
+// answer fetches a group's outcomes, and sends each shard's as they arrive. It keeps trying until
+// the round is cold. A fetch may be slow because this gateway is, and a fresh attempt
 // would then only be as slow again.
 func (r *round) answer(group *group, rows []row) {
 	g := r.gateway
@@ -280,7 +281,7 @@ func (r *round) answer(group *group, rows []row) {
 				r.noteNotIncluded(rowOf(k).progress)
 			}
 			if group.late && to(k).peer.stream != 0 {
-				r.found.add(rowOf(k).id, outcome)
+				g.found.add(rowOf(k).id, outcome)
 			}
 			atomic.StoreUint32(&rowOf(k).sent, 1)
 			respond(out, to(k), outcome)

@@ -28,15 +28,15 @@ func TestAListOfCommitsThatArrivesDuringAClaimExpiresNoReply(t *testing.T) {
 
 		claim := &request{size: wire.ClaimDatagram}
 		claim.Round = 1
-		if g.keeps(claim.Round, time.Now()) {
+		if !g.isCold(claim.Round, time.Now()) {
 			t.Fatal("without a list, the round does not count as old")
 		}
 		g.committed.Store(&record.Commits{From: 1, Below: 40, Rounds: []uint64{1}})
 		out := g.newOutbox()
-		g.answerOldClaim(out, claim, n.RoundAt(time.Now()))
+		g.handleColdClaim(out, claim, n.RoundAt(time.Now()))
 
 		sent, err := wire.Read(bytes.NewReader(out.frames[:])) // the last response, before it was sealed
-		if _, waiting := sent.(wire.Waiting); !waiting {
+		if queued := g.cold.claims.takeOldest(sparse, 1); sent != nil || len(queued) == 0 {
 			outcome, _ := sent.(wire.Outcome)
 			t.Errorf("the claim for a reply that is kept got a %T with the status %v, and the error %v", sent, outcome.Status, err)
 		}

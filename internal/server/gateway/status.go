@@ -26,6 +26,7 @@ func (g *Gateway) report(r *health.Report) {
 		r.Waiting = "the newest board; check its links to the workers, and its disk"
 	}
 
+	r.DiskFull = g.diskIsFull()
 	r.Capacity = g.Net.At(r.Open).Capacity
 	r.RefusedFull = g.refusedFull.Load()
 	for _, socket := range g.Sockets {

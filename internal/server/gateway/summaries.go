@@ -47,10 +47,10 @@ func (s *summaryStore) put(summary board.Summary) error {
 	return nil
 }
 
-// sweep removes the summaries from before round first. It loads the rest when it is first called,
+// sweep removes the summaries of the rounds that have lapsed. It loads the rest when it is first called,
 // and again after each new edition, which may name another signing key for rounds that are over.
 // If a file cannot be read, the next call loads them again, for the ledger may no longer know that round.
-func (s *summaryStore) sweep(first uint64) (err error) {
+func (s *summaryStore) sweep(lapsed func(round uint64) bool) (err error) {
 	if newest := s.net.Newest(); newest != s.edition {
 		if err = s.load(); err == nil {
 			s.edition = newest
@@ -58,9 +58,9 @@ func (s *summaryStore) sweep(first uint64) (err error) {
 	}
 
 	s.mu.Lock()
-	maps.DeleteFunc(s.valid, func(round uint64, _ board.Summary) bool { return round < first })
+	maps.DeleteFunc(s.valid, func(round uint64, _ board.Summary) bool { return lapsed(round) })
 	s.mu.Unlock()
-	return errors.Join(err, durable.Sweep(s.disk, summaryFile, func(round uint64) bool { return round < first }, s.disk.Remove))
+	return errors.Join(err, durable.Sweep(s.disk, summaryFile, lapsed, s.disk.Remove))
 }
 
 func (s *summaryStore) load() error {

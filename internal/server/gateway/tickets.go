@@ -9,16 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const (
-	// ticketCommits is how many rounds must commit for an unused ticket to lapse. It is long
-	// enough to claim any reply, and too short for a ticket to become an account.
-	ticketCommits = netconf.Retention
+	// ticketCommits is how many rounds must commit for an unused ticket to lapse. That is too short
+	// for a ticket to become an account. A client that claims a reply later makes a handshake first.
+	ticketCommits = 24
 
 	// chainLife is how long the tickets that descend from one handshake work. Without it an
 	// attacker could borrow addresses once, and keep their prefixes in the draw for ever.

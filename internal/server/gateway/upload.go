@@ -31,6 +31,9 @@ type batch struct {
 
 // upload takes an onion, or answers a repeat of one. refusal says why a new onion
 // cannot be taken now, if it cannot.
+//
+// Even full disks leave room for each round's first onion. The latest commits with onions are kept however many
+// empty ones follow (netconf.SparedCommits), so disks that were filled by those alone would otherwise stay full.
 func (r *round) upload(req *request, refusal wire.Reason) answer {
 	g := r.gateway
 	latest := row{requester: req.requester, id: req.Onion.ID(), uploaded: true}
@@ -52,7 +55,13 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 		return answer{refusal: refusal}
 	case g.unconfirmed.Load() >= maxUnconfirmed:
 		return answer{refusal: wire.Closed}
+	case r.admitted && g.Relay.DisksAreFull(r.number):
+		g.refusedFull.Add(1)
+		return answer{refusal: wire.Full}
+	case r.admitted && g.diskIsFull():
+		return answer{refusal: wire.Closed} // another gateway may have room
 	case r.admission.admitNow(req.established):
+		r.admitted = true
 		r.enqueue(r.writableTable().add(&latest), req.Onion)
 		return answer{waiting: !g.Relay.IsOpen(r.number) || g.turnsAway()}
 	case r.admission.drawn:

@@ -24,7 +24,7 @@ import (
 const Step = 100 * time.Millisecond
 
 // Kept is how many rounds a Report goes back.
-const Kept = netconf.Retention
+const Kept = netconf.RecentRounds
 
 // A Moment is an event that happens once in a round, and that the node's traffic shows.
 // A replica's moments are named after the ledger's records, and happen when it learns them.
@@ -94,6 +94,11 @@ type Report struct {
 	DiskHeadroom         *float64  `json:"disk_headroom,omitempty"` // see Headroom
 	Clients              int       `json:"clients,omitempty"`
 	Slots                int       `json:"seats,omitempty"`
+
+	// DiskFull says that a gateway, or a worker of position 1, has too little room for more uploads.
+	DiskFull bool `json:"disk_full,omitempty"`
+	// LostFiles counts the reply tables and pages that a worker of position 1 should have, and that no worker has.
+	LostFiles int `json:"lost_files,omitempty"`
 
 	// Uploads is the size of the last input that a replica of position 1 saw logged. It is
 	// reported there because an operator cannot ask a gateway for a report.

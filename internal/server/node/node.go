@@ -193,7 +193,7 @@ func (s server) runWorker(ctx context.Context) error {
 	w := worker.New(worker.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client,
 		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp, Sync: s.follower.Sync,
-		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), BoardRoom: int64(s.cfg.BoardMiB) << 20}.Open,
+		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), DiskIsFull: watchDisk(ctx, s.cfg, s.log)}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
 	go warmHeap(ctx, w.Clock, s.cfg.Net.Schedule)
@@ -219,18 +219,19 @@ func (s server) runGateway(stop context.Context) error {
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	cfg := gateway.Config{
 		Net: s.cfg.Net, Relay: position, TLS: gateway.WithholdExpired(s.cfg.Present(gateway.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
-		Sync:          s.follower.Sync,
-		Sockets:       sockets,
-		Writes:        int(s.cfg.PaceWrites),
-		Datagrams:     int(s.cfg.PaceDatagrams),
-		Self:          s.cfg.ID,
-		Disk:          durable.Dir(s.cfg.Data),
-		BoardRoom:     int64(s.cfg.BoardMiB) << 20,
-		BoardRate:     int(s.cfg.BoardMbit) * 1_000_000 / 8,
-		ProcessorTime: processorTime,
-		Stop:          stop.Done(),
-		MaxConns:      files - reserve,
-		Handshakes:    min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
+		Sync:           s.follower.Sync,
+		Sockets:        sockets,
+		Writes:         int(s.cfg.PaceWrites),
+		Datagrams:      int(s.cfg.PaceDatagrams),
+		Self:           s.cfg.ID,
+		Disk:           durable.Dir(s.cfg.Data),
+		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
+		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
+		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,
+		ProcessorTime:  processorTime,
+		Stop:           stop.Done(),
+		MaxConns:       files - reserve,
+		Handshakes:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
 	}
 	return untilSetBack(context.WithoutCancel(stop), position.Clock, func(ctx context.Context) error {
 		return gateway.Serve(ctx, cfg, s.listener)

@@ -61,32 +61,40 @@ func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round 
 	return r.Ledger.Wait(ctx, round, string(record.Reassignment))
 }
 
-// writableWorkers returns the workers that answer now and can write to their disks, and the indexes
-// of those among them that say that they are starved. It fails if there are not enough.
-func (r round) writableWorkers(ctx context.Context, enough int) (live []record.IntakeReplica, starved []int, err error) {
+// troubles holds the indexes of the workers that say that they are starved, and that their disks are full.
+type troubles struct{ starved, full []int }
+
+// writableWorkers returns the workers that answer now and can write to their disks.
+// It fails if there are not enough.
+func (r round) writableWorkers(ctx context.Context, enough int) (live []record.IntakeReplica, said troubles, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
 	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
 
 	for i, boot := range boots {
-		if len(boot) >= 8 {
-			live = append(live, record.IntakeReplica{Worker: workers[i].Index, Boot: binary.BigEndian.Uint64(boot)})
+		if len(boot) != api.Boot.MaxAnswer {
+			continue
 		}
-		if len(boot) > 8 {
-			starved = append(starved, workers[i].Index)
+		worker := workers[i].Index
+		live = append(live, record.IntakeReplica{Worker: worker, Boot: binary.BigEndian.Uint64(boot)})
+		if boot[8]&api.BootStarved != 0 {
+			said.starved = append(said.starved, worker)
+		}
+		if boot[8]&api.BootDiskFull != 0 {
+			said.full = append(said.full, worker)
 		}
 	}
 	if len(live) < enough {
-		return nil, nil, fmt.Errorf("fewer than %d workers can hold uploads", enough)
+		return nil, troubles{}, fmt.Errorf("fewer than %d workers can hold uploads", enough)
 	}
-	return live, starved, nil
+	return live, said, nil
 }
 
-// withoutStarved leaves out the starved workers, whose logs would be slow to accept uploads. It does so only if
+// withoutMinority leaves out some workers, such as the starved ones, whose logs would be slow to accept uploads. It does so only if
 // they are a minority. So a log's two workers always remain, and an overload is not moved onto a few machines.
-func withoutStarved(live []record.IntakeReplica, starved []int) []record.IntakeReplica {
-	others := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return slices.Contains(starved, w.Worker) })
+func withoutMinority(live []record.IntakeReplica, some []int) []record.IntakeReplica {
+	others := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return slices.Contains(some, w.Worker) })
 	if 2*len(others) <= len(live) {
 		return live
 	}
@@ -106,12 +114,17 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	live, starved, err := r.writableWorkers(ctx, 2)
+	live, said, err := r.writableWorkers(ctx, 2)
 	if err != nil {
 		return record.Assignment{}, err
 	}
 	edition := r.Net.At(r.number)
-	return record.NewAssignment(edition, inTwoZones(edition, withoutStarved(r.withoutUnreached(live), starved), live), r.Random)
+	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), said.full), said.starved)
+	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live), r.Random)
+	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
+		return slices.Contains(said.full, pair[0].Worker) || slices.Contains(said.full, pair[1].Worker)
+	})
+	return assignment, err
 }
 
 // reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a

@@ -24,7 +24,7 @@ func TestStarvedWorkersAreLeftOutOnlyIfTheyAreAMinority(t *testing.T) {
 			live = append(live, record.IntakeReplica{Worker: worker})
 		}
 		var got []int
-		for _, w := range withoutStarved(live, c.starved) {
+		for _, w := range withoutMinority(live, c.starved) {
 			got = append(got, w.Worker)
 		}
 		if !slices.Equal(got, c.want) {

@@ -47,6 +47,14 @@ func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 // Shards is the number of shards in a round that committed.
 func (e Ending) Shards() int { return len(e.storedBy) }
 
+// StoredBy returns the indexes of the two workers that stored a shard's replies. They are zero unless the round committed.
+func (e Ending) StoredBy(shard int) (workers [2]int) {
+	if shard < e.Shards() {
+		workers = e.storedBy[shard]
+	}
+	return workers
+}
+
 // ShardOf returns a function that gives the shard which has an onion's outcome.
 func (e Ending) ShardOf() func(onion.ID) int { return e.shardKey.Chooser(max(e.Shards(), 1)) }
 
@@ -200,7 +208,8 @@ func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell
 
 // Answer fetches the outcomes of onions, each from its assigned shard. It calls tell with
 // some of them at a time, as they arrive and from several goroutines. Unless it fails, it
-// tells each once. early is the result of Prefetch for the same onions, or nil.
+// tells each once. early is the result of Prefetch for the same onions, or nil. If every copy of an onion's
+// table is lost, its outcome is Expired, which says only that the outcome can no longer be known.
 func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *Prefetched, tell func(Answers)) error {
 	if end.Status == wire.Replied && end.Shards() == 0 {
 		return errors.New("the outcome record names no shard")
@@ -215,6 +224,10 @@ func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *P
 			answers := Answers{Indexes: l.indexes, end: end, places: l.places}
 			if end.Status == wire.Replied && !end.empty {
 				answers.found, err = r.find(ctx, end, l)
+			}
+			if errors.Is(err, errLost) {
+				answers.end.Status = wire.Expired
+				err = nil
 			}
 			if err == nil {
 				tell(answers)
@@ -252,11 +265,36 @@ func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error)
 			}
 			cancel()
 		}()
-		found, err := r.client.First(asking, rpc.Hedge{Calls: l.call(api.Lookup, end.Round).Each(asked), Eager: true})
+		found, err := r.askUnlessLost(asking, l.call(api.Lookup, end.Round).Each(asked))
 		changed := asking.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err == nil || !changed {
 			return found, err
+		}
+	}
+}
+
+var errLost = errors.New("every copy of the reply table is lost")
+
+// askUnlessLost returns the first answer to a lookup. A worker answers rpc.ErrGone once it has found that no worker has
+// the table. That may be out of date, so the error is errLost only if each of the workers then says that it has no copy.
+func (r *Relay) askUnlessLost(ctx context.Context, calls []rpc.Call) ([]byte, error) {
+	mayHaveIt := func(err error) bool { return !errors.Is(err, rpc.ErrGone) && !errors.Is(err, rpc.ErrMissing) }
+	for {
+		found, err := r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Final: rpc.ErrGone})
+		if !errors.Is(err, rpc.ErrGone) {
+			return found, err
+		}
+
+		bodies, errs := r.client.BroadcastAll(ctx, calls)
+		if k := slices.Index(errs, nil); k >= 0 {
+			return bodies[k], nil
+		}
+		if !slices.ContainsFunc(errs, mayHaveIt) {
+			return nil, errLost
+		}
+		if !sleep.For(ctx, time.Second) {
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -105,6 +105,13 @@ func (r *Relay) IsOpen(round uint64) bool {
 	return r.intakes[round%2].round >= round
 }
 
+// DisksAreFull reports whether a round's intake record says so. It is false until IsOpen.
+func (r *Relay) DisksAreFull(round uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.intakes[round%2].round == round && r.intakes[round%2].DisksFull
+}
+
 // Progress receives reports on the onions in a Submit, by their indexes. Its functions
 // are called from several goroutines, and either may be nil.
 type Progress struct {
@@ -129,6 +136,9 @@ func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, 
 	r.mu.Unlock()
 	if intake.round != round {
 		return errors.New("intake has closed")
+	}
+	if intake.DisksFull && len(onions) > 1 { // they were admitted before the record came
+		return errors.New("the workers' disks are full")
 	}
 
 	r.accepted.update(round, func(known *roundLengths) { known.pending++ })

@@ -65,6 +65,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if r.DiskHeadroom != nil {
 		send(gauge, "disk_headroom_ratio", *r.DiskHeadroom, "Free space on the data folder's disk, divided by the reserve that the node needs. At most 10.")
 	}
+	if r.Node.Position == 1 && r.Node.Role != netconf.Replica {
+		send(gauge, "disk_full", boolValue(r.DiskFull), "1 if the node's disk has too little room for more uploads.")
+	}
 	for moment, seconds := range latest(r) {
 		send(gauge, "moment_seconds", seconds, "When each event happened in the last round, measured from its deadline, to 0.1 s.", "moment", string(moment))
 	}
@@ -81,6 +84,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	case netconf.Worker:
 		send(gauge, "spare", boolValue(r.Spare), "1 if the worker is drained and keeps nothing, so that it may be switched off.")
 		send(counter, "backup_requests_total", float64(r.BackupRequests), "Times that the worker was asked to act as the backup of a slow or unresponsive worker.")
+		if r.Node.Position == 1 {
+			send(gauge, "lost_files", float64(r.LostFiles), "Reply tables and pages of boards that the worker should have, and of which no worker has a copy.")
+		}
 	case netconf.Gateway:
 		send(gauge, "clients", float64(r.Clients), "TLS connections that the gateway holds.")
 		send(gauge, "connection_slots", float64(r.Slots), "The most TLS connections that the gateway can hold.")

@@ -1,0 +1,44 @@
+package config_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+)
+
+func TestAWorkersDiskIsSizedForAFloodAndItsAftermath(t *testing.T) {
+	for _, capacity := range []int{1000, 2_000_000} {
+		for _, retention := range []time.Duration{0, time.Hour} {
+			n, _ := nt.Found(func(d *netconf.Configuration) {
+				d.Capacity = capacity
+				d.Retention = retention
+			})
+			node := &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Worker}}
+			e := n.Newest()
+			workers := int64(len(e.Serving(1, netconf.Worker)))
+			flooded := 2 * int64(e.MaxUploads()) * int64(intake.RowSize+onion.BoxSize) / workers
+			empty := 2 * int64(e.Positions[0].Shards) * 2 * 4096 / workers // a table and a page
+			rounds := int64(e.CommitsKept())
+
+			need := node.DiskNeeded()
+			refusal := node.UploadReserve(need)
+			if need-rounds*flooded < node.DiskReserve() {
+				t.Errorf("capacity %d, retention %v: a flood leaves less than the reserve of a disk of %d bytes", capacity, retention, need)
+			}
+			if node.DiskReserve()-refusal < 60*flooded {
+				t.Errorf("capacity %d, retention %v: the warning comes under 60 flooded rounds before the refusal", capacity, retention)
+			}
+			if refusal < 2*flooded+rounds*empty {
+				t.Errorf("capacity %d, retention %v: %d bytes do not last until the oldest round has lapsed", capacity, retention, refusal)
+			}
+			if small := int64(20 << 20); node.UploadReserve(small) > small/4 {
+				t.Errorf("capacity %d, retention %v: a small and empty disk would refuse uploads", capacity, retention)
+			}
+		}
+	}
+}

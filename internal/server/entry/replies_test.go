@@ -1,0 +1,62 @@
+package entry
+
+import (
+	"io/fs"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/clock"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// A slowDisk takes a second to find that a file is absent.
+type slowDisk struct {
+	durable.Folder
+	reading, finished atomic.Int64
+}
+
+func (d *slowDisk) Open(string) (durable.File, error) {
+	d.reading.Add(1)
+	time.Sleep(time.Second)
+	d.reading.Add(-1)
+	d.finished.Add(1)
+	return nil, fs.ErrNotExist
+}
+
+func TestLookupsInColdRoundsHaveALimitOfTheirOwn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const cold, latest = 20, 100
+		net, _ := netconftest.Found()
+		time.Sleep(time.Until(net.Deadline(latest)))
+		disk := new(slowDisk)
+		s := &store{
+			Config:    Config{Disk: disk},
+			Worker:    &worker.Worker{Config: worker.Config{Net: net}, Clock: clock.New(net, 1)},
+			coldReads: make(chan struct{}, maxColdReads),
+		}
+		s.commits.Store(new(record.Commits))
+
+		for round := range uint64(cold) {
+			go s.serveLookup(t.Context(), rpc.Request{}, api.ShardArgs{Round: 1 + round})
+		}
+		synctest.Wait()
+		go s.serveLookup(t.Context(), rpc.Request{}, api.ShardArgs{Round: latest})
+		synctest.Wait()
+		if got := disk.reading.Load(); got != maxColdReads+1 {
+			t.Errorf("%d reads are in progress, want %d of cold rounds and the recent one", got, maxColdReads)
+		}
+
+		time.Sleep(cold * time.Second)
+		if got := disk.finished.Load(); got != cold+1 {
+			t.Errorf("%d of %d lookups had their turn", got, cold+1)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/server/config"
+)
+
+// watchDisk returns a function that reports whether the node's disk is too full for more uploads. That function
+// never touches the disk. Its answer is brought up to date once a second, until ctx ends.
+func watchDisk(ctx context.Context, cfg *config.Node, log *slog.Logger) (isFull func() bool) {
+	var full atomic.Bool
+	free, known := diskFree(cfg.Data)
+	if !known || !cfg.StoresRounds() {
+		return full.Load
+	}
+
+	room := free + cfg.DiskUsed()
+	check := func() {
+		free, known := diskFree(cfg.Data)
+		isFull := known && free < cfg.UploadReserve(room)
+		switch wasFull := full.Swap(isFull); {
+		case isFull && !wasFull:
+			log.Error("the disk is too full for more uploads; see DeaddropDiskFull in docs/alerts.md")
+		case wasFull && !isFull:
+			log.Info("the disk has room for uploads again")
+		}
+	}
+	check()
+	go func() {
+		for sleep.UntilTick(ctx, time.Second) {
+			check()
+		}
+	}()
+	return full.Load
+}

@@ -1,0 +1,67 @@
+# Keep every reply and board as long as its commit record
+
+## The problem
+
+A reply lasted for 24 commits. Pauses extended that while the servers believed that nobody could fetch it: because its workers were down, because their reads hung or failed,
+because no gateway reached them, or because the gateways were too busy for handshakes. Bugs 1, 2, 5, 31, 69, 77, 82, 119, 158, 189 and 191 were each a case in which replies were deleted or not looked up
+at the wrong time, and 158 and 191 stayed open. Boards had a similar fault. A flood evicted them within three hours, while their sources saw *posted*.
+
+Both took a step that cannot be undone on a guess. A pause ended at the latest with the round's commit record, so a day was the best that all the guessing could achieve.
+
+## The rule
+
+A reply table and a board are kept exactly as long as the round's commit record. The ledger's own rule is unchanged: a day of commits and 27 more, and the latest 25 commits with onions besides.
+`record.Commits.Lapsed` is the one test that workers and gateways apply. It also requires that the retention has passed by the clock. That costs nothing normally, because at most one round commits in a period,
+and it keeps the gateways' boards when a ledger is lost with all its records.
+
+What went: pauses, `/servable`, `/reach`, two of the four values of `/reached`, the tracking of hung and failed reads, the gateway's *swamped*, *closed*, *owed* and *withheld* states, and its socket filter.
+The Claim with an ID of zeros stays, because version 5 of the protocol promises it.
+
+The cost is disk. These are `doctor`'s figures, for 30 s rounds in which every admitted upload is a knock.
+
+| capacity, machines | most uploads | each worker | each gateway | a worker warns under | and refuses under |
+|---|--:|--:|--:|--:|--:|
+| 10,000, 5 | 37,500 | 12.3 GB | 7.2 GB | 0.7 GB | 0.5 GB |
+| 2,000,000, 30 | 6.2 million | 315 GB | 123 GB | 7.4 GB | 1.0 GB |
+| the same, in three zones | 9 million | 457 GB | 177 GB | 10.6 GB | 1.4 GB |
+
+## The choices inside it
+
+The options that lost were rejected by argument or arithmetic, and were not built.
+
+**A shorter retention.** The replicas could compute how many records to keep from the editions that they know. But one that came back with an old configuration would then delete what a newer edition had promised.
+So each commit record says for how many commits it is kept, and only the oldest record is ever deleted. A shorter retention therefore frees no space until the longer one's rounds have lapsed.
+
+**Boards on gateways.** A day's flood is 1.7 TB of boards, so not every gateway can keep every board. If only the two homes ever copied a board, two gateways would serve every desk, and two failures would hide even a calm day's board.
+So the homes and the workers follow the rule, and the other gateways keep extra copies within `board_mib`. One that has no room hangs up, and never says *expired*.
+
+**Gateways' memory.** A round in memory has goroutines, a table, queues and a cache, up to 8 MB. Raising the constant would have allowed 23 GB. A small cache of such rounds would be thrashed by invented Claims, with a call to the replicas for each miss.
+So a cold round is only the list of its workers, and all cold rounds share one queue. My first plan called every round cold after 25 periods. That would have slowed the recovery from an outage,
+when all clients claim the same old round: 67,000 Claims a gateway take over a minute at the cold rate. So the latest 24 commits with onions stay on the fast path.
+
+**Full disks.** A disk that is really full commits nothing, so nothing lapses, and it stays full. A worker therefore stops taking uploads while it has room for the rounds in flight and a whole retention of empty rounds. Two things were not obvious.
+
+- Refusing every upload does not always recover. If fewer than 25 rounds fill the disk, all of them are spared, and no number of empty commits deletes them. Counting such empty commits would delete replies during an outage of the gateways.
+  Instead each gateway takes one onion a round. That costs about as much disk as an empty round, and a commit then counts exactly when some client can reach the position.
+- At a period of 2 s, a day of empty rounds takes hundreds of megabytes or more, so that reserve could stop a trial on a laptop. The reserve is at most a quarter of the node's room. `doctor` demands enough room for that cap not to apply.
+
+**Lost files.** The repair loop used to call a file repaired if nobody had it. Now the worker logs it, counts it and keeps looking. Its client is told *expired*, which claims nothing about the onion.
+One worker's verdict can be out of date, so the gateway first asks every possible holder once more. Records of the first release have no `Kept`, which tells the files that it deleted on purpose from lost ones. Without that, every upgrade would page for a day.
+
+**Reading it all again.** Scrubbing hourly would read each file 30 times in a day. Each is now read whenever its age doubles, which is 11 times. A worker that starts only opens its cold tables, and a pass of the repair loop is limited to half a period, so that new rounds go before a backlog.
+
+## What the deletions cost
+
+**Without the socket filter, starved gateways send their outcomes later.** With a tenth of the processor time that they need, the last outcome used to come after 22 to 27 periods ([bug 33](bug-33-overload.md)).
+Now 62 of 20,000 were still being asked for when the run ended, after 38 periods. None expired, and the hurry was only ever to beat the 24 commits.
+
+**A worker that only an unused gateway reaches now gets intake logs.** Its replies wait until the link is repaired, for up to a day.
+
+## Fault runs
+
+| run | result |
+|---|---|
+| The simulator's tests of replies, after pauses were deleted | Two failed. In one, the stand-in for a new ledger listed only 25 earlier commits, so the ledger must import them all. In the other, a replica that heard from no gateway gave intake logs to workers that no gateway reached. I had wrongly thought that `/reach` served only pauses. Such a replica now waits a fiftieth of a period, so that an informed one logs its choice first. |
+| `TestBugADeepOverloadDelaysNoBoardAndNoOutcome`, at the same point | It passed, with the figures above. |
+| `TestAReplyIsKeptForADay`, first version | The reply came, but the test failed its own check that the gateways had been overloaded: pauses of 180 ms in every 200 were too short for a queue to count as standing. They are now 480 ms in 500. Resident memory went from 87 to 96 MB, which did not tell a leak from the collector's timing, so the test now measures the live heap. |
+| `TestAReplyIsKeptForADay` | It passed. 4,330 invented Claims were answered, and the live heap of the two gateways went from 30.9 to 32.4 MB. |
