@@ -12,8 +12,8 @@ dead zone twice each lose rounds too. Nothing told an operator any of this.
 | Should every reader of a configuration refuse a weak layout? | No, only the tools. A weak layout is valid, and better than none after a disaster |
 | Whose layout does `sign` check? | All three, because any position's outage stops the chain |
 | What if a zone is gone for good? | A plain refusal would block the edition that removes its workers, and every later one, even for a stolen key. So a weakness passes if the previous edition has it without the nodes that the new one removes. Every signer can compute that from the file, and there is no flag to override the check |
-| Must workers remain in two zones everywhere? | Only in position 1. The others store nothing, and one worker can do all their work |
-| Is a zone with most of the workers refused? | No. The tools do not know how fast a machine is |
+| Must workers remain in two zones everywhere? | Only in position 1. The others store nothing |
+| Is a zone with most of the workers refused? | Yes, above two thirds. At first we allowed it, since the tools do not know how fast a machine is. But a worker takes at most five times its share, however fast it is |
 | A table of machines in the inventory, or a zone on each node? | On each node, so that old inventories stay valid and there is one way to write it. Two nodes of one host must agree, and names that differ only in case are refused, since either slip would make one zone count as two |
 
 Our first `status` looked for lost copies by today's zones. That would have said "any one zone" just after zones were first named, when a day of replies still had both copies in one. It now goes through every edition within the retention.

@@ -36,6 +36,7 @@ type Layout struct {
 
 	position       int
 	majority       int
+	workers        int // before any failed
 	gatewaysNeeded int
 }
 
@@ -52,6 +53,7 @@ func Of(position int, p netconf.Position) Layout {
 	add(netconf.Replica, p.Replicas)
 	add(netconf.Worker, p.Workers)
 	add(netconf.Gateway, p.Gateways)
+	l.workers = l.Count(netconf.Worker)
 	return l
 }
 
@@ -95,24 +97,32 @@ func (l Layout) Count(role netconf.Role) (count int) {
 // A Lack is something that a position needs and does not have. Its text says what is left.
 type Lack string
 
-// All but NoCapacity stop the rounds.
+// What a position can lack.
 const (
 	NoMajority   Lack = "no majority of the replicas"
 	NoWorker     Lack = "no worker"
-	NoSecondZone Lack = "workers in fewer than two zones" // of position 1, which stores everything twice
+	FewWorkers   Lack = "fewer than a third of the workers" // a worker takes only a few times its share
+	NoSecondZone Lack = "workers in fewer than two zones"   // of position 1, which stores everything twice
 	NoGateway    Lack = "no gateway"
 	NoCapacity   Lack = "gateways whose quotas add up to less than the capacity"
 )
+
+// StopsRounds reports whether no round at all can run.
+func (l Lack) StopsRounds() bool {
+	return l == NoMajority || l == NoWorker || l == NoSecondZone || l == NoGateway
+}
 
 // Lacks returns nothing if the nodes can run rounds at the full capacity.
 func (l Layout) Lacks() (lacks []Lack) {
 	if l.Count(netconf.Replica) < l.majority {
 		lacks = append(lacks, NoMajority)
 	}
+	if workers := l.Count(netconf.Worker); workers == 0 {
+		lacks = append(lacks, NoWorker)
+	} else if 3*workers < l.workers {
+		lacks = append(lacks, FewWorkers)
+	}
 	if l.position > 1 {
-		if l.Count(netconf.Worker) == 0 {
-			lacks = append(lacks, NoWorker)
-		}
 		return lacks
 	}
 

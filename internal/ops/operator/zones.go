@@ -80,6 +80,7 @@ func remedy(lack layout.Lack, replicas int) string {
 	return map[layout.Lack]string{
 		layout.NoMajority:   fmt.Sprintf("put at most %d of the %d in each zone", replicas-netconf.Majority(replicas), replicas),
 		layout.NoWorker:     "put a worker in another zone",
+		layout.FewWorkers:   "put at most two thirds of the workers in each zone",
 		layout.NoSecondZone: "put workers in at least three zones, because uploads and replies are stored in two",
 		layout.NoGateway:    "put a gateway in another zone",
 		layout.NoCapacity:   "put at most two thirds of the gateways in each zone",

@@ -49,6 +49,7 @@ func TestALayoutMustSurviveEachZoneThatItNames(t *testing.T) {
 		inventory, want string
 	}{
 		"three zones":                    {1, good, ""},
+		"two thirds in one zone":         {1, zoned("abc", "aaaabc", "aab"), ""},
 		"no zones":                       {1, zoned("---", "--", "-"), ""},
 		"some machines name none":        {1, zoned("aa---", "aa--", "a-"), ""},
 		"a later position keeps no data": {2, zoned("abc", "ab", ""), ""},
@@ -57,6 +58,7 @@ func TestALayoutMustSurviveEachZoneThatItNames(t *testing.T) {
 		"two replicas of three":   {3, zoned("aab", "abc", ""), "zone a would leave no majority of the replicas; put at most 1 of the 3"},
 		"workers in two zones":    {1, zoned("abc", "aabb", "abc"), "zone a would leave workers in fewer than two zones; put workers in at least three"},
 		"workers in one zone":     {2, zoned("abc", "cc", ""), "zone c would leave no worker"},
+		"most workers in a zone":  {3, zoned("abc", "aaaaabc", ""), "put at most two thirds of the workers"},
 		"gateways in one zone":    {1, zoned("abc", "abc", "bb"), "zone b would leave no gateway"},
 		"most gateways in a zone": {1, zoned("abc", "abc", "aaab"), "less than the capacity; put at most two thirds"},
 		"a drained worker":        {1, strings.Replace(good, "'worker2:1'", "'worker2:1', drained = true", 1), "fewer than two zones"},

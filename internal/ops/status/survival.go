@@ -62,7 +62,7 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	}
 	all := layout.Of(v.Position, n.At(v.Open).Positions[v.Position-1])
 	working := all.Without(func(n layout.Node) bool { return down[n.ID] })
-	if !v.started() || v.State == Stalled || slices.ContainsFunc(working.Lacks(), stopsRounds) {
+	if !v.started() || v.State == Stalled || slices.ContainsFunc(working.Lacks(), layout.Lack.StopsRounds) {
 		return
 	}
 
@@ -78,7 +78,7 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 			lacks = append(lacks, noCopy)
 		}
 		if len(lacks) > 0 {
-			s.Risks = append(s.Risks, Risk{kind, name, slices.ContainsFunc(lacks, stopsRounds), joinLacks(lacks)})
+			s.Risks = append(s.Risks, Risk{kind, name, slices.ContainsFunc(lacks, layout.Lack.StopsRounds), joinLacks(lacks)})
 		}
 		return len(lacks) == 0
 	}
@@ -115,8 +115,6 @@ func (v *View) placements(n *netconf.Network) (layouts []layout.Layout) {
 	}
 	return layouts
 }
-
-func stopsRounds(lack layout.Lack) bool { return lack != layout.NoCapacity && lack != noCopy }
 
 func joinLacks(lacks []layout.Lack) string {
 	var texts []string
