@@ -187,8 +187,15 @@ func (b *fixture) probe(server netconf.ID, address string, cert tls.Certificate,
 	cfg := b.Net.DialTLS(server)
 	// Left to itself, crypto/tls keeps back a certificate from a root that was not asked for.
 	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &cert, nil }
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: cfg, DisableKeepAlives: true}, Timeout: time.Minute}
-	resp, err := client.Get("https://" + address + path)
+	dialer := tls.Dialer{Config: cfg}
+	transport := rpc.NewTransport(b.Net.Schedule, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) })
+	transport.DisableKeepAlives = true
+	if listed, _ := b.Net.Node(server); address == listed.Ledger {
+		transport.Protocols.SetHTTP1(true)
+	}
+
+	client := http.Client{Transport: transport, Timeout: time.Minute}
+	resp, err := client.Get("http://" + address + path)
 	if err != nil {
 		return 0
 	}

@@ -4,7 +4,9 @@ package adversary
 
 import (
 	"bytes"
+	"context"
 	"flag"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -92,7 +94,11 @@ func TestCorruptNeighboursCannotExhaustAPilotsWorker(t *testing.T) {
 			conn, err := rpc.Dial(r.ctx, previous, worker, b.Node(worker).Address)
 			b.must(err)
 			t.Cleanup(func() { conn.Close() })
-			b.must(nt.Must(http.NewRequest("POST", "https://worker"+replies.Path, bytes.NewReader(replies.Body))).Write(conn))
+
+			// The connection stays healthy, and takes one byte of the answer.
+			transport := rpc.NewTransport(b.Net.Schedule, func(context.Context) (net.Conn, error) { return conn, nil })
+			transport.HTTP2.MaxReceiveBufferPerStream = 1
+			go transport.RoundTrip(nt.Must(http.NewRequest("POST", "http://worker"+replies.Path, bytes.NewReader(replies.Body))))
 		}
 		asking.Wait()
 		t.Logf("after round %d, %v has used %d MiB", number, workers[0], b.Node(workers[0]).Usage().PeakRSS>>20)

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -264,9 +266,15 @@ func hold(ctx context.Context, p port, count int, step func(net.Conn)) (attempts
 // keepCertificates is a corrupt position whose root signs the largest certificate.
 func keepCertificates(ctx context.Context, c *cluster.Cluster, p port) int64 {
 	config := attackConfig(forge(c, largest, p.caller))
+	listed, _ := c.Net.Node(p.node)
 	return hold(ctx, p, 200, func(raw net.Conn) {
 		conn := tls.Client(raw, config)
-		fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
+		if p.isGateway() || p.address == listed.Ledger {
+			fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
+		} else {
+			fmt.Fprint(conn, http2.ClientPreface)
+			http2.NewFramer(conn, nil).WriteSettings()
+		}
 		conn.Read(make([]byte, 1))
 	})
 }

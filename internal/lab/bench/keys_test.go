@@ -3,13 +3,13 @@
 package bench_test
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -92,7 +92,8 @@ func (s *scenario) allShow(end time.Time) error {
 // A line is one connection, which never redials and heeds no revocation.
 type line struct {
 	*tls.Conn
-	answers *bufio.Reader
+	calls   *http.ClientConn // nil if it leads to a gateway
+	answers chan error
 }
 
 func (s *scenario) dial(as tls.Certificate, to *cluster.Node) (*line, error) {
@@ -107,29 +108,38 @@ func (s *scenario) dial(as tls.Certificate, to *cluster.Node) (*line, error) {
 		return nil, err
 	}
 	s.t.Cleanup(func() { conn.Close() })
-	return &line{conn.(*tls.Conn), bufio.NewReader(conn)}, nil
+
+	l := &line{Conn: conn.(*tls.Conn), answers: make(chan error, 1)}
+	if to.ID.Role != netconf.Gateway {
+		transport := rpc.NewTransport(s.Net.Schedule, func(context.Context) (net.Conn, error) { return conn, nil })
+		transport.IdleConnTimeout = 0 // only the server may end it
+		l.calls, err = transport.NewClientConn(ctx, "http", to.Address)
+	}
+	return l, err
 }
 
 func (l *line) ask(path string) {
 	l.SetDeadline(time.Now().Add(time.Minute))
-	fmt.Fprintf(l, "GET %s HTTP/1.1\r\nHost: node\r\n\r\n", path)
+	go func() { l.answers <- l.call(path) }()
+}
+
+func (l *line) call(path string) error {
+	resp, err := l.calls.RoundTrip(nt.Must(http.NewRequest(http.MethodGet, "https://node"+path, nil)))
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	defer l.SetDeadline(time.Time{}) // an idle connection is still being read
+
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		return errors.New(resp.Status)
+	}
+	_, err = io.Copy(io.Discard, resp.Body)
+	return err
 }
 
 // answer returns nil if what was asked for came.
-func (l *line) answer() error {
-	for {
-		resp, err := http.ReadResponse(l.answers, nil)
-		switch {
-		case err != nil:
-			return err
-		case resp.StatusCode >= http.StatusMultipleChoices:
-			return errors.New(resp.Status)
-		case resp.StatusCode >= http.StatusOK:
-			_, err = io.Copy(io.Discard, resp.Body)
-			return err
-		}
-	}
-}
+func (l *line) answer() error { return <-l.answers }
 
 func (l *line) get(path string) error {
 	l.ask(path)

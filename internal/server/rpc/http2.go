@@ -88,6 +88,6 @@ func serverSettings(schedule netconf.Schedule) *http.Server {
 		},
 	}
 	server.Protocols.SetUnencryptedHTTP2(true)
-	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP1(true) // only to refuse it with a status
 	return server
 }

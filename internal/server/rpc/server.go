@@ -217,9 +217,14 @@ func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handle
 	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelDebug)
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header()["Date"] = nil // leaves it out
-		if conn := connectionOf(r); conn.foreigner != nil {
+		switch conn := connectionOf(r); {
+		case r.ProtoMajor < 2: // the caller runs an earlier release
+			http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout)) // net/http discards the body
+			w.Header().Set("Connection", "close")
+			w.WriteHeader(http.StatusHTTPVersionNotSupported)
+		case conn.foreigner != nil:
 			conn.foreigner.serve(w, r, h, conn.NetConn().Close)
-		} else {
+		default:
 			h.ServeHTTP(w, r)
 		}
 	})
