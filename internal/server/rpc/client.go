@@ -28,8 +28,6 @@ type Call struct {
 	Bulk bool
 	// LossProbes asks for the padding that speeds up the end of an answer on a long link; see lossprobes.go.
 	LossProbes bool
-	// Dedicated has no effect.
-	Dedicated string
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
 	// Arriving, if set, is called with each longer prefix of an answer. The prefix's capacity is

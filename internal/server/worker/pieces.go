@@ -100,7 +100,6 @@ func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
 
 		limit := mix.OutputHeaderSize + r.Edition.ShardLimit(shape.Position)*onion.SizeAt(shape.Position)
 		call := api.Output.CallUpTo(limit, api.BucketArgs{Round: r.Number, Bucket: i}, nil)
-		call.Dedicated = outputConnection(i)
 		call.Arriving = r.arrival(i).grow
 		call.Check = func(output []byte) error { return r.checkOutput(shape, i, output) }
 		output, err := r.AskPosition(shape.Position-1, i, call, r.Late(s))
@@ -259,7 +258,6 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 		if next := r.Self.Position + 1; !shape.Last() {
 			limit := r.Edition.ShardLimit(next) * onion.ReplySizeAt(next)
 			call := api.Reply.CallUpTo(limit, api.ShardArgs{Round: r.Number, Shard: j}, nil)
-			call.Dedicated = replyConnection(j)
 			replies, err = r.AskPosition(next, j, call, r.Late(s))
 			if err != nil {
 				return nil, err

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,18 +19,13 @@ import (
 // double the cost of mixing, so it does only what is cheap in advance: it keeps the connections that
 // it would need at full speed, and it monitors the workers that it would replace or call.
 
-// The names of the dedicated connections that carry pieces between positions.
-func outputConnection(shard int) string { return fmt.Sprint("output ", shard) }
-func replyConnection(bucket int) string { return fmt.Sprint("reply ", bucket) }
-
 // An assignment is a shard or a bucket for which this worker is the first or the second choice.
 type assignment struct {
 	first netconf.ID // the first choice, which may be this worker
 	begin func()     // starts all of its steps
 
 	// sources are the first two choices for its input, in the previous or the next position.
-	sources    []netconf.ID
-	connection string
+	sources []netconf.ID
 }
 
 func (r *Round) assignments(shape mix.Shape) (all []assignment) {
@@ -44,7 +38,6 @@ func (r *Round) assignments(shape mix.Shape) (all []assignment) {
 		a := assignment{first: order[0], begin: func() { r.Replies(shape, i) }}
 		if p > 1 {
 			a.sources = r.firstTwo(p-1, i)
-			a.connection = outputConnection(i)
 		}
 		all = append(all, a)
 	}
@@ -57,7 +50,6 @@ func (r *Round) assignments(shape mix.Shape) (all []assignment) {
 		a := assignment{first: order[0], begin: func() { r.returned(shape, j) }}
 		if !shape.Last() {
 			a.sources = r.firstTwo(p+1, j)
-			a.connection = replyConnection(j)
 		}
 		all = append(all, a)
 	}
@@ -110,7 +102,6 @@ func (r *Round) warmConnections(shape mix.Shape, assignments []assignment) {
 	var calls sync.WaitGroup
 	for _, a := range assignments {
 		filler := api.Filler.CallUpTo(size, size, nil)
-		filler.Dedicated = a.connection
 		for _, source := range a.sources {
 			calls.Go(func() { r.Client.Warm(ctx, filler.At(source)) })
 		}
