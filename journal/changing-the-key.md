@@ -20,7 +20,9 @@ Every record must survive, and the old key must open no page. It replaces a test
 A change takes 0.41 s with 10 records, most of it in three runs of Argon2id, and 6.0 s with 10,000 records of 16 kB (`BenchmarkChangeSecret`, one run each).
 A running messenger starts each write only in the 12% of the time that is set aside for work on secrets, so we expect it to take about eight times as long. The command therefore waits for up to an hour.
 
-A desk's spools are encrypted under keys that the store holds, and are not written again.
+A desk's spool keeps its key. It holds only boards, which anybody can download.
+
+On real processes, we killed a running desk 40 times, each within 250 ms of the first write of the key file. Every command reported a failure. Each time the new passphrase opened the store, with its message and no lost page.
 
 ## Normalised passphrases
 
