@@ -19,7 +19,7 @@
 // arrive whole and at most once, and delivered still means that the partner stored
 // that very message. Both sides are told (Events.Restored, Crowded), and the stream
 // resynchronises. What only the abandoned state held is not recovered. A state from
-// before the last renewal of the keys cannot find its partner at all.
+// before the last renewal of the keys cannot find its partner at all, unless that renewal was the first.
 package convo
 
 import (
@@ -86,6 +86,7 @@ type saved struct {
 	Meeting *meeting `json:",omitzero"` // nil once met or expired
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
 	Turn    turn
+	First   *epoch `json:",omitzero"` // epoch 0, while we are in epoch 1; see firstepoch.go
 	Out     outbox
 	In      inbox
 	Setting setting `json:",omitzero"`
@@ -134,6 +135,9 @@ func (c *Conversation) Clone() *Conversation {
 	}
 	if c.s.Turn.Pending != nil {
 		d.s.Turn.Pending = new(*c.s.Turn.Pending)
+	}
+	if c.s.First != nil {
+		d.s.First = new(*c.s.First)
 	}
 	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
 	d.s.Out.Window = slices.Clone(c.s.Out.Window)
@@ -193,11 +197,13 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	if _, twice := c.history.find(round); twice || round <= s.Round {
 		return nil
 	}
-	if knock := c.knock(round); knock != nil {
-		return &exchange.Message{Knock: knock}
-	}
-	if c.sendsTip(round) && (s.Meeting.Posted || s.Tries > 0) {
-		return c.composeTip(round)
+	if !s.tipHeld() {
+		if knock := c.knock(round); knock != nil {
+			return &exchange.Message{Knock: knock}
+		}
+		if c.sendsTip(round) && (s.Meeting.Posted || s.Tries > 0) {
+			return c.composeTip(round)
+		}
 	}
 
 	keys := s.Keys
@@ -240,8 +246,15 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	if !ok {
 		return nil
 	}
-	if s.Silence.skipsRound(round, s.Met, &secret, c.random()) {
+	// A state that has just been restored does not back off, since it may be looked for in just those rounds.
+	justRestored := s.Announce && s.Met && s.Silence.Rounds < absentAfter
+	if !justRestored && s.Silence.skipsRound(round, s.Met, &secret, c.random()) {
 		step.carried = false
+		if s.mayLookBack() {
+			secret, _ = s.First.Keys.at(round) // it has the same rounds as s.Keys
+			f = frame{piece: piece{Control: typeAhead}}
+			step.lookedBack = true
+		}
 	}
 
 	m := &exchange.Message{Secret: secret, First: s.Host}
@@ -335,6 +348,10 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		if s.Host && s.Meeting != nil {
 			c.receiveHello(r)
 		}
+	case decodeFrame(&payload).Control == typeAhead:
+		r.Outcome = exchange.PartnerAbsent // the partner takes nothing from this round
+	case step.lookedBack:
+		s.goBack()
 	case s.Keys != nil && s.followEpoch(step):
 		s.Met = true
 		s.Meeting = nil
@@ -409,6 +426,7 @@ func (c *Conversation) Advance(round uint64) {
 	if next := c.s.Turn.Pending; next != nil {
 		next.Keys.erase(round)
 	}
+	c.s.ageFirstEpoch(round)
 	if m := c.s.Meeting; m != nil {
 		m.Keys.erase(round)
 		if !c.sendsTip(round + 1) {

@@ -58,6 +58,8 @@ const (
 	typeQuery    // the IDs of delivered records
 	typeReport   // which of those the receiver holds
 	typeRestored // the sender's state comes from a backup
+
+	typeAhead // in epoch 0: the sender has moved to epoch 1; see firstepoch.go
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.
@@ -68,7 +70,7 @@ type piece struct {
 
 func (p piece) inStream() bool {
 	kind := p.Control & typeMask
-	return kind >= typeRestart && kind != typeOffer && kind != typeAnswer
+	return kind >= typeRestart && kind != typeOffer && kind != typeAnswer && kind != typeAhead
 }
 
 // A position is a place in a stream. Equal positions have equal histories.

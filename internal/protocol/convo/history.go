@@ -13,6 +13,7 @@ type step struct {
 	knock      bool
 	tip        bool // the knock was a piece of a tip
 	rendezvous bool
+	lookedBack bool // see firstepoch.go
 	met        bool
 	status     bool
 	carried    bool // the frame held a piece

@@ -35,6 +35,7 @@ type outgoing struct {
 	Cancelled bool `json:",omitzero"`
 	Exposed   bool `json:",omitzero"` // its last piece may have reached the partner; see exposure.go
 	Stopped   bool `json:",omitzero"` // it is cancelled, and no round that carried its last piece awaits a result
+	Hold      hold `json:",omitzero"` // see hold.go
 }
 
 func (r outgoing) record() Record {
@@ -94,7 +95,7 @@ type outbox struct {
 	Window []slot   `json:",omitzero"` // the pieces that follow Acked
 	Next   uint64   // the count of pieces that the partner has probably got
 
-	Diverged  bool   `json:",omitzero"` // the last acknowledgement matched no position in Window
+	Diverged  bool   `json:",omitzero"` // the last acknowledgement matched no position in Window, or see needsRestart
 	Restarted uint64 `json:",omitzero"` // the round of the last restart
 
 	SettingDue bool `json:",omitzero"` // the setting has yet to enter Window
@@ -124,12 +125,24 @@ func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, er
 	return r.Number, nil
 }
 
-// find returns a queued record, or an empty one.
-func (o *outbox) find(number uint64) outgoing {
+// pointerTo returns a queued record, or nil.
+func (o *outbox) pointerTo(number uint64) *outgoing {
 	if i := slices.IndexFunc(o.Queue, func(r outgoing) bool { return r.Number == number }); i >= 0 {
-		return o.Queue[i]
+		return &o.Queue[i]
 	}
-	return outgoing{}
+	return nil
+}
+
+// find returns a queued record, or an empty one.
+func (o *outbox) find(number uint64) outgoing { return *cmp.Or(o.pointerTo(number), &outgoing{}) }
+
+// cancelSlots makes Window send cancel pieces in place of a record's.
+func (o *outbox) cancelSlots(number uint64) {
+	for i := range o.Window {
+		if o.Window[i].Number == number {
+			o.Window[i].Cancelled = true
+		}
+	}
 }
 
 func (o *outbox) remove(number uint64) {
@@ -139,8 +152,11 @@ func (o *outbox) remove(number uint64) {
 // byTurn orders records as their pieces enter Window. Resent records come first, because the
 // receiver checks only that many for repeats. Short records come before long ones.
 func byTurn(a, b outgoing) int {
-	if a.Resent != b.Resent {
-		return cmp.Compare(a.Number, b.Number) // the resent one is the older
+	switch {
+	case a.Resent && !b.Resent:
+		return -1
+	case b.Resent && !a.Resent:
+		return 1
 	}
 	return cmp.Or(cmp.Compare(a.channel(), b.channel()), cmp.Compare(a.Number, b.Number))
 }
@@ -162,11 +178,14 @@ func (o *outbox) fill(current setting) {
 	slices.SortFunc(o.Queue, byTurn)
 	for i := 0; i < len(o.Queue) && len(o.Window) < window; {
 		switch r := &o.Queue[i]; {
-		case r.Cut == r.pieces():
+		case r.Cut == r.pieces(), r.Hold != notHeld && r.Cut == 0:
 			i++
 		case r.Cancelled:
 			o.Window = append(o.Window, slot{piece: cancelPiece(r.channel())})
 			o.remove(r.Number)
+		case r.Hold != notHeld:
+			o.Window = append(o.Window, slot{piece: cancelPiece(r.channel())})
+			r.Cut = 0
 		default:
 			o.Window = append(o.Window, slot{piece: r.piece(r.Cut), Number: r.Number})
 			r.Cut++
@@ -196,13 +215,10 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 
 	r := &o.Queue[i]
 	r.Cancelled = true
+	r.Hold = notHeld
 	r.Body = make([]byte, len(r.Body)) // the record may stay for as long as the partner is away
 	certain = r.Cut < r.pieces()
-	for i := range o.Window {
-		if o.Window[i].Number == number {
-			o.Window[i].Cancelled = true
-		}
-	}
+	o.cancelSlots(number)
 	if r.Cut == 0 {
 		o.remove(number)
 	}
@@ -297,6 +313,10 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 		}
 
 		r := o.find(slot.Number)
+		if r.Hold != notHeld && p.Control&flagLast == 0 {
+			o.pointerTo(r.Number).Cut = 0
+			continue
+		}
 		o.remove(slot.Number)
 		if p.Control&flagLast == 0 {
 			events.Withdrawn = append(events.Withdrawn, slot.Number)
@@ -315,6 +335,7 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 		o.Next = s.piece + 1
 	}
 	o.Next = min(max(o.Next, o.Acked.Count), o.end())
+	o.Diverged = o.needsRestart()
 }
 
 // restart continues the stream from where the partner really is, and sends every
@@ -333,11 +354,16 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	o.Queue = slices.DeleteFunc(o.Queue, func(r outgoing) bool {
 		return r.Cancelled || (theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten)
 	})
+	first := restart{Mine: events.PartnerHas == nil}
 	for i := range o.Queue {
-		o.Queue[i].Cut = 0
-		o.Queue[i].Resent = true
+		r := &o.Queue[i]
+		r.Cut = 0
+		r.Resent = r.Hold != held
+		if r.Resent {
+			r.Hold = notHeld
+			first.Resent++
+		}
 	}
-	first := restart{Mine: events.PartnerHas == nil, Resent: uint16(len(o.Queue))}
 
 	o.Acked = theirs.At
 	o.Window = []slot{{piece: first.piece()}}
@@ -354,10 +380,11 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 // Progress is how far an undelivered item has got.
 type Progress struct {
 	Number      uint64
-	Sent, Total int // pieces; Sent can fall when one turns out lost
-	Bytes, Size int // how much of the item's body is in the pieces that are sent, and in all
-	Ahead       int // pieces of other items that have yet to be sent before its next
-	Rounds      int // until it is acknowledged, if the partner stays and nothing is lost
+	Sent, Total int  // pieces; Sent can fall when one turns out lost
+	Bytes, Size int  // how much of the item's body is in the pieces that are sent, and in all
+	Ahead       int  // pieces of other items that have yet to be sent before its next
+	Rounds      int  // until it is acknowledged, if the partner stays and nothing is lost
+	Held        bool // see HoldAll
 }
 
 // Pending lists the undelivered items, oldest first. An item that leaves the list without being
@@ -376,6 +403,10 @@ func (c *Conversation) Pending() []Progress {
 	var list []Progress
 	for _, r := range o.Queue {
 		if r.Cancelled && r.Cut < r.pieces() {
+			continue
+		}
+		if r.Hold == held {
+			list = append(list, Progress{Number: r.Number, Total: r.pieces(), Size: len(r.Body), Held: true})
 			continue
 		}
 		unsent = append(unsent, slices.Repeat([]uint64{r.Number}, r.pieces()-r.Cut)...)

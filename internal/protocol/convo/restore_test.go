@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -459,4 +460,21 @@ func TestTwoGuestsDoNotBlockTheRendezvous(t *testing.T) {
 	w.run(3000, func() bool {
 		return slices.ContainsFunc(w.machines[1], func(m *machine) bool { return m.c.State() == Active })
 	})
+}
+
+// The client derives a body's one-time key from the secret and the side. A body has no room for a nonce.
+func TestBugTwoRunningCopiesUseNoKeyTwice(t *testing.T) {
+	if knownbug.Fails(t, "two bodies have one key") {
+		return
+	}
+	w := newForkedWorld(t)
+	original := w.machines[0][0]
+	copied := original.backup()
+	w.say(0, copied, 1)
+
+	a := original.c.Compose(w.round + 1)
+	b := copied.c.Compose(w.round + 1)
+	if a.Secret == b.Secret && a.Payload != b.Payload {
+		t.Error("two bodies have one key")
+	}
 }

@@ -169,8 +169,12 @@ func (s *saved) followEpoch(step step) bool {
 	return true
 }
 
-// enter moves to the next epoch for good. It erases the old one, and the private key.
+// enter moves to the next epoch. It erases the private key, and the old epoch unless that is the first.
 func (s *saved) enter(next *epoch, round uint64) {
+	s.First = nil
+	if s.Turn.Epoch == 0 {
+		s.First = &epoch{Keys: *s.Keys, Chain: s.Turn.Chain}
+	}
 	*s.Keys = next.Keys
 	s.PreviousEpoch = max(s.Turn.Due, renewEvery) - renewEvery
 	s.Turn = turn{Epoch: s.Turn.Epoch + 1, Chain: next.Chain, Due: round + renewEvery}

@@ -47,6 +47,9 @@ func (th thief) secrets() map[[32]byte]bool {
 		if next := c.s.Turn.Pending; next != nil {
 			found = append(found, next.Keys, newRatchet(next.Chain))
 		}
+		if first := c.s.First; first != nil {
+			found = append(found, first.Keys, newRatchet(first.Chain))
+		}
 		for _, r := range found {
 			ahead, _ := r.at(1<<depth - 1)
 			same := func(old ratchet) bool { key, _ := old.at(1<<depth - 1); return key == ahead }
@@ -132,12 +135,36 @@ func TestRatchetHealsAfterTheft(t *testing.T) {
 	}
 }
 
+// beginTurn starts just before the turn that ends epoch 0 or 1.
+func beginTurn(t *testing.T, epoch uint64) *forkedWorld {
+	w := newForkedWorldAt(t, epoch)
+	w.round += epoch * renewEvery
+	return w
+}
+
+// endEpoch finishes that turn. It also waits out the day for which epoch 0 is kept, with both sides offline.
+func (w *forkedWorld) endEpoch(epoch uint64) {
+	w.run(turnRounds, w.inEpoch(epoch+1))
+	if epoch == 0 {
+		w.round += renewEvery
+		for _, m := range slices.Concat(w.machines[:]...) {
+			m.c.Advance(w.round)
+		}
+	}
+}
+
 func TestATurnLeavesNoOldSecretInTheState(t *testing.T) {
-	w := newForkedWorldAt(t, 0)
+	for epoch := range uint64(2) {
+		checkNoOldSecret(t, epoch)
+	}
+}
+
+func checkNoOldSecret(t *testing.T, epoch uint64) {
+	w := beginTurn(t, epoch)
 	offerer, answerer := w.machines[0][0], w.machines[1][0]
 	w.wait(2)
 	old := offerer.c.Clone()
-	w.run(turnRounds, w.inEpoch(1))
+	w.endEpoch(epoch)
 
 	for _, m := range []*machine{offerer, answerer} {
 		stored := must(json.Marshal(m.c))
@@ -303,10 +330,12 @@ func TestATurnNeedsTheOldEpochsSecret(t *testing.T) {
 
 // Nobody goes back, even for a copy that is still in the old epoch.
 func TestAnOldEpochIsNeverVisitedAgain(t *testing.T) {
-	for side := range 2 {
-		w := newForkedWorldAt(t, 0)
+	for k := range 4 {
+		side := k % 2
+		epoch := uint64(k / 2)
+		w := beginTurn(t, epoch)
 		backup := w.machines[side][0].backup()
-		w.run(turnRounds, w.inEpoch(1))
+		w.endEpoch(epoch)
 		partner := w.machines[1-side][0]
 		last := partner.c.LastHeard()
 

@@ -1,0 +1,55 @@
+package convo
+
+// A state that comes from a backup cannot know which of its queued items the user cancelled later. So it
+// holds them until the user releases each one. Other items pass them meanwhile.
+//
+// The pieces of a held record that are in the window are sent as cancel pieces, just as for a cancelled
+// record, but the record stays in the queue. Another copy of the state may have delivered it, and the
+// receiver looks for repeats only after a restart. So a released record waits for one, and causes one
+// when nothing else is on its way.
+
+import (
+	"errors"
+	"slices"
+)
+
+// ErrNotHeld is the error of Release.
+var ErrNotHeld = errors.New("no such message is held, so there is nothing to confirm")
+
+// HoldAll sends no more of any queued item, a tip included, until Release. It changes c.
+func (c *Conversation) HoldAll() {
+	o := &c.s.Out
+	for i := range o.Queue {
+		if r := &o.Queue[i]; !r.Cancelled {
+			r.Hold = held
+			o.cancelSlots(r.Number)
+		}
+	}
+	o.fill(c.s.Setting)
+}
+
+// Release lets a held item be sent. It changes c.
+func (c *Conversation) Release(number uint64) error {
+	r := c.s.Out.pointerTo(number)
+	if r == nil || r.Hold != held {
+		return ErrNotHeld
+	}
+	r.Hold = released
+	return nil
+}
+
+// A hold says why a record stays out of the window. It is stored.
+type hold uint8
+
+const (
+	notHeld  hold = iota
+	held          // it waits for the user
+	released      // it waits for a restart
+)
+
+// needsRestart reports whether it is time to restart the stream for released records.
+func (o *outbox) needsRestart() bool {
+	return len(o.Window) == 0 && slices.ContainsFunc(o.Queue, func(r outgoing) bool { return r.Hold == released })
+}
+
+func (s *saved) tipHeld() bool { return s.TipNeeded > 0 && s.Out.find(TipItem).Hold == held }
