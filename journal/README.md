@@ -69,6 +69,8 @@ translates them.
 
 | | |
 |---|---|
+| [protocol-6](protocol-6.md) | The next client protocol, on paper: one request on a fixed timetable, a handshake by datagram, and 1,480 bytes a round |
+| [denials](denials.md) | An outcome without a reply needs two gateways. Asking twice about an abort over TLS was a storm of handshakes |
 | [tickets-and-datagrams](tickets-and-datagrams.md) | One TLS handshake gives a ticket, and a round is then a few UDP datagrams. Waking a thread cost more than all the cryptography |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |
 | [lost-replies](lost-replies.md) | Send each outcome twice: 1% loss adds 0.25 s at the 99.9th percentile. Acknowledging and asking lost. A client behind a NAT claims just before the deadline |
@@ -93,6 +95,7 @@ translates them.
 
 | | |
 |---|---|
+| [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |
 | [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
 | [restored-stores](restored-stores.md) | Pieces name a hash of the stream before them, so a restored or copied store is noticed and recovers in a few rounds. The header grows to nine bytes |
 | [lifetimes](lifetimes.md) | Each message carries its lifetime, timers allow for a wrong clock, and a freed page keeps its version, so one old file brings nothing back |

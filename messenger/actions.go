@@ -260,7 +260,8 @@ func (m *Messenger) Rounds(id ID, text string) (int, error) {
 // Cancel stops sending a message. The partner discards what they have of it, and is shown none
 // of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
 // is next heard. It then becomes Delivered, or loses that mark if the piece never left.
-// It keeps the mark if the messenger was off for long enough that another copy of the store could have sent it.
+// It keeps the mark if it was written before the store was last opened. A folder that was put back cannot be
+// told from one that was not, and the copy that it replaced may have sent the message.
 func (m *Messenger) Cancel(id ID, number uint64) error {
 	return m.edit(id, func(s *snapshot) error {
 		i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Number == number && e.Item != 0 })
@@ -269,13 +270,27 @@ func (m *Messenger) Cancel(id ID, number uint64) error {
 		}
 
 		e := &s.Recent[i]
-		e.CopyHadTime = s.Talk.CopyMayHaveSent(e.Item, m.net.RoundAt(e.At), m.round(), e.Results)
-		e.Results = 0
+		e.CopyHadTime = !e.written
 		certain, err := s.Talk.Cancel(e.Item)
 		e.Cancelled = true
 		e.MayHaveArrived = !certain
 		if !e.MayHaveArrived {
 			e.Item = 0
+		}
+		return err
+	})
+}
+
+// Confirm sends a Held message, or with the number zero all that are held for the contact. If the partner
+// already has one from the original store, it is not shown again.
+func (m *Messenger) Confirm(id ID, number uint64) error {
+	return m.edit(id, func(s *snapshot) error {
+		err := ErrNotHeld
+		for _, e := range s.Recent {
+			chosen := number == 0 || number == e.Number
+			if chosen && s.Talk != nil && s.Talk.Release(e.Item) == nil {
+				err = nil
+			}
 		}
 		return err
 	})

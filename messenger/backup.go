@@ -96,7 +96,8 @@ func dropExpired(records map[string][]byte, now time.Time) {
 // Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It
 // never replaces a store. Every journalist's access is revoked in the new store. A conversation
 // whose keys were renewed after the backup keeps its messages, but cannot go on. The new store
-// requires a proxy until it is told otherwise; see ProxyUnknown.
+// requires a proxy until it is told otherwise; see ProxyUnknown. Messages that were queued are Held, because
+// the user may have cancelled them after the backup.
 //
 // Never run the restored store and the original at the same time.
 func Restore(dir string, passphrase, backup []byte) error {
@@ -132,7 +133,9 @@ func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) er
 		if strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && s.Talk != nil && s.Talk.State() != convo.Expired {
 			s.Notice.FromBackup = true
 			s.AfterRestore = s.Count + 1
+			s.Unheard = true
 			s.Talk.AnnounceRestore()
+			s.Talk.HoldAll()
 			records[name] = encode(s)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // A long message is queued when both folders are copied. It is delivered, and both folders are put back. Alice
@@ -35,10 +34,7 @@ func TestAMessageThatAnAbandonedCopyDeliveredIsNotCertainlyCancelled(t *testing.
 }
 
 // Bug 124. As above, but Alice's clock goes back with her folder, so nothing shows that another copy had time.
-func TestBugAClockThatGoesBackWithTheFolderMakesNoCancellationCertain(t *testing.T) {
-	if knownbug.Fails(t, "is called certainly cancelled") {
-		return
-	}
+func TestAClockThatGoesBackWithTheFolderMakesNoCancellationCertain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h, alice, bob := newCalmHistory(t, 0)
 		h.write(alice, 12)
@@ -56,16 +52,15 @@ func TestBugAClockThatGoesBackWithTheFolderMakesNoCancellationCertain(t *testing
 	})
 }
 
-// Alice's messenger is off for fewer rounds than another copy would have needed to finish the message.
-func TestAShortStopLeavesALongMessageCertainlyCancelled(t *testing.T) {
+// Alice's messenger takes no part in rounds for a while, but it keeps running, so no other copy can have been used.
+func TestTimeOfflineLeavesALongMessageCertainlyCancelled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h, alice, _ := newCalmHistory(t, 0)
 		h.write(alice, 30)
 		for range 15 {
 			h.round(0)
 		}
-		time.Sleep(3 * gw.Period)
-		alice.restart()
+		time.Sleep(30 * gw.Period)
 		check(alice.Cancel(alice.id, 1))
 		h.settle()
 		if m := alice.Messages(alice.id)[0]; m.State != Cancelled || m.MayHaveArrived {

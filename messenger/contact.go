@@ -85,6 +85,7 @@ type saved struct {
 	// AfterRestore is the number of the first message since either store was last known to have been
 	// restored or copied, or 0. Another copy may have delivered or shown any earlier one.
 	AfterRestore uint64 `json:",omitzero"`
+	Unheard      bool   `json:",omitzero"` // like Notice.FromBackup, but Dismiss leaves it
 
 	Count  uint64  // messages so far
 	Read   uint64  // how many of those the user has seen
@@ -105,15 +106,15 @@ type entry struct {
 	Cancelled      bool          `json:",omitzero"`
 	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
 	Resent         bool          `json:",omitzero"` // an earlier version set it when the partner turned out to have been restored
-	Results        int           `json:",omitzero"` // while it is queued, how many rounds since its writing have had a result
-	CopyHadTime    bool          `json:",omitzero"` // it was cancelled when another copy of the store could have sent it
+	CopyHadTime    bool          `json:",omitzero"` // it was cancelled, but another copy of the store could have sent it
 	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
 	Record         convo.Record  `json:",omitzero"` // likewise
 	Keep           time.Duration `json:",omitzero"` // how long it stays once delivered or read
 	Expires        time.Time     `json:",omitzero"`
 	RunsOut        time.Duration `json:",omitzero"` // the messenger's running time at which it has expired, whatever the clock says
 
-	part int // the number of the history record that holds it
+	part    int  // the number of the history record that holds it
+	written bool // it was written since the store was opened, so no copy that was used earlier has it
 }
 
 func (e entry) size() int                  { return len(e.Text) + 100 }
@@ -249,10 +250,9 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		if convo.Confirmed(r.Outcome) {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
-		last := s.Talk.LastRound()
 		s.apply(s.Talk.HandleResult(r), c.m.now())
-		s.countResult(c.m.net, last)
-		if s.Talk.LastHeard() == r.Round && s.Notice.FromBackup {
+		if s.Talk.LastHeard() == r.Round && (s.Unheard || s.Notice.FromBackup) {
+			s.Unheard = false
 			s.Notice.FromBackup = false
 			s.Notice.Restored |= convo.RestoredHere // the histories also agree if both stores have lost the same
 		}
@@ -265,18 +265,6 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		c.mu.Unlock()
 	}
 	return !errors.Is(err, ErrNoContact)
-}
-
-// countResult counts a new result for the messages that were queued in its round. last is the round of the one before.
-func (s *snapshot) countResult(n *client.Network, last uint64) {
-	round := s.Talk.LastRound()
-	for i := range s.Recent {
-		if e := &s.Recent[i]; e.Item == 0 {
-			e.Results = 0 // it would show for how long the user was online
-		} else if round > last && round >= n.RoundAt(e.At) {
-			e.Results++
-		}
-	}
 }
 
 func (s *snapshot) apply(events convo.Events, now time.Time) {
@@ -313,6 +301,7 @@ func (s *snapshot) apply(events convo.Events, now time.Time) {
 func (s *snapshot) add(e entry, now time.Time) {
 	s.Count++
 	e.Number = s.Count
+	e.written = true
 	e.At = now.UTC().Truncate(time.Second)
 	s.Recent = append(s.Recent, e)
 }

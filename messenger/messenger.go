@@ -76,6 +76,7 @@ var (
 	ErrTooLong     = convo.ErrTooLong
 	ErrQueueFull   = convo.ErrFull
 	ErrNotPending  = convo.ErrNotPending
+	ErrNotHeld     = convo.ErrNotHeld
 	ErrNoContact   = errors.New("there is no such contact")
 	ErrNoLine      = errors.New("every line is taken; park another contact, or add a line")
 	ErrNoDesk      = errors.New("this messenger is not a desk")

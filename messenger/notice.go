@@ -110,10 +110,13 @@ func (m *Messenger) explain(s *snapshot) string {
 
 	n := s.Notice
 	if n.FromBackup && s.state() != Active {
-		say("This conversation comes from a backup that was made before you were first both online. If that has happened since, it may be unable to go on, and you or they must then start a new one.")
+		say("This conversation comes from a backup that was made before you were first both online. If that has happened since, it may be unable to go on.")
 	} else if n.FromBackup {
-		say("This conversation comes from a backup, and they have not been heard since. If its keys were renewed after the backup was made, it cannot go on, " +
-			"and you or they must start a new one. Keys are renewed about once a day, while you are both online. If they were not, it goes on when you next are.")
+		say("This conversation comes from a backup, and they have not been heard since. If its keys have had their daily renewal since the backup was made, it cannot go on. " +
+			"Otherwise it goes on within minutes of your both being online.")
+	}
+	if n.FromBackup {
+		say(s.wayBack())
 	}
 	here := n.Restored&convo.RestoredHere != 0
 	there := n.Restored&convo.RestoredThere != 0
@@ -150,6 +153,17 @@ func (m *Messenger) explain(s *snapshot) string {
 		say("The messages marked as failed were not sent, because the invitation ran out. If this store was restored from a backup, they may have been sent before that.")
 	}
 	return strings.Join(sentences, " ")
+}
+
+// wayBack says how to start a new conversation with the same person.
+func (s *snapshot) wayBack() string {
+	switch {
+	case s.Fingerprint != "":
+		return "To be sure of reaching this newsroom, start a new conversation with its card, and say that you wrote before."
+	case s.Accepted:
+		return "Only the source can start a new conversation. Their messenger tells them to after a day of silence."
+	}
+	return "To be sure of reaching them, start a new conversation with a new invitation."
 }
 
 // longSilence is how long messages wait for a silent partner before the user is told

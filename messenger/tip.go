@@ -35,6 +35,7 @@ type TipState string
 // The states of a tip.
 const (
 	TipSending TipState = "sending" // ours is being posted
+	TipHeld    TipState = "held"    // ours comes from a backup, and waits for Confirm
 	TipPosted  TipState = "posted"  // all of ours is on the boards
 	TipFailed  TipState = "failed"  // ours could not be posted, and waits for the conversation
 
@@ -167,11 +168,12 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	})
 }
 
-// hasKnocked reports whether any contact that began with our knock at a desk matches.
+// hasKnocked reports whether any contact that began with our knock at a desk matches. One from a backup
+// does not count, since it may be unable to go on.
 func (m *Messenger) hasKnocked(desk *convo.Card, matches func(*snapshot) bool) bool {
 	return slices.ContainsFunc(m.all(), func(c *contact) bool {
 		s := c.now.Load()
-		return s.Fingerprint == desk.Fingerprint && matches(s)
+		return s.Fingerprint == desk.Fingerprint && !s.Unheard && matches(s)
 	})
 }
 
@@ -218,7 +220,9 @@ func (s *snapshot) tip() *Tip {
 	}
 
 	t := &Tip{State: TipFailed, Pieces: p.Posted, Total: p.Pieces}
-	if p.Sending {
+	if p.Sending && s.Talk.Pending()[0].Held {
+		t.State = TipHeld
+	} else if p.Sending {
 		t.State = TipSending
 	} else if p.Posted == p.Pieces {
 		t.State = TipPosted

@@ -59,8 +59,12 @@ type Contact struct {
 	Expiry time.Duration `json:"expiry"`
 	Last   *Message      `json:"last,omitempty"`
 	// Renewals counts how often the keys have been renewed. From the first on, the messages
-	// resist a quantum computer. A backup from before the latest cannot continue the conversation.
+	// resist a quantum computer. A backup from before the latest cannot continue the conversation,
+	// except in the day after the first.
 	Renewals uint64 `json:"renewals"`
+	// Restored says that it comes from a backup, and has not been heard since. Whatever its State, it may be
+	// unable to go on. Problem says how else to reach the contact.
+	Restored bool `json:"restored,omitempty"`
 	// Incoming is set while a message from the contact has begun to arrive.
 	Incoming *Incoming `json:"incoming,omitempty"`
 	// Tip is set at a desk if the source sent one, and at the source until the desk has answered.
@@ -79,54 +83,6 @@ type Incoming struct {
 	Received int           `json:"received"`
 	Total    int           `json:"total"`
 	Left     time.Duration `json:"left"`
-}
-
-// A MessageState is how far a message has come.
-type MessageState string
-
-// The states of a message.
-const (
-	Queued    MessageState = "queued"    // saved here, and waiting its turn or for the partner
-	Sending   MessageState = "sending"   // on its way
-	Posted    MessageState = "posted"    // a tip that is on the boards, whether or not the desk has read it
-	Delivered MessageState = "delivered" // saved on the partner's disk
-	Failed    MessageState = "failed"    // it will not be delivered; the contact's Problem says why
-	Cancelled MessageState = "cancelled" // the user stopped it; see Message.MayHaveArrived
-	Received  MessageState = "received"  // the partner's
-)
-
-// A Message is one message, as of one moment. Text is valid UTF-8 without
-// control characters other than newline and tab; it may hold markup, so escape it. Right-to-left
-// text may hold direction marks, so isolate it from the text around it.
-type Message struct {
-	// Number counts the messages of one contact, both ways, from 1.
-	Number uint64       `json:"number"`
-	Mine   bool         `json:"mine"`
-	Text   string       `json:"text"`
-	At     time.Time    `json:"at"`
-	State  MessageState `json:"state"`
-	// Stripped is how many invisible characters were removed from it before it was sent.
-	Stripped int `json:"stripped,omitempty"`
-	// By is the journalist who wrote it, at a desk that several share.
-	By string `json:"by,omitempty"`
-	// Sent is how many of the message's Total bytes have been sent. Left is how long the rest
-	// takes if both ends stay online. All are zero for a received message.
-	Sent  int           `json:"sent"`
-	Total int           `json:"total"`
-	Left  time.Duration `json:"left"`
-	// MayBeMissing says that it was delivered, and that the partner's store has since been
-	// restored from a backup that may not have it.
-	MayBeMissing bool `json:"mayBeMissing,omitempty"`
-	// MayHaveArrived says that it was cancelled when its last piece may already have left. If the
-	// partner turns out to have it, the state becomes Delivered. If they do not, the mark stays only
-	// if that piece has left, since they may have restored a backup. It is also set, for good, on a cancelled message
-	// that another copy of the store may have delivered, before a restore or while this one took no part in rounds,
-	// and on one that was queued in a backup from before the partners met.
-	MayHaveArrived bool `json:"mayHaveArrived,omitempty"`
-	// Lifetime is how long it stays once delivered or read, as its writer chose. Zero is for ever.
-	Lifetime time.Duration `json:"lifetime,omitempty"`
-	// Expires is when the message disappears, once its timer has started.
-	Expires time.Time `json:"expires,omitzero"`
 }
 
 // A Status is the messenger's state at one moment.
@@ -221,6 +177,7 @@ func (c *contact) view() Contact {
 	v.Tip = m.showTip(s)
 	v.Dismissible = s.Notice != notice{} || s.missedTip()
 	v.Accepted = s.Accepted
+	v.Restored = s.Unheard || s.Notice.FromBackup
 	v.Assignee = m.journalistNamed(s.Assignee)
 	v.Unread, _ = s.unread(m.now())
 	v.Read = s.Read
@@ -260,6 +217,8 @@ func (c *contact) problem(s *snapshot) string {
 		return "This conversation's keys and latest messages were lost to damage in the store. What is shown is intact. To go on, start a new one."
 	case state == Expired:
 		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
+	case s.AfterRestore > 0 && s.Talk != nil && slices.ContainsFunc(s.Talk.Pending(), func(p convo.Progress) bool { return p.Held }):
+		return "Messages that were waiting in the backup are held, since you may have cancelled them later. Confirm or cancel each one."
 	case unread >= maxUnread:
 		return "So much is unread that this conversation waits until you have looked at it."
 	case state == Active && s.Talk.Stalled() && !c.m.waitedLong(s):
@@ -282,62 +241,6 @@ func (c *contact) problem(s *snapshot) string {
 		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
 	}
 	return ""
-}
-
-// Messages lists a contact's messages, oldest first.
-func (m *Messenger) Messages(id ID) []Message {
-	c, err := m.find(id)
-	if err != nil {
-		return []Message{}
-	}
-	s := c.now.Load()
-	now := m.now()
-	entries := slices.DeleteFunc(slices.Concat(s.history, s.Recent), func(e entry) bool { return e.expired(now) })
-	slices.SortFunc(entries, byNumber)
-	return m.show(s, entries)
-}
-
-func (m *Messenger) show(s *snapshot, entries []entry) []Message {
-	var pending []convo.Progress
-	if s.Talk != nil {
-		pending = s.Talk.Pending()
-	}
-	list := make([]Message, len(entries))
-	for i, e := range entries {
-		v := &list[i]
-		*v = Message{Number: e.Number, Mine: e.Mine, Text: e.Text, At: e.At, State: Received, Lifetime: e.Keep, Expires: e.Expires}
-		if !e.Mine {
-			continue
-		}
-		v.By = e.By
-		v.Stripped = e.Stripped
-		v.MayBeMissing = s.mayBeMissing(e)
-		v.State = Delivered
-		v.Sent = len(e.Text)
-		v.Total = len(e.Text)
-		v.MayHaveArrived = e.MayHaveArrived || (e.Cancelled && (e.Resent || e.CopyHadTime || e.Number < s.AfterRestore))
-
-		at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item })
-		switch {
-		case e.Failed:
-			v.State = Failed
-			v.Sent = 0
-		case e.Cancelled:
-			v.State = Cancelled
-			v.Sent = 0
-		case at >= 0:
-			p := pending[at]
-			v.State = Queued
-			v.Sent = v.Total * p.Bytes / max(p.Size, 1)
-			v.Left = time.Duration(p.Rounds) * m.net.Period()
-			if m.present(s) && (p.Ahead == 0 || p.Sent > 0) {
-				v.State = Sending
-			}
-			v.MayHaveArrived = s.state() != Active && e.Number < s.AfterRestore
-			m.showOwnTip(s, e.Item, v)
-		}
-	}
-	return list
 }
 
 // Budget returns how many rounds of conversation and how many knocks the noise in Status

@@ -45,7 +45,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		if err := writeNew(c.File, backup); err != nil {
 			return cli.Answer{}, fmt.Errorf("write the backup: %w", err)
 		}
-		text := "Wrote " + c.File + ". Whoever has it and the passphrase has your messages and keys, so keep the two apart."
+		text := "Wrote " + c.File + ". Whoever has it and the passphrase has your messages and keys, so keep the two apart. " +
+			"It can continue a conversation only until that conversation's keys are renewed, about once a day."
 		return cli.Answer{Value: map[string]string{"backup": c.File}, Text: text}, nil
 	})
 }
@@ -82,7 +83,7 @@ Example:
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again."
+	text := "Restored the store in " + c.Store + ". Make sure that the original never runs again. Messages that were queued are held until you confirm them; inbox shows them."
 	if !c.Direct {
 		text += " Start it with --socks5 if you ever used the original through a proxy, and otherwise once with --direct."
 	}

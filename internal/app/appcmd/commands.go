@@ -18,6 +18,7 @@ type commands struct {
 	Dismiss dismissCommand `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
 	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
 	Cancel  cancelCommand  `cmd:"" group:"Messenger" help:"Stop sending a message."`
+	Confirm confirmCommand `cmd:"" group:"Messenger" help:"Send a message that is held after a restore."`
 	Delete  deleteCommand  `cmd:"" group:"Messenger" help:"Delete one message."`
 	Export  exportCommand  `cmd:"" group:"Messenger" help:"Print a conversation as plain text."`
 

@@ -150,6 +150,15 @@ func (box inbox) String() string {
 		if c.Dismissible {
 			lines = append(lines, "  Once you have read this, run: deaddrop dismiss "+string(c.ID))
 		}
+		switch {
+		case c.Restored && c.Fingerprint != "":
+			lines = append(lines, "  To start a new conversation, run: deaddrop knock CARD")
+		case c.Restored && !c.Accepted:
+			lines = append(lines, "  To start a new conversation, run: deaddrop invite NAME")
+		}
+		if slices.ContainsFunc(c.Messages, func(m messenger.Message) bool { return m.State == messenger.Held }) {
+			lines = append(lines, "  To send a held message, run: deaddrop confirm "+string(c.ID)+" NUMBER")
+		}
 		for _, m := range c.Messages {
 			from := "them"
 			if m.Mine {
@@ -191,7 +200,11 @@ func explain(s messenger.Status) []string {
 }
 
 func describe(c messenger.Contact) string {
-	text := fmt.Sprintf("%s (%s): %s", plaintext.Isolate(c.Name), c.ID, c.State)
+	state := string(c.State)
+	if c.Restored && c.State == messenger.Active {
+		state = "restored, and not heard from since"
+	}
+	text := fmt.Sprintf("%s (%s): %s", plaintext.Isolate(c.Name), c.ID, state)
 	switch {
 	case c.State == messenger.Request:
 		text += "; accept or decline"
@@ -217,16 +230,7 @@ func describe(c messenger.Contact) string {
 
 func progress(m messenger.Message) string {
 	if m.State == messenger.Sending {
-		return fmt.Sprintf("sending (%d of %d bytes, about %v left)", m.Sent, m.Total, m.Left.Round(time.Second))
+		return fmt.Sprintf("%s (%d of %d bytes, about %v left)", m.Label, m.Sent, m.Total, m.Left.Round(time.Second))
 	}
-	if m.State == messenger.Cancelled && m.MayHaveArrived {
-		return "cancelled, but it may already have arrived"
-	}
-	if m.MayBeMissing {
-		return "delivered, but possibly missing after a restore"
-	}
-	if m.State == messenger.Failed {
-		return "failed (it will not be delivered)"
-	}
-	return string(m.State)
+	return m.Label
 }

@@ -15,9 +15,9 @@ import (
 func TestInboxShowsAFailedMessageAndWhy(t *testing.T) {
 	box := inbox{Contacts: []conversation{{
 		Contact:  messenger.Contact{ID: "6ee1", State: messenger.Active, Problem: "The invitation ran out.", Dismissible: true},
-		Messages: []messenger.Message{{Number: 1, Mine: true, Text: "hello", State: messenger.Failed}},
+		Messages: []messenger.Message{{Number: 1, Mine: true, Text: "hello", State: messenger.Failed, Label: "failed, and never confirmed"}},
 	}}}
-	for _, want := range []string{"you, failed (it will not be delivered)", "The invitation ran out.", "deaddrop dismiss 6ee1"} {
+	for _, want := range []string{"you, failed, and never confirmed", "The invitation ran out.", "deaddrop dismiss 6ee1"} {
 		if !strings.Contains(box.String(), want) {
 			t.Errorf("%q is not in:\n%s", want, box)
 		}
@@ -69,8 +69,8 @@ func TestAChangeToAContactPrintsNoUnreadDisappearingMessage(t *testing.T) {
 
 func TestAnExportKeepsEveryDoubt(t *testing.T) {
 	text := transcript(messenger.Contact{}, []messenger.Message{
-		{Mine: true, State: messenger.Cancelled, MayHaveArrived: true},
-		{Mine: true, State: messenger.Delivered, MayBeMissing: true},
+		{Mine: true, State: messenger.Cancelled, Label: "cancelled, but it may already have arrived"},
+		{Mine: true, State: messenger.Delivered, Label: "delivered, but possibly missing after a restore"},
 	})
 	if !strings.Contains(text, "may already have arrived") || !strings.Contains(text, "possibly missing") {
 		t.Errorf("the export is:\n%s", text)

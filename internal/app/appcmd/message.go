@@ -5,6 +5,7 @@ package appcmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,10 +37,10 @@ func (c *messageArgs) act(ctx context.Context, verb, state string) error {
 
 		var messages []messenger.Message
 		err = s.get(path+"messages", &messages)
-		if slices.ContainsFunc(messages, func(m messenger.Message) bool { return m.Number == c.Number && m.MayHaveArrived }) {
-			cli.Notice("Its last piece may have left already, from this store or from a copy of it, so it may have arrived or may still arrive.")
-		}
 		value := map[string]any{"contact": contact.ID, state: c.Number}
+		if i := slices.IndexFunc(messages, func(m messenger.Message) bool { return m.Number == c.Number }); i >= 0 {
+			state = messages[i].Label
+		}
 		return cli.Answer{Value: value, Text: fmt.Sprintf("Message %d is %s.", c.Number, state)}, err
 	})
 }
@@ -55,10 +56,29 @@ func (c *deleteCommand) Run(ctx context.Context) error { return c.act(ctx, "dele
 type cancelCommand struct{ messageArgs }
 
 func (*cancelCommand) Help() string {
-	return "Sending stops, and the other person's messenger discards the part that it has. If the last piece has already left, the message may still arrive; inbox says so.\n\nExample:\n\n  deaddrop cancel Bob 3"
+	return "Sending stops, and the other person's messenger discards the part that it has. If the last piece has already left, the message may still arrive; inbox says so. It says the same of a message from before the messenger was last started, since a copy of the store could have sent that.\n\nExample:\n\n  deaddrop cancel Bob 3"
 }
 
 func (c *cancelCommand) Run(ctx context.Context) error { return c.act(ctx, "cancel", "cancelled") }
+
+type confirmCommand struct {
+	contactArgs
+	Number uint64 `arg:"" optional:"" help:"The message's number, as inbox shows it."`
+	All    bool   `help:"Send every message that is held for the contact."`
+}
+
+func (*confirmCommand) Help() string {
+	return "A restored store holds the messages that were queued in its backup, since you may have cancelled them later. This sends one. If it had already arrived, the other person is not shown it again.\n\nExample:\n\n  deaddrop confirm Bob 3"
+}
+
+func (c *confirmCommand) Run(ctx context.Context) error {
+	if c.All == (c.Number != 0) {
+		return c.Print(cli.Answer{}, errors.New("give either a message's number or --all"))
+	}
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		return s.change(c.Contact, "confirm", web.Request{Number: c.Number})
+	})
+}
 
 type exportCommand struct{ contactArgs }
 
@@ -88,11 +108,7 @@ func transcript(c messenger.Contact, messages []messenger.Message) string {
 	for _, m := range messages {
 		author := plaintext.Isolate(c.Name)
 		if m.Mine {
-			state := string(m.State)
-			if m.MayHaveArrived || m.MayBeMissing {
-				state = progress(m)
-			}
-			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), state)
+			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), m.Label)
 		}
 		parts = append(parts, fmt.Sprintf("%s, %s\n%s", m.At.UTC().Format(time.DateOnly), author, plaintext.Quote("| ", m.Text)))
 	}

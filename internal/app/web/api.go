@@ -22,6 +22,7 @@ package web
 //	POST   api/contacts/ID/read        {"number"}            up to that message, or all
 //	POST   api/contacts/ID/shown       {"number"}            starts their lifetimes, and leaves them unread
 //	POST   api/contacts/ID/cancel      {"number"}
+//	POST   api/contacts/ID/confirm     {"number"}            sends that held message, or all
 //	POST   api/contacts/ID/delete      {"number"}
 //	POST   api/contacts/ID/dismiss     {"text"}              the problem that was shown, or none for any
 //	POST   api/contacts/ID/VERB        decline, park, remove or resume
@@ -171,6 +172,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },
 		"POST /api/contacts/{id}/verify":  func(r Request) (any, error) { return nil, m.SetVerified(r.id, r.Verified) },
 		"POST /api/contacts/{id}/cancel":  func(r Request) (any, error) { return nil, m.Cancel(r.id, r.Number) },
+		"POST /api/contacts/{id}/confirm": func(r Request) (any, error) { return nil, m.Confirm(r.id, r.Number) },
 		"POST /api/contacts/{id}/delete":  func(r Request) (any, error) { return nil, m.DeleteMessage(r.id, r.Number) },
 		"POST /api/contacts/{id}/decline": a.ending(m.Decline),
 		"POST /api/contacts/{id}/remove":  a.ending(m.Remove),

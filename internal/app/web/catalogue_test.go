@@ -25,6 +25,9 @@ var programFiles = []string{
 	"../../protocol/plaintext/*.go", "../../protocol/privacy/level.go", "../../../client/network.go",
 }
 
+// labelFile has the labels of messages, which the page translates as texts of its own.
+const labelFile = "../../../messenger/label.go"
+
 // assembledTexts are the program's texts that programTexts cannot find, because they are short or
 // are put together from single words.
 var assembledTexts = []string{"Hidden for", "1 knock", "%s knocks", "this card cannot be used:", "this invitation cannot be used:"}
@@ -66,6 +69,14 @@ func pageTexts(t *testing.T) (texts []string) {
 			texts = append(texts, text)
 		}
 	}
+
+	labels, err := parser.ParseFile(token.NewFileSet(), labelFile, nil, parser.SkipObjectResolution)
+	must(t, err)
+	for n := range ast.Preorder(labels) {
+		if _, ok := n.(*ast.BasicLit); ok {
+			texts = append(texts, format(n))
+		}
+	}
 	return slices.DeleteFunc(texts, func(text string) bool { return text == "" })
 }
 
@@ -83,7 +94,7 @@ func programTexts(t *testing.T) []string {
 		if len(names) == 0 {
 			t.Errorf("no file matches %s; correct programFiles", pattern)
 		}
-		for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") || name == labelFile }) {
 			file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.SkipObjectResolution)
 			must(t, err)
 			ast.Inspect(file, func(n ast.Node) bool {

@@ -52,7 +52,7 @@ func TestBrowserSearchesOldMessagesAndKeepsADraft(t *testing.T) {
 	b.open("details")
 	b.open("export")
 	b.screen("export")
-	if text := string(b.download("Save as a text file")); !strings.Contains(text, "You (not delivered)\n| And a later message.\n") {
+	if text := string(b.download("Save as a text file")); !strings.Contains(text, "You (queued)\n| And a later message.\n") {
 		t.Errorf("the export is:\n%s", text)
 	}
 }
@@ -156,6 +156,13 @@ func TestBrowserLocksBacksUpAndRestores(t *testing.T) {
 	b.sees("#notice-text", "comes from a backup")
 	b.press("Got it")
 	b.sees(".preview", "Invitation not used yet")
+
+	b.sees(".held .meta", "Held until you confirm it")
+	b.sees("#notice", "Start a new conversation")
+	b.screen("held")
+	b.open("release")
+	b.finish("Send the held message")
+	b.sees(".queued .meta", "Queued")
 }
 
 // The network has full noise, so the page shows a privacy level and a tip's privacy loss.

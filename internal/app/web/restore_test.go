@@ -56,9 +56,9 @@ func TestBrowserTellsOfARestoredStore(t *testing.T) {
 
 	// Making a message fail takes hundreds of rounds, so the page's model is told that one has.
 	alice.eval(`Promise.all([import("./model.js"), import("./thread.js")]).then(([{ model }, { drawThread }]) => {
-		window.failing = setInterval(() => { model.state.messages[0].state = "failed"; drawThread(); }, 20);
+		window.failing = setInterval(() => { Object.assign(model.state.messages[0], { state: "failed", label: "failed, and never confirmed" }); drawThread(); }, 20);
 	}), ""`)
-	alice.sees(".failed .meta", "Failed: it will not be delivered")
+	alice.sees(".failed .meta", "Failed, and never confirmed")
 	alice.screen("failed")
 	alice.eval(`clearInterval(failing); ""`) // the page drops its messages when the server stops
 }

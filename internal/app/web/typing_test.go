@@ -208,31 +208,22 @@ func TestThePadlockDoesNotWaitForTheServer(t *testing.T) {
 	caller{t, server.URL()}.expect(423, "GET", "state", Request{})
 }
 
-func TestAnExportDoesNotDenyWhatMayHaveArrived(t *testing.T) {
+// The labels themselves are tested in package messenger.
+func TestAnExportAndTheListGiveAMessagesAuthorAndLabel(t *testing.T) {
 	b, _ := alone(t)
-	for message, want := range map[string]string{
-		`state: "delivered"`:                       "You\n",
-		`state: "delivered", mayBeMissing: true`:   "possibly missing",
-		`state: "posted"`:                          "Posted, and not yet confirmed",
-		`state: "sending"`:                         "not confirmed yet",
-		`state: "queued"`:                          "not confirmed yet",
-		`state: "cancelled", mayHaveArrived: true`: "may already have arrived",
-		`state: "cancelled"`:                       "not delivered",
+	for _, c := range []struct{ message, journalist, want string }{
+		{`label: "delivered"`, "", "You"},
+		{`label: "delivered, but possibly missing after a restore", state: "delivered"`, "", "You (delivered, but possibly missing after a restore)"},
+		{`label: "cancelled, but it may already have arrived", state: "cancelled"`, "", "You (cancelled, but it may already have arrived)"},
+		{`label: "cancelled"`, "", "You (cancelled)"},
+		{`label: "delivered"`, "Ana", "The desk's owner"},
+		{`label: "queued", by: "Ben"`, "Ana", "Ben (queued)"},
 	} {
-		got := b.await(`import("./words.js").then(words => words.transcript({name: "Maya", state: "active"}, [{mine: true, at: "", text: "", ` + message + `}]))`)
-		if !strings.Contains(got, want) {
-			t.Errorf("a message with %s is exported as %q", message, got)
-		}
-	}
-}
-
-// A restore can make a message fail, or queue it again, after another copy of the store has delivered it.
-func TestAnExportDoesNotDenyWhatARestoreHasSetBack(t *testing.T) {
-	b, _ := alone(t)
-	for _, message := range []string{`state: "failed"`, `state: "queued", mayHaveArrived: true`} {
-		got := b.await(`import("./words.js").then(words => words.transcript({name: "Maya", state: "invited"}, [{mine: true, at: "", text: "", ` + message + `}]))`)
-		if !strings.Contains(got, "confirmed") {
-			t.Errorf("a message with %s is exported as %q", message, got)
+		message := `{mine: true, at: "", text: "", ` + c.message + `}`
+		export := b.await(`import("./words.js").then(words => words.transcript({name: "Maya"}, [` + message + `], "` + c.journalist + `"))`)
+		row := b.await(`import("./words.js").then(words => words.preview({state: "active", last: ` + message + `}, "", "` + c.journalist + `"))`)
+		if !strings.Contains(export, ", "+c.want+"\n") || !strings.HasPrefix(row, c.want+": ") {
+			t.Errorf("a message with %s is exported as %q, and listed as %q", c.message, export, row)
 		}
 	}
 }

@@ -49,31 +49,3 @@ func (c *Conversation) ExposeAll() {
 		}
 	}
 }
-
-// LastRound is the latest round that this state has had a result for, other than one that it missed.
-func (c *Conversation) LastRound() uint64 { return c.s.Round }
-
-// CopyMayHaveSent reports whether another copy of this state had time to send the whole of an item. A copy that
-// has been put back cannot be told from one that was switched off, so every round counts in which this one
-// took no part. The item was queued in rounds first to open, and has had results for so many of those.
-func (c *Conversation) CopyMayHaveSent(number, first, open uint64, results int) bool {
-	absent := int(open) - int(first) + 1 - results - c.history.composed(max(first, c.s.Round+1))
-
-	needed := 2 // the open round may be yet to compose
-	if r := c.s.Out.find(number); c.s.Met {
-		needed = max(needed, r.pieces()-r.Cut)
-	}
-	return absent >= needed
-}
-
-// composed counts the rounds that have been composed, from the given one on.
-func (t *history) composed(from uint64) (rounds int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for i := range t.steps {
-		if t.steps[i].round >= from {
-			rounds++
-		}
-	}
-	return rounds
-}

@@ -36,13 +36,14 @@ const dialogs = {
   remove: { submit: end("remove") },
   delete: { submit: ({ number }, c) => tell(c.id, "delete", { number: +number }) },
   cancel: { submit: ({ number }, c) => tell(c.id, "cancel", { number: +number }) },
+  release: { submit: ({ number }, c) => tell(c.id, "confirm", { number: +number }) },
   files: {},
 
   export: {
     async submit(_, c) {
       const messages = await get(`contacts/${encodeURIComponent(c.id)}/messages`);
       const { contacts } = await get("state?brief=1"); // the name may have changed a moment ago
-      saveFile("conversation.txt", words.transcript(contacts.find(({ id }) => id === c.id) ?? c, messages));
+      saveFile("conversation.txt", words.transcript(contacts.find(({ id }) => id === c.id) ?? c, messages, model.setup.journalist));
       // The dialog has kept the newest messages from being marked as read.
       if (messages.length) await tell(c.id, "shown", { number: messages.at(-1).number });
     },

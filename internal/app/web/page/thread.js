@@ -46,6 +46,8 @@ export function drawThread() {
   $("#notice").hidden = !notice;
   problem = c.problem ?? "";
   $("#dismiss").hidden = !c.dismissible;
+  $("#start-again").hidden = !c.restored || !!c.accepted;
+  $("#start-again").dataset.open = c.fingerprint ? "knock" : "invite";
   const wasHidden = composer.hidden;
   composer.hidden = c.state === "request" || c.state === "expired";
   $("#resume").hidden = !c.parked || composer.hidden;
@@ -144,6 +146,7 @@ function drawBubble(item, m, before, c, moving) {
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
   $("[data-open=cancel]", item).hidden = !words.unfinished(m);
+  $("[data-open=release]", item).hidden = m.state !== "held";
   $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted";
   put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
   $(".text", item).classList.toggle("quiet", withheld);

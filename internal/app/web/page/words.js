@@ -86,6 +86,7 @@ export const stay = until => (isToday(until)
   : t("Leave deaddrop running until {date}, {time}, whatever happens.", { date: date(until), time: clock(until) }));
 
 export function presence(c) {
+  if (c.restored && c.state === "active" && !c.parked) return t("Restored, and not heard from since");
   if (waitsForLine(c)) return t("Parked");
   if (c.tip?.state === "sending" && !tipIsStuck(c)) return t("Posting your tip…");
   if (c.state === "request" && c.tip?.state === "arriving") return t("A tip is on its way");
@@ -111,6 +112,9 @@ export function presence(c) {
 // author names the writer of one of our messages, as the given journalist sees it.
 export const author = (m, journalist) => ((m.by ?? "") === journalist ? t("You") : m.by ?? t("The desk's owner"));
 
+// heading is the author of one of our messages, with its label unless the other side certainly has it.
+const heading = (m, journalist) => author(m, journalist) + (m.label === "delivered" ? "" : ` (${t(m.label)})`);
+
 // unstarted is true of a received disappearing message whose lifetime has not begun. Showing its
 // text begins the lifetime, so only the open conversation may, and only to a user who is there.
 export const unstarted = m => !m.mine && !!m.lifetime && !m.expires;
@@ -120,7 +124,7 @@ export function preview(c, draft, journalist) {
   if (draft) return t("Draft: {text}", { text: isolate(draft.slice(0, 120)) });
   if (c.incoming && !c.unread) return t("A message is on its way");
   const text = c.last && (unstarted(c.last) ? t("A disappearing message") : isolate(c.last.text.slice(0, 120)));
-  const last = c.last && (c.last.mine ? `${author(c.last, journalist)}: ` : "") + text;
+  const last = c.last && (c.last.mine ? `${heading(c.last, journalist)}: ` : "") + text;
   if (!last || (c.state !== "active" && c.state !== "request" && !c.accepted)) return presence(c);
   return c.parked ? `${t("Parked")} · ${last}` : last;
 }
@@ -131,6 +135,7 @@ export function stage(c, status) {
   if (c.tip?.state === "sending" && !tipIsStuck(c)) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
+  if (c.tip?.state === "held") return [t("Your tip is held"), t("It comes from a backup. No more of it goes out until you confirm it.")];
   if (c.tip?.state === "posted") {
     return [t("Your tip is posted"), t("The newsroom can collect it until {time}. If it has not answered by then, knock again. An answer may take days, and comes while you are online. Keep to the hours that you chose, because stopping just after a tip would single you out.", { time: `${date(c.tip.keptUntil)}, ${clock(c.tip.keptUntil)}` })];
   }
@@ -161,7 +166,7 @@ const tipIsStuck = c => c.state === "waiting" && c.problem;
 // waitsForLine is true of a knock or a tip that has yet to go out, and has no line to go on.
 const waitsForLine = c => c.parked && (c.state === "knocking" || c.tip?.state === "sending");
 
-export const unfinished = m => ["queued", "sending"].includes(m.state);
+export const unfinished = m => ["queued", "held", "sending"].includes(m.state);
 
 // notice says why messages are not moving, if they are not.
 export function notice(c, status, waiting) {
@@ -180,15 +185,12 @@ export function progress(m, moving) {
   const left = moving && m.left > 0 && t("about {time} left", { time: span(seconds(m.left)) });
   const lifetime = m.lifetime && t("kept for {time}", { time: span(seconds(m.lifetime)) });
   const expires = m.expires ? t("disappears {when}", { when: when(m.expires) }) : lifetime;
+  const label = t(m.label).replace(/^./, first => first.toUpperCase());
   const parts = {
-    queued: [t("Queued"), left, expires],
-    sending: [moving ? t("Sending {share}", { share }) : t("Waiting at {share}", { share }), left],
-    delivered: [clock(m.at), expires, m.mayBeMissing ? t("Delivered, but possibly missing after a restore") : t("Delivered")],
-    failed: [clock(m.at), expires, t("Failed: it will not be delivered")],
-    cancelled: [clock(m.at), expires, m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("Cancelled")],
-    posted: [clock(m.at), t("Posted, and not yet confirmed by the newsroom")],
+    queued: [label, left, expires],
+    sending: [moving ? `${label} ${share}` : t("Waiting at {share}", { share }), left],
     received: [clock(m.at), expires],
-  }[m.state];
+  }[m.state] ?? [clock(m.at), expires, label];
   return parts.filter(Boolean).join(" · ");
 }
 
@@ -198,25 +200,12 @@ export function incoming({ left }, moving) {
   return [t("A message is on its way"), left > 0 && t("about {time} left", { time: span(seconds(left)) })].filter(Boolean).join(" · ");
 }
 
-// doubt says what is known of one of our messages, unless the other side certainly has it.
-function doubt(m, c) {
-  if (!m.mine) return "";
-  if (m.state === "delivered") return m.mayBeMissing ? t("Delivered, but possibly missing after a restore") : "";
-  if (m.state === "posted") return t("Posted, and not yet confirmed by the newsroom");
-  // A message is queued again while its partner is away, even if all of it has left. A tip that
-  // lacks only its spare pieces is queued too.
-  if (m.state === "sending" || (m.state === "queued" && (c.state === "active" || c.tip || m.mayHaveArrived))) return t("not confirmed yet");
-  // A failed message may have been read as a tip, or delivered before a restore.
-  if (m.state === "failed") return t("failed, and never confirmed");
-  return m.mayHaveArrived ? t("Cancelled, but it may already have arrived") : t("not delivered");
-}
-
 // transcript is a conversation as plain text. It leaves out the times, because the times at which
 // a source was online can identify them. The bars keep a message from passing for a heading.
-export function transcript(c, messages) {
+// It may be passed on, so it names a journalist even to themselves.
+export function transcript(c, messages, journalist = "") {
   const entries = messages.map(m => {
-    const unsent = doubt(m, c) ? ` (${doubt(m, c)})` : "";
-    return `${new Date(m.at).toJSON()?.slice(0, 10)}, ${m.mine ? m.by ?? t("You") : isolate(c.name)}${unsent}\n| ${m.text.split("\n").map(isolate).join("\n| ")}`;
+    return `${new Date(m.at).toJSON()?.slice(0, 10)}, ${m.mine ? heading(m, m.by ? "" : journalist) : isolate(c.name)}\n| ${m.text.split("\n").map(isolate).join("\n| ")}`;
   });
   return [`${t("Conversation with {name}", { name: isolate(c.name) })}\n${t("Dates are in UTC.")}`, ...entries].join("\n\n") + "\n";
 }
