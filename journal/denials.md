@@ -20,6 +20,7 @@ The exception, and the final refusal of an upload over TLS, are open bugs with e
 - With handshakes about a second after the denial, `TestACrowdRecoversFromCongestion` failed: 91.5% of the clients had their reply in the first round after a squeeze, where 99% must. The congestion had left them out of a round, and their handshakes cost them the next one.
 - We first guessed that the datagram clients' extra Claims were the cause, and made those wait for a full retry budget. That gave 92.8%, so we removed it.
 - Waiting one to two periods gave 98.1%. A handover near the deadline can lose the upload. Waiting for the quiet part of a later round passed.
+- That wait first applied to every request, and the simulator's last Claims then missed their 5 s. Only an upload that was left out waits now.
 - A datagram client that lost a flooded round's draw needed one more Claim, since its first gateway sends no Outcome. That gateway's refusal now counts as its denial, if no other gateway was sent the onion.
 
 ## Limits

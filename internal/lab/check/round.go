@@ -29,9 +29,10 @@ type client struct {
 	demanded                  wire.Reason
 
 	built, accepted, wrongReason, stalled, expired bool
-	full                                           bool // a gateway refused it as full
-	rejected                                       bool // the client library told the application that a refusal was final
-	owedToApplication                              bool // the client library received an outcome
+	full                                           bool   // a gateway refused it as full
+	rejected                                       bool   // the client library told the application that a refusal was final
+	owedToApplication                              bool   // the client library received an outcome that it must believe
+	deniedBy                                       uint16 // one more than the gateway of the latest outcome that it received
 
 	own ownUploads
 }
@@ -175,8 +176,19 @@ func (c *checker) outcome(round uint64, s *client, e Event) {
 		c.add(Stray, round, s.id)
 	}
 	s.outcomes++
-	s.owedToApplication = s.owedToApplication || e.Marks&Raw == 0
+	if e.Marks&Raw == 0 {
+		s.noteLibraryOutcome(e)
+	}
 	c.compare(round, s, e)
+}
+
+// noteLibraryOutcome decides whether the client library now owes its application an outcome. One without a reply
+// must have come from two gateways, unless it is an abort over TLS.
+func (s *client) noteLibraryOutcome(e Event) {
+	final := e.Status == wire.Replied || (e.Status == wire.Aborted && e.Marks&Datagram == 0)
+	confirmed := s.deniedBy != 0 && s.deniedBy != e.Gateway+1
+	s.owedToApplication = s.owedToApplication || final || confirmed
+	s.deniedBy = e.Gateway + 1
 }
 
 // compare requires every outcome of an onion to be the same, except that "expired" may

@@ -76,6 +76,13 @@ func TestEveryUploaderMustLearnItsOutcome(t *testing.T) {
 	}
 }
 
+// confirm has a second gateway send a client's outcome too.
+func (s script) confirm(c uint32) {
+	again := *s.event(c, Outcome)
+	again.Gateway = 1
+	s.add(2, Event{Kind: Claimed, Client: c, Gateway: 1}, again)
+}
+
 func TestOnlyAFinalRefusalExcusesAnUndeliveredOutcome(t *testing.T) {
 	for _, tc := range []struct {
 		name     string
@@ -91,6 +98,9 @@ func TestOnlyAFinalRefusalExcusesAnUndeliveredOutcome(t *testing.T) {
 		s.drop(alone, Accepted)
 		s.tell(alone, tc.status, empty)
 		s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)}, Event{Kind: Claimed, Client: alone}, Event{Kind: Refused, Client: alone})
+		if tc.status == wire.NotIncluded {
+			s.confirm(alone)
+		}
 		if tc.rejected {
 			s.add(2, Event{Kind: Rejected, Client: alone})
 		}
@@ -124,6 +134,8 @@ func TestAFinalRefusalMustShowOnTheWire(t *testing.T) {
 			s.tell(alone, wire.NotIncluded, empty)
 			if kind == NeverTold {
 				s.drop(alone, Outcome)
+			} else {
+				s.confirm(alone)
 			}
 			s.event(alone, Built).Marks = tc.marks
 			s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)})
