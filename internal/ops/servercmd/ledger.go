@@ -1,6 +1,8 @@
 package servercmd
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,10 +12,11 @@ import (
 	"github.com/harborline/deaddrop/internal/server/node"
 )
 
-// LedgerCommand groups the commands that create a replica's ledger.
+// LedgerCommand groups the commands that create or restart a replica's ledger.
 type LedgerCommand struct {
 	Init    ledgerInitCommand    `cmd:"" help:"Start the first ledger of a new network."`
 	Replace ledgerReplaceCommand `cmd:"" help:"Start a new ledger after most replicas have lost their disks."`
+	Resume  ledgerResumeCommand  `cmd:"" help:"Let four replicas of five restart without the fifth."`
 }
 
 func (LedgerCommand) Help() string {
@@ -73,6 +76,38 @@ func (c ledgerReplaceCommand) Run() error {
 		return fmt.Errorf("round %d is more than an hour away, and no round would run before it; %s", c.From, advice)
 	}
 	return ledger.Replace(node.LedgerDir(cfg), c.From, cfg.Net.RoundAt(now), cfg.Net.CommitsKept())
+}
+
+type ledgerResumeCommand struct {
+	File           string `arg:"" help:"A running replica's TOML file."`
+	NoDiskRestored bool   `help:"State that no replica has come back with a disk from a snapshot or a backup."`
+}
+
+func (ledgerResumeCommand) Help() string {
+	return "Where two replicas share a zone, the ledger waits for all five after a restart, because that zone's two disks may have gone back in time together. " +
+		"If the fifth will not return soon, run this once, on the machine of any replica that has restarted. " +
+		"The statement counts only until one of the four restarts again. " +
+		"If it is false, the position may run a round twice, which can show who talks. " +
+		"Where no replicas share a zone, four restart without it.\n\n" +
+		"Example:\n\n\tdeaddrop-server ledger resume replica0/node.toml --no-disk-restored"
+}
+
+func (c ledgerResumeCommand) Run(ctx context.Context) error {
+	cfg, err := loadReplica(c.File)
+	if err != nil {
+		return err
+	}
+	if cfg.Net.Replicas(cfg.ID.Position) == netconf.MinReplicas {
+		return errors.New("a position of three replicas cannot restart without one; give the dead replica a new machine, as docs/operating.md says")
+	}
+	if !c.NoDiskRestored {
+		return errors.New("give --no-disk-restored if no replica's disk is from a snapshot or a backup; otherwise bring back the fifth replica")
+	}
+	if err := ledger.Resume(ctx, node.LedgerDir(cfg)); err != nil {
+		return err
+	}
+	fmt.Println("The replicas no longer wait for the fifth. Check with \"deaddrop-server status\" that rounds resume.")
+	return nil
 }
 
 func loadReplica(path string) (*config.Node, error) {

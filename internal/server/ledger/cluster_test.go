@@ -78,13 +78,17 @@ type node struct {
 // newCluster makes three empty folders, and starts nothing.
 func newCluster(t testing.TB) *cluster { return newClusterOf(t, replicas) }
 
-func newClusterOf(t testing.TB, size int) *cluster {
+// newClusterOf puts each replica in a zone of its own, unless zones names them.
+func newClusterOf(t testing.TB, size int, zones ...string) *cluster {
 	n, founders := nt.Found(func(d *netconf.Configuration) {
 		if size == netconf.MaxReplicas {
 			nt.FiveReplicas(d)
 		}
 		for i := range size {
 			d.Positions[0].Replicas[i].Ledger = freeAddress(t)
+		}
+		for i, zone := range zones {
+			d.Positions[0].Replicas[i].Zone = zone
 		}
 	})
 	c := &cluster{t: t, founders: founders, issuer: nt.Must(founders.Authorities[0].Delegate(time.Now(), netconf.IssuerLife))}
@@ -128,8 +132,8 @@ func (c *cluster) enrol(i int, configuration []byte) *config.Node {
 // bootCluster starts a new ledger and waits for all three to join.
 func bootCluster(t testing.TB) *cluster { return bootClusterOf(t, replicas) }
 
-func bootClusterOf(t testing.TB, size int) *cluster {
-	c := newClusterOf(t, size)
+func bootClusterOf(t testing.TB, size int, zones ...string) *cluster {
+	c := newClusterOf(t, size, zones...)
 	c.init(0, c.all...)
 	c.start(c.all...)
 	c.joined(c.all...)

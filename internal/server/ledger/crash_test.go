@@ -122,13 +122,13 @@ func TestRandomFaults(t *testing.T) {
 	})
 }
 
-func testRandomFaults(t *testing.T, size int, episodes func(*schedule) []func()) {
+func testRandomFaults(t *testing.T, size int, episodes func(*schedule) []func(), zones ...string) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			c := newProcesses(t, size)
+			c := newProcesses(t, size, zones...)
 			h := &history{t: t, answers: map[uint64]string{}}
 			s := &schedule{processes: c, rng: rand.New(rand.NewPCG(seed, 0))}
 			var latest atomic.Uint64

@@ -73,7 +73,7 @@ func (panickingTx) UnsafeRange(backend.Bucket, []byte, []byte, int64) ([][]byte,
 
 func TestAReadThatMeetsADamagedPageStopsTheMember(t *testing.T) {
 	t.Parallel()
-	m, err := startMember(newCluster(t).cfg[0], http.NewFileTransport(http.Dir(t.TempDir())), 0, 0, false)
+	m, err := startMember(newCluster(t).cfg[0], http.NewFileTransport(http.Dir(t.TempDir())), 0, permit{}, false)
 	check(t, err)
 	defer m.server.HardStop()
 

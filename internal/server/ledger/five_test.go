@@ -64,14 +64,15 @@ func TestANewMachineNeedsAllFourOthers(t *testing.T) {
 	c.put(moved, 2, "after", "after")
 }
 
-// TestRandomFaultsWithFiveReplicas is like TestRandomFaults. In each episode two replicas may lose their disks.
+// TestRandomFaultsWithFiveReplicas is like TestRandomFaults. In each episode two replicas may lose their disks,
+// so the replicas are told that they share zones. The two need not be in the same one.
 func TestRandomFaultsWithFiveReplicas(t *testing.T) {
 	if effort.Racing {
 		t.Skip("with the race detector it takes over five minutes")
 	}
 	testRandomFaults(t, five, func(s *schedule) []func() {
 		return []func(){s.episodeOfFive, s.restartBesideADeadReplica, s.episodeOfFive, s.ambushColdStart, s.ambushSurvivors, s.loseMostDisks, s.strandTwo}
-	})
+	}, threeZones...)
 }
 
 func (s *schedule) episodeOfFive() {

@@ -24,9 +24,9 @@ import (
 // starts first only on the newest of at least two disks.
 func FuzzRejoinMessages(f *testing.F) {
 	peer := []byte(`{"Status":{"Phase":1,"ID":"b","Disk":{"Valid":true,"Epoch":1,"Term":2,"Index":8}}}`)
-	f.Add([]byte(`{"Version":1,"Op":"status","Waiting":true,"Address":"192.0.2.11:7001"}`), peer, peer)
-	f.Add([]byte(`{"Version":1,"Op":"admit","Epoch":1,"Address":"192.0.2.11:7001"}`), []byte(`{"Status":{"Phase":2,"Leader":true,"Seconds":["a"],"Disk":{"Epoch":1}}}`), peer)
-	f.Add([]byte(`{"Version":1,"Op":"time-disk","Address":"192.0.2.11:7001"}`), peer, []byte(`{"Sync":5}`))
+	f.Add([]byte(`{"Version":2,"Op":"status","Waiting":true,"Address":"192.0.2.11:7001"}`), peer, peer)
+	f.Add([]byte(`{"Version":2,"Op":"admit","Epoch":1,"Address":"192.0.2.11:7001"}`), []byte(`{"Status":{"Phase":2,"Leader":true,"Seconds":["a"],"Disk":{"Epoch":1}}}`), peer)
+	f.Add([]byte(`{"Version":2,"Op":"time-disk","Address":"192.0.2.11:7001"}`), peer, []byte(`{"Sync":5}`))
 	n, _ := nt.Found()
 	node := &config.Node{ID: netconf.ID{Position: 1, Role: netconf.Replica}, Net: n}
 	f.Fuzz(func(t *testing.T, req, second, third []byte) {

@@ -7,12 +7,13 @@
 // at a time comes back with old, empty or damaged disks. Without a safe quorum, calls block.
 //
 // The cost is that a replica cannot tell whether its own disk is old, so after a restart it
-// needs a running majority of the replicas, or else all of them, before it takes part.
-// rules.go explains why that is enough.
+// needs a running majority of the replicas, or else all of three or four of five, before it takes part.
+// A start with four tolerates only one old disk. rules.go explains why that is enough.
 package ledger
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,7 @@ func (c Config) openRound() uint64 { return c.Node.Net.RoundAt(time.Now()) }
 type Ledger struct {
 	cfg         Config
 	address     string // this replica's address in the network configuration, when it started
+	process     string // see status
 	measureDisk func() (time.Duration, error)
 	syncPath    func(path string)
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
@@ -52,6 +54,7 @@ type Ledger struct {
 
 	mu         sync.Mutex
 	status     status
+	vouched    []string  // see status
 	member     *member   // the running etcd, if any
 	joined     bool      // member has caught up, and the view follows it
 	lastQuorum time.Time // when member last heard from a majority
@@ -96,6 +99,7 @@ func New(cfg Config) (*Ledger, error) {
 	return &Ledger{
 		cfg:         cfg,
 		address:     peers[cfg.Self],
+		process:     rand.Text(),
 		measureDisk: func() (time.Duration, error) { return timeSync(cfg.Dir) },
 		syncPath:    syncPath,
 		peerWaits:   make(chan struct{}, 1),

@@ -80,8 +80,7 @@ func memberID(c *membership.RaftCluster, replica int) uint64 {
 }
 
 // startMember starts etcd from the log on disk if keep is set, and otherwise from the beginning.
-// It ignores messages from before the given term.
-func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep bool) (*member, error) {
+func startMember(cfg Config, peers http.RoundTripper, epoch uint64, p permit, keep bool) (*member, error) {
 	cluster, urls, token, err := clusterOf(cfg, epoch)
 	if err != nil {
 		return nil, err
@@ -114,7 +113,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep b
 	// etcd is opened on its own goroutine, because OnWrite may end that goroutine.
 	opened := make(chan struct{})
 	go func() {
-		if err := m.open(settings, peers, term); err != nil {
+		if err := m.open(settings, peers, p); err != nil {
 			m.fail(err)
 			return
 		}
@@ -128,7 +127,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch, term uint64, keep b
 	}
 }
 
-func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, term uint64) (err error) {
+func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, p permit) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // etcd panics on some values that it cannot parse
 			err = fmt.Errorf("etcd failed: %v", cause)
@@ -144,10 +143,10 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, ter
 	if err := keepTally(m.server, m.fail); err != nil {
 		return err
 	}
-	if err := m.enterTerm(term); err != nil {
+	if err := m.enterTerm(p.Term); err != nil {
 		return err
 	}
-	if err := bePatient(m.server); err != nil {
+	if err := wrapRaft(m.server, p.Floor); err != nil {
 		return err
 	}
 	if err := reroute(m.server, peers); err != nil {

@@ -65,7 +65,7 @@ func TestAnElectionEndsAlthoughAVoteIsSlow(t *testing.T) {
 	t.Parallel()
 	c := bootCluster(t)
 	c.stop(c.all...)
-	m, err := startMember(c.cfg[0], http.NewFileTransport(http.Dir(t.TempDir())), 0, 0, true)
+	m, err := startMember(c.cfg[0], http.NewFileTransport(http.Dir(t.TempDir())), 0, permit{}, true)
 	check(t, err)
 	defer m.stop(func() {})
 

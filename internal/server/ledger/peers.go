@@ -23,8 +23,8 @@ const (
 	slowestVote  = 1200 * time.Millisecond // a vote is synced, and a candidate waits 1 to 2 s for it
 	maxRequest   = 1 << 10
 
-	// requestVersion keeps out releases that would begin a ledger without gathering. Those sent none.
-	requestVersion = 1
+	// requestVersion keeps out releases that start a ledger by other rules.
+	requestVersion = 2
 )
 
 const (
@@ -56,7 +56,7 @@ type request struct {
 type response struct {
 	Status   status
 	Sync     time.Duration
-	Term     uint64            // admit
+	Permit   permit            `json:",omitzero"` // admit
 	Revision int64             `json:",omitzero"` // digest
 	Digest   [sha256.Size]byte `json:",omitzero"`
 	Commit   []byte            `json:",omitempty"` // inherited: the round's record
@@ -92,7 +92,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 			}
 		}
 	case opAdmit:
-		resp.Term, err = l.admit(ctx, from, r)
+		resp.Permit, err = l.admit(ctx, from, r)
 	case opCheck:
 		resp.Status = l.ownStatus()
 		if !slices.Equal(r.Peers, l.cfg.peers()) {
@@ -133,9 +133,13 @@ func (l *Ledger) call(ctx context.Context, peer int, r request, timeout time.Dur
 }
 
 func (l *Ledger) ownStatus() status {
+	ownZones := l.cfg.ownZones()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.status
+	s.Process = l.process
+	s.OwnZones = ownZones
+	s.Vouched = l.vouched
 	if l.member != nil && l.member.leads() {
 		s.Leader = true
 		s.Term = l.member.server.Term()
@@ -165,11 +169,11 @@ func (l *Ledger) collect(ctx context.Context) []status {
 }
 
 // admit makes it safe for replica from, whose etcd is stopped, to start with the disk that it reports.
-// It returns a term in which no leader expects more of that replica than its disk has.
-func (l *Ledger) admit(ctx context.Context, from int, r request) (uint64, error) {
+// The permit is for a term in which no leader expects more of that replica than its disk has.
+func (l *Ledger) admit(ctx context.Context, from int, r request) (permit, error) {
 	m := l.runningMember()
 	if m == nil || m.epoch != r.Epoch || !m.leads() {
-		return 0, errors.New("not the leader of that ledger")
+		return permit{}, errors.New("not the leader of that ledger")
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
@@ -177,33 +181,33 @@ func (l *Ledger) admit(ctx context.Context, from int, r request) (uint64, error)
 
 	successor, err := l.checkAddress(ctx, m, from, r.Peers)
 	if err != nil {
-		return 0, fmt.Errorf("compare addresses with the other replicas: %w", err)
+		return permit{}, fmt.Errorf("compare addresses with the other replicas: %w", err)
 	}
 	took := l.slowerSync(ctx, successor)
 	// This write is newer than the request, so the joining replica can have had no part in committing it.
 	term, err := m.commit(ctx, took)
 	if err != nil {
-		return 0, fmt.Errorf("commit without the joining replica: %w", err)
+		return permit{}, fmt.Errorf("commit without the joining replica: %w", err)
 	}
 	if m.expectsNoMore(from, r.Disk, term) {
-		return term, nil // the usual restart, in which nothing was forgotten
+		return m.permitAfter(term), nil // the usual restart, in which nothing was forgotten
 	}
 
 	// A leader remembers how much each follower has, and would never resend it. A new term resets that.
 	// On a slow disk the election might never end, and rounds would stop.
 	if took > slowestVote {
-		return 0, fmt.Errorf("the disk of the leader or of replica %d is too slow for an election", successor)
+		return permit{}, fmt.Errorf("the disk of the leader or of replica %d is too slow for an election", successor)
 	}
 	// Only the change of term is checked, because on slow disks the transfer outlasts its timeout.
 	moved := m.transferLeadership(ctx, successor)
 	newTerm, err := m.commit(ctx, took)
 	if err != nil {
-		return 0, fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
+		return permit{}, fmt.Errorf("commit in a new term: %w", errors.Join(err, moved))
 	}
 	if newTerm <= term {
-		return 0, errors.Join(errors.New("the term did not change"), moved)
+		return permit{}, errors.Join(errors.New("the term did not change"), moved)
 	}
-	return newTerm, nil
+	return m.permitAfter(newTerm), nil
 }
 
 // slowerSync measures a sync here and at a peer, and returns the longer time.

@@ -152,8 +152,8 @@ type child struct {
 	exited  chan struct{}
 }
 
-func newProcesses(t *testing.T, size int) *processes {
-	c := &processes{cluster: newClusterOf(t, size), children: make([]*child, size)}
+func newProcesses(t *testing.T, size int, zones ...string) *processes {
+	c := &processes{cluster: newClusterOf(t, size, zones...), children: make([]*child, size)}
 	for range size {
 		c.control = append(c.control, freeAddress(t))
 	}

@@ -42,16 +42,16 @@ func raftOf(server *etcdserver.EtcdServer) (raft.Node, *raft.MemoryStorage, erro
 	return nil, nil, errors.New("this version of etcd keeps its Raft node elsewhere")
 }
 
-// bePatient puts a patientNode in front of etcd's Raft node. Call it before reroute, since no
+// wrapRaft puts a patientNode and a strictVoter in front of etcd's Raft node. Call it before reroute, since no
 // message can arrive until then.
-func bePatient(server *etcdserver.EtcdServer) error {
+func wrapRaft(server *etcdserver.EtcdServer, floor logEnd) error {
 	r := reflect.ValueOf(server).Elem().FieldByName("r")
 	if r.Kind() == reflect.Struct {
 		node, peers := r.FieldByName("Node"), r.FieldByName("transport")
 		if node.IsValid() && node.Type() == reflect.TypeFor[raft.Node]() && peers.IsValid() && peers.Type() == reflect.TypeFor[rafthttp.Transporter]() {
 			inner := (*raft.Node)(node.Addr().UnsafePointer())
 			transport := *(*rafthttp.Transporter)(peers.Addr().UnsafePointer())
-			*inner = newPatientNode(*inner, transport.Send)
+			*inner = newPatientNode(strictVoter{*inner, floor}, transport.Send)
 			return nil
 		}
 	}

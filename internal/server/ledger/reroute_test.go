@@ -37,7 +37,7 @@ func TestRerouteCoversEveryEtcdTransport(t *testing.T) {
 		t.Fatalf("etcd has the transports %v, but reroute.go lists %v", found, etcdTransports)
 	}
 
-	m, err := startMember(Config{Node: newCluster(t).cfg[0].Node, Dir: t.TempDir(), Cluster: "reroute"}, refusingTransport{}, 0, 0, false)
+	m, err := startMember(Config{Node: newCluster(t).cfg[0].Node, Dir: t.TempDir(), Cluster: "reroute"}, refusingTransport{}, 0, permit{}, false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -349,10 +349,11 @@ func TestAnAdmittedReplicaCannotVoteTwiceInATerm(t *testing.T) {
 		if c.leader() != winner {
 			c.node(c.leader()).runningMember().transferLeadership(t.Context(), winner)
 		}
-		term, err = c.node(winner).admit(t.Context(), voter, request{Disk: old, Peers: c.cfg[voter].peers()})
+		admitted, err := c.node(winner).admit(t.Context(), voter, request{Disk: old, Peers: c.cfg[voter].peers()})
+		term = admitted.Term
 		return err == nil && term > old.Term
 	})
-	m, err := startMember(c.cfg[voter], http.NewFileTransport(http.Dir(t.TempDir())), 0, term, true) // it hears no leader yet
+	m, err := startMember(c.cfg[voter], http.NewFileTransport(http.Dir(t.TempDir())), 0, permit{Term: term}, true) // it hears no leader yet
 	check(t, err)
 	defer m.stop(func() {})
 
@@ -372,7 +373,7 @@ func (c *cluster) winsUnheard(round uint64, value string) {
 	t := c.t
 	var members [2]*member
 	for i := range members {
-		m, err := startMember(c.cfg[i], http.NewFileTransport(http.Dir(t.TempDir())), 0, 0, true)
+		m, err := startMember(c.cfg[i], http.NewFileTransport(http.Dir(t.TempDir())), 0, permit{}, true)
 		check(t, err)
 		defer m.stop(func() {})
 		members[i] = m

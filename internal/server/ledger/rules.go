@@ -12,8 +12,8 @@ import (
 // There are three ways to start:
 //
 //   - admitted: a majority commits a fresh write without us. It then holds all that we ever
-//     acknowledged, and whatever our disk holds, we are only a member that lags. No candidate for
-//     whom we voted before can win any more, because it lacks that write.
+//     acknowledged, and whatever our disk holds, we are only a member that lags. We vote for no log
+//     that lacks that write (votes.go), so no candidate for whom we voted before can win any more.
 //   - first: nobody runs, and our log is the newest of all. Every committed record was on a
 //     majority of the disks and only a minority forgot, so the newest log has them all.
 //   - second: the replica that started first named us. It names just enough replicas for a
@@ -23,9 +23,15 @@ import (
 // First and second also enter the latest term that any disk has. A term that had a leader is on a
 // majority of the disks, so even a leader that has forgotten it cannot lead it again with other entries.
 //
-// A minority that nobody may join stops, which is always safe, so that all the logs can be compared.
-// That comparison never goes ahead without a silent replica, which may still be running and
-// counting on a vote that another has forgotten.
+// A minority that nobody may join stops, which is always safe, so that the logs can be compared.
+//
+// Four replicas of five may compare their logs without the fifth, if at most one disk can be old. Every
+// committed record is then on the two newest of the four logs. The fifth may still be running, and counting
+// on a vote that another has forgotten, so the three that start vote for no log older than those two. It may be
+// leading, and counting on a forgotten entry, so they also enter a term after the latest, which deposes it.
+// Replicas in one zone can lose their disks together, so they do this only on the operator's word (resume.go).
+//
+// model_test.go checks these rules exhaustively, and shows how each weaker one fails.
 
 type phase int
 
@@ -46,6 +52,11 @@ type status struct {
 	Leader  bool
 	Term    uint64   // in which it leads
 	Seconds []string // the IDs that this replica named when it started first
+	Floor   logEnd   `json:",omitzero"` // that of its permit, which those need too
+
+	Process  string   `json:",omitempty"` // random, and new whenever the replica has restarted: while it stays, its disk was not swapped
+	OwnZones bool     `json:",omitzero"`  // its configuration puts no two replicas in one zone
+	Vouched  []string `json:",omitempty"` // every replica's Process, when the operator stated that no disk was restored
 
 	Gathered uint64 `json:",omitzero"` // the new ledger for which it has stored every replica's commits; see gather
 }
@@ -74,11 +85,12 @@ type move struct {
 	seconds []int  // whom to name
 	epoch   uint64 // the ledger to start in
 	term    uint64 // first and second: the term to enter, so that every election is for a later one
+	floor   logEnd // first and second: see permit
 	why     string // for the operator, when the action is wait
 }
 
 func (m move) equal(o move) bool {
-	return m.action == o.action && m.peer == o.peer && m.epoch == o.epoch && m.term == o.term && slices.Equal(m.seconds, o.seconds)
+	return m.action == o.action && m.peer == o.peer && m.epoch == o.epoch && m.term == o.term && m.floor == o.floor && slices.Equal(m.seconds, o.seconds)
 }
 
 // mayRun reports whether the replica's etcd is running, for all that we know.
@@ -108,22 +120,55 @@ func next(self int, all []status) move {
 		case p.Disk.Epoch > me.Disk.Epoch && !mostHold(all, p.Disk.Epoch):
 			// Joining would destroy our ledger, so one replica's word is not enough.
 		case slices.Contains(p.Seconds, me.ID):
-			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch, term: p.Disk.Entered}
+			return move{action: startSecond, peer: i, epoch: p.Disk.Epoch, term: p.Disk.Entered, floor: p.Floor}
 		case p.Leader && !replaced(p) && mayRun >= netconf.Majority(len(all)):
 			return move{action: askAdmission, peer: i, epoch: p.Disk.Epoch}
 		}
 	}
-	for i, p := range all {
-		if i != self && p.Phase == silent {
-			return move{why: "a replica does not answer, and unless a majority is running, a restart needs all the others"}
-		}
+	if countSilent(all) > maxSilent(all) {
+		return move{why: "too few replicas answer; unless a majority is running, a restart needs all of three, or four of five"}
+	}
+	if needsOperator(all) {
+		return move{why: "a replica does not answer, and two replicas share a zone; if no disk was restored, see \"deaddrop-server ledger resume --help\""}
 	}
 	for i, p := range all {
-		if i != self && p.Phase != waiting {
+		if i != self && p.Phase != waiting && p.Phase != silent {
 			return move{why: "the others are not ready"}
 		}
 	}
 	return coldStart(self, all)
+}
+
+func countSilent(all []status) (n int) {
+	for _, p := range all {
+		if p.Phase == silent {
+			n++
+		}
+	}
+	return n
+}
+
+// maxSilent is how many replicas a cold start can do without, if one more has an old disk.
+func maxSilent(all []status) int { return netconf.Majority(len(all)) - 2 }
+
+// processesOf lists each replica's Process. That of a silent one is empty.
+func processesOf(all []status) (processes []string) {
+	for _, p := range all {
+		processes = append(processes, p.Process)
+	}
+	return processes
+}
+
+// needsOperator reports whether a cold start could do without the silent replica, but for the operator's word.
+func needsOperator(all []status) bool {
+	return countSilent(all) > 0 && countSilent(all) <= maxSilent(all) && !atMostOneOldDisk(all)
+}
+
+// atMostOneOldDisk reports whether the zones, or else the operator, rule out two old disks.
+func atMostOneOldDisk(all []status) bool {
+	sharesZone := func(p status) bool { return p.Phase != silent && !p.OwnZones }
+	vouched := func(p status) bool { return slices.Equal(p.Vouched, processesOf(all)) }
+	return !slices.ContainsFunc(all, sharesZone) || slices.ContainsFunc(all, vouched)
 }
 
 // mostHold reports whether a majority of the replicas say that they have the given ledger.
@@ -160,10 +205,20 @@ func coldStart(self int, all []status) move {
 	switch {
 	case len(order) < majority: // these disks may be the ones that lagged
 		return move{why: "only a minority of the replicas holds the ledger; restore a disk, or start a new ledger on all of them"}
+	case countSilent(all) > 0 && all[order[majority-1]].Disk.Index == 0:
+		// A replica without a log may be at an address that the silent one has not confirmed; see checkAddress.
+		return move{why: "a replica does not answer, and a ledger's first start needs them all"}
 	case order[0] != self:
 		return move{why: "the others are not ready"}
 	}
-	return move{action: startFirst, seconds: order[1:majority], epoch: epoch, term: term}
+
+	first := move{action: startFirst, seconds: order[1:majority], epoch: epoch, term: term}
+	if countSilent(all) > 0 {
+		second := all[order[1]].Disk
+		first.floor = logEnd{second.Term, second.Index}
+		first.term++
+	}
+	return first
 }
 
 // stranded reports whether the replicas that may be running are a minority, even with those that
@@ -181,4 +236,18 @@ func stranded(all []status) bool {
 		}
 	}
 	return members < netconf.Majority(len(all))
+}
+
+// strandedWithoutSilent is stranded for a ledger that has no quorum, and could start without its silent replica.
+func strandedWithoutSilent(all []status) bool {
+	if countSilent(all) > maxSilent(all) || !atMostOneOldDisk(all) {
+		return false
+	}
+	all = slices.Clone(all)
+	for i := range all {
+		if all[i].Phase == silent {
+			all[i].Phase = waiting
+		}
+	}
+	return stranded(all)
 }

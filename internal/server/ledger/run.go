@@ -79,7 +79,7 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
 	g := &gathering{disk: d}
-	mv, term, err := l.awaitTurn(ctx, g, wasEmpty)
+	mv, p, err := l.awaitTurn(ctx, g, wasEmpty)
 	if err != nil || mv.action == wait {
 		return err
 	}
@@ -89,7 +89,7 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
 	peers := l.dialPeers()
 	defer peers.CloseIdleConnections()
-	m, err := startMember(l.cfg, peers, mv.epoch, term, keep)
+	m, err := startMember(l.cfg, peers, mv.epoch, p, keep)
 	if err != nil && keep && !isSystemError(err) {
 		l.giveUpDisk(err)
 		return nil
@@ -121,27 +121,30 @@ func (l *Ledger) giveUpDisk(cause error) {
 	l.update(func() { l.status = status{} })
 }
 
-// awaitTurn blocks until this replica may start etcd, and leaves its status at running. It also
-// returns the term that the replica must enter before it hears any peer. If ctx ends, the move is to wait.
+// awaitTurn blocks until this replica may start etcd, and leaves its status at running. If ctx ends, the move is to wait.
 // So it is if Init has run in a folder that was empty, because the disk must then be inspected again.
-func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (move, uint64, error) {
+func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (move, permit, error) {
+	defer l.stopAskingOperator()
 	var why string
 	for began := time.Now(); ; {
 		if wasEmpty && hasLedger(l.cfg.Dir) {
-			return move{}, 0, nil
+			return move{}, permit{}, nil
 		}
 		all := l.collect(ctx)
+		if err := l.askOperator(all); err != nil {
+			return move{}, permit{}, err
+		}
 		mv := next(l.cfg.Self, all)
 		notYet, err := l.gather(ctx, g, all)
 		if err != nil {
-			return move{}, 0, err
+			return move{}, permit{}, err
 		}
 		if notYet != "" {
 			mv = move{why: notYet}
 		}
 		if mv.action != wait {
-			if term, ok := l.confirm(ctx, mv, all); ok {
-				return mv, term, nil
+			if p, ok := l.confirm(ctx, mv, all); ok {
+				return mv, p, nil
 			}
 		}
 		if mv.why != "" && mv.why != why && time.Since(began) > 3*time.Second {
@@ -149,22 +152,22 @@ func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (mo
 			l.cfg.Log.Warn("waiting to join the ledger", "reason", why)
 		}
 		if !sleep.For(ctx, pollEvery) {
-			return move{}, 0, nil
+			return move{}, permit{}, nil
 		}
 	}
 }
 
 // confirm checks that a move is safe. It marks this replica busy first, so that no peer can
 // start on the assumption that this one is still waiting.
-func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term uint64, ok bool) {
+func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (p permit, ok bool) {
 	l.update(func() { l.status.Phase = busy })
 	l.confirmed = nil
-	if mv.action == startFirst { // before the last look at the others, so a replica that dies now prevents the start
+	if mv.action == startFirst && countSilent(before) == 0 { // before the last look at the others, so a replica that dies now prevents the start
 		l.confirmed = l.confirmedByAll(ctx)
 	}
 	if mv.action == askAdmission {
 		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch, Disk: before[l.cfg.Self].Disk, Peers: l.cfg.peers()}, admitTimeout)
-		term = admitted.Term
+		p = admitted.Permit
 		ok = err == nil
 		if !ok && ctx.Err() == nil {
 			l.cfg.Log.Info("not admitted to the ledger yet", "err", err)
@@ -173,7 +176,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term ui
 		// The peers answer at different times. If two passes agree, there was one moment at which
 		// all their answers were true.
 		after := l.collect(ctx)
-		term = mv.term
+		p = permit{mv.term, mv.floor}
 		ok = next(l.cfg.Self, after).equal(mv)
 		for i := range after {
 			ok = ok && after[i].ID == before[i].ID
@@ -185,12 +188,13 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (term ui
 			return
 		}
 		l.status.Phase = running
-		l.status.Disk = disk{Epoch: mv.epoch, Entered: term}
+		l.status.Floor = p.Floor
+		l.status.Disk = disk{Epoch: mv.epoch, Entered: p.Term}
 		for _, second := range mv.seconds {
 			l.status.Seconds = append(l.status.Seconds, before[second].ID)
 		}
 	})
-	return term, ok
+	return p, ok
 }
 
 // participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
@@ -202,7 +206,8 @@ func (l *Ledger) participate(ctx context.Context, m *member) error {
 	for {
 		select {
 		case <-l.peerWaits:
-			if !stranded(l.collect(ctx)) {
+			all := l.collect(ctx)
+			if !stranded(all) && (l.Healthy() || !strandedWithoutSilent(all)) {
 				continue
 			}
 			l.cfg.Log.Info("a majority of the replicas restarted; stopping etcd to compare logs")
