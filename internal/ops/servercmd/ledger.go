@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/ledger"
@@ -46,25 +50,42 @@ func (c ledgerInitCommand) Run() error {
 }
 
 type ledgerReplaceCommand struct {
-	File string `arg:"" help:"A replica's TOML file."`
-	From uint64 `help:"The first round of the new ledger. Give the same on all the replicas."`
+	File   string   `arg:"" help:"A replica's TOML file."`
+	From   uint64   `help:"The first round of the new ledger. Give the same on all the replicas."`
+	Stolen []string `placeholder:"REPLICA" help:"The replicas that may have been stolen or broken into, such as replica1,replica3, or none. Give the same on all the replicas. Without it, the command asks."`
 }
 
 func (ledgerReplaceCommand) Help() string {
 	return "Stop all the replicas, check their clocks, and run this on each with the same --from. " +
 		"The new ledger refuses every earlier round, since the lost one may have opened it. " +
 		"It keeps the commits of a ledger that is still there, and so the boards and replies. " +
+		"A thief can forge commits, so it must know which replicas were stolen since the ledger last began. The new ledger takes no commit from those, and their folders are emptied. " +
 		"Once the replicas run, run deaddrop-server operator renew, since renewed certificates may have been lost with the disks. " +
 		"Without --from, it says which round to choose.\n\n" +
-		"Example:\n\n\tdeaddrop-server ledger replace replica0/node.toml --from 90210"
+		"Example:\n\n\tdeaddrop-server ledger replace replica0/node.toml --from 90210 --stolen none"
 }
 
-func (c ledgerReplaceCommand) Run() error {
+func (c ledgerReplaceCommand) Run(ctx context.Context) error {
 	cfg, err := loadReplica(c.File)
 	if err != nil {
 		return err
 	}
-	now := time.Now()
+	if err := c.checkFrom(cfg, time.Now()); err != nil {
+		return err
+	}
+	stolen, err := c.stolenReplicas(ctx, cfg)
+	if err != nil {
+		return err
+	}
+
+	now := time.Now() // the answer may have taken a while
+	if err := c.checkFrom(cfg, now); err != nil {
+		return err
+	}
+	return ledger.Replace(node.LedgerDir(cfg), c.From, cfg.Net.RoundAt(now), cfg.ID.Index, stolen...)
+}
+
+func (c ledgerReplaceCommand) checkFrom(cfg *config.Node, now time.Time) error {
 	// Rounds open 2.5 periods ahead; one period more allows for the clocks.
 	safeIn := func(wait time.Duration) uint64 { return cfg.Net.RoundAt(now.Add(wait)) + 4 }
 	advice := fmt.Sprintf("give --from %d to leave ten minutes for all the replicas", safeIn(10*time.Minute))
@@ -75,7 +96,36 @@ func (c ledgerReplaceCommand) Run() error {
 	if c.From > safeIn(time.Hour) {
 		return fmt.Errorf("round %d is more than an hour away, and no round would run before it; %s", c.From, advice)
 	}
-	return ledger.Replace(node.LedgerDir(cfg), c.From, cfg.Net.RoundAt(now), cfg.Net.CommitsKept())
+	return nil
+}
+
+// stolenReplicas returns the indexes of the replicas that the operator names. There is no default, because
+// only the operator can know, and either wrong answer does harm.
+func (c ledgerReplaceCommand) stolenReplicas(ctx context.Context, cfg *config.Node) (stolen []int, err error) {
+	answer := strings.Join(c.Stolen, ",")
+	if answer == "" && cli.IsTerminal(os.Stdin) {
+		fmt.Fprint(os.Stderr, "Which replicas may have been stolen or broken into? Their records will be discarded.\nType their names, such as replica1, or none: ")
+		if answer, err = cli.Interruptible(ctx, func() (string, error) { return cli.FirstLine(os.Stdin) }); err != nil {
+			return nil, err
+		}
+	}
+
+	names := strings.Fields(strings.ToLower(strings.ReplaceAll(answer, ",", " ")))
+	if len(names) == 0 {
+		return nil, errors.New("say which replicas may have been stolen or broken into, as in --stolen replica1,replica3, or give --stolen none")
+	}
+	if slices.Equal(names, []string{"none"}) {
+		return nil, nil
+	}
+	replicas := cfg.Net.All(cfg.ID.Position, netconf.Replica)
+	for _, name := range names {
+		i := slices.IndexFunc(replicas, func(id netconf.ID) bool { return name == id.String() || name == fmt.Sprint("replica", id.Index) })
+		if i < 0 {
+			return nil, fmt.Errorf("%q is not a replica of this position; name some of replica0 to replica%d, or say only none", name, len(replicas)-1)
+		}
+		stolen = append(stolen, i)
+	}
+	return stolen, nil
 }
 
 type ledgerResumeCommand struct {

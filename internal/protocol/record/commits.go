@@ -8,7 +8,8 @@ import (
 // Commits lists the rounds that committed, from the round From up to, but not including, the round
 // Below. Every other round in that range aborted, so a stall of any length takes no space.
 // A round before From may have committed: its record was deleted, or was lost with an earlier ledger.
-// Rounds also has the few commits before From that were spared because their replies are still kept.
+// Rounds also has the commits before From that were spared because their replies are still kept, or that
+// were imported from an earlier ledger.
 //
 // The methods never change the elements of the slices, so a copy may be read while the next is made.
 type Commits struct {
@@ -101,20 +102,24 @@ func (c Commits) Update(next uint64) Commits {
 	}
 
 	c.Rounds = slices.Concat(c.Spared(), before(c.Since(max(next, c.From)), c.Below))
-	c.Empty = slices.Clone(before(since(c.Empty, next), c.Below))
+	c.Empty = slices.Concat(before(c.Empty, c.From), before(since(c.Empty, max(next, c.From)), c.Below))
 	return c
 }
 
 // Apply returns the list with an Update for c.Next() added. It forgets what the ledger has forgotten.
 func (c Commits) Apply(update Commits) Commits {
-	from, spared := update.From, update.Spared()
-	if from < c.From { // the replica lags
-		from, spared = c.From, c.Spared()
+	// While imported commits are deleted, From stays at the first round of the ledger.
+	lags := update.From < c.From || (update.From == c.From && len(update.Spared()) > len(c.Spared()))
+	newer := update
+	if lags {
+		newer = c
 	}
+
+	from := newer.From
 	return Commits{
 		From:   from,
 		Below:  update.Below,
-		Rounds: slices.Concat(spared, c.Since(from), update.Since(from)),
-		Empty:  slices.Concat(since(c.Empty, from), since(update.Empty, from)),
+		Rounds: slices.Concat(newer.Spared(), c.Since(from), update.Since(from)),
+		Empty:  slices.Concat(before(newer.Empty, from), since(c.Empty, from), since(update.Empty, from)),
 	}
 }

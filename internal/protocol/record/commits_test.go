@@ -108,3 +108,19 @@ func TestAnOutcomeRecordWithPausesIsStillRead(t *testing.T) {
 		t.Errorf("got %+v and the error %v", ended, err)
 	}
 }
+
+// Gateways answer for an empty round from the list alone, and workers repair whatever it names.
+func TestAFollowerKeepsImportedCommits(t *testing.T) {
+	imported := Commits{From: 50, Below: 52, Rounds: []uint64{1, 2, 3, 51}, Empty: []uint64{1, 3, 51}}
+	later := Commits{From: 50, Below: 53, Rounds: []uint64{2, 3, 51}, Empty: []uint64{3, 51}}
+	lagging := Commits{From: 50, Below: 54, Rounds: imported.Rounds, Empty: imported.Empty}
+
+	for _, list := range []Commits{{}, {Below: 3, Rounds: []uint64{1, 2}, Empty: []uint64{1}}} {
+		for _, step := range [][2]Commits{{imported, imported}, {later, later}, {lagging, later}} {
+			list = list.Apply(step[0].Update(list.Next()))
+			if want := step[1]; !slices.Equal(list.Rounds, want.Rounds) || !slices.Equal(list.Empty, want.Empty) || list.Aborted(4) {
+				t.Errorf("the list is %+v, want %+v", list, want)
+			}
+		}
+	}
+}

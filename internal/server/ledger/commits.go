@@ -38,7 +38,7 @@ func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 
 	if closed := l.allCommits().Before(below); len(closed.Rounds) > keep {
 		from := closed.Rounds[len(closed.Rounds)-keep-1] + 1
-		spared := closed.FirstOfLatest(min(keep, netconf.Retention+1))
+		spared := closed.FirstOfLatest(min(keep, netconf.SparedCommits))
 
 		forget := []clientv3.Op{checkedPut(keptKey, ordered(from)+ordered(spared))}
 		var start uint64
@@ -54,20 +54,12 @@ func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 }
 
 // Commits blocks until this replica knows the final outcome of the round next, and returns
-// the update for a list that ends there. With next 0 it returns this ledger's own commits, without
-// those of an earlier ledger, and so waits for no other replica.
+// the update for a list that ends there.
 func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
-	var spareEarlier bool
 	err = l.await(ctx, func() bool {
 		update = l.allCommits().Update(next)
-		spareEarlier = next > 0 && l.sparesEarlier()
 		return update.Covers(next)
 	})
-	if err == nil && spareEarlier { // an earlier ledger's replies can still be claimed
-		var spared []uint64
-		_, spared, err = l.askInherited(ctx, 0)
-		update.Rounds = append(spared, update.Rounds...)
-	}
 	return update, err
 }
 
@@ -86,7 +78,8 @@ func (l *Ledger) forgetCommits(mark []byte) {
 			delete(l.records, name{round, outcomeKind})
 		}
 	}
-	l.keptFrom, l.commits, l.empty = from, left.Rounds, left.Empty
+	l.keptFrom = max(l.keptFrom, from) // it stays at the epoch while imported commits are deleted
+	l.commits, l.empty = left.Rounds, left.Empty
 }
 
 // noteIfEmpty adds a new outcome record to the view's empty commits, if it is one. The lock must be held.

@@ -159,7 +159,7 @@ func TestEmptyCommitsAreListed(t *testing.T) {
 func TestEmptyCommitsDoNotPushOutReplies(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	const keep, used, last = netconf.Retention + 2, netconf.Retention + 2, 3 * (netconf.Retention + 2)
+	const keep, used, last = netconf.RecentRounds + 2, netconf.RecentRounds + 2, 3 * (netconf.RecentRounds + 2)
 	c := bootCluster(t)
 	ctx := c.within(patience)
 	l := c.node(0)
@@ -183,10 +183,10 @@ func TestEmptyCommitsDoNotPushOutReplies(t *testing.T) {
 	c.stop(2)
 	c.start(2)
 	c.wantOutcomes(last+1, map[uint64]string{2: unknown, 3: unknown, 4: committed, 5: unknown, 6: committed, 2*used - 1: unknown, 2 * used: committed})
-	wantStored(keep + netconf.Retention + 1)
+	wantStored(keep + netconf.RecentRounds + 1)
 
 	c.commit(0, last+2)
 	check(t, l.Close(ctx, last+4, keep))
 	c.wantOutcomes(last+3, map[uint64]string{4: unknown, 6: committed, 2 * used: committed, 2*used + 1: unknown})
-	wantStored(keep + netconf.Retention)
+	wantStored(keep + netconf.RecentRounds)
 }

@@ -21,7 +21,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
@@ -55,6 +54,7 @@ type Ledger struct {
 	mu         sync.Mutex
 	status     status
 	vouched    []string  // see status
+	offer      *offer    // nil once the import is complete
 	member     *member   // the running etcd, if any
 	joined     bool      // member has caught up, and the view follows it
 	lastQuorum time.Time // when member last heard from a majority
@@ -63,17 +63,9 @@ type Ledger struct {
 	lowWater uint64 // earlier rounds are deleted; see Forget
 	records  map[name][]byte
 	closed   uint64   // earlier rounds are read-only; see Close
-	keptFrom uint64   // earlier rounds' commits are deleted unless spared, or belonged to an earlier ledger
+	keptFrom uint64   // earlier rounds' commits are deleted unless spared, or were imported from an earlier ledger
 	commits  []uint64 // the rounds that have an outcome record, in order
 	empty    []uint64 // those of them that had no onion
-
-	// These fields are what this replica has from earlier ledgers; see inherited.go.
-	epoch           uint64
-	inherited       inheritance // nil until the epoch is known
-	inheritedLatest []uint64
-	evidence        evidence
-	copied          bool                      // the other replicas' inherited commits are on this disk; see copyInheritance
-	copiedFrom      [netconf.MaxReplicas]bool // the replicas whose commits it has stored for this ledger
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes
@@ -110,11 +102,10 @@ func New(cfg Config) (*Ledger, error) {
 }
 
 // Healthy reports whether this replica has joined and was recently in touch with a majority.
-// After a ledger was replaced, it must also have copied the earlier one's commits.
 func (l *Ledger) Healthy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.joined && time.Since(l.lastQuorum) < healthyFor && (l.copied || !l.inherits())
+	return l.joined && time.Since(l.lastQuorum) < healthyFor
 }
 
 // Leads reports whether this replica believes that it is etcd's leader.

@@ -33,6 +33,7 @@ import (
 
 const (
 	walSegment  = 2 << 20 // etcd preallocates two of these, by default 64 MB each
+	maxTxnOps   = 64
 	stopTimeout = 20 * time.Second
 )
 
@@ -107,7 +108,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch uint64, p permit, ke
 		TickMs: uint(tick.Milliseconds()), ElectionTicks: electionTicks, PreVote: true,
 
 		SnapshotCount: 256, SnapshotCatchUpEntries: 64, MaxSnapFiles: 2, MaxWALFiles: 2,
-		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: 64,
+		QuotaBackendBytes: 1 << 30, MaxRequestBytes: 2 * maxRecord, MaxTxnOps: maxTxnOps,
 		WarningApplyDuration: time.Minute, WarningUnaryRequestDuration: time.Minute,
 	}
 	// etcd is opened on its own goroutine, because OnWrite may end that goroutine.
@@ -310,9 +311,7 @@ func (m *member) setAgreedAddresses(ctx context.Context, addresses []string) err
 func (m *member) initAgreedAddresses(ctx context.Context, addresses []string) error {
 	ctx, cancel := m.attempt(ctx, admitTimeout)
 	defer cancel()
-	_, err := m.client.Do(ctx, clientv3.OpTxn(
-		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(addressesKey), "=", 0)},
-		[]clientv3.Op{checkedPut(addressesKey, strings.Join(addresses, " "))}, nil))
+	_, err := m.client.Do(ctx, putIfAbsent(addressesKey, strings.Join(addresses, " ")))
 	return err
 }
 

@@ -110,15 +110,6 @@ func (w *world) end(log entry) logEnd {
 	return end
 }
 
-func (w *world) count(match func(modelReplica) bool) (n int) {
-	for _, r := range w.replicas {
-		if match(r) {
-			n++
-		}
-	}
-	return n
-}
-
 // become changes a replica's role. It forgets what it was counting.
 func (w *world) become(i int, next role) {
 	r := w.replicas[i]
@@ -227,7 +218,7 @@ func (m *model) canvass(before world, i int, emit func(step, world)) {
 		w.hear(j, c.term)
 		w.replicas[j].vote = c.vote
 		w.replicas[j].voted.add(c.vote)
-		if w.count(func(r modelReplica) bool { return r.voted.has(c.vote) }) == netconf.Majority(m.replicas) {
+		if count(w.replicas[:], func(r modelReplica) bool { return r.voted.has(c.vote) }) == netconf.Majority(m.replicas) {
 			s.event += ", which wins"
 			if w.ledTerms.has(c.term) {
 				s.flaw = ledTwice
@@ -266,7 +257,7 @@ func (m *model) lead(before world, i int, emit func(step, world)) {
 			if e > 0 && w.term[e] == leader.term {
 				w.replicas[j].acked.add(e)
 			}
-			if w.count(func(r modelReplica) bool { return r.acked.has(e) }) >= netconf.Majority(m.replicas) {
+			if count(w.replicas[:], func(r modelReplica) bool { return r.acked.has(e) }) >= netconf.Majority(m.replicas) {
 				w.committed.add(e)
 			}
 			if r.lost && e >= r.freshAt && w.committed.has(e) {
@@ -316,7 +307,7 @@ func (w *world) expectsMore(r modelReplica, term uint8) bool {
 func (m *model) loseDisk(w world, i int, emit func(step, world)) {
 	r := &w.replicas[i]
 	r.lost = true
-	if w.losses == m.losses || w.count(func(r modelReplica) bool { return r.lost }) > m.together {
+	if w.losses == m.losses || count(w.replicas[:], func(r modelReplica) bool { return r.lost }) > m.together {
 		return
 	}
 	w.losses++

@@ -28,14 +28,14 @@ const (
 )
 
 const (
-	opStatus    = "status"
-	opAdmit     = "admit"
-	opCheck     = "check"
-	opTimeDisk  = "time-disk"
-	opDigest    = "digest"
-	opTakeOver  = "take-over"
-	opInherited = "inherited"
-	opEvidence  = "evidence"
+	opStatus   = "status"
+	opAdmit    = "admit"
+	opCheck    = "check"
+	opTimeDisk = "time-disk"
+	opDigest   = "digest"
+	opTakeOver = "take-over"
+	opCommits  = "commits"
+	opEvidence = "evidence"
 )
 
 var errAddressesDiffer = errors.New("the replicas' addresses differ")
@@ -44,9 +44,8 @@ type request struct {
 	Version int
 	Op      string
 	Waiting bool     // status: the sender's etcd is not running
-	Epoch   uint64   // admit, digest, take-over, inherited and evidence: the ledger that is meant
-	Round   uint64   `json:",omitzero"` // inherited
-	Page    bool     `json:",omitzero"` // inherited: asks for the last commits before Round
+	Epoch   uint64   // admit, digest, take-over, commits and evidence: the ledger that is meant
+	Before  uint64   `json:",omitzero"` // commits: asks for the last ones before this round
 	Address string   // the sender's own; see transport.go
 	Peers   []string // admit and check: where the sender believes the replicas are
 	Unheard []int    `json:",omitempty"` // take-over: see resignIfHalfCut
@@ -59,9 +58,7 @@ type response struct {
 	Permit   permit            `json:",omitzero"` // admit
 	Revision int64             `json:",omitzero"` // digest
 	Digest   [sha256.Size]byte `json:",omitzero"`
-	Commit   []byte            `json:",omitempty"` // inherited: the round's record
-	Latest   []uint64          `json:",omitempty"` // inherited: see inheritance.latest
-	Page     inheritance       `json:",omitempty"` // inherited: see inheritance.pageBefore
+	Page     commitRecords     `json:",omitempty"` // commits
 	Evidence evidence          `json:",omitzero"`
 }
 
@@ -105,8 +102,8 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 		err = l.takeOver(ctx, from, r.Epoch, r.Unheard)
 	case opDigest:
 		resp, err = l.digest(ctx, r.Epoch)
-	case opInherited, opEvidence:
-		resp, err = l.serveInherited(r)
+	case opCommits, opEvidence:
+		resp, err = l.serveSaved(r)
 	default:
 		err = errors.New("unknown request")
 	}
@@ -133,7 +130,7 @@ func (l *Ledger) call(ctx context.Context, peer int, r request, timeout time.Dur
 }
 
 func (l *Ledger) ownStatus() status {
-	ownZones := l.cfg.ownZones()
+	ownZones := !l.cfg.Node.Net.ReplicasShareAZone(l.cfg.Node.ID.Position)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.status

@@ -30,6 +30,7 @@ const (
 	lowWaterKey  = "floor"     // absent until the first Forget
 	closedKey    = "closed"    // absent until the first Close
 	keptKey      = "kept"      // absent until Close first deletes a commit; holds the arguments of record.Commits.Forget
+	importedKey  = "imported"  // absent until the commits of an earlier ledger have all been written; see import.go
 	addressesKey = "addresses" // see checkAddress
 	recordPrefix = "r"         // then the round, big-endian, then the kind
 	commitPrefix = "o"         // takes the place of recordPrefix for outcome records, which Forget leaves
@@ -81,10 +82,14 @@ func (l *Ledger) Put(ctx context.Context, round uint64, kind string, value []byt
 
 // putOp writes a record unless it exists, or its round is closed or forgotten.
 func putOp(n name, value []byte) clientv3.Op {
-	putIfAbsent := clientv3.OpTxn(
-		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(n.key()), "=", 0)},
-		[]clientv3.Op{checkedPut(n.key(), string(value))}, nil)
-	return unlessGone(n.round, unlessUnder(closedKey, n.round, putIfAbsent))
+	return unlessGone(n.round, unlessUnder(closedKey, n.round, putIfAbsent(n.key(), string(value))))
+}
+
+func putIfAbsent(key, value string) clientv3.Op { return ifAbsent(key, checkedPut(key, value)) }
+
+// ifAbsent runs ops unless key exists, in the same transaction.
+func ifAbsent(key string, ops ...clientv3.Op) clientv3.Op {
+	return clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "=", 0)}, ops, nil)
 }
 
 // Wait blocks until the record is committed and has reached this replica. If a round was closed
@@ -92,22 +97,15 @@ func putOp(n name, value []byte) clientv3.Op {
 func (l *Ledger) Wait(ctx context.Context, round uint64, kind string) ([]byte, error) {
 	n := name{round, kind}
 	var value []byte
-	var found, earlier bool
+	var found bool
 	if err := l.await(ctx, func() bool {
 		value, found = l.records[n]
 		if kind == outcomeKind && l.allCommits().Aborted(round) {
 			value, found = record.Outcome.Encode(record.Ended{}), true
 		}
-		earlier = kind == outcomeKind && l.inherits() && round < l.epoch
 		return l.knows(n)
 	}); err != nil {
 		return nil, err
-	}
-	if earlier {
-		commit, _, err := l.askInherited(ctx, round)
-		if commit != nil || err != nil {
-			return commit, err
-		}
 	}
 	if !found {
 		return nil, ErrGone
@@ -177,7 +175,8 @@ func (l *Ledger) propose(ctx context.Context, build func() clientv3.Op, done fun
 
 // follow keeps the view equal to m's store until ctx ends.
 func (l *Ledger) follow(ctx context.Context, m *member) {
-	for {
+	l.awaitImport(ctx, m)
+	for ctx.Err() == nil {
 		// These reads are linearizable, so an old disk has caught up by the time they return.
 		pause := pollEvery
 		if kvs, revision, ok := l.confirmedRecords(ctx, m); ok {
@@ -185,14 +184,13 @@ func (l *Ledger) follow(ctx context.Context, m *member) {
 			l.watch(ctx, m, revision+1)
 			pause = 10 * time.Millisecond
 		}
-		if !sleep.For(ctx, pause) {
-			return
-		}
+		sleep.For(ctx, pause)
 	}
 }
 
 func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
 	l.resetRecent(kvs)
+	l.discardSaved(m)
 
 	var first bool
 	l.update(func() {
@@ -256,7 +254,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 		l.closed = binary.BigEndian.Uint64(kv.Value)
 	case keptKey:
 		l.forgetCommits(valueOf(kv))
-	case addressesKey: // not part of the view
+	case addressesKey, importedKey: // not part of the view
 	default:
 		key := kv.Key[len(recordPrefix):]
 		n := name{binary.BigEndian.Uint64(key), string(key[8:])}

@@ -57,8 +57,6 @@ type status struct {
 	Process  string   `json:",omitempty"` // random, and new whenever the replica has restarted: while it stays, its disk was not swapped
 	OwnZones bool     `json:",omitzero"`  // its configuration puts no two replicas in one zone
 	Vouched  []string `json:",omitempty"` // every replica's Process, when the operator stated that no disk was restored
-
-	Gathered uint64 `json:",omitzero"` // the new ledger for which it has stored every replica's commits; see gather
 }
 
 // disk sums up a replica's folder.
@@ -139,13 +137,8 @@ func next(self int, all []status) move {
 	return coldStart(self, all)
 }
 
-func countSilent(all []status) (n int) {
-	for _, p := range all {
-		if p.Phase == silent {
-			n++
-		}
-	}
-	return n
+func countSilent(all []status) int {
+	return count(all, func(p status) bool { return p.Phase == silent })
 }
 
 // maxSilent is how many replicas a cold start can do without, if one more has an old disk.

@@ -77,14 +77,21 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	if err := bindToAddress(l.cfg.Dir, l.address); err != nil {
 		return err
 	}
+	if err := l.offerSaved(d.Epoch); err != nil {
+		return err
+	}
 	l.update(func() { l.status = status{Phase: waiting, ID: rand.Text(), Disk: d} })
-	g := &gathering{disk: d}
-	mv, p, err := l.awaitTurn(ctx, g, wasEmpty)
+	mv, p, err := l.awaitTurn(ctx, wasEmpty)
 	if err != nil || mv.action == wait {
 		return err
 	}
-	if err := l.loadOnce(g, mv.epoch); err != nil {
-		return err
+	if d.Epoch < mv.epoch { // Replace was run only on the others
+		if err := saveCommits(l.cfg.Dir, min(mv.epoch, l.cfg.openRound()), nil); err != nil {
+			return err
+		}
+		if err := l.offerSaved(mv.epoch); err != nil {
+			return err
+		}
 	}
 	keep := d.Valid && d.Epoch == mv.epoch && d.Index > 0
 	peers := l.dialPeers()
@@ -123,7 +130,7 @@ func (l *Ledger) giveUpDisk(cause error) {
 
 // awaitTurn blocks until this replica may start etcd, and leaves its status at running. If ctx ends, the move is to wait.
 // So it is if Init has run in a folder that was empty, because the disk must then be inspected again.
-func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (move, permit, error) {
+func (l *Ledger) awaitTurn(ctx context.Context, wasEmpty bool) (move, permit, error) {
 	defer l.stopAskingOperator()
 	var why string
 	for began := time.Now(); ; {
@@ -135,13 +142,6 @@ func (l *Ledger) awaitTurn(ctx context.Context, g *gathering, wasEmpty bool) (mo
 			return move{}, permit{}, err
 		}
 		mv := next(l.cfg.Self, all)
-		notYet, err := l.gather(ctx, g, all)
-		if err != nil {
-			return move{}, permit{}, err
-		}
-		if notYet != "" {
-			mv = move{why: notYet}
-		}
 		if mv.action != wait {
 			if p, ok := l.confirm(ctx, mv, all); ok {
 				return mv, p, nil
@@ -200,7 +200,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (p permi
 // participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
 func (l *Ledger) participate(ctx context.Context, m *member) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context, *member){l.follow, l.copyInheritance, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.resignIfHalfCut, l.replaceSilentLeader, l.recordConfirmed} {
+	for _, loop := range []func(context.Context, *member){l.follow, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.resignIfHalfCut, l.replaceSilentLeader, l.recordConfirmed} {
 		loops.Go(func() { loop(m.ctx, m) })
 	}
 	for {

@@ -60,20 +60,6 @@ func (c Config) peers() (addresses []string) {
 	return addresses
 }
 
-// ownZones reports whether no two replicas share a zone, in the edition in force or in the newest one.
-func (c Config) ownZones() bool {
-	for _, edition := range []*netconf.Edition{c.Node.Net.At(c.openRound()), c.Node.Net.Newest()} {
-		zones := map[string]bool{}
-		for i := range c.replicas() {
-			zones[edition.Zone(c.id(i))] = true
-		}
-		if len(zones) < c.replicas() {
-			return false
-		}
-	}
-	return true
-}
-
 // bindToAddress ties a data folder to an address. Otherwise a replaced machine that
 // restarts would read its successor's address and take it for its own.
 // A damaged file counts as a missing one, as in a folder that was emptied.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,32 +10,18 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
-// Replica 0 plays an earlier release, which sends no version, and does not wait for the others to copy
-// the old ledger's commits. It must not begin a ledger and take replica 1 along, which has copied none.
+// Replica 0 plays an earlier release, which would begin a ledger without importing the old one's commits.
+// It must not do so, and take replica 1 along.
 func TestAnEarlierReleaseBeginsNoLedger(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	c, keeper := withOneKeeper(t, replicas)
-	earlier, present := c.cfg[0].Call, c.cfg[1].Call
+	c, _ := withOneKeeper(t, replicas)
+	call := c.cfg[0].Call
 	c.cfg[0].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
 		var fields map[string]json.RawMessage
 		json.Unmarshal(req, &fields)
-		delete(fields, "Version")
-		answer, err := earlier(ctx, peer, nt.Must(json.Marshal(fields)))
-		if err != nil {
-			return nil, err
-		}
-		var resp response
-		json.Unmarshal(answer, &resp)
-		resp.Status.Gathered = 50
-		return json.Marshal(resp)
-	}
-	c.cfg[1].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
-		var r request
-		if json.Unmarshal(req, &r) == nil && peer == keeper && r.Op == opInherited {
-			return nil, errors.New("lost")
-		}
-		return present(ctx, peer, req)
+		fields["Version"] = nt.Must(json.Marshal(requestVersion - 1))
+		return call(ctx, peer, nt.Must(json.Marshal(fields)))
 	}
 
 	c.start(c.all...)

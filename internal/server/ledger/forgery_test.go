@@ -2,13 +2,10 @@ package ledger
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -39,9 +36,9 @@ func TestCommitsThatTheOtherReplicasContradictAreNotInherited(t *testing.T) {
 		check(t, os.RemoveAll(dataDir(c.cfg[0].Dir, 0)))
 		c.plant(0, 4, record.Ended{Committed: true})
 		c.plant(0, 5, record.Ended{Committed: true, Empty: true})
-		check(t, evidence{Checked: true, Aborted: []span{{0, 4}}}.save(c.cfg[0].Dir))
+		check(t, saved{evidence: evidence{Aborted: []span{{0, 4}}}}.write(c.cfg[0].Dir))
 		for i := range replicas {
-			check(t, Replace(c.cfg[i].Dir, epoch, 40, 100))
+			check(t, Replace(c.cfg[i].Dir, epoch, 40, i))
 		}
 
 		c.start(c.all...)
@@ -52,16 +49,15 @@ func TestCommitsThatTheOtherReplicasContradictAreNotInherited(t *testing.T) {
 			if got := nt.Must(c.node(i).Wait(c.within(patience), 5, outcomeKind)); !bytes.Equal(got, genuine) {
 				t.Errorf("replica %d has %s for round 5", i, got)
 			}
-			if stored := nt.Must(readInheritance(c.cfg[i].Dir)); stored[4] != nil || !bytes.Equal(stored[5], genuine) {
-				t.Errorf("replica %d has stored %s and %s", i, stored[4], stored[5])
+			if left := nt.Must(readSaved(c.cfg[i].Dir)).commits; len(left) > 0 {
+				t.Errorf("replica %d keeps the saved commits of rounds %v", i, left.rounds())
 			}
 		}
 		c.stop(c.all...)
 	}
 }
 
-// While it is one replica's word against another's, the forged commit is neither served nor copied.
-// The thief's folder comes back after the new ledger has begun, since that needs the word of all three.
+// While it is one replica's word against another's, the forged commit is not served.
 func TestAContradictedCommitWaitsForTheThirdReplica(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
@@ -69,36 +65,66 @@ func TestAContradictedCommitWaitsForTheThirdReplica(t *testing.T) {
 	c.commit(0, 3)
 	c.closeAll(10, 100)
 	c.stop(c.all...)
+	c.plant(0, 4, record.Ended{Committed: true})
+	for i := range replicas {
+		check(t, Replace(c.cfg[i].Dir, 50, 40, i))
+	}
+
+	var heard atomic.Bool
+	c.withhold(2, func() bool { return !heard.Load() })
+	c.start(c.all...)
+	c.answersNothing(4, c.all...)
+
+	heard.Store(true)
+	c.closeAll(52, 100)
+	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
+}
+
+// The thief's folder comes back after the import. Its record reaches neither this ledger nor the next.
+func TestNothingIsImportedAfterTheMark(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(0, 3)
+	c.stop(c.all...)
 	stolen := c.backup(0)
 	c.replace()
 	c.joined(c.all...)
+	late := putIfAbsent(name{5, outcomeKind}.key(), string(record.Outcome.Encode(record.Ended{Committed: true})))
+	c.eventually("a former leader's write arrives", func() bool { return c.node(1).runningMember().unlessImported(t.Context(), late) == nil })
 	c.stop(c.all...)
 	c.restore(0, stolen)
 	c.plant(0, 4, record.Ended{Committed: true})
-	check(t, Replace(c.cfg[0].Dir, 50, 40, 100))
+	check(t, Replace(c.cfg[0].Dir, 50, 40, 0))
 
-	var heard atomic.Bool
-	for i := range replicas {
-		call := c.cfg[i].Call
-		c.cfg[i].Call = func(ctx context.Context, peer int, req []byte) ([]byte, error) {
-			if peer == 2 && bytes.Contains(req, []byte(opEvidence)) && !heard.Load() {
-				return nil, errors.New("lost")
-			}
-			return call(ctx, peer, req)
+	for _, epoch := range []uint64{50, 60} {
+		c.start(c.all...)
+		c.closeAll(epoch+2, 100)
+		c.wantOutcomes(epoch+1, map[uint64]string{3: committed, 4: unknown, 5: unknown})
+		c.stop(c.all...)
+		for i := range replicas {
+			check(t, Replace(c.cfg[i].Dir, epoch+10, 40, i))
 		}
 	}
+}
+
+// The operator names the stolen replica on the others, and never runs the command on it. The thief has
+// prepared its folder for the new ledger, with a forged commit, and with the claim that the others were stolen.
+func TestAStolenReplicaIsIgnoredEvenIfItsFolderIsLeftAlone(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(1, 3)
+	c.stop(c.all...)
+	c.restore(0, t.TempDir())
+	c.plant(0, 4, record.Ended{Committed: true})
+	check(t, Replace(c.cfg[0].Dir, 50, 40, 0, 1, 2))
+	for _, i := range []int{1, 2} {
+		check(t, Replace(c.cfg[i].Dir, 50, 40, i, 0))
+	}
+
 	c.start(c.all...)
 	c.closeAll(52, 100)
-	for i := range replicas {
-		if got, err := c.node(i).Wait(c.within(time.Second), 4, outcomeKind); err == nil {
-			t.Errorf("replica %d serves %s", i, got)
-		}
-	}
-	if got, err := c.node(1).Wait(c.within(patience), 3, outcomeKind); err != nil || !isCommit(got) {
-		t.Errorf("an honest replica answers %s, %v for a true commit", got, err)
-	}
-
-	heard.Store(true)
 	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
 }
 
@@ -138,33 +164,33 @@ func TestOnlyASoundDatabaseShowsAborts(t *testing.T) {
 }
 
 func TestOnlyAMajorityOutvotesAnInheritedCommit(t *testing.T) {
-	ours := inheritance{4: []byte("ours")}
 	var (
-		lacks   = &testimony{}
-		same    = &testimony{commits: ours}
-		other   = &testimony{commits: inheritance{4: []byte("other")}}
-		aborted = &testimony{evidence: evidence{Aborted: []span{{4, 5}}}}
-		beside  = &testimony{evidence: evidence{Aborted: []span{{0, 4}, {5, 9}}}}
+		lacks   = saved{}
+		ours    = saved{commits: commitRecords{4: []byte("ours")}}
+		other   = saved{commits: commitRecords{4: []byte("other")}}
+		aborted = saved{evidence: evidence{Aborted: []span{{4, 5}}}}
+		beside  = saved{evidence: evidence{Aborted: []span{{0, 4}, {5, 9}}}}
+		accuser = saved{evidence: evidence{Stolen: []int{1}}}
 	)
 	for i, test := range []struct {
-		heard      []*testimony
-		kept, told bool
+		all  []saved
+		want string
 	}{
-		{[]*testimony{nil, nil}, false, false},
-		{[]*testimony{lacks, nil}, true, true},
-		{[]*testimony{same, nil}, true, true},
-		{[]*testimony{beside, beside}, true, true},
-		{[]*testimony{aborted, nil}, false, false},
-		{[]*testimony{aborted, lacks}, true, true},
-		{[]*testimony{aborted, other}, false, true},
-		{[]*testimony{same, nil, nil, nil}, false, false},
-		{[]*testimony{same, lacks, nil, nil}, true, true},
-		{[]*testimony{aborted, aborted, lacks, nil}, false, false},
-		{[]*testimony{aborted, aborted, lacks, lacks}, true, true},
-		{[]*testimony{aborted, aborted, other, nil}, false, true},
+		{[]saved{ours, lacks, lacks}, "ours"},
+		{[]saved{ours, ours, other}, "ours"},
+		{[]saved{ours, beside, beside}, "ours"},
+		{[]saved{ours, aborted, lacks}, "ours"},
+		{[]saved{ours, aborted, aborted}, ""},
+		{[]saved{ours, aborted, other}, ""},
+		{[]saved{ours, other, lacks}, ""},
+		{[]saved{ours, other, accuser}, "ours"},
+		{[]saved{ours, ours, other, lacks, lacks}, "ours"},
+		{[]saved{ours, aborted, aborted, lacks, lacks}, "ours"},
+		{[]saved{ours, aborted, aborted, other, other}, ""},
+		{[]saved{ours, ours, aborted, aborted, aborted}, ""},
 	} {
-		if kept, told := ours.withoutForgeries(test.heard); (kept[4] != nil) != test.kept || told != test.told {
-			t.Errorf("case %d: kept %q, and could tell: %v", i, kept[4], told)
+		if merged, _ := merge(test.all); string(merged[4]) != test.want {
+			t.Errorf("case %d: kept %q, want %q", i, merged[4], test.want)
 		}
 	}
 }

@@ -1,0 +1,303 @@
+package ledger
+
+// Before a replica discards a ledger, it saves the commit records in a file, from which the next ledger
+// imports them (import.go). It takes only commits, and only from the data folder that it last ran on, which it
+// has compared with the other replicas'. A replica that was stolen saves nothing.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+)
+
+const (
+	// These are checked files (durable.WithSums) that hold JSON.
+	commitsFile  = "commits1"  // a commitRecords
+	evidenceFile = "evidence1" // an evidence
+
+	maxSpans = 1024 // so that they fit in one answer; see api.Rejoin
+
+	// The keys and values of a ledger in this format are the present ones, although etcd cannot run on it.
+	previousPrefix = "v3-from-"
+	replacedPrefix = "replaced-"
+)
+
+// commitRecords holds the outcome records of commits, by round.
+type commitRecords map[uint64][]byte
+
+func (all commitRecords) rounds() []uint64 { return slices.Sorted(maps.Keys(all)) }
+
+// A span is the rounds from its first number up to, but not including, its second.
+type span [2]uint64
+
+// evidence is what a replica knows against the other replicas' commits.
+type evidence struct {
+	Aborted []span // rounds that earlier ledgers closed without a commit, oldest first
+	Stolen  []int  `json:",omitempty"` // the replicas that the operator named at this replacement
+}
+
+// saved is what one replica has from earlier ledgers.
+type saved struct {
+	commits commitRecords
+	evidence
+}
+
+// readSaved leaves out a file that is missing or damaged. It reports the latter only for the commits.
+func readSaved(dir string) (saved, error) {
+	e, evidenceErr := readJSON[evidence](dir, evidenceFile)
+	commits, err := readJSON[commitRecords](dir, commitsFile)
+	if isSystemError(evidenceErr) {
+		err = evidenceErr
+	}
+
+	s := saved{commitRecords{}, e}
+	for round, outcome := range commits {
+		if isCommit(outcome) {
+			s.commits[round] = outcome
+		}
+	}
+	return s, err
+}
+
+func readJSON[T any](dir, name string) (none T, err error) {
+	text, err := durable.ReadChecked(durable.Dir(dir), name)
+	switch {
+	case errors.Is(err, durable.ErrDamaged):
+		return none, fmt.Errorf("%s is damaged", name)
+	case errors.Is(err, fs.ErrNotExist):
+		return none, nil
+	case err != nil:
+		return none, err
+	}
+
+	var value T
+	if err := json.Unmarshal(text, &value); err != nil {
+		return none, err
+	}
+	return value, nil
+}
+
+func (s saved) write(dir string) error {
+	s.Aborted = s.Aborted[max(len(s.Aborted)-maxSpans, 0):]
+	evidence, _ := json.Marshal(s.evidence)
+	commits, _ := json.Marshal(s.commits)
+	return errors.Join(durable.WriteChecked(durable.Dir(dir), evidenceFile, evidence), durable.WriteChecked(durable.Dir(dir), commitsFile, commits))
+}
+
+// Replace is Init for a folder that may hold a ledger. It keeps that ledger's commits from before the round
+// open, which is open now, so any later ones are forged. The new ledger takes no commit from the stolen
+// replicas. If they include self, whose folder this is, Replace deletes all that the folder holds.
+func Replace(dir string, lowWater, open uint64, self int, stolen ...int) error {
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	defer lock.Close()
+
+	if slices.Contains(stolen, self) {
+		if err := emptyFolder(dir); err != nil {
+			return fmt.Errorf("ledger: %w", err)
+		}
+	}
+	if err := saveCommits(dir, open, stolen); err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	for _, name := range namesIn(dir, previousPrefix) {
+		if err := os.Rename(filepath.Join(dir, name), filepath.Join(dir, replacedPrefix+name)); err != nil {
+			return fmt.Errorf("ledger: %w", err)
+		}
+	}
+
+	epoch, found, _ := latestEpoch(dir) // Init reports an error
+	err = Init(dir, lowWater)
+	if err != nil && found && epoch >= lowWater {
+		return fmt.Errorf("%w. If that ledger begins far in the future, by a mistake or a thief's doing, delete only its subfolder %s on every replica and run this again. "+
+			"Keep the rest of %s, or the boards and replies of earlier rounds are lost", err, filepath.Base(dataDir(dir, epoch)), dir)
+	}
+	return err
+}
+
+// emptyFolder deletes everything in dir but its lock.
+func emptyFolder(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Name() != lockName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return errors.Join(err, syncDirs(dir))
+}
+
+// namesIn lists the names in dir that have a prefix.
+func namesIn(dir, prefix string) []string {
+	names, _ := fs.Glob(os.DirFS(dir), prefix+"*")
+	return names
+}
+
+// latestLedger returns the name of the data folder that a replica would run on, if there is one.
+func latestLedger(dir string) (found []string) {
+	var latest uint64
+	for _, name := range namesIn(dir, epochPrefix) {
+		if epoch, ok := epochOf(name); ok && epoch >= latest {
+			latest = epoch
+			found = []string{name}
+		}
+	}
+	return found
+}
+
+// saveCommits adds the commits of the ledgers in dir to those that are saved there. It may be repeated.
+func saveCommits(dir string, open uint64, stolen []int) error {
+	s, err := readSaved(dir)
+	if isSystemError(err) {
+		return fmt.Errorf("cannot read the commits of an earlier ledger; check the disk: %w", err)
+	}
+	s.Stolen = stolen
+
+	recent := namesIn(dir, recentPrefix)
+	for _, name := range recent {
+		stored, _ := os.ReadFile(filepath.Join(dir, name))
+		s.commits.add(stored)
+	}
+	for _, name := range slices.Concat(namesIn(dir, previousPrefix), latestLedger(dir)) {
+		data := filepath.Join(dir, name)
+		if isInUse(data) {
+			return errRunning
+		}
+		file, err := os.ReadFile(datadir.ToBackendFileName(data))
+		if isSystemError(err) {
+			return fmt.Errorf("cannot read the old ledger's commits; if that lasts, move %s away: %w", data, err)
+		}
+		maps.Copy(s.commits, commitsIn(file))
+		if epoch, ok := epochOf(name); ok {
+			s.Aborted = slices.DeleteFunc(s.Aborted, func(s span) bool { return s[1] > epoch })
+			s.Aborted = append(s.Aborted, abortsIn(file, epoch)...)
+		}
+	}
+
+	maps.DeleteFunc(s.commits, func(round uint64, _ []byte) bool { return round >= open })
+	if err := s.write(dir); err != nil {
+		return err
+	}
+
+	// A forged record among these must not count later, when its round has passed.
+	for _, name := range recent {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func commitRound(kv *mvccpb.KeyValue) (round uint64, ok bool) {
+	key, ok := bytes.CutPrefix(kv.Key, []byte(commitPrefix))
+	if !ok || len(key) < 8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(key), true
+}
+
+// add takes one write as etcd stores it, if that is an intact commit record.
+func (all commitRecords) add(stored []byte) {
+	var kv mvccpb.KeyValue
+	if proto.Unmarshal(stored, &kv) != nil {
+		return
+	}
+	if round, ok := commitRound(&kv); ok && intact(&kv) && isCommit(valueOf(&kv)) {
+		all[round] = valueOf(&kv)
+	}
+}
+
+// isCommit reports whether an outcome record is that of a commit. No honest replica writes another.
+func isCommit(outcome []byte) bool {
+	ended, err := record.Outcome.Decode(outcome)
+	return err == nil && ended.Committed
+}
+
+// isInUse reports whether an etcd runs on a data folder. It holds a lock on the last file of its log.
+func isInUse(data string) bool {
+	walDir := datadir.ToWALDir(data)
+	names, _ := fileutil.ReadDir(walDir, fileutil.WithExt(".wal"))
+	if len(names) == 0 {
+		return false
+	}
+	f, err := fileutil.TryLockFile(filepath.Join(walDir, names[len(names)-1]), os.O_WRONLY, fileutil.PrivateFileMode)
+	if err == nil {
+		f.Close()
+	}
+	return errors.Is(err, fileutil.ErrLocked)
+}
+
+// commitsIn returns the commit records in a database. If the database is damaged, it returns those that
+// it can reach and that match their checksums.
+func commitsIn(file []byte) (found commitRecords) {
+	found = commitRecords{}
+	defer func() { recover() }() // see walkDatabase
+	walkDatabase(file, func(bucket, revision, stored []byte) error {
+		if bytes.Equal(bucket, schema.Key.Name()) && !mvcc.IsTombstone(revision) {
+			found.add(stored)
+		}
+		return nil
+	})
+	return found
+}
+
+// abortsIn returns the rounds that a database shows to have aborted. It returns none unless the
+// database matches its tally, because a commit that has vanished would pass for an abort.
+func abortsIn(file []byte, epoch uint64) (aborted []span) {
+	defer func() { recover() }() // see walkDatabase
+
+	history := recount{versions: map[string]int64{}}
+	meta := map[string][]byte{}
+	marks := map[string]uint64{}
+	var commits []uint64
+	err := walkDatabase(file, func(bucket, key, stored []byte) error {
+		if bytes.Equal(bucket, schema.Meta.Name()) {
+			meta[string(key)] = stored
+		}
+		if !bytes.Equal(bucket, schema.Key.Name()) {
+			return nil
+		}
+		var kv mvccpb.KeyValue
+		if proto.Unmarshal(stored, &kv) == nil && !mvcc.IsTombstone(key) {
+			if round, ok := commitRound(&kv); ok {
+				commits = append(commits, round)
+			} else if name := string(kv.Key); name == closedKey || name == keptKey {
+				marks[name] = binary.BigEndian.Uint64(kv.Value)
+			}
+		}
+		return history.add(key, stored)
+	})
+	if err != nil || history.check(meta, binary.BigEndian.Uint64(meta[string(schema.MetaConsistentIndexKeyName)])) != nil {
+		return nil
+	}
+
+	from := max(epoch, marks[keptKey])
+	closed := marks[closedKey]
+	commits = slices.DeleteFunc(commits, func(round uint64) bool { return round < from || round >= closed })
+	slices.Sort(commits)
+	for _, end := range append(commits, closed) {
+		if from < end {
+			aborted = append(aborted, span{from, end})
+		}
+		from = end + 1
+	}
+	return aborted
+}
