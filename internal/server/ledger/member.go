@@ -17,7 +17,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
@@ -47,13 +46,13 @@ var (
 
 // A member is one incarnation of an embedded etcd. It has no client listener.
 type member struct {
-	epoch   uint64
-	cluster *membership.RaftCluster
-	server  *etcdserver.EtcdServer
-	raft    raft.Node
-	log     *raft.MemoryStorage // Raft's recent entries
-	client  *clientv3.Client
-	handler http.Handler
+	epoch    uint64
+	cluster  *membership.RaftCluster
+	server   *etcdserver.EtcdServer
+	raft     raft.Node
+	log      *raft.MemoryStorage // Raft's recent entries
+	client   *clientv3.Client
+	handlers []http.Handler // for each replica's requests
 
 	skipsTo  uint64      // the last entry that the database claimed to include at the start
 	disputed atomic.Bool // another replica has reported other records, and none the same ones since
@@ -150,6 +149,13 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, p p
 	if err := wrapRaft(m.server, p.Floor); err != nil {
 		return err
 	}
+	transport, err := checkSenders(m.server)
+	if err != nil {
+		return err
+	}
+	for replica := range m.cluster.Members() {
+		m.handlers = append(m.handlers, transport.handlerFor(types.ID(memberID(m.cluster, replica))))
+	}
 	if err := reroute(m.server, peers); err != nil {
 		return err
 	}
@@ -159,7 +165,6 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, p p
 	m.skipsTo, _ = schema.ReadConsistentIndex(m.server.Backend().ReadTx())
 	m.server.Start()
 	m.client = v3client.New(m.server)
-	m.handler = etcdhttp.NewPeerHandler(settings.Logger, m.server)
 	return nil
 }
 

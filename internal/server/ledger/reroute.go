@@ -58,6 +58,29 @@ func wrapRaft(server *etcdserver.EtcdServer, floor logEnd) error {
 	return errors.New("this version of etcd keeps its Raft node or its transport elsewhere")
 }
 
+// checkSenders replaces etcd's transport with a checkedTransport. Call it before reroute.
+func checkSenders(server *etcdserver.EtcdServer) (checkedTransport, error) {
+	v := reflect.ValueOf(server).Elem().FieldByName("r")
+	if v.Kind() == reflect.Struct {
+		v = v.FieldByName("transport")
+	}
+	if !v.IsValid() || v.Type() != reflect.TypeFor[rafthttp.Transporter]() || v.Elem().Type() != reflect.TypeFor[*rafthttp.Transport]() {
+		return checkedTransport{}, errors.New("this version of etcd keeps its transport elsewhere")
+	}
+
+	field := (*rafthttp.Transporter)(v.Addr().UnsafePointer())
+	checked := checkedTransport{(*field).(*rafthttp.Transport), server}
+	*field = checked
+
+	checked.RemoveAllPeers() // they were added without a filter
+	for _, peer := range server.Cluster().Members() {
+		if peer.ID != server.MemberID() {
+			checked.AddPeer(peer.ID, peer.PeerURLs)
+		}
+	}
+	return checked, nil
+}
+
 // keepTally makes etcd update the tally in every transaction of its database, and of any copy that
 // replaces it. etcd has a hook for that moment, and no setting for it.
 func keepTally(server *etcdserver.EtcdServer, fail func(error)) error {

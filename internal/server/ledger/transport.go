@@ -151,11 +151,12 @@ func (l *Ledger) listen() (stop func(), err error) {
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// The status must not be 403, which would tell etcd that it was removed from the cluster.
 			m := l.runningMember()
-			if m == nil || r.Header.Get(addressHeader) != l.cfg.peers()[rpc.Peer(r.TLS).Index] {
+			caller := rpc.Peer(r.TLS).Index
+			if m == nil || r.Header.Get(addressHeader) != l.cfg.peers()[caller] {
 				http.Error(w, "etcd is not running, or the caller's address is not listed", http.StatusServiceUnavailable)
 				return
 			}
-			m.handler.ServeHTTP(w, r)
+			m.handlers[caller].ServeHTTP(w, r)
 		}),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       5 * time.Minute, // a snapshot is one request
