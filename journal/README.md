@@ -19,7 +19,9 @@ translates them.
 | [shuffle](shuffle.md) | Sort by a keyed hash, in one exchange of padded cells: 19% padding at 32 shards, and 27% at the last position |
 | [intake](intake.md) | A head and a tail for each shard, so the first of two answers seals it. Outcomes are claimed by a 16-byte digest |
 | [ledger](ledger.md) | Write-once records on etcd, and three safe ways to restart. None lost in 59,705 rounds of random faults |
-| [five-replicas](five-replicas.md) | With five, one dead and one restarting cost no round. A cold start and a new address still need all of them |
+| [five-replicas](five-replicas.md) | With five, one dead and one restarting cost no round. A new address still needs all of them |
+| [four-of-five](four-of-five.md) | Four replicas can start without the fifth. An exhaustive model broke three versions of the rule, and found a flaw in the old ones |
+| [importing-commits](importing-commits.md) | A new ledger imports the old one's commits once, in place of a second replication protocol |
 | [long-stalls](long-stalls.md) | Keep a run-length encoded list of the rounds that never committed, so that a stall of any length ends in *aborted* |
 | [outcomes](outcomes.md) | The ledger keeps a day of commits, and a closed round without one aborted. That replaced the history and the workers' copies |
 | [rolled-back-intake](rolled-back-intake.md) | Two old disks cannot show that they are old. Gateways report what they saw accepted, and the round aborts |
@@ -238,7 +240,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 62 | [A killed `operator enrol` stopped the renewal of the whole position](bug-62-killed-enrol.md) | fixed |
 | 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | fixed |
 | 64 | [A leader that could not send large packets stopped the ledger for 15 s](bug-64-leader-loses-large-packets.md) | fixed |
-| 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | **open** |
+| 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | a stated limit |
 | 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | fixed |
 | 67 | [An export said "not delivered" of messages that may have arrived](bug-67-export-not-delivered.md) | fixed |
 | 67 | [Usage errors, exports, and a sentence for sources](bug-67-messengers-small-ones.md) | fixed |
@@ -272,7 +274,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 94 | [Wiping a renamed store destroyed the one that had taken its place](bug-94-wipe-destroys-another-store.md) | fixed |
 | 95 | [`wipe --store ""` destroyed the default store](bug-95-empty-flags.md) | fixed |
 | 96 | [A restored store forgets that it needs a proxy](bug-96-restore-forgets-the-proxy.md) | fixed |
-| 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | **open in part** |
+| 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | fixed, with a stated limit |
 | 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
 | 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
 | 100 | [A partly upgraded position looked ready, and stopped at the next renewal](bug-100-mixed-releases-stop-at-a-renewal.md) | fixed |

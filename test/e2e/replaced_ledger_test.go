@@ -65,7 +65,7 @@ func TestReplacingTheLedgerKeepsBoardsAndReplies(t *testing.T) {
 	g.says("deaddrop-server ledger replace")
 	first := b.Net.RoundAt(time.Now()) + 7
 	for _, id := range b.Net.All(1, netconf.Replica) {
-		nt.Must(server(t, b.Node(id).Dir, fmt.Sprint("ledger replace node.toml --from ", first)))
+		nt.Must(server(t, b.Node(id).Dir, fmt.Sprint("ledger replace node.toml --stolen none --from ", first)))
 	}
 	b.restart(b.Position(1))
 	time.Sleep(time.Until(b.Net.Opens(first)))
@@ -114,7 +114,7 @@ func TestANewLedgerKeepsRepliesWhoseWorkersAreDown(t *testing.T) {
 
 	first := b.Net.RoundAt(time.Now()) + 7
 	for _, n := range replicas {
-		nt.Must(server(t, n.Dir, fmt.Sprint("ledger replace node.toml --from ", first)))
+		nt.Must(server(t, n.Dir, fmt.Sprint("ledger replace node.toml --stolen none --from ", first)))
 	}
 	b.restart(replicas)
 	send(first)

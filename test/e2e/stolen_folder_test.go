@@ -242,7 +242,7 @@ func recoverFromTheft(t *testing.T, revocations int, sinceBackup func(dir string
 	cluster.Kill(replicas...)
 	first := b.Net.RoundAt(time.Now()) + 7
 	for _, r := range replicas {
-		nt.Must(server(t, r.Dir, fmt.Sprint("ledger replace node.toml --from ", first)))
+		nt.Must(server(t, r.Dir, fmt.Sprint("ledger replace node.toml --stolen none --from ", first)))
 	}
 	b.restart(replicas)
 	time.Sleep(time.Until(b.Net.Opens(max(first, from))))

@@ -16,7 +16,8 @@ func (w *world) replaceLedgerKeepingCommits() {
 	w.position1(netconf.Replica, w.stop)
 	from := w.net.RoundAt(time.Now()) + 4
 	w.do(func() {
-		w.ledgers[0] = records{values: w.ledgers[0].values, floor: from, keptFrom: from, spared: from, epoch: from}
+		w.ledgers[0].floor = from
+		w.ledgers[0].epoch = from
 	})
 	w.position1(netconf.Replica, w.start)
 	time.Sleep(time.Until(w.net.Opens(from - 1)))
@@ -49,8 +50,7 @@ func TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger(t *testing.T) {
 	}
 }
 
-// The gateways start when the round is old, and a new ledger gives them no list of commits, because it waits
-// for a dead replica. That wait would last until the reply had lapsed.
+// The gateways start when the round is old, and a replica dies as the new ledger begins.
 func TestAReplyOfAnEarlierLedgerIsServedWhileAReplicaIsAwaited(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()

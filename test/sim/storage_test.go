@@ -131,17 +131,6 @@ type records struct {
 	epoch    uint64 // if not zero, the commits before this round are an earlier ledger's
 }
 
-func (r *records) inherits() bool { return r.epoch > 0 && r.keptFrom == r.epoch }
-
-// inherited lists the earlier ledger's commits that the real one adds to an answer.
-func (r *records) inherited() []uint64 {
-	if !r.inherits() {
-		return nil
-	}
-	earlier := (&records{values: r.values, floor: r.epoch}).commits().Before(r.epoch)
-	return slices.DeleteFunc(slices.Clone(earlier.Rounds), earlier.IsEmpty)
-}
-
 func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
 
 // commits lists the commits that the ledger still has. values keeps the others too, for the checker.
@@ -158,7 +147,9 @@ func (r *records) commits() record.Commits {
 			list.Empty = append(list.Empty, round)
 		}
 	}
-	return list.Forget(r.keptFrom, r.spared)
+	list = list.Forget(r.keptFrom, r.spared)
+	list.From = max(list.From, r.epoch)
+	return list
 }
 
 // read returns a record, or reports that it is gone. It does neither if the record may yet be written.
@@ -167,13 +158,10 @@ func (r *records) read(k key) (value []byte, gone bool) {
 	if k.kind != string(record.Outcome) {
 		return value, k.round < r.floor || (value == nil && k.round < r.closed)
 	}
-	if r.inherits() && k.round < r.epoch {
-		return value, value == nil
-	}
 	if value == nil && k.round < r.firstOpen() {
 		value = record.Outcome.Encode(record.Ended{})
 	}
-	return value, k.round < max(r.keptFrom, 1) && !slices.Contains(r.commits().Spared(), k.round)
+	return value, k.round < max(r.keptFrom, r.epoch, 1) && !slices.Contains(r.commits().Spared(), k.round)
 }
 
 type key struct {
@@ -192,12 +180,12 @@ func (w *world) peers(p *process, joinedOnly bool) (n int) {
 }
 
 // rejoin follows the real ledger: after a restart, a replica needs all the others, or a
-// majority that is running.
+// majority that is running. Where no replicas share a zone, any majority without it will do.
 func (w *world) rejoin() {
 	for _, n := range w.nodes {
 		if p := n.process; p != nil && n.id.Role == netconf.Replica && !p.joined {
 			position := n.id.Position
-			p.joined = w.peers(p, false) == w.net.Replicas(position)-1 || w.peers(p, true) >= w.net.Majority(position)
+			p.joined = w.peers(p, false) == w.net.Replicas(position)-1 || w.peers(p, w.net.ReplicasShareAZone(position)) >= w.net.Majority(position)
 		}
 	}
 }
@@ -285,21 +273,12 @@ func (l ledgerOf) Close(ctx context.Context, below uint64, keep int) error {
 }
 
 func (l ledgerOf) Commits(ctx context.Context, next uint64) (update record.Commits, err error) {
-	var inherited []uint64
 	err = l.w.await(ctx, func() bool {
 		if !l.healthy() {
 			return false
 		}
 		update = l.records().commits().Update(next)
-		if next > 0 {
-			inherited = l.records().inherited()
-		}
 		return update.Covers(next)
 	})
-	if err != nil || len(inherited) == 0 {
-		return update, err
-	}
-
-	update.Rounds = slices.Concat(inherited, update.Rounds)
-	return update, nil
+	return update, err
 }

@@ -22,7 +22,7 @@ func (r *Replica) closeRounds(ctx context.Context, below uint64) error {
 	}
 	list = list.Before(below)
 
-	promised := list.Since(list.From)
+	promised := list.Rounds // those that were imported from an earlier ledger too
 	for ; len(promised) > 0; promised = promised[1:] {
 		ended, err := wait(ctx, r, record.Outcome, promised[0])
 		if errors.Is(err, ledger.ErrGone) {
