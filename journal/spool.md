@@ -38,6 +38,11 @@ For that it records a time that has certainly passed, to the second, where it us
 Taking the source off the list of removed contacts would be a write that only a knock causes. So the new request gets the next of a series of IDs.
 We rejected a fresh note for each repeated knock, because a desk that accepted the first request would then wait at a rendezvous that the source had left.
 
+## A knock that is repeated by accident
+
+The page and the commands refuse a tip that has been written to that desk already, and a knock while one with the same name is unanswered. We first put that check into `Knock` itself.
+`TestABigDeskOnARealCluster` then failed, because it knocks 500 times from one store on purpose, as any program might. So the check is in `KnockOnce`, and the older calls are unchanged.
+
 ## A desk that is off for over a day
 
 This is a limit. While the desk is off, only the servers and the source have the tip. The servers cannot keep it until the desk has read it, because they must not know which boxes are real, or whom they are for. So they keep all for a fixed time, and some absence is always longer.
@@ -57,4 +62,3 @@ Reading in order does not end the first row of [bug 41](bug-41-desk-keeps-dated-
 | `TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest`, `TestAFailedBoardIsRetriedBeforeItIsEvicted`, `TestTheBoardsThatAreLeftAfterALongOutageAreRead` | Their gateways evicted boards within an hour. `TestBoardsThatFailSlowlyHideNoOther` and `TestTheBoardsOfALongOutageAreRead` demand the same, that no kept board is lost, of boards that are kept for a day. |
 | `TestAKnockOutlastsAFlood` | It failed, because it took the last request in the queue for the source's. It now demands that the source has gone ahead. |
 | `TestADeskAcceptsDeclinesAndAnswers` | It demanded that a knock after a decline be ignored. |
-| `TestQueuedTipsShareTheKnockBudget` | It queued one text several times, which is now refused. The texts differ by a letter. |

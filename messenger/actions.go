@@ -129,7 +129,7 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return m.knockOnce(name, card, desk) })
+	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.

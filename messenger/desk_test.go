@@ -67,7 +67,6 @@ func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
 			t.Fatalf("%+v\n%+v", desk.Contacts(), source.Contacts())
 		}
 		check(desk.DeclineAll())
-		check(source.Rename(declined, "Declined"))
 
 		toDesk, toSource := knock()
 		must(source.Send(toDesk, "I have documents"))

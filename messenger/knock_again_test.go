@@ -44,19 +44,19 @@ func TestARepeatedKnockOrTipIsRefused(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		card, other := must(b.create(Options{Desk: "Desk"}).Card()), must(b.create(Options{Desk: "Desk"}).Card())
 		source := b.create(Options{})
-		must(source.Knock("", card))
-		first := must(source.KnockWithTip("", card, shortTip))
+		must(source.KnockOnce("", card, ""))
+		first := must(source.KnockOnce("", card, shortTip))
 
 		source.reopen()
-		b.want(errorOf(source.Knock("", card)), ErrKnocked)
-		b.want(errorOf(source.KnockWithTip("Another name", card, shortTip+"\n")), ErrTipRepeated)
+		b.want(errorOf(source.KnockOnce("", card, "")), ErrKnocked)
+		b.want(errorOf(source.KnockOnce("Another name", card, shortTip+"\n")), ErrTipRepeated)
 
-		must(source.Knock("Another name", card))
-		must(source.Knock("", other))
-		must(source.KnockWithTip("", other, shortTip))
-		must(source.KnockWithTip("", card, "Another tip."))
+		must(source.KnockOnce("Another name", card, ""))
+		must(source.KnockOnce("", other, ""))
+		must(source.KnockOnce("", other, shortTip))
+		must(source.KnockOnce("", card, "Another tip."))
 		check(source.Cancel(first, 1))
-		must(source.KnockWithTip("", card, shortTip))
+		must(source.KnockOnce("", card, shortTip))
 	})
 }
 

@@ -147,6 +147,8 @@ type Messenger struct {
 	admin   sync.Mutex
 	saving  unfinished
 
+	knocking sync.Mutex // held by KnockOnce, before admin
+
 	mu       sync.Mutex
 	settings settings // changed under admin too
 	contacts map[ID]*contact

@@ -32,6 +32,12 @@ func (m *Messenger) billFor(t *convo.Conversation, round uint64) (bill, bool) {
 	return bill{price.Bill{Price: price.Price(m.net.KnockPrice(round)), Round: round, Note: k.Note}, k.To}, true
 }
 
+// payingTime is roughly by how long the work delays a knock, in whole periods. See journal/price.md.
+func (m *Messenger) payingTime() time.Duration {
+	const perTry = 2 * time.Minute / time.Duration(price.Full)
+	return (perTry * time.Duration(m.net.KnockPrice(m.round()))).Round(m.net.Period())
+}
+
 // A purse holds the payments that one contact has made and not used. It is never stored.
 type purse struct {
 	mu       sync.Mutex

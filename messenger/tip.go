@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -21,12 +19,6 @@ var (
 	ErrTipTooLong    = convo.ErrTipTooLong
 	ErrTipNotCovered = errors.New("this network has too little cover traffic to hide this tip; knock without it, and write once the desk has answered")
 	ErrTipOverBudget = errors.New("what is left of this store's knock budget cannot hide this tip; knock without it, and write once the desk has answered")
-)
-
-// Errors of Knock and KnockWithTip for a call that seems to be repeated by accident.
-var (
-	ErrKnocked     = errors.New("you have knocked at this desk already, and it has not answered yet; knock again from that contact, or choose another name to start a second conversation")
-	ErrTipRepeated = errors.New("you have already written this tip to this desk, so it was not added again; to send it anew, remove that contact first")
 )
 
 // A TipState is how far a tip has come.
@@ -60,7 +52,7 @@ type Tip struct {
 type TipCost struct {
 	Knocks     int           `json:"knocks"`     // if every round commits
 	MostKnocks int           `json:"mostKnocks"` // with every retry
-	Time       time.Duration `json:"time"`       // online, if every round commits
+	Time       time.Duration `json:"time"`       // online, if every round commits and paying takes as long as usual
 	// Hidden is false on a network that hides no knock at all. Otherwise Epsilon is the privacy
 	// loss of Knocks, at the δ of Budget.
 	Hidden  bool    `json:"hidden"`
@@ -81,6 +73,9 @@ func (m *Messenger) TipCost(text string) (TipCost, error) {
 // knock budget. The knocks that other contacts may still send count as spent.
 func (m *Messenger) affordableTip(packed []byte) (TipCost, error) {
 	cost, err := tipCost(packed, m.noise(), m.net.Period())
+	if err == nil {
+		cost.Time += m.payingTime()
+	}
 	if err != nil || !cost.Hidden {
 		return cost, err
 	}
@@ -158,42 +153,11 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
 	s.add(entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.now())
 	return m.add(name, desk.Name, s.saved, desk, func() (*convo.Conversation, error) {
-		if m.hasKnocked(desk, func(s *snapshot) bool { return s.beginsWith(text) }) {
-			return nil, ErrTipRepeated
-		}
 		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
 			return nil, err
 		}
 		return convo.KnockWithTip(m.net, card, packed, m.round())
 	})
-}
-
-// hasKnocked reports whether any contact that began with our knock at a desk matches. One from a backup
-// does not count, since it may be unable to go on.
-func (m *Messenger) hasKnocked(desk *convo.Card, matches func(*snapshot) bool) bool {
-	return slices.ContainsFunc(m.all(), func(c *contact) bool {
-		s := c.now.Load()
-		return s.Fingerprint == desk.Fingerprint && !s.Unheard && matches(s)
-	})
-}
-
-// beginsWith reports whether the first message is ours, has this text, and has arrived or still can.
-func (s *snapshot) beginsWith(text string) bool {
-	return slices.ContainsFunc(slices.Concat(s.history, s.Recent), func(e entry) bool {
-		return e.Number == 1 && e.Mine && !e.Cancelled && !e.Failed && strings.TrimSpace(e.Text) == strings.TrimSpace(text)
-	})
-}
-
-// knockOnce starts a conversation with a plain knock, unless one with that name is still unanswered.
-func (m *Messenger) knockOnce(name, card string, desk *convo.Card) (*convo.Conversation, error) {
-	name, _ = cleanName(name, desk.Name) // add has checked it
-	isSame := func(s *snapshot) bool {
-		return s.Name == name && s.tip() == nil && (s.state() == Knocking || s.state() == Waiting)
-	}
-	if m.hasKnocked(desk, isSame) {
-		return nil, ErrKnocked
-	}
-	return convo.Knock(m.net, card, m.round())
 }
 
 // showTip is the contact's tip, with the time until which a posted one is kept.

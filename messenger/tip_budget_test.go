@@ -50,8 +50,8 @@ func TestQueuedTipsShareTheKnockBudget(t *testing.T) {
 		_, budget, err := source.Budget()
 		check(err)
 
-		for i := range int(budget) / must(source.TipCost(shortTip)).MostKnocks {
-			must(source.KnockWithTip("", card, string(rune('a'+i))+shortTip[1:]))
+		for range int(budget) / must(source.TipCost(shortTip)).MostKnocks {
+			must(source.KnockWithTip("", card, shortTip))
 		}
 		b.want(errorOf(source.KnockWithTip("", card, shortTip)), ErrTipOverBudget)
 	})

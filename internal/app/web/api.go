@@ -225,9 +225,9 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 func (a *api) knock(r Request) (any, error) {
 	card := messenger.BareCard(r.Card)
 	if r.Text == "" {
-		return a.made(a.m.Knock(r.Name, card))
+		return a.made(a.m.KnockOnce(r.Name, card, ""))
 	}
-	id, err := a.m.KnockWithTip(r.Name, card, r.Text)
+	id, err := a.m.KnockOnce(r.Name, card, r.Text)
 	if err == nil && r.Draft {
 		a.drafts.markSent(draftKey{contact: tipDraft}, r)
 	}

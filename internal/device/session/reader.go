@@ -190,7 +190,7 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 }
 
 // hasExpired reports whether a board that is less than a day old is certainly gone. Each of its two
-// home gateways evicts it on its own, so both must say so. They may also have lost it, or have become
+// home gateways keeps a copy, so both must say that they have lost it. They may have become
 // its homes only lately, so other gateways must say so as well. One that hangs up, is silent or cannot be
 // reached may have it.
 func (r *Reader) hasExpired(round uint64, s search) bool {

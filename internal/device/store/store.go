@@ -11,7 +11,8 @@
 //
 // Without the passphrase, the folder reveals four files with fixed names, a size that is a
 // power of two, and when it was last written. Two snapshots of it reveal which pages changed
-// in between. A rollback of the whole folder to an older copy is not detected.
+// in between. A rollback of the whole folder to an older copy is not detected. A desk's folder
+// may also hold the files of package spool, which a wipe removes too.
 //
 // Overwriting is all that a program can do. Flash memory, copy-on-write file
 // systems, snapshots and backups may keep old pages, and whoever recovers one
