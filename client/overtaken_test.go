@@ -104,9 +104,9 @@ func TestAWithheldOutcomeExpiresAfterADay(t *testing.T) {
 }
 
 // Position 1 loses its ledger with rounds 2 to 5 undecided, and an uncopied replica is dead. Their outcomes come
-// only after netconf.Retention more commits with onions, so the lines must keep uploading for that long.
+// only after netconf.RecentRounds more commits with onions, so the lines must keep uploading for that long.
 func TestALineUploadsUntilTheRoundsOfALostLedgerLapse(t *testing.T) {
-	const last = 5 + netconf.Retention
+	const last = 5 + netconf.RecentRounds
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		w.Takes = func(round uint64) (time.Duration, bool) {
@@ -125,7 +125,7 @@ func TestALineUploadsUntilTheRoundsOfALostLedgerLapse(t *testing.T) {
 // Here rounds 2 to 7 are undecided. Their outcomes come when the new ledger begins, and wait for none of its
 // commits (ledger.TestADeadReplicaHoldsUpNeitherOutcomesNorRepairs).
 func TestALineThatIsOwedManyRoundsOfALostLedgerKeepsUploading(t *testing.T) {
-	const last = 7 + netconf.Retention
+	const last = 7 + netconf.RecentRounds
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
 		w.Takes = func(round uint64) (time.Duration, bool) {

@@ -117,8 +117,8 @@ func offset(phase uint16, period time.Duration) time.Duration {
 // maxOvertaken is how many later onions a line builds while it waits for a round's
 // outcome, not counting those that no committed round included. An onion needs keys that all three
 // positions have signed, so none is built while a position stalls. The number is below Backlog, and long
-// enough for a reply to be claimed for as long as it is normally kept.
-const maxOvertaken = netconf.Retention + 1
+// enough for a reply to be claimed for as long as its round is recent.
+const maxOvertaken = netconf.RecentRounds + 1
 
 // plannedAhead is how many later rounds a network may have announced before a round's cutoff.
 const plannedAhead = 3
@@ -126,7 +126,7 @@ const plannedAhead = 3
 // commitsAfter counts the unreported rounds after the given one, except void ones.
 //
 // If position 1 loses its ledger, a round and all those that were planned ahead may be left without an
-// outcome until netconf.Retention more have committed. To reach those, a line needs one onion more than
+// outcome until netconf.RecentRounds more have committed. To reach those, a line needs one onion more than
 // usual. So one of them does not count, once a later round shows that the network runs again.
 //
 // arrived reports whether a round's outcome has come. An entry shows that only once its reply has been

@@ -24,7 +24,7 @@ func TestAReplyThatNeverComesHoldsUpAConversationOnlyBriefly(t *testing.T) {
 		b.rounds(withheld - int(b.Net.RoundAt(time.Now())))
 		must(alice.Send(toBob, "hello"))
 
-		b.rounds(netconf.Retention)
+		b.rounds(netconf.RecentRounds)
 		if got := bob.texts(toAlice, false); len(got) > 0 {
 			b.Fatalf("%q was not held up, so this tests nothing", got)
 		}

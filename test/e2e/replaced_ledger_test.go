@@ -120,7 +120,7 @@ func TestANewLedgerKeepsRepliesWhoseWorkersAreDown(t *testing.T) {
 	send(first)
 	replicas[0].Kill()
 
-	for commits := 0; commits < netconf.Retention+3; {
+	for commits := 0; commits < netconf.RecentRounds+3; {
 		round := b.Net.RoundAt(time.Now())
 		if round > first+100 {
 			t.Fatalf("only %d rounds have committed with an onion", commits)

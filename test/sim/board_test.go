@@ -266,7 +266,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 			if outage == "all die and a disk is lost" {
 				w.do(func() { clear(w.nodes[workers[0]].files) })
 			}
-			w.sleepUntil((netconf.Retention + 6) * period)
+			w.sleepUntil((netconf.RecentRounds + 6) * period)
 			w.wipeGateways()
 			each(false, true, w.start)
 			if outage != "workers die" {
@@ -310,7 +310,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 				}
 			}
 		})
-		w.sleepUntil((netconf.Retention + 6) * period)
+		w.sleepUntil((netconf.RecentRounds + 6) * period)
 		w.change(func() { w.start(last) })
 		time.Sleep(5 * period)
 		w.change(func() {

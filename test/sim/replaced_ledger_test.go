@@ -62,7 +62,7 @@ func TestAReplyOfAnEarlierLedgerIsServedWhileAReplicaIsAwaited(t *testing.T) {
 		w.position1(netconf.Gateway, w.stop)
 		time.Sleep(time.Until(w.net.Deadline(1).Add(period / 2)))
 		w.position1(netconf.Replica, w.stop)
-		time.Sleep((netconf.Retention + 3) * period)
+		time.Sleep((netconf.RecentRounds + 3) * period)
 
 		w.replaceLedgerKeepingCommits()
 		w.change(func() { w.stop(w.nodes[netconf.ID{Position: 1, Role: netconf.Replica}]) })

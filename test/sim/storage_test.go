@@ -266,7 +266,7 @@ func (l ledgerOf) Close(ctx context.Context, below uint64, keep int) error {
 		keep := cmp.Or(l.w.commitsKept, keep)
 		if closed := r.commits().Before(below); len(closed.Rounds) > keep {
 			r.keptFrom = max(r.keptFrom, closed.Rounds[len(closed.Rounds)-keep-1]+1)
-			r.spared = closed.FirstOfLatest(min(keep, netconf.Retention+1))
+			r.spared = closed.FirstOfLatest(min(keep, netconf.RecentRounds+1))
 		}
 	})
 	return nil

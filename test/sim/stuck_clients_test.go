@@ -83,7 +83,7 @@ func TestClientsLeaveAGatewayThatIsCutOffWithAnotherMachine(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	const (
 		healthy, lost, alsoLost = 0, 4, 6
-		first, last             = 12, 2 + netconf.Retention + 2
+		first, last             = 12, 2 + netconf.RecentRounds + 2
 	)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -314,7 +314,7 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 // The same as the first, with a tenth. Boards that are not read, and outcomes that are late, are open bugs, and
 // each has its own mark. Whatever else goes wrong fails the test.
 func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
-	before, limited := wholeOverloadRun(t, judgedRounds+netconf.Retention+2, func(int) float64 { return 0.1 })
+	before, limited := wholeOverloadRun(t, judgedRounds+netconf.RecentRounds+2, func(int) float64 { return 0.1 })
 	v := judgeDeepOverload(slices.Concat(before, limited[:judgedRounds]), limited[judgedRounds:])
 	if v.losses != nil {
 		t.Error(v.losses)
@@ -412,9 +412,9 @@ func TestTheOpenBugsOfADeepOverloadHideNoLoss(t *testing.T) {
 	}
 }
 
-// The gateways get a tenth of their need for longer than replies are usually kept, and then a whole core.
+// The gateways get a tenth of their need for longer than a round stays recent, and then a whole core.
 func TestADeepOverloadDelaysOutcomesAndLosesNone(t *testing.T) {
-	const deep, after = netconf.Retention + 4, 14
+	const deep, after = netconf.RecentRounds + 4, 14
 	_, rounds := overloadRun(t, deep+after, func(round int) float64 {
 		if round < deep {
 			return 0.1
@@ -424,12 +424,12 @@ func TestADeepOverloadDelaysOutcomesAndLosesNone(t *testing.T) {
 	requireOutcomes(t, rounds[:deep])
 }
 
-// judgedRounds is how many rounds of a lasting overload are judged. The run goes on until their replies would
-// expire if every round took onions, so nothing should be merely outstanding.
+// judgedRounds is how many rounds of a lasting overload are judged. The run goes on until they are no
+// longer recent, so nothing should be merely outstanding.
 const judgedRounds = 10
 
 func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*workload.Workload)) {
-	_, rounds := overloadRun(t, judgedRounds+netconf.Retention+2, func(int) float64 { return grant }, edits...)
+	_, rounds := overloadRun(t, judgedRounds+netconf.RecentRounds+2, func(int) float64 { return grant }, edits...)
 	requireOutcomes(t, rounds[:judgedRounds])
 }
 

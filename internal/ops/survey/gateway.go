@@ -91,7 +91,7 @@ func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway,
 	if r.Ticket && r.Keys {
 		// A board that is far in the future is answered at once. A gateway that is merely slow gets no blame.
 		conn.SetDeadline(time.Now().Add(fetchWait))
-		conn.Write(wire.Append(nil, wire.Fetch{Round: open + netconf.Retention}))
+		conn.Write(wire.Append(nil, wire.Fetch{Round: open + netconf.RecentRounds}))
 		r.NoBoards = saysCutOff(conn)
 	}
 	return r, nil

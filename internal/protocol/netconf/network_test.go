@@ -143,7 +143,7 @@ func TestSchedule(t *testing.T) {
 		if !slices.IsSortedFunc(steps, time.Time.Compare) {
 			t.Errorf("round %d's steps are out of order: %v", r, steps)
 		}
-		if end := n.Deadline(r + netconf.Retention + 1); n.Oldest(end.Add(-1)) != r || n.Oldest(end) != r+1 {
+		if end := n.Deadline(r + netconf.RecentRounds + 1); n.Oldest(end.Add(-1)) != r || n.Oldest(end) != r+1 {
 			t.Errorf("round %d is kept for the wrong time", r)
 		}
 	}

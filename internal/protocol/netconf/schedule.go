@@ -13,9 +13,6 @@ import (
 // clients time their retries to find a reply within it. Nothing that a client needs is deleted when it ends.
 const RecentRounds = 24
 
-// Retention is RecentRounds.
-const Retention = RecentRounds
-
 // SparedCommits is how many of the latest commits with onions are kept, however many empty commits follow.
 // Empty rounds commit even while no client can reach the position.
 const SparedCommits = 25

@@ -15,7 +15,7 @@ import (
 // An attacker spreads 2,500 invented claims a second over all the kept rounds, so that
 // batching by round gains nothing. Each call takes a worker 100 ms.
 func TestClaimsCannotOverloadWorkers(t *testing.T) {
-	const shards, seconds, perSecond, last = 2, 4, 2500, netconf.Retention
+	const shards, seconds, perSecond, last = 2, 4, 2500, netconf.RecentRounds
 	withFixture(t, 1, 1000, func(f *fixture) {
 		var mu sync.Mutex
 		var running, most, calls int
@@ -318,7 +318,7 @@ func TestOneAddressCrowdsOutNoClaimWithANewTicket(t *testing.T) {
 // A batch is for one round. A stranger keeps a claim waiting for each kept round, which takes
 // 50 datagrams a second. A TLS client would give up its connection after 750 ms.
 func TestClaimsForOldRoundsDoNotDelayTheLatest(t *testing.T) {
-	const last = netconf.Retention
+	const last = netconf.RecentRounds
 	withFixture(t, 1, 1000, func(f *fixture) {
 		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
 			if endpoint == "lookup" {

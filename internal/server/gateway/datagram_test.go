@@ -219,11 +219,11 @@ func TestATicketLapsesByCommitsAndNotByTheClock(t *testing.T) {
 			}
 			s := f.start(0)
 			usable, idle := s.newClient(0), s.newClient(1)
-			f.sleepUntil(netconf.Retention, period/2)
+			f.sleepUntil(netconf.RecentRounds, period/2)
 			if got := usable.ask(s, wire.Poll{}); refusal(got) != 0 {
 				f.Errorf("a ticket lapsed early: %v", got)
 			}
-			f.sleepUntil(netconf.Retention+1, period/2)
+			f.sleepUntil(netconf.RecentRounds+1, period/2)
 			if got := idle.ask(s, wire.Poll{}); (refusal(got) == wire.Renew) == stalled {
 				f.Errorf("stalled: %v; an old ticket got %v", stalled, got)
 			}

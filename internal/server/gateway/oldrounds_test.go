@@ -31,7 +31,7 @@ func TestALieAboutFutureRoundsDoesNotOutliveTheLiar(t *testing.T) {
 		s := f.start(0)
 
 		const committed = 5
-		f.sleepUntil(committed+netconf.Retention+2, time.Second)
+		f.sleepUntil(committed+netconf.RecentRounds+2, time.Second)
 		got := s.newClient(0).ask(s, claimOf(upload(committed)))
 		if len(got) != 1 || got[0] != (wire.Outcome{Round: committed, Status: wire.NotIncluded}) {
 			f.Errorf("a claim for a round that committed got %+v", got)

@@ -463,24 +463,23 @@ func TestAGatewayThatIsStoppedAgainAndAgainBecomesBusy(t *testing.T) {
 	})
 }
 
-// A client that had to renew its ticket could claim nothing until it got a handshake. The gateway would then
-// hear no Claims, take onions again, and so make the replies expire.
+// A client that had to renew its ticket could claim nothing until it got a handshake.
 func TestNoTicketLapsesAtAVerySlowGateway(t *testing.T) {
 	withFixture(t, 1, 8*overloadCapacity, func(f *fixture) {
 		s, queue := f.startBacklogged(0)
 		owed, idle := s.newClient(0), s.newClient(1)
-		f.sleepUntil(netconf.Retention-2, 0)
+		f.sleepUntil(netconf.RecentRounds-2, 0)
 		queue.perSecond.Store(100) // its floor is 0.023
 
-		f.sleepUntil(netconf.Retention+2, period/2)
-		owed.send(s, claimOf(upload(netconf.Retention)))
+		f.sleepUntil(netconf.RecentRounds+2, period/2)
+		owed.send(s, claimOf(upload(netconf.RecentRounds)))
 		time.Sleep(3 * time.Second)
 		if got := owed.receive(s); len(all[wire.Outcome](got)) != 1 {
 			f.Errorf("a Claim was answered with %v", got)
 		}
 
 		queue.perSecond.Store(0)
-		f.sleepUntil(netconf.Retention+5, 0)
+		f.sleepUntil(netconf.RecentRounds+5, 0)
 		if got := idle.ask(s, wire.Poll{}); refusal(got) != wire.Renew {
 			f.Errorf("after the overload, an old ticket got %v", got)
 		}

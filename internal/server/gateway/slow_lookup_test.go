@@ -119,7 +119,7 @@ func TestAClientWithShortConnectionsLearnsItsOutcomeFromASlowGateway(t *testing.
 		included, absent := upload(1), upload(1)
 		s.newClient(0).ask(s, included)
 		claim := func(u wire.Upload) []wire.Frame {
-			for ; time.Now().Before(f.net.Deadline(netconf.Retention)); time.Sleep(period / 2) {
+			for ; time.Now().Before(f.net.Deadline(netconf.RecentRounds)); time.Sleep(period / 2) {
 				c := s.connect(claimOf(u))
 				got := listen(c, period/2)
 				c.Close()

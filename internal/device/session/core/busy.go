@@ -42,7 +42,7 @@ func (m *Machine) idleTime() time.Duration {
 // maxPostponed is for how many rounds a renewal may wait. A busy gateway may not grant the new connection.
 func (m *Machine) maxPostponed() uint8 {
 	if m.sparing() {
-		return netconf.Retention
+		return netconf.RecentRounds
 	}
 	return MoveRounds
 }

@@ -209,7 +209,7 @@ func TestATLSClientKeepsASilentConnectionOnWhichItsOutcomeIsOwed(t *testing.T) {
 	c.connect()
 	c.Deliver(c.now, 1, &anOnion)
 	var outcome []byte
-	for c.now.Before(n.Deadline(1 + netconf.Retention)) {
+	for c.now.Before(n.Deadline(1 + netconf.RecentRounds)) {
 		switch a := c.Next(c.now); {
 		case a.Kind == core.Wait:
 			c.now = a.Until
@@ -262,7 +262,7 @@ func TestAClientThatKeepsASilentConnectionStillTriesDatagrams(t *testing.T) {
 	}
 
 	c.Deliver(c.now, round, &anOnion)
-	for last := c.now; c.now.Before(n.Deadline(round + netconf.Retention)); {
+	for last := c.now; c.now.Before(n.Deadline(round + netconf.RecentRounds)); {
 		c.until(core.Send)
 		if gap := c.now.Sub(last); gap > 5*gw.Period {
 			t.Fatalf("it sent no datagram for %v", gap)

@@ -76,7 +76,7 @@ func TestCopiesOfAClaimReachTheOneGatewayThatAnswers(t *testing.T) {
 
 			var dial core.Action
 			ended := 0
-			for ended == 0 && c.now.Before(n.Deadline(netconf.Retention)) {
+			for ended == 0 && c.now.Before(n.Deadline(netconf.RecentRounds)) {
 				switch a := c.Next(c.now); {
 				case a.Kind == core.Dial && a.Gateway == healthy:
 					c.Disconnected(c.now, a.Link)

@@ -85,7 +85,7 @@ func TestATLSClientGoesOnClaimingAtAGatewayThatItLeaves(t *testing.T) {
 	for name, reason := range reasonsToLeave {
 		t.Run(name, func(t *testing.T) {
 			c := newLeaver(t)
-			for c.now.Before(c.n.Deadline(3 * netconf.Retention)) {
+			for c.now.Before(c.n.Deadline(3 * netconf.RecentRounds)) {
 				a := c.next(func(round uint64) []wire.Frame { return append(reason(round), c.newTicket()) })
 				if a.Kind == core.Dial {
 					c.Disconnected(c.now, a.Link)
@@ -95,7 +95,7 @@ func TestATLSClientGoesOnClaimingAtAGatewayThatItLeaves(t *testing.T) {
 				}
 			}
 
-			if c.dials < netconf.Retention {
+			if c.dials < netconf.RecentRounds {
 				t.Errorf("it dialed only %d times", c.dials)
 			}
 			if since := c.now.Sub(c.claimedAt); since > 4*gw.Period {
@@ -124,7 +124,7 @@ func TestATLSClientThatIsOwedAnOutcomeLeavesOnceItIsGreeted(t *testing.T) {
 			c := newLeaver(t)
 			dial := c.next(reason)
 			for ; dial.Kind != core.Dial; dial = c.next(reason) {
-				if c.now.After(c.n.Deadline(netconf.Retention)) {
+				if c.now.After(c.n.Deadline(netconf.RecentRounds)) {
 					t.Fatal("it never dialed")
 				}
 			}
@@ -153,7 +153,7 @@ func TestATLSClientKeepsAConnectionThatSaysCutOffAfterASilence(t *testing.T) {
 	}
 	c.take(c.claim.answer(c.newTicket(), wire.Waiting{Round: 1, State: wire.CutOff}))
 
-	for c.now.Before(c.n.Deadline(netconf.Retention)) {
+	for c.now.Before(c.n.Deadline(netconf.RecentRounds)) {
 		if a := c.next(silence); a.Kind == core.Dial {
 			c.Disconnected(c.now, a.Link)
 		}
@@ -179,7 +179,7 @@ func TestAClientThatKeepsAConnectionAlsoClaimsElsewhereByDatagram(t *testing.T) 
 		c.now = n.Deadline(1)
 
 		copies := 0
-		for c.now.Before(n.Deadline(netconf.Retention)) {
+		for c.now.Before(n.Deadline(netconf.RecentRounds)) {
 			switch a := c.Next(c.now); a.Kind {
 			case core.Wait:
 				c.now = a.Until
@@ -194,7 +194,7 @@ func TestAClientThatKeepsAConnectionAlsoClaimsElsewhereByDatagram(t *testing.T) 
 				c.seal(a, nil)
 			}
 		}
-		if tlsOnly && copies > 0 || !tlsOnly && copies < netconf.Retention/4 {
+		if tlsOnly && copies > 0 || !tlsOnly && copies < netconf.RecentRounds/4 {
 			t.Errorf("with tlsOnly %v, it sent %d Claims by datagram", tlsOnly, copies)
 		}
 	}
@@ -212,7 +212,7 @@ func TestAClientThatKeepsASilentConnectionAlsoClaimsElsewhereByDatagram(t *testi
 		c.now = n.Deadline(1)
 
 		copies := 0
-		for c.now.Before(n.Deadline(netconf.Retention)) {
+		for c.now.Before(n.Deadline(netconf.RecentRounds)) {
 			switch a := c.Next(c.now); a.Kind {
 			case core.Wait:
 				c.now = a.Until
@@ -225,7 +225,7 @@ func TestAClientThatKeepsASilentConnectionAlsoClaimsElsewhereByDatagram(t *testi
 				c.seal(a, nil)
 			}
 		}
-		if tlsOnly && copies > 0 || !tlsOnly && copies < netconf.Retention/4 {
+		if tlsOnly && copies > 0 || !tlsOnly && copies < netconf.RecentRounds/4 {
 			t.Errorf("with tlsOnly %v, it sent %d Claims by datagram", tlsOnly, copies)
 		}
 	}

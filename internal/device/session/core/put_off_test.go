@@ -28,7 +28,7 @@ func playPutOff(seed uint64, datagrams bool, rounds uint64, excuse func(gateway 
 		upload := n.Deadline(round).Add(-gw.Period / 3)
 		if !c.now.Before(upload) {
 			c.Deliver(c.now, round, &anOnion)
-			c.Cancel(round - netconf.Retention)
+			c.Cancel(round - netconf.RecentRounds)
 			round++
 			continue
 		}
@@ -99,7 +99,7 @@ func TestHandshakesBackOffInARealStall(t *testing.T) {
 	everywhere := func(_ int, round uint64) wire.Frame { return stalled(round) }
 	for seed := range uint64(5) {
 		_, dials := playPutOff(seed, false, rounds, everywhere)
-		if len(dials) < 6 || dials[0] < 2*gw.Period || dials[5] > (netconf.Retention+1)*gw.Period || len(dials) > 6+rounds/8 {
+		if len(dials) < 6 || dials[0] < 2*gw.Period || dials[5] > (netconf.RecentRounds+1)*gw.Period || len(dials) > 6+rounds/8 {
 			t.Errorf("seed %d: over TLS it dialed at %v", seed, dials)
 		}
 		if _, dials := playPutOff(seed, true, rounds, everywhere); len(dials) > 0 {
@@ -144,7 +144,7 @@ func TestAClientThatIsOwedAReplyTriesEveryGatewayInTime(t *testing.T) {
 		for _, stall := range []uint64{0, 5, 60} {
 			for seed := range uint64(effort.Pick(10, 200)) {
 				good := 1 + int(seed)%(gateways-1)
-				expiry := n.Deadline(stall + netconf.Retention)
+				expiry := n.Deadline(stall + netconf.RecentRounds)
 				if served, _ := playOwedReply(n, seed, good, n.Deadline(stall), expiry); !served.Before(expiry) {
 					t.Fatalf("%d gateways, a stall of %d rounds, seed %d: the reply was lost", gateways, stall, seed)
 				}

@@ -201,8 +201,8 @@ func (m *Machine) putOff(from *Source, r *request) {
 }
 
 // searchPeriods is how long a client that may be owed a reply takes to try every gateway. The rest of
-// the time for which a reply is kept allows for the first gateway, and for the handshakes.
-const searchPeriods = netconf.Retention * 2 / 3
+// the time for which a round is recent allows for the first gateway, and for the handshakes.
+const searchPeriods = netconf.RecentRounds * 2 / 3
 
 // searching reports whether the client has left a gateway that put it off, and may be owed a reply.
 func (m *Machine) searching() bool {

@@ -86,7 +86,7 @@ func overloadPlay(n *netconf.Network, seed uint64, share float64, rounds uint64,
 		case due:
 			delivered = open
 			c.Deliver(c.now, open, &anOnion)
-			c.Cancel(open - netconf.Retention - 2) // a line gives up by then
+			c.Cancel(open - netconf.RecentRounds - 2) // a line gives up by then
 		}
 		if ended := open - 1; !c.now.Before(commit(ended)) {
 			for _, s := range unasked[ended] {
@@ -145,7 +145,7 @@ func TestAnAcceptedOnionIsClaimedWhileAnOverloadLasts(t *testing.T) {
 		overloadPlay(n, seed, share, rounds, &counts)
 	}
 
-	periods := float64(clients * (rounds + netconf.Retention + 1))
+	periods := float64(clients * (rounds + netconf.RecentRounds + 1))
 	t.Logf("in a period, a client sent %.1f Claims and %.1f other datagrams; an accepted onion went unclaimed for up to %.1f periods",
 		float64(counts.claims)/periods, float64(counts.others)/periods, float64(counts.longestSilence)/float64(gw.Period))
 	if counts.accepted < clients {
