@@ -39,7 +39,9 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/reply/R/0":   {{Position: p - 1, Role: worker}},
 		"/board/R/0":   {{Position: 1, Role: worker}},
 		"/filler/1":    {{Position: p + 1, Role: worker}, {Position: p - 1, Role: worker}},
-		"/selftest":    own(worker),
+		"/check":       own(replica),
+		"/rollcall/R":  own(replica),
+		"/working/R":   {{Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/linktest":    {{Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
@@ -51,7 +53,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 
-		"/plan/R": own(worker), "/keys/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
+		"/plan/R": own(worker), "/keys/R": own(worker), "/roster/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
 		"/commits/R": own(worker, gateway), "/summary/R": own(gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/reached/R": own(gateway),
 

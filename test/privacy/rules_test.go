@@ -32,13 +32,13 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment freeze received input replies outcome commits")
+	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment roster working freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
-		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Pauses Skipped Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Kept Pauses Skipped Logs UpstreamKey`)
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
 	syncFields = strings.Fields("Edition Digest Renewals Version")
 	// These have one length of request and of answer; a share has two.
-	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout selftest linktest")
+	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout rollcall linktest")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.
@@ -132,6 +132,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked%onion.Size == 0 && got == 4
 		case x.endpoint == "accepted": // the logs' lengths
 			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
+		case x.endpoint == "check": // a byte for each worker, and one for each of its vitals
+			ok = asked == len(v.net.All(x.server.Position, netconf.Worker)) && got == 6
 		case x.endpoint == "reached": // a byte for each worker
 			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
 		case x.endpoint == "copy":
@@ -180,6 +182,9 @@ func isPollAnswerFor(caller netconf.ID, body []byte) bool {
 	}
 
 	allowed := strings.Fields("UnixNano Agreed Healthy Config Stale")
+	if caller.Role == netconf.Gateway {
+		allowed = append(allowed, "Bulletin") // while a worker cannot work
+	}
 	secrets := map[netconf.Role]string{netconf.Gateway: "TicketKeys", netconf.Replica: "Salts"}
 	if field, ok := secrets[caller.Role]; ok && caller.Position == 1 && !answer.Stale {
 		allowed = append(allowed, field)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -23,7 +25,7 @@ func cutOffWorkers(w *world) (workers []netconf.ID) {
 		for _, line := range w.trace {
 			_, who, _ := strings.Cut(line, "node=")
 			who, _, _ = strings.Cut(who, " ")
-			if strings.Contains(line, "cannot reach another position") {
+			if strings.Contains(line, "it needs its link to another position") {
 				workers = append(workers, w.hosts[who])
 			}
 		}
@@ -42,17 +44,19 @@ func TestWorkersThatAreCutOffFromOtherPositionsAreReplacedUntilTheyRecover(t *te
 	}{{false, -5 * time.Second}, {false, 0}, {false, 500 * time.Millisecond}, {true, -5 * time.Second}, {true, 0}} {
 		t.Run(fmt.Sprint("only large ", fault.onlyLarge, " from ", fault.begins), func(t *testing.T) {
 			var shut atomic.Bool
-			var refusals atomic.Int64
+			var backups atomic.Int64
 			filter := func(p *process, req *http.Request) (*http.Response, error) {
+				to := nt.Must(netconf.ParseID(req.Host))
+				if piece, isPiece := pieceIn(req.URL.Path); isPiece && piece != to.Index {
+					backups.Add(1)
+				}
+
 				resp, err := p.RoundTrip(req)
-				foreign := nt.Must(netconf.ParseID(req.Host)).Position != p.id.Position
+				foreign := to.Position != p.id.Position
 				passes := fault.onlyLarge && err == nil && resp.ContentLength <= 1200
 				if shut.Load() && p.id.Index == p.id.Position-1 && foreign && !passes {
 					<-req.Context().Done()
 					return nil, req.Context().Err()
-				}
-				if err == nil && resp.StatusCode == int(rpc.ErrUnavailable) {
-					refusals.Add(1)
 				}
 				return resp, err
 			}
@@ -87,10 +91,10 @@ func TestWorkersThatAreCutOffFromOtherPositionsAreReplacedUntilTheyRecover(t *te
 
 				shut.Store(false)
 				time.Sleep(period / 2)
-				before := refusals.Load()
+				before := backups.Load()
 				latency(8)
-				if after := refusals.Load(); before == 0 || after != before {
-					t.Errorf("%d pieces were refused during the fault, and %d after it", before, after-before)
+				if after := backups.Load(); before == 0 || after != before {
+					t.Errorf("backup workers were asked for %d pieces during the fault, and %d after it", before, after-before)
 				}
 				w.finish(t, cancel)
 			})
@@ -137,51 +141,61 @@ func TestNoWorkerCallsItselfCutOffForAnotherPositionsFault(t *testing.T) {
 	}
 }
 
-// The corrupt positions 2 and 3 answer the tests of only one worker of position 1, so the others call themselves
-// cut off. They must still answer pings as healthy workers and take uploads, and lose none of their pieces.
+// The corrupt positions 2 and 3 ignore the tests of some of position 1's workers. Those must keep their intake logs
+// and take uploads. If they are the majority, they must also answer pings as healthy workers, and lose none of their pieces.
 func TestCorruptNeighboursThatFailTheLinkTestMoveNoUpload(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	bubble.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 5, 5}, shards: [3]int{5, 5, 5}})
-		var pinger *rpc.Client
-		w.change(func() {
-			for index := 1; index < 5; index++ {
-				lifecycleRestart(w, lifecycleWorker(1, index), func(p *process, req *http.Request) (*http.Response, error) {
-					if req.URL.Path == "/linktest" {
-						<-req.Context().Done()
-						return nil, req.Context().Err()
-					}
-					if to := nt.Must(netconf.ParseID(req.Host)); routeOf(req.URL.Path) == "cell" && to.Index != shardIn(req.URL.Path) {
-						t.Errorf("%v was asked for %s", to, req.URL.Path)
-					}
-					return p.RoundTrip(req)
-				})
-			}
-			pinger = rpc.NewClient(w.nodes[lifecycleWorker(1, 0)].process)
-		})
+	for _, victims := range []int{2, 4} {
+		serversCase(t, fmt.Sprint(victims, " of 5"), func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			w := newWorld(ctx, schedule{seed: 1, machines: [3]int{5, 5, 5}, shards: [3]int{5, 5, 5}})
+			areMajority := victims > 2
+			var pinger, gateway *rpc.Client
+			w.change(func() {
+				for index := 1; index <= victims; index++ {
+					lifecycleRestart(w, lifecycleWorker(1, index), func(p *process, req *http.Request) (*http.Response, error) {
+						to := nt.Must(netconf.ParseID(req.Host))
+						if req.URL.Path == "/linktest" && to.Position != 1 {
+							<-req.Context().Done()
+							return nil, req.Context().Err()
+						}
+						if piece, isPiece := pieceIn(req.URL.Path); areMajority && isPiece && piece != to.Index {
+							t.Errorf("%v was asked for %s", to, req.URL.Path)
+						}
+						return p.RoundTrip(req)
+					})
+				}
+				pinger = rpc.NewClient(w.nodes[lifecycleWorker(1, 0)].process)
+				gateway = rpc.NewClient(w.nodes[netconf.ID{Position: 1, Role: netconf.Gateway}].process)
+			})
 
-		for round := uint64(2); round <= 4; round += 2 {
-			client := w.sendOne(ctx, round, true)
-			for ; time.Now().Before(w.net.Deadline(round)); time.Sleep(time.Second / 2) {
-				for _, id := range w.net.All(1, netconf.Worker) {
-					if _, err := pinger.Do(ctx, rpc.Call{To: id, Path: rpc.PingPath}); err != nil {
-						t.Errorf("%v answered a ping with %v", id, err)
+			for round := uint64(2); round <= 4; round += 2 {
+				client := w.sendOne(ctx, round, true)
+				for ; time.Until(w.net.Deadline(round)) > time.Second/4; time.Sleep(time.Second / 4) {
+					for _, id := range w.net.All(1, netconf.Worker) {
+						if _, err := pinger.Do(ctx, rpc.Call{To: id, Path: rpc.PingPath}); areMajority && err != nil {
+							t.Errorf("%v answered a ping with %v", id, err)
+						}
+						if _, err := gateway.Do(ctx, api.Append.Call(api.LogArgs{Round: round, Log: id.Index}, nil).At(id)); err != nil {
+							t.Errorf("%v refused a batch for its usual log: %v", id, err)
+						}
 					}
 				}
+				wantStatus(t, fmt.Sprint("round ", round), <-client.outcome, wire.Replied)
 			}
-			wantStatus(t, fmt.Sprint("round ", round), <-client.outcome, wire.Replied)
-		}
-		if len(cutOffWorkers(w)) == 0 {
-			t.Error("the attack cut no worker off")
-		}
-		w.finish(t, cancel)
-	})
+			if ejected := cutOffWorkers(w); (len(ejected) == 0) != areMajority {
+				t.Errorf("the attack had %v ejected", ejected)
+			}
+			w.finish(t, cancel)
+		})
+	}
 }
 
-// shardIn returns the shard that the path of a cell names.
-func shardIn(path string) (shard int) {
-	var round int
-	fmt.Sscanf(path, "/cell/%d/%d/", &round, &shard)
-	return shard
+// pieceIn returns the shard or bucket whose worker serves a path, if the path asks for a piece of the mixing.
+func pieceIn(path string) (piece int, isPiece bool) {
+	place, isPiece := map[string]int{"cell": 3, "output": 3, "board": 3, "back": 4, "reply": 3}[routeOf(path)]
+	if !isPiece {
+		return 0, false
+	}
+	return nt.Must(strconv.Atoi(strings.Split(path, "/")[place])), true
 }

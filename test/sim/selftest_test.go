@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +62,7 @@ func TestNoWorkerBlamesItselfForAnothersFault(t *testing.T) {
 	}
 }
 
-// A corrupt position 2 pings its neighbours' workers all the time, asks for their self-test, and either answers
+// A corrupt position 2 pings its neighbours' workers all the time, sends them bulletins, and either answers
 // their pings with "impaired" or answers nothing. That must not make any of them say that it is impaired.
 func TestACorruptNeighbourMakesNoWorkerImpaired(t *testing.T) {
 	effort.SkipUnlessFull(t)
@@ -94,8 +95,8 @@ func TestACorruptNeighbourMakesNoWorkerImpaired(t *testing.T) {
 					if _, err := attacker.Do(ctx, rpc.Call{To: id, Path: rpc.PingPath}); err != nil {
 						t.Errorf("%v answered a ping with %v", id, err)
 					}
-					if _, err := attacker.Do(ctx, api.SelfTest.Call(api.None{}, nil).At(id)); !errors.Is(err, rpc.ErrForbidden) {
-						t.Errorf("%v answered another position's self-test with %v", id, err)
+					if _, err := attacker.Do(ctx, api.Check.Call(api.None{}, bytes.Repeat([]byte{api.CannotWork}, 3)).At(id)); !errors.Is(err, rpc.ErrForbidden) {
+						t.Errorf("%v answered another position's bulletin with %v", id, err)
 					}
 				}
 			}

@@ -91,7 +91,7 @@ func TestOnlyAWorkerThatIsStarvedAloneSaysSo(t *testing.T) {
 				w.do(func() {
 					caller = rpc.NewClient(w.nodes[workers[4]].process)
 					warnings := slices.DeleteFunc(slices.Clone(w.trace), func(line string) bool {
-						return !strings.Contains(line, "too little processor time")
+						return !strings.Contains(line, "it needs more processor time")
 					})
 					if len(warnings) != c.warnings {
 						t.Errorf("got the warnings %q, want %d", warnings, c.warnings)

@@ -30,10 +30,10 @@ func withShortPeriod(t *testing.T, workers int, test func(*testing.T, *world)) {
 	})
 }
 
-// starve lets position 1's worker 1 run for only 2 ms at a time, from a given moment on.
-// It is the tail of the shard's first log.
-func (w *world) starve(from time.Time, pause time.Duration) {
-	n := w.nodes[netconf.ID{Position: 1, Role: netconf.Worker, Index: 1}]
+// starve lets a worker of position 1 run for only 2 ms at a time, from a given moment on.
+// Worker 0 is the head of the shard's first log, and worker 1 is its tail.
+func (w *world) starve(worker int, from time.Time, pause time.Duration) {
+	n := w.nodes[netconf.ID{Position: 1, Role: netconf.Worker, Index: worker}]
 	w.running.Go(func() {
 		sleep.For(w.ctx, time.Until(from))
 		for sleep.For(w.ctx, 2*time.Millisecond) {
@@ -83,7 +83,7 @@ func (w *world) starvedHasLog(round uint64) (has bool) {
 func TestAStarvedWorkerGetsNoIntakeLog(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withShortPeriod(t, 4, func(t *testing.T, w *world) {
-		w.starve(w.net.Opens(2), 300*time.Millisecond)
+		w.starve(1, w.net.Opens(2), 300*time.Millisecond)
 		if count := w.unreplied(5); count > 0 {
 			t.Errorf("%d punctual uploads got no reply", count)
 		}
@@ -102,7 +102,7 @@ func TestAStarvedWorkerGetsIntakeLogsIfTooFewOthersCan(t *testing.T) {
 				if third := w.nodes[netconf.ID{Position: 1, Role: netconf.Worker, Index: 2}]; third != nil {
 					w.change(func() { third.full++ })
 				}
-				w.starve(w.net.Opens(2), 150*time.Millisecond)
+				w.starve(1, w.net.Opens(2), 150*time.Millisecond)
 				time.Sleep(time.Until(w.net.Deadline(5)))
 				if !w.starvedHasLog(5) {
 					t.Error("the starved worker has no intake log")
@@ -118,10 +118,25 @@ func TestAWorkerThatStarvesAfterItWasGivenLogsKeepsNoUploadOut(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	for pause := 700 * time.Millisecond; pause <= 900*time.Millisecond; pause += 10 * time.Millisecond {
 		withShortPeriod(t, 4, func(t *testing.T, w *world) {
-			w.starve(w.net.Opens(3), pause)
+			w.starve(1, w.net.Opens(3), pause)
 			if lost := w.unreplied(3); lost > 0 {
 				t.Errorf("with pauses of %v, %d punctual uploads got no reply", pause, lost)
 			}
 		})
+	}
+}
+
+// With three workers, each is in two of the shard's three logs.
+func TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	for worker := range 2 {
+		for pause := 300 * time.Millisecond; pause <= 1100*time.Millisecond; pause += 160 * time.Millisecond {
+			withShortPeriod(t, 3, func(t *testing.T, w *world) {
+				w.starve(worker, w.net.Opens(3), pause)
+				if lost := w.unreplied(3); lost > 0 {
+					t.Errorf("with worker %d pausing for %v, %d punctual uploads got no reply", worker, pause, lost)
+				}
+			})
+		}
 	}
 }

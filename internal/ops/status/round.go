@@ -169,7 +169,7 @@ func failureReason(p int, seen observations, replicas int) string {
 	case !logged(string(record.Announcement)):
 		return withheld("signature", "signature")
 	case !logged(string(record.Intake)):
-		return "fewer than two workers could hold uploads"
+		return "fewer than two zones had workers that could hold uploads"
 	case p == 1 && !logged(string(record.Input)):
 		return "an intake shard could not be frozen: both its intake replicas were down"
 	case p > 1 && !seen.has(health.Received):

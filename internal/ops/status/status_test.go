@@ -223,8 +223,9 @@ func TestAnUpgradeOfTheWrongHalfIsReported(t *testing.T) {
 	}{
 		"every second worker":           {func(id netconf.ID) bool { return id.Role == netconf.Worker && id.Index%2 == 0 }, ""},
 		"those, and some replicas":      {func(id netconf.ID) bool { return id.Index%2 == 0 }, ""},
-		"a shard's five workers":        {func(id netconf.ID) bool { return slices.Contains(n.Newest().Orders(3, nil)[0].Allowed(), id) }, "format 0 abort, because shard 0"},
-		"a replica, and too few others": {func(id netconf.ID) bool { return id.Index == 0 }, "format 1 abort, because shard 1"},
+		"the first five workers":        {func(id netconf.ID) bool { return id.Role == netconf.Worker && id.Index < 5 }, ""},
+		"all but eleven workers":        {func(id netconf.ID) bool { return id.Role == netconf.Worker && id.Index < 49 }, "format 0 may abort"},
+		"a replica, and too few others": {func(id netconf.ID) bool { return id.Index == 0 }, "format 1 may abort"},
 	} {
 		now := time.Now()
 		answers := calm(now)

@@ -308,8 +308,8 @@ func (v *View) checkLinks(answers []survey.Answer) {
 	}
 }
 
-// checkFormats finds a shard whose workers cannot run the rounds that some replica plans. That happens
-// during an upgrade, if all the workers that may compute it are in the same half.
+// checkFormats finds a format in which some replica plans rounds, and which too few workers have to take
+// on all the shards. That happens during an upgrade.
 func (v *View) checkFormats(e *netconf.Edition, answers []survey.Answer) {
 	formats := map[netconf.ID]int{}
 	var planned []int
@@ -324,21 +324,16 @@ func (v *View) checkFormats(e *netconf.Edition, answers []survey.Answer) {
 	}
 
 	for _, format := range planned {
-		for shard, order := range e.Orders(v.Position, nil) {
-			var others []string
-			able := false
-			for _, id := range order.Allowed() {
-				if has, answered := formats[id]; answered && has == format {
-					able = true
-				} else if answered {
-					others = append(others, name(id))
-				}
+		workers := e.Serving(v.Position, netconf.Worker)
+		var others []string
+		for _, id := range workers {
+			if has, answered := formats[id]; answered && has != format {
+				others = append(others, name(id))
 			}
-			if !able && len(others) > 0 {
-				v.problem("Rounds in format %d abort, because shard %d has only workers with another: %s. Give every second worker each format.",
-					format, shard, joinFew(others))
-				break
-			}
+		}
+		if (len(workers)-len(others))*netconf.MaxLoad < len(workers) {
+			v.problem("Rounds in format %d may abort, because too many workers have another: %s. Give half of the workers each format.",
+				format, joinFew(others))
 		}
 	}
 }

@@ -20,6 +20,10 @@ import (
 // time. A piece is lost only if all of them fail.
 const lastPositionWorkers = 5
 
+// MaxLoad is how many times its even share of shards, or of buckets, a worker takes on in a round. Without a
+// limit, a corrupt neighbour or a short roster could make one worker hold the whole batch in memory.
+const MaxLoad = 5
+
 // An Order is all of a position's serving workers, in the order in which they are asked for one piece.
 type Order []ID
 

@@ -26,6 +26,7 @@ const BoardsKept = DefaultRetention
 //	-2.5   Plan     positions draw their secrets and agree on the keys
 //	-7/6   Assign   position 1 chooses the two workers of each intake log
 //	-1     Opens    intake opens
+//	-2/3   RollCall each position finds out which of its workers are working
 //	-0.6   Prepare  workers make noise, while no earlier round needs them
 //	-0.1   Start    requests for pieces are sent, and wait for their answers
 //	-1/15  Draw     a flooded gateway draws among the uploads that wait
@@ -68,6 +69,12 @@ func (s Schedule) Assign(round uint64) time.Time { return s.Opens(round).Add(-s.
 // Opens is when intake opens.
 func (s Schedule) Opens(round uint64) time.Time { return s.Deadline(round).Add(-s.period) }
 
+// RollCall is when the replicas ask which workers can take part in the round. The roster is then logged
+// by Prepare even if some are silent, unless the period is very short.
+func (s Schedule) RollCall(round uint64) time.Time {
+	return s.Prepare(round).Add(-min(s.AssignTimeout(), s.period*4/10))
+}
+
 // Prepare is when workers start on what needs no input.
 func (s Schedule) Prepare(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 6 / 10) }
 
@@ -107,7 +114,7 @@ func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add
 // WorkerBegins is when workers start to follow a round, in time to open its intake logs.
 func (s Schedule) WorkerBegins(round uint64) time.Time { return s.Opens(round).Add(-s.period / 4) }
 
-// WatchEnds is when backup workers stop pinging in advance. Positions 2 and 3 never learn that a
+// WatchEnds is when replicas and backup workers stop pinging in advance. Positions 2 and 3 never learn that a
 // round has committed, and nearly every round has by then.
 func (s Schedule) WatchEnds(round uint64) time.Time {
 	return s.Deadline(round).Add(max(s.period/4, 5*time.Second))
@@ -122,7 +129,7 @@ func (s Schedule) SubmitEnds(round uint64) time.Time { return s.LastFreeze(round
 // PlanStagger is how long each replica waits for the previous one to draw a secret.
 func (s Schedule) PlanStagger() time.Duration { return s.period / 50 }
 
-// AssignTimeout is how long a replica waits to hear which workers can store intake logs.
+// AssignTimeout is how long a replica waits to hear which workers can store intake logs, or take part in a round.
 func (s Schedule) AssignTimeout() time.Duration { return max(time.Second, s.period/15) }
 
 // HedgeDelay is how long a replica waits for an overdue shard before it asks a backup worker,

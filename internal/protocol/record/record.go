@@ -8,6 +8,7 @@
 //	announcement  clients get the keys (position 1)
 //	intake        any onion is accepted (position 1)
 //	reassignment  any onion is accepted into a reserve log, or intake is frozen (position 1)
+//	roster        any piece is computed
 //	input         any shard is scattered
 //	replies       any reply leaves (positions 1 and 2)
 //	outcome       any client is told (position 1)
@@ -42,12 +43,13 @@ const (
 	Announcement Kind[netconf.Announcement] = "announcement"
 	Intake       Kind[Assignment]           = "intake"
 	Reassignment Kind[Reserve]              = "reassignment"
+	Roster       Kind[Working]              = "roster"
 	Input        Kind[mix.Input]            = "input"
 	Replies      Kind[mix.Manifest]         = "replies"
 	Outcome      Kind[Ended]                = "outcome"
 )
 
-// Steps names the records that a position logs before an outcome, in their order.
+// Steps names the records at which a round can be held up while its ledger works, in their order.
 func Steps(position int) []string {
 	return [onion.Positions][]string{
 		{string(Plan), string(Keys), string(Announcement), string(Intake), string(Input), string(Replies)},
@@ -83,6 +85,19 @@ type Offered struct {
 type IntakeReplica struct {
 	Worker int
 	Boot   uint64
+}
+
+// Working is the value of the roster record: the indexes of the workers that were working shortly before
+// the round. It decides only which worker computes which piece. See netconf.Edition.Orders.
+type Working []int
+
+// At names the workers, given their position.
+func (w Working) At(position int) []netconf.ID {
+	ids := make([]netconf.ID, len(w))
+	for i, index := range w {
+		ids[i] = netconf.ID{Position: position, Role: netconf.Worker, Index: index}
+	}
+	return ids
 }
 
 // A ReceivedShard is what a worker of position 2 or 3 tells its replicas about an
@@ -152,13 +167,7 @@ func (k Kind[T]) Decode(b []byte) (v T, err error) {
 }
 
 // Workers names workers of position 1 by the numbers that records use.
-func Workers(indexes ...int) []netconf.ID {
-	ids := make([]netconf.ID, len(indexes))
-	for i, index := range indexes {
-		ids[i] = netconf.ID{Position: 1, Role: netconf.Worker, Index: index}
-	}
-	return ids
-}
+func Workers(indexes ...int) []netconf.ID { return Working(indexes).At(1) }
 
 // Holders returns the workers that should now store a shard's replies and its page of the board. Those are
 // the two that the outcome names, but another takes the place of each that a later edition has removed.

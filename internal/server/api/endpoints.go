@@ -29,11 +29,8 @@ var (
 	Onions = define[OnionsArgs]("/onions/{round}/{log}/{count}", 0, Varies, workers)
 )
 
-// The last byte of Boot's answer has these bits.
-const (
-	BootStarved  = 1 << iota // the worker is short of processor time
-	BootDiskFull             // its disk has room only for empty rounds
-)
+// BootDiskFull is the last byte of Boot's answer if the worker's disk has room only for empty rounds.
+const BootDiskFull = 1
 
 // Served by workers, in package worker: the mixing. A call between positions carries the
 // hash of the round's key set.
@@ -49,18 +46,6 @@ var (
 // Filler is as many zero bytes as its argument says, up to MaxFiller. Workers serve it, so that their
 // neighbours can take a new connection through TCP's slow start before they need it.
 var Filler = define[int]("/filler/{bytes}", 0, Varies, Caller{netconf.Worker, Next}, Caller{netconf.Worker, Previous})
-
-// SelfTest lets a worker find out whether it can fetch pieces. The answer's first byte is 1 if the
-// worker that answers reaches a replica with a working ledger. Byte p is 1 if it has just had an answer
-// from position p, and the byte after those if its timers have been firing on time. The rest are zero.
-var SelfTest = define[None]("/selftest", 0, SelfTestSize, workers)
-
-// LinkTest lets a worker find out whether it can fetch pieces from another position. The answer is
-// zeros, and counts towards that position's limit on Filler.
-var LinkTest = define[None]("/linktest", 0, SelfTestSize, Caller{netconf.Worker, Any})
-
-// SelfTestSize is more than fits in one packet of any link.
-const SelfTestSize = 10 << 10
 
 // MaxFiller is more than a link of 1 Gbit/s holds in flight, with a round trip of 100 ms.
 const MaxFiller = 16 << 20
@@ -86,7 +71,7 @@ const maxCommits = 2 << 20
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Poll      = define[None]("/poll", 0, 256+2*record.MaxTicketKeys*record.TicketKeySize, replicas, workers, gateways, operators)
+	Poll      = define[None]("/poll", 0, 256+MaxBulletin*3/2+2*record.MaxTicketKeys*record.TicketKeySize, replicas, workers, gateways, operators)
 	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
 	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
 	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
@@ -110,6 +95,7 @@ var (
 		string(record.Announcement): define[uint64]("/announcement/{round}", 0, record.MaxSize, gateways),
 		string(record.Intake):       define[uint64]("/intake/{round}", 0, record.MaxSize, workers, gateways),
 		string(record.Reassignment): define[uint64]("/reassignment/{round}", 0, record.MaxSize, workers, gateways),
+		string(record.Roster):       define[uint64]("/roster/{round}", 0, record.MaxSize, workers),
 		string(record.Input):        define[uint64]("/input/{round}", 0, record.MaxSize, workers),
 		string(record.Replies):      define[uint64]("/replies/{round}", record.MaxSize, record.MaxSize, workers),
 		string(record.Outcome):      define[uint64]("/outcome/{round}", 0, record.MaxSize, workers, gateways, operators),
@@ -183,6 +169,9 @@ type PollAnswer struct {
 
 	Config []byte `json:",omitempty"` // a digest of all that ConfigSync could give this caller
 	Stale  bool   `json:",omitempty"` // the replica may have missed an edition or a revocation
+
+	// Bulletin is only for gateways, and is left out unless it says that a worker cannot work.
+	Bulletin Bulletin `json:",omitempty"`
 
 	// These are secret. Only position 1 has them, and a stale replica sends neither.
 	TicketKeys []byte `json:",omitempty"` // only for gateways; see record.EncodeTicketKeys

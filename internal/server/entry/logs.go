@@ -39,22 +39,18 @@ const ProbeFile = "probe"
 func (s *store) expectedShardLen() int { return int(s.lastShard.Load()) * 9 / 8 }
 
 // serveBoot offers this worker for the next round's intake logs, if its disk still takes
-// writes. The answer is the ID of this process, Config.Boot. A starved worker adds a byte. It
-// does not refuse, since only the replica knows whether enough others have offered.
+// writes. The answer is the ID of this process, Config.Boot.
 func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error) {
 	if err := s.probe(); err != nil {
 		s.Log.Error("the data folder takes no writes; is the disk full?", "err", err)
 		return nil, err
 	}
 
-	var troubles byte
-	if s.Starved() {
-		troubles |= api.BootStarved
-	}
+	var disk byte
 	if s.diskIsFull() {
-		troubles |= api.BootDiskFull
+		disk = api.BootDiskFull
 	}
-	return append(binary.BigEndian.AppendUint64(nil, s.Boot), troubles), nil
+	return append(binary.BigEndian.AppendUint64(nil, s.Boot), disk), nil
 }
 
 // probe tests whether the disk takes writes.
@@ -201,7 +197,7 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 		return nil, rpc.ErrBadRequest
 	}
 	r.monitor(local.tail)
-	if r.Client.Suspects(local.tail) {
+	if r.CannotWork(local.tail) {
 		return nil, rpc.ErrUnavailable // the gateway turns to the shard's next log
 	}
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -100,9 +99,6 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 
 		return page.Wait(r.Ctx)
 	})
-	if err := r.AwaitFetch(ctx, onion.Positions, r.fetchPage(step.Index).Done); err != nil {
-		return nil, err
-	}
 	return kept.Wait(ctx)
 }
 

@@ -61,12 +61,9 @@ func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round 
 	return r.Ledger.Wait(ctx, round, string(record.Reassignment))
 }
 
-// troubles holds the indexes of the workers that say that they are starved, and that their disks are full.
-type troubles struct{ starved, full []int }
-
-// writableWorkers returns the workers that answer now and can write to their disks.
-// It fails if there are not enough.
-func (r round) writableWorkers(ctx context.Context, enough int) (live []record.IntakeReplica, said troubles, err error) {
+// writableWorkers returns the workers that answer now and can write to their disks, and the indexes
+// of those among them whose disks are full. It fails if there are not enough.
+func (r round) writableWorkers(ctx context.Context, enough int) (live []record.IntakeReplica, full []int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
@@ -78,21 +75,18 @@ func (r round) writableWorkers(ctx context.Context, enough int) (live []record.I
 		}
 		worker := workers[i].Index
 		live = append(live, record.IntakeReplica{Worker: worker, Boot: binary.BigEndian.Uint64(boot)})
-		if boot[8]&api.BootStarved != 0 {
-			said.starved = append(said.starved, worker)
-		}
-		if boot[8]&api.BootDiskFull != 0 {
-			said.full = append(said.full, worker)
+		if boot[8] == api.BootDiskFull {
+			full = append(full, worker)
 		}
 	}
 	if len(live) < enough {
-		return nil, troubles{}, fmt.Errorf("fewer than %d workers can hold uploads", enough)
+		return nil, nil, fmt.Errorf("fewer than %d workers can hold uploads", enough)
 	}
-	return live, said, nil
+	return live, full, nil
 }
 
-// withoutMinority leaves out some workers, such as the starved ones, whose logs would be slow to accept uploads. It does so only if
-// they are a minority. So a log's two workers always remain, and an overload is not moved onto a few machines.
+// withoutMinority leaves out some workers, such as those that cannot work, but only if they are a minority.
+// So a log's two workers always remain, and an overload is not moved onto a few machines.
 func withoutMinority(live []record.IntakeReplica, some []int) []record.IntakeReplica {
 	others := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return slices.Contains(some, w.Worker) })
 	if 2*len(others) <= len(live) {
@@ -101,12 +95,19 @@ func withoutMinority(live []record.IntakeReplica, some []int) []record.IntakeRep
 	return others
 }
 
-// inTwoZones returns the preferred workers. If those are all in one zone, it returns all the live ones.
+// inTwoZones returns the preferred workers, or all the live ones if none is preferred. If the preferred
+// workers are all in one zone, it adds up to as many from other zones, to hold the second copies.
 func inTwoZones(e *netconf.Edition, preferred, live []record.IntakeReplica) []record.IntakeReplica {
-	if e.SpansZones(record.IDs(preferred)) {
+	ids := record.IDs(preferred)
+	switch {
+	case len(ids) == 0:
+		return live
+	case e.SpansZones(ids):
 		return preferred
 	}
-	return live
+
+	others := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return e.Zone(record.Workers(w.Worker)[0]) == e.Zone(ids[0]) })
+	return slices.Concat(preferred, others[:min(len(others), len(preferred))])
 }
 
 // assign gives each intake log to two workers.
@@ -114,22 +115,22 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	live, said, err := r.writableWorkers(ctx, 2)
+	live, full, err := r.writableWorkers(ctx, 2)
 	if err != nil {
 		return record.Assignment{}, err
 	}
 	edition := r.Net.At(r.number)
-	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), said.full), said.starved)
+	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
 	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live), r.Random)
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
-		return slices.Contains(said.full, pair[0].Worker) || slices.Contains(said.full, pair[1].Worker)
+		return slices.Contains(full, pair[0].Worker) || slices.Contains(full, pair[1].Worker)
 	})
 	return assignment, err
 }
 
 // reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
 // restart it waits for most of the workers, so that the first two do not get the whole round.
-// The reserve is the last resort, so starved workers are not left out of it.
+// The reserve is the last resort, so ejected workers are not left out of it.
 func (r round) reassign(ctx context.Context, assignment record.Assignment) (record.Reserve, error) {
 	assigned := map[int]bool{}
 	for _, pair := range assignment.Logs {
@@ -143,8 +144,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 			continue
 		}
 		if live, _, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
-			edition := r.Net.At(r.number)
-			return record.NewReserve(edition, inTwoZones(edition, r.withoutUnreached(live), live))
+			return record.NewReserve(r.Net.At(r.number), r.withoutUnreached(live))
 		}
 	}
 	return record.Reserve{}, ctx.Err()

@@ -70,19 +70,16 @@ func (r *Replica) serveReached(_ context.Context, req rpc.Request, round uint64)
 	return nil, nil
 }
 
-// pingWorkers notes which workers answer this replica, once the gateways' reports for the round are due.
-func (r round) pingWorkers(ctx context.Context) {
+// noteHeard notes which workers answer this replica, once the gateways' reports for the round are due.
+func (r round) noteHeard(ctx context.Context) {
 	if r.clock.SleepUntil(ctx, r.Net.Assign(r.number)) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
-	defer cancel()
-	workers := r.Net.All(1, netconf.Worker)
-	_, errs := r.Client.BroadcastAll(ctx, rpc.Call{Path: rpc.PingPath}.Each(workers))
 
 	var heard []int
-	for i, id := range workers {
-		if errs[i] == nil {
+	news := r.monitor.news()
+	for _, id := range r.Net.All(1, netconf.Worker) {
+		if news.On(id) != api.NoNews && !r.Client.Finding(id).Suspected {
 			heard = append(heard, id.Index)
 		}
 	}
@@ -135,30 +132,14 @@ func (r round) yieldIfUninformed(ctx context.Context) {
 }
 
 // withoutUnreached leaves out the workers whose links to the gateways are broken.
-// An intake log needs two workers, and it is enough if gateways reach one of them.
+// An intake log needs two zones, and it is enough if gateways reach one of them.
 func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeReplica {
 	s := &r.reach
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reporters := r.reporters(r.number)
-
-	var reached, unreached []record.IntakeReplica
-	for _, w := range live {
-		if !s.isUnreached(r.number, reporters, w.Worker) {
-			reached = append(reached, w)
-		} else {
-			unreached = append(unreached, w)
-		}
-	}
-
-	switch len(reached) {
-	case 0:
-		return live
-	case 1:
-		return append(reached, unreached[0])
-	default:
-		return reached
-	}
+	reached := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return s.isUnreached(r.number, reporters, w.Worker) })
+	return inTwoZones(r.Net.At(r.number), reached, live)
 }
 
 // reportBrokenLinks is a source of the status report.

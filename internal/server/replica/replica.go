@@ -14,6 +14,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,9 +45,7 @@ type Ledger interface {
 	// Close makes the rounds under below read-only. Those that have no outcome record have then
 	// aborted, and Wait says so. It keeps the records of the last keep commits, which Forget leaves.
 	Close(ctx context.Context, below uint64, keep int) error
-	// Commits waits until the round next has ended, and returns record.Commits.Update for it. With next 0
-	// it lists only the commits since the ledger was last replaced, and waits for no other replica. If ctx ends
-	// while it waits for one, it returns with the error the earlier ledger's commits that it knows of.
+	// Commits waits until the round next has ended, and returns record.Commits.Update for it.
 	Commits(ctx context.Context, next uint64) (record.Commits, error)
 	Forget(ctx context.Context, below uint64) error
 	Healthy() bool
@@ -77,6 +76,7 @@ type Replica struct {
 	*rpc.Mux
 	clock   *clock.Clock
 	secrets *secretStore
+	monitor *monitor
 
 	// These are at position 1 only.
 	ticketKeys *ticketKeyStore
@@ -90,6 +90,7 @@ type Replica struct {
 func New(cfg Config) *Replica {
 	p := cfg.Self.Position
 	r := &Replica{Config: cfg, Mux: api.NewMux(p, cfg.Client), clock: clock.New(cfg.Net, p)}
+	r.monitor = newMonitor(cfg)
 	r.secrets = newSecretStore(cfg, r.clock)
 	r.reported.rounds = map[uint64]roundReports{}
 	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
@@ -101,6 +102,7 @@ func New(cfg Config) *Replica {
 	r.serve(api.Share, r.secrets.serveShare)
 	serveRecord(r, record.Plan)
 	serveRecord(r, record.Keys)
+	serveRecord(r, record.Roster)
 	serveRecord(r, record.Input)
 	if p == 1 {
 		serveRecord(r, record.Announcement)
@@ -161,7 +163,6 @@ func (r *Replica) expireRounds(ctx context.Context) {
 			if r.closeRounds(ctx, round+1) != nil {
 				return
 			}
-			// Not Wait, which asks the other replicas about a round from before the ledger was replaced.
 			if own, err := r.Ledger.Commits(ctx, 0); err == nil && own.Aborted(round) {
 				r.Log.Warn("round aborted", "round", round)
 			}
@@ -241,6 +242,11 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 	answer := api.PollAnswer{UnixNano: r.Wall().UnixNano(), Agreed: r.clock.Vote(req.From.Role), Healthy: r.Ledger.Healthy()}
 	if r.Describe != nil {
 		answer.Config, answer.Stale = r.Describe(req.From)
+	}
+	if req.From.Role == netconf.Gateway {
+		if news := r.monitor.news(); slices.Contains(news, api.CannotWork) {
+			answer.Bulletin = news
+		}
 	}
 
 	// A stale replica may not know that the caller is revoked.

@@ -70,6 +70,11 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 		return err
 	}
 
+	rollCall := r.Net.RollCall(r.number)
+	wg.Go(func() { r.monitorWorkers(ctx, rollCall.Add(-choiceLead), rollCall) })
+	wg.Go(func() { decide(ctx, r, record.Roster, r.callRoll) })
+	wg.Go(func() { r.monitorWorkers(ctx, r.Net.Start(r.number).Add(-mixingLead), r.Net.WatchEnds(r.number)) })
+
 	if r.Self.Position > 1 {
 		_, err = decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) {
 			return r.collectInput(ctx, int(plan.Offer.Shards))
@@ -81,7 +86,8 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	wg.Go(func() { r.pingWorkers(ctx) })
+	wg.Go(func() { r.monitorWorkers(ctx, r.Net.Assign(r.number).Add(-choiceLead), r.Net.Opens(r.number)) })
+	wg.Go(func() { r.noteHeard(ctx) })
 
 	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {
 		defer r.yieldIfUninformed(ctx)
@@ -276,7 +282,11 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 		return mix.Input{}, err
 	}
 
-	orders := r.Net.At(r.number).Orders(r.Self.Position, nil)
+	working, err := r.working(ctx)
+	if err != nil {
+		return mix.Input{}, err
+	}
+	orders := r.Net.At(r.number).Orders(r.Self.Position, working)
 	hedges := make([]rpc.Hedge, shards)
 	for i := range hedges {
 		call := api.Received.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
@@ -341,9 +351,14 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	if err := r.clock.SleepUntil(ctx, r.Net.Start(r.number)); err != nil {
 		return record.Ended{}, err
 	}
+	working, err := r.working(ctx)
+	if err != nil {
+		return record.Ended{}, err
+	}
+
 	edition := r.Net.At(r.number)
 	hedges := make([]rpc.Hedge, assignment.Shards())
-	for i, order := range assignment.Orders(edition, nil) {
+	for i, order := range assignment.Orders(edition, working) {
 		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
 		hedges[i] = rpc.Hedge{Calls: oneForEachZone(edition, calls), Need: 2, Delay: r.Net.HedgeDelay()}
 	}

@@ -36,14 +36,14 @@ const (
 // A detector is a node's failure detector. It suspects a peer that has answered nothing, not even
 // a ping, for an adaptive timeout. Only answers count, and not heartbeats: behind a one-way
 // partition a peer would send those for ever, on calls that it cannot finish. It also suspects a peer
-// whose last answer to a ping was ErrImpaired.
+// whose last answer to a ping was ErrImpaired, and one that other nodes suspect (findings.go).
 //
 // It pings a peer only while somebody watches it. A hedged request does so while it has another
 // node to turn to. A suspicion cancels no call, so a false one costs only duplicate work.
 type detector struct {
-	ping func(context.Context, netconf.ID) error
-
 	mu      sync.Mutex
+	ping    func(context.Context, netconf.ID) error
+	spacing time.Duration // the least mean time between two pings
 	peers   map[netconf.ID]*peerState
 	watched int // how many peers have watchers
 }
@@ -51,6 +51,7 @@ type detector struct {
 type peerState struct {
 	id        netconf.ID
 	watchers  map[*watcher]bool
+	direct    int       // how many of the watchers want this node's own pings, whatever others have found
 	unwatched time.Time // when the last watcher left
 
 	quietSince time.Time // the last answer, or the first watcher's arrival if that is later
@@ -63,6 +64,9 @@ type peerState struct {
 
 	slowest   time.Duration // the slowest recent round trip, as of slowestAt
 	slowestAt time.Time
+
+	adopted      Finding
+	adoptedUntil time.Time
 
 	timer *time.Timer // runs check
 	due   time.Time
@@ -81,7 +85,7 @@ func (w *watcher) notify() {
 }
 
 func newDetector(ping func(context.Context, netconf.ID) error) *detector {
-	return &detector{ping: ping, peers: map[netconf.ID]*peerState{}}
+	return &detector{ping: ping, spacing: pingSpacing, peers: map[netconf.ID]*peerState{}}
 }
 
 // watch monitors a peer until stop is called. When the peer becomes suspected, it sends on
@@ -89,12 +93,7 @@ func newDetector(ping func(context.Context, netconf.ID) error) *detector {
 func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- struct{}) (stop func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p := d.peers[id]
-	if p == nil {
-		p = &peerState{id: id, watchers: map[*watcher]bool{}}
-		p.timer = time.AfterFunc(minPingInterval, func() { d.check(p) })
-		d.peers[id] = p
-	}
+	p := d.peer(id)
 
 	w := &watcher{ctx, changed}
 	p.watchers[w] = true
@@ -118,6 +117,23 @@ func (d *detector) watch(ctx context.Context, id netconf.ID, changed chan<- stru
 	}
 }
 
+// watchDirectly is watch for a caller that depends on its own link to the peer, or must be the first to know.
+func (d *detector) watchDirectly(ctx context.Context, id netconf.ID, changed chan<- struct{}) (stop func()) {
+	unwatch := d.watch(ctx, id, changed)
+	count := func(by int) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.peers[id].direct += by
+		d.schedule(d.peers[id])
+	}
+
+	count(+1)
+	return func() {
+		unwatch()
+		count(-1)
+	}
+}
+
 // suspects reports whether a peer is suspected.
 func (d *detector) suspects(id netconf.ID) bool {
 	silent, impaired := d.verdict(id)
@@ -129,10 +145,14 @@ func (d *detector) verdict(id netconf.ID) (silent, impaired bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.peers[id]
-	if p == nil || (len(p.watchers) == 0 && !p.recentlyWatched()) {
+	switch {
+	case p == nil:
 		return false, false
+	case len(p.watchers) == 0 && !p.recentlyWatched():
+		return false, p.standing().Suspected
+	default:
+		return p.suspected, p.impaired || p.standing().Suspected
 	}
-	return p.suspected, p.impaired
 }
 
 // heard records that a peer has sent an answer, or part of one.
@@ -157,12 +177,22 @@ func (d *detector) allowance(id netconf.ID) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if p := d.peers[id]; p != nil {
-		return 2 * p.roundTrip()
+		return 2 * max(p.roundTrip(), p.standing().RoundTrip)
 	}
 	return 0
 }
 
-// The caller of the next six methods holds d.mu.
+// The caller of the next seven methods holds d.mu.
+
+func (d *detector) peer(id netconf.ID) *peerState {
+	p := d.peers[id]
+	if p == nil {
+		p = &peerState{id: id, watchers: map[*watcher]bool{}}
+		p.timer = time.AfterFunc(minPingInterval, func() { d.check(p) })
+		d.peers[id] = p
+	}
+	return p
+}
 
 // recentlyWatched reports whether a suspicion still stands after the last watcher has left. It does
 // for a while, so that each stage of a round need not wait for the same dead node.
@@ -182,7 +212,7 @@ func (p *peerState) timeout() time.Duration {
 }
 
 func (d *detector) pingInterval() time.Duration {
-	return max(minPingInterval, time.Duration(d.watched)*pingSpacing)
+	return max(minPingInterval, time.Duration(d.watched)*d.spacing)
 }
 
 // deadlines returns when a peer is to be pinged, and when suspected, if it stays silent.
@@ -191,12 +221,18 @@ func (d *detector) deadlines(p *peerState) (ping, suspect time.Time) {
 	interval := d.pingInterval()
 	tickAfter := func(t time.Time) time.Time { return t.Add(t.Add(interval * 3 / 2).Truncate(interval).Sub(t)) }
 
-	ping = tickAfter(p.quietSince)
+	// While others vouch for the peer, its silence has not begun.
+	quietSince := p.quietSince
+	if p.direct == 0 && !p.suspected && !p.impaired && p.adoptedUntil.After(quietSince) {
+		quietSince = p.adoptedUntil
+	}
+
+	ping = tickAfter(quietSince)
 	suspect = ping.Add(p.timeout())
 	if p.firstPing.After(ping) { // the interval may have shrunk since that ping was scheduled
 		suspect = p.firstPing.Add(p.timeout())
 	}
-	if p.pingEnded.After(p.quietSince) {
+	if p.pingEnded.After(quietSince) {
 		ping = tickAfter(p.pingEnded)
 	}
 	return ping, suspect
@@ -241,7 +277,7 @@ func (d *detector) check(p *peerState) {
 			if !p.firstPing.After(p.quietSince) {
 				p.firstPing = now
 			}
-			go d.measure(w.ctx, p)
+			go d.measure(w.ctx, p, d.ping)
 		}
 		if _, suspect := d.deadlines(p); !now.Before(suspect) {
 			p.suspected = true
@@ -252,14 +288,14 @@ func (d *detector) check(p *peerState) {
 }
 
 // measure pings a peer once, and records the round trip.
-func (d *detector) measure(ctx context.Context, p *peerState) {
+func (d *detector) measure(ctx context.Context, p *peerState, ping func(context.Context, netconf.ID) error) {
 	// A handshake takes several round trips, and would lengthen the timeout for minutes.
 	var start atomic.Pointer[time.Time]
 	start.Store(new(time.Now()))
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { start.Store(new(time.Now())) },
 	})
-	err := d.ping(ctx, p.id)
+	err := ping(ctx, p.id)
 	impaired := errors.Is(err, ErrImpaired)
 	answered := err == nil || impaired
 	took := time.Since(*start.Load())
@@ -288,7 +324,11 @@ func (d *detector) measure(ctx context.Context, p *peerState) {
 
 // ping returns nil or ErrImpaired if a node answers at all.
 func (c *Client) ping(ctx context.Context, id netconf.ID) error {
-	_, err := c.Do(ctx, Call{To: id, Path: PingPath})
+	return c.pingWith(ctx, Call{To: id, Path: PingPath})
+}
+
+func (c *Client) pingWith(ctx context.Context, call Call) error {
+	_, err := c.Do(ctx, call)
 	if status, answered := errors.AsType[Status](err); answered && status != ErrImpaired {
 		return nil
 	}
@@ -298,14 +338,14 @@ func (c *Client) ping(ctx context.Context, id netconf.ID) error {
 // Watch monitors a node until ctx ends. If the node falls silent, a later hedged request
 // need not wait for it.
 func (c *Client) Watch(ctx context.Context, id netconf.ID) {
-	defer c.detector.watch(ctx, id, nil)()
+	defer c.detector.watchDirectly(ctx, id, nil)()
 	<-ctx.Done()
 }
 
 // AwaitSuspicion monitors a node, and returns true once it is suspected, or false when ctx ends.
 func (c *Client) AwaitSuspicion(ctx context.Context, id netconf.ID) bool {
 	changed := make(chan struct{}, 1)
-	defer c.detector.watch(ctx, id, changed)()
+	defer c.detector.watchDirectly(ctx, id, changed)()
 	for !c.Suspects(id) {
 		select {
 		case <-changed:
@@ -327,7 +367,7 @@ func (c *Client) DoUnlessSuspected(ctx context.Context, call Call) ([]byte, erro
 		return nil, errSilent
 	}
 	if !c.isSelf(call.To) {
-		defer c.detector.watch(ctx, call.To, nil)()
+		defer c.detector.watchDirectly(ctx, call.To, nil)()
 	}
 	return c.Do(ctx, call)
 }

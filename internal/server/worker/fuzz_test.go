@@ -42,6 +42,7 @@ func newLone(n *netconf.Network, position int, folder durable.Folder, piece []by
 	l := &lone{piece: piece, keys: keys.Hash(), records: map[string][]byte{
 		"/plan/1":         record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),
 		"/keys/1":         record.Keys.Encode(keys),
+		"/roster/1":       record.Roster.Encode(nil),
 		"/secret/1":       secret[:],
 		"/reassignment/1": record.Reassignment.Encode(record.Reserve{}),
 		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(n.At(1), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),

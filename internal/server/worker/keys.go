@@ -23,15 +23,6 @@ func (r *Round) AskPosition(position, piece int, call rpc.Call, late <-chan stru
 	hash := keys.Hash()
 	call.Body = hash[:]
 
-	// A piece that fills the link may hold up the link's test.
-	arriving := call.Arriving
-	call.Arriving = func(prefix []byte) {
-		r.links[position].noteReached()
-		if arriving != nil {
-			arriving(prefix)
-		}
-	}
-
 	order, err := r.order(position, piece)
 	if err != nil {
 		return nil, err

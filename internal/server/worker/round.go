@@ -55,8 +55,11 @@ func (r *Round) run() {
 	r.inputRecord()
 	shape, err := r.shape().Wait(r.Ctx)
 	if err == nil && r.Clock.SleepUntil(r.Ctx, r.Net.Prepare(r.Number)) == nil {
+		for _, position := range sources(r.Self.Position) {
+			r.orders(position)
+		}
 		for i := range shape.Shards {
-			if order, err := r.ShardOrder(i); err == nil && order[0] == r.Self {
+			if order, err := r.ShardOrder(i); err == nil && order[0] == r.Self && r.takeOn(PeelShard, i, shape.Shards) {
 				r.peeled(i)
 			}
 		}
@@ -83,9 +86,12 @@ func (r *Round) eraseAtEnd(erase func()) {
 	r.erasers = append(r.erasers, erase)
 }
 
-// takeOn adds a shard or bucket to one of the worker's duties. It reports false if that would
-// exceed the limit.
-func (r *Round) takeOn(d Duty, index, limit int) bool {
+// takeOn adds one of the round's total shards or buckets to one of the worker's duties. It reports false
+// if that would exceed netconf.MaxLoad.
+func (r *Round) takeOn(d Duty, index, total int) bool {
+	evenShare := 1 + (total-1)/len(r.Edition.Serving(r.Self.Position, netconf.Worker))
+	limit := netconf.MaxLoad * evenShare
+
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !slices.Contains(r.duties[d], index) && len(r.duties[d]) < limit {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -20,11 +19,6 @@ const (
 	GatherBucket
 	StoreReplies
 )
-
-// maxLoad is how many times the average load of each duty a worker takes on in a round.
-// Without it, a corrupt neighbour could make every worker hold the whole batch in memory. Storing replies has
-// no limit: only this position's replicas ask for it, and the last worker in a second zone must store them all.
-const maxLoad = 5
 
 // Admit checks a request for a piece, and counts it against the worker's load. A piece that
 // belongs to a whole shard or a whole bucket leaves the other index zero. Admit makes an
@@ -58,19 +52,11 @@ func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Rou
 		return nil, shape, rpc.ErrForbidden
 	}
 
-	average := 1 + (total-1)/len(r.Edition.Serving(w.Self.Position, netconf.Worker))
-	if duty != StoreReplies && !r.takeOn(duty, index, maxLoad*average) {
+	// Only this position's replicas ask a worker to store replies, and the last one in a second zone must store them all.
+	if duty != StoreReplies && !r.takeOn(duty, index, total) {
 		return nil, shape, rpc.ErrUnavailable
 	}
 	return r, shape, nil
-}
-
-// awaitInput is AwaitFetch for an input shard. At position 1 it returns at once.
-func (r *Round) awaitInput(ctx context.Context, shape mix.Shape, i int) error {
-	if shape.Position == 1 {
-		return nil
-	}
-	return r.AwaitFetch(ctx, shape.Position-1, r.received(shape, i).Done)
 }
 
 // serveReceived tells a replica what this worker has received as an input shard.
@@ -82,9 +68,6 @@ func (w *Worker) serveReceived(ctx context.Context, req rpc.Request, args api.Sh
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
 	r.peeled(args.Shard) // a backup worker will be asked for the cells next
-	if err := r.awaitInput(ctx, shape, args.Shard); err != nil {
-		return nil, err
-	}
 	shard, err := r.received(shape, args.Shard).Wait(ctx)
 	if err != nil {
 		return nil, err
@@ -93,17 +76,13 @@ func (w *Worker) serveReceived(ctx context.Context, req rpc.Request, args api.Sh
 }
 
 func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellArgs) ([]byte, error) {
-	r, shape, err := w.Admit(ctx, PeelShard, args)
+	r, _, err := w.Admit(ctx, PeelShard, args)
 	if err != nil {
 		return nil, err
 	}
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
-	pending := r.peeled(args.Shard)
-	if err := r.awaitInput(ctx, shape, args.Shard); err != nil {
-		return nil, err
-	}
-	peeled, err := pending.Wait(ctx)
+	peeled, err := r.peeled(args.Shard).Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -160,13 +139,7 @@ func (w *Worker) serveBackCell(ctx context.Context, req rpc.Request, args api.Ce
 	}
 
 	r.MarkLate(Step{Name: "return", Index: args.Bucket}, req.Late)
-	pending := r.returned(shape, args.Bucket)
-	if !shape.Last() {
-		if err := r.AwaitFetch(ctx, shape.Position+1, pending.Done); err != nil {
-			return nil, err
-		}
-	}
-	back, err := pending.Wait(ctx)
+	back, err := r.returned(shape, args.Bucket).Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -180,9 +153,5 @@ func (w *Worker) serveReplies(ctx context.Context, req rpc.Request, args api.Sha
 	}
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
-	pending := r.Replies(shape, args.Shard)
-	if err := r.awaitInput(ctx, shape, args.Shard); err != nil {
-		return nil, err
-	}
-	return pending.Wait(ctx)
+	return r.Replies(shape, args.Shard).Wait(ctx)
 }

@@ -43,15 +43,11 @@ func (w *Worker) report(report *health.Report) {
 	if r, err := w.Round(report.Open); err == nil {
 		_, inRound = r.shape().Known()
 	}
-	switch {
+	switch lacks := w.lacks(); {
 	case !inRound:
 		report.Waiting = "the open round's keys, in its own format and edition"
-	case w.impaired.Load():
-		report.Waiting = "its links to its own position"
-	case w.starved.Load():
-		report.Waiting = "more processor time"
-	case w.isCutOff():
-		report.Waiting = "its link to another position"
+	case lacks != "":
+		report.Waiting = lacks
 	case !w.CaughtUp():
 		report.Waiting = "its copies of replies and boards"
 	case !w.startedInTime(report.Open):

@@ -40,7 +40,7 @@ type Config struct {
 	CatchUp func(context.Context)
 	// Sync, if set, keeps Net up to date. See package configsync.
 	Sync replicaclient.Subscriber
-	// Sleep, if set, replaces sleep.For in the test of the worker's timers.
+	// Sleep, if set, replaces sleep.For in the worker's tests of itself.
 	Sleep func(context.Context, time.Duration) bool
 	// OpenStore is called once by New, and only at position 1.
 	OpenStore func(*Worker) Store
@@ -78,14 +78,12 @@ type Worker struct {
 	Clock   *clock.Clock
 	Records *replicaclient.Client
 
-	store    Store // nil except at position 1
-	started  time.Time
-	lastPeel atomic.Int64  // how long the last shard took, as a time.Duration
-	pinged   chan struct{} // asks for a self-test
-	impaired atomic.Bool
-	timers   timers
-	starved  atomic.Bool
-	links    map[int]*link // by position
+	store       Store // nil except at position 1
+	started     time.Time
+	lastPeel    atomic.Int64 // how long the last shard took, as a time.Duration
+	tests       *selfTests
+	bulletins   *replicaclient.Bulletins
+	serveFiller api.Handler[int]
 
 	mu     sync.Mutex
 	rounds map[uint64]*Round
@@ -98,25 +96,24 @@ func New(cfg Config) *Worker {
 	}
 	p := cfg.Self.Position
 	w := &Worker{
-		Config:  cfg,
-		Mux:     api.NewMux(p, cfg.Client),
-		Clock:   clock.New(cfg.Net, p),
-		Records: replicaclient.New(cfg.Net, p, cfg.Client),
-		started: time.Now(),
-		pinged:  make(chan struct{}, 1),
-		timers:  timers{pinged: make(chan struct{}, 1)},
-		links:   newLinks(p),
-		rounds:  map[uint64]*Round{},
+		Config:      cfg,
+		Mux:         api.NewMux(p, cfg.Client),
+		Clock:       clock.New(cfg.Net, p),
+		Records:     replicaclient.New(cfg.Net, p, cfg.Client),
+		started:     time.Now(),
+		tests:       newSelfTests(p),
+		bulletins:   replicaclient.NewBulletins(cfg.Net, p),
+		serveFiller: newFillerHandler(cfg.Net.Period),
+		rounds:      map[uint64]*Round{},
 	}
 
 	api.Cell.Serve(w.Mux, Timed(w, health.Scattered, w.serveCell))
 	api.Back.Serve(w.Mux, Timed(w, health.Returned, w.serveBackCell))
-	serveFiller := newFillerHandler(cfg.Net.Period)
-	api.Filler.Serve(w.Mux, serveFiller)
-	api.LinkTest.Serve(w.Mux, func(ctx context.Context, req rpc.Request, _ api.None) ([]byte, error) {
-		return serveFiller(ctx, req, api.SelfTestSize)
-	})
-	api.SelfTest.Serve(w.Mux, w.serveSelfTest)
+	api.Filler.Serve(w.Mux, w.serveFiller)
+	api.Check.Serve(w.Mux, w.serveCheck)
+	api.LinkTest.Serve(w.Mux, w.serveLinkTest)
+	api.RollCall.Serve(w.Mux, w.serveRollCall)
+	api.Working.Serve(w.Mux, w.serveWorking)
 	w.Mux.Impaired = w.notePing
 	if p < onion.Positions {
 		api.Output.Serve(w.Mux, Timed(w, health.Forwarded, w.serveOutput))
@@ -144,10 +141,6 @@ func (w *Worker) Run(ctx context.Context) {
 		w.CatchUp(ctx) // otherwise the store might believe a revoked replica
 	}
 	wg.Go(func() { w.testSelf(ctx) })
-	wg.Go(func() { w.testTimers(ctx) })
-	for _, l := range w.links {
-		wg.Go(func() { w.testLink(ctx, l) })
-	}
 	if w.store != nil {
 		wg.Go(func() { w.store.Run(ctx) })
 	}

@@ -76,7 +76,24 @@ func (r *Relay) SetStarved(starved func() bool) { r.client.SetStarved(starved) }
 
 // Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
 func (r *Relay) Run(ctx context.Context, others ...replicaclient.Subscriber) {
-	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read}, others...)...)
+	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read, r.followBulletins()}, others...)...)
+}
+
+// followBulletins has the gateway avoid the workers that the replicas say cannot work. It takes no
+// good news from them, since its own links to the workers may be broken.
+func (r *Relay) followBulletins() replicaclient.Subscriber {
+	bulletins := replicaclient.NewBulletins(r.net, 1)
+	return func(_ context.Context, replica netconf.ID) replicaclient.PollHandler {
+		return func(answer api.PollAnswer, _ error) (soon bool) {
+			bulletins.Add(replica, answer.Bulletin)
+			for index := range answer.Bulletin {
+				if id := record.Workers(index)[0]; bulletins.On(id) == api.CannotWork {
+					r.client.Adopt(id, rpc.Finding{Suspected: true})
+				}
+			}
+			return false
+		}
+	}
 }
 
 // Announcement waits for a round's signed keys.
