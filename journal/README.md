@@ -27,6 +27,8 @@ translates them.
 | [rolled-back-intake](rolled-back-intake.md) | Two old disks cannot show that they are old. Gateways report what they saw accepted, and the round aborts |
 | [reserve-logs](reserve-logs.md) | A fourth intake log, chosen when a gateway asks, so that a restart of every worker does not empty a round |
 | [stand-ins](stand-ins.md) | Pull each piece, and ask the next worker after 1.5 s of silence. No coordinator |
+| [placement](placement.md) | Both copies in different zones, by a ring and not a hash. A lost zone costs one round about a second |
+| [roster](roster.md) | The replicas log who is working, and ping the workers for everybody. One rule replaces three verdicts, in more lines |
 | [clocks](clocks.md) | Every server goes by the median of three replicas. With the fastest, 39 of 200 schedules failed |
 | [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
 | [hostile-readers](hostile-readers.md) | Each gateway copies each board once, and serves it by itself. Against 15,360 hostile sockets a desk had its board in 14 s |
@@ -363,7 +365,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | **open in part** |
 | 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
 | 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | **open in part** |
-| 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | **open in part** |
+| 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | fixed |
 | 189 | [Replies expired on workers that had not heard of their commit](bug-189-workers-that-missed-a-commit.md) | fixed |
 | 190 | [One worker's hung reads stopped another worker's repair loop](bug-190-a-hung-source-stops-repair.md) | fixed |
 | 191 | [Replies expired on a restarted worker whose reads failed slowly](bug-191-failing-reads-after-a-restart.md) | **open in part** |
