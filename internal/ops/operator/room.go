@@ -4,6 +4,7 @@ package operator
 // memory. This file keeps the operator's own within that limit, where each stays in force.
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -27,9 +28,8 @@ func (o *Operator) CheckRevocationRoom() error {
 // checkRoomFor refuses new revocations that would displace any of the folder's.
 func (o *Operator) checkRoomFor(list []netconf.Revocation) error {
 	n, err := o.ownRevocations()
-	if err == nil && !n.HasRoomFor(list...) {
-		err = fmt.Errorf("nothing is revoked, because a position can have at most %d revocations in force, and you have %d. First %s. Then run this again",
-			netconf.MaxRevocations, len(n.Revocations()), makeRoom)
+	if err == nil && errors.Is(n.RevokeIfRoom(list...), netconf.ErrNoRoom) {
+		err = fmt.Errorf("nothing is revoked, because %w, and you have %d. First %s. Then run this again", netconf.ErrNoRoom, len(n.Revocations()), makeRoom)
 	}
 	return err
 }

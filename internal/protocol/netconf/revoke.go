@@ -20,7 +20,7 @@ import (
 
 const (
 	// MaxRevocations is the most that one position can have in force, which is one for each node of the
-	// largest position. Its operator and its replicas refuse more; see HasRoomFor. Only a thief or a corrupt
+	// largest position. Its operator and its replicas refuse more; see RevokeIfRoom. Only a thief or a corrupt
 	// position gets past them, and then the root's are kept first, and then the newest.
 	MaxRevocations = 1024
 
@@ -31,6 +31,9 @@ const (
 
 // ErrRevoked is wrapped in the error of a handshake with a revoked node.
 var ErrRevoked = errors.New("revoked")
+
+// ErrNoRoom means that a position has as many revocations in force as it can.
+var ErrNoRoom = fmt.Errorf("a position can have at most %d revocations in force", MaxRevocations)
 
 // A Revocation is a position's signed statement that one of its keys is no longer valid.
 // The root can revoke any key, permanently. An issuer can revoke only a node's key, and only
@@ -163,24 +166,34 @@ func (n *Network) verify(r Revocation, signers map[string]*x509.Certificate) (v 
 // revoked nodes. The result does not depend on the order of arrival.
 func (n *Network) Revoke(list ...Revocation) error {
 	fresh, err := n.verifyNew(list)
-	if err == nil {
-		n.enforce(fresh)
+	if err != nil {
+		return err
 	}
-	return err
+
+	n.trust.enforcing.Lock()
+	defer n.trust.enforcing.Unlock()
+	n.enforce(fresh)
+	return nil
 }
 
-// HasRoomFor reports whether Revoke would drop no revocation for lack of room.
-func (n *Network) HasRoomFor(list ...Revocation) bool {
+// RevokeIfRoom is like Revoke, but if any revocation would be dropped for lack of room, it applies only
+// the root's and returns ErrNoRoom. Those always apply, because they are what ends a thief's flood.
+func (n *Network) RevokeIfRoom(list ...Revocation) error {
 	fresh, err := n.verifyNew(list)
 	if err != nil {
-		return true // Revoke would change nothing
+		return err
 	}
+
+	n.trust.enforcing.Lock()
+	defer n.trust.enforcing.Unlock()
 	for i := range fresh {
 		if all := inForce(slices.Concat(n.trust.list(i+1), fresh[i])); len(withinLimits(all)) < len(all) {
-			return false
+			fresh[i] = slices.DeleteFunc(fresh[i], func(v verifiedRevocation) bool { return !v.byRoot() })
+			err = ErrNoRoom
 		}
 	}
-	return true
+	n.enforce(fresh)
+	return err
 }
 
 // verifyNew returns the revocations that are not yet held, by position.
@@ -217,11 +230,8 @@ func (n *Network) verifyNew(list []Revocation) (fresh [onion.Positions][]verifie
 	return fresh, nil
 }
 
-// enforce adds verified revocations, and then applies all that are in force.
+// enforce adds verified revocations, and then applies all that are in force. The caller holds trust.enforcing.
 func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
-	n.trust.enforcing.Lock()
-	defer n.trust.enforcing.Unlock()
-
 	var revoked [onion.Positions][]verifiedRevocation
 	for i := range revoked {
 		revoked[i] = withinLimits(inForce(slices.Concat(n.trust.list(i+1), fresh[i])))
@@ -323,7 +333,7 @@ func (n *Network) Watch(id ID, chain []*x509.Certificate, conn io.Closer) (relea
 
 // Recheck drops expired revocations, and checks every watched connection. Call it
 // periodically, and when the edition changes.
-func (n *Network) Recheck() { n.enforce([onion.Positions][]verifiedRevocation{}) }
+func (n *Network) Recheck() { n.Revoke() }
 
 func (n *Network) recheck(w *watch) {
 	if n.CheckStillValid(w.id, w.chain) != nil {

@@ -65,7 +65,6 @@ type Follower struct {
 	log    *slog.Logger
 
 	mismatches mismatches
-	publishing sync.Mutex
 }
 
 // Follow marks the node as stale. Call it before the node serves or makes any call.
@@ -292,7 +291,7 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 	var message syncResponse
 	err := message.decode(req.Body)
 	if err == nil {
-		err = f.applyPublished(message.Update)
+		err = errors.Join(f.apply(Update{Configuration: message.Configuration}), f.revokeIfRoom(message.Revocations))
 	}
 	if err != nil {
 		f.log.Warn("refused what the operator published", "err", err)
@@ -306,15 +305,12 @@ func (f *Follower) handlePublish(_ context.Context, req rpc.Request, _ api.None)
 	return nil, f.node.Rewrite()
 }
 
-// applyPublished leaves out the issuers' revocations if they would displace others, so that checkInForce
-// refuses them. The root's always apply, because they are what ends a flood by a thief.
-func (f *Follower) applyPublished(update Update) error {
-	f.publishing.Lock()
-	defer f.publishing.Unlock()
-	if !f.node.Net.HasRoomFor(update.Revocations...) {
-		update.Revocations = slices.DeleteFunc(slices.Clone(update.Revocations), func(r netconf.Revocation) bool { return len(r.Issuer) > 0 })
+// revokeIfRoom leaves a lack of room for checkInForce to report, so that the message's renewals still apply.
+func (f *Follower) revokeIfRoom(list []netconf.Revocation) error {
+	if err := f.node.Net.RevokeIfRoom(list...); !errors.Is(err, netconf.ErrNoRoom) {
+		return err
 	}
-	return f.apply(update)
+	return nil
 }
 
 // checkInForce returns an error if an update is correctly signed but has no effect.
