@@ -130,7 +130,7 @@ func (c *checker) read(round uint64, record Record) error {
 		case Accepted:
 			s.accepted = true
 		case Refused:
-			if !s.accepted && s.claims == 0 { // else it may answer a claim
+			if s.uploads > 0 && !s.accepted && s.claims == 0 { // else it answers a poll, or may answer a claim
 				s.refusals++
 			}
 			s.full = s.full || e.Reason == wire.Full

@@ -165,3 +165,17 @@ func TestACopyThatCannotBeOpenedIsComparedAsItCame(t *testing.T) {
 	s.tell(alone, wire.Replied, KeysDiscarded())
 	expect(t, "the only copy", run, s, map[ViolationKind]int{Forgotten: 1})
 }
+
+// A Poll with a lapsed ticket is refused in the name of its round. That refuses no onion.
+func TestARefusalBeforeAnyUploadIsNotTheUploads(t *testing.T) {
+	afterARefusedPoll := func() script {
+		s := correctRun()
+		s[2] = append([]Event{{Kind: Refused, Client: alone, Reason: wire.Renew}}, s[2]...)
+		return s
+	}
+	expect(t, "the upload gets in", run, afterARefusedPoll(), nil)
+
+	s := afterARefusedPoll()
+	s.drop(alone, Accepted, Outcome)
+	expect(t, "the upload is never answered", run, s, map[ViolationKind]int{NeverTold: 1})
+}
