@@ -19,7 +19,7 @@ func TestTheFirstOfFiveNamesABareMajority(t *testing.T) {
 	for i := range uint64(five) {
 		all = append(all, status{Phase: waiting, Disk: disk{Valid: true, Term: 1, Index: 100 - i}})
 	}
-	if got := next(0, all); !got.equal(move{action: startFirst, seconds: []int{1, 2}}) {
+	if got := next(0, all); !got.equal(move{action: startFirst, seconds: []int{1, 2}, floor: logEnd{1, 100}}) {
 		t.Errorf("the newest log's move is %+v", got)
 	}
 }

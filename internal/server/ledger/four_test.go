@@ -55,6 +55,50 @@ func TestTwoRestartBesideADeadFifth(t *testing.T) {
 	c.put(0, 1, "a second draw", "first")
 }
 
+// Replica 0 has the newest log, and dies once the two that it has named have started. Those vote for no other
+// log, and the fifth has run on, so the three that run are a majority that can elect nobody.
+func TestAStartIsRepeatedIfItsFirstReplicaDies(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootClusterOf(t, five)
+	c.put(0, 1, "first", "first")
+	c.eventually("replica 0 leads", func() bool {
+		c.node(c.leader()).runningMember().transferLeadership(t.Context(), 0)
+		return c.node(0).Leads()
+	})
+	first := c.node(0).runningMember()
+	fifth := c.swap(4, nil)
+	defer fifth.cancel()
+	fifth.runningMember().cutPeer(first.server.MemberID())
+	c.stop(1, 2, 3)
+	first.client.Do(c.within(pollEvery), putOp(name{2, "plan"}, []byte("never committed")))
+	c.stop(0)
+
+	// Replica 0's part is played here, so that it can never be elected.
+	newest := nt.Must(inspectDisk(c.cfg[0]))
+	c.start(1, 2, 3)
+	all := []status{{Phase: waiting, OwnZones: true, Disk: newest}, 4: {Phase: silent}}
+	for i := 1; i <= 3; i++ {
+		c.eventually("the replica waits", func() bool { return c.node(i).ownStatus().Phase == waiting })
+		all[i] = c.node(i).ownStatus()
+	}
+	mv := next(0, all)
+	standIn := nt.Must(New(c.cfg[0]))
+	standIn.status = status{Phase: running, Disk: disk{Entered: mv.term}, Floor: mv.floor}
+	for _, i := range mv.seconds {
+		standIn.status.Seconds = append(standIn.status.Seconds, all[i].ID)
+	}
+	c.swap(0, &node{Ledger: standIn})
+	for _, i := range mv.seconds {
+		c.eventually("the replica runs", func() bool { return c.node(i).runningMember() != nil })
+	}
+
+	c.swap(4, fifth)
+	c.swap(0, nil)
+	c.put(4, 3, "third", "third")
+	c.put(3, 1, "a second draw", "first")
+}
+
 // Promise: where two replicas share a zone, four start only on the operator's word, which counts once.
 func TestFourInSharedZonesWaitForTheOperator(t *testing.T) {
 	effort.SkipUnlessFull(t)

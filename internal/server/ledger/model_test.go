@@ -36,7 +36,7 @@ type model struct {
 	// Each of these weakens the rules.
 	silentIsEmpty bool // a silent replica counts as one that waits with an empty disk
 	sameTerm      bool // a start without the fifth enters the latest term, and not the next
-	startersVote  bool // after a start without the fifth, a replica votes for any log that is as new as its own
+	startersVote  bool // after a cold start, a replica votes for any log that is as new as its own
 	votesAtOnce   bool // so does an admitted replica
 
 	starts map[[netconf.MaxReplicas]modelDisk][]modelStart
@@ -409,7 +409,7 @@ func (m *model) startsFrom(disks [netconf.MaxReplicas]modelDisk) []modelStart {
 				continue
 			}
 
-			start := modelStart{first: order[self], term: uint8(mv.term)}
+			start := modelStart{first: order[self], term: uint8(mv.term), floor: mv.floor}
 			for k, i := range order {
 				if k == self || slices.Contains(mv.seconds, k) {
 					start.named.add(uint8(i))

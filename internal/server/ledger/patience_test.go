@@ -174,8 +174,8 @@ func TestASlowDiskDoesNotKeepAHalfCutLeaderInPlace(t *testing.T) {
 		}
 	})
 	for _, cut := range []int{next(2), next(3)} {
-		m.server.CutPeer(types.ID(memberID(m.cluster, cut)))
-		c.node(cut).runningMember().server.CutPeer(types.ID(memberID(m.cluster, leader)))
+		m.cutPeer(types.ID(memberID(m.cluster, cut)))
+		c.node(cut).runningMember().cutPeer(types.ID(memberID(m.cluster, leader)))
 	}
 	tasks.Go(func() {
 		for round := uint64(2); ctx.Err() == nil; round++ {

@@ -17,8 +17,7 @@ import (
 //   - first: nobody runs, and our log is the newest of all. Every committed record was on a
 //     majority of the disks and only a minority forgot, so the newest log has them all.
 //   - second: the replica that started first named us. It names just enough replicas for a
-//     majority, so no leader is elected without its vote, and it votes for no log older than its
-//     own. The rest stay out until that majority admits them.
+//     majority, and we vote for no log older than its own. The rest stay out until that majority admits them.
 //
 // First and second also enter the latest term that any disk has. A term that had a leader is on a
 // majority of the disks, so even a leader that has forgotten it cannot lead it again with other entries.
@@ -26,9 +25,9 @@ import (
 // A minority that nobody may join stops, which is always safe, so that the logs can be compared.
 //
 // Four replicas of five may compare their logs without the fifth, if at most one disk can be old. Every
-// committed record is then on the two newest of the four logs. The fifth may still be running, and counting
-// on a vote that another has forgotten, so the three that start vote for no log older than those two. It may be
-// leading, and counting on a forgotten entry, so they also enter a term after the latest, which deposes it.
+// committed record is then on at least one of the four. The fifth may still be running, but it gets no new vote
+// unless it has those records. It may even be leading, and counting on an entry that another has forgotten,
+// so the three that start enter a term after the latest, which deposes it.
 // Replicas in one zone can lose their disks together, so they do this only on the operator's word (resume.go).
 //
 // model_test.go checks these rules exhaustively, and shows how each weaker one fails.
@@ -205,10 +204,9 @@ func coldStart(self int, all []status) move {
 		return move{why: "the others are not ready"}
 	}
 
-	first := move{action: startFirst, seconds: order[1:majority], epoch: epoch, term: term}
+	newest := logEnd{all[self].Disk.Term, all[self].Disk.Index}
+	first := move{action: startFirst, seconds: order[1:majority], epoch: epoch, term: term, floor: newest}
 	if countSilent(all) > 0 {
-		second := all[order[1]].Disk
-		first.floor = logEnd{second.Term, second.Index}
 		first.term++
 	}
 	return first
@@ -217,14 +215,9 @@ func coldStart(self int, all []status) move {
 // stranded reports whether the replicas that may be running are a minority, even with those that
 // are allowed to join them.
 func stranded(all []status) bool {
-	var named []string
-	for _, p := range all {
-		named = append(named, p.Seconds...)
-	}
-
 	members := 0
-	for _, p := range all {
-		if p.mayRun() || (p.ID != "" && slices.Contains(named, p.ID)) {
+	for i, p := range all {
+		if p.mayRun() || (p.ID != "" && named(i, all)) {
 			members++
 		}
 	}
@@ -243,4 +236,9 @@ func strandedWithoutSilent(all []status) bool {
 		}
 	}
 	return stranded(all)
+}
+
+// named reports whether a running replica has named replica self.
+func named(self int, all []status) bool {
+	return slices.ContainsFunc(all, func(p status) bool { return slices.Contains(p.Seconds, all[self].ID) })
 }

@@ -112,7 +112,7 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 		l.status = status{}
 	})
 
-	err = l.participate(ctx, m)
+	err = l.participate(ctx, m, mv)
 	if errors.Is(err, errDamaged) && !errors.Is(err, errNotStopped) {
 		l.giveUpDisk(err)
 		return nil
@@ -198,7 +198,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (p permi
 }
 
 // participate serves from m until ctx ends, m fails or this replica is stranded, and then stops m.
-func (l *Ledger) participate(ctx context.Context, m *member) error {
+func (l *Ledger) participate(ctx context.Context, m *member, began move) error {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context, *member){l.follow, l.probeQuorum, l.compact, l.resignIfDiskIsSlow, l.resignIfWritesStall, l.resignIfHalfCut, l.replaceSilentLeader, l.recordConfirmed} {
 		loops.Go(func() { loop(m.ctx, m) })
@@ -206,8 +206,7 @@ func (l *Ledger) participate(ctx context.Context, m *member) error {
 	for {
 		select {
 		case <-l.peerWaits:
-			all := l.collect(ctx)
-			if !stranded(all) && (l.Healthy() || !strandedWithoutSilent(all)) {
+			if !l.mustStop(m, began, l.collect(ctx)) {
 				continue
 			}
 			l.cfg.Log.Info("a majority of the replicas restarted; stopping etcd to compare logs")
@@ -218,4 +217,11 @@ func (l *Ledger) participate(ctx context.Context, m *member) error {
 		}
 		return m.stop(loops.Wait)
 	}
+}
+
+// mustStop reports whether the running replicas may never elect a leader who could admit the others.
+func (l *Ledger) mustStop(m *member, began move, all []status) bool {
+	// The replica that started first has gone, and may have had the only log for which this one votes.
+	abandoned := began.action == startSecond && !named(l.cfg.Self, all) && m.logEnd().before(began.floor)
+	return abandoned || stranded(all) || (!l.Healthy() && strandedWithoutSilent(all))
 }

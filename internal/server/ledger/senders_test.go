@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"reflect"
 	"testing"
 	"time"
 
@@ -62,4 +63,10 @@ func TestAReplicaSpeaksOnlyForItself(t *testing.T) {
 	if request(http.MethodGet, fmt.Sprint(rafthttp.RaftStreamPrefix, "/message/", types.ID(id(2))), nil) == http.StatusOK {
 		t.Error("a replica took over another's stream")
 	}
+}
+
+// cutPeer drops the messages to and from a peer. etcd's own method does nothing on a checkedTransport.
+func (m *member) cutPeer(peer types.ID) {
+	field := reflect.ValueOf(m.server).Elem().FieldByName("r").FieldByName("transport")
+	(*(*rafthttp.Transporter)(field.Addr().UnsafePointer())).(checkedTransport).CutPeer(peer)
 }

@@ -15,6 +15,12 @@ func (e logEnd) before(other logEnd) bool {
 	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index)) < 0
 }
 
+func (m *member) logEnd() (end logEnd) {
+	end.Index, _ = m.log.LastIndex()
+	end.Term, _ = m.log.Term(end.Index) // it fails only if the log has just changed, and an early end is harmless
+	return end
+}
+
 // A permit holds the conditions on which a replica may start etcd.
 type permit struct {
 	Term  uint64 // to enter before it hears any peer
