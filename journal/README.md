@@ -107,6 +107,8 @@ translates them.
 | [compression](compression.md) | Brotli beat a trained zstd in every language: 3,000 characters in 16 rounds, from 43. A cancelled piece has two versions, and the acknowledgement picks one |
 | [lines](lines.md) | Only the user moves a line. A desk with 500 takes about one CPU-second a round |
 | [store](store.md) | Two mirrors of sealed pages, overwritten in place: 0.5 ms a save |
+| [changing-the-key](changing-the-key.md) | A new passphrase brings a new key, in place and while the desk runs: 6 s for 160 MB. systemd holds the desk's port |
+| [users-text](users-text.md) | Invisible characters are judged by their neighbours, files are decoded or refused, and a checksum finds the end of an invitation |
 | [page](page.md) | The page's secret is in its path, and one held request brings the whole state: 11 ms to draw 600 contacts |
 | [shared-desk](shared-desk.md) | Each journalist has a revocable address, through SSH. Their page is paced and padded, because the tunnel can be watched. A lock leaves the lines running |
 | [backups](backups.md) | A snapshot of a running store, without making a line wait. A backup is as dangerous as a seized desk |
