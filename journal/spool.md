@@ -54,11 +54,19 @@ So both sides are told the truth. The desk names the time that it missed. The so
 
 Reading in order does not end the first row of [bug 41](bug-41-desk-keeps-dated-keys.md). The boards after a withheld one are opened and need no key, but the withheld one needs the key of its whole day, and that opens recorded copies of the others. Its expected failure still fails.
 
+## Runs on real processes
+
+- The released program posted one tip, and half of another, while its desk was off. After an upgrade of the desk and the second source, both were whole and were confirmed. So was a new source's tip to a released desk.
+- `TestABigDeskOnARealCluster` passed, with machines and then the desk killed. Its first contact took 28 rounds, because one process pays for 500 knocks.
+- No real flood was run, and no network was large enough to ask the full price.
+
+For the largest section, of 349,525 boxes, the filer's steps took 20 ms to read, 29 to decrypt, 24 to 35 to decode and 13 to prepare the search. Each fits in the 60 ms that the gate allows, on this machine.
+
 ## Tests that changed
 
 | test | what happened to it |
 |---|---|
 | `TestRereadsGetAheadOfTheEvictions`, `TestTheReaderDoesNotOutrunTheSearch`, `TestTheReaderIsNotPacedInAShortBacklogNorBeforeAnUnreadBoard`, `TestADeskSaysThatItCouldNotSearchABoard` | Their mechanisms are gone. `TestABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces` and `TestADeskWithoutRoomStopsAndDropsNothing` test the promise. |
 | `TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest`, `TestAFailedBoardIsRetriedBeforeItIsEvicted`, `TestTheBoardsThatAreLeftAfterALongOutageAreRead` | Their gateways evicted boards within an hour. `TestBoardsThatFailSlowlyHideNoOther` and `TestTheBoardsOfALongOutageAreRead` demand the same, that no kept board is lost, of boards that are kept for a day. |
-| `TestAKnockOutlastsAFlood` | It failed, because it took the last request in the queue for the source's. It now demands that the source has gone ahead. |
+| `TestAKnockOutlastsAFlood` | It failed, because it took the last request in the queue for the source's. It now demands that the source has gone ahead. Its first new form failed once, because the 150 requests that it declined at random could include the source. |
 | `TestADeskAcceptsDeclinesAndAnswers` | It demanded that a knock after a decline be ignored. |

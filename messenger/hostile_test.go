@@ -242,7 +242,9 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 		if time.Sleep(client.BoardsKept + 2*time.Hour); !strings.Contains(source.sees(toDesk).Problem, "Knock again") {
 			t.Errorf("after a day: %+v", source.sees(toDesk))
 		}
-		for _, id := range desk.reopen().requests()[:150] {
+		toSource := desk.reopen().localID(must(source.find(toDesk)).now.Load().Talk.ID())
+		junk := slices.DeleteFunc(desk.requests(), func(id ID) bool { return id == toSource })
+		for _, id := range junk[:150] {
 			check(desk.Decline(id))
 		}
 		desk.start()
@@ -250,7 +252,7 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 			t.Fatalf("%d requests; %+v", len(desk.requests()), desk.Status())
 		}
 		// The source has paid, so it has gone ahead of the 150 that had not.
-		check(desk.reopen().Accept(desk.localID(must(source.find(toDesk)).now.Load().Talk.ID()), ""))
+		check(desk.reopen().Accept(toSource, ""))
 		check(desk.DeclineAll())
 		desk.start()
 		if b.rounds(1); len(desk.requests()) != 1 || desk.warned("flooding") {
