@@ -34,7 +34,11 @@ func TestALostZoneCostsTwoTimeouts(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := &peers{list: slices.Concat(slices.Repeat([]peer{{after: time.Hour, mute: true}}, 10), make([]peer, 20))}
 		if took := p.askEach(t.Context(), t, Hedge{}); took > 2*(suspectAfter+2*minPingInterval) {
-			t.Errorf("took %v", took)
+			t.Errorf("requests for all pieces took %v", took)
+		}
+		// This caller has no other requests that would find the silent nodes for it.
+		if took, _ := p.first(t, NewClient(p)); took > 2*(suspectAfter+2*minPingInterval) {
+			t.Errorf("a request for one piece took %v", took)
 		}
 	})
 }
