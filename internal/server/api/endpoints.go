@@ -177,8 +177,3 @@ type PollAnswer struct {
 	TicketKeys []byte `json:",omitempty"` // only for gateways; see record.EncodeTicketKeys
 	Salts      []byte `json:",omitempty"` // only for replicas; the keys derive from them
 }
-
-// A StatsAnswer is a node's answer to Stats, in JSON.
-type StatsAnswer struct {
-	WANBytes int64 // see rpc.Client.WANBytes
-}
