@@ -61,6 +61,8 @@ translates them.
 | [after-the-deadline](after-the-deadline.md) | A profile of one machine's round. Cheaper lookups and a postponed collection save about 0.4 s after the commit |
 | [earlier-runs](earlier-runs.md) | The measurements of earlier versions, on one machine and on many, with their plots |
 | [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
+| [multiplexed-connections](multiplexed-connections.md) | Two HTTP/2 connections to each peer, opened at start-up. A cold start of 60 workers commits on four cores, and a steady round makes no handshake |
+| [hedge-budget](hedge-budget.md) | Ask backups for at most half of a position at once. Ten silent neighbours cost 3 s, not 16 |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |
 | [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network |
 | [congestion](congestion.md) | The clients' retries and handshakes made congestion permanent. A client that meets a long silence now stays slow for five rounds. That cured a model, but not the real machines |
@@ -351,7 +353,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 169 | [The recovery from the loss of all replicas' disks left the network stalled](bug-169-recovery-left-out-the-renewal.md) | fixed |
 | 170 | [With five replicas, one that died as a new ledger began kept a healthy fourth out](bug-170-new-ledger-keeps-a-fourth-out.md) | fixed |
 | 171 | [A client that kept a silent connection sent no Claim by datagram](bug-171-silent-connection-stopped-claims-by-datagram.md) | fixed |
-| 172 | [A replica whose clock was days wrong made its peers repeat handshakes until rounds were lost](bug-172-refused-handshakes-take-the-processors.md) | **open in part** |
+| 172 | [A replica whose clock was days wrong made its peers repeat handshakes until rounds were lost](bug-172-refused-handshakes-take-the-processors.md) | fixed |
 | 173 | [A successor was ready before it had read the outcomes of earlier rounds](bug-173-successor-ready-before-reading-outcomes.md) | fixed |
 | 174 | [After `ledger replace`, an emptied replica called a committed round gone](bug-174-emptied-replica-calls-a-board-gone.md) | fixed |
 | 175 | [Two commands in one operator's folder could undo each other's writes](bug-175-operator-commands-overlap.md) | fixed |
