@@ -27,17 +27,20 @@ var ErrNotText = errors.New("this is not plain text")
 const lineBreaks = "\n\v\f\r\x1c\x1d\x1e\x1f\u0085\u2028\u2029"
 
 // documents are the formats that have fields which their programs do not show, such as the author
-// or the recipient. Each is known by how it begins.
+// or the recipient. Each is known by how it begins, with enough of its syntax to tell it from a sentence.
 var documents = []struct {
 	name  string
 	start *regexp.Regexp
 }{
-	{"PDF", regexp.MustCompile(`^%PDF-\d`)},
+	{"PDF", regexp.MustCompile(`^%PDF-\d\.\d[ \t]*([\r\n%\d]|$)`)},
 	{"PostScript", regexp.MustCompile(`^%!PS`)},
-	{"RTF", regexp.MustCompile(`^\{\\rtf`)},
+	{"RTF", regexp.MustCompile(`^\{\\rtf[\d\\{]`)},
 	{"Office, ZIP", regexp.MustCompile(`^(PK\x03\x04|..\x11.{1,3}\x1a)`)},
-	{"HTML, XML", regexp.MustCompile(`(?is)^(<!--.*?-->\s*)*<(\?xml\s|!doctype\s|html[\s>])`)},
-	{"EML, MHTML", regexp.MustCompile(`(?i)^(From .*\n)?([\w-]+:.*\n([ \t].*\n)*)*(Return-Path:|Delivered-To:|Received: (from|by) \S*[.:]\w|Message-ID:\s+<|MIME-Version:)`)},
+	{"HTML, XML", regexp.MustCompile(`(?is)^(<!--.*?-->\s*)*<(\?xml|!doctype|html|head|meta|svg)(\s[^>]*)?>` +
+		`(\s*[<\]]|$|.*>$|.*</html>)`)},
+	{"EML, MHTML", regexp.MustCompile(`(?i)^(From .*\n)?([\w-]+:.*\n([ \t].*\n)*)*(` +
+		`Received: (from|by) \S*[.:]\w+\]?\s+(\(|by |with \w*[MT]TP)|` +
+		`(Return-Path:\s*<\S*>|(Return-Path|Delivered-To):\s*\S+@\S+|Message-ID:\s*<\S+>|MIME-Version:\s*1\.0.*)[ \t\r]*(\n|$))`)},
 }
 
 // NewReader converts a file to UTF-8 if it has a byte order mark, and otherwise changes nothing.

@@ -48,6 +48,47 @@ func TestADocumentsSourceIsToldFromText(t *testing.T) {
 	}
 }
 
+func TestASentenceThatBeginsLikeADocumentIsText(t *testing.T) {
+	for _, text := range []string{
+		"<html> is the first thing in the file, and then my name",
+		"<!DOCTYPE html> was all that the page showed",
+		"<?xml is how the export begins",
+		"%PDF-1.4 files are on the share",
+		`{\rtf files are on the share`,
+		"Received: by 10:30, two boxes of cash\nPaid: Tuesday",
+		"Received: from J.Smith, 500 euros",
+		"Date: 3 May\nDelivered-To: the back door",
+		"Message-ID: <a@example.org> is the mail to ask for",
+		"Return-Path: through the garden",
+	} {
+		if err := CheckNotDocument(text); err != nil {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestDocumentsAreRecognisedAsProgramsSaveThem(t *testing.T) {
+	for _, text := range []string{
+		`<head><meta name="author" content="A"></head><body>text</body>`,
+		`<meta charset="utf-8"><p id="docs-internal-guid-1">text</p>`,
+		`<svg width="1"><metadata>A</metadata></svg>`,
+		"<!DOCTYPE html>\r\n<title>cut short",
+		"<html>text<!-- A --></html>\ntrailer",
+		`<!DOCTYPE a [<!ENTITY b "A">]>`,
+		"%PDF-1.4\r1 0 obj",
+		"From a@example.org Mon May  3\nReturn-Path: <a@example.org>\n\ntext",
+		"Received: by 2001:db8::1 with SMTP id a;\r\n",
+		"Received: from mx.example.org (mx [192.0.2.1])\n",
+		"Received: from mx.example.org\r\n\tby b\r\n",
+		"Message-ID:\r\n <a@example.org>\r\n\r\ntext",
+		"From: A\nMime-Version: 1.0 (Mail 16.0 \\(1\\))\n\ntext",
+	} {
+		if CheckNotDocument(text) == nil {
+			t.Errorf("%q passes for text", text)
+		}
+	}
+}
+
 func TestStripKeepsWhatScriptsAndEmojiNeed(t *testing.T) {
 	for name, text := range map[string]string{
 		"marks":              arabicNumber,
