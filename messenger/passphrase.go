@@ -136,7 +136,9 @@ const shortestRecognised = 6
 
 // squeeze drops what may differ when a passphrase is written down: case, accents and separators.
 func squeeze(text string) string {
-	isSeparator := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",.-_", r) }
+	isSeparator := func(r rune) bool {
+		return unicode.In(r, unicode.White_Space, unicode.Dash, unicode.Terminal_Punctuation) || strings.ContainsRune("_/|", r)
+	}
 	return strings.Join(strings.FieldsFunc(plaintext.Fold(text), isSeparator), "")
 }
 

@@ -22,6 +22,7 @@ func TestWhatIdentifiesASourceIsRemovedOrRefused(t *testing.T) {
 		for text, want := range map[string]error{
 			passphrase: ErrHasPassphrase,
 			"Mine is Camion, verde,\nmontana, lejana.":   ErrHasPassphrase,
+			"camión/verde; montaña – lejana":             ErrHasPassphrase,
 			`{\rtf1{\info{\author A. Clerk}}The report}`: ErrNotText,
 			"\x14\x04\x38\x04":                           ErrNotText,
 		} {
