@@ -16,6 +16,8 @@ import (
 // ErrNotHeld is the error of Release.
 var ErrNotHeld = errors.New("no such message is held, so there is nothing to confirm")
 
+var errTipHeld = errors.New("no knock leaves while the tip is held; confirm the tip first, and then knock again")
+
 // HoldAll sends no more of any queued item, a tip included, until Release. It changes c.
 func (c *Conversation) HoldAll() {
 	o := &c.s.Out

@@ -62,3 +62,16 @@ func TestARestoredStateSendsOnlyWhatIsReleased(t *testing.T) {
 		}
 	})
 }
+
+// The messenger works for as long as a knock is wanted, and a user who knocks again expects one to leave.
+func TestAHeldTipWantsNoKnockAndPromisesNone(t *testing.T) {
+	card := must(NewDesk(net, "Gazette")).Card(firstRound)
+	c := must(KnockWithTip(net, card, Pack("The accounts were signed twice."), firstRound))
+	c.HoldAll()
+	if err := c.KnockAgain(firstRound); err == nil || c.WantedKnock(firstRound) != nil {
+		t.Errorf("knocking again gives %v; a knock is wanted: %v", err, c.WantedKnock(firstRound) != nil)
+	}
+	if c.Release(TipItem) != nil || c.WantedKnock(firstRound) == nil || c.KnockAgain(firstRound) != nil {
+		t.Error("the released tip cannot knock")
+	}
+}

@@ -62,6 +62,9 @@ func (c *Conversation) KnockAgain(round uint64) error {
 	if m == nil || m.Desk == nil {
 		return ErrNoKnock
 	}
+	if c.s.tipHeld() {
+		return errTipHeld
+	}
 	if c.TooEarly(round) {
 		return ErrClockWasAhead
 	}
@@ -98,7 +101,7 @@ func (c *Conversation) knock(round uint64) *exchange.Knock {
 // It changes nothing, so the caller can pay for the knock beforehand.
 func (c *Conversation) WantedKnock(round uint64) *exchange.Knock {
 	m := c.s.Meeting
-	if m == nil || m.Desk == nil || c.s.Tries <= 0 {
+	if m == nil || m.Desk == nil || c.s.Tries <= 0 || c.s.tipHeld() {
 		return nil
 	}
 	key, err := m.Desk.at(round)

@@ -344,6 +344,7 @@ export default {
     "Answer this source?": "¿Responder a esta fuente?"
   },
   "program": {
+    "no knock leaves while the tip is held; confirm the tip first, and then knock again": "no sale ninguna llamada mientras la pista esté retenida; confírmela primero y vuelva a llamar",
     "no such message is held, so there is nothing to confirm": "ese mensaje no está retenido, así que no hay nada que confirmar",
     "Messages that were waiting in the backup are held, since you may have cancelled them later. Confirm or cancel each one.": "Los mensajes que esperaban en la copia de seguridad están retenidos, porque puede que usted los cancelara después. Confirme o cancele cada uno.",
     "To be sure of reaching them, start a new conversation with a new invitation.": "Para asegurarse de llegar a esa persona, empiece una conversación nueva con otra invitación.",
