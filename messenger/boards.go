@@ -50,6 +50,15 @@ func (s span) join(other span) span {
 	return span{min(s.First, other.First), max(s.Last, other.Last)}
 }
 
+// within returns the part of a span that is inside another.
+func (s span) within(other span) span {
+	s = span{max(s.First, other.First), min(s.Last, other.Last)}
+	if s.First > s.Last {
+		return span{}
+	}
+	return s
+}
+
 // A reach says how far the reader has come.
 type reach struct {
 	through uint64 // every board up to this round has been read, or is gone
@@ -194,6 +203,7 @@ func (d *desk) open(ctx context.Context, f fetched, waiting *spool.Spool) bool {
 
 // A backlog is the boards that the reader has yet to fetch. It gives them in order. One that fails is
 // tried again only while no untried board waits, because a withheld board can take minutes to fail.
+// A board that is past a short retention comes last, or such failures could outlast the boards that are kept.
 type backlog struct {
 	next     uint64          // the first round that has not been tried
 	failed   []uint64        // the earlier rounds that are unread, the longest untried first
@@ -235,9 +245,15 @@ func (b *backlog) miss(round uint64) { b.missed = b.missed.join(span{round, roun
 func (b *backlog) firstUnread() uint64 { return slices.Min(append(b.failed, b.next)) }
 
 // choose returns the board to fetch, given the round that is open.
-func (b *backlog) choose(open uint64) (round uint64, due bool) {
+func (b *backlog) choose(open uint64, isKept func(round uint64) bool) (round uint64, due bool) {
+	for ; b.next < open && (b.spooled[b.next] || !isKept(b.next)); b.next++ {
+		if !b.spooled[b.next] {
+			b.failed = append(b.failed, b.next) // after a stall it may still be there
+		}
+	}
+
 	if b.next >= open && len(b.failed) > 0 {
-		return b.failed[0], true
+		return b.failed[max(0, slices.IndexFunc(b.failed, isKept))], true
 	}
 	return b.next, b.next < open
 }
@@ -258,8 +274,13 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 	n := d.m.net
 	b := newBacklog(d.progress.Load().Next, waiting.Entries())
 	report := func(f fetched, unsure bool) {
-		f.reach = &reach{through: max(b.firstUnread(), 1) - 1, unsure: unsure, missed: b.missed}
-		b.missed = span{}
+		missed := b.missed.within(span{d.progress.Load().Next, b.missed.Last})
+		if unsure { // the rest may only look old, so it waits until the clock is confirmed
+			missed = missed.within(span{0, d.lastGone()})
+		} else {
+			b.missed = span{}
+		}
+		f.reach = &reach{through: max(b.firstUnread(), 1) - 1, unsure: unsure, missed: missed}
 		emit(f)
 	}
 
@@ -269,7 +290,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 		open := d.m.round()
 		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
 		if latest > open+1 { // the clock has been set back, so boards that were skipped may still be kept
-			b = newBacklog(oldest, waiting.Entries())
+			b = newBacklog(min(oldest, d.progress.Load().Next), waiting.Entries())
 			latest = open
 		}
 		latest = max(latest, open)
@@ -281,7 +302,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 			report(fetched{}, unsure || !d.m.clockAgrees())
 		}
 
-		round, due := b.choose(open)
+		round, due := b.choose(open, func(round uint64) bool { return d.m.now().Before(n.BoardKeptUntil(round)) })
 		if full { // but the spool cannot empty while the board before all of its own is unread
 			round = b.firstUnread()
 			due = round < open && round <= d.progress.Load().Next

@@ -342,3 +342,25 @@ func TestADeskSaysWhichTimeItMissed(t *testing.T) {
 		}
 	})
 }
+
+// A desk comes back after two hours with its clock 23 hours ahead, so it skips boards. It reads them once the clock is set.
+func TestAClockThatWasAheadMakesADeskReportNoLoss(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		withFixtureOver(t, false, func(b fixture) {
+			desk := b.create(Options{Desk: "Desk"})
+			b.knock(desk, randomNotes(1)...)
+			time.Sleep(2 * time.Hour)
+			desk.clockError.Store(int64(23 * time.Hour))
+			desk.start()
+			b.rounds(10)
+
+			desk.clockError.Store(0)
+			if restart {
+				desk.reopen().start()
+			}
+			if b.rounds(10); len(desk.requests()) != 1 || desk.warned(gone) {
+				b.Errorf("restart %v: %d requests; %q", restart, len(desk.requests()), desk.Status().Warnings)
+			}
+		})
+	}
+}

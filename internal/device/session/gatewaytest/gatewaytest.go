@@ -107,6 +107,11 @@ func New(t *testing.T, gateways int) *World { return NewWithPeriod(t, gateways, 
 func NewWithPeriod(t *testing.T, gateways int, period time.Duration) *World {
 	d := Describe(gateways, time.Now())
 	d.Period = period
+	return NewDescribed(t, d)
+}
+
+// NewDescribed is like New, for a configuration that came from Describe.
+func NewDescribed(t *testing.T, d netconf.Configuration) *World {
 	w := &World{ctx: t.Context(), modes: map[int]Mode{}, signers: map[string]ed25519.PrivateKey{}, intake: map[uint64]map[onion.ID]peeled{}}
 	w.Net, w.founders = must2(netconftest.Fresh(d, time.Now()))
 	for _, key := range w.founders.SigningKeys {
@@ -116,7 +121,7 @@ func NewWithPeriod(t *testing.T, gateways int, period time.Duration) *World {
 	w.Announced = func(uint64) bool { return true }
 	w.owed = map[pendingReply]*Conn{}
 	w.certificates = map[int]tls.Certificate{}
-	for g := range gateways {
+	for g := range d.Positions[0].Gateways {
 		w.certificate(g)
 	}
 	w.EraseTicketKey()
