@@ -3,6 +3,8 @@
 package ledger
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -97,6 +99,31 @@ func TestAStartIsRepeatedIfItsFirstReplicaDies(t *testing.T) {
 	c.swap(0, nil)
 	c.put(4, 3, "third", "third")
 	c.put(3, 1, "a second draw", "first")
+}
+
+// Replica 4 started first and named replica 3, but fell silent before that one joined it. If replica 3 could
+// still do so after the next start, its vote and a forgotten one could elect a second leader.
+func TestALaterStartVoidsAnEarlierNaming(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootClusterOf(t, five)
+	c.stop(3)
+	c.put(0, 1, "first", "first")
+	for _, i := range []int{1, 2} {
+		c.put(i, 1, "a second draw", "first")
+	}
+	c.stop(c.all...)
+	c.cfg[3].Call = func(context.Context, int, []byte) ([]byte, error) { return nil, errors.New("lost") } // so it is not admitted
+	c.start(3)
+	c.eventually("replica 3 waits", func() bool { return c.node(3).ownStatus().Phase == waiting })
+	earlier := status{Phase: running, Seconds: []string{c.node(3).ownStatus().ID}}
+
+	c.start(0, 1, 2)
+	c.put(0, 2, "second", "second")
+	all := []status{{Phase: silent}, {Phase: silent}, {Phase: silent}, c.node(3).ownStatus(), earlier}
+	if mv := next(3, all); mv.action != wait {
+		t.Errorf("when replica 3 hears replica 4 again, its move is %+v", mv)
+	}
 }
 
 // Promise: where two replicas share a zone, four start only on the operator's word, which counts once.

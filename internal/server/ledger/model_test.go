@@ -35,6 +35,7 @@ type model struct {
 
 	// Each of these weakens the rules.
 	silentIsEmpty bool // a silent replica counts as one that waits with an empty disk
+	staysNamed    bool // a replica may join an earlier cold start after its log was compared in a later one
 	sameTerm      bool // a start without the fifth enters the latest term, and not the next
 	startersVote  bool // after a cold start, a replica votes for any log that is as new as its own
 	votesAtOnce   bool // so does an admitted replica
@@ -78,7 +79,6 @@ type modelReplica struct {
 	voted set // the campaigns that are counting its vote
 	acked set // the entries for which a leader is counting it
 	named set // the cold starts that it may join
-	first set // the cold start in which it came first, until it stops
 }
 
 const spentVote = 7
@@ -129,7 +129,6 @@ func (w *world) become(i int, next role) {
 func (w *world) stop(i int) {
 	w.become(i, stopped)
 	w.replicas[i].floor = 0
-	w.replicas[i].first = 0
 	w.replicas[i].freshAt = w.entries + 1
 }
 
@@ -331,7 +330,6 @@ type modelDisk struct {
 }
 
 type modelStart struct {
-	first int
 	named set // replicas, the first among them
 	term  uint8
 	floor logEnd
@@ -351,17 +349,9 @@ func (m *model) startCold(before world, emit func(step, world)) {
 			if !silent.has(uint8(i)) {
 				disks[i] = modelDisk{false, before.term[r.log], uint8(before.end(r.log).Index), r.term}
 				compared.stop(i)
-			}
-		}
-
-		// A replica that says that it waits has not yet acted on being named. It still can while the first replica runs.
-		var stillOpen set
-		for _, r := range compared.replicas {
-			stillOpen |= r.first
-		}
-		for i := range m.replicas {
-			if !silent.has(uint8(i)) {
-				compared.replicas[i].named &= stillOpen
+				if !m.staysNamed {
+					compared.replicas[i].named = 0
+				}
 			}
 		}
 
@@ -376,7 +366,6 @@ func (m *model) startCold(before world, emit func(step, world)) {
 					w.replicas[i].named.add(w.coldStarts)
 				}
 			}
-			w.replicas[start.first].first.add(w.coldStarts)
 			w.startTerms[w.coldStarts] = start.term
 			for e := range w.entries + 1 {
 				if w.end(e) == start.floor && !m.startersVote {
@@ -409,7 +398,7 @@ func (m *model) startsFrom(disks [netconf.MaxReplicas]modelDisk) []modelStart {
 				continue
 			}
 
-			start := modelStart{first: order[self], term: uint8(mv.term), floor: mv.floor}
+			start := modelStart{term: uint8(mv.term), floor: mv.floor}
 			for k, i := range order {
 				if k == self || slices.Contains(mv.seconds, k) {
 					start.named.add(uint8(i))
@@ -477,7 +466,7 @@ func (m *model) sorted(w world) world {
 		if r.lost {
 			k = 1
 		}
-		for _, field := range [...]uint8{uint8(r.role), r.term, r.vote, r.log, r.floor, r.freshAt, uint8(r.first)} {
+		for _, field := range [...]uint8{uint8(r.role), r.term, r.vote, r.log, r.floor, r.freshAt} {
 			k = k<<4 | uint64(field)
 		}
 		for _, field := range [...]set{r.stood, r.voted, r.acked, r.named} {

@@ -44,6 +44,7 @@ type request struct {
 	Version int
 	Op      string
 	Waiting bool     // status: the sender's etcd is not running
+	NewID   string   `json:",omitempty"` // status: a waiting replica takes this ID as it answers
 	Epoch   uint64   // admit, digest, take-over, commits and evidence: the ledger that is meant
 	Before  uint64   `json:",omitzero"` // commits: asks for the last ones before this round
 	Address string   // the sender's own; see transport.go
@@ -81,7 +82,7 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	var err error
 	switch r.Op {
 	case opStatus:
-		resp.Status = l.ownStatus()
+		resp.Status = l.swapID(r.NewID)
 		if r.Waiting {
 			select {
 			case l.peerWaits <- struct{}{}:
@@ -129,11 +130,18 @@ func (l *Ledger) call(ctx context.Context, peer int, r request, timeout time.Dur
 	return resp, err
 }
 
-func (l *Ledger) ownStatus() status {
+func (l *Ledger) ownStatus() status { return l.swapID("") }
+
+// swapID returns this replica's status. If the replica is waiting, it then takes the given ID, unless that is empty.
+func (l *Ledger) swapID(id string) status {
 	ownZones := !l.cfg.Node.Net.ReplicasShareAZone(l.cfg.Node.ID.Position)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.status
+	if id != "" && s.Phase == waiting {
+		l.status.ID = id
+	}
+
 	s.Process = l.process
 	s.OwnZones = ownZones
 	s.Vouched = l.vouched
@@ -145,16 +153,19 @@ func (l *Ledger) ownStatus() status {
 }
 
 // collect returns the status of every replica.
-func (l *Ledger) collect(ctx context.Context) []status {
+func (l *Ledger) collect(ctx context.Context) []status { return l.collectAndRename(ctx, nil) }
+
+// collectAndRename is collect, after which the other replicas that wait have the given IDs.
+func (l *Ledger) collectAndRename(ctx context.Context, newIDs map[int]string) []status {
 	all := make([]status, l.cfg.replicas())
 	all[l.cfg.Self] = l.ownStatus()
-	r := request{Op: opStatus, Waiting: all[l.cfg.Self].Phase != running}
 	var calls sync.WaitGroup
 	for i := range all {
 		if i == l.cfg.Self {
 			continue
 		}
 		calls.Go(func() {
+			r := request{Op: opStatus, Waiting: all[l.cfg.Self].Phase != running, NewID: newIDs[i]}
 			all[i].Phase = silent
 			if resp, err := l.call(ctx, i, r, peerTimeout); err == nil {
 				all[i] = resp.Status

@@ -18,6 +18,7 @@ import (
 //     majority of the disks and only a minority forgot, so the newest log has them all.
 //   - second: the replica that started first named us. It names just enough replicas for a
 //     majority, and we vote for no log older than its own. The rest stay out until that majority admits them.
+//     It gives every waiting replica a new ID as it compares the logs, so an earlier start can no longer count on them.
 //
 // First and second also enter the latest term that any disk has. A term that had a leader is on a
 // majority of the disks, so even a leader that has forgotten it cannot lead it again with other entries.
@@ -46,7 +47,7 @@ const (
 // status is what a replica tells its peers.
 type status struct {
 	Phase   phase
-	ID      string // random, and new whenever etcd has stopped: while it stays, so does Disk
+	ID      string // random, and new whenever etcd has stopped or the logs are compared: while it stays, so does Disk
 	Disk    disk
 	Leader  bool
 	Term    uint64   // in which it leads

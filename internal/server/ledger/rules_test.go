@@ -23,7 +23,7 @@ func searchSizes(quick []bounds, full ...bounds) []bounds {
 // more silent replicas than it may do without.
 func TestTheRulesLoseNoRecord(t *testing.T) {
 	t.Parallel()
-	sizes := searchSizes([]bounds{{3, 1, 1, 1, 1}}, bounds{3, 1, 1, 2, 2}, bounds{3, 2, 2, 2, 0}, bounds{4, 1, 2, 1, 1})
+	sizes := searchSizes([]bounds{{3, 1, 1, 1, 1}}, bounds{3, 0, 2, 1, 2}, bounds{3, 1, 1, 2, 2}, bounds{3, 2, 2, 2, 0}, bounds{4, 1, 2, 1, 1})
 	if *extraBounds != "" {
 		var b bounds
 		_, err := fmt.Sscan(*extraBounds, &b.lastTerm, &b.entries, &b.campaigns, &b.losses, &b.coldStarts)
@@ -61,6 +61,7 @@ func TestTheModelFindsTheFlawInWeakerRules(t *testing.T) {
 		{"three of five", lostRecord, model{replicas: 5, silent: 2, together: 1, silentIsEmpty: true}, searchSizes(nil, bounds{3, 1, 1, 1, 1})},
 		{"four of five with a zone's two old disks", lostRecord, model{replicas: 5, silent: 1, ownZones: true, together: 2}, searchSizes(nil, bounds{3, 1, 1, 2, 1})},
 		{"the third votes at once", lostRecord, model{replicas: 5, silent: 1, ownZones: true, together: 1, startersVote: true}, searchSizes(nil, bounds{3, 1, 1, 2, 2})},
+		{"an earlier start still counts", ledTwice, model{replicas: 5, silent: 1, ownZones: true, together: 1, staysNamed: true}, searchSizes(nil, bounds{3, 0, 2, 1, 2})},
 		{"the fifth is not deposed", expectsMore, model{replicas: 5, silent: 1, ownZones: true, together: 1, sameTerm: true}, []bounds{{3, 1, 1, 1, 1}}},
 		{"the fourth votes at once", lostRecord, model{replicas: 5, silent: 1, ownZones: true, together: 1, votesAtOnce: true}, searchSizes(nil, bounds{4, 1, 2, 1, 1})},
 		{"an admitted replica votes at once", lostRecord, model{replicas: 5, together: 1, votesAtOnce: true}, searchSizes(nil, bounds{3, 2, 2, 2, 0})},

@@ -165,6 +165,13 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (p permi
 	if mv.action == startFirst && countSilent(before) == 0 { // before the last look at the others, so a replica that dies now prevents the start
 		l.confirmed = l.confirmedByAll(ctx)
 	}
+	newIDs := map[int]string{}
+	if mv.action == startFirst {
+		for i := range before {
+			newIDs[i] = rand.Text()
+		}
+	}
+
 	if mv.action == askAdmission {
 		admitted, err := l.call(ctx, mv.peer, request{Op: opAdmit, Epoch: mv.epoch, Disk: before[l.cfg.Self].Disk, Peers: l.cfg.peers()}, admitTimeout)
 		p = admitted.Permit
@@ -175,7 +182,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (p permi
 	} else {
 		// The peers answer at different times. If two passes agree, there was one moment at which
 		// all their answers were true.
-		after := l.collect(ctx)
+		after := l.collectAndRename(ctx, newIDs)
 		p = permit{mv.term, mv.floor}
 		ok = next(l.cfg.Self, after).equal(mv)
 		for i := range after {
@@ -191,7 +198,7 @@ func (l *Ledger) confirm(ctx context.Context, mv move, before []status) (p permi
 		l.status.Floor = p.Floor
 		l.status.Disk = disk{Epoch: mv.epoch, Entered: p.Term}
 		for _, second := range mv.seconds {
-			l.status.Seconds = append(l.status.Seconds, before[second].ID)
+			l.status.Seconds = append(l.status.Seconds, newIDs[second])
 		}
 	})
 	return p, ok
