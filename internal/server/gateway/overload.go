@@ -100,6 +100,8 @@ type overload struct {
 	lowest  float64   // the share when a queue last stood
 	stoodAt time.Time // when that was
 
+	claimedAt time.Time // when it last read a Claim for a closed round, while it was busy
+
 	laggedAt   time.Time // when a queue last stood, or a datagram had waited for lagLimit
 	speed      float64   // requests a second, as a moving average
 	measuredAt time.Time // when that had its last sample
@@ -200,6 +202,23 @@ func (o *overload) starved() bool {
 	return o.floor < starvedFloor
 }
 
+// claimed records a Claim for a round that has closed.
+func (o *overload) claimed() {
+	if !o.busy.Load() {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.claimedAt = time.Now()
+}
+
+// hasClaims reports whether some client still lacks an outcome. Claims are repeated within two periods.
+func (o *overload) hasClaims() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Since(o.claimedAt) < 2*o.period
+}
+
 // letsIn reports whether a client may have a round's announcement. All gateways make the same draw, so
 // asking several gains a client only the largest of their shares. The draw is new every turnRounds
 // rounds, or two partners might never be in the same round. It changes for all clients at once, since an
@@ -245,11 +264,18 @@ type queueLimiter interface {
 	LimitQueue(datagrams int)
 }
 
+// A lengthFilter is a Socket that can drop datagrams by their length, before they enter its queue.
+type lengthFilter interface {
+	// KeepOnly drops the datagrams of every other length. Zero keeps all again.
+	KeepOnly(length int)
+}
+
 // A queueWatch tells the gateway when a socket's queue is standing. It belongs to the socket's reader.
 type queueWatch struct {
-	gateway *Gateway
-	socket  Socket
-	limited bool
+	gateway    *Gateway
+	socket     Socket
+	limited    bool
+	onlyClaims bool // see keepOnlyClaims
 
 	lastBatch time.Time
 	paused    bool // after the last batch
@@ -272,6 +298,9 @@ func (w *queueWatch) note(batch []Datagram) {
 	}
 	if w.limited && !g.overload.isBusy() {
 		w.limit(0)
+	}
+	if len(batch) < batchSize {
+		w.keepOnlyClaims(false)
 	}
 
 	now := time.Now()
@@ -297,6 +326,7 @@ func (w *queueWatch) note(batch []Datagram) {
 		if stood {
 			w.report()
 		}
+		w.keepOnlyClaims(stood && g.overload.starved() && g.overload.hasClaims())
 		w.restart(now)
 	}
 }
@@ -348,4 +378,21 @@ func (w *queueWatch) limit(datagrams int) {
 		socket.LimitQueue(datagrams)
 	}
 	w.limited = datagrams > 0
+}
+
+// keepOnlyClaims gives the whole queue to Claims, or ends that. A full queue takes a random sample of what
+// clients send, which is mostly Polls, and a starved gateway turns nearly all of those away. The filter
+// goes as soon as the queue is empty, so other requests get whatever time the Claims leave.
+func (w *queueWatch) keepOnlyClaims(only bool) {
+	socket, ok := w.socket.(lengthFilter)
+	if !ok || only == w.onlyClaims {
+		return
+	}
+
+	w.onlyClaims = only
+	if only {
+		socket.KeepOnly(wire.ClaimDatagram)
+	} else {
+		socket.KeepOnly(0)
+	}
 }

@@ -23,9 +23,11 @@ type backloggedSocket struct {
 	perSecond atomic.Int64
 	age       atomic.Int64 // of its datagrams, if not 1.5 s
 	limit     atomic.Int64
+	only      atomic.Int64 // the length that it has been told to keep
 }
 
 func (b *backloggedSocket) LimitQueue(datagrams int) { b.limit.Store(int64(datagrams)) }
+func (b *backloggedSocket) KeepOnly(length int)      { b.only.Store(int64(length)) }
 
 func (b *backloggedSocket) ReadBatch(datagrams []gateway.Datagram) (n int, err error) {
 	perSecond := b.perSecond.Load()
@@ -484,4 +486,39 @@ func TestNoTicketLapsesAtAVerySlowGateway(t *testing.T) {
 			f.Errorf("after the overload, an old ticket got %v", got)
 		}
 	})
+}
+
+// Most datagrams that reach a starved gateway are Polls, which would crowd the Claims out of its queue.
+func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
+	// The floors are 0.05 and 0.025. Only the second gateway is starved.
+	for perSecond, kept := range map[int64]int64{213: 0, 106: wire.ClaimDatagram} {
+		withFixture(t, 1, 8*overloadCapacity, func(f *fixture) {
+			s, queue := f.startBacklogged(0)
+			owed := s.newClient(0)
+			want := func(length int64, when string) {
+				if got := queue.only.Load(); got != length {
+					f.Errorf("at %d requests a second and %s, the socket's filter is %d, want %d", perSecond, when, got, length)
+				}
+			}
+			claim := func(round uint64) {
+				f.sleepUntil(round, -period/2)
+				owed.send(s, claimOf(upload(4)))
+				time.Sleep(3 * time.Second)
+			}
+
+			queue.perSecond.Store(perSecond)
+			f.sleepUntil(9, 0)
+			want(0, "with nothing owed")
+			claim(10)
+			want(kept, "after a Claim")
+			f.sleepUntil(13, 0)
+			want(0, "long after the last Claim")
+
+			claim(14)
+			want(kept, "after another Claim")
+			queue.perSecond.Store(0)
+			time.Sleep(time.Second)
+			want(0, "with an empty queue")
+		})
+	}
 }

@@ -68,6 +68,9 @@ func (g *Gateway) handle(out *outbox, req *request) {
 		return
 	}
 
+	if req.Kind == wire.ClaimRequest && req.Round < open {
+		g.overload.claimed()
+	}
 	switch {
 	case req.Kind == wire.PollRequest:
 		g.handlePoll(out, req, open)
