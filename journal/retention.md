@@ -14,7 +14,7 @@ A reply table and a board are kept exactly as long as the round's commit record.
 `record.Commits.Lapsed` is the one test that workers and gateways apply. It also requires that the retention has passed by the clock. That costs nothing normally, because at most one round commits in a period,
 and it keeps the gateways' boards when a ledger is lost with all its records.
 
-What went: pauses, `/servable`, `/reach`, two of the four values of `/reached`, the tracking of hung and failed reads, the gateway's *swamped*, *closed*, *owed* and *withheld* states, and its socket filter.
+What went: pauses, `/servable`, `/reach`, one of the four values of `/reached`, the tracking of hung and failed reads, and the gateway's *swamped*, *closed*, *owed* and *withheld* states.
 The Claim with an ID of zeros stays, because version 5 of the protocol promises it.
 
 The cost is disk. These are `doctor`'s figures, for 30 s rounds in which every admitted upload is a knock.
@@ -50,12 +50,13 @@ One worker's verdict can be out of date, so the gateway first asks every possibl
 
 **Reading it all again.** Scrubbing hourly would read each file 30 times in a day. Each is now read whenever its age doubles, which is 11 times. A worker that starts only opens its cold tables, and a pass of the repair loop is limited to half a period, so that new rounds go before a backlog.
 
-## What the deletions cost
+## Two deletions that were wrong
 
-**Without the socket filter, starved gateways send their outcomes later.** With a tenth of the processor time that they need, the last outcome used to come after 22 to 27 periods ([bug 33](bug-33-overload.md)).
-Now 62 of 20,000 were still being asked for when the run ended, after 38 periods. None expired, and the hurry was only ever to beat the 24 commits.
+Commit 5abc838b also deleted two mechanisms that seemed to serve only pauses. Both are back.
 
-**A worker that only an unused gateway reaches now gets intake logs.** Its replies wait until the link is repaired, for up to a day.
+- **The socket filter,** which gives a starved gateway's queue to Claims. With a tenth of the processor time that gateways need, the last outcome used to come after 22 to 27 periods ([bug 33](bug-33-overload.md)). Without the filter, 62 of 20,000 were still missing after 38.
+  Once clients asked two gateways about each denial, 9,572 were. With the filter again, 14 of the datagram clients' were.
+- **The mark on a report from a gateway that has no uploads.** Without it, a worker that only an unused gateway reaches went on getting intake logs, so each round's replies waited for the repair of the link.
 
 ## Fault runs
 
@@ -65,3 +66,8 @@ Now 62 of 20,000 were still being asked for when the run ended, after 38 periods
 | `TestBugADeepOverloadDelaysNoBoardAndNoOutcome`, at the same point | It passed, with the figures above. |
 | `TestAReplyIsKeptForADay`, first version | The reply came, but the test failed its own check that the gateways had been overloaded: pauses of 180 ms in every 200 were too short for a queue to count as standing. They are now 480 ms in 500. Resident memory went from 87 to 96 MB, which did not tell a leak from the collector's timing, so the test now measures the live heap. |
 | `TestAReplyIsKeptForADay` | It passed. 4,330 invented Claims were answered, and the live heap of the two gateways went from 30.9 to 32.4 MB. |
+| All the simulator's scenarios | One failed. It watched later tables lapse before an earlier one, which can no longer happen. It is now two runs, with and without rounds that lapse. |
+| Real processes, with each worker on a file system of 2.8 MB, a retention of 42 commits, and 700 knocks in each round | Rounds 1 to 16 took everyone, and rounds 17 to 49 two onions each. Free space fell to 340 kB, and round 50 took everyone again. None of 70 rounds aborted. |
+| `TestADeepOverloadDelaysOutcomesAndLosesNone`, and `TestNoGrowth` | Both passed. |
+| `TestBugADeepOverloadDelaysNoBoardAndNoOutcome`, once clients asked two gateways about each denial | It failed: 1,418 senders had stopped asking. |
+| The same, with the socket filter | It failed with 1,530. All were TLS clients that held one denial, and waited for a handshake at a second gateway. |

@@ -43,8 +43,8 @@ func TestAReplyOutlastsACutBetweenItsWorkersAndAllGateways(t *testing.T) {
 	})
 }
 
-// One gateway reaches both workers of a table, but no client reaches that gateway. Every reply
-// that those workers store meanwhile must be delivered once the links are back.
+// One gateway reaches both workers of a table, but no client reaches that gateway. Its word must not
+// bring those workers more replies to store.
 func TestAGatewayThatNoClientReachesMakesNoReplyExpire(t *testing.T) {
 	deaf := netconf.ID{Position: 1, Role: netconf.Gateway, Index: 4}
 	fail := func(w *world, keepers [2]*node) {
@@ -58,12 +58,12 @@ func TestAGatewayThatNoClientReachesMakesNoReplyExpire(t *testing.T) {
 			later = append(later, w.sendOne(ctx, w.net.RoundAt(time.Now())+1, true))
 		}
 		time.Sleep(2 * period)
+		if slices.ContainsFunc(later, func(s *sender) bool { return s.told() != wire.Replied }) {
+			t.Error("later rounds' replies are still stored where no client can get them")
+		}
 
 		w.change(func() { clear(w.cuts) })
 		time.Sleep(4 * period)
-		for _, s := range later {
-			wantStatus(t, "a client of a later round", s.told(), wire.Replied)
-		}
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 	})
 }

@@ -108,6 +108,8 @@ const (
 	WorkerUnknown byte = iota
 	WorkerAnswered
 	WorkerSilent
+	// WorkerAnsweredIdle replaces WorkerAnswered if the gateway has had no upload lately. Clients may be unable to reach it.
+	WorkerAnsweredIdle
 )
 
 // Record returns the endpoint at which replicas serve one kind of ledger record.

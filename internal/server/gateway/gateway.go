@@ -36,6 +36,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -101,6 +102,7 @@ type Gateway struct {
 	found          foundOutcomes
 	batches        sync.Pool     // of *batch
 	unconfirmed    atomic.Int64  // uploads that wait for an intake log
+	admitted       atomic.Uint64 // the round of the latest upload that was admitted on arrival
 	flooded        atomic.Uint64 // the latest round that had entrants
 	unsentRefusals atomic.Int64  // losers of a draw that wait to be told
 	refusedFull    atomic.Uint64
@@ -239,7 +241,11 @@ func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 }
 
 func (g *Gateway) reportReached(ctx context.Context, round uint64) {
-	g.Relay.ReportReached(ctx, round, g.overload.isBusy)
+	answered := api.WorkerAnswered
+	if g.admitted.Load()+2 < round { // no upload in the open round, nor in the one before
+		answered = api.WorkerAnsweredIdle
+	}
+	g.Relay.ReportReached(ctx, round, answered, g.overload.isBusy)
 }
 
 // announcement returns a round's Announce frame, or nil.

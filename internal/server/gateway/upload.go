@@ -62,6 +62,7 @@ func (r *round) upload(req *request, refusal wire.Reason) answer {
 		return answer{refusal: wire.Closed} // another gateway may have room
 	case r.admission.admitNow(req.established):
 		r.admitted = true
+		g.admitted.Store(r.number)
 		r.enqueue(r.writableTable().add(&latest), req.Onion)
 		return answer{waiting: !g.Relay.IsOpen(r.number) || g.turnsAway()}
 	case r.admission.drawn:

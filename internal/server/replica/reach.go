@@ -43,7 +43,7 @@ func (r *roundReach) says(gateway netconf.ID, worker int, verdict byte) bool {
 }
 
 func (r *roundReach) reachesAny(gateway netconf.ID) bool {
-	return slices.Contains(r.reports[gateway], api.WorkerAnswered)
+	return slices.Contains(r.reports[gateway], api.WorkerAnswered) || slices.Contains(r.reports[gateway], api.WorkerAnsweredIdle)
 }
 
 func (r *roundReach) answered(worker int) bool {
@@ -95,14 +95,16 @@ func (r *Replica) reporters(round uint64) []netconf.ID {
 }
 
 // isUnreached reports whether some gateways' links to a worker are all broken, or so many of them that clients
-// may not find a good one. The lock must be held.
+// may not find a good one. The link of a gateway that has no uploads is of no use to them. The lock must be held.
 func (s *reachState) isUnreached(round uint64, gateways []netconf.ID, worker int) bool {
 	known := s.rounds[round]
-	var answered, broken, misleading int
+	var answered, idle, broken, misleading int
 	for _, gateway := range gateways {
 		switch {
 		case known.says(gateway, worker, api.WorkerAnswered):
 			answered++
+		case known.says(gateway, worker, api.WorkerAnsweredIdle):
+			idle++
 		case s.isBroken(round, gateway, worker):
 			broken++
 			if known.reachesAny(gateway) { // one that reaches no worker sends its clients away
@@ -110,7 +112,7 @@ func (s *reachState) isUnreached(round uint64, gateways []netconf.ID, worker int
 			}
 		}
 	}
-	return (broken > 0 && broken == len(gateways)) || misleading > max(longestSearch, answered)
+	return (broken > 0 && idle+broken == len(gateways)) || misleading > max(longestSearch, answered)
 }
 
 // isBroken reports whether a gateway's pings of a worker failed for this round and the one before, although the

@@ -14,7 +14,7 @@ import (
 
 // A worker that has just restarted is ready, so it must get its intake logs, and its links must not be blamed.
 func TestOnlyALastingCutCountsAsABrokenLink(t *testing.T) {
-	const up, silent, unknown = api.WorkerAnswered, api.WorkerSilent, api.WorkerUnknown
+	const up, silent, unknown, idle = api.WorkerAnswered, api.WorkerSilent, api.WorkerUnknown, api.WorkerAnsweredIdle
 	n, _ := nt.Found(func(d *netconf.Configuration) {
 		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}
 		d.Positions[0].Gateways = []netconf.Node{{Address: "d:1"}, {Address: "e:1"}}
@@ -33,6 +33,8 @@ func TestOnlyALastingCutCountsAsABrokenLink(t *testing.T) {
 		"gateways are busy":   {[][]byte{{unknown, up, up}, {unknown, up, up}}, all, []int{0, 1, 2}, 0},
 		"one gateway's cut":   {[][]byte{{silent, up, up}, {up, up, up}}, all, []int{0, 1, 2}, 1},
 		"both gateways' cut":  {[][]byte{{silent, up, up}, {silent, up, up}}, all, []int{1, 2}, 2},
+		"the other is idle":   {[][]byte{{silent, up, up}, {idle, idle, idle}}, all, []int{1, 2}, 1},
+		"both are idle":       {[][]byte{{idle, idle, idle}, {idle, idle, idle}}, all, []int{0, 1, 2}, 0},
 		"one worker is left":  {[][]byte{{silent, silent, up}}, all, []int{2, 0}, 2},
 		"no worker is left":   {[][]byte{{silent, silent, silent}}, all, []int{0, 1, 2}, 3},
 		"reports are short":   {[][]byte{{}, {silent}}, all, []int{0, 1, 2}, 1},

@@ -92,7 +92,8 @@ func isAnswer(err error) bool {
 
 // ReportReached pings every worker, and tells the replicas which ones answered (replica/reach.go). Call it
 // once in each round, at netconf.Schedule.CheckLinks. A silence proves nothing while busy reports true.
-func (r *Relay) ReportReached(ctx context.Context, round uint64, busy func() bool) {
+// The report has the value answered for each worker that answers.
+func (r *Relay) ReportReached(ctx context.Context, round uint64, answered byte, busy func() bool) {
 	if r.client.Starved() {
 		return // its pings would only add to its work
 	}
@@ -108,7 +109,7 @@ func (r *Relay) ReportReached(ctx context.Context, round uint64, busy func() boo
 	for i, id := range workers {
 		switch {
 		case isAnswer(errs[i]):
-			report[id.Index] = api.WorkerAnswered
+			report[id.Index] = answered
 		case !late && !busy():
 			report[id.Index] = api.WorkerSilent
 		}

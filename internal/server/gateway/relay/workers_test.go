@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -27,7 +28,7 @@ func TestAStarvedGatewayPingsNoWorker(t *testing.T) {
 		r.SetStarved(starved.Load)
 
 		go r.WatchWorkers(t.Context(), 0, starved.Load)
-		r.ReportReached(t.Context(), 1, starved.Load)
+		r.ReportReached(t.Context(), 1, api.WorkerAnswered, starved.Load)
 		time.Sleep(n.Period)
 		if got := calls.Load(); got > 0 {
 			t.Errorf("it made %d calls", got)
