@@ -33,6 +33,7 @@ translates them.
 | [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
 | [hostile-readers](hostile-readers.md) | Each gateway copies each board once, and serves it by itself. Against 15,360 hostile sockets a desk had its board in 14 s |
 | [one-page-store](one-page-store.md) | Workers and gateways store boards in one format, one loop copies them, and copies are checked against a digest. 80 lines fewer, not the 450 we had guessed |
+| [retention](retention.md) | Replies and boards are kept as long as their commit records, which replaces pauses and eviction. Full disks refuse uploads |
 
 ## Privacy
 
