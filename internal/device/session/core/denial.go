@@ -102,23 +102,21 @@ func (m *Machine) handshakeAt(r *request) instant {
 		return m.now + m.draw(m.now, period/30, saltDelay)
 	}
 
-	wait := doubled(period, 4*period, r.denials.inRow/believedAfter)
+	wait := doubled(period, 2*period, r.denials.inRow/believedAfter)
 	return m.quietMoment(m.now + wait + m.draw(m.now, wait, saltDelay))
 }
 
 // leavesDenier is called when a request is due. It reports whether the request is on a connection whose gateway
 // has denied it, and if so begins a handover. The request is sent again when the next gateway greets the client.
+// Until then it is repeated on the old connection and by datagram, like any other in a handover.
 func (m *Machine) leavesDenier(r *request) bool {
-	if !r.onStream || r.awaiting || !r.denials.include(r.gateway) {
+	if !r.onStream || r.awaiting || !r.denials.include(r.gateway) || m.handingOver() {
 		return false
 	}
-	if m.conn.state == open && !m.handingOver() {
-		m.demote(r.gateway)
-		m.leave(nil)
-	}
+	m.demote(r.gateway)
+	m.leave(nil)
 	if r.onStream {
 		r.due = m.now + m.net.Period
-		m.copyClaim(r)
 	}
 	m.wake = m.now
 	return true
