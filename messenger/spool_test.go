@@ -98,6 +98,7 @@ func (b fixture) withholdBoard(round uint64) (released *atomic.Bool) {
 // The log is full before a tip comes, and stays full until the boards and the day's key are long gone.
 // The desk is restarted in the middle of a board. Every request must be shown once, and the tip whole.
 func TestPaidRequestsBeyondTheLogWaitInTheSpool(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).withRoom(2, 3).start()
 		b.knockAndPay(desk, randomNotes(10)...)
@@ -165,6 +166,7 @@ func TestATipInAFullLogStillGetsItsPieces(t *testing.T) {
 
 // An unpaid flood has filled the inbox and all the room that it can get. A source's tip must be kept, and shown next.
 func TestAnUnpaidFloodKeepsNoSourceOut(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		const room = 2*MaxRequests + 10
 		desk := b.create(Options{Desk: "Desk"}).withRoom(room, room+1)
@@ -328,6 +330,7 @@ func TestABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T)
 }
 
 func TestADeskSaysWhichTimeItMissed(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		b.rounds(10)

@@ -29,7 +29,10 @@ const (
 func TestFloodSchedules(t *testing.T) { testSchedules(t, *schedules/3, withFlood(2)) }
 
 // With a flood of five times the capacity, every gateway holds a draw in every round.
-func TestLargeFloodSchedules(t *testing.T) { testSchedules(t, *schedules/3, withFlood(5)) }
+func TestLargeFloodSchedules(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	testSchedules(t, *schedules/3, withFlood(5))
+}
 
 func withFlood(timesCapacity int) func(seed uint64) schedule {
 	return func(seed uint64) schedule {

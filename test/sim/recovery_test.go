@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -96,6 +97,7 @@ func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
 // Every worker of position 1 restarts during round 1, after the logs of both that round and
 // the next have been assigned. None of those logs can accept another onion.
 func TestIntakeSurvivesARestartOfAllWorkers(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for _, restartAt := range []time.Duration{period / 2, period * 7 / 8} {
 		for _, datagrams := range []bool{true, false} {

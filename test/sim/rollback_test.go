@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -16,6 +17,7 @@ import (
 // before an onion was accepted. One old disk is within the fault model, and must cost
 // nothing while the gateways run. More are not, but the round must then abort rather than commit without the onion.
 func TestRolledBackIntakeAbortsTheRound(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, tc := range map[string]struct {
 		old          []int // the workers whose disks are rolled back
 		losesReports bool

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -24,7 +25,10 @@ const knocker = 10
 
 func TestSchedules(t *testing.T) { testSchedules(t, *schedules, newSchedule) }
 
-func TestFiveReplicaSchedules(t *testing.T) { testSchedules(t, *schedules, newFiveReplicaSchedule) }
+func TestFiveReplicaSchedules(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	testSchedules(t, *schedules, newFiveReplicaSchedule)
+}
 
 // testSchedules runs the test's committed seeds or, with -schedules, count others.
 func testSchedules(t *testing.T, count int, newSchedule func(seed uint64) schedule) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -172,6 +173,7 @@ func (d hungRemoval) Remove(string) error {
 
 // From a network's second day on, the first thing that a gateway does with its disk in a round is a deletion.
 func TestAGatewayWhoseDiskHangsInADeletionIsNotReady(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, 1, 1000, func(f *fixture) {
 		m := &faultyMachine{Folder: durable.Dir(f.TempDir()), fixture: f}
 		if err := m.Write(durable.Name("summary", 3, 0), nil); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
@@ -35,6 +36,7 @@ func (l *countingLedger) Close(_ context.Context, _ uint64, keep int) error {
 
 // Promise: a change of the retention deletes nothing early. The replica's own configuration says a day throughout.
 func TestEachCommitIsKeptForAsLongAsItsRecordSays(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	n, _ := nt.Found()
 	day := n.CommitsKept()
 	for _, lag := range []int{0, 3} {
