@@ -122,7 +122,7 @@ function drawStage(c) {
   Object.assign($("#tip-progress"), { hidden: !arriving, max: c.tip?.total || 1, value: c.tip?.pieces ?? 0 });
   $("#request").hidden = c.state !== "request";
   const tipIsGone = !!c.tip?.keptUntil && new Date(c.tip.keptUntil) < new Date();
-  $("#knock-again").hidden = c.state !== "waiting" || (!!c.tip && !c.problem && !tipIsGone);
+  $("#knock-again").hidden = c.state !== "waiting" || c.tip?.state === "held" || (!!c.tip && !c.problem && !tipIsGone);
   $("#invitation").hidden = !c.invitation;
   put($("#invitation-text"), c.invitation ?? "");
   const picture = `api/contacts/${encodeURIComponent(c.id)}/qr`;
