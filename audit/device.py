@@ -170,7 +170,9 @@ def wrong_clock(name, r, seconds):
     a, b = pair(name, r)
     b.set_clock(seconds)
     a.send(r, 30), b.send(r, 30), time.sleep((NOTICE + 4) * P)
-    during = dict(warned=warns_of_clock(b.status()), delivered=bool(b.texts(True, "delivered")), partner_warned=warns_of_clock(a.status()))
+    # Only a clock that is days wrong can be outside the certificates' dates.
+    warned = warns_of_clock(b.status()) if abs(seconds) > DAY else b.status()["clockWrong"]
+    during = dict(warned=warned, delivered=bool(b.texts(True, "delivered")), partner_warned=warns_of_clock(a.status()))
     b.set_clock(0)
     a.send(r, 30), b.send(r, 30)
     record.append(dict(during, kind="clock", case=name, cleared=within(NOTICE * P, lambda: not warns_of_clock(b.status()))))

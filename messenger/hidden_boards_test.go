@@ -9,6 +9,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -118,6 +119,27 @@ func TestBoardsThatFailSlowlyHideNoOther(t *testing.T) {
 		crowded.Store(desk.round())
 		b.knock(desk, randomNotes(1)...)
 		wantInTime(2, crowded.Load())
+	})
+}
+
+// The same after one hour, of which 50 minutes are lost. The desk tries each of those boards before any later one.
+func TestBugBoardsThatFailSlowlyDelayNoNewKnock(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "the desk has 0 requests") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		b := fixture{World: gw.New(t, 2), T: t}
+		b.slowlyLost(100)
+		desk := b.create(Options{Desk: "Desk"})
+		b.rounds(120)
+		desk.start()
+		b.rounds(60)
+
+		b.knock(desk, randomNotes(1)...)
+		if b.rounds(8); len(desk.requests()) != 1 {
+			t.Errorf("eight rounds after a new knock, the desk has %d requests", len(desk.requests()))
+		}
 	})
 }
 

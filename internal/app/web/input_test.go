@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -41,6 +43,23 @@ func TestLockingKeepsADraftsLastKeystrokes(t *testing.T) {
 			t.Errorf("after a lock by %s, the draft is %q", by, got)
 		}
 	}
+}
+
+// The page's timers are stopped, so that the reload falls within the pause between two saves on any machine.
+func TestBugReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
+	b, _ := withMaya(t)
+	b.eval(`window.setTimeout = () => {}; window.beforeReload = true; ""`)
+	b.fill("#composer textarea", "first")
+	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('first'))")
+	b.fill("#composer textarea", "first and last")
+	b.do(chromedp.Reload())
+	b.until(`!window.beforeReload && document.querySelector("#composer textarea").value.startsWith("first")`)
+
+	var lost error
+	if got := b.eval(`document.querySelector("#composer textarea").value`); got != "first and last" {
+		lost = fmt.Errorf("after a reload, the draft is %q", got)
+	}
+	knownbug.FailsWith(t, lost)
 }
 
 func TestAnExportKeepsTheOptionsJustTyped(t *testing.T) {
