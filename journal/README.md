@@ -103,6 +103,7 @@ translates them.
 | | |
 |---|---|
 | [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |
+| [messenger-trial](messenger-trial.md) | Restores, wrong clocks, text and kills on real processes: six faults fixed, one of which lost tips, and three left |
 | [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
 | [restored-stores](restored-stores.md) | Pieces name a hash of the stream before them, so a restored or copied store is noticed and recovers in a few rounds. The header grows to nine bytes |
 | [lifetimes](lifetimes.md) | Each message carries its lifetime, timers allow for a wrong clock, and a freed page keeps its version, so one old file brings nothing back |
