@@ -20,7 +20,7 @@ translates them.
 | [intake](intake.md) | A head and a tail for each shard, so the first of two answers seals it. Outcomes are claimed by a 16-byte digest |
 | [ledger](ledger.md) | Write-once records on etcd, and three safe ways to restart. None lost in 59,705 rounds of random faults |
 | [five-replicas](five-replicas.md) | With five, one dead and one restarting cost no round. A new address still needs all of them |
-| [four-of-five](four-of-five.md) | Four replicas can start without the fifth. An exhaustive model broke three versions of the rule, and found a flaw in the old ones |
+| [four-of-five](four-of-five.md) | Four replicas can start without the fifth. An exhaustive model broke five versions of the rule, and found a flaw in the old ones |
 | [importing-commits](importing-commits.md) | A new ledger imports the old one's commits once, in place of a second replication protocol |
 | [long-stalls](long-stalls.md) | Keep a run-length encoded list of the rounds that never committed, so that a stall of any length ends in *aborted* |
 | [outcomes](outcomes.md) | The ledger keeps a day of commits, and a closed round without one aborted. That replaced the history and the workers' copies |

@@ -27,8 +27,14 @@ A thief who runs a stolen replica before it is revoked can propose a commit thro
 so no import can tell the two apart. Preventing it takes a consensus protocol that tolerates a lying member, in which the other replicas would also have to check each commit with the workers. No design for crashes does that, so it is a stated limit.
 Such a record gives wrong answers only about its own round, and expires like any other commit.
 
+## Raft's senders
+
+etcd believes the sender that a message names, so a stolen replica could also vote and acknowledge as the others. Each peer's streams and requests now pass through a filter for the replica that its certificate names (`ledger/senders.go`).
+That replaces one more private field of etcd. The alternative was to parse etcd's two stream formats ourselves, and we did not build it.
+
 ## What was run
 
 - `ledger.TestAnInterruptedImportIsFinished` stops every replica during the import of a day's 2,907 commits, each of about 1.4 KB. Their next start, with the election and the rest of the import, took 2.1 s.
 - `e2e.TestReplacingTheLedgerKeepsBoardsAndReplies` and `e2e.TestANewLedgerKeepsRepliesWhoseWorkersAreDown` passed on real processes.
 - Two new tests failed at first through errors of their own. One waited for a round that it had never closed, and one expected a record that three of five replicas contradicted.
+- `ledger.TestASlowDiskDoesNotKeepAHalfCutLeaderInPlace` failed once the filter was in place, because etcd's method for cutting a peer off does nothing on a wrapped transport. The test now cuts the same links on the transport itself.
