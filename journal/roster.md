@@ -40,7 +40,26 @@ In the simulator, each case once:
 | the same, in later rounds | 1.3 s | 1.3 s |
 | peers of its own position that one of 10 workers pings | all that it waits for | at most 2 |
 
-With three or four workers there are more pings than before, and a schedule of the simulator takes about 30% more processor time.
+**There are more calls in all, although we had expected fewer.** A calm round of the simulator makes 31,925 with 10 machines in each position, against 26,269 before, and 89,587 with 30, against 71,613.
+Of the 89,587, plain pings are 9,632, and the replicas' pings 35,637. Workers used to ping only while they waited, which is a second or two in the simulator. Five replicas ping for about half of each period, because positions 2 and 3 do not learn when a round ends.
+The balance should be better in long rounds, which we did not measure. A schedule of the simulator takes about 30% more processor time. To end the pings when a position has served its replies would be the next thing to try.
+
+## Runs with real processes
+
+Each ran once, on five cores. No run had a violation, and every round of every run committed. A simulated power cut loses no unsynced write.
+
+| workload | rounds | 99.9% of replies, in the rounds with faults | on-time uploads that got in |
+|---|---|---|---|
+| `zone-disks-replies` | 34 | 10.1 s, with all gateways down for 4 s. No reply or board was lost, where 453 replies had been. | all, but 74% in the round for which the gateways were down |
+| `zone-p1-block` | 9, where 5 had committed | 1.6, 1.6 and 0.5 s | all |
+| `zone-p3-block` | 9 | 0.6 s | all |
+| `zones`, with 100,000 clients, at fa275b73 | 11 | 5.2, 9.4 and 10.2 s. The calm round took 3.3 s, and the others 2.5 to 3.3 s. | all |
+| its first three faults, with 10,000 clients | 4 | 1.9 s, and **5.3 s in the round in which the zones returned,** about 1 s after the deadline | all |
+| `TestZonesFail`, mostly datagrams, a period of 15 s | 7 | 0.6, 2.1 and 2.3 s | **99.0%** when a zone was cut off, and otherwise all |
+| the same, all TLS | 7 | 0.5, 2.7 and 2.5 s | **92.8%** then, and otherwise all |
+
+We traced none of the three figures in bold. At a period of 15 s the last uploads have 2.25 s, which is probably too little for a TLS client to leave a silent gateway.
+In the first of those two runs, one client that was left out learnt so only after 34 s.
 
 ## What failed
 
