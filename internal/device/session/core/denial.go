@@ -82,13 +82,16 @@ func (m *Machine) askAnother(r *request, gateway uint16) {
 
 	r.awaiting = false
 	r.misses = 0
-	if r.onStream && !m.datagramsWork {
+	switch {
+	case !r.onStream || m.datagramsWork:
+		r.onStream = false
+		r.gateway = m.order[0]
+		r.due = m.now + minTimeout // the answer to the hedged Claim may be on its way
+	case m.handingOver():
+		r.due = m.now + m.net.Period
+	default:
 		r.due = m.handshakeAt(r)
-		return
 	}
-	r.onStream = false
-	r.gateway = m.order[0]
-	r.due = m.now + minTimeout // the answer to the hedged Claim may be on its way
 }
 
 // handshakeAt is when a TLS client leaves a gateway that has denied a request. Overload and congestion keep many
@@ -102,7 +105,7 @@ func (m *Machine) handshakeAt(r *request) instant {
 		return m.now + m.draw(m.now, period/30, saltDelay)
 	}
 
-	wait := doubled(period, 2*period, r.denials.inRow/believedAfter)
+	wait := doubled(period, 4*period, r.denials.inRow/believedAfter)
 	return m.quietMoment(m.now + wait + m.draw(m.now, wait, saltDelay))
 }
 
