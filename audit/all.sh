@@ -9,7 +9,7 @@
 set -eu
 cores=$1 folder=$2
 shift 2
-[ $# -gt 0 ] || set -- long calls disks messenger rough damage clocks split hung halves device \
+[ $# -gt 0 ] || set -- long calls disks messenger rough damage clocks split hung halves zones device \
 	standard library three rough3 pauses messenger:9602 power flicker commands
 mkdir "$folder"
 folder=$(cd "$folder" && pwd)
@@ -49,6 +49,7 @@ one() {
 	split) lines 9803 -plan split -replicas 3 -clients 800 ;;
 	hung) lines 9804 -plan hung -clients 800 -period 10s -begin 15s ;;
 	halves) lines 9805 -plan halves -replicas 3 -clients 800 -period 10s ;;
+	zones) lines 9807 -plan zones -clients 800 -period 10s ;;
 	messenger) script 9523 messenger.py deaddrop ;;
 	device) script 9806 device.py wrong ;;
 	commands) seed=1 && start python3 "$bin/power.py" "$bin" "$folder/$name-$seed" ;;
