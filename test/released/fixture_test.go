@@ -1,0 +1,80 @@
+package released
+
+import (
+	"archive/tar"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+)
+
+// The stores' passphrase has a combining accent and a ligature, so normalising it changes it.
+const (
+	passphrase           = "cafe\u0301 \ufb01nch harbor lantern"
+	normalisedPassphrase = "caf\u00e9 \ufb01nch harbor lantern"
+)
+
+// A folder holds files from the archive.
+type folder string
+
+// unpack extracts the files at the top of the archive, and the folders whose names begin with one of the prefixes.
+func unpack(t *testing.T, prefixes ...string) folder {
+	t.Helper()
+	file := nt.Must(os.Open("testdata/cadb7796.tar.zst"))
+	defer file.Close()
+	plain := nt.Must(zstd.NewReader(file))
+	defer plain.Close()
+
+	f := folder(t.TempDir())
+	archive := tar.NewReader(plain)
+	for {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return f
+		}
+		check(t, err)
+
+		wanted := !strings.Contains(header.Name, "/")
+		for _, prefix := range prefixes {
+			wanted = wanted || strings.HasPrefix(header.Name, prefix)
+		}
+		switch {
+		case !wanted:
+		case header.Typeflag == tar.TypeDir:
+			check(t, os.Mkdir(f.path(header.Name), 0o700))
+		default:
+			check(t, os.WriteFile(f.path(header.Name), nt.Must(io.ReadAll(archive)), 0o600))
+		}
+	}
+}
+
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f folder) bytes(name string) []byte { return nt.Must(os.ReadFile(f.path(name))) }
+
+func (f folder) text(name string) string { return strings.TrimSpace(string(f.bytes(name))) }
+
+// stopped is when the last of the released programs ended.
+func (f folder) stopped() time.Time { return nt.Must(time.Parse(time.RFC3339, f.text("stopped.txt"))) }
+
+// after runs a test on a fake clock that starts a given time after the released programs ended.
+func (f folder) after(t *testing.T, d time.Duration, test func(*testing.T)) {
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(f.stopped().Add(d)))
+		test(t)
+	})
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

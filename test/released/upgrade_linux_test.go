@@ -1,0 +1,102 @@
+//go:build cluster
+
+package released
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// The steps are those of CHANGELOG.md. The archive was made at the point where all the released programs have stopped.
+func TestAnUpgradeLosesNothing(t *testing.T) {
+	programs := buildWithSettableClock(t)
+
+	t.Run("ten minutes later", func(t *testing.T) {
+		n := startNetwork(t, unpack(t, ""), programs, 10*time.Minute)
+		n.everyOperator("status")
+		n.everyOperator("operator", "renew")
+		n.wantBoards()
+		n.wantUnclaimedReplies()
+		n.wantTipsAndMessages()
+	})
+
+	// Only the commit records say which workers have a board. The oldest are those of the replaced ledger.
+	t.Run("without the gateways' copies of boards", func(t *testing.T) {
+		f := unpack(t, "")
+		for _, file := range nt.Must(filepath.Glob(f.path("p1/gateway?/data/*"))) {
+			check(t, os.Remove(file))
+		}
+		n := startNetwork(t, f, programs, 10*time.Minute)
+		n.everyOperator("status")
+		n.wantBoards()
+	})
+
+	t.Run("after every certificate has expired", func(t *testing.T) {
+		n := startNetwork(t, unpack(t, ""), programs, 30*24*time.Hour)
+		n.everyOperator("operator", "renew")
+		n.everyOperator("status")
+	})
+}
+
+func (n *network) wantBoards() {
+	same := func(output []byte) bool { return string(output) == string(n.bytes("boards.txt")) }
+	n.until("the boards that the released gateways served", same, "boards", "office1/network.toml", n.text("unclaimed-round.txt"))
+}
+
+func (n *network) wantUnclaimedReplies() {
+	n.start("lines.log", "lines", "claim", "office1/network.toml", "lines")
+	for _, sender := range []string{"left", "right"} {
+		payload := "from " + sender + " in round " + n.text("unclaimed-round.txt")
+		n.await(func() error {
+			if !slices.Contains(strings.Split(n.text("lines.log"), "\n"), payload) {
+				return fmt.Errorf("no line got %q", payload)
+			}
+			return nil
+		})
+	}
+}
+
+func (n *network) wantTipsAndMessages() {
+	for _, store := range []string{"desk", "source"} {
+		n.start(store+".log", "deaddrop", "chat", "--store", store)
+		n.await(func() error {
+			if !strings.Contains(n.text(store+".log"), "http://") {
+				return fmt.Errorf("the %s has not started", store)
+			}
+			return nil
+		})
+	}
+
+	want := []string{
+		"The accounts were altered.", "2026, en el año pasado. 港", "This one lasts a week.",
+		"Nobody has read this tip yet.", "This tip was half posted.", n.text("long.txt"),
+	}
+	slices.Sort(want)
+	n.until("the desk to show each text once", func(output []byte) bool {
+		return slices.Equal(decode[inbox](n.t, output).texts(messenger.Received), want)
+	}, "deaddrop", "inbox", "--store", "desk", "--json")
+	n.until("the source to learn of the delivery", func(output []byte) bool {
+		return slices.Contains(decode[inbox](n.t, output).texts(messenger.Delivered), n.text("long.txt"))
+	}, "deaddrop", "inbox", "--store", "source", "--json")
+}
+
+// texts returns those of the messages in a state, sorted.
+func (in inbox) texts(state messenger.MessageState) (texts []string) {
+	for _, c := range in.Contacts {
+		for _, m := range c.Messages {
+			if m.State == state {
+				texts = append(texts, m.Text)
+			}
+		}
+	}
+	slices.Sort(texts)
+	return texts
+}
