@@ -12,6 +12,9 @@ import (
 // A record normally outlasts the round's retention. One that was lost with a ledger does not, and gateways may still
 // have that round's board, so the retention must also have passed.
 func (c Commits) Lapsed(n *netconf.Network, round uint64, now time.Time) bool {
+	if round == 0 { // rounds count from 1
+		return true
+	}
 	return c.Covers(round) && !c.Has(round) && now.Sub(n.Deadline(round)) >= n.At(round).KeptFor()
 }
 
