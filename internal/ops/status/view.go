@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // The states of a position, besides Stalled: its last two rounds failed, or its
@@ -141,7 +142,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	for _, a := range answers {
 		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
-	v.State = v.checkRounds()
+	v.State = v.checkRounds(answers)
 	v.Expires, _ = n.Expires(now)
 	if err := n.CheckExpiry(now); err != nil {
 		v.problem("A new edition is due: %v.", err)
@@ -223,7 +224,11 @@ func (v *View) problem(format string, args ...any) {
 	v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
 }
 
-func (v *View) checkRounds() (state string) {
+func (v *View) checkRounds(answers []survey.Answer) (state string) {
+	if v.Quorum == 0 && slices.ContainsFunc(answers, func(a survey.Answer) bool { return errors.Is(a.Err, rpc.ErrOldRelease) }) {
+		v.problem("Nodes run an earlier release, which this program cannot ask, so rounds may be running after all. Use that release's status, or finish the upgrade.")
+		return Stalled
+	}
 	if !slices.ContainsFunc(v.Nodes, Node.answers) {
 		v.problem("No node answers. The fault may be this machine's: try deaddrop-server doctor with the same file.")
 		return Stalled

@@ -27,7 +27,8 @@ const (
 	unaskedRate      = 64 << 10
 )
 
-var errOldRelease = errors.New("the peer speaks only HTTP/1.1, so it runs an earlier release; run the same release on all nodes")
+// ErrOldRelease is the error of a call to a node of the first release.
+var ErrOldRelease = errors.New("the peer speaks only HTTP/1.1, so it runs an earlier release; run the same release on all nodes")
 
 // A connection is one HTTP/2 connection to a peer. It is safe for concurrent use.
 type connection struct {
@@ -117,7 +118,7 @@ func (c *connection) send(req *http.Request, limit int) (*http.Response, error) 
 
 	resp, err := c.streams.RoundTrip(req)
 	if err != nil && c.oldRelease.Load() {
-		return nil, errOldRelease
+		return nil, ErrOldRelease
 	}
 	return resp, err
 }
