@@ -40,6 +40,7 @@ All were on three cores, with every node a process.
 | A second network with five replicas and no clients | It stalled with only position 1 upgraded, and ran again when that was put back. Upgraded with one replica dead, it ran. The released programs also ran again after that. With shared zones, four replicas waited after a kill, until `ledger resume`. |
 | `TestAnUpgradeLosesNothing`, first run | Its first case passed. The rest was void, because a rebase removed the archive for a moment. |
 | The same test, second run | All three cases passed, in 67 s. |
+| The same test, at 2836cb5e | All three cases passed, in 52 s. One attempt before it did not compile. |
 
 The help of 55 commands, and the JSON and TOML tags and the metrics' names in the source, lost nothing since cadb7796. The Go API lost only `client.ErrProbablyExpired`.
 Only its own comment described it, and it told of evicted boards, which no longer exist. It stays removed, with a step in the changelog.
