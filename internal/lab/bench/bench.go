@@ -48,7 +48,9 @@ type Bench struct {
 
 	workload    workload.Workload
 	binary, dir string
+	began       time.Time
 	generators  int
+	loads       loadProcesses
 	injector    *fault.Injector // nil if the workload is fault-free
 }
 
@@ -58,7 +60,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	if err := w.Validate(); err != nil {
 		return nil, err
 	}
-	b := &Bench{workload: w, binary: binary, generators: load.Processes(w, cluster.Capacity(w.Uploads()), cluster.MaxConnections)}
+	b := &Bench{workload: w, binary: binary, began: time.Now(), generators: load.Processes(w, cluster.Capacity(w.Uploads()), cluster.MaxConnections)}
 	cfg := SizeFor(w, cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Cores: w.Cores})
 	// Sorting and copying a shard is one core's work, so a big machine wants
 	// several, as long as they are large enough for padding to stay small.
@@ -155,6 +157,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 
 	var cost Costs
 	var growth *Growth
+	var generator *GeneratorCost
 	var ledgers ledgerReadings
 	loaded, endFaults := context.WithCancel(ctx)
 	defer endFaults()
@@ -173,11 +176,21 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	group.Go(func() error { defer endFaults(); return b.drive(running, spec, progress) })
 	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
 	group.Go(func() (err error) { growth, err = followGrowth(running, c, measured, spec.Last()); return err })
+	group.Go(func() error { generator = b.loads.measure(running, c.Net, spec); return nil })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	c.Stop()
-	return b.evaluate(spec, cost, growth, ledgers, progress)
+
+	stopped := time.Now()
+	result, err := b.evaluate(spec, cost, growth, ledgers, progress)
+	if err != nil {
+		return nil, err
+	}
+	generator.Start = Seconds((c.Net.Opens(spec.First).Sub(b.began) + b.windowLead()).Seconds())
+	generator.Check = Seconds(time.Since(stopped).Seconds())
+	result.Generator = generator
+	return result, nil
 }
 
 func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers ledgerReadings, progress io.Writer) (*Result, error) {
@@ -262,6 +275,7 @@ func (b *Bench) generate(ctx context.Context, spec load.Spec, name string, progr
 		return err
 	}
 	defer context.AfterFunc(ctx, p.Kill)()
+	b.loads.add(p)
 	for decoder := json.NewDecoder(lines); ; {
 		var progress load.Progress
 		if decoder.Decode(&progress) != nil {

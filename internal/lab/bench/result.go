@@ -67,6 +67,8 @@ type Result struct {
 	GeneratorLag   Seconds  `json:"generator_lag_s"`
 	GeneratorDrops int      `json:"generator_drops"`
 
+	Generator *GeneratorCost `json:"generator,omitempty"`
+
 	Admission
 	Transports Transports `json:"by_transport"`
 
@@ -173,6 +175,7 @@ func (r *Result) String() string {
 			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
 	}
 	s.WriteString(r.Growth.lines())
+	s.WriteString(r.Generator.lines())
 	s.WriteString(r.FaultReport.lines())
 	fmt.Fprintf(&s, "violations  %d", r.Violations)
 	for _, v := range r.Examples {
