@@ -34,9 +34,12 @@ import (
 // square of the load.
 const perPlayed, maxPlayed = 250_000, 8
 
-// What one client costs a processor, with room to spare: a handshake at both
-// ends, and an onion. They only decide how long a run waits for its first round.
-const connectCost, buildCost = 3 * time.Millisecond, 250 * time.Microsecond
+// What one client costs a processor, with room to spare. They only decide how long a run waits for its first round.
+const (
+	connectCost = 3 * time.Millisecond   // a handshake, at both ends
+	issueCost   = 60 * time.Microsecond  // a ticket from the generator, and its probe
+	buildCost   = 250 * time.Microsecond // an onion
+)
 
 // A Bench is a run that has been configured. Before Run, its cluster's files may be changed; during
 // Run, faults may be injected into its nodes.
@@ -104,8 +107,12 @@ func (b *Bench) connecting() time.Duration {
 		return 0
 	}
 	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Uploads()))
-	computing := connectCost * time.Duration(clients) / time.Duration(runtime.GOMAXPROCS(0))
-	return max(computing, load.ConnectTime(b.workload, clients, b.generators))
+	tls := b.workload.At(1-b.workload.Warmup).TLSShare * float64(b.workload.Clients)
+	issued := int((float64(clients) - tls) * (1 - b.workload.RealShare()))
+	handshakes := clients - issued
+
+	computing := connectCost*time.Duration(handshakes) + issueCost*time.Duration(issued)
+	return max(computing/time.Duration(runtime.GOMAXPROCS(0)), load.ConnectTime(b.workload, handshakes, b.generators))
 }
 
 // preparation is the time from the start of the load to its first upload.
@@ -147,6 +154,11 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		Sources:  load.Sources(c.Net),
 		Connect:  b.connecting(),
 		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
+	}
+	if w.IssuesTickets() {
+		if err := c.WriteIdentity(load.IssuerID, filepath.Join(b.dir, load.IssuerFile)); err != nil {
+			return nil, err
+		}
 	}
 	for spec.First = 1; time.Until(c.Net.Opens(spec.First)) < b.preparation()-b.windowLead(); {
 		spec.First++

@@ -73,6 +73,7 @@ type Result struct {
 	Transports Transports `json:"by_transport"`
 
 	Classes
+	ClientFigures
 
 	ServerCPU      Seconds `json:"server_cpu_s_per_round"`
 	ServerPeakRSS  int64   `json:"server_peak_rss_bytes"`
@@ -114,6 +115,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		Handshakes:     float64(cost.Traffic.Handshakes) / float64(w.Rounds),
 		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
+	r.ClientFigures = clientFigures(spec, n, report)
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {
 		case round.Verdict == check.Committed:
@@ -150,6 +152,7 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "rounds      %d committed, %d aborted, %d stalled\n", r.Committed, r.Aborted, r.Stalled)
 	fmt.Fprintf(&s, "uploads     %d accepted, %d refused, %d not included, %d unanswered, %d never sent; at most %.2f s behind schedule\n",
 		r.Accepted, r.Refused, r.NotIncluded, r.Unanswered, r.Missed, r.GeneratorLag)
+	s.WriteString(r.ClientFigures.lines())
 	s.WriteString(r.Classes.lines())
 	s.WriteString(r.Admission.lines(r.Capacity))
 	if r.GeneratorDrops > 0 {

@@ -92,6 +92,7 @@ type Report struct {
 	ByKind map[ViolationKind]int
 	// Overflows is how many datagrams were dropped because a generator read too slowly.
 	Overflows int
+	Counters  map[Counter]int64
 	Examples  []Violation // the first few of each kind
 }
 
@@ -145,6 +146,7 @@ type Run struct {
 func Check(run Run, record Record) (*Report, error) {
 	c := &checker{Report: Report{ByKind: map[ViolationKind]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
 	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
+	c.Counters = map[Counter]int64{}
 	c.maxUploads = run.MaxUploads
 	c.flooded = run.Flooded
 	c.committed = run.Committed
@@ -165,6 +167,9 @@ func Check(run Run, record Record) (*Report, error) {
 		}
 		if e.Kind == Overflowed {
 			c.Overflows += int(e.At)
+		}
+		if e.Kind == Counted {
+			c.Counters[Counter(e.Gateway)] += e.At
 		}
 	}
 	if err := c.trace(run, record); err != nil {

@@ -59,7 +59,20 @@ const (
 	Overflowed
 	// Rejected is the client library telling its application that a refusal is final.
 	Rejected
+	// Counted is in round 0. It adds At to the Counter that Gateway holds.
+	Counted
 )
+
+// A Counter is a total that the generators keep. No promise depends on one.
+type Counter uint16
+
+// The counters.
+const (
+	IssuedTickets Counter = iota // first tickets that came from no handshake
+)
+
+// Count returns the event that adds to a counter.
+func Count(c Counter, n int64) Event { return Event{Kind: Counted, Gateway: uint16(c), At: n} }
 
 // Marks say what is special about an onion or its sender.
 type Marks uint8

@@ -171,7 +171,7 @@ func (ev *hostReports) record(round uint64) iter.Seq2[check.Event, error] {
 		for _, host := range slices.Sorted(maps.Keys(ev.records)) {
 			behind := ev.clocks[host].nearest(round).Behind
 			for e, err := range check.Dir(ev.records[host])(round) {
-				if e.At != 0 && e.Kind != check.Overflowed { // that one's is a count
+				if e.At != 0 && e.Kind != check.Overflowed && e.Kind != check.Counted { // those hold a count
 					e.At += int64(behind)
 				}
 				if !yield(e, err) {

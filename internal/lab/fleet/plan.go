@@ -177,6 +177,11 @@ func (h Hosts) distribute(c *cluster.Cluster, w workload.Workload, dir string) (
 		if err := enrolOperator(c, 1, len(h.Positions[0])+i, filepath.Join(dir, host)); err != nil {
 			return nil, err
 		}
+		if w.IssuesTickets() {
+			if err := c.WriteIdentity(load.IssuerID, filepath.Join(dir, host, load.IssuerFile)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for i, hosts := range h.Positions {
 		for k, host := range hosts {

@@ -111,6 +111,7 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 
 	w := workload.Default()
 	w.Clients = c.Clients
+	w.RealHandshakes = 1
 	w.Rounds = math.MaxInt32 - w.Warmup
 	spec := load.Spec{Workload: w, Network: nodes.NetworkFile, To: c.Clients, First: nodes.Net.RoundAt(time.Now().Add(c.Period / 2))}
 	spec.Sources = load.Sources(nodes.Net)

@@ -32,6 +32,7 @@ type client struct {
 	told     roundSet // the rounds whose announcement it has
 	answered roundSet // the rounds whose outcome it has
 	started  bool
+	dialed   bool // ever, with any machine
 	tls      bool // it sends no datagrams
 	away     bool
 	slow     bool // it reads outcomes slowly
@@ -235,7 +236,7 @@ func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
 	}
 
 	if a.Kind == core.Write {
-		c.conns[a.Link].write(data)
+		l.write(c.conns[a.Link], data)
 	} else {
 		l.transmit(c, l.socketOf(c), a.Gateway, data)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
@@ -41,17 +42,35 @@ type connection struct {
 	client  *client
 	cancel  context.CancelFunc // nil while it is in the queue
 	conn    net.Conn           // nil until the handshake has finished
+
+	// issued says that the issuer answers the dial. The handshake then waits for the first write.
+	issued  bool
+	backlog [][]byte // the writes so far
 }
 
 // current reports whether the client still has the connection.
 func (t *connection) current() bool { return t.client.conns[t.link] == t }
 
-// dial queues a handshake. A flood's have a queue of their own, because a real client waits for
-// an attacker's handshakes only at the gateway.
+// dial begins a connection.
 func (l *loop) dial(c *client, link uint8, gateway int, timeout time.Duration) {
 	t := &connection{gateway: gateway, link: link, timeout: timeout, client: c}
 	c.conns[link] = t
-	if int(c.number) < l.g.numbers.regular {
+
+	// The first client is always real, so that the issuer has a greeting to copy.
+	sampled := c.number == 0 || workload.InSample(l.g.numbers.inRecord(int(c.number)), l.g.Workload.RealShare())
+	t.issued = !sampled && !c.tls && !c.dialed
+	c.dialed = true
+	if t.issued {
+		l.greetings = append(l.greetings, t)
+	} else {
+		l.queueHandshake(t)
+	}
+}
+
+// queueHandshake gives a flood's handshakes a queue of their own, because a real client waits for
+// an attacker's handshakes only at the gateway.
+func (l *loop) queueHandshake(t *connection) {
+	if int(t.client.number) < l.g.numbers.regular {
 		l.dials = append(l.dials, t)
 	} else {
 		l.floodDials = append(l.floodDials, t)
@@ -105,7 +124,15 @@ func (l *loop) hangUpAll(c *client) {
 }
 
 // write does not wait in practice, since a client sends far less than its socket's buffer holds.
-func (t *connection) write(frame []byte) {
+func (l *loop) write(t *connection, frame []byte) {
+	if t.conn == nil {
+		if len(t.backlog) == 0 {
+			l.queueHandshake(t)
+		}
+		t.backlog = append(t.backlog, slices.Clone(frame))
+		return
+	}
+
 	t.conn.SetWriteDeadline(time.Now().Add(time.Second))
 	if _, err := t.conn.Write(frame); err != nil {
 		t.cancel() // serve then reports that the connection has ended
@@ -121,16 +148,19 @@ func (l *loop) endAs(t *connection, how workload.CloseMode) {
 	l.hangUp(t.client, t.link)
 }
 
-// report passes an event to the connection's client, unless that has hung up.
+// tell passes an event to the connection's client, unless that has hung up.
+func (l *loop) tell(t *connection, at time.Time, event func(c *client, at time.Time)) {
+	if c := t.client; t.current() {
+		l.unpark(c)
+		event(c, at)
+		l.step(c)
+	}
+}
+
+// report is tell for any goroutine.
 func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 	at := time.Now()
-	l.post(func() {
-		if c := t.client; t.current() {
-			l.unpark(c)
-			event(c, at)
-			l.step(c)
-		}
-	})
+	l.post(func() { l.tell(t, at, event) })
 }
 
 // serve makes a connection and reads from it, until it fails or ctx ends.
@@ -159,7 +189,13 @@ func (l *loop) serve(ctx context.Context, t *connection, dial func(context.Conte
 
 	l.report(t, func(c *client, at time.Time) {
 		t.conn = conn
-		c.machine.Connected(at)
+		for _, frame := range t.backlog {
+			l.write(t, frame)
+		}
+		t.backlog = nil
+		if !t.issued {
+			c.machine.Connected(at)
+		}
 		for _, round := range l.dropped[c.index] {
 			l.g.recorder.mark(round, int(c.number), check.Rejoined)
 		}
@@ -186,6 +222,8 @@ func (l *loop) readFrames(t *connection, conn net.Conn) {
 				}
 			})
 			continue
+		case wire.Ticket:
+			l.pool.issuer.observe(f)
 		case wire.Edition:
 			edition = collectEdition(l.g.net, edition, &f)
 		}

@@ -44,11 +44,12 @@ func newDirect(g *generator) (*direct, error) {
 	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, pending: map[uint64]*pendingReplies{}}, nil
 }
 
-func (d *direct) run(ctx context.Context) {
+func (d *direct) run(ctx context.Context, _ context.CancelFunc) error {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { d.follower.Run(ctx) })
 	d.relay.Run(ctx, d.follower.Sync)
+	return nil
 }
 
 func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) {

@@ -16,6 +16,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/netip"
 	"runtime/debug"
@@ -23,6 +24,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
@@ -142,7 +145,8 @@ type Progress struct {
 
 // A backend delivers onions to the network, and tells the recorder what happens.
 type backend interface {
-	run(ctx context.Context)
+	// run returns when ctx has ended. If the load cannot go on, it ends ctx with stop, and says why.
+	run(ctx context.Context, stop context.CancelFunc) error
 	// arrange starts the connection changes that a round's plan asks for. It does not block.
 	arrange(ctx context.Context, p *plan)
 	// route waits for a round's keys, until ctx ends.
@@ -207,8 +211,9 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		return err
 	}
 	run, stop := context.WithCancel(ctx)
-	var running, rounds sync.WaitGroup
-	running.Go(func() { g.backend.run(run) })
+	var rounds sync.WaitGroup
+	var running errgroup.Group
+	running.Go(func() error { return g.backend.run(run, stop) })
 
 	population := workload.NewPopulation(spec.Workload.Seed, spec.Workload.Clients)
 	for round := spec.First; round <= spec.Last() && run.Err() == nil; round++ {
@@ -235,8 +240,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	rounds.Wait()
 	giveUp.Stop()
 	stop()
-	running.Wait()
-	if err := g.recorder.close(); err != nil {
+	if err := errors.Join(running.Wait(), g.recorder.close()); err != nil {
 		return err
 	}
 	return ctx.Err()

@@ -86,6 +86,9 @@ type loop struct {
 	unparked   int // the parked outcomes before this one have been handled
 	parkedAt   time.Time
 
+	greetings []*connection // dials that wait for the issuer
+	issued    int64
+
 	dials, floodDials           []*connection
 	connections, maxConnections int
 	dropped                     map[int32][]uint64 // by client, the rounds since whose churn it has not connected
@@ -185,6 +188,7 @@ func (l *loop) run(ctx context.Context) {
 	}
 
 	l.unparkSome(len(l.parked))
+	l.g.recorder.add(0, 0, check.Count(check.IssuedTickets, l.issued))
 	for k := range l.clients {
 		if unread := l.clients[k].unread; unread != nil {
 			unread.close()
@@ -224,6 +228,7 @@ func (l *loop) pass() {
 			l.countTask()
 		}
 	}
+	l.startGreetings()
 	l.startDials()
 	l.flush()
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"maps"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ type clientPool struct {
 	loops   []*loop
 	tasks   sync.WaitGroup // goroutines that outlive the call that started them
 	readers []*session.Reader
+	issuer  *issuer // nil if every handshake is real
 	start   time.Time
 	latest  atomic.Pointer[plan]
 	// idlers cancels the idle sockets of each kind. Only arrange uses it.
@@ -36,6 +38,12 @@ const perLoop = 5000
 
 func newClientPool(g *generator) (*clientPool, error) {
 	c := &clientPool{g: g, start: time.Now(), routes: map[netconf.Announcement]*onion.Route{}}
+	if g.Workload.IssuesTickets() {
+		var err error
+		if c.issuer, err = newIssuer(g.net, filepath.Dir(g.Network)); err != nil {
+			return nil, err
+		}
+	}
 	for range g.Workload.BoardReaders() {
 		c.readers = append(c.readers, session.NewReader(g.net, session.TLS(g.net, g.dialFrom(g.source(0, 0)))))
 	}
@@ -64,12 +72,20 @@ func (c *clientPool) nth(k int) int {
 	return serving[k%len(serving)].Index
 }
 
-func (c *clientPool) run(ctx context.Context) {
+func (c *clientPool) run(ctx context.Context, stop context.CancelFunc) (err error) {
 	for _, l := range c.loops {
 		c.tasks.Go(func() { l.run(ctx) })
 	}
+	if c.issuer != nil {
+		err = c.issuer.prepare(ctx)
+	}
+	if err != nil {
+		stop()
+	}
+
 	c.tasks.Wait()
 	c.closeSockets()
+	return err
 }
 
 func (c *clientPool) arrange(ctx context.Context, p *plan) {
@@ -96,17 +112,22 @@ func (c *clientPool) verify(a netconf.Announcement) (*onion.Route, error) {
 	return route, nil
 }
 
-// route returns the keys as soon as any client has been told them.
-func (c *clientPool) route(ctx context.Context, round uint64) (route *onion.Route, err error) {
-	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
-		c.mu.Lock()
-		for _, r := range c.routes {
-			if r.Round() == round {
-				route = r
-			}
+// announcement returns a round's keys, or a nil route if no client has been told them.
+func (c *clientPool) announcement(round uint64) (netconf.Announcement, *onion.Route) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for a, route := range c.routes {
+		if route.Round() == round {
+			return a, route
 		}
-		c.mu.Unlock()
-		if route != nil {
+	}
+	return netconf.Announcement{}, nil
+}
+
+// route returns the keys as soon as any client has been told them.
+func (c *clientPool) route(ctx context.Context, round uint64) (*onion.Route, error) {
+	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
+		if _, route := c.announcement(round); route != nil {
 			return route, nil
 		}
 	}

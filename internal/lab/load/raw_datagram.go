@@ -104,7 +104,7 @@ func (l *loop) scheduleRetries(c *client, p pendingOnion, first core.Action, req
 				l.transmit(c, l.socketOf(c), first.Gateway, repeat)
 			case conn.current():
 				l.g.recorder.sawMarked(int(c.number), first.Gateway, upload, time.Now(), check.Raw)
-				conn.write(repeat)
+				l.write(conn, repeat)
 			}
 		})
 	}

@@ -30,6 +30,8 @@ type Workload struct {
 	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
 	Gateways int           `toml:"gateways"` // the fewest; one for each machine if zero
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
+	// RealHandshakes is a share of the datagram clients. If it is zero, RealShare chooses one.
+	RealHandshakes float64 `toml:"real_handshakes"`
 	// Direct saves the gateways' and the clients' share of one machine. It is off by default, because it
 	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
 	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
@@ -104,6 +106,8 @@ func (w Workload) Validate() error {
 		return errors.New("gateways must be between 0 and 1000")
 	case w.Replicas != netconf.MinReplicas && w.Replicas != netconf.MaxReplicas:
 		return fmt.Errorf("replicas must be %d or %d", netconf.MinReplicas, netconf.MaxReplicas)
+	case !(w.RealHandshakes >= 0 && w.RealHandshakes <= 1):
+		return errors.New("real_handshakes must be between 0 and 1")
 	case w.Cores < 0:
 		return errors.New("cores must not be negative")
 	}
