@@ -115,7 +115,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		Handshakes:     float64(cost.Traffic.Handshakes) / float64(w.Rounds),
 		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
-	r.ClientFigures = clientFigures(spec, n, report)
+	r.addClientFigures(spec, n, report.Counters)
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {
 		case round.Verdict == check.Committed:

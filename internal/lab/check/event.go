@@ -69,6 +69,12 @@ type Counter uint16
 // The counters.
 const (
 	IssuedTickets Counter = iota // first tickets that came from no handshake
+
+	// The traffic of the honest clients in the measured rounds, and how many uploads were due from them.
+	DatagramBytes
+	DatagramUploads
+	TLSBytes
+	TLSUploads
 )
 
 // Count returns the event that adds to a counter.

@@ -77,11 +77,11 @@ func (g *generator) source(client, moves int) netip.Addr {
 }
 
 // dialFrom makes TCP connections from an address, if that is valid, with the injected cuts and delays.
-func (g *generator) dialFrom(source netip.Addr) netem.Dial {
+func (g *generator) dialFrom(source netip.Addr, to *account) netem.Dial {
 	dialer := &net.Dialer{KeepAlive: -1}
 	if source.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
 		dialer.Control = deferPortChoice
 	}
-	return dialSocket(g.delayDial(g.gate.Around(dialer.DialContext)))
+	return dialSocket(g.delayDial(g.gate.Around(dialer.DialContext)), to)
 }

@@ -21,6 +21,7 @@ type client struct {
 	pending []pendingOnion
 	conns   [core.Links]*connection // nil unless it is dialing or connected
 	unread  *rawConn                // kept from round to round, if it is a TLS client that never reads
+	account *account
 
 	number   int32 // among the generator's clients
 	index    int32 // among its loop's
@@ -286,6 +287,7 @@ func (l *loop) arrange(p *plan) {
 	for k := range l.clients {
 		c := &l.clients[k]
 		part := &p.parts[c.number]
+		c.charge(l.accountFor(p.round, part))
 		l.assign(c, part, pin)
 		if c.away || part.Act == workload.Flood {
 			continue

@@ -100,7 +100,7 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 
 		room--
 		l.connections++
-		dial := session.TLS(l.g.net, l.g.dialFrom(l.source(c)))
+		dial := session.TLS(l.g.net, l.g.dialFrom(l.source(c), c.account))
 		brief := !c.tls
 		var open context.Context
 		open, t.cancel = context.WithCancel(l.ctx)
@@ -189,6 +189,7 @@ func (l *loop) serve(ctx context.Context, t *connection, dial func(context.Conte
 
 	l.report(t, func(c *client, at time.Time) {
 		t.conn = conn
+		raw.charge(c.account) // another round may have begun since the dial
 		for _, frame := range t.backlog {
 			l.write(t, frame)
 		}

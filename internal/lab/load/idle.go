@@ -57,8 +57,8 @@ func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 	var err error
 	if kind == mute || kind == abandoning {
 		gateway, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: c.drawGateway(client)})
-		tcp, err = c.g.dialFrom(c.g.source(client, 0))(dialing, "tcp", gateway.Address)
-	} else if secure, err = c.dialRaw(dialing, client); err == nil {
+		tcp, err = c.g.dialFrom(c.g.source(client, 0), nil)(dialing, "tcp", gateway.Address)
+	} else if secure, err = c.dialRaw(dialing, client, nil); err == nil {
 		tcp = socketOf(secure.Conn)
 	}
 	if err != nil {

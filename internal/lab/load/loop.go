@@ -72,6 +72,7 @@ type loop struct {
 	arena    []byte     // holds the outbox's data
 	link     workload.ClientsLink
 	slowRate int // in bytes a period
+	accounts accounts
 
 	gateways    []gatewayAddress
 	refreshedAt time.Time
@@ -359,6 +360,7 @@ func (l *loop) buffer() []byte {
 
 // transmit puts a datagram on the emulated link.
 func (l *loop) transmit(c *client, socket, gateway int, data []byte) {
+	c.account.addDatagram(data)
 	source := l.source(c)
 	if l.link == (workload.ClientsLink{}) {
 		l.enqueue(socket, gateway, source, data)
@@ -426,6 +428,7 @@ func (l *loop) cutFrom(peer netip.AddrPort) bool {
 
 // arrive handles a datagram that has reached one of a client's ports.
 func (l *loop) arrive(c *client, socket int, data []byte, at time.Time) {
+	c.account.addDatagram(data)
 	if socket != l.socketOf(c) {
 		// It is for a port that the client has left, unless it answers a raw request.
 		l.openForRecord(c, data, at, true)

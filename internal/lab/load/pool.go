@@ -45,7 +45,7 @@ func newClientPool(g *generator) (*clientPool, error) {
 		}
 	}
 	for range g.Workload.BoardReaders() {
-		c.readers = append(c.readers, session.NewReader(g.net, session.TLS(g.net, g.dialFrom(g.source(0, 0)))))
+		c.readers = append(c.readers, session.NewReader(g.net, session.TLS(g.net, g.dialFrom(g.source(0, 0), nil))))
 	}
 
 	loops := min(max(g.Builders, 1), g.numbers.count()/perLoop+1)
@@ -85,6 +85,9 @@ func (c *clientPool) run(ctx context.Context, stop context.CancelFunc) (err erro
 
 	c.tasks.Wait()
 	c.closeSockets()
+	for _, l := range c.loops {
+		l.accounts.record(c.g.recorder) // every connection has been closed, and so counted
+	}
 	return err
 }
 

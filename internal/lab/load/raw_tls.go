@@ -35,9 +35,9 @@ type rawConn struct {
 }
 
 // dialRaw connects from a client's address, and reads the greeting up to its ticket.
-func (c *clientPool) dialRaw(ctx context.Context, client int) (*rawConn, error) {
+func (c *clientPool) dialRaw(ctx context.Context, client int, to *account) (*rawConn, error) {
 	gateway := c.drawGateway(client)
-	conn, err := session.TLS(c.g.net, c.g.dialFrom(c.g.source(client, 0)))(ctx, gateway)
+	conn, err := session.TLS(c.g.net, c.g.dialFrom(c.g.source(client, 0), to))(ctx, gateway)
 	if err != nil {
 		return nil, err
 	}
@@ -115,17 +115,18 @@ func (l *loop) retryOnNewConnections(c *client, p pendingOnion) {
 // A rawUpload is one attempt to send an onion on a rawConn.
 type rawUpload struct {
 	pendingOnion
-	pool   *clientPool
-	client int
-	stream int
-	part   workload.Part
-	conn   *rawConn
+	pool    *clientPool
+	client  int
+	stream  int
+	part    workload.Part
+	conn    *rawConn
+	account *account
 }
 
 // uploadOnRawConn sends an onion, and has the machine claim it if no answer comes. Only attempt
 // 0 misbehaves; the others are plain retries.
 func (l *loop) uploadOnRawConn(c *client, p pendingOnion, attempt int) {
-	u := &rawUpload{pendingOnion: p, pool: l.pool, client: int(c.number), stream: rawStream + attempt}
+	u := &rawUpload{pendingOnion: p, pool: l.pool, client: int(c.number), stream: rawStream + attempt, account: c.account}
 	if attempt == 0 {
 		u.part = *p.part(c)
 		u.conn = c.unread
@@ -194,7 +195,7 @@ func (u *rawUpload) connect(ctx context.Context) bool {
 	defer cancel()
 	for u.conn == nil && ctx.Err() == nil {
 		var err error
-		u.conn, err = u.pool.dialRaw(ctx, u.client)
+		u.conn, err = u.pool.dialRaw(ctx, u.client, u.account)
 		if err != nil {
 			sleep.For(ctx, g.net.Period/30)
 		} else if u.part.Reader == workload.Never {

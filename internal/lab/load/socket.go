@@ -18,15 +18,17 @@ type socket struct {
 	mu      sync.Mutex
 	abandon func() // if set, Close calls it in place of closing
 	gone    bool
+	account *account
+	settled int64 // the bytes that have been counted, or belong in no account
 }
 
-func dialSocket(dial netem.Dial) netem.Dial {
+func dialSocket(dial netem.Dial, to *account) netem.Dial {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return &socket{Conn: conn}, nil
+		return &socket{Conn: conn, account: to}, nil
 	}
 }
 
@@ -56,6 +58,7 @@ func (s *socket) setCloseMode(ctx context.Context, how workload.CloseMode, linge
 }
 
 func (s *socket) Close() error {
+	s.charge(nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.abandon == nil {
