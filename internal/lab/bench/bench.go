@@ -30,8 +30,7 @@ import (
 )
 
 // In a direct run, each generator acts as a gateway with perPlayed clients, up to maxPlayed
-// generators. Each plans every client's round, so more of them would need memory in proportion to the
-// square of the load.
+// generators.
 const perPlayed, maxPlayed = 250_000, 8
 
 // What one client costs a processor, with room to spare. They only decide how long a run waits for its first round.

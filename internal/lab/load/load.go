@@ -215,10 +215,11 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	var running errgroup.Group
 	running.Go(func() error { return g.backend.run(run, stop) })
 
-	population := workload.NewPopulation(spec.Workload.Seed, spec.Workload.Clients)
+	planner := workload.NewPlanner(spec.Workload, spec.From, spec.To)
 	for round := spec.First; round <= spec.Last() && run.Err() == nil; round++ {
 		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
-		p.everyone = population.Next(p.Traffic)
+		p.clients = spec.Workload.Clients
+		p.planned = planner.Next(p.Traffic)
 		p.parts = g.ownParts(p)
 		g.backend.arrange(run, p)
 		finished, finish := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
@@ -258,7 +259,7 @@ func (g *generator) awaitQuietly(finished context.Context, round uint64) {
 
 // ownParts lists what each of this generator's clients does in a round.
 func (g *generator) ownParts(p *plan) []workload.Part {
-	parts := slices.Grow(slices.Clip(p.everyone[g.From:g.To]), g.numbers.flood)
+	parts := slices.Grow(p.planned.Range(g.From, g.To), g.numbers.flood)
 	most := g.Workload.Most(func(t workload.Traffic) float64 { return t.Hostile.Flood })
 	for k := range g.numbers.flood {
 		parts = append(parts, p.FloodPart(g.numbers.floodFrom+k, most))

@@ -17,9 +17,10 @@ import (
 // A roundInputs is everything that determines a round's onions. They derive from the seed and the
 // round's keys, so one generator can rebuild an onion that another sends.
 type roundInputs struct {
-	seed     uint64
-	route    *onion.Route
-	everyone []workload.Part
+	seed    uint64
+	route   *onion.Route
+	clients int // the workload's own
+	planned workload.Plan
 }
 
 // A builtOnion is an onion, complete or not, with the result that the protocol requires for it.
@@ -35,10 +36,10 @@ type builtOnion struct {
 
 // part takes a client's number in the record.
 func (s *roundInputs) part(client int) workload.Part {
-	if client >= len(s.everyone) {
+	if client >= s.clients {
 		return workload.Part{Act: workload.Flood}
 	}
-	return s.everyone[client]
+	return s.planned.Of(client)
 }
 
 // secret is one of the round's shared secrets.

@@ -104,8 +104,10 @@ func (t *Population) assignRoles(traffic Traffic, parts []Part) (mute int) {
 	next := 0
 	for _, r := range traffic.roles() {
 		n := min(t.count(r.share), len(t.order)-next)
-		crowds, room := 0, 0
+		earlier := shareOf(t.from, r.share) // in other districts
+		crowds, room := earlier, 0
 		for k, c := range t.order[next : next+n] {
+			k += earlier
 			p := &parts[c]
 			p.Act, p.Reader, p.Number = r.Act, r.Reader, uint64(k)
 			switch sizes := traffic.Hostile.CrowdSizes; r.Act {
@@ -202,30 +204,41 @@ const copyGap = 0.02
 
 // chooseVictims gives each attacker a victim. Any generator must be able to rebuild a victim's onion,
 // so a victim does not quote its last reply.
-func (t *Population) chooseVictims(parts []Part) {
+func (t *Population) chooseVictims(parts []Part, copiesOfOne bool, common *commonVictim) *commonVictim {
 	var now, old []uint32
 	for c, p := range parts {
 		if p.Act == Call || p.Act == Answer || p.Knock {
-			now = append(now, uint32(c))
+			now = append(now, uint32(t.from+c))
 		}
 	}
 	for c := 0; len(now) == 0 && c < len(parts); c++ {
 		if parts[c].Act == Idle {
-			now = append(now, uint32(c))
+			now = append(now, uint32(t.from+c))
 		}
 	}
 	for c, p := range t.last {
 		if p.Act >= Idle && p.Act <= Answer && !p.Quote {
-			old = append(old, uint32(c))
+			old = append(old, uint32(t.from+c))
 		}
 	}
+	var one []uint32
+	if t.from == 0 && copiesOfOne && len(now) > 0 {
+		v := &parts[now[0]]
+		v.Quote = false
+		v.Copied = true
+		common = &commonVictim{client: now[0], part: *v}
+	}
+	if common != nil {
+		one = []uint32{common.client}
+	}
+
 	for c := range parts {
 		p, victims := &parts[c], now
 		switch p.Act {
 		case CopyOld:
 			victims = old
 		case CopyOne:
-			victims = now[:min(1, len(now))]
+			victims = one
 		}
 		if p.Act < Near {
 			continue
@@ -233,11 +246,13 @@ func (t *Population) chooseVictims(parts []Part) {
 			p.Act = Lone
 			continue
 		}
-		if p.Victim = victims[t.random.IntN(len(victims))]; p.Act == CopyOld {
+		p.Victim = victims[t.random.IntN(len(victims))]
+		if p.Act == CopyOld || p.Act == CopyOne {
 			continue
 		}
-		v := &parts[p.Victim]
-		v.Quote, v.Copied = false, v.Copied || p.Act >= CopyBefore && p.Act <= CopyOne
+		v := &parts[int(p.Victim)-t.from]
+		v.Quote = false
+		v.Copied = v.Copied || p.Act == CopyBefore || p.Act == CopyAfter
 		switch {
 		case p.Act == CopyBefore:
 			p.Due, p.Group = max(-1, v.Due-copyGap), 0
@@ -247,4 +262,5 @@ func (t *Population) chooseVictims(parts []Part) {
 			p.Due, p.Group = v.Due+copyGap, 0
 		}
 	}
+	return common
 }
