@@ -288,7 +288,8 @@ func (g *generator) play(ctx context.Context, p *plan) {
 	if err != nil {
 		return // the record shows a round in which nobody could send
 	}
-	p.route, p.seed, p.board = route, g.Workload.Seed, route.Board()
+	p.setRoute(g.Workload.Seed, route)
+	p.board = route.Board()
 	g.last.Store(new(p.roundInputs))
 	keys, chunks := g.recorder.begin(p.round), g.chunks(p.parts)
 
@@ -296,10 +297,11 @@ func (g *generator) play(ctx context.Context, p *plan) {
 	var wg, late sync.WaitGroup
 	for range max(g.Builders, 1) {
 		wg.Go(func() {
+			b := newBuilder(g)
 			for k := next.Add(1); int(k) <= len(chunks) && ctx.Err() == nil; k = next.Add(1) {
 				clients := chunks[k-1]
 				due := g.at(p.round, p.parts[clients[0]].Due)
-				onions := g.build(p, clients, due, keys)
+				onions := b.build(p, clients, due, keys)
 				senders := &wg
 				if !due.Before(g.net.Deadline(p.round)) {
 					senders = &late
@@ -335,29 +337,6 @@ func (g *generator) chunks(parts []workload.Part) (chunks [][]int) {
 		chunks, senders = append(chunks, senders[:n]), senders[n:]
 	}
 	return chunks
-}
-
-// build wraps the clients' onions, and saves their reply keys.
-func (g *generator) build(p *plan, clients []int, due time.Time, keys []onion.ReplyKeys) []onion.Onion {
-	onions, all := make([]onion.Onion, len(clients)), make([]*builtOnion, len(clients))
-	for i, c := range clients {
-		var heard quote
-		if p.parts[c].Quote {
-			heard = g.recorder.quote(c)
-		}
-		all[i] = p.prepare(g.numbers.inRecord(c), heard)
-	}
-	finish(p.route, all)
-	for i, c := range clients {
-		f := all[i]
-		onions[i], keys[c] = f.onion, f.keys
-		event := f.event(p, p.parts[c], due, g.net.Period)
-		if !p.parts[c].TLS && !g.Workload.Direct {
-			event.Marks |= check.Datagram
-		}
-		g.recorder.built(p.round, c, event)
-	}
-	return onions
 }
 
 func later(a, b time.Time) time.Time {

@@ -17,7 +17,7 @@ import (
 // A roundInputs is everything that determines a round's onions. They derive from the seed and the
 // round's keys, so one generator can rebuild an onion that another sends.
 type roundInputs struct {
-	seed    uint64
+	salt    [32]byte // differs with each seed, round and network
 	route   *onion.Route
 	clients int // the workload's own
 	planned workload.Plan
@@ -42,27 +42,42 @@ func (s *roundInputs) part(client int) workload.Part {
 	return s.planned.Of(client)
 }
 
-// secret is one of the round's shared secrets.
-func (s *roundInputs) secret(kind workload.Act, number uint64) *[32]byte {
-	b := binary.BigEndian.AppendUint64([]byte{byte(kind)}, s.seed)
-	return new(sha256.Sum256(binary.BigEndian.AppendUint64(b, number)))
+func (s *roundInputs) setRoute(seed uint64, route *onion.Route) {
+	var secret [32]byte
+	binary.BigEndian.PutUint64(secret[:], seed)
+	drop := route.Drop(&secret, true)
+	s.salt = drop.Incoming()
+	s.route = route
 }
 
-// stream is random bytes that differ with each round and network.
+// secret is one of the round's shared secrets.
+func (s *roundInputs) secret(kind workload.Act, number uint64) [32]byte {
+	b := append(make([]byte, 0, sha256.BlockSize), s.salt[:]...)
+	return sha256.Sum256(binary.BigEndian.AppendUint64(append(b, byte(kind)), number))
+}
+
+// stream is the random bytes that follow from a secret.
 func (s *roundInputs) stream(kind workload.Act, number uint64) *rand.ChaCha8 {
-	drop := s.route.Drop(s.secret(kind, number), true)
-	return rand.NewChaCha8(drop.Incoming())
+	return rand.NewChaCha8(s.secret(kind, number))
 }
 
 // begin returns a client's core, unwrapped: a message, a knock, or else random bytes.
 func (s *roundInputs) begin(client int, heard quote) *builtOnion {
-	f := &builtOnion{random: s.stream(workload.Idle, uint64(client)), layer: onion.Positions + 1}
+	f := new(builtOnion)
+	s.beginIn(f, new(rand.ChaCha8), client, heard)
+	return f
+}
+
+// beginIn is begin, in the caller's memory.
+func (s *roundInputs) beginIn(f *builtOnion, random *rand.ChaCha8, client int, heard quote) {
+	random.Seed(s.secret(workload.Idle, uint64(client)))
+	*f = builtOnion{random: random, layer: onion.Positions + 1}
 	f.random.Read(f.core[:])
 	if part := s.part(client); part.Act == workload.Call || part.Act == workload.Answer {
 		if part.Quote {
 			copy(f.core[:], heard[:])
 		}
-		drop := s.route.Drop(s.secret(workload.Call, part.Number), part.Act == workload.Call)
+		drop := s.route.Drop(new(s.secret(workload.Call, part.Number)), part.Act == workload.Call)
 		f.core = drop.Seal((*onion.Payload)(f.core[:]))
 	} else if part.Knock { // to a random key, since the checker recognises a box by its digest
 		var note onion.Note
@@ -73,7 +88,6 @@ func (s *roundInputs) begin(client int, heard quote) *builtOnion {
 		}
 		f.core = core
 	}
-	return f
 }
 
 // outer is the onion as it would enter the position of its outermost layer.
@@ -98,33 +112,10 @@ func (f *builtOnion) wrap(route *onion.Route, position int) *builtOnion {
 	return f
 }
 
-// finish adds the layers that each onion lacks. Those that have none yet, which
-// is nearly all, are wrapped together, to the bytes that wrap would give.
-func finish(route *onion.Route, all []*builtOnion) {
-	const each = onion.Positions * onion.KeySize
-	bare, cores := make([]*builtOnion, 0, len(all)), make([]onion.Core, 0, len(all))
-	ephemeral := make([]byte, len(all)*each)
-	for _, f := range all {
-		if f.layer <= onion.Positions {
-			f.wrap(route, 1)
-			continue
-		}
-		for ; f.layer > 1; f.layer-- {
-			f.random.Read(ephemeral[len(bare)*each+(f.layer-2)*onion.KeySize:][:onion.KeySize])
-		}
-		bare, cores = append(bare, f), append(cores, f.core)
-	}
-	onions, keys := make([]byte, len(bare)*onion.Size), make([]onion.ReplyKeys, len(bare))
-	route.WrapBatch(onions, 1, cores, ephemeral, keys)
-	for i, f := range bare {
-		f.onion, f.keys = onion.Onion(onions[i*onion.Size:]), keys[i]
-	}
-}
-
-// prepare builds a client's onion, except for the layers that finish adds. Clients are numbered across
-// the whole workload.
-func (p *plan) prepare(client int, heard quote) *builtOnion {
-	part, f := p.part(client), p.begin(client, heard)
+// prepare turns a client's core into its onion, except for the layers that finish adds. Clients are
+// numbered across the whole workload.
+func (p *plan) prepare(client int, f *builtOnion) *builtOnion {
+	part := p.part(client)
 	if part.Act >= workload.Near {
 		return p.attack(part, f)
 	}
