@@ -23,11 +23,10 @@ type client struct {
 	unread  *rawConn                // kept from round to round, if it is a TLS client that never reads
 	account *account
 
-	number   int32 // among the generator's clients
-	index    int32 // among its loop's
-	wakeAt   int64 // the slot of its timer; earlier entries in the schedule are stale
-	parked   int32 // its latest parked outcome, from 1
-	sent     uint32
+	number   int32    // among the generator's clients
+	index    int32    // among its loop's
+	wakeAt   int64    // the slot of its timer; earlier entries in the schedule are stale
+	parked   int32    // its latest parked outcome, from 1
 	moves    uint16   // how often it has changed its address
 	pin      uint16   // the only gateway that it uses, from 1; 0 for any
 	told     roundSet // the rounds whose announcement it has
@@ -223,10 +222,11 @@ func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
 	f := c.machine.Frame(a)
 	l.g.recorder.saw(int(c.number), a.Gateway, f, now)
 
-	id := c.nextID()
+	var sent sentRequest
 	if _, poll := f.(wire.Poll); !poll {
-		l.requests[0][id] = sentRequest{key: c.machine.Key(a), gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: a.Round}
+		sent = sentRequest{key: c.machine.Key(a), gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: uint32(a.Round)}
 	}
+	id := l.requests.add(c.index, sent)
 	data := c.machine.AppendRequest(l.buffer(), a, id)
 	if _, upload := f.(wire.Upload); upload {
 		p := c.pendingFor(a.Round)

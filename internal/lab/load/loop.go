@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"encoding/binary"
 	"net"
 	"net/netip"
 	"slices"
@@ -78,9 +77,7 @@ type loop struct {
 	refreshedAt time.Time
 	announced   [4]netconf.Announcement // those last verified, by round modulo the length
 
-	// requests has the uploads and claims of the last two to four periods, the newer first.
-	requests  [2]map[ticket.RequestID]sentRequest
-	rotatedAt time.Time
+	requests requestLog
 
 	parked     []parkedOutcome
 	parkedData []byte
@@ -99,14 +96,6 @@ type loop struct {
 type timer struct {
 	client int32
 	do     func()
-}
-
-// A sentRequest lets the generator open the answers that a machine does not, because its
-// request has ended or it never made that request. The checker compares them all.
-type sentRequest struct {
-	key             ticket.ClientKey
-	round           uint64
-	gateway, stream uint16
 }
 
 type parkedOutcome struct {
@@ -131,7 +120,6 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 		schedule: map[int64][]timer{},
 		fired:    slotOf(time.Now()),
 		arena:    make([]byte, 0, 4*udpBatch*maxRequest),
-		requests: [2]map[ticket.RequestID]sentRequest{{}, {}},
 		dropped:  map[int32][]uint64{},
 	}
 	for k := range l.clients {
@@ -208,11 +196,7 @@ func (l *loop) pass() {
 	now := time.Now()
 	l.link = l.g.linkAt(now)
 	l.refreshGateways(now)
-	if now.Sub(l.rotatedAt) > 2*l.g.net.Period {
-		l.rotatedAt = now
-		clear(l.requests[1])
-		l.requests[0], l.requests[1] = l.requests[1], l.requests[0]
-	}
+	l.requests.forget(now.Add(-l.g.requestsKept()))
 
 	l.readSockets()
 	l.emptyInbox()
@@ -340,14 +324,6 @@ func (l *loop) verified(a *netconf.Announcement) bool {
 	return true
 }
 
-// nextID begins with the client's index, by which a response finds it. A real client's is random.
-func (c *client) nextID() (id ticket.RequestID) {
-	c.sent++
-	binary.BigEndian.PutUint32(id[:], uint32(c.index))
-	binary.BigEndian.PutUint32(id[4:], c.sent)
-	return id
-}
-
 // buffer returns room for one request, which must be sent or passed to transmit before the next call.
 func (l *loop) buffer() []byte {
 	if cap(l.arena)-len(l.arena) < maxRequest+ticket.MaxSize { // the machine uses the rest as scratch space
@@ -400,7 +376,7 @@ func (l *loop) readSockets() {
 // receive takes a packet off the emulated link.
 func (l *loop) receive(socket int, p packet) {
 	id, err := ticket.RequestIDOf(p.data)
-	index := int(binary.BigEndian.Uint32(id[:]))
+	index := clientOf(id)
 	if err != nil || index >= len(l.clients) || l.cutFrom(p.peer) {
 		return
 	}
@@ -510,13 +486,13 @@ func (l *loop) open(c *client, data []byte, at time.Time) {
 
 // openForRecord records the first frame of an answer that the machine does not read.
 func (l *loop) openForRecord(c *client, data []byte, at time.Time, onlyRaw bool) {
-	id, _ := ticket.RequestIDOf(data) // no request has the zero ID
-	request, known := l.requests[0][id]
-	if !known {
-		request, known = l.requests[1][id]
+	id, err := ticket.RequestIDOf(data)
+	request := l.requests.find(id)
+	if err != nil || request == nil || request.round == 0 {
+		return
 	}
 	raw := request.stream >= rawStream
-	if !known || (onlyRaw && !raw) {
+	if onlyRaw && !raw {
 		return
 	}
 	frames, err := ticket.OpenResponse(data, &request.key, int(request.gateway))
@@ -529,7 +505,7 @@ func (l *loop) openForRecord(c *client, data []byte, at time.Time, onlyRaw bool)
 	}
 
 	if raw {
-		f = aboutRound(f, request.round)
+		f = aboutRound(f, uint64(request.round))
 	}
 	l.g.recorder.saw(int(c.number), int(request.stream), f, at)
 }

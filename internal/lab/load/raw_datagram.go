@@ -30,11 +30,12 @@ func (l *loop) sendRaw(c *client, gateway, stream int, round uint64, frame []byt
 		gateway = int(c.pin - 1)
 	}
 
-	id := c.nextID()
+	var sent sentRequest
 	if stream != unrecorded {
 		l.g.recorder.saw(int(c.number), stream, wire.Upload{Round: round}, time.Now())
-		l.requests[0][id] = sentRequest{key: held.Key, gateway: uint16(gateway), stream: uint16(stream), round: round}
+		sent = sentRequest{key: held.Key, gateway: uint16(gateway), stream: uint16(stream), round: uint32(round)}
 	}
+	id := l.requests.add(c.index, sent)
 	data := ticket.AppendRequest(l.buffer(), &held.Ticket, &held.Key, gateway, id, frame, wire.UploadDatagram)
 	l.transmit(c, (l.socketOf(c)+1)%len(l.sockets), gateway, data)
 }

@@ -1,11 +1,14 @@
 package workload
 
 const (
-	// smallRun is the most clients of a run that saves neither on handshakes nor on planning.
+	// smallRun is the most clients of a run that is not large.
 	smallRun = 100_000
 	// handshakeSample is about how many clients of a larger run are chosen for a real handshake.
 	handshakeSample = 10_000
 )
+
+// IsLarge reports whether the run has so many clients that the generator takes shortcuts.
+func (w Workload) IsLarge() bool { return w.Clients > smallRun }
 
 // RealShare is the share of the datagram clients whose first ticket comes from a real handshake. The
 // generator issues the others' itself.
@@ -13,7 +16,7 @@ func (w Workload) RealShare() float64 {
 	switch {
 	case w.RealHandshakes > 0:
 		return w.RealHandshakes
-	case w.Clients <= smallRun:
+	case !w.IsLarge():
 		return 1
 	}
 	return handshakeSample / float64(w.Clients)

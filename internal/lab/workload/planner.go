@@ -21,7 +21,7 @@ type Planner struct {
 // NewPlanner plans at least the clients from one number up to another, which is excluded.
 func NewPlanner(w Workload, from, to int) *Planner {
 	n := 1
-	if w.Clients > smallRun {
+	if w.IsLarge() {
 		n = w.Clients / districtSize
 	}
 	copiesOfOne := w.Most(func(t Traffic) float64 { return t.Bad.CopiesOfOne }) > 0
