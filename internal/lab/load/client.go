@@ -219,16 +219,14 @@ func (l *loop) failed(c *client, round uint64, now time.Time) {
 
 // sendRequest records and sends a request of the machine's, on either transport.
 func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
-	f := c.machine.Frame(a)
-	l.g.recorder.saw(int(c.number), a.Gateway, f, now)
-
 	var sent sentRequest
-	if _, poll := f.(wire.Poll); !poll {
+	if a.Request() != wire.PollRequest {
+		l.g.recorder.sent(int(c.number), a.Gateway, a.Request(), a.Round, now, 0)
 		sent = sentRequest{key: c.machine.Key(a), gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: uint32(a.Round)}
 	}
 	id := l.requests.add(c.index, sent)
 	data := c.machine.AppendRequest(l.buffer(), a, id)
-	if _, upload := f.(wire.Upload); upload {
+	if a.Request() == wire.UploadRequest {
 		p := c.pendingFor(a.Round)
 		if !p.uploaded {
 			l.scheduleRetries(c, *p, a, data)
@@ -255,7 +253,7 @@ func (l *loop) receiveFrame(c *client, from *core.Source, gateway int, f wire.Fr
 	if !from.Stream {
 		marks = check.Datagram
 	}
-	event := l.g.recorder.sawMarked(int(c.number), gateway, f, at, marks)
+	event := l.record(c, gateway, f, at, marks)
 
 	done := c.machine.Receive(at, from, f)
 	switch f := f.(type) {

@@ -78,6 +78,7 @@ type loop struct {
 	announced   [4]netconf.Announcement // those last verified, by round modulo the length
 
 	requests requestLog
+	repeats  repeats
 
 	parked     []parkedOutcome
 	parkedData []byte
@@ -475,7 +476,7 @@ func (l *loop) open(c *client, data []byte, at time.Time) {
 	}
 
 	for len(frames) > 0 {
-		f, rest, err := wire.Parse(frames)
+		f, rest, err := l.parse(frames)
 		if err != nil {
 			return
 		}
@@ -499,7 +500,7 @@ func (l *loop) openForRecord(c *client, data []byte, at time.Time, onlyRaw bool)
 	if err != nil {
 		return
 	}
-	f, _, err := wire.Parse(frames)
+	f, _, err := l.parse(frames)
 	if err != nil {
 		return
 	}
@@ -507,7 +508,7 @@ func (l *loop) openForRecord(c *client, data []byte, at time.Time, onlyRaw bool)
 	if raw {
 		f = aboutRound(f, uint64(request.round))
 	}
-	l.g.recorder.saw(int(c.number), int(request.stream), f, at)
+	l.record(c, int(request.stream), f, at, 0)
 }
 
 // aboutRound files the answer to a raw request under the round of its onion, whatever

@@ -34,25 +34,30 @@ func newMilestones(g *generator, report func(Progress)) *milestones {
 	return &milestones{senders: senders, report: report, rounds: map[uint64]*struct{ sent, accepted, replied int }{}}
 }
 
-func (h *milestones) saw(f wire.Frame) {
+func (h *milestones) uploaded(round uint64) {
 	if h == nil {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch f := f.(type) {
-	case wire.Upload:
-		if h.rounds[f.Round] == nil {
-			h.rounds[f.Round] = new(struct{ sent, accepted, replied int })
-		}
-		r := h.rounds[f.Round]
-		if r.sent++; r.sent == h.senders(f.Round)/2+1 {
-			h.report(Progress{Round: f.Round, Half: HalfSent})
-		}
-	case wire.Accepted:
-		if r := h.rounds[f.Round]; r != nil && r.replied == 0 {
-			r.accepted++
-		}
+	if h.rounds[round] == nil {
+		h.rounds[round] = new(struct{ sent, accepted, replied int })
+	}
+	r := h.rounds[round]
+	r.sent++
+	if r.sent == h.senders(round)/2+1 {
+		h.report(Progress{Round: round, Half: HalfSent})
+	}
+}
+
+func (h *milestones) accepted(round uint64) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.rounds[round]; r != nil && r.replied == 0 {
+		r.accepted++
 	}
 }
 

@@ -17,11 +17,11 @@ import (
 
 // A recorder turns frames into the checker's events.
 type recorder struct {
-	spec       Spec
-	numbers    numbering
-	net        *netconf.Network
-	out        *check.Writer // nil if no record is kept
-	milestones *milestones
+	first, last uint64 // the run's rounds
+	numbers     numbering
+	net         *netconf.Network
+	out         *check.Writer // nil if no record is kept
+	milestones  *milestones
 
 	mu     sync.Mutex
 	rounds map[uint64]*roundState
@@ -39,7 +39,7 @@ type roundState struct {
 type quote [32]byte
 
 func newRecorder(spec Spec, n *netconf.Network, numbers numbering) *recorder {
-	r := &recorder{spec: spec, net: n, numbers: numbers, rounds: map[uint64]*roundState{}}
+	r := &recorder{first: spec.First, last: spec.Last(), net: n, numbers: numbers, rounds: map[uint64]*roundState{}}
 	if spec.Workload.Most(func(t workload.Traffic) float64 { return t.Talk.Quote }) > 0 {
 		r.quotes = make([]quote, numbers.count())
 	}
@@ -50,7 +50,7 @@ func newRecorder(spec Spec, n *netconf.Network, numbers numbering) *recorder {
 }
 
 func (r *recorder) add(round uint64, client int, e check.Event) {
-	if round < r.spec.First || round > r.spec.Last() {
+	if round < r.first || round > r.last {
 		round = 0
 	}
 	e.Client = uint32(r.numbers.inRecord(client))
@@ -106,18 +106,17 @@ func (r *recorder) sawMarked(client, stream int, f wire.Frame, at time.Time, mar
 	if stream >= rawStream {
 		marks |= check.Raw
 	}
-	if client < r.numbers.regular {
-		r.milestones.saw(f)
-	}
 
 	var round uint64
 	var e check.Event
 	switch f := f.(type) {
 	case wire.Upload:
-		round, e = f.Round, check.Event{Kind: check.Uploaded, Marks: marks}
-	case wire.Claim:
-		round, e = f.Round, check.Event{Kind: check.Claimed}
+		r.sent(client, stream, wire.UploadRequest, f.Round, at, marks)
+		return e
 	case wire.Accepted:
+		if client < r.numbers.regular {
+			r.milestones.accepted(f.Round)
+		}
 		round, e = f.Round, check.Event{Kind: check.Accepted}
 	case wire.Refused:
 		round, e = f.Round, check.Event{Kind: check.Refused, Reason: f.Reason, Marks: marks}
@@ -127,18 +126,31 @@ func (r *recorder) sawMarked(client, stream int, f wire.Frame, at time.Time, mar
 		}
 		round, e = f.Round, check.Event{Kind: check.Stalled}
 	case wire.Outcome:
-		// Every copy is decrypted, so that the checker can compare them.
 		round, e = f.Round, check.Event{Kind: check.Outcome, Status: f.Status, Body: r.digest(client, &f)}
 		if f.Status == wire.Replied {
 			e.Sealed = check.DigestOfReply(&f.Reply)
 		}
-		if stream >= rawStream {
-			e.Marks = check.Raw
-		}
+		e.Marks = marks & check.Raw
 	default:
 		return e
 	}
+	return r.addOn(round, client, stream, e, at)
+}
 
+// sent records an Upload or a Claim that a client is about to write.
+func (r *recorder) sent(client, stream int, kind wire.RequestKind, round uint64, at time.Time, marks check.Marks) {
+	if kind == wire.ClaimRequest {
+		r.addOn(round, client, stream, check.Event{Kind: check.Claimed}, at)
+		return
+	}
+	if client < r.numbers.regular {
+		r.milestones.uploaded(round)
+	}
+	r.addOn(round, client, stream, check.Event{Kind: check.Uploaded, Marks: marks}, at)
+}
+
+// addOn records the event of a frame, and returns it with its stream and time.
+func (r *recorder) addOn(round uint64, client, stream int, e check.Event, at time.Time) check.Event {
 	e.Gateway = uint16(stream)
 	e.At = at.UnixNano()
 	r.add(round, client, e)
@@ -199,13 +211,15 @@ func (r *recorder) digest(client int, outcome *wire.Outcome) check.Digest {
 	return digest
 }
 
+var zeroNonce [chacha20poly1305.NonceSize]byte
+
 // unseal opens a reply with a library, and not with the code that sealed it.
 func unseal(keys *onion.ReplyKeys, reply onion.Reply) (onion.Body, check.Digest) {
-	buf, nonce := reply[:], make([]byte, chacha20poly1305.NonceSize)
+	buf := reply[:]
 	for i := range keys {
 		aead, err := chacha20poly1305.New(keys[i][:])
 		if err == nil {
-			buf, err = aead.Open(buf[:0], nonce, buf, nil)
+			buf, err = aead.Open(buf[:0], zeroNonce[:], buf, nil)
 		}
 		if err != nil {
 			return onion.Body{}, check.Unopened(i + 1)

@@ -60,6 +60,18 @@ func (m *Machine) credential(a Action) *credential {
 	return &m.newest
 }
 
+// Request returns which frame a Write or Send action sends. Unlike Frame, it allocates nothing.
+func (a Action) Request() wire.RequestKind {
+	switch a.asks {
+	case upload:
+		return wire.UploadRequest
+	case claim:
+		return wire.ClaimRequest
+	default:
+		return wire.PollRequest
+	}
+}
+
 // Frame returns the frame of a Write or Send action as a value, for logs and tests.
 func (m *Machine) Frame(a Action) wire.Frame {
 	frame, _ := m.appendFrame(nil, a)
