@@ -34,7 +34,7 @@ func runnable() int {
 }
 
 // A connection is a client's TLS connection. A datagram client's usually lasts only until it
-// has a ticket. One goroutine dials and reads; everything else belongs to the client's loop.
+// has a ticket. One goroutine dials, and another reads; everything else belongs to the client's loop.
 type connection struct {
 	gateway int
 	link    uint8
@@ -104,7 +104,7 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 		brief := !c.tls
 		var open context.Context
 		open, t.cancel = context.WithCancel(l.ctx)
-		l.pool.tasks.Go(func() { l.serve(open, t, dial, brief) })
+		l.pool.tasks.Go(func() { l.connect(open, t, dial, brief) })
 	}
 	return queue, room
 }
@@ -163,22 +163,28 @@ func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 	l.post(func() { l.tell(t, at, event) })
 }
 
-// serve makes a connection and reads from it, until it fails or ctx ends.
-func (l *loop) serve(ctx context.Context, t *connection, dial func(context.Context, int) (net.Conn, error), brief bool) {
-	defer t.cancel()
-	defer l.post(func() { l.connections-- })
-	defer l.report(t, func(c *client, at time.Time) {
-		c.conns[t.link] = nil
-		c.machine.Disconnected(at, t.link)
-	})
-
+// connect makes a connection, and leaves it to a new goroutine. The handshake has grown this one's
+// stack to several times what reading needs.
+func (l *loop) connect(ctx context.Context, t *connection, dial func(context.Context, int) (net.Conn, error), brief bool) {
 	dialing, cancel := context.WithTimeout(ctx, t.timeout)
 	conn, err := dial(dialing, t.gateway)
 	cancel()
-	if err != nil {
-		return
-	}
 
+	l.pool.tasks.Go(func() {
+		if err == nil {
+			l.serve(ctx, t, conn, brief)
+		}
+		l.report(t, func(c *client, at time.Time) {
+			c.conns[t.link] = nil
+			c.machine.Disconnected(at, t.link)
+		})
+		l.post(func() { l.connections-- })
+		t.cancel()
+	})
+}
+
+// serve reads from a connection until it fails or ctx ends.
+func (l *loop) serve(ctx context.Context, t *connection, conn net.Conn, brief bool) {
 	raw := socketOf(conn)
 	if brief {
 		// It ends with a reset, or millions of closed connections would hold their ports for a minute.
@@ -214,25 +220,33 @@ func (l *loop) readFrames(t *connection, conn net.Conn) {
 			return
 		}
 
-		switch f := f.(type) {
-		case wire.Sealed:
+		if response, ok := f.(wire.Sealed); ok {
 			at := time.Now()
 			l.post(func() {
 				if t.current() {
-					l.takeResponse(t.client, f, at)
+					l.takeResponse(t.client, response, at)
 				}
 			})
-			continue
-		case wire.Ticket:
-			l.pool.issuer.observe(f)
-		case wire.Edition:
-			edition = collectEdition(l.g.net, edition, &f)
+		} else {
+			edition = l.readUnsealed(t, f, edition)
 		}
-		l.report(t, func(c *client, at time.Time) {
-			from := core.Source{Gateway: t.gateway, Stream: true, Link: t.link}
-			l.receiveFrame(c, &from, t.gateway, f, at)
-		})
 	}
+}
+
+// readUnsealed is apart from readFrames, so that an edition's slice is not on every idle connection's stack.
+// It returns the slices so far.
+func (l *loop) readUnsealed(t *connection, f wire.Frame, edition []byte) []byte {
+	switch f := f.(type) {
+	case wire.Ticket:
+		l.pool.issuer.observe(f)
+	case wire.Edition:
+		edition = collectEdition(l.g.net, edition, &f)
+	}
+	l.report(t, func(c *client, at time.Time) {
+		from := core.Source{Gateway: t.gateway, Stream: true, Link: t.link}
+		l.receiveFrame(c, &from, t.gateway, f, at)
+	})
+	return edition
 }
 
 // collectEdition adds a slice to those so far, and adopts a newer edition once it is whole.
