@@ -7,8 +7,13 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 )
+
+// largeRunGCPercent is the room for garbage in a large run. The clients live as long as the run, and a round
+// leaves little garbage, so Go's default of 100 would double the memory to save a few collections.
+const largeRunGCPercent = 20
 
 // RunFile is the main function of a load process. It runs the Spec that a file holds as JSON, and
 // writes each Progress to out as a line of JSON.
@@ -31,6 +36,9 @@ func RunFile(ctx context.Context, path string, out io.Writer) error {
 	// would starve the servers on the same machine.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), spec.Builders+1))
 	spec.ownProcess = true
+	if spec.Workload.IsLarge() {
+		debug.SetGCPercent(largeRunGCPercent)
+	}
 	var mu sync.Mutex
 	return Run(ctx, spec, func(p Progress) {
 		mu.Lock()
