@@ -2,7 +2,6 @@ package check
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,29 +10,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A record on disk is a folder with one file for each round and writer, so the
-// records of many hosts are joined by copying them into one folder. An event is
-// a header, then the mailbox or the sealed reply, and then the body, if its kind has them.
-const headerSize = 18
+// records of many hosts are joined by copying them into one folder. encoding.go has a file's format.
 
 func prefix(round uint64) string { return fmt.Sprintf("round%d.", round) }
-
-// tail lists the fields that follow the header.
-func (e *Event) tail() (first, body []byte) {
-	switch e.Kind {
-	case Built:
-		return e.Mailbox[:], e.Body[:]
-	case Outcome, Delivered:
-		return e.Sealed[:], e.Body[:]
-	case BoardRead, Posted:
-		return nil, e.Body[:]
-	}
-	return nil, nil
-}
 
 // maxOpen is the most files that a Writer holds open. It is more than the rounds
 // that a client can still hear of, so a file is seldom opened twice.
@@ -44,9 +26,14 @@ type Writer struct {
 	dir, name string
 
 	mu     sync.Mutex
-	rounds map[uint64]*bufio.Writer // nil for a file that was closed again
-	open   []openFile               // oldest first
+	rounds map[uint64]*roundFile
+	open   []openFile // oldest first
 	err    error
+}
+
+type roundFile struct {
+	out  *bufio.Writer // nil if the file was closed again
+	last image
 }
 
 type openFile struct {
@@ -56,27 +43,21 @@ type openFile struct {
 
 // NewWriter needs a name that no other writer of the run has.
 func NewWriter(dir, name string) *Writer {
-	return &Writer{dir: dir, name: name, rounds: map[uint64]*bufio.Writer{}}
+	return &Writer{dir: dir, name: name, rounds: map[uint64]*roundFile{}}
 }
 
 // Add writes an event. Close reports whether it could.
 func (w *Writer) Add(round uint64, e Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.err == nil && w.rounds[round] == nil {
+	if w.err == nil && (w.rounds[round] == nil || w.rounds[round].out == nil) {
 		w.err = w.openRound(round)
 	}
 	if w.err != nil {
 		return
 	}
-	out := w.rounds[round]
-	b := append(out.AvailableBuffer(), byte(e.Kind), byte(e.Status))
-	b = binary.BigEndian.AppendUint16(b, e.Gateway)
-	b = binary.BigEndian.AppendUint32(b, e.Client)
-	b = binary.BigEndian.AppendUint64(b, uint64(e.At))
-	b = append(b, byte(e.Reason), byte(e.Marks))
-	first, body := e.tail()
-	_, w.err = out.Write(append(append(b, first...), body...))
+	file := w.rounds[round]
+	_, w.err = file.out.Write(file.last.encode(file.out.AvailableBuffer(), &e))
 }
 
 func (w *Writer) openRound(round uint64) error {
@@ -88,19 +69,22 @@ func (w *Writer) openRound(round uint64) error {
 	flags := os.O_WRONLY | os.O_APPEND
 	if _, made := w.rounds[round]; !made {
 		flags |= os.O_CREATE | os.O_EXCL
+		w.rounds[round] = new(roundFile)
 	}
 	f, err := os.OpenFile(filepath.Join(w.dir, prefix(round)+w.name), flags, 0o600)
 	if err != nil {
 		return err
 	}
-	w.rounds[round], w.open = bufio.NewWriterSize(f, 64<<10), append(w.open, openFile{f, round})
+	w.rounds[round].out = bufio.NewWriterSize(f, 64<<10)
+	w.open = append(w.open, openFile{f, round})
 	return nil
 }
 
 func (w *Writer) closeOldest() error {
 	f := w.open[0]
-	err := errors.Join(w.rounds[f.round].Flush(), f.Close())
-	w.rounds[f.round], w.open = nil, w.open[1:]
+	err := errors.Join(w.rounds[f.round].out.Flush(), f.Close())
+	w.rounds[f.round].out = nil
+	w.open = w.open[1:]
 	return err
 }
 
@@ -146,24 +130,20 @@ func readFile(path string, yield func(Event, error) bool) error {
 	defer f.Close()
 	in := bufio.NewReaderSize(f, 64<<10)
 	var e Event
-	var h [headerSize]byte
+	var last image
 	for {
-		_, err := io.ReadFull(in, h[:])
-		if err == io.EOF {
+		next, err := in.Peek(maxEncoded)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if len(next) == 0 {
 			return nil
 		}
-		be := binary.BigEndian
-		e = Event{Kind: Kind(h[0]), Status: wire.Status(h[1]), Gateway: be.Uint16(h[2:]), Client: be.Uint32(h[4:]), At: int64(be.Uint64(h[8:]))}
-		e.Reason, e.Marks = wire.Reason(h[16]), Marks(h[17])
-		first, body := e.tail()
-		for _, field := range [][]byte{first, body} {
-			if err == nil {
-				_, err = io.ReadFull(in, field)
-			}
-		}
+		length, err := last.decode(next, &e)
 		if err != nil {
-			return fmt.Errorf("%s is cut short: %w", path, err)
+			return fmt.Errorf("read %s: %w", path, err)
 		}
+		in.Discard(length)
 		if !yield(e, nil) {
 			return errEnough
 		}
