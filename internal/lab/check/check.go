@@ -3,7 +3,7 @@
 //
 // It works out what the mailbox rule requires of the onions that were in each round, and compares
 // every reply and board with that. It shares no logic with the servers, and reads no clock. It keeps
-// one round in memory at a time, about 100 bytes a client, and the fake knocks of all rounds.
+// one round in memory at a time, about 300 bytes a client, and the fake knocks of all rounds.
 package check
 
 import (

@@ -1,8 +1,8 @@
 package check
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -292,7 +292,7 @@ func (s *client) presence() presence {
 	return unknown
 }
 
-// match checks every reply of a committed round. It reorders c.clients.
+// match checks every reply of a committed round.
 func (c *checker) match(r *Round) {
 	for i := range c.clients {
 		if s := &c.clients[i]; s.marks&Junk != 0 && s.status == wire.Replied {
@@ -301,16 +301,40 @@ func (c *checker) match(r *Round) {
 			}
 		}
 	}
-	in := slices.DeleteFunc(c.clients, func(s client) bool { return s.presence() == absent || s.marks&Junk != 0 })
-	slices.SortFunc(in, func(a, b client) int { return bytes.Compare(a.mailbox[:], b.mailbox[:]) })
-	for len(in) > 0 {
-		n := 1
-		for n < len(in) && in[n].mailbox == in[0].mailbox {
-			n++
+
+	var visitors []client
+	visits := c.visits()
+	for k, v := range visits {
+		visitors = append(visitors, c.clients[v.client])
+		if k+1 == len(visits) || visits[k+1].mailbox != v.mailbox {
+			c.mailbox(r, visitors)
+			visitors = visitors[:0]
 		}
-		c.mailbox(r, in[:n])
-		in = in[n:]
 	}
+}
+
+// A visit is an onion that may have reached its mailbox. It is much quicker to sort than a client.
+type visit struct {
+	mailbox [2]uint64
+	client  int
+}
+
+// visits lists the round's visits by mailbox.
+func (c *checker) visits() []visit {
+	visits := make([]visit, 0, len(c.clients))
+	for i := range c.clients {
+		if s := &c.clients[i]; s.presence() != absent && s.marks&Junk == 0 {
+			mailbox := [2]uint64{binary.BigEndian.Uint64(s.mailbox[:]), binary.BigEndian.Uint64(s.mailbox[8:])}
+			visits = append(visits, visit{mailbox, i})
+		}
+	}
+	slices.SortFunc(visits, func(a, b visit) int {
+		if a.mailbox[0] != b.mailbox[0] {
+			return cmp.Compare(a.mailbox[0], b.mailbox[0])
+		}
+		return cmp.Compare(a.mailbox[1], b.mailbox[1])
+	})
+	return visits
 }
 
 func (c *checker) mailbox(r *Round, visitors []client) {

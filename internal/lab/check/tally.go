@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -143,12 +144,15 @@ func (r *Round) count(clients []client, deadline int64) {
 			tls = append(tls, latency)
 		}
 	}
+
+	var sorting sync.WaitGroup
 	for t, seconds := range latencies {
-		t.Spread = spread(seconds)
+		sorting.Go(func() { t.Spread = spread(seconds) })
 	}
 	r.Rejoin = spread(away)
 	r.TLS = spread(tls)
 	r.Datagrams = spread(datagrams)
+	sorting.Wait()
 }
 
 func since(from, to int64, happened bool) float64 {
