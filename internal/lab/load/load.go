@@ -219,6 +219,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	for round := spec.First; round <= spec.Last() && run.Err() == nil; round++ {
 		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
 		p.clients = spec.Workload.Clients
+		p.unsealed = spec.Workload.IsLarge()
 		p.planned = planner.Next(p.Traffic)
 		p.parts = g.ownParts(p)
 		g.backend.arrange(run, p)

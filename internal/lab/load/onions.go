@@ -2,6 +2,7 @@ package load
 
 import (
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
@@ -21,6 +22,9 @@ type roundInputs struct {
 	route   *onion.Route
 	clients int // the workload's own
 	planned workload.Plan
+	// unsealed leaves out the encryption between partners. Nobody else can tell its result from random
+	// bytes, and the checker compares bodies without opening them.
+	unsealed bool
 }
 
 // A builtOnion is an onion, complete or not, with the result that the protocol requires for it.
@@ -74,11 +78,7 @@ func (s *roundInputs) beginIn(f *builtOnion, random *rand.ChaCha8, client int, h
 	*f = builtOnion{random: random, layer: onion.Positions + 1}
 	f.random.Read(f.core[:])
 	if part := s.part(client); part.Act == workload.Call || part.Act == workload.Answer {
-		if part.Quote {
-			copy(f.core[:], heard[:])
-		}
-		drop := s.route.Drop(new(s.secret(workload.Call, part.Number)), part.Act == workload.Call)
-		f.core = drop.Seal((*onion.Payload)(f.core[:]))
+		s.address(&f.core, part, heard)
 	} else if part.Knock { // to a random key, since the checker recognises a box by its digest
 		var note onion.Note
 		f.random.Read(note[:])
@@ -88,6 +88,23 @@ func (s *roundInputs) beginIn(f *builtOnion, random *rand.ChaCha8, client int, h
 		}
 		f.core = core
 	}
+}
+
+// address turns random bytes into a conversation's message, which depends on what it quotes.
+func (s *roundInputs) address(core *onion.Core, part workload.Part, heard quote) {
+	secret := s.secret(workload.Call, part.Number)
+	if s.unsealed {
+		copy(core[:onion.MailboxSize], secret[:])
+		body := core[onion.MailboxSize:][:len(heard)]
+		subtle.XORBytes(body, body, heard[:])
+		return
+	}
+
+	if part.Quote {
+		copy(core[:], heard[:])
+	}
+	drop := s.route.Drop(new(secret), part.Act == workload.Call)
+	*core = drop.Seal((*onion.Payload)(core[:]))
 }
 
 // outer is the onion as it would enter the position of its outermost layer.
