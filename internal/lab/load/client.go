@@ -25,7 +25,6 @@ type client struct {
 
 	number   int32    // among the generator's clients
 	index    int32    // among its loop's
-	wakeAt   int64    // the slot of its timer; earlier entries in the schedule are stale
 	parked   int32    // its latest parked outcome, from 1
 	moves    uint16   // how often it has changed its address
 	pin      uint16   // the only gateway that it uses, from 1; 0 for any
@@ -50,7 +49,7 @@ type pendingOnion struct {
 	accepted  bool
 }
 
-func (p *pendingOnion) part(c *client) *workload.Part { return &p.plan.parts[c.number] }
+func (p pendingOnion) part(c *client) *workload.Part { return &p.plan.parts[c.number] }
 
 // A batch counts the onions of one call of send that have no outcome yet.
 type batch struct {
@@ -121,7 +120,7 @@ func (l *loop) step(c *client) {
 	now := time.Now()
 	retry := l.startPending(c, now)
 	if c.away && len(c.pending) == 0 && l.goOffline(c, now) {
-		c.wakeAt = 0
+		l.wakeAt[c.index] = 0
 		return
 	}
 

@@ -32,6 +32,8 @@ import (
 const (
 	// slot is the time between a loop's passes, and the resolution of its timers.
 	slot = 5 * time.Millisecond
+	// maxSpareTimers is how many fired slots keep their memory for later ones.
+	maxSpareTimers = 1024
 	// maxSockets is the most of one loop.
 	maxSockets = 64
 	// maxFiles is the most open files that a generator plans for. It is below a limit of
@@ -61,10 +63,14 @@ type loop struct {
 	inbox []func()
 	spare []func() // the next inbox
 
-	clients  []client
-	schedule map[int64][]timer // by slot
-	fired    int64             // the last slot that has been handled
-	tasks    int               // handled since the sockets were last read
+	clients     []client
+	schedule    map[int64][]timer // by slot
+	spareTimers [][]timer
+	// wakeAt has the slot of each client's timer; its earlier entries in the schedule are stale. Most are,
+	// so this is kept apart from the clients, where it stays in the cache.
+	wakeAt []int64
+	fired  int64 // the last slot that has been handled
+	tasks  int   // handled since the sockets were last read
 
 	sockets  []*udpSocket
 	outbox   [][]packet // by socket
@@ -123,6 +129,7 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 		arena:    make([]byte, 0, 4*udpBatch*maxRequest),
 		dropped:  map[int32][]uint64{},
 	}
+	l.wakeAt = make([]int64, len(l.clients))
 	for k := range l.clients {
 		l.clients[k].index = int32(k)
 		l.clients[k].number = int32(k*loops + n)
@@ -213,6 +220,10 @@ func (l *loop) pass() {
 			l.fire(t)
 			l.countTask()
 		}
+		if cap(timers) > 0 && len(l.spareTimers) < maxSpareTimers {
+			clear(timers)
+			l.spareTimers = append(l.spareTimers, timers[:0])
+		}
 	}
 	l.startGreetings()
 	l.startDials()
@@ -245,8 +256,8 @@ func (l *loop) fire(t timer) {
 		t.do()
 		return
 	}
-	c := &l.clients[t.client]
-	if c.wakeAt == l.fired {
+	if l.wakeAt[t.client] == l.fired {
+		c := &l.clients[t.client]
 		l.unpark(c)
 		l.step(c)
 	}
@@ -259,15 +270,23 @@ func (l *loop) slotAfter(t time.Time) int64 { return max(slotOf(t), l.fired) + 1
 
 // at has the loop call f at a time.
 func (l *loop) at(t time.Time, f func()) {
-	s := l.slotAfter(t)
-	l.schedule[s] = append(l.schedule[s], timer{do: f})
+	l.addTimer(l.slotAfter(t), timer{do: f})
+}
+
+func (l *loop) addTimer(s int64, t timer) {
+	timers := l.schedule[s]
+	if last := len(l.spareTimers) - 1; timers == nil && last >= 0 {
+		timers = l.spareTimers[last]
+		l.spareTimers = l.spareTimers[:last]
+	}
+	l.schedule[s] = append(timers, t)
 }
 
 func (l *loop) setTimer(c *client, t time.Time) {
 	s := l.slotAfter(t)
-	if s != c.wakeAt {
-		c.wakeAt = s
-		l.schedule[s] = append(l.schedule[s], timer{client: c.index})
+	if s != l.wakeAt[c.index] {
+		l.wakeAt[c.index] = s
+		l.addTimer(s, timer{client: c.index})
 	}
 }
 
@@ -345,10 +364,10 @@ func (l *loop) transmit(c *client, socket, gateway int, data []byte) {
 	}
 
 	now := time.Now()
-	data = slices.Clone(data)
+	kept := slices.Clone(data)
 	for _, delay := range transit(l.link, new([2]time.Duration)) {
 		// A timer is half a slot late on average.
-		l.at(now.Add(max(delay-slot/2, 0)), func() { l.enqueue(socket, gateway, source, data) })
+		l.at(now.Add(max(delay-slot/2, 0)), func() { l.enqueue(socket, gateway, source, kept) })
 	}
 }
 
