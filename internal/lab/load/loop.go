@@ -130,6 +130,7 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 		dropped:  map[int32][]uint64{},
 	}
 	l.wakeAt = make([]int64, len(l.clients))
+	useHugePages(l.clients)
 	for k := range l.clients {
 		l.clients[k].index = int32(k)
 		l.clients[k].number = int32(k*loops + n)
