@@ -2,7 +2,10 @@ package check
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // The violations that show on boards.
@@ -105,15 +108,30 @@ func (c *checker) checkBoard(r *Round, deadline int64) {
 // traceFakes reads the record again, to see that no box which passed for a fake
 // is a client's: a knock of another round, one that was refused, or a message.
 func (c *checker) traceFakes(run Run, record Record) error {
-	for round := run.First; round <= run.Last && len(c.fakes) > 0; round++ {
-		for e, err := range record(round) {
-			if err != nil {
-				return err
-			}
-			if e.Kind == Built && c.fakes[e.Body] != 0 {
-				c.add(WrongBoard, c.fakes[e.Body], e.Client)
-			}
-		}
+	if len(c.fakes) == 0 {
+		return nil
 	}
-	return nil
+
+	owned := make([][]Event, run.Last-run.First+1) // by round
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for k := range owned {
+		group.Go(func() error {
+			for e, err := range record(run.First + uint64(k)) {
+				if err != nil {
+					return err
+				}
+				if e.Kind == Built && c.fakes[e.Body] != 0 {
+					owned[k] = append(owned[k], e)
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+
+	for _, e := range slices.Concat(owned...) {
+		c.add(WrongBoard, c.fakes[e.Body], e.Client)
+	}
+	return err
 }

@@ -3,12 +3,15 @@
 //
 // It works out what the mailbox rule requires of the onions that were in each round, and compares
 // every reply and board with that. It shares no logic with the servers, and reads no clock. It keeps
-// one round in memory at a time, about 300 bytes a client, and the fake knocks of all rounds.
+// a few rounds in memory at a time, each with about 300 bytes a client, and the fake knocks of all rounds.
 package check
 
 import (
 	"fmt"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A ViolationKind is a way to break a promise.
@@ -142,20 +145,16 @@ type Run struct {
 	Sending func(round uint64) bool
 }
 
-// Check evaluates a record. It fails only if the record cannot be read.
+// maxInMemory bounds the clients of all the rounds that are checked at once, and so the memory, to about 6 GB.
+const maxInMemory = 20_000_000
+
+// Check evaluates a record, which it reads from several goroutines. It fails only if the record cannot be read.
 func Check(run Run, record Record) (*Report, error) {
-	c := &checker{Report: Report{ByKind: map[ViolationKind]int{}}, clients: make([]client, run.Clients), grace: int64(run.Grace), wrong: map[Digest][]Violation{}}
-	c.fakes, c.maxFakes = map[Digest]uint64{}, run.MaxFakes
-	c.Counters = map[Counter]int64{}
-	c.maxUploads = run.MaxUploads
-	c.flooded = run.Flooded
-	c.committed = run.Committed
+	c := newChecker(run)
+	c.fakes = map[Digest]uint64{}
 	c.lastIn = make([]uint64, run.Clients)
-	for round := run.First; round <= run.Last; round++ {
-		if err := c.read(round, record); err != nil {
-			return nil, err
-		}
-		c.Rounds = append(c.Rounds, c.checkRound(round, run.Deadline(round).UnixNano()))
+	if err := c.checkRounds(run, record); err != nil {
+		return nil, err
 	}
 	c.checkSomeReply(run)
 	for e, err := range record(0) {
@@ -179,6 +178,72 @@ func Check(run Run, record Record) (*Report, error) {
 		return nil, err
 	}
 	return &c.Report, nil
+}
+
+// checkRounds gives each of a few rounds at a time to a checker of its own. What depends on earlier rounds
+// is then checked in order.
+func (c *checker) checkRounds(run Run, record Record) error {
+	memory := make([][]client, min(runtime.GOMAXPROCS(0), max(maxInMemory/max(run.Clients, 1), 1)))
+	for first := run.First; first <= run.Last; first += uint64(len(memory)) {
+		parts := make([]*checker, min(len(memory), int(run.Last-first)+1))
+		rounds := make([]Round, len(parts))
+		var group errgroup.Group
+		for k := range parts {
+			if memory[k] == nil {
+				memory[k] = make([]client, run.Clients)
+			}
+			parts[k] = newChecker(run)
+			parts[k].clients = memory[k]
+			group.Go(func() error {
+				round := first + uint64(k)
+				err := parts[k].read(round, record)
+				if err == nil {
+					rounds[k] = parts[k].checkRound(round, run.Deadline(round).UnixNano())
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+
+		for k, part := range parts {
+			c.conclude(part, rounds[k], run.Deadline(rounds[k].Round).UnixNano())
+		}
+	}
+	return nil
+}
+
+// conclude finishes a round that another checker has begun, and takes over its findings.
+func (c *checker) conclude(part *checker, r Round, deadline int64) {
+	part.fakes = c.fakes
+	part.lastIn = c.lastIn
+	part.countIncluded(&r, deadline)
+	part.checkBoard(&r, deadline)
+	c.Rounds = append(c.Rounds, r)
+
+	for _, v := range part.Examples {
+		c.note(v)
+		part.ByKind[v.Kind]--
+	}
+	for kind, others := range part.ByKind {
+		c.ByKind[kind] += others
+	}
+	for body, violations := range part.wrong {
+		c.wrong[body] = append(c.wrong[body], violations...)
+	}
+}
+
+func newChecker(run Run) *checker {
+	return &checker{
+		Report:     Report{ByKind: map[ViolationKind]int{}, Counters: map[Counter]int64{}},
+		grace:      int64(run.Grace),
+		wrong:      map[Digest][]Violation{},
+		maxFakes:   run.MaxFakes,
+		maxUploads: run.MaxUploads,
+		flooded:    run.Flooded,
+		committed:  run.Committed,
+	}
 }
 
 type checker struct {

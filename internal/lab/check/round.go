@@ -232,8 +232,6 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 		}
 	}
 	r.count(c.clients, deadline)
-	c.countIncluded(&r, deadline)
-	c.checkBoard(&r, deadline)
 	if r.Verdict == Committed {
 		c.match(&r)
 	}
