@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m) }
@@ -113,5 +117,32 @@ func TestOnlyAFirstStartInTimeFoundsALedger(t *testing.T) {
 		if first, second := founds(at), founds(at); first != (within > 0) || second {
 			t.Errorf("with %v to go, the first start founds a ledger: %v; the second: %v", within, first, second)
 		}
+	}
+}
+
+func TestLoadHostsIssueTicketsAndCountBytes(t *testing.T) {
+	binary, dir, h, w := build(t), t.TempDir(), hosts(3, 2), workload.Default()
+	w.Clients = 200
+	w.Rounds = 1
+	w.RealHandshakes = 0.1
+	plan := filepath.Join(dir, "plan")
+	_, err := Plan(h, w, plan, 3*time.Second)
+	must(t, err)
+	for _, host := range slices.Concat(h.Positions[:]...) {
+		launch(t, paths(binary, dir, host))
+	}
+	var loads errgroup.Group
+	for _, host := range h.Load {
+		loads.Go(func() error { return Run(t.Context(), paths(binary, dir, host)) })
+	}
+	must(t, loads.Wait())
+
+	r, err := Judge(plan, filepath.Join(dir, "out"))
+	must(t, err)
+	if r.Violations > 0 || r.RepliesChecked != w.Clients || r.RealShare < 0.15 || r.RealShare > 0.25 {
+		t.Errorf("every client must get its reply, and about a fifth must make a handshake:\n%v", r)
+	}
+	if r.Bytes.Datagram < wire.UploadDatagram || r.Bytes.Datagram > 5*wire.UploadDatagram || r.Bytes.TLS == 0 {
+		t.Errorf("the clients' bytes are %+v", r.Bytes)
 	}
 }

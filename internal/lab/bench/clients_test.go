@@ -1,0 +1,150 @@
+//go:build cluster
+
+package bench_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/testnet"
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// The clients whose tickets the generator issued are compared with the others in the same run.
+func TestClientsWithIssuedTicketsBehaveAsTheOthers(t *testing.T) {
+	w := loadWorkload(t, "testdata/issued.toml", mostlyDatagrams)
+	dir := t.TempDir()
+	b := nt.Must(bench.New(w, testnet.Path(t, testnet.Lab), dir))
+	var first uint64
+	b.Meanwhile = func(_ context.Context, measured uint64) error { first = measured; return nil }
+	r := nt.Must(b.Run(t.Context(), t.Output()))
+	t.Log("\n", r)
+	if r.Violations > 0 || r.Uninformed > 0 || r.Committed != w.Rounds || r.FaultsInjected != len(w.Faults) {
+		t.Error("a promise was broken, a round was lost, or a fault was left out")
+	}
+	if math.Abs(r.RealShare-w.RealHandshakes) > 0.01 {
+		t.Errorf("a share of %.3f made a real handshake", r.RealShare)
+	}
+
+	for round := first - 1; round < first+uint64(w.Rounds); round++ {
+		for name, byClient := range traits(t, filepath.Join(dir, "record"), w.Clients, round, b.Cluster.Net.Deadline(round)) {
+			var genuine, issued sample
+			for client, value := range byClient {
+				if workload.InSample(client, w.RealHandshakes) {
+					genuine.add(value)
+				} else {
+					issued.add(value)
+				}
+			}
+
+			// With about a hundred comparisons, chance fails one in fewer than one run of 100,000.
+			if math.Abs(genuine.mean()-issued.mean()) > 5.5*math.Hypot(genuine.standardError(), issued.standardError()) {
+				t.Errorf("round %d, %s: %.4f after a handshake, and %.4f with an issued ticket", round+1-first, name, genuine.mean(), issued.mean())
+			}
+		}
+	}
+}
+
+// traits returns figures of what each client sent and got in a round, and when.
+func traits(t *testing.T, record string, clients int, round uint64, deadline time.Time) map[string][]float64 {
+	all := map[string][]float64{}
+	names := map[check.Kind]string{check.Uploaded: "uploads", check.Claimed: "claims", check.Accepted: "receipts", check.Outcome: "outcomes"}
+	due := make([]int64, clients)
+	for e, err := range check.Dir(record)(round) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		trait := func(name ...any) *float64 {
+			key := fmt.Sprint(name...)
+			if all[key] == nil {
+				all[key] = make([]float64, clients)
+			}
+			return &all[key][e.Client]
+		}
+
+		from := deadline.UnixNano()
+		switch e.Kind {
+		case check.Built:
+			due[e.Client] = e.At
+		case check.Uploaded:
+			from = due[e.Client]
+			*trait("requests to gateway ", e.Gateway)++
+		case check.Claimed:
+			*trait("requests to gateway ", e.Gateway)++
+		case check.Delivered:
+			*trait(e.Status)++
+		}
+		if name := names[e.Kind]; name != "" {
+			*trait(name)++
+			*trait("seconds until the last of its ", name) = time.Duration(e.At - from).Seconds()
+		}
+	}
+	if len(all) == 0 {
+		t.Fatalf("round %d has no record", round)
+	}
+	return all
+}
+
+type sample struct{ n, sum, squares float64 }
+
+func (s *sample) add(x float64) {
+	s.n++
+	s.sum += x
+	s.squares += x * x
+}
+
+func (s sample) mean() float64 { return s.sum / s.n }
+
+func (s sample) standardError() float64 {
+	return math.Sqrt(max(s.squares/s.n-s.mean()*s.mean(), 0) / s.n)
+}
+
+func shortRun() workload.Workload {
+	w := workload.Default()
+	w.Clients = 300
+	w.Rounds = 2
+	return w
+}
+
+// A client whose probes are lost stays on the connection of its greeting, which must then really exist.
+func TestClientsWithIssuedTicketsFallBackToTLS(t *testing.T) {
+	w := shortRun()
+	w.TLSShare = 0
+	w.RealHandshakes = 0.01
+	w.ClientsLink.Loss = 1
+	r := play(t, w)
+	if r.Violations > 0 || r.RepliesChecked != w.Clients*w.Rounds || r.RealShare > 0.02 {
+		t.Error("every client must get its replies over TLS, nearly all with an issued ticket")
+	}
+}
+
+func TestClientBytesAreThoseOfTheProtocol(t *testing.T) {
+	const udpHeaders, tcpHeaders = 28, 52
+	receipt := ticket.ResponseOverhead + wire.Size(wire.Accepted{}) + wire.Size(wire.Ticket{}) + wire.Size(wire.Announce{})
+	outcome := ticket.ResponseOverhead + wire.Size(wire.Outcome{})
+	datagram := wire.UploadDatagram + receipt + wire.HedgeDatagram + 2*outcome + 5*udpHeaders
+	tls := ticket.RequestOverhead + wire.Size(wire.Upload{}) + receipt + outcome + 3*tcpHeaders
+
+	w := shortRun()
+	w.Period = 10 * time.Second
+	w.Rounds = 1 // so that counting the warm-up or the handshakes too would at least double a figure
+	got := play(t, w).Bytes
+
+	// A slow round adds claims. Over TLS there are always some, and acknowledgements.
+	if int(got.Datagram) < datagram || int(got.Datagram) >= 2*datagram {
+		t.Errorf("a datagram client used %d bytes, and a calm round takes %d", got.Datagram, datagram)
+	}
+	if int(got.TLS) < tls || int(got.TLS) > 3*tls {
+		t.Errorf("a TLS client used %d bytes, and its three segments with data take %d", got.TLS, tls)
+	}
+	t.Logf("the protocol takes %d bytes by datagram, and at least %d over TLS", datagram, tls)
+}
