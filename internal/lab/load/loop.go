@@ -32,8 +32,6 @@ import (
 const (
 	// slot is the time between a loop's passes, and the resolution of its timers.
 	slot = 5 * time.Millisecond
-	// maxSpareTimers is how many fired slots keep their memory for later ones.
-	maxSpareTimers = 1024
 	// maxSockets is the most of one loop.
 	maxSockets = 64
 	// maxFiles is the most open files that a generator plans for. It is below a limit of
@@ -63,9 +61,8 @@ type loop struct {
 	inbox []func()
 	spare []func() // the next inbox
 
-	clients     []client
-	schedule    map[int64][]timer // by slot
-	spareTimers [][]timer
+	clients  []client
+	schedule map[int64][]timer // by slot
 	// wakeAt has the slot of each client's timer; its earlier entries in the schedule are stale. Most are,
 	// so this is kept apart from the clients, where it stays in the cache.
 	wakeAt []int64
@@ -130,7 +127,6 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 		dropped:  map[int32][]uint64{},
 	}
 	l.wakeAt = make([]int64, len(l.clients))
-	useHugePages(l.clients)
 	for k := range l.clients {
 		l.clients[k].index = int32(k)
 		l.clients[k].number = int32(k*loops + n)
@@ -221,10 +217,6 @@ func (l *loop) pass() {
 			l.fire(t)
 			l.countTask()
 		}
-		if cap(timers) > 0 && len(l.spareTimers) < maxSpareTimers {
-			clear(timers)
-			l.spareTimers = append(l.spareTimers, timers[:0])
-		}
 	}
 	l.startGreetings()
 	l.startDials()
@@ -271,23 +263,15 @@ func (l *loop) slotAfter(t time.Time) int64 { return max(slotOf(t), l.fired) + 1
 
 // at has the loop call f at a time.
 func (l *loop) at(t time.Time, f func()) {
-	l.addTimer(l.slotAfter(t), timer{do: f})
-}
-
-func (l *loop) addTimer(s int64, t timer) {
-	timers := l.schedule[s]
-	if last := len(l.spareTimers) - 1; timers == nil && last >= 0 {
-		timers = l.spareTimers[last]
-		l.spareTimers = l.spareTimers[:last]
-	}
-	l.schedule[s] = append(timers, t)
+	s := l.slotAfter(t)
+	l.schedule[s] = append(l.schedule[s], timer{do: f})
 }
 
 func (l *loop) setTimer(c *client, t time.Time) {
 	s := l.slotAfter(t)
 	if s != l.wakeAt[c.index] {
 		l.wakeAt[c.index] = s
-		l.addTimer(s, timer{client: c.index})
+		l.schedule[s] = append(l.schedule[s], timer{client: c.index})
 	}
 }
 
