@@ -121,6 +121,21 @@ func (b *Bench) preparation() time.Duration {
 	return time.Second/2 + load.HandshakeDelay(b.workload) + max(b.connecting(), building)
 }
 
+// firstRound returns the first round for which the load can be ready, and its time for connecting. If the
+// nodes were slow to start, a large run gives up a quarter of that time before it waits for another period.
+func (b *Bench) firstRound() (round uint64, connect time.Duration) {
+	var spare time.Duration
+	if b.workload.IsLarge() {
+		spare = b.connecting() / 4
+	}
+	for round = 1; ; round++ {
+		short := b.preparation() - b.windowLead() - time.Until(b.Cluster.Net.Opens(round))
+		if short <= spare {
+			return round, b.connecting() - max(short, 0)
+		}
+	}
+}
+
 // windowLead is the time from the opening of intake to the first upload.
 func (b *Bench) windowLead() time.Duration {
 	return time.Duration((1 + b.workload.At(1-b.workload.Warmup).Earliest()) * float64(b.workload.Period))
@@ -151,7 +166,6 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		Network:  c.NetworkFile,
 		Records:  records,
 		Sources:  load.Sources(c.Net),
-		Connect:  b.connecting(),
 		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
 	}
 	if w.IssuesTickets() {
@@ -159,9 +173,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 			return nil, err
 		}
 	}
-	for spec.First = 1; time.Until(c.Net.Opens(spec.First)) < b.preparation()-b.windowLead(); {
-		spec.First++
-	}
+	spec.First, spec.Connect = b.firstRound()
 	measured := spec.Measured()
 	fmt.Fprintf(progress, "%d clients in %d load processes; measuring rounds %d to %d, which closes in %v\n",
 		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
