@@ -75,6 +75,10 @@ All ran once, on a machine whose other cores were busy.
 | `TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` | the same | 4 | **Failed,** with 11 violations of the kind *undelivered*. Clients had just begun to wait for a second gateway's denial, and the checker did not know that yet. |
 | `TestADeepOverloadDelaysOutcomesAndLosesNone` | the same | 4 | **Failed,** with 580 of the kind *refused included*, in the first round after the overload. By reading, the checker took the refusal of a lapsed ticket for that of a later upload. Commit cee28ddd changed that. |
 | those two tests | cadb7796, with only this change | 4 | Both passed, with no violation. |
+| `empty`, now with the roster | 840900f6 | 4 | All five rounds committed, the first in 4.1 s, with no violation. There was one handshake in four rounds. A round had 58,173 calls and took 52.1 CPU-seconds. We did not trace that rise, or the handshake. |
+| `TestFaultsInShortRounds`, `TestFloodsCostNoRoundAndLittleMemory`, `TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts` | 840900f6 | 4 | All passed. |
+| `TestBugADeepOverloadDelaysNoBoardAndNoOutcome` | 840900f6 | 4 | **Failed:** 1,267 senders had stopped asking without an outcome. |
+| the same | cadb7796, with only this change | 4 | Passed, with its two expected failures. |
 
 We did not run the plans `hung` and `standard`, in which bugs 184 and 183 were found.
 
