@@ -187,7 +187,9 @@ func (c *checker) outcome(round uint64, s *client, e Event) {
 func (s *client) noteLibraryOutcome(e Event) {
 	final := e.Status == wire.Replied || (e.Status == wire.Aborted && e.Marks&Datagram == 0)
 	confirmed := s.deniedBy != 0 && s.deniedBy != e.Gateway+1
-	s.owedToApplication = s.owedToApplication || final || confirmed
+	refusedElsewhere := e.Status == wire.NotIncluded && s.full && s.refusals > 0 && !s.accepted &&
+		s.uploads == 1 && s.own.count == 1 && s.own.gateway != e.Gateway // that refusal counts as the first denial
+	s.owedToApplication = s.owedToApplication || final || confirmed || refusedElsewhere
 	s.deniedBy = e.Gateway + 1
 }
 

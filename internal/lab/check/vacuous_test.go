@@ -179,3 +179,19 @@ func TestARefusalBeforeAnyUploadIsNotTheUploads(t *testing.T) {
 	s.drop(alone, Accepted, Outcome)
 	expect(t, "the upload is never answered", run, s, map[ViolationKind]int{NeverTold: 1})
 }
+
+func TestARefusalAndAnotherGatewaysDenialMustBeDelivered(t *testing.T) {
+	s := correctRun()
+	s.drop(alone, Accepted)
+	s.tell(alone, wire.NotIncluded, empty)
+	denial := *s.event(alone, Outcome)
+	denial.Gateway = 1
+	s.drop(alone, Outcome)
+	s.event(alone, Built).Marks = Datagram
+	s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)}, Event{Kind: Refused, Client: alone, Reason: wire.Full, Marks: Datagram})
+	s.add(2, Event{Kind: Claimed, Client: alone, Gateway: 1}, denial)
+
+	flooded := run
+	flooded.Flooded = func(uint64) bool { return true }
+	expect(t, "the application was told nothing", flooded, s, map[ViolationKind]int{Undelivered: 1})
+}
