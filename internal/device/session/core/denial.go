@@ -99,8 +99,7 @@ func (m *Machine) askAnother(r *request, gateway uint16) {
 // for the quiet part of a later round. So does one that has already failed to get a second gateway's answer.
 func (m *Machine) handshakeAt(r *request) instant {
 	period := m.net.Period
-	congested := r.uploads > 0 && (m.conn.timeouts > 0 || m.budgetFullAt > m.now+period/2)
-	waits := m.sparing() || congested || r.denials.inRow > 1
+	waits := m.sparing() || r.uploadTimedOut || r.denials.inRow > 1
 	if r.asks == upload || !waits {
 		return m.now + m.draw(m.now, period/30, saltDelay)
 	}

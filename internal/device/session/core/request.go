@@ -49,20 +49,21 @@ type request struct {
 	refusal *RefusedError
 	denials denials
 
-	gateway      uint16 // where it went last, or goes next
-	asks         question
-	uploads      uint8
-	misses       uint8 // sends in a row that brought no usable answer
-	waits        uint8 // times that it has been told to wait
-	copies       uint8 // Claims that were sent by datagram too; see copyClaim
-	uploadedLate bool  // its first upload was in the burst window
-	uploadPutOff bool  // its latest upload was answered with "stalled" or "early"
-	awaiting     bool  // an answer to the last send is expected
-	onStream     bool  // it has been sent on the present connection
-	accepted     bool
-	newRound     bool // a poll has not been sent since it began to ask for this round
-	hedgePending bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
-	copyPending  bool // a Claim is still to be sent by datagram too; see copyClaim
+	gateway        uint16 // where it went last, or goes next
+	asks           question
+	uploads        uint8
+	misses         uint8 // sends in a row that brought no usable answer
+	waits          uint8 // times that it has been told to wait
+	copies         uint8 // Claims that were sent by datagram too; see copyClaim
+	uploadedLate   bool  // its first upload was in the burst window
+	uploadPutOff   bool  // its latest upload was answered with "stalled" or "early"
+	uploadTimedOut bool  // one of its uploads got no answer in time
+	awaiting       bool  // an answer to the last send is expected
+	onStream       bool  // it has been sent on the present connection
+	accepted       bool
+	newRound       bool // a poll has not been sent since it began to ask for this round
+	hedgePending   bool // it has been uploaded by datagram, and the hedged Claim is still to be sent
+	copyPending    bool // a Claim is still to be sent by datagram too; see copyClaim
 }
 
 // forOnion reports whether the request is an upload or a claim.
@@ -263,6 +264,8 @@ func (m *Machine) stepRequest(r *request) Action {
 // timedOut handles the lack of an answer, and reports whether to send again now.
 func (m *Machine) timedOut(r *request) bool {
 	increment(&r.misses)
+	r.uploadTimedOut = r.uploadTimedOut || r.asks == upload
+
 	// One more upload goes to the same gateway, if there is time. The first may have been lost. And
 	// if no intake log is accepting onions, the gateway answers a repeat with Waiting, which tells
 	// the client that another gateway would do no better.
