@@ -125,11 +125,12 @@ func commitsExcept(from, to, below uint64) record.Commits {
 	return list
 }
 
-// Anyone can invent claims for old rounds. They cause no call to any server.
+// Anyone can invent claims for old rounds. Those for rounds without replies cause no call to any server.
+// coldclaims_test.go has the limits on the others.
 func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixture(t, 1, 1000, func(f *fixture) {
-		// Rounds 10 to 19 aborted, and position 1 has been stalled since round 990.
+		// Rounds 10 to 19 aborted, the others had no onion, and position 1 has been stalled since round 990.
 		list := commitsExcept(10, 20, 990)
 		claiming := f.net.Opens(1126)
 		f.override = func(endpoint string, round uint64) ([]byte, bool) {
@@ -162,7 +163,7 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 		outcomes := all[wire.Outcome](claim(1, 61, period/60))
 		for _, o := range outcomes {
 			aborted := 10 <= o.Round && o.Round < 20
-			if (aborted && o.Status != wire.Aborted) || (!aborted && o.Status != wire.Expired) {
+			if (aborted && o.Status != wire.Aborted) || (!aborted && o.Status != wire.NotIncluded) {
 				f.Errorf("round %d: told %v", o.Round, o.Status)
 			}
 		}
