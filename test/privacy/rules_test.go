@@ -34,7 +34,7 @@ var (
 	// The length of a JSON body follows its values, so all must be public.
 	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment roster working freeze received input replies outcome commits")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
-		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Kept Pauses Skipped Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Kept Logs UpstreamKey`)
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
 	syncFields = strings.Fields("Edition Digest Renewals Version")
 	// These have one length of request and of answer; a share has two.

@@ -214,6 +214,16 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			w.commitOnions(ctx, fewCommits+1)
 			time.Sleep(2 * period)
 			state("when those have lapsed", drained, true, false)
+			w.do(func() {
+				if pages := w.filesOf(netconf.Worker, boardstore.PageFile+"-1-"); len(pages) > 0 {
+					t.Errorf("%v have lapsed, and are left", pages)
+				}
+				for name := range drained.files {
+					if _, page := durable.RoundOf(name, boardstore.PageFile); page {
+						t.Errorf("the drained worker still has %s", name)
+					}
+				}
+			})
 		}
 		w.finish(t, cancel)
 	})

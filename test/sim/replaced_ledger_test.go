@@ -50,6 +50,23 @@ func TestAReplyOutlastsAnOutageOfItsWorkersAndANewLedger(t *testing.T) {
 	}
 }
 
+// A new ledger neither shortens nor lengthens the life of the old one's replies.
+func TestAnEarlierLedgersReplyLapsesAfterTheUsualCommits(t *testing.T) {
+	afterUnfetchedCommit(t, fewCommits, func(*world, [2]*node) {}, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.replaceLedgerKeepingCommits()
+		w.change(func() { w.stop(w.nodes[netconf.ID{Position: 1, Role: netconf.Replica}]) })
+
+		w.commitOnions(ctx, fewCommits-1)
+		time.Sleep(2 * period)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+
+		w.commitOnions(ctx, 3)
+		time.Sleep(period)
+		wantStatus(t, "after the usual number of commits", w.claimAnew(1, client.id), wire.Expired)
+		w.wantNoTables(t, "-1-")
+	})
+}
+
 // The gateways start when the round is old, and a replica dies as the new ledger begins.
 func TestAReplyOfAnEarlierLedgerIsServedWhileAReplicaIsAwaited(t *testing.T) {
 	effort.SkipUnlessFull(t)

@@ -129,7 +129,7 @@ func TestAWorkerThatStarvesAfterItWasGivenLogsKeepsNoUploadOut(t *testing.T) {
 // With three workers, each is in two of the shard's three logs.
 func TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	for worker := range 2 {
+	for worker := range 3 {
 		for pause := 300 * time.Millisecond; pause <= 1100*time.Millisecond; pause += 160 * time.Millisecond {
 			withShortPeriod(t, 3, func(t *testing.T, w *world) {
 				w.starve(worker, w.net.Opens(3), pause)
