@@ -61,12 +61,11 @@ func (r *Replica) serveReassignment(ctx context.Context, req rpc.Request, round 
 	return r.Ledger.Wait(ctx, round, string(record.Reassignment))
 }
 
-// writableWorkers returns the workers that answer now and can write to their disks, and the indexes
+// writableWorkers returns those of some workers that answer now and can write to their disks, and the indexes
 // of those among them whose disks are full. It fails if there are not enough.
-func (r round) writableWorkers(ctx context.Context, enough int) (live []record.IntakeReplica, full []int, err error) {
+func (r round) writableWorkers(ctx context.Context, workers []netconf.ID, enough int) (live []record.IntakeReplica, full []int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
-	workers := r.Net.At(r.number).Serving(1, netconf.Worker)
 	boots, _ := r.Client.BroadcastAll(ctx, api.Boot.Call(api.None{}, nil).Each(workers))
 
 	for i, boot := range boots {
@@ -115,11 +114,11 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	live, full, err := r.writableWorkers(ctx, 2)
+	edition := r.Net.At(r.number)
+	live, full, err := r.writableWorkers(ctx, edition.Serving(1, netconf.Worker), 2)
 	if err != nil {
 		return record.Assignment{}, err
 	}
-	edition := r.Net.At(r.number)
 	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
 	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live), r.Random)
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
@@ -143,7 +142,10 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 		if !r.intake.isStuck(r.number) {
 			continue
 		}
-		if live, _, err := r.writableWorkers(waiting, max(2, len(assigned)/2+1)); err == nil {
+
+		// The deadline may be near, so no time is spent on workers that are known to be silent.
+		workers := slices.DeleteFunc(r.Net.At(r.number).Serving(1, netconf.Worker), func(id netconf.ID) bool { return r.Client.Finding(id).Suspected })
+		if live, _, err := r.writableWorkers(waiting, workers, max(2, len(assigned)/2+1)); err == nil {
 			return record.NewReserve(r.Net.At(r.number), r.withoutUnreached(live))
 		}
 	}

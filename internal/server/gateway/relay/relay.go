@@ -6,6 +6,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -206,7 +207,9 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 			head := record.Workers(log.IntakeReplicas[0].Worker)[0]
 			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log.Number}, body).At(head)
 		}
-		answers, err := r.client.Hedge(ctx, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
+		attempt, stop := r.untilReserve(ctx, intake, shard, calls)
+		answers, err := r.client.Hedge(attempt, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
+		stop()
 		if err == nil {
 			// A process that starts before intake opens relies on this: nothing has been accepted yet.
 			if err := r.SleepUntil(ctx, r.net.Opens(round)); err != nil {
@@ -227,6 +230,28 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		if !r.Now().Before(r.net.Freeze(round)) || !sleep.For(ctx, retryInterval) {
 			return err
 		}
+	}
+}
+
+// untilReserve returns the context for one attempt to append a batch. A call to a silent worker takes seconds
+// to fail, and the deadline may not wait for that. So once there has been time to try every log, a suspected worker is
+// reason enough to ask for reserve logs. The context ends when they come, so that the next attempt can use them.
+func (r *Relay) untilReserve(ctx context.Context, intake openIntake, shard int, calls []rpc.Call) (attempt context.Context, stop func()) {
+	attempt, cancel := context.WithCancel(ctx)
+	isSuspected := func(call rpc.Call) bool { return r.client.Suspects(call.To) }
+	stuck := time.AfterFunc(netconf.LogsPerShard*max(r.net.HedgeDelay(), rpc.MinHedgeDelay), func() {
+		for len(r.logsOf(intake, shard)) == len(calls) && attempt.Err() == nil {
+			if slices.ContainsFunc(calls, isSuspected) {
+				r.askForReserve(ctx, intake)
+			}
+			sleep.For(attempt, retryInterval)
+		}
+		cancel()
+	})
+
+	return attempt, func() {
+		stuck.Stop()
+		cancel()
 	}
 }
 
