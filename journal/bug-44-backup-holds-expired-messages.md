@@ -11,3 +11,7 @@
 **Test.** `messenger.TestABackupHoldsNoMessageThatHasDisappeared`.
 
 **Cost.** A backup that is made with the clock ahead lacks the messages that this clock hides. The store keeps them while the clock is in doubt.
+
+**That fix was later reversed in part,** because its cost was a loss of data: whoever restored such a backup had lost live messages. A backup now drops exactly what the store may erase, by the same function, and counts the machine's uptime first, as closing does.
+The new cost is the opposite one. If the machine was off or asleep, or does not run Linux, and the messenger has not been online since, a backup keeps expired text, encrypted and hidden. An offline store cannot tell that case from a clock that is ahead.
+So the test above now keeps its machine on for the month, and `messenger.TestABackupUnderAClockThatIsAheadHoldsEveryLiveMessage` tests the other side.

@@ -22,7 +22,7 @@ var (
 // the caller must give. The lines keep running, and never wait for it.
 //
 // Whoever has the file and the passphrase has what a thief of the device would have had at this
-// moment: every message that has not disappeared, every conversation's keys, and a desk's identity and card keys.
+// moment: every message that has not certainly expired, every conversation's keys, and a desk's identity and card keys.
 // Nothing that the messenger erases later is erased from the file.
 func (m *Messenger) Backup(passphrase []byte) ([]byte, error) {
 	return m.backup(store.Passphrase(passphrase))
@@ -40,7 +40,8 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 			return err
 		}
 
-		dropExpired(records, m.now())
+		m.countUptime()
+		dropExpired(records, m.timerStart(), m.confirmedTime())
 
 		// A boot's ID would tie the backup to the logs of this machine.
 		var clock clockState
@@ -74,10 +75,10 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 	return file, err
 }
 
-// dropExpired removes the messages that have disappeared from a copy of the store's records. The
-// store itself may still hold them, if it is not running or its clock is in doubt.
-func dropExpired(records map[string][]byte, now time.Time) {
-	expired := func(e entry) bool { return e.expired(now) }
+// dropExpired removes from a copy of the store's records the messages that the store may erase, and
+// still holds because it is not running. One that the clock only hides stays, since the clock may be ahead.
+func dropExpired(records map[string][]byte, now moment, confirmed time.Time) {
+	expired := func(e entry) bool { return e.erasable(now, confirmed) }
 	for name, data := range records {
 		var s saved
 		var part []entry

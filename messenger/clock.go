@@ -66,7 +66,7 @@ type uptime struct {
 	Awake time.Duration
 }
 
-// A clock is the messenger's knowledge of the time. Only Run and Close change it.
+// A clock is the messenger's knowledge of the time. Only Run, Backup and Close change it.
 type clock struct {
 	mu sync.Mutex // never held across a write
 	clockState
@@ -212,6 +212,9 @@ func (m *Messenger) countUptime() {
 	c := &m.clock
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.tickedAt.IsZero() {
+		return // the next tick counts this time
+	}
 	if now.Boot != "" && now.Boot == c.Uptime.Boot {
 		stopped := now.Awake - c.Uptime.Awake
 		c.Passed = m.passedAfter(stopped - stopped/1000) // over weeks, a fast crystal gains many rounds

@@ -12,25 +12,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A backup leaves out what the clock hides, because nothing can erase a message from the file later.
-func TestBugABackupUnderAClockThatIsAheadHoldsEveryLiveMessage(t *testing.T) {
-	if knownbug.Fails(t, "the backup lacks the message") {
-		return
-	}
-	m := &timeMachine{t: t}
-	m.sendFleeting()
-	m.run(func(b fixture, _, bob *user) {
-		time.Sleep(48*time.Hour + 10*time.Minute)
-		check(bob.MarkRead(m.ids[1]))
-		bob.clockError.Store(int64(2 * time.Hour))
-		dir := b.TempDir()
-		check(restore(dir, secret, must(bob.backup(secret))))
-		if len(bob.reopen().Messages(m.ids[1])) == 1 && len(b.open(dir).Messages(m.ids[1])) == 0 {
-			b.Error("the backup lacks the message")
-		}
-	})
-}
-
 // Bug 41. The desk's machine is off for three days, and then gets no round's keys.
 func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 	if knownbug.Fails(t, "still has the first day's key") {

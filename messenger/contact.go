@@ -306,6 +306,11 @@ func (s *snapshot) add(e entry, now time.Time) {
 	s.Recent = append(s.Recent, e)
 }
 
+// erasable reports whether a message's lifetime is certainly over, given a time that has certainly passed.
+func (e entry) erasable(now moment, confirmed time.Time) bool {
+	return (e.RunsOut != 0 && now.ran >= e.RunsOut) || e.expired(confirmed)
+}
+
 // aged starts the timers of messages that have been delivered or read. Unless erase is zero, it
 // also drops those that had expired by then, or whose running time is over. It returns the new
 // list and the history parts that changed, and does not modify its argument.
@@ -314,8 +319,7 @@ func (s *snapshot) aged(entries []entry, now moment, erase time.Time) ([]entry, 
 		if e.Keep != 0 && e.Item == 0 && (e.Mine || e.Number <= s.Shown) {
 			e = now.timed(e)
 		}
-		ranOut := e.RunsOut != 0 && now.ran >= e.RunsOut
-		return e, !erase.IsZero() && (ranOut || e.expired(erase))
+		return e, !erase.IsZero() && e.erasable(now, erase)
 	}
 	changes := func(e entry) bool {
 		aged, gone := age(e)

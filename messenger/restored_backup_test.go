@@ -12,7 +12,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
-// This is what "deaddrop backup" does while no chat runs: open, back up, close.
+// This is what "deaddrop backup" does while no chat runs: open, back up, close. The machine has
+// stayed on, which proves that the month has passed.
 func TestABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
@@ -21,16 +22,36 @@ func TestABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
 		b.until("it arrives", func() bool { return len(bob.Messages(toAlice)) == 1 })
 		check(bob.MarkRead(toAlice))
 		check(alice.Close())
+		host := machine("first", time.Hour)
+		bob.reopen().uptime = host
+		bob.start()
+		b.rounds(1)
 		check(bob.Close())
 
 		time.Sleep(30 * 24 * time.Hour)
 		if len(bob.reopen().Messages(toAlice)) != 0 {
 			b.Fatal("the message is still shown")
 		}
+		bob.uptime = host
 		for name, data := range must(store.OpenBackup(secret, must(bob.backup(secret)))) {
 			if bytes.Contains(data, []byte("Ann Lee")) {
 				b.Errorf("the record %s of a new backup holds a message that disappeared a month ago", name)
 			}
+		}
+	})
+}
+
+func TestABackupUnderAClockThatIsAheadHoldsEveryLiveMessage(t *testing.T) {
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(48*time.Hour + 10*time.Minute)
+		check(bob.MarkRead(m.ids[1]))
+		bob.clockError.Store(int64(2 * time.Hour))
+		dir := b.TempDir()
+		check(restore(dir, secret, must(bob.backup(secret))))
+		if len(bob.reopen().Messages(m.ids[1])) != 1 || len(b.open(dir).Messages(m.ids[1])) != 1 {
+			b.Error("the store or its backup lacks the message")
 		}
 	})
 }
