@@ -19,7 +19,7 @@ Only the last was built.
 One rule now covers a slow search, a failing disk, a withheld board and a full log: a file goes only when its knocks and all earlier ones are stored, and it has been searched for their pieces. All five mechanisms are deleted, and so is the limit of 4,000,000 boxes for a board that is searched.
 
 **Costs.** A box takes 113 bytes in the spool, against 96 on the wire, because each has room for a note. Ordinary boards add 490 MB of writes a day. A store's folder now shows that it is a desk's while a file is there.
-Once the spool has 8 GiB the reader does wait, and gateways see that. A new board waits behind old ones that fail slowly, once for each.
+Once the spool has 8 GiB the reader does wait, and gateways see that.
 
 ## Details that mattered
 
@@ -29,6 +29,21 @@ Once the spool has 8 GiB the reader does wait, and gateways see that. A new boar
 - **Weekly keys wait for the spool, and daily keys do not.** Erasing both after a day, as before, would have turned every spooled tip into a damaged one. `TestPaidRequestsBeyondTheLogWaitInTheSpool` waits 20 days.
 - **Unpaid knocks never fill the log for paid ones.** If they were spooled too, a free flood could stop the desk, and the [price](price.md) would buy nothing. The 9,000 further places are what fits under three quarters of the store's 1 GiB.
 - **A mistake that a test found.** The first version discarded one damaged file, and restarted the pipeline a period later. With 20 damaged files it had not recovered after four rounds, and a full spool would have taken weeks. It now discards all at once.
+
+## Boards that fail slowly
+
+Deleting the binary search was a mistake. If one gateway has lost a board and another is silent, it takes over a period to fail. A desk that read strictly in order then showed newer tips hours late, as [a trial](messenger-trial.md) found. Only the last option was built.
+
+| option | why not |
+|---|---|
+| Read the newest first | A desk that was off for nearly a day would lose the oldest boards, with no fault at all. |
+| Take the oldest and the newest in turn | One board for each slow failure is fewer than one a round, so the desk never catches up. |
+| Fetch several boards at once | It takes more connections and memory, and divides the delay only by their number. |
+| **After a failure, search for as long as that failure took** | Chosen. Without failures nothing changes. With them, the walk from the oldest board keeps about half of the time. |
+
+The search reads outwards from boards that came, newest first, and otherwise halves the longest untried run. It uses only the gateways' answers, so its order shows nothing of the tips.
+`TestADeskSearchesPastBoardsThatFailSlowly` loses 619 of 720 boards. It allows 8 rounds for a knock after them, 60 for one between them, and 16 for a new one whose board fails at first. Reading in order missed all three.
+The first search missed the last, because it retried the ends of every lost run in turn. It now retries only the newest, and leaves the rest to the walk.
 
 ## A knock after a decline
 

@@ -2,7 +2,7 @@ package messenger
 
 // A desk runs a pipeline of three goroutines:
 //
-//	the reader   fetches every board, oldest first
+//	the reader   fetches every board, oldest first unless some fail (backlog.go)
 //	the opener   tries to decrypt every box, and writes the result to the spool
 //	the filer    moves knocks and the pieces of tips from the spool to the store (filer.go)
 //
@@ -16,8 +16,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -201,75 +199,8 @@ func (d *desk) open(ctx context.Context, f fetched, waiting *spool.Spool) bool {
 	}
 }
 
-// A backlog is the boards that the reader has yet to fetch. It gives them in order. One that fails is
-// tried again only while no untried board waits, because a withheld board can take minutes to fail.
-// A board that is past a short retention comes last, or such failures could outlast the boards that are kept.
-type backlog struct {
-	next     uint64          // the first round that has not been tried
-	failed   []uint64        // the earlier rounds that are unread, the longest untried first
-	sections map[uint64]int  // how many sections of an unread board have gone to the spool
-	spooled  map[uint64]bool // the boards that an earlier run has read
-	missed   span            // not reported yet
-}
-
-func newBacklog(next uint64, entries []spool.Entry) *backlog {
-	b := &backlog{next: next, sections: map[uint64]int{}, spooled: map[uint64]bool{}}
-	for _, e := range entries {
-		if e.Last {
-			b.spooled[e.Round] = true
-		} else {
-			b.sections[e.Round]++
-		}
-	}
-	return b
-}
-
-// expire gives up the boards before oldest, and moves past those that are in the spool.
-func (b *backlog) expire(oldest uint64) {
-	maps.DeleteFunc(b.sections, func(round uint64, _ int) bool { return round < oldest })
-	b.failed = slices.DeleteFunc(b.failed, func(round uint64) bool {
-		if round < oldest {
-			b.miss(round)
-		}
-		return round < oldest
-	})
-	for ; b.next < oldest || b.spooled[b.next]; b.next++ {
-		if !b.spooled[b.next] {
-			b.miss(b.next)
-		}
-	}
-}
-
-func (b *backlog) miss(round uint64) { b.missed = b.missed.join(span{round, round}) }
-
-func (b *backlog) firstUnread() uint64 { return slices.Min(append(b.failed, b.next)) }
-
-// choose returns the board to fetch, given the round that is open.
-func (b *backlog) choose(open uint64, isKept func(round uint64) bool) (round uint64, due bool) {
-	for ; b.next < open && (b.spooled[b.next] || !isKept(b.next)); b.next++ {
-		if !b.spooled[b.next] {
-			b.failed = append(b.failed, b.next) // after a stall it may still be there
-		}
-	}
-
-	if b.next >= open && len(b.failed) > 0 {
-		return b.failed[max(0, slices.IndexFunc(b.failed, isKept))], true
-	}
-	return b.next, b.next < open
-}
-
-// note takes the result of fetching a board.
-func (b *backlog) note(round uint64, err error) {
-	b.next = max(b.next, round+1)
-	b.failed = slices.DeleteFunc(b.failed, func(other uint64) bool { return other == round })
-	if errors.Is(err, client.ErrExpired) {
-		b.miss(round)
-	} else if err != nil {
-		b.failed = append(b.failed, round)
-	}
-}
-
-// read fetches boards until ctx ends, and emits them.
+// read fetches boards until ctx ends, and emits them. A board can take minutes to fail, so after a
+// failure it spends as long again searching for boards that do come.
 func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.Spool, emit func(fetched)) {
 	n := d.m.net
 	b := newBacklog(d.progress.Load().Next, waiting.Entries())
@@ -284,6 +215,7 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 		emit(f)
 	}
 
+	var searchUntil time.Time
 	latest := b.next // the latest round that the clock has shown
 	for ctx.Err() == nil {
 		unsure := !d.m.clockAgrees()
@@ -295,14 +227,16 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 		}
 		latest = max(latest, open)
 		b.expire(oldest)
-		d.counted.Store(b.next - uint64(len(b.failed)))
+		d.counted.Store(b.next - b.size())
 		full := waiting.Size() >= d.maxSpool
 		d.spoolFull.Store(full)           // here too, because the filer may be busy for long
 		if full || b.missed != (span{}) { // the filer must empty the spool and erase keys, even if no board comes
 			report(fetched{}, unsure || !d.m.clockAgrees())
 		}
 
-		round, due := b.choose(open, func(round uint64) bool { return d.m.now().Before(n.BoardKeptUntil(round)) })
+		began := time.Now()
+		searching := began.Before(searchUntil)
+		round, due := b.choose(open, searching, func(round uint64) bool { return d.m.now().Before(n.BoardKeptUntil(round)) })
 		if full { // but the spool cannot empty while the board before all of its own is unread
 			round = b.firstUnread()
 			due = round < open && round <= d.progress.Load().Next
@@ -322,6 +256,9 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 			report(f, unsure)
 		} else if !errors.Is(err, client.ErrExpired) {
 			sleep(ctx, n.Period()/4)
+			if !searching {
+				searchUntil = time.Now().Add(time.Since(began))
+			}
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -122,12 +121,9 @@ func TestBoardsThatFailSlowlyHideNoOther(t *testing.T) {
 	})
 }
 
-// The same after one hour, of which 50 minutes are lost. The desk tries each of those boards before any later one.
-func TestBugBoardsThatFailSlowlyDelayNoNewKnock(t *testing.T) {
+// The same after one hour, of which 50 minutes are lost.
+func TestBoardsThatFailSlowlyDelayNoNewKnock(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "the desk has 0 requests") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		b := fixture{World: gw.New(t, 2), T: t}
 		b.slowlyLost(100)
@@ -140,6 +136,39 @@ func TestBugBoardsThatFailSlowlyDelayNoNewKnock(t *testing.T) {
 		if b.rounds(8); len(desk.requests()) != 1 {
 			t.Errorf("eight rounds after a new knock, the desk has %d requests", len(desk.requests()))
 		}
+	})
+}
+
+// A desk comes back after six hours, and all their boards fail slowly, except for half an hour in the middle and
+// the last 20 minutes. Trying them in order would take over six hours.
+func TestADeskSearchesPastBoardsThatFailSlowly(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		b := fixture{World: gw.New(t, 2), T: t}
+		crowded := b.slowlyLost(680)
+		lose := b.Script
+		b.Script = func(c *gw.Conn, f wire.Frame) bool {
+			fetch, _ := f.(wire.Fetch)
+			return (fetch.Round < 400 || fetch.Round > 460) && lose(c, f)
+		}
+		desk := b.create(Options{Desk: "Desk"})
+		want := func(requests, rounds int, which string) {
+			if b.rounds(rounds); len(desk.requests()) < requests {
+				t.Errorf("the knock %s is not shown after %d rounds", which, rounds)
+			}
+		}
+		for _, wait := range []int{410, 280} {
+			b.rounds(wait)
+			b.knock(desk, randomNotes(1)...)
+		}
+		b.rounds(30)
+
+		desk.start()
+		want(1, 8, "after the lost boards")
+		want(2, 60, "between the lost boards")
+		crowded.Store(desk.round())
+		b.knock(desk, randomNotes(1)...)
+		want(3, 16, "whose new board failed at first")
 	})
 }
 
