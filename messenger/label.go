@@ -18,7 +18,7 @@ func (m Message) label() string {
 // partner went away, and a failed one may have been read as a tip, or delivered before a restore.
 var labels = map[MessageState]string{
 	Queued:    "queued",
-	Held:      "held until you confirm it",
+	Held:      "held until you confirm it, but it may already have arrived",
 	Sending:   "sending",
 	Posted:    "posted, and not yet confirmed by the newsroom",
 	Delivered: "delivered",

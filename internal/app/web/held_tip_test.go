@@ -22,7 +22,7 @@ func TestAHeldTipOffersConfirmAndNoKnock(t *testing.T) {
 	// Posting part of a tip takes a running network, so the page's model is told that it was, and then restored.
 	got := b.await(`Promise.all([import("./model.js"), import("./thread.js")]).then(([{ model }, { drawThread }]) => {
 		Object.assign(model.state.contacts[0], { state: "waiting", problem: "Restored.", tip: { state: "held" } });
-		Object.assign(model.state.messages[0], { state: "held", label: "held until you confirm it" });
+		Object.assign(model.state.messages[0], { state: "held", label: "held until you confirm it, but it may already have arrived" });
 		drawThread();
 		const button = document.querySelector("#messages [data-open=release]");
 		const width = button.offsetWidth;

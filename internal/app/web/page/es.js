@@ -18,7 +18,7 @@ export default {
     "delivered": "entregado",
     "posted, and not yet confirmed by the newsroom": "depositada, y aún sin confirmar por la redacción",
     "sending": "enviando",
-    "held until you confirm it": "retenido hasta que usted lo confirme",
+    "held until you confirm it, but it may already have arrived": "retenido hasta que usted lo confirme, pero puede que ya haya llegado",
     "queued, and not confirmed yet": "en cola, y aún sin confirmar",
     "queued": "en cola",
     "This computer's date is outside the dates of a server's certificate. Check it against a clock that you trust. If it is right, do not change it: the fault is then in that server.": "La fecha de este equipo queda fuera de las fechas del certificado de un servidor. Compárela con un reloj de confianza. Si está bien, no la cambie: el fallo es entonces de ese servidor.",
