@@ -250,6 +250,8 @@ func (c *contact) handleResult(line int, r client.Result) bool {
 		if convo.Confirmed(r.Outcome) {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
+		kept := c.m.net.BoardKeptUntil(r.Round).Sub(c.m.net.Deadline(r.Round))
+		s.Talk.BoardRounds = uint64(kept / c.m.net.Period())
 		s.apply(s.Talk.HandleResult(r), c.m.now())
 		if s.Talk.LastHeard() == r.Round && (s.Unheard || s.Notice.FromBackup) {
 			s.Unheard = false

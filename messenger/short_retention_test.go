@@ -135,3 +135,23 @@ func TestTheBoardsThatAreLeftAfterALongOutageAreRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAPostedTipsTimeIsCloseUnderAShortRetention(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const kept = 60
+		b := keepingBoardsFor(t, kept)
+		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
+		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
+		time.Sleep(50 * time.Minute)
+		round := source.start().round()
+		b.until("it is posted", func() bool { return source.tipState(toDesk) == TipPosted })
+		for len(b.Board(round)) == 0 {
+			round++
+		}
+
+		early := b.Net.Deadline(round + kept).Sub(source.sees(toDesk).Tip.KeptUntil)
+		if early < 0 || early > kept*gw.Period/24 {
+			t.Errorf("the time that is shown is %v before the knock expires", early)
+		}
+	})
+}

@@ -63,6 +63,9 @@ type Conversation struct {
 	// Rand is the source of message IDs and of backoff. It is not saved, and the
 	// default is crypto/rand.Reader. Keys always come from crypto/rand.
 	Rand io.Reader
+	// BoardRounds is for how many rounds the board of the next result is kept. It is not saved, and
+	// the default is a day's.
+	BoardRounds uint64
 
 	s       saved
 	history *history

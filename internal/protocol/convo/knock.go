@@ -1,6 +1,7 @@
 package convo
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
@@ -190,7 +191,8 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 		s.Tries = 0
 		m.Posted = true
 		if tipping && m.Tip.Since == 0 {
-			m.Tip.Since = max(1, r.Round-r.Round%max(1, m.Desk.Span/24))
+			step := max(1, cmp.Or(c.BoardRounds, m.Desk.Span)/24)
+			m.Tip.Since = max(1, r.Round-r.Round%step)
 		}
 	case s.Tries > 0 && Confirmed(r.Outcome) && c.TooEarly(r.Round+1):
 		s.Tries = 0

@@ -35,8 +35,8 @@ const (
 type tip struct {
 	Pieces int
 	Posted uint64 // one bit for each piece that is on a board
-	// Since is at most an hour before the round of its first knock on a board. The exact round
-	// would show when the source was online.
+	// Since is the round of its first knock on a board, rounded down by up to a 24th of the time for which
+	// that board is kept. The exact round would show when the source was online.
 	Since uint64 `json:",omitzero"`
 
 	// The rest is erased once the tip is posted, or has failed.
