@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Audit what a messenger does when its own machine fails: a wrong clock or a full disk. Also disappearing and cancelled messages.
+"""Audit what a messenger does when its own machine fails: a wrong clock or a full disk. Also disappearing, cancelled and held messages.
 
     audit/wrongclock.sh bin/wrong
     python3 audit/device.py bin/wrong /dev/shm/device --seed 1    # about 3 minutes, 4 cores; Linux, and root to mount the disks that fill
@@ -147,6 +147,24 @@ def cancel(name, r):
     a.send(r, 30), settle(name, a, b)
 
 
+def restore(name, r):
+    """Two messages are queued in a backup, and one is then cancelled. After the restore, the user confirms only the other."""
+    a, b = pair(name, r)
+    b.kill()
+    unwanted, wanted = a.send(r, 30), a.send(r, 30)
+    must(a.run("backup", f"{a.name}/backup")), must(a.run("cancel", a.contact, unwanted["number"]))
+    a.kill(), os.rename(f"{a.name}/store", f"{a.name}/abandoned"), time.sleep(3 * P)
+    must(a.run("restore", f"{a.name}/backup", "--direct"))
+    a.start(), b.start()
+    later = a.send(r, 30)["text"]
+    assert within(DRAIN * P, lambda: later in b.texts(False)), "a new message did not pass the held ones"
+    record.append(dict(kind="held", case=name, held=[unwanted["text"], wanted["text"]], shown=a.texts(True, "held"), got=b.texts(False)))
+    must(a.run("confirm", a.contact, wanted["number"]))
+    assert within(DRAIN * P, lambda: b.texts(False).count(wanted["text"]) == 1), "the confirmed message did not arrive"
+    time.sleep(4 * P)
+    record.append(dict(kind="held", case=name, held=[unwanted["text"]], shown=a.texts(True, "held"), got=b.texts(False)))
+
+
 def full_disk(name, r):
     """One side's disk fills while both write. It is killed before there is room again."""
     a, b = pair(name, r, small_disk=True)
@@ -192,6 +210,8 @@ def check(record):
             hold("gone after its lifetime", not e["there"] or e["least"] < LIFE + P, f"shown after {e['least']:.1f} s")
         elif e["kind"] == "cancelled":
             hold("cancelled stays away", not any(e["text"] in end["got"] for end in record if end["kind"] == "end"), e["text"][:12])
+        elif e["kind"] == "held":
+            hold("held stays away", e["shown"] == e["held"] and not set(e["held"]) & set(e["got"]), e)
         elif e["kind"] == "disk":
             hold("delivered means stored", set(e["delivered"]) <= set(e["stored"]), e["delivered"], e["stored"])
             hold("full disk reported", e["warned"])
@@ -214,6 +234,7 @@ PLANTS = [  # a promise, the events to pick from, and what to do to the first of
     ("not erased early", lambda e: e["kind"] == "life" and e["there"], lambda e: e.update(there=False)),
     ("gone after its lifetime", lambda e: e["kind"] == "life" and e["least"] > LIFE + P, lambda e: e.update(there=True)),
     ("cancelled stays away", lambda e: e["kind"] == "end" and e["case"].startswith("cancel") and e["sent"], lambda e: e.update(got=[s["text"] for s in e["sent"]])),
+    ("held stays away", lambda e: e["kind"] == "held", lambda e: e["got"].extend(e["held"])),
     ("delivered means stored", lambda e: e["kind"] == "disk", lambda e: e["delivered"].append("planted")),
     ("full disk reported", lambda e: e["kind"] == "disk", lambda e: e.update(warned=False, case="planted")),
     ("wrong clock reported", lambda e: e["kind"] == "clock", lambda e: e.update(warned=False, delivered=False, case="planted")),
@@ -242,7 +263,7 @@ def run(seed):
     launch("network", "deaddrop-lab", "dev", "--clients", 20, "--period", f"{P}s")
     NETWORK = next(Path.cwd().glob("deaddrop-dev-*/*/network.toml"))
     cases = [(lifetime, fault) for fault in (None, "kill", "pause", 120, -120, 3 * DAY, 800 * DAY)] + [(cancel,), (cancel,), (full_disk,)]
-    cases += [(wrong_clock, seconds) for seconds in (0.7 * P, -0.7 * P, 20, -20, 3 * DAY, -3 * DAY, 800 * DAY)]
+    cases += [(wrong_clock, seconds) for seconds in (0.7 * P, -0.7 * P, 20, -20, 3 * DAY, -3 * DAY, 800 * DAY)] + [(restore,)]
     def guarded(i, case, *args):
         name = "_".join(map(str, (case.__name__, i, *args)))
         try: case(name, random.Random(f"{seed} {name}"), *args)

@@ -162,16 +162,38 @@ def fault(how, name, seconds):
 enrolled = lambda name: nodes[name]["file"].parent / "cert.pem"
 renewed = lambda name: Path(f"office{name[-1]}/certs/{name}.pem")
 
+class Link:
+    """As much of HTTP/2 as a GET needs, which Python's library lacks. Nodes use no dynamic table (docs/api.md)."""
+    HEADERS, SETTINGS = 1, 4
+
+    def __init__(self, connection):
+        self.connection, self.input, self.stream = connection, connection.makefile("rb"), -1
+        connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), self.send(self.SETTINGS, 0, 0)
+
+    def send(self, kind, flags, stream, body=b""):
+        self.connection.sendall(len(body).to_bytes(3, "big") + bytes([kind, flags]) + stream.to_bytes(4, "big") + body)
+
+    def get(self, path):
+        """Returns 200, 503 or "other", or None if the connection ends with no answer."""
+        self.stream += 2
+        self.send(self.HEADERS, 5, self.stream, b"\x82\x86\x01\x01x\x04" + bytes([len(path)]) + path)  # GET http://x/path, and no body
+        while len(head := self.input.read(9)) == 9:
+            body = self.input.read(int.from_bytes(head[:3], "big"))
+            if head[3] == self.SETTINGS and not head[4]: self.send(self.SETTINGS, 1, 0)
+            if head[3] == self.HEADERS and int.from_bytes(head[5:], "big") == self.stream:
+                field = body.lstrip(b"\x20")  # which sets the table's size to 0
+                return 200 if field[0] == 0x88 else 503 if field[1:5] == b"\x03503" else "other"
+
 def caller(name, certificate):
-    """Returns a function that calls an address with a node's key, and gives the connection if an answer with that start comes."""
+    """Returns a function that calls an address with a node's key, and gives the connection if an answer comes, with that status if one is named."""
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
     tls.load_cert_chain(certificate, nodes[name]["file"].parent / "key.pem")
-    def ask(at, s=None, path=b"/", answer=b"HTTP"):
+    def ask(at, link=None, path=b"/", answer=None):
         try:
-            s = s or tls.wrap_socket(socket.create_connection(at, 2))
-            s.sendall(b"GET %s HTTP/1.1\r\nHost: x\r\n\r\n" % path)
-            return s if s.recv(4096).startswith(answer) else None
+            link = link or Link(tls.wrap_socket(socket.create_connection(at, 2)))
+            code = link.get(path)
+            return link if code and answer in (None, code) else None
         except OSError: return None
     return ask
 
@@ -184,9 +206,9 @@ def renewal():
     for name in list(nodes):
         worker, new, old = (HOST + name[-1], 17023), caller(name, renewed(name)), caller(name, enrolled(name))
         expect("renewal", enrolled(name).read_text() == first[name], f"{name}'s cert.pem stays as it is")
-        expect("renewal", new(worker, path=b"/echo", answer=b"HTTP/1.1 200"), f"a worker serves {name}'s new certificate")
+        expect("renewal", new(worker, path=b"/echo", answer=200), f"a worker serves {name}'s new certificate")
         # A worker holds the renewal of its own key, so that key gets as far as an error. No other finishes the handshake.
-        shut_out = old(worker, path=b"/echo", answer=b"HTTP/1.1 503") if name.startswith("worker3.") else not old(worker)
+        shut_out = old(worker, path=b"/echo", answer=503) if name.startswith("worker3.") else not old(worker)
         expect("renewal", shut_out, f"a worker refuses {name}'s expired certificate")
         expect("renewal", get(name, "/readyz")[0] == 200, f"{name} is ready after its first certificate has expired")
 
@@ -246,8 +268,8 @@ def disasters():
     three = r.sample([f"replica{i}.p{p}" for i in range(3)], 3)
     note("fault", how="two disks lost", who=f"p{p}"), kill(*three), disk(three[0]), disk(three[1])
     since, first = now(), int(now() / P) + 8
-    refused("a new ledger from a round that has been", dd("ledger", "replace", nodes[three[0]]["file"], "--from", first - 9), "round")
-    for name in three: must(dd("ledger", "replace", nodes[name]["file"], "--from", first))
+    refused("a new ledger from a round that has been", dd("ledger", "replace", nodes[three[0]]["file"], "--from", first - 9, "--stolen", "none"), "round")
+    for name in three: must(dd("ledger", "replace", nodes[name]["file"], "--from", first, "--stolen", "none"))
     back(*three), until((first - 1) * P), note("stall", since=since)
 
 def edition():
@@ -403,20 +425,20 @@ def tipper(u, card, when):
     talk(u, contact, 4, 20)
 
 def restore(u, v, stale):
-    """Backs up u's store, lets u and v talk, and puts the backup in its place. A stale backup is from before their keys were renewed."""
+    """Backs up u's store, lets u and v talk, and puts the backup in its place. A stale backup is from before their keys were first renewed."""
     r, sides = draw(f"restore {u.name}"), list(zip((u, v), introduce(u.name, v.name)))
     both = lambda test: within(TALK, lambda: time.sleep(P) or all(test(w.view()["contacts"][0]) for w in (u, v)))
     renewed_keys = lambda: both(lambda c: c["renewals"])
-    def exchange(wait=True):
+    def exchange():
         for w, contact in sides * 2: w.send(contact, r.choice([30, 139, 280]), r)
-        both(lambda c: all(m["state"] == "delivered" for m in c["messages"] if m["mine"])) if wait else time.sleep(SLACK * P)
+        both(lambda c: all(m["state"] == "delivered" for m in c["messages"] if m["mine"]))
     exchange(), stale or renewed_keys()
     must(u.run("backup", f"{u.store}.backup")), exchange(), renewed_keys()
     u.up = False
     kill(u.name), u.view()
     old, u.store = u.store, f"{u.store}.restored"
     must(u.run("restore", f"{old}.backup")), note("restore", who=u.name, partner=v.name, stale=stale)
-    u.start(), exchange(wait=not stale)
+    u.start(), exchange()
 
 def desk(u):
     r = draw("desk")
@@ -590,9 +612,9 @@ def check_restore(e, views, sends, hold):
         for c in seen[other]: hold("restores", c["got"] == [s["text"] for s in sent if s["text"] in c["got"]], other, "shows", c["got"])
         delivered = {text for c in seen[who] for text, state in c["out"] if state == "delivered"}
         hold("restores", delivered <= {text for c in seen[other] for text in c["got"]}, who, "calls a text delivered that never arrived")
-        hold("restores", later and all((text in arrived) == (text in delivered) != e["stale"] for text in later), who, "sent", later, "afterwards")
-        hold("restores", end["told"] or e["stale"] and who == e["partner"], who, "is not told")
-        if who == e["partner"] and not e["stale"]:
+        hold("restores", later and all(text in arrived and text in delivered for text in later), who, "sent", later, "afterwards")
+        hold("restores", end["told"], who, "is not told")
+        if who == e["partner"]:
             lost = delivered - set(arrived)
             hold("restores", lost and lost <= set(end["missing"]), who, "has lost", lost, "and marked", end["missing"])
 
@@ -644,7 +666,7 @@ def plants(record):
             ("restores", view("restored1a"), lambda e: one(e)["got"].append(one(e)["got"][0])),
             ("restores", view("restored1a"), lambda e: one(e).update(told=False)),
             ("restores", view("restored1b"), lambda e: one(e)["missing"].clear()),
-            ("restores", view("restored0b"), lambda e: one(e)["out"][-1].__setitem__(1, "delivered")),
+            ("restores", view("restored0b"), lambda e: one(e)["out"].append([sent[0], "delivered"])),
             ("key renewal", view("restored1b"), lambda e: one(e).update(renewals=0)),
             ("knocks", view("desk"), lambda e: e["contacts"].popitem()),
             ("inbox --new", lambda e: e["kind"] == "new" and any(c["got"] for c in e["contacts"].values()),
