@@ -69,4 +69,16 @@ A repeated `invite Bob > invitation.txt` has already emptied the file, so it pri
 
 Locking emptied the page's model before the delayed save had read the draft from it. In the browser test, the first release lost the whole draft. Unsaved drafts now have a queue of their own, which is flushed before the lock,
 or after the unlock if another tab locked first. Letting a locked server accept drafts was simpler, but anyone at the locked page could then have replaced them.
-A tab that is closed or reloaded within 0.4 s of a keystroke can still lose it. Saving then would skip the check that the port has not changed hands.
+
+A tab that was closed or reloaded within 0.4 s of a keystroke still lost it. Only the last option was built.
+
+| option | why not |
+|---|---|
+| Save at each keystroke | A journalist's tunnel would show the rhythm of typing. |
+| Keep the text in the browser's storage or history | It could reach the disk. |
+| Save as usual when the page closes | There is no time to check that the port has not changed hands. |
+| Always ask before leaving | That only warns. |
+| **Send one sealed request of a fixed size as the page closes** | Chosen. The key is the server's proof, which whoever takes the port lacks. The tunnel shows only that a page closed with something unsaved. |
+
+The browser encrypts asynchronously, so the page seals after each keystroke. The request can overtake a save or a send, so the server ignores that draft's later saves, and takes out what was sent.
+Browsers let a closing page send 64 KiB. With over 60,000 bytes unsaved, the page asks before it leaves. A browser that crashes still loses 0.4 s, and so does a page that is closed after another tab has locked it. We tested only Chromium.

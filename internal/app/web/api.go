@@ -8,6 +8,7 @@ package web
 //	GET    api/card                                          {"card","fingerprint"}
 //	GET    api/drafts                                        {ID: {"text","origin","revision"}}
 //	POST   api/drafts/ID      {"text","copy","origin"}       {"rounds"} that it would take to send, and the draft's {"revision"}
+//	POST   api/closing        sealed drafts; see closing.go  {}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
@@ -136,6 +137,7 @@ func API(m *messenger.Messenger) http.Handler {
 		mux.Handle(pattern, ownerOnly(f))
 	}
 	mux.HandleFunc("GET /api/state", a.watch)
+	mux.HandleFunc("POST /api/closing", a.saveClosing)
 	mux.HandleFunc("GET /api/contacts/{id}/qr", func(w http.ResponseWriter, r *http.Request) {
 		c, err := m.Contact(messenger.ID(r.PathValue("id")))
 		if err == nil {

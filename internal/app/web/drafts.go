@@ -22,6 +22,8 @@ type drafts struct {
 	mu    sync.Mutex
 	texts map[draftKey]draft
 	saves uint64 // numbers the revisions
+	// closed has the origin of the last draft whose tab has closed. Its earlier requests may still come.
+	closed map[draftKey]uint32
 
 	sent map[draftKey]SentDrafts
 	wake chan struct{} // closed when a draft is sent
@@ -86,14 +88,41 @@ func (d *drafts) put(key draftKey, r Request) (revision uint64) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.isClosed(key, r.Origin) {
+		return 0
+	}
+	return d.set(key, r.Text, r.Origin)
+}
+
+// putLast saves the draft of a tab that has closed, without any part of it that has been sent.
+func (d *drafts) putLast(key draftKey, last lastDraft) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.sent[key].Origin == last.Origin {
+		last.Text = strings.TrimPrefix(last.Text, last.Sending)
+	}
+	d.set(key, last.Text, last.Origin)
+
+	if d.closed == nil {
+		d.closed = map[draftKey]uint32{}
+	}
+	d.closed[key] = last.Origin
+}
+
+func (d *drafts) isClosed(key draftKey, origin uint32) bool {
+	return origin != 0 && d.closed[key] == origin
+}
+
+// set needs d.mu held.
+func (d *drafts) set(key draftKey, text string, origin uint32) (revision uint64) {
 	if d.texts == nil {
 		d.texts = map[draftKey]draft{}
 	}
 	d.saves++
-	if d.texts[key].Text != r.Text {
-		d.texts[key] = draft{Text: r.Text, Origin: r.Origin, Revision: d.saves}
+	if d.texts[key].Text != text {
+		d.texts[key] = draft{Text: text, Origin: origin, Revision: d.saves}
 	}
-	if r.Text == "" {
+	if text == "" {
 		delete(d.texts, key)
 	}
 	return d.texts[key].Revision
@@ -107,7 +136,11 @@ func (d *drafts) markSent(key draftKey, r Request) {
 	if d.texts[key].Text == r.Text {
 		sent.Revision = d.texts[key].Revision
 	}
-	delete(d.texts, key)
+	rest := "" // an open tab saves for itself what was typed during the send
+	if d.isClosed(key, r.Origin) {
+		rest = strings.TrimPrefix(d.texts[key].Text, r.Text)
+	}
+	d.set(key, rest, r.Origin)
 
 	if d.sent == nil {
 		d.sent = map[draftKey]SentDrafts{}
@@ -180,5 +213,6 @@ func (d *drafts) drop(unwanted func(draftKey) bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.texts, func(key draftKey, _ draft) bool { return unwanted(key) })
+	maps.DeleteFunc(d.closed, func(key draftKey, _ uint32) bool { return unwanted(key) })
 	maps.DeleteFunc(d.sent, func(key draftKey, _ SentDrafts) bool { return unwanted(key) })
 }

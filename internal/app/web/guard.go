@@ -25,7 +25,8 @@ var errOwnerOnly = errors.New("only the person who runs this desk can do that")
 // A user is whoever made a request. The zero user is the store's owner.
 type user struct {
 	journalist string
-	token      string // the journalist's
+	token      string   // the journalist's
+	proof      [32]byte // see guard
 }
 
 type userKey struct{}
@@ -80,7 +81,8 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	proof := hmac.New(sha256.New, g.proofKey)
 	proof.Write([]byte(given))
-	h.Set("Proof", hex.EncodeToString(proof.Sum(nil)))
+	proof.Sum(who.proof[:0])
+	h.Set("Proof", hex.EncodeToString(who.proof[:]))
 	h.Set("Content-Security-Policy", policy)
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")
@@ -105,7 +107,7 @@ func (g guard) identify(r *http.Request, given string) (user, http.Handler) {
 	}
 	switch journalist, err := g.authenticate(given); {
 	case err == nil:
-		return user{journalist, given}, g.admitted
+		return user{journalist: journalist, token: given}, g.admitted
 	case errors.Is(err, messenger.ErrRevoked):
 		return user{token: given}, g.revoked
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/chromedp/chromedp"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -46,7 +45,7 @@ func TestLockingKeepsADraftsLastKeystrokes(t *testing.T) {
 }
 
 // The page's timers are stopped, so that the reload falls within the pause between two saves on any machine.
-func TestBugReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
+func TestReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
 	b, _ := withMaya(t)
 	b.eval(`window.setTimeout = () => {}; window.beforeReload = true; ""`)
 	b.fill("#composer textarea", "first")
@@ -55,11 +54,9 @@ func TestBugReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
 	b.do(chromedp.Reload())
 	b.until(`!window.beforeReload && document.querySelector("#composer textarea").value.startsWith("first")`)
 
-	var lost error
 	if got := b.eval(`document.querySelector("#composer textarea").value`); got != "first and last" {
-		lost = fmt.Errorf("after a reload, the draft is %q", got)
+		t.Errorf("after a reload, the draft is %q", got)
 	}
-	knownbug.FailsWith(t, lost)
 }
 
 func TestAnExportKeepsTheOptionsJustTyped(t *testing.T) {

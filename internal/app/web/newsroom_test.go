@@ -137,7 +137,7 @@ func TestAJournalistsUpdatesKeepTheirSizeAndTime(t *testing.T) {
 
 		api := API(m)
 		poll := func() (*httptest.ResponseRecorder, time.Duration) {
-			ctx := context.WithValue(t.Context(), userKey{}, user{"Ana", token})
+			ctx := context.WithValue(t.Context(), userKey{}, user{journalist: "Ana", token: token})
 			w := httptest.NewRecorder()
 			start := time.Now()
 			api.ServeHTTP(w, httptest.NewRequestWithContext(ctx, "GET", "/api/state?seen=any&open="+string(id), nil))

@@ -1,6 +1,7 @@
 // What the server has told us, in memory only, and the calls that change it.
 // api.go lists the endpoints.
 
+import { saveOnClosing } from "./closing.js";
 import { idleFromNow, sentence } from "./dom.js";
 import { fromProgram, t } from "./language.js";
 import { stopped } from "./words.js";
@@ -60,6 +61,7 @@ function stop() {
     setTimeout(() => model.ended || end("stopped"), unsentLifetime);
   }
   unsaved.clear();
+  prepareClosing();
   model.gone = true;
   watching.abort();
   queueMicrotask(draw);
@@ -150,9 +152,21 @@ export function prefer(changes) {
 // a lock, so that the last keystrokes are not lost. due lists those that are waiting for their turn.
 const unsaved = new Map();
 const due = new Set();
+const sending = new Map(); // by conversation: the text of a send that has no answer yet
 const draftGap = 400; // milliseconds between two saves, which also hides the rhythm of typing
 let saving = false;
 let turn = Promise.resolve();
+
+// prepareClosing follows every change to unsaved, and the start of a send.
+function prepareClosing() {
+  const typed = [...unsaved].filter(([, draft]) => !draft.copy);
+  saveOnClosing(proof, typed.map(([id, { text, origin }]) => [id, { text, origin, sending: sending.get(id) }]));
+}
+
+// The server takes no more saves of a draft whose page has closed, and Back can revive that page.
+addEventListener("pageshow", event => {
+  if (event.persisted) for (const id of model.origins.keys()) model.origins.set(id, newOrigin());
+});
 
 // inTurn runs an action once the earlier ones have ended. A draft that was saved while its text was
 // being sent could otherwise reach the server last, and stay there.
@@ -165,7 +179,10 @@ function inTurn(action) {
 // sendDraft posts a draft's text. The server drops the draft in the same step, because the page may
 // be locked or closed before it can say more. What the user has typed since stays a draft.
 export const sendDraft = (id, path, body) => inTurn(async () => {
-  const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id), parent: model.parents.get(id)?.revision });
+  sending.set(id, body.text);
+  prepareClosing();
+  const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id), parent: model.parents.get(id)?.revision })
+    .finally(() => sending.delete(id));
   const draft = model.drafts.get(id) ?? unsaved.get(id)?.text ?? "";
   const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
   forgetDraft(id);
@@ -177,6 +194,7 @@ const newOrigin = () => crypto.getRandomValues(new Uint32Array(1))[0];
 
 function forgetDraft(id) {
   unsaved.delete(id);
+  prepareClosing();
   model.drafts.delete(id);
   model.copies.delete(id);
   model.origins.delete(id);
@@ -218,6 +236,7 @@ export async function keepDraft(id, text) {
   }
   model.drafts.set(id, text);
   unsaved.set(id, { text, copy: model.copies.has(id), origin: model.origins.get(id) });
+  prepareClosing();
   due.add(id);
   if (saving) return;
 
@@ -253,6 +272,7 @@ async function saveDraft(id) {
     if (error.status !== lockedStatus && unsaved.get(id) === draft) unsaved.delete(id); // the text is still in its field
   });
   if (cost && unsaved.get(id) === draft) unsaved.delete(id);
+  prepareClosing();
   if (!cost || !model.state) return;
   model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
   draw();

@@ -1,0 +1,86 @@
+package web
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/harborline/deaddrop/messenger"
+)
+
+// A journalist closes the tab within the pause between two saves, which the test makes endless.
+func TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText(t *testing.T) {
+	chromium := browser(t)
+	_, network := newNetwork(t, "")
+	s := serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 1}})
+	owner := caller{t, s.URL()}
+	owner.post("invite", Request{Name: "Maya"}, nil)
+	ana := owner.addJournalist("Ana")
+	page, err := url.Parse(ana.url)
+	must(t, err)
+
+	posted := make(chan []byte, 10)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: page.Host})
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	tunnel := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/closing") {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			posted <- body
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(tunnel.Close)
+
+	await := func(text string) {
+		for limit := time.Now().Add(patience); !strings.Contains(ana.expect(200, "GET", "drafts", Request{}), `"`+text+`"`); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(limit) {
+				t.Fatalf("the desk lacks the draft %.30q", text)
+			}
+		}
+	}
+	for _, text := range []string{"first and last", "first" + strings.Repeat(" último", 5000)} {
+		b := newTab(t, chromium, tunnel.URL+page.Path)
+		b.press("Maya")
+		b.sees("#name", "Maya")
+		time.Sleep(time.Second) // a draft that was loaded is priced first
+		b.eval(`window.setTimeout = () => {}; ""`)
+		b.fill("#composer textarea", "first")
+		await("first")
+		b.fill("#composer textarea", text)
+		must(t, chromedp.Cancel(b.ctx))
+
+		await(text)
+		if body := <-posted; len(body) != closingSize || bytes.Contains(body, []byte("first")) {
+			t.Errorf("for %d bytes, the tunnel carried %d: %.40q", len(text), len(body), body)
+		}
+	}
+	ana.expect(400, "POST", "closing", Request{Text: "not sealed"})
+}
+
+// The last request of a tab can overtake its earlier ones, or follow them.
+func TestAClosingTabsRequestsMayComeInAnyOrder(t *testing.T) {
+	key := draftKey{contact: "maya"}
+	steps := map[rune]func(*drafts){
+		'k': func(d *drafts) { d.put(key, Request{Text: "Se", Origin: 7}) },
+		's': func(d *drafts) { d.markSent(key, Request{Text: "Sent.", Origin: 7}) },
+		'c': func(d *drafts) { d.putLast(key, lastDraft{Text: "Sent. More", Origin: 7, Sending: "Sent."}) },
+	}
+	for order, want := range map[string]string{"kc": "Sent. More", "ck": "Sent. More", "ksc": " More", "kcs": " More"} {
+		var d drafts
+		for _, step := range order {
+			steps[step](&d)
+		}
+		if got := d.of("")["maya"].Text; got != want {
+			t.Errorf("after %s, the draft is %q", order, got)
+		}
+	}
+}
