@@ -45,3 +45,15 @@ A journalist's address holds a lasting secret, and a browser sends it to whoever
 
 **What remains.** A desk that is started without systemd is safe only on a port below 1024. The journalist's own end of the tunnel is not protected. A connection to the port starts a desk that was stopped, unless the socket unit was stopped too.
 A test plays systemd's part with a real desk, and `systemd-analyze verify` reads the units, but they have not been run under systemd.
+
+**What remains is an open bug, and not a limit,** because the fourth option would end it. We found no smaller fix. A browser cannot authenticate a server at a plain loopback address, so either the port is never free, or the journalist runs something that can.
+
+| further option | why not |
+|---|---|
+| Leave a process behind that holds the port | The port is still free from each boot until someone starts the desk, and stopping would no longer stop everything. |
+| Refuse a port above 1023 unless systemd holds it | `deaddrop serve` would need privileges, and every tunnel would change. macOS and Windows do not reserve low ports as Linux does. |
+| Choose a random port at each start | Journalists' tunnels still lead to the old one. |
+| End every address when the desk stops | A collected secret would be useless, but each restart would need new addresses for everyone, and a false page could still take what is typed. |
+| Revoke everyone if the port is found taken | The other user can let go first. |
+
+The fix is a command for journalists that serves the page itself, with a new secret at each start as `chat` does, and reaches the desk through the tunnel by TLS with a pinned key. It needs new addresses, and a program on every journalist's computer.

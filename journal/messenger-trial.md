@@ -16,9 +16,9 @@ Each fix has a test that failed before it.
 | `knock --again` reported success for a held tip, and sent nothing. The code also went on paying for that tip's knocks. | A restore after a decline | It is refused with the reason, and nothing is paid. |
 | The page offered that knock, and a long held message cut off its *Confirm* button. | Screenshots | |
 
-## What is wrong, and stays
+## What the trial left open
 
-These are in the [known issues](../docs/known-issues.md), each with an expected failure.
+All three have since been fixed: see [backups](bug-44-backup-holds-expired-messages.md), [drafts](users-text.md) and [boards](spool.md#boards-that-fail-slowly). Their expected failures are now ordinary tests.
 
 - **A backup under a clock that is ahead lacks the disappearing messages that the clock hides.** The store keeps them. Putting them in would keep expired text for good in every backup of a store that has been offline, which was [bug 44](bug-44-backup-holds-expired-messages.md). An offline store cannot tell the two cases apart.
 - **A reload loses the keystrokes of the last 0.4 s.** A save as the page closes could not first check that the port has not changed hands.
