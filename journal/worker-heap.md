@@ -55,3 +55,6 @@ It is not the default: it was not measured at full size, a program cannot set it
 **Memory on separate machines.** One run with faults had peaks that added up to three times the fault-free figure. We could not repeat that run, but found two causes. A worker that cannot hear made its peers compute up to four shards
 in place of one ([failure-detector](failure-detector.md)), and the default collector then doubled each one's share. And the figure adds up each process's peak over the whole run, so one such round sets it.
 With 150,000 clients and three such faults, the old code needed 3.8 GB and the new 2.8.
+
+*Later:* `TestFloodsCostNoRoundAndLittleMemory` failed once, when a worker grew by 101 MB under a flood of handshakes, where a replica grew by 41. A worker touches as much memory before each deadline as its heap grew in the last round,
+and that included the flood's garbage. The amount is now limited by the network's capacity.

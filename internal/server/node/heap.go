@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -49,14 +50,16 @@ func tuneGatewayCollector(ctx context.Context, clock *clock.Clock, schedule netc
 // A worker's heap grows by hundreds of megabytes after the deadline, and Go returns that memory
 // to the kernel between rounds. Getting it back costs a page fault for every 4 KiB, which is
 // better paid while the round is not yet waiting. The amount is what the last round needed, and
-// follows from public sizes.
-func warmHeap(ctx context.Context, clock *clock.Clock, schedule netconf.Schedule) {
+// follows from public sizes. A flood of handshakes also makes the heap grow, and must not be paid for
+// twice, so the amount is limited to what a full round could need.
+func warmHeap(ctx context.Context, clock *clock.Clock, n *netconf.Network, position int) {
+	schedule := n.Schedule
 	for growth := 0; ; {
 		round := schedule.RoundAt(clock.Now())
 		if clock.SleepUntil(ctx, schedule.Start(round)) != nil {
 			return
 		}
-		chunks := touch(growth)
+		chunks := touch(min(growth, mostHeap(n.At(round), position)))
 		if clock.SleepUntil(ctx, schedule.Deadline(round)) != nil {
 			return
 		}
@@ -69,6 +72,13 @@ func warmHeap(ctx context.Context, clock *clock.Clock, schedule netconf.Schedule
 			growth = max(growth, heapSize()-before)
 		}
 	}
+}
+
+// mostHeap is a generous estimate of the memory that one worker needs for a round at the network's capacity.
+func mostHeap(e *netconf.Edition, position int) int {
+	const bytesPerOnion = 4 << 10
+	onions := (e.Capacity + position*e.Noise) / len(e.Serving(position, netconf.Worker))
+	return min(onions, math.MaxInt/bytesPerOnion) * bytesPerOnion
 }
 
 // touch gets size bytes from the kernel, in chunks that fit the gaps in the heap.

@@ -201,7 +201,7 @@ func (s server) runWorker(ctx context.Context) error {
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), DiskIsFull: watchDisk(ctx, s.cfg, s.log)}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
-	go warmHeap(ctx, w.Clock, s.cfg.Net.Schedule)
+	go warmHeap(ctx, w.Clock, s.cfg.Net, s.cfg.ID.Position)
 	return untilSetBack(ctx, w.Clock, func(ctx context.Context) error {
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })
