@@ -6,6 +6,7 @@ import (
 	"fmt"
 	mrand "math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -165,14 +166,14 @@ func (w *world) play(client int, r *mrand.Rand) {
 		u := &upload{body: onion.Body(core[onion.MailboxSize:]), mailbox: mailbox, sent: time.Now()}
 		u.onion, u.keys, _ = route.Wrap(&core, random)
 		w.do(func() { w.uploads[[2]int{round, client}] = u })
-		w.running.Go(func() { w.deliver(c, route.Round(), u) })
+		w.running.Go(func() { w.deliver(c, client, route.Round(), u) })
 	}
 }
 
 // deliver uploads an onion and claims its outcome. It claims even a refused onion, to
 // check that it is in no round. At the end it claims everything again, to check that
 // no reply was lost or changed.
-func (w *world) deliver(c *session.Session, round uint64, u *upload) {
+func (w *world) deliver(c *session.Session, client int, round uint64, u *upload) {
 	outcome, err := c.Deliver(w.ctx, round, &u.onion)
 	if _, refused := errors.AsType[*session.RefusedError](err); refused || errors.Is(err, session.ErrMissed) {
 		w.do(func() { u.refused = true })
@@ -185,6 +186,8 @@ func (w *world) deliver(c *session.Session, round uint64, u *upload) {
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
 	defer cancel()
 	if _, err := c.Claim(ctx, round, u.onion.ID()); err != nil && w.ctx.Err() == nil {
-		w.do(func() { w.violate("round %d: a claim long after the repair got no answer: %v", round, err) })
+		w.do(func() {
+			w.violate("round %d: a claim long after the repair got no answer: %v\n%s", round, err, strings.Join(w.frames[client], "\n"))
+		})
 	}
 }

@@ -116,6 +116,7 @@ func (m *Machine) leavesDenier(r *request) bool {
 		return false
 	}
 	m.demote(r.gateway)
+	m.conn.resetBackoff() // as for a renewal, since the connection works
 	m.leave(nil)
 	if r.onStream {
 		r.due = m.now + m.net.Period
