@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -43,7 +44,7 @@ func TestAnIssuedGreetingEqualsARealOne(t *testing.T) {
 	drawn := map[any]bool{}
 	open := func(greeting []wire.Frame) (wire.Ticket, ticket.Contents) {
 		f := greeting[0].(wire.Ticket)
-		contents := nt.Must(pool.issuer.model.Load().key.Open(&f.Ticket))
+		contents := openWithListedKey(t, pool.issuer, f)
 		if contents.Key != f.Key || drawn[f.Key] || drawn[contents.Serial] {
 			t.Error("a ticket has the wrong key, or shares its key or its serial with another")
 		}
@@ -67,6 +68,18 @@ func TestAnIssuedGreetingEqualsARealOne(t *testing.T) {
 			t.Errorf("the greetings differ after the ticket: one has %d frames, and the real one %d", len(issued), len(genuine))
 		}
 	}
+}
+
+// openWithListedKey opens a ticket with any replica's keys. Several replicas of a new network may each make
+// a key, and a gateway seals with the one that it heard of last.
+func openWithListedKey(t *testing.T, i *issuer, f wire.Ticket) ticket.Contents {
+	for _, replica := range i.net.All(1, netconf.Replica) {
+		if model, err := i.open(t.Context(), f, replica); err == nil {
+			return model.contents
+		}
+	}
+	t.Fatal("no replica lists the key to a ticket")
+	return ticket.Contents{}
 }
 
 // realGreeting returns what a handshake brings a client, without the edition, which all clients of a generator share.
