@@ -10,7 +10,7 @@ could make any client that asked it give up a reply that the other gateways had.
 | option | result |
 |---|---|
 | Position 1 signs each denial. | It is the only cure for a thief who is also on the client's path, because every gateway has the ticket keys. It needs a new frame, so it belongs to the next version of the protocol. |
-| Every denial needs a second gateway, on both transports. | Built, in the commit "session: believe a denial only when two gateways send it". Each abort then cost every TLS client a handshake, and they learned of it after 35 to 45 s, not 25. `TestASlowRoundMakesNobodyReconnect` failed, and rightly: by calculation a million handshakes take 9 s of all position 1's cores, which could abort the next round too. |
+| Every denial needs a second gateway, on both transports. | Built, in commit a9fdb05c, "session: believe a denial only when two gateways send it". Each abort then cost every TLS client a handshake, and they learned of it after 35 to 45 s, not 25. `TestASlowRoundMakesNobodyReconnect` failed, and rightly: by calculation a million handshakes take 9 s of all position 1's cores, which could abort the next round too. |
 | The same, except for an abort over TLS. | Chosen. A datagram client already has two answers, because of its hedged Claim, so a true abort costs it no time and no datagram. A TLS client pays a handshake only for the two rare denials. |
 
 The exception, and the final refusal of an upload over TLS, are open bugs with expected failures. A second opinion on refusals would cost a handshake for each TLS client that loses a flooded round.

@@ -337,3 +337,35 @@ Two more workloads ran on another such machine, with no violation:
 
 - **Without gateways** (`--direct`, at 5c5af3b), three runs needed **13.0**, 10.9 and 10.8 GB, against a goal of 12, and took 8.8, 6.2 and 5.7 s. The host was busy during the first, in which one round took only 99.64% of its uploads.
 - **[faults.toml](../workloads/faults.toml)** (at a88a2bf) ran twice. All 18 rounds committed, the slowest in 6.00 s against a limit of 7. The last reply came after 6.84 s, and the worst round took 99.946% of its uploads.
+
+## What the fixes of the numbered bugs cost
+
+```
+deaddrop-lab bench --clients 2000000 --noise 300000 --period 30s --rounds 3 --json
+```
+
+The machine had 32 AMD EPYC cores, and the two versions ran alternately. Every upload got in, and no promise was broken. Other work on the host disturbed the first run of 4cd39cd.
+
+| three runs of each | 4cd39cd, before the fixes | a1dcd87, with most of them |
+|---|---|---|
+| worst round, s | 7.75, 7.84, 6.98 | 7.05, 7.29, 6.98 |
+| server CPU a round, s | 366, 334, 313 | 324, 321, 320 |
+| memory, GB | 23.0, 21.1, 20.1 | 20.8, 20.7, 20.6 |
+
+The difference is within the spread of the runs. The comparison was repeated later, in the same way, with the same result. Other work on the host again disturbed the first run of 4cd39cd.
+
+| three runs of each | 4cd39cd | 5114f45, with the fixes up to bug 151 |
+|---|---|---|
+| worst round, s | 10.48, 7.62, 7.54 | 8.95, 6.98, 7.80 |
+| server CPU a round, s | 411, 346, 343 | 375, 322, 331 |
+| memory, GB | 22.6, 20.3, 20.3 | 21.0, 21.0, 21.0 |
+
+Leaving out that run, the fixes may cost about 0.7 GB. A last comparison confirms that, at about 0.8 GB, and again shows no cost in time.
+
+| three runs of each | 4cd39cd | 7cfe30b, with the fixes up to bug 170 |
+|---|---|---|
+| worst round, s | 8.35, 9.05, 9.05 | 8.71, 7.87, 7.25 |
+| server CPU a round, s | 361, 361, 357 | 366, 340, 334 |
+| memory, GB | 20.6, 20.3, 20.3 | 21.1, 21.0, 21.1 |
+
+No promise was broken. Other work on the host disturbed the first run of each, and the second of 7cfe30b. That second run left out 7 of its 6,000,000 uploads, and we did not find out why.

@@ -44,7 +44,7 @@ On the Xeon, single runs of datagram clients went from 77 Âµs and 7.2 KB to 57 Â
 
 These guesses were wrong:
 
-- Huge pages gained less than runs differ, and reused timer slots saved no garbage. The commit "load: give up huge pages, and the reuse of timer slots" removed both.
+- Huge pages gained less than runs differ, and reused timer slots saved no garbage. Commit 8e5c95b9, "load: give up huge pages, and the reuse of timer slots", removed both.
 - A new goroutine after the handshake showed no gain in its one run, probably because the collector shrinks stacks anyway.
 - The nodes need over 5 s to start, and the schedule allowed 4. The first run of 2,000,000 therefore missed its round and waited 57 s.
   In that run 322 clients sent nothing in two rounds, after a warm-up round of 12 s. We did not trace that, and it did not recur.
