@@ -181,7 +181,7 @@ class Link:
             body = self.input.read(int.from_bytes(head[:3], "big"))
             if head[3] == self.SETTINGS and not head[4]: self.send(self.SETTINGS, 1, 0)
             if head[3] == self.HEADERS and int.from_bytes(head[5:], "big") == self.stream:
-                field = body.lstrip(b"\x20")  # which sets the table's size to 0
+                field = body.lstrip(b"\x21")  # which limits the table to one byte
                 return 200 if field[0] == 0x88 else 503 if field[1:5] == b"\x03503" else "other"
 
 def caller(name, certificate):
