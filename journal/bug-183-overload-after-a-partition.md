@@ -1,6 +1,6 @@
 # Bug 183: after a partition healed, handshakes between the servers kept them overloaded
 
-**Found by** an auditor, in [run 72](../docs/audit.md#runs-since-4cd39cd) of the audit: plan `split`, seed 9803, on three cores.
+**Found by** an auditor, in [run 72](audit-runs.md#runs-since-4cd39cd) of the audit: plan `split`, seed 9803, on three cores.
 
 **How it showed.** Two gateways were cut off for 18 periods. After the partition healed, no round committed for eight periods, until the run ended, and 1,897 onions had no outcome.
 The load itself needs under half of the three cores, but they stayed fully used.

@@ -70,7 +70,7 @@ func (s *knownSleeper) sleep(b fixture, wakesOffline bool) {
 	}
 }
 
-// docs/audit.md, promise 13: "no correct clock is reported as wrong". The messenger wakes to an
+// journal/audit-runs.md, promise 13: "no correct clock is reported as wrong". The messenger wakes to an
 // announcement that is three rounds old, and then gets no keys.
 func TestACorrectClockIsNotBlamedAfterAPause(t *testing.T) {
 	for name, offline := range map[string]bool{"a position has stalled": false, "the machine wakes offline": true} {

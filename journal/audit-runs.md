@@ -1,69 +1,111 @@
-# The audit
+# The audit's runs
 
-## The verdicts
+[docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
-At commit 50e1f409, **26 of the 78 promises are broken,** 40 held, and 12 were not checked. [promise-list.md](promise-list.md) has their full text, and says how the audit checks each.
-The verdicts rest on the [known issues](known-issues.md#open-bugs), and on [runs 59 to 80](#runs-since-4cd39cd), which are the whole check, with every node as its own process.
+## Runs since cadb7796
+
+The auditor wrote none of the changes. The plans and seeds were fixed before the first run: those of runs 84, 87, 88 and 95 were taken from the check of cadb7796, and the others were drawn at random.
+Each was started once. Three ran at a time, with their folders in memory, while other work used the machine's other cores. A few short builds and scripts shared the runs' cores, mostly during runs 84 to 86, 89, 91 and 92.
+
+| run | commit | plan | seed | cores | onions | rounds that had to commit, and did | result |
+|---|---|---|---|---|---|---|---|
+| 84 | 685409a4 | split | 32925 | 3 | 19,363 | 6 of 6 | **Failed: *kept out*,** for 4 of 80 real lines. |
+| 85 | 685409a4 | zones | 54173 | 3 | 27,724 | 33 of 34 | **Failed: *round lost*.** |
+| 86 | 685409a4 | long | 39804 | 3 | 29,475 | 8 of 9 | **Failed:** *round lost* once, and *left out* and *ticket lost* 12 times each. |
+| 87 | 685409a4 | hung | 61791 | 3 | 13,871 | 17 of 17 | no violation |
+| 88 | 685409a4 | clocks | 23778 | 3 | 33,456 | 36 of 36 | no violation |
+| 89 | 685409a4 | disks | 73716 | 3 | 43,425 | 41 of 43 | **Failed: *round lost*,** twice. |
+| 90 | 685409a4 | damage | 51474 | 3 | 31,820 | 39 of 39 | no violation |
+| 91 | 685409a4 | device | 77316 | 3 | | | All held, and 10 of 10 plants were caught. |
+| 92 | 685409a4 | flicker | 99799 | 3 | 50,070 | 6 of 6 | no violation |
+| 93 | ad92ec72 | messenger | 12577 | 3 | | | **Failed: 27 checks of *renewal*,** by a fault of the check. All else held, and 20 of 20 plants were caught. |
+| 94 | ad92ec72 | power | 71265 | 3 | 61,011 | 17 of 17 | no violation |
+| 95 | a881ac8c | library | 76698 | 6 | | | **Void.** It was stopped for lack of time, and not judged. |
+
+No run lost, doubled or misdelivered an accepted message. The causes of the first four failures have not been found.
+
+- **Run 84.** Four lines that may use datagrams were in no round from the partition's start until it healed, 16 rounds later. This seed passed on three cores at cadb7796.
+  We first guessed that TLS clients left a good gateway for a second opinion, but none of the four was limited to TLS. The rule that [a denial needs two gateways](denials.md) is still the suspect:
+  `askAnother` demotes an honest gateway that says *not included*, which brings the two that are cut off to the front again.
+- **Run 85.** Round 12 aborted. A zone came back with empty disks 0.04 periods after its deadline. This plan has 37 nodes, and a build and `go vet` may have shared their cores then.
+- **Run 86.** Its three cores were fully used in the one sample that was taken. Earlier runs had eight or nine. Hundreds of lines could send nothing in rounds after the stall and after the overload, and probes of tickets got no answer.
+- **Run 89.** Rounds 24 and 39 aborted. A machine of each position had come back, with an old or an empty disk, 0.06 and 0.26 periods before their deadlines. The last run of this plan had six cores.
+  So in runs 85 and 89, all three rounds were lost while nodes were starting.
+- **Run 93.** The new HTTP/2 probe misread every status, because nodes limit their header table to one byte and it expected none. It was corrected, and the run was not repeated.
+
+The check of cadb7796 itself had ten runs. `split` (seeds 52991 and 32925), `clocks` (49917 and 23778), `hung` (44635 and 61791), `library` (40090), `long` (48951) and `messenger` (51007) passed.
+`standard` with seed 76698 failed on six cores: 83 punctual onions were *left out* of the flood's first round.
+
+These checks were changed, in ad92ec72.
+
+- messenger.py calls nodes over HTTP/2, and gives `ledger replace` the flag `--stolen none`. It demands the same answers.
+- It demanded that a backup from before a conversation's first renewal deliver nothing. That backup must now deliver everything, and both users must be told. So no run now has a backup that is too old to continue.
+- device.py has a new case, in which a restored store must hold its queued messages. That case has not been run.
+
+## The verdicts at 50e1f409
+
+At commit 50e1f409, **26 of the 78 promises are broken,** 40 held, and 12 were not checked. [promise-list.md](../docs/promise-list.md) has their full text, and says how the audit checks each.
+The verdicts rest on the [known issues](../docs/known-issues.md#open-bugs), and on [runs 59 to 80](#runs-since-4cd39cd), which are the whole check, with every node as its own process.
 Of those 22 runs, 19 passed. **Three failed, and were not repeated:** runs 71 and 73 lost rounds, and in run 72 rounds did not resume after a partition, and 1,897 onions had no outcome by its end.
-Each had three cores, which were fully used at the time. They were later traced to [bug 172](../journal/bug-172-refused-handshakes-take-the-processors.md), [bug 183](../journal/bug-183-overload-after-a-partition.md) and [bug 184](../journal/bug-184-hung-disks-on-busy-processors.md). No run doubled or misdelivered a message.
+Each had three cores, which were fully used at the time. They were later traced to [bug 172](bug-172-refused-handshakes-take-the-processors.md), [bug 183](bug-183-overload-after-a-partition.md) and [bug 184](bug-184-hung-disks-on-busy-processors.md). No run doubled or misdelivered a message.
 Runs 61, 62, 65 and 69 are of commit 28a14909, so they lack the last change to the product, 9528a652, which is in how the client remembers a request's attempts.
 
 **The product has changed since, with the fixes of bugs 172 and later, and the whole check was not repeated.** Only [runs 81 to 83](#runs-since-4cd39cd) are newer. They passed, and lack the fixes of bugs 187 and later.
 The verdicts below are still those of 50e1f409, except that P14, P33 and P40 are now marked as broken by bugs that were found later.
 
 - *Broken* means that a run or an open bug breaks the promise. An open bug counts even if the promise held in the named runs. Those bugs need faults that these runs do not have, or have only in a milder form.
-- *Held* means that no open bug is known to break it, and that none of the named runs did, as far as their checks can see. The limits that [the journal](../journal/limits.md) accepts are not counted as bugs, although they [weaken some promises](promise-list.md#where-the-documents-weaken-a-promise) (W1 to W10).
+- *Held* means that no open bug is known to break it, and that none of the named runs did, as far as their checks can see. The limits that [the journal](limits.md) accepts are not counted as bugs, although they [weaken some promises](../docs/promise-list.md#where-the-documents-weaken-a-promise) (W1 to W10).
 - *Not checked* means that no run checks it. Other tests and scripts [cover parts of those promises](#the-promises-that-the-audit-does-not-check).
 
 | | promise | verdict | runs that check it | remarks |
 |---|---|---|---|---|
 | P1 | Noise and shuffle are logged before any output. | held | 59 to 74 | By effect. Plans `power` and `flicker` drop unsynced writes. |
 | P2 | A restart replays the same output. | held | 59 to 62, 69 | |
-| P3 | An accepted message arrives, or the round aborts. | **broken** | 59 to 74 | By [bug 158](../journal/bug-158-replies-expire-without-a-handshake.md): in a long overload, a client can be told *expired* in place of its message. Also by [bug 97](../journal/bug-97-replaced-ledger-loses-boards.md), as P18 is. Run 72 broke it too. |
-| P4 | A round has one fate. | **broken** | 59 to 74 | By [bug 97](../journal/bug-97-replaced-ledger-loses-boards.md), as P18 is. |
+| P3 | An accepted message arrives, or the round aborts. | **broken** | 59 to 74 | By [bug 158](bug-158-replies-expire-without-a-handshake.md): in a long overload, a client can be told *expired* in place of its message. Also by [bug 97](bug-97-replaced-ledger-loses-boards.md), as P18 is. Run 72 broke it too. |
+| P4 | A round has one fate. | **broken** | 59 to 74 | By [bug 97](bug-97-replaced-ledger-loses-boards.md), as P18 is. |
 | P5 | No message is delivered twice. | held | 59 to 78 | |
 | P6 | No message reaches another round or mailbox. | held | 59 to 74 | |
-| P7 | Every client of a committed round gets one reply. | **broken** | 59 to 74 | By [bug 33](../journal/bug-33-overload.md): a deep overload leaves uploaders without an outcome for tens of periods, or longer. With [bug 158](../journal/bug-158-replies-expire-without-a-handshake.md), the reply can then expire. Run 72 broke it too. |
+| P7 | Every client of a committed round gets one reply. | **broken** | 59 to 74 | By [bug 33](bug-33-overload.md): a deep overload leaves uploaders without an outcome for tens of periods, or longer. With [bug 158](bug-158-replies-expire-without-a-handshake.md), the reply can then expire. Run 72 broke it too. |
 | P8 | Each hop's count includes the noise. | held | 59 to 74 | For positions 1 and 2. |
 | P9 | Each mailbox count includes the noise. | not checked | | Only the board's noise is checked. |
 | P10 | Late uploads are refused. | held | 59 to 74 | |
 | P11 | Without a majority, a position stalls. | held | 59, 61, 62, 67, 75 to 78 | |
 | P12 | The shuffle is secret, and spans a position. | not checked | | |
 | P13 | The chain keeps up with 2,000,000 clients. | not checked | | |
-| P14 | One slow worker does not hold back the round. | **broken** | 63 to 65, 68, 73, 74 | By [bug 188](../journal/bug-188-starved-worker-gets-intake-logs.md): a starved worker can keep punctual uploads out of a round. No run starves a single worker of processor time. |
-| P15 | A fault costs time, and never a right answer. | **broken** | 59 to 78 | By [bug 158](../journal/bug-158-replies-expire-without-a-handshake.md): a reply expires if overloaded gateways cannot reach it, or its client cannot reach them, for 48 rounds. |
+| P14 | One slow worker does not hold back the round. | **broken** | 63 to 65, 68, 73, 74 | By [bug 188](bug-188-starved-worker-gets-intake-logs.md): a starved worker can keep punctual uploads out of a round. No run starves a single worker of processor time. |
+| P15 | A fault costs time, and never a right answer. | **broken** | 59 to 78 | By [bug 158](bug-158-replies-expire-without-a-handshake.md): a reply expires if overloaded gateways cannot reach it, or its client cannot reach them, for 48 rounds. |
 | P16 | A node with an old or empty disk catches up first. | held | 59, 61, 62, 66, 70, 75 to 78 | By effect. |
-| P17 | Confirmed data is never lost. | **broken** | 59 to 80 | By [bug 158](../journal/bug-158-replies-expire-without-a-handshake.md), which deletes a reply that its client is still asking for. For disappearing messages, see P62. |
-| P18 | A round that never committed is reported as *aborted*. | **broken** | 59, 61, 62, 67 | By [bug 97](../journal/bug-97-replaced-ledger-loses-boards.md): `ledger replace` can keep a commit that a thief forged. That needs a stolen replica, which is outside the fault model. After any replacement, an earlier round that never committed is called *expired* (W7). |
-| P19 | Any gateway answers a Claim alike, for 25 periods. | **broken** | 59 to 74 | By [bug 33](../journal/bug-33-overload.md): in a deep overload, some Claims get no answer in that time. Run 72 broke it too. |
+| P17 | Confirmed data is never lost. | **broken** | 59 to 80 | By [bug 158](bug-158-replies-expire-without-a-handshake.md), which deletes a reply that its client is still asking for. For disappearing messages, see P62. |
+| P18 | A round that never committed is reported as *aborted*. | **broken** | 59, 61, 62, 67 | By [bug 97](bug-97-replaced-ledger-loses-boards.md): `ledger replace` can keep a commit that a thief forged. That needs a stolen replica, which is outside the fault model. After any replacement, an earlier round that never committed is called *expired* (W7). |
+| P19 | Any gateway answers a Claim alike, for 25 periods. | **broken** | 59 to 74 | By [bug 33](bug-33-overload.md): in a deep overload, some Claims get no answer in that time. Run 72 broke it too. |
 | P20 | *Accepted* means on two disks, and in the round. | held | 59 to 74 | |
 | P21 | A refusal is true. | held | 59 to 74 | |
 | P22 | A repeat is harmless, and a second onion is refused. | held | 59 to 74 | |
 | P23 | With no fault near, every punctual upload gets in. | **broken** | 59 to 74 | By [run 72](#runs-since-4cd39cd): lines could send nothing five to seven periods after a partition had healed. |
-| P24 | A round commits with one machine of each position out. | **broken** | 59 to 74 | By [bug 65](../journal/bug-65-two-of-three.md): with three replicas, one dead machine stops all rounds once another has restarted. Runs 71 to 73 also lost rounds. |
-| P25 | With five replicas, one can restart while another is down. | **broken** | 59, 61 | By [bug 184](../journal/bug-184-hung-disks-on-busy-processors.md): run 73 lost a round while disks hung and another replica restarted. |
-| P26 | Rounds resume by themselves. | **broken** | 59 to 78 | By [bug 65](../journal/bug-65-two-of-three.md): two of three replicas do not resume while the third is dead. Run 72 broke it too. |
+| P24 | A round commits with one machine of each position out. | **broken** | 59 to 74 | By [bug 65](bug-65-two-of-three.md): with three replicas, one dead machine stops all rounds once another has restarted. Runs 71 to 73 also lost rounds. |
+| P25 | With five replicas, one can restart while another is down. | **broken** | 59, 61 | By [bug 184](bug-184-hung-disks-on-busy-processors.md): run 73 lost a round while disks hung and another replica restarted. |
+| P26 | Rounds resume by themselves. | **broken** | 59 to 78 | By [bug 65](bug-65-two-of-three.md): two of three replicas do not resume while the third is dead. Run 72 broke it too. |
 | P27 | A round number is never used twice. | held | 59 to 74 | Without `ledger replace`. |
-| P28 | One wrong clock has no effect. | **broken** | 71 | By [bug 172](../journal/bug-172-refused-handshakes-take-the-processors.md): a replica whose clock is days wrong counts as down. In run 71 it also cost rounds. |
+| P28 | One wrong clock has no effect. | **broken** | 71 | By [bug 172](bug-172-refused-handshakes-take-the-processors.md): a replica whose clock is days wrong counts as down. In run 71 it also cost rounds. |
 | P29 | A round's secret is erased. | not checked | | |
 | P30 | No onion is in two shards. | not checked | | Only the totals are checked. |
-| P31 | No node crashes, hangs or sends a malformed frame. | **broken** | 59 to 78 | By [bug 129](../journal/bug-129-overwritten-database-crashes-a-replica.md): a replica can crash if its database is overwritten while it runs. A replica also exits on a full disk, on purpose. |
+| P31 | No node crashes, hangs or sends a malformed frame. | **broken** | 59 to 78 | By [bug 129](bug-129-overwritten-database-crashes-a-replica.md): a replica can crash if its database is overwritten while it runs. A replica also exits on a full disk, on purpose. |
 | P32 | A full disk takes only that node out. | held | 63, 64 | |
-| P33 | Any gateway honours any ticket. | **broken** | 59 to 74 | By [bug 185](../journal/bug-185-expired-revocation-and-ticket-keys.md): gateways can ignore valid tickets if every replica is emptied just after a revocation has expired. |
+| P33 | Any gateway honours any ticket. | **broken** | 59 to 74 | By [bug 185](bug-185-expired-revocation-and-ticket-keys.md): gateways can ignore valid tickets if every replica is emptied just after a revocation has expired. |
 | P34 | A lost, forged or replayed datagram costs nothing. | held | 59 to 74 | For loss, replay and a change of address. |
 | P35 | No address gets more bytes than it sent. | held | 59 to 74 | What a replay shows is not checked. |
-| P36 | A datagram client gets its outcome without a timeout. | **broken** | | By [bug 33](../journal/bug-33-overload.md): in a deep overload, outcomes come many periods late. The audit does not time answers. |
+| P36 | A datagram client gets its outcome without a timeout. | **broken** | | By [bug 33](bug-33-overload.md): in a deep overload, outcomes come many periods late. The audit does not time answers. |
 | P37 | Without a flood, nobody is refused as *full*. | held | 59 to 74 | With most gateways down, the others refuse some clients as *full* (W8). |
 | P38 | A flooded round commits, and displaces no sparse prefix. | held | 59, 61, 62 | |
 | P39 | No stranger has a cheap way to do harm. | not checked | | |
-| P40 | Ticket keys change, and are erased. | **broken** | | By [bug 185](../journal/bug-185-expired-revocation-and-ticket-keys.md): a replica that missed a whole revocation keeps the revoked node's ticket key. |
+| P40 | Ticket keys change, and are erased. | **broken** | | By [bug 185](bug-185-expired-revocation-and-ticket-keys.md): a replica that missed a whole revocation keeps the revoked node's ticket key. |
 | P41 | A knock is on its board exactly once. | held | 59 to 74 | |
 | P42 | A board has one version. | held | 59 to 74 | Plan `damage` harms pages. |
-| P43 | A board is kept for a day. | **broken** | 59 to 78 | By [run 72](#runs-since-4cd39cd), in which some readings of boards got no answer. For eleven minutes. A deep overload keeps readers from a board ([bug 33](../journal/bug-33-overload.md)), and a long flood of knocks evicts boards early (W6). |
-| P44 | A flood of knocks or readers aborts no round, and starves no desk. | **broken** | | By [bug 149](../journal/bug-149-boards-read-ahead-lose-pieces.md): in a flood of millions of knocks, a desk that falls behind misses pieces of tips, and warns its user. No run floods the boards. |
+| P43 | A board is kept for a day. | **broken** | 59 to 78 | By [run 72](#runs-since-4cd39cd), in which some readings of boards got no answer. For eleven minutes. A deep overload keeps readers from a board ([bug 33](bug-33-overload.md)), and a long flood of knocks evicts boards early (W6). |
+| P44 | A flood of knocks or readers aborts no round, and starves no desk. | **broken** | | By [bug 149](bug-149-boards-read-ahead-lose-pieces.md): in a flood of millions of knocks, a desk that falls behind misses pieces of tips, and warns its user. No run floods the boards. |
 | P45 | A line reports one result for each round. | **broken** | 61 to 74 | By [run 72](#runs-since-4cd39cd): lines had reported no result for some rounds when it ended. |
 | P46 | A line builds at most one onion for a round. | held | 61 to 74 | By effect. |
-| P47 | A right clock is not called wrong. | **broken** | 61 to 79 | By [bug 104](../journal/bug-104-expired-certificates.md): a corrupt gateway, or the thief of an old key, can make a right clock look wrong with an expired certificate. Honest gateways no longer do. |
+| P47 | A right clock is not called wrong. | **broken** | 61 to 79 | By [bug 104](bug-104-expired-certificates.md): a corrupt gateway, or the thief of an old key, can make a right clock look wrong with an expired certificate. Honest gateways no longer do. |
 | P48 | Idle, talking and knocking look alike. | held | 75 to 78 | Over TLS, in 12 calm rounds. |
 | P49 | A client sends nothing while it handles a reply. | held | 75 to 78 | In part, in the same rounds. |
 | P50 | A desk's traffic shows no knock. | not checked | | |
@@ -73,31 +115,31 @@ The verdicts below are still those of 50e1f409, except that P14, P33 and P40 are
 | P54 | Only the partner gets a message. | held | 75 to 78 | Forgery is not checked. |
 | P55 | *Queued* means saved. | held | 75 to 80 | For kills, power cuts and a full disk. |
 | P56 | *Delivered* means stored by the partner. | held | 75 to 79 | |
-| P57 | A tip is shown whole, and once. | held | 75 to 78 | With [bug 149](../journal/bug-149-boards-read-ahead-lose-pieces.md) a tip can stay incomplete, but none of it is shown, and it is not called *delivered*. |
+| P57 | A tip is shown whole, and once. | held | 75 to 78 | With [bug 149](bug-149-boards-read-ahead-lose-pieces.md) a tip can stay incomplete, but none of it is shown, and it is not called *delivered*. |
 | P58 | A desk keeps every knock that it has read. | held | 75 to 78 | For 16 knocks. |
-| P59 | A restore mangles nothing, and both users are told. | **broken** | 75 to 78 | By [bug 124](../journal/bug-124-two-stores-restored-together.md): if both partners put back folders from the same moment without `deaddrop restore`, nobody is told. Two running copies are not checked. |
+| P59 | A restore mangles nothing, and both users are told. | **broken** | 75 to 78 | By [bug 124](bug-124-two-stores-restored-together.md): if both partners put back folders from the same moment without `deaddrop restore`, nobody is told. Two running copies are not checked. |
 | P60 | Restoring one of a store's two files loses nothing. | not checked | | |
-| P61 | Keys are renewed without losing a message. | **broken** | 75 to 78 | By [bug 41](../journal/bug-41-desk-keeps-dated-keys.md): gateways can delay the erasure of old keys, so a thief can read tips that are older than the copy. The runs check only that a renewal loses no message. |
-| P62 | Messages disappear on time, and can be cancelled. | **broken** | 79 | By [bug 15](../journal/bug-15-wrong-clock-erases-early.md), which erases messages early, and [bug 43](../journal/bug-43-messages-kept-in-doubt.md), which erases them late. With [bug 124](../journal/bug-124-two-stores-restored-together.md), a message that was read can be called certainly cancelled, if the clock went back with the folder, or was ahead when the message was written. |
+| P61 | Keys are renewed without losing a message. | **broken** | 75 to 78 | By [bug 41](bug-41-desk-keeps-dated-keys.md): gateways can delay the erasure of old keys, so a thief can read tips that are older than the copy. The runs check only that a renewal loses no message. |
+| P62 | Messages disappear on time, and can be cancelled. | **broken** | 79 | By [bug 15](bug-15-wrong-clock-erases-early.md), which erases messages early, and [bug 43](bug-43-messages-kept-in-doubt.md), which erases them late. With [bug 124](bug-124-two-stores-restored-together.md), a message that was read can be called certainly cancelled, if the clock went back with the folder, or was ahead when the message was written. |
 | P63 | `inbox --new` shows each message once. | held | 75 to 78 | |
 | P64 | A store holds no plain text. | held | 75 to 78 | The page is not checked. |
 | P65 | `wipe` destroys everything. | held | 75 to 78, 80 | |
 | P66 | Revoking a journalist takes effect at once. | not checked | | |
-| P67 | An edition reaches everyone, and applies from its round. | held | 59, 61, 62, 69, 75 to 78, 80 | No run has a late edition and then removes a worker, as in [bug 160](../journal/bug-160-late-edition-left-no-successor.md), which has been fixed. |
+| P67 | An edition reaches everyone, and applies from its round. | held | 59, 61, 62, 69, 75 to 78, 80 | No run has a late edition and then removes a worker, as in [bug 160](bug-160-late-edition-left-no-successor.md), which has been fixed. |
 | P68 | Only signed configurations are taken, and harmful changes are refused. | held | 75 to 78 | |
 | P69 | Renewing certificates costs no round. | held | 59, 61, 62, 75 to 78 | |
-| P70 | A revoked node is shut out. | held | 69, 75 to 78, 80 | No run revokes from a restored folder, as in [bug 101](../journal/bug-101-restored-folder-revokes-an-old-key.md), which has been fixed. |
-| P71 | `status` and `/readyz` tell the truth. | held | 60, 63 to 78 | No run aims at the cases of [bug 161](../journal/bug-161-ready-before-successors-had-copied.md) and [bug 162](../journal/bug-162-status-called-served-rounds-failed.md), which have been fixed. |
+| P70 | A revoked node is shut out. | held | 69, 75 to 78, 80 | No run revokes from a restored folder, as in [bug 101](bug-101-restored-folder-revokes-an-old-key.md), which has been fixed. |
+| P71 | `status` and `/readyz` tell the truth. | held | 60, 63 to 78 | No run aims at the cases of [bug 161](bug-161-ready-before-successors-had-copied.md) and [bug 162](bug-162-status-called-served-rounds-failed.md), which have been fixed. |
 | P72 | Logs and metrics show no secret or address. | held | 75 to 78 | In part. |
 | P73 | Upgrades, draining and replacing a machine cost nothing. | not checked | | Only one drain is checked. |
 | P74 | Releases are reproducible. | not checked | | |
-| P75 | One damaged disk in each position does no harm. | **broken** | 70 | By [bug 129](../journal/bug-129-overwritten-database-crashes-a-replica.md). Plan `damage` harms the ledger only while its replica is stopped. |
-| P76 | A reply can be claimed until 24 later rounds have committed. | **broken** | 59, 61, 62, 67 | By [bug 33](../journal/bug-33-overload.md) and [bug 158](../journal/bug-158-replies-expire-without-a-handshake.md): a reply is kept for that long, but in an overload its client may be unable to claim it. |
+| P75 | One damaged disk in each position does no harm. | **broken** | 70 | By [bug 129](bug-129-overwritten-database-crashes-a-replica.md). Plan `damage` harms the ledger only while its replica is stopped. |
+| P76 | A reply can be claimed until 24 later rounds have committed. | **broken** | 59, 61, 62, 67 | By [bug 33](bug-33-overload.md) and [bug 158](bug-158-replies-expire-without-a-handshake.md): a reply is kept for that long, but in an overload its client may be unable to claim it. |
 | P77 | A gateway that is cut off costs at most nine rounds. | held | 72 | |
 | P78 | A wrong clock that stops messages is reported. | held | 79 | |
 
 The next section has the runs since the fixes to commit 4cd39cd. After it comes the last audit before those fixes, and then two earlier audits of version 3 of the client protocol. The remaining sections are about version 2 and commit 15bebad.
-Each older section describes the code as it was then. The [glossary](glossary.md) defines the terms used here.
+Each older section describes the code as it was then. The [glossary](../docs/glossary.md) defines the terms used here.
 
 ## Runs since 4cd39cd
 
@@ -105,7 +147,7 @@ Eight auditors who wrote none of the product made these runs, except for runs 26
 All were on one machine, with their folders in memory, while other work or other runs used its other cores. Most of the first 17 had fewer cores than they should. The runs of the servers had the 240 real lines too, except for `standard` and `flicker`.
 
 **Every run is listed, except for some whose record was lost.** Another auditor made those on 2027-01-05, at commits between 6428c95 and 42405477, and the machine was shut down before they were written down.
-All that is known of them is in the page of [bug 75](../journal/bug-75-revocation-confirmed-before-it-was-stored.md), which one of them found, and in the messages of commits 62229d9d and 4fc4b614. None of them counts as passed.
+All that is known of them is in the page of [bug 75](bug-75-revocation-confirmed-before-it-was-stored.md), which one of them found, and in the messages of commits 62229d9d and 4fc4b614. None of them counts as passed.
 
 | | commit | run | seed | cores | onions | rounds that had to commit, and did | result |
 |---|---|---|---|---|---|---|---|
@@ -207,9 +249,9 @@ All that is known of them is in the page of [bug 75](../journal/bug-75-revocatio
 - **Run 29** broke P14 and P24, as run 16 did. The cut began 0.37 s after the deadline. Each stage then replaced the faulty worker only when it was late, and the round reached its cutoff, at 4.17 s, with half of its reply tables stored.
   The three workers found themselves impaired 3.8 s after the cut: a worker tests itself once a second, and two tests must fail, after 1.5 s each. Every client was told *aborted*.
   The round had about 3.5 s to spare, where promises.md asks for about 5 s. But P24 has no such condition, and the other one-way cuts cost no round. Run 33 has the same cut at a period of 10 s.
-- **Run 30.** A line that sends two onions on purpose had its second one delayed past a power cut. The restarted gateway took that one, and then refused a Claim for the first as *second*. That is what [the protocol](protocol.md#refused) says, and the line had its outcome from another gateway.
+- **Run 30.** A line that sends two onions on purpose had its second one delayed past a power cut. The restarted gateway took that one, and then refused a Claim for the first as *second*. That is what [the protocol](../docs/protocol.md#refused) says, and the line had its outcome from another gateway.
   The rule was [replaced](#changes-to-the-checks), and the new one finds no violation in the same record. The run was not repeated.
-- **Runs 36 to 40** were each made once, from a clean checkout of what was then the newest commit. Run 36 is run 29 again, after the fix of [bug 114](../journal/bug-114-slow-self-test.md), and the round in which the cut *no calls* began now committed.
+- **Runs 36 to 40** were each made once, from a clean checkout of what was then the newest commit. Run 36 is run 29 again, after the fix of [bug 114](bug-114-slow-self-test.md), and the round in which the cut *no calls* began now committed.
   One run cannot show how much time that round has to spare. Run 37 has the seed that found bug 71. Run 38 is the first of `commands` on record since it was changed in 4fc4b614, and it takes no seed.
 - **Runs 41 to 49** were each made once, and none failed or was void. Runs 43 to 49 are from one clean checkout, and up to three of them ran at once, each on its own cores. They are the first with version 5 of the client protocol.
   They are not the whole check: `standard`, `library`, `three`, `rough`, `rough3`, `pauses`, `damage`, `power`, `flicker` and `device` were run at neither commit.
@@ -224,12 +266,12 @@ All that is known of them is in the page of [bug 75](../journal/bug-75-revocatio
 - **Runs 59 to 80** were each started once, from a clean checkout, with the flags of `all.sh` unchanged. The checkout moved from 28a14909 to 50e1f409 after the first four had been built. They add two earlier seeds of the messenger to its 20 runs. Several ran at once on a machine of 32 cores, each with its own cores and network namespace.
 - **Run 71** broke P28, and was not repeated. Two rounds aborted after one replica of each position had its clock set 30,000 periods ahead, and two after one had it set as far back. The fifth was lost four periods after all workers and gateways had restarted, while one replica was slow and another was down.
   At each of the two jumps, the run's use of its three cores doubled, to nearly all of them. So the wrong clock seems to cause that load, but the cause was not proved. The host took none of those cores' time during the first jump. Runs 6 and 47 passed with the same seed and as many cores.
-  The load has since been traced to refused handshakes ([bug 172](../journal/bug-172-refused-handshakes-take-the-processors.md)). The same run then lost three rounds without the fix, and none with it.
+  The load has since been traced to refused handshakes ([bug 172](bug-172-refused-handshakes-take-the-processors.md)). The same run then lost three rounds without the fix, and none with it.
 - **Run 72** had no round commit after the partition healed, and its three cores were fully used from then until it ended. Workers of all three positions failed their self-tests, and nodes lost contact with their replicas. Earlier in the run, the host took up to half a core. **Run 73** lost its round in the only 15 s in which its three cores were fully used.
   Too few cores may explain both, but runs 5, 11, 45 and 49 passed these plans on as many, so a regression has not been ruled out. Runs 71 to 73 overlapped in time, on different cores, and none of them was repeated.
-  Both have since been traced to handshakes between the servers. [Bug 183](../journal/bug-183-overload-after-a-partition.md), which is fixed, describes run 72, and [bug 184](../journal/bug-184-hung-disks-on-busy-processors.md), which is fixed too, a failure like that of run 73. Those pages list the further runs.
-- The authors of fixes made further runs of their own. [The latest are below](#runs-by-the-authors-of-fixes). Of the earlier ones, two of `long`, with fewer clients, failed in the overload before the second fix of [bug 33](../journal/bug-33-overload.md), and one with that fix had no violation.
-  One of the messenger, with seed 9521, failed, and so found [bug 71](../journal/bug-71-reader-waits-for-a-lost-reset.md). It held after that fix.
+  Both have since been traced to handshakes between the servers. [Bug 183](bug-183-overload-after-a-partition.md), which is fixed, describes run 72, and [bug 184](bug-184-hung-disks-on-busy-processors.md), which is fixed too, a failure like that of run 73. Those pages list the further runs.
+- The authors of fixes made further runs of their own. [The latest are below](#runs-by-the-authors-of-fixes). Of the earlier ones, two of `long`, with fewer clients, failed in the overload before the second fix of [bug 33](bug-33-overload.md), and one with that fix had no violation.
+  One of the messenger, with seed 9521, failed, and so found [bug 71](bug-71-reader-waits-for-a-lost-reset.md). It held after that fix.
 - Plans `damage`, `hung`, `clocks` and `halves` have not been run at 4cd39cd. They add faults and no rule, and the checker's tests plant violations of the rules that they use.
 
 ### The promises that the audit does not check
@@ -261,19 +303,19 @@ No verdict of *held* rests on these runs.
 A tester of the servers also checked its own records against the promises, at fa9b3e60, with its own fault schedules and its own checker.
 It found P3, P7, P14, P15, P17, P21, P31, P33, P75 and P76 broken, by bugs 82, 112, 113, 115 and 116, which have all been fixed; it also saw W7 break P18, and saw failures of P24, P26 and P38 that it could not trace to the product.
 
-Another tester did so at b2665df2, with an extension of the audit that is not in this repository, and mostly with 200 clients and 72 real lines. It found P3, P7 and P17 broken by two more cases of [bug 82](../journal/bug-82-replies-lost-while-both-workers-are-down.md), and P16 and P33 by [bug 143](../journal/bug-143-ticket-key-from-a-replaced-signing-key.md), which have been fixed, and P31 by [bug 129](../journal/bug-129-overwritten-database-crashes-a-replica.md).
+Another tester did so at b2665df2, with an extension of the audit that is not in this repository, and mostly with 200 clients and 72 real lines. It found P3, P7 and P17 broken by two more cases of [bug 82](bug-82-replies-lost-while-both-workers-are-down.md), and P16 and P33 by [bug 143](bug-143-ticket-key-from-a-replaced-signing-key.md), which have been fixed, and P31 by [bug 129](bug-129-overwritten-database-crashes-a-replica.md).
 It also reproduced bugs 65, 112 and 116, and W7. It saw no violation in one run each of the standard plan, of storms of faults across editions, and of moved machines, long stalls and full disks.
 Its run of `messenger.py` failed the rule for P52, because of the address that the tester had given the proxy, and was not repeated. Five more runs were void, and it stopped three. It did not check every promise, and no verdict of *held* rests on its runs.
 
 A tester of the core made further runs at b9e7f76a, with more plans for that extension, three replicas, and at most five cores. Its servers' runs had 80 to 300 clients and 72 real lines, and many had no tap, so they could not check P1, P2 or P8.
-Three runs showed [bug 159](../journal/bug-159-lookups-ignored-a-successor.md) and two showed [bug 160](../journal/bug-160-late-edition-left-no-successor.md), which broke P3, P7, P15, P17, P19, P41, P43, P45, P67, P71 and P73. Both have been fixed, and their three control runs lost nothing. Two more runs reproduced bugs 65 and 129, and W7.
+Three runs showed [bug 159](bug-159-lookups-ignored-a-successor.md) and two showed [bug 160](bug-160-late-edition-left-no-successor.md), which broke P3, P7, P15, P17, P19, P41, P43, P45, P67, P71 and P73. Both have been fixed, and their three control runs lost nothing. Two more runs reproduced bugs 65 and 129, and W7.
 **One run of the standard plan failed:** a round aborted as the cut of one machine healed, and the overload was *untested*. Probably its three cores were too few, but that was not proved. A run with that cut five times, and no tap, lost no round.
 **Three runs were void,** because their cores were or seemed overloaded. One of them reported lost rounds, missing outcomes and unread boards. Another lost three rounds, and had an announcement that failed its checks, for a reason that was not proved. **Two runs were aborted,** because they lacked cores of their own.
 The other runs lost nothing, although one left its check of tickets *untested*. They include `long`, `clocks`, `damage`, `power`, and the three scripts.
 
 ### Runs by the authors of fixes
 
-The authors of the fourth and fifth fixes of [bug 33](../journal/bug-33-overload.md) made these runs, each once. They are not independent, so no verdict of *held* rests on them. Run 41 is an auditor's run of `long` since those fixes.
+The authors of the fourth and fifth fixes of [bug 33](bug-33-overload.md) made these runs, each once. They are not independent, so no verdict of *held* rests on them. Run 41 is an auditor's run of `long` since those fixes.
 
 | commit | run | seed | onions | rounds that had to commit, and did | result |
 |---|---|---|---|---|---|
@@ -281,7 +323,7 @@ The authors of the fourth and fifth fixes of [bug 33](../journal/bug-33-overload
 | 61be0686, with the fourth fix | long | 9613 | 77,187 | 9 of 9 | **Failed: in the overload, four onions had *no outcome*,** and were only told *expired*. None of them had seen Accepted. |
 | the fifth fix, before it was rebased to become 751f3821 | long | 9613 | 77,160 | 9 of 9 | no violation |
 
-The failure broke P7, P15 and P19. [The fifth fix](../journal/bug-33-overload.md#the-fifth-fix-lookups-that-outlast-their-connections) is for its cause. The plan also passed once without that fix, so one pass with it is weak evidence.
+The failure broke P7, P15 and P19. [The fifth fix](bug-33-overload.md#the-fifth-fix-lookups-that-outlast-their-connections) is for its cause. The plan also passed once without that fix, so one pass with it is weak evidence.
 
 The author of plan `zones` ran it once, on the servers of cee28ddd, with seed 9807, 800 clients and three cores. All 34 rounds committed, with 27,729 onions and no violation.
 
@@ -297,13 +339,13 @@ The third auditor reviewed the first three of these changes by reading, and wrot
 - **92825df3, final refusals in `deaddrop-lab bench`.** It is stricter. Both excuses now need the client library's word and also a refusal on the wire, and *refused yet included* still needs only the word.
 - **fa6b0f48, the refusal in run 30.** The third auditor wrote it. A tester of the operator's tools has since reviewed it, found it right, and found no violation in run 30's record with it. A first onion may be refused as *second* only if the same serial's second onion went to that gateway in time, was not refused as such, and the gateway restarted between the two.
 
-[The list](promise-list.md) was compared word for word with the one that was saved at 4cd39cd. No promise has been weakened or dropped.
+[The list](../docs/promise-list.md) was compared word for word with the one that was saved at 4cd39cd. No promise has been weakened or dropped.
 
 ## The last audit before those fixes
 
 An auditor who wrote none of the product's code listed the promises again, and added five replicas, overload, tips, restores and key renewals to [audit/](../audit). A second such auditor checked those changes, and made the runs at dd474d7. A third made the runs at f617779, a fourth those at 6da5e89, and a fifth those at c4f39c1. A sixth reviewed the two changes that followed, 477b10c and c28ecb4, and made the runs at c28ecb4. The servers' audit of that commit (seed 9522) had not ended when this was written, and is the only run that is not listed. All six read some of the product's code, and this is not an outside review.
 **No run lost, doubled or misdelivered a message, or left an accepted onion without its outcome. Two of the three runs at c4f39c1 failed one check each, one of them by the checker's mistake, and neither was repeated. One of the two runs at c28ecb4 failed two checks. Three findings about the product were then open: a messenger once reported a correct clock as wrong (seed 9523); a client [sometimes claimed after its outcome](#claims-after-an-outcome); and withheld answers can [delay a handshake or restore an older ticket](#the-last-changes-to-the-client).**
-The first two have since been fixed, as bugs [28](../journal/bug-28-right-clock-called-wrong.md) and [53](../journal/bug-53-claim-a-hold-after-its-outcome.md).
+The first two have since been fixed, as bugs [28](bug-28-right-clock-called-wrong.md) and [53](bug-53-claim-a-hold-after-its-outcome.md).
 The simulator, and not this audit, found two of the last defects: a client that stayed on a lost ticket (seed 70090427, fixed in f617779 and 4f40a2e), and a worker's crash (seed 71090159, fixed in 6da5e89).
 All runs were on one machine, and every finished run is listed. The servers' audits from dd474d7 on used a real disk, whose syncs take about 1 ms. The other runs had their folders in memory.
 
@@ -349,7 +391,7 @@ The messenger's audit has three replicas, 47 messengers and about 130 faults.
 | **c28ecb4** | 9524 | All held, and the 20 planted violations were caught. |
 
 In run 9523, that messenger was paused for three rounds, and then read an announcement that had arrived during the pause. An announcement that old makes a client suspect its clock (`receiveAnnounce`), and only an answer to an upload ends the suspicion.
-Position 2 had just lost two disks, so the client got no keys and uploaded nothing for four more rounds. The user is told after two and a half. The warning went away after the next upload. This has [since been fixed](../journal/bug-28-right-clock-called-wrong.md).
+Position 2 had just lost two disks, so the client got no keys and uploaded nothing for four more rounds. The user is told after two and a half. The warning went away after the next upload. This has [since been fixed](bug-28-right-clock-called-wrong.md).
 This explanation comes from the record and the code, and was not reproduced.
 
 ### The last changes to the client
@@ -376,7 +418,7 @@ A client's actions were identical for idle and talking onions, at 30% loss.
 The worker crashed because a handler used a round's record after the round had ended. The fourth auditor read `internal/server/worker` and `internal/server/entry` for other such cases, and found none that can crash or give a wrong answer.
 Keys are wiped only after every step has stopped, no bytes that a handler serves are wiped, and a later request for a step gets an error.
 
-That reading found one gap in privacy: at position 3, the [random wait](privacy.md#timing-at-the-servers) that follows a step on mailboxes ended with the round. **That is fixed in c4f39c1,** whose test fails on the earlier code.
+That reading found one gap in privacy: at position 3, the [random wait](../docs/privacy.md#timing-at-the-servers) that follows a step on mailboxes ended with the round. **That is fixed in c4f39c1,** whose test fails on the earlier code.
 By the fifth auditor's reading, the fix delays a worker's erasure of secrets and its shutdown by at most one jitter: 80 ms and 40,000 hashes.
 
 **The fifth auditor found a smaller gap, which is fixed in 477b10c.** The wait hid when an answer left, but not which answer it was. A request for a part of the board that was answered after the cutoff got status 410 if the match ended before the cutoff, and 503 if it did not.
@@ -403,7 +445,7 @@ That gap is one hold of P/20, or 100 ms. So probably the session had already cho
 The 106 ms of seed 9408 and the 108 ms of seed 9523 fit this too. It comes from the record and the code, and was not reproduced. Such a race would not depend on whether the client is talking.
 
 On a fake clock, a line's traffic is now identical whether composing takes no time or 1.34 s. Before the fix it differed from run to run.
-The fix has a price: a gateway can now time work of 1.36 s, where 1.49 s was hidden. [privacy.md](privacy.md#assumed-or-not-bounded) has the new limit.
+The fix has a price: a gateway can now time work of 1.36 s, where 1.49 s was hidden. [privacy.md](../docs/privacy.md#assumed-or-not-bounded) has the new limit.
 
 ### What was added
 
@@ -423,8 +465,8 @@ The runs also checked the promises of the two earlier audits of version 3, and [
 | Partners renew their keys without losing a message, and an older backup cannot continue. | messenger.md | the first renewal of each conversation that had the time; one such backup | held. Erasure and later renewals were not checked |
 | An expired configuration carries no message until a new edition begins. | promises.md | | not checked |
 
-Not tested here: separate machines, real power losses, a lasting overload (from which [a run on separate machines](performance.md#fewer-machines) did not recover), a congested network, and two running copies of a store.
-Besides the rows on this page that say *not checked*, `audit/` does not check these promises of [promises.md](promises.md): the gate and the servers' timing, a desk's traffic, a blocked contact, forward secrecy, the hybrid key of a tip,
+Not tested here: separate machines, real power losses, a lasting overload (from which [a run on separate machines](../docs/performance.md#fewer-machines) did not recover), a congested network, and two running copies of a store.
+Besides the rows on this page that say *not checked*, `audit/` does not check these promises of [promises.md](../docs/promises.md): the gate and the servers' timing, a desk's traffic, a blocked contact, forward secrecy, the hybrid key of a tip,
 disappearing messages, floods of tips and handshakes, a desk's queue of knocks, store files of different ages, forged and reflected datagrams, a replay's search for a client's earlier address, the fair shares of one address, the rotation of ticket keys, one shard for each onion, and positions that disagree on keys. It compares clients' traffic only over TLS, and only in rounds with no fault.
 Nor does it check the README's figures for speed and data use, or that releases are reproducible.
 
@@ -488,7 +530,7 @@ The messenger's audit checks [its own list](#the-messengers-and-the-operators-pr
 | A client sends no message under an expired configuration, and its traffic does not show that. | promises.md | No configuration expires during a run. | not checked |
 | An inventory sets up a position, and adds and drains its nodes. `part` refuses harmful changes. | operating.md | Both audits set up and change their networks that way; five refusals. | held |
 | With five replicas, one can restart while another is down. | promises.md | Both audits have three replicas in each position, although five are now recommended. | not checked |
-| A client slows down after a long silence, and a TLS client leaves a silent gateway. | protocol.md | The servers' audit has its own client, which has no [caution](protocol.md#the-retry-budget) and retries sooner. The messenger's audit uses the real one, with gateways killed, paused and cut off, but with no congestion. | checked only for single failed gateways |
+| A client slows down after a long silence, and a TLS client leaves a silent gateway. | protocol.md | The servers' audit has its own client, which has no [caution](../docs/protocol.md#the-retry-budget) and retries sooner. The messenger's audit uses the real one, with gateways killed, paused and cut off, but with no congestion. | checked only for single failed gateways |
 | A full gateway protects a connection that has carried a Claim. | protocol.md | No gateway was full. | not checked |
 
 ### Changes that others made to tests
@@ -501,14 +543,14 @@ The messenger's audit checks [its own list](#the-messengers-and-the-operators-pr
 
 ### Not covered by this audit
 
-- **Overload.** Three runs on separate machines, with too few machines for 2,000,000 clients, failed ([performance.md](performance.md#fewer-machines)). In one, 94,775 accepted onions of TLS clients got no outcome,
-  and that defect was [fixed only later](../journal/client-second-pass.md#make-before-break-an-open-fault). In another, the clients' retries [kept the network full](../journal/congestion.md). The third had the new backoff, and still left 483 onions with no outcome.
+- **Overload.** Three runs on separate machines, with too few machines for 2,000,000 clients, failed ([performance.md](../docs/performance.md#fewer-machines)). In one, 94,775 accepted onions of TLS clients got no outcome,
+  and that defect was [fixed only later](client-second-pass.md#make-before-break-an-open-fault). In another, the clients' retries [kept the network full](congestion.md). The third had the new backoff, and still left 483 onions with no outcome.
 - Separate machines, real disks and real partitions. No auditor has run version 3 on those.
 - The rows above that say *not checked*, and the earlier list of [what was not tested](#not-tested).
 
 ## Version 3: admission by a draw, and hedged claims
 
-An auditor who wrote none of the product's code brought [audit/](../audit) to version 3, and ran it on one machine with the nodes' folders in memory. The same auditor wrote most of [protocol.md](protocol.md), and read the
+An auditor who wrote none of the product's code brought [audit/](../audit) to version 3, and ran it on one machine with the nodes' folders in memory. The same auditor wrote most of [protocol.md](../docs/protocol.md), and read the
 gateway's code to attack it, so this is less independent than the earlier audits. A run has 100 rounds of 5 s and 18 faults. It ends with a flood of three times the capacity, from 256 prefixes.
 The checker detects all 57 violations that are planted to test it. Every run is listed.
 
@@ -536,10 +578,10 @@ Its check of a client's traffic now expects a sealed Upload, and a Claim after t
 | | finding | state |
 |---|---|---|
 | 1 | A replica that came back with an empty or an old disk crashed, when a heartbeat from before its return reached it. | Fixed in 5dee417. |
-| 2 | While a machine is silent, and just after, nodes open 400 to 1,700 connections to one another in a period, where 55 is usual. The audit's proxy multiplies the cost of each. With little spare processor time, the handshakes then cost rounds, and keep restarted replicas from rejoining. | Unanswered dials are now limited ([bug 36](../journal/bug-36-dials-to-a-silent-peer.md)). It was not new: in one short trial each, two cuts on 4 cores cost version 2 six rounds, and version 3 two. The audit of a88a2bf had spare processor time, and did not count these connections. |
-| 3 | Boards were lost when one machine's disk was emptied and another's was rolled back, at most 10 s after the first had restarted. The nodes were starved of processor time, so the first had probably not been repaired. | **Open.** [The promise](promises.md#knocks-and-the-messenger) covers one lost disk at a time, and the boards were reported as *expired*. |
+| 2 | While a machine is silent, and just after, nodes open 400 to 1,700 connections to one another in a period, where 55 is usual. The audit's proxy multiplies the cost of each. With little spare processor time, the handshakes then cost rounds, and keep restarted replicas from rejoining. | Unanswered dials are now limited ([bug 36](bug-36-dials-to-a-silent-peer.md)). It was not new: in one short trial each, two cuts on 4 cores cost version 2 six rounds, and version 3 two. The audit of a88a2bf had spare processor time, and did not count these connections. |
+| 3 | Boards were lost when one machine's disk was emptied and another's was rolled back, at most 10 s after the first had restarted. The nodes were starved of processor time, so the first had probably not been repaired. | **Open.** [The promise](../docs/promises.md#knocks-and-the-messenger) covers one lost disk at a time, and the boards were reported as *expired*. |
 | 4 | Honest uploads were left out of two flooded rounds, and 29 clients sent nothing. Probably the audit was at fault: its own clients waited up to two periods for its recorder, after an upload had been timed and before it was sent. So late uploads looked punctual. | The recorder no longer makes them wait. No rule, limit, workload or seed changed. The three runs at a88a2bf had no such violation. |
-| 5 | With 500 clients the capacity is 1,000, so a gateway's draw has 334 places. The flood still has 256 prefixes, and two gateways also had about 110 and 160 honest entrants, so there were more prefixes than places. All 87 onions were refused as *full*, and told *not included*. | No promise was broken: protocol.md says that [a flood with enough prefixes](protocol.md#what-a-flood-can-still-do) keeps anyone out. The checker is unchanged, and the audit's README now warns of such small runs. |
+| 5 | With 500 clients the capacity is 1,000, so a gateway's draw has 334 places. The flood still has 256 prefixes, and two gateways also had about 110 and 160 honest entrants, so there were more prefixes than places. All 87 onions were refused as *full*, and told *not included*. | No promise was broken: protocol.md says that [a flood with enough prefixes](../docs/protocol.md#what-a-flood-can-still-do) keeps anyone out. The checker is unchanged, and the audit's README now warns of such small runs. |
 
 Before these runs, reading and attacking the gateway found three more faults, which were fixed in e722dd3. One connection could use the quota for open connections 64 times in a round.
 A restarted gateway honoured lapsed tickets. A hedged Claim for an old round got Waiting.
@@ -662,13 +704,13 @@ and 70 to 125 into the messengers. During the run an edition is published, a quo
 | | found | fix |
 |---|---|---|
 | 1 | In a stall, gateways sent keys of closed rounds, and messengers told their users that a correct clock was wrong. | cbc7669: only open rounds' keys are sent. |
-| 2 | With syncs of about a second a replica could not rejoin, and each try deposed the leader. | [It now rejoins](../journal/ledger.md#rejoining-on-slow-disks) in 30 to 45 s. Over 1.2 s it still waits, and such disks still cost rounds. |
-| 3 | With a silent machine in each position, a backup worker waited for a second timeout, and a round of 6 s missed its cutoff. | 6e0c435: [it now monitors its peers in advance](../journal/stand-ins.md#two-silences-in-a-row). Such rounds then took 4.2 to 4.6 s of the 5 s allowed, so the margin is still thin. |
+| 2 | With syncs of about a second a replica could not rejoin, and each try deposed the leader. | [It now rejoins](ledger.md#rejoining-on-slow-disks) in 30 to 45 s. Over 1.2 s it still waits, and such disks still cost rounds. |
+| 3 | With a silent machine in each position, a backup worker waited for a second timeout, and a round of 6 s missed its cutoff. | 6e0c435: [it now monitors its peers in advance](stand-ins.md#two-silences-in-a-row). Such rounds then took 4.2 to 4.6 s of the 5 s allowed, so the margin is still thin. |
 | 4 | A messenger that had been paused read an old refusal or old keys, and blamed the clock for a moment. | 15bebad: such a refusal no longer counts, and the user is told only after two and a half rounds, so the check no longer sees a shorter suspicion. |
 | 5 | `status` trusted a revoked machine's own report, and did not show it as revoked. | e15b340. The new output was tested by us, and not by an auditor. |
 | 6 | The documents lacked the JSON for scripts, a node's keys, and some ways in which a round commits empty. | Added. At that commit, the calls between servers were still not documented. |
 
-A reading of the code before the audit found three serious faults in revocation and parsing; [journal/privacy-review.md](../journal/privacy-review.md) has them.
+A reading of the code before the audit found three serious faults in revocation and parsing; [journal/privacy-review.md](privacy-review.md) has them.
 
 ## The servers' promises
 
@@ -729,11 +771,11 @@ Figures are from the first run on 13 machines.
 
 ## Not tested
 
-These were not tested, in addition to the rows above that say so. Our own tests cover some of these ([promises.md](promises.md)), but no auditor did.
+These were not tested, in addition to the rows above that say so. Our own tests cover some of these ([promises.md](../docs/promises.md)), but no auditor did.
 
 - **Privacy:** position 3's noise onions, the split of any position's noise, a dishonest position, a client's traffic pattern under faults, a desk's traffic pattern, timing
   finer than a tenth of a period, and erasure of keys. An audit from outside sees delivery far better than it sees privacy.
 - **Faults:** slow or full disks on purpose, packet loss, one-way partitions, two lost disks at once, and a power cut under a messenger. On one machine, a
   partition is simulated by the audit's proxy holding back bytes, and a power loss by killing the process.
 - **The rest:** a gateway added or drained, the web page, Tor itself, disappearing messages, floods, and all that takes a day or a week. The audit's
-  clients reconnect sooner than protocol.md asks. [The full-size runs](performance.md#on-separate-machines) were checked by our own checker.
+  clients reconnect sooner than protocol.md asks. [The full-size runs](../docs/performance.md#on-separate-machines) were checked by our own checker.
