@@ -114,6 +114,7 @@ func TestAKnockIsTriedThreeTimesUnasked(t *testing.T) {
 }
 
 func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"})
 		first := must(desk.Card())

@@ -21,6 +21,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -161,7 +162,10 @@ func TestLongMessagesAndFullQueues(t *testing.T) {
 }
 
 // Each fixture's clock starts at the same moment, so the stores can go back in time.
-func TestAWrongClockLosesNothing(t *testing.T) { eachTransport(t, testAWrongClockLosesNothing) }
+func TestAWrongClockLosesNothing(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	eachTransport(t, testAWrongClockLosesNothing)
+}
 
 func testAWrongClockLosesNothing(t *testing.T, tlsOnly bool) {
 	var dirs [2]string

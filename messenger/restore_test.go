@@ -237,6 +237,7 @@ func TestABackupFromBeforeTheMeetingIsNotLeftInSilence(t *testing.T) {
 
 // The partner has erased every key that the backup holds, and must not look for it.
 func TestABackupFromBeforeARenewalEndsTheConversation(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		card := must(desk.Card())
@@ -323,6 +324,7 @@ func TestTwoRunningCopiesAreToldAndSendAsBefore(t *testing.T) {
 // the end all that is queued arrives, and if the two histories differ both users are told.
 // Without forks, a rollback never makes a line send two onions in a round.
 func TestRollbacksAndForksOfRealStores(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

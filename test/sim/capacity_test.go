@@ -102,6 +102,7 @@ func (w *world) checkRefusal(client int, f wire.Refused) {
 // Promise: without a flood, every upload that is on time gets in, whatever happens to the gateways.
 // The network has as many clients as its capacity, and they all share one address prefix.
 func TestNobodyIsRefusedWithoutAFlood(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, event := range gatewayEvents {
 		if !effort.Full && name != "each restarts in turn" {
 			continue // each takes about 3 s

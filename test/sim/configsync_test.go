@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -16,6 +17,7 @@ import (
 // so it holds no round secret. The other nodes run its rounds, and it rejoins when it
 // can sync again.
 func TestANodeWithoutConfigurationSyncStaysOutOfRounds(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -38,6 +39,7 @@ func withClients(t *testing.T, machines int, scenario func(t *testing.T, w *worl
 // their batches, which they do not to a backup that seems to be dead. An onion must still be in one
 // shard only, or the time that its bucket takes would show where it went.
 func TestLostAcknowledgementsPutNoOnionInTwoShards(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	t.Run("pings are answered", func(t *testing.T) { testLostAcknowledgements(t, true) })
 	t.Run("nothing is answered", func(t *testing.T) { testLostAcknowledgements(t, false) })
@@ -82,6 +84,7 @@ func testLostAcknowledgements(t *testing.T, pingsPass bool) {
 // Although an onion has only one shard, the smallest position accepts every upload
 // after any one of its workers has died.
 func TestEveryShardOutlivesAnyOneWorker(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const machines, round = 3, 2
 	for dead := range machines {
@@ -105,6 +108,7 @@ func TestEveryShardOutlivesAnyOneWorker(t *testing.T) {
 // All of position 2 is restored from a snapshot that is older than a round whose
 // keys the clients already have. It plans that round again, under a new key.
 func TestPositionsThatDisagreeOnKeysAbortLoudly(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const round = 3
 	withClients(t, 3, func(t *testing.T, w *world) {

@@ -34,7 +34,10 @@ type change struct {
 }
 
 // Promise: every other promise holds across a change of edition.
-func TestEditionSchedules(t *testing.T) { testSchedules(t, (*schedules+1)/2, newEditionSchedule) }
+func TestEditionSchedules(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	testSchedules(t, (*schedules+1)/2, newEditionSchedule)
+}
 
 func newEditionSchedule(seed uint64) schedule {
 	r := rand.New(rand.NewPCG(seed, 1<<32))
@@ -140,6 +143,7 @@ func (w *world) checkDuties(k key, value []byte) {
 // they expire and then says so; a new machine in a vacant place takes over that
 // place's copies.
 func TestBoardsOutliveTheirEdition(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

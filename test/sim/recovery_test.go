@@ -40,6 +40,7 @@ func mustCommitDespite(t *testing.T, fault func(*world)) {
 // overlap, as in a rolling upgrade. The logs that the two share can be frozen only if
 // the first has caught up from the second in between.
 func TestARestartedIntakeReplicaCatchesUp(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for restarted := range 3 {
 		mustCommitDespite(t, func(w *world) {

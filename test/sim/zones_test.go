@@ -16,7 +16,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-func TestZoneSchedules(t *testing.T) { testSchedules(t, *schedules/3, newZoneSchedule) }
+func TestZoneSchedules(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	testSchedules(t, *schedules/3, newZoneSchedule)
+}
 
 // newZoneSchedule is like newSchedule, but each fault strikes a whole zone.
 func newZoneSchedule(seed uint64) schedule {

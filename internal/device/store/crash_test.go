@@ -307,6 +307,7 @@ func scribble(t *testing.T, v *Store, records map[string][]byte, rng *rand.Rand)
 // An old copy replaces one mirror: all of it, or only the first pages, with or without the
 // rest cut off. The first repair is then interrupted.
 func TestAnOldMirrorChangesNoRecord(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	base, start := started(t)
 	for seed := range uint64(120) {
 		rng := rand.New(rand.NewPCG(seed, 0))
