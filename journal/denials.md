@@ -22,6 +22,8 @@ The exception, and the final refusal of an upload over TLS, are open bugs with e
 - Waiting one to two periods gave 98.1%. A handover near the deadline can lose the upload. Waiting for the quiet part of a later round passed.
 - That wait first applied to every request, and the simulator's last Claims then missed their 5 s. Then a timeout in an earlier round made a client wait, in one flood schedule. Only an upload that itself timed out waits now. Waiting only for the next quiet moment gave 95.8%.
 - A client that had only been refused since an outage still had that outage's backoff, and paused for up to 15 s before the second gateway. One flood schedule failed in 3 runs of 24. Leaving a denier now resets the backoff.
+- The audit's plan `split` broke P77: with two of three gateways cut off, 4 of 80 lines missed every round. Each denial demoted the only gateway that worked. Now a denied Claim demotes nobody, and a TLS client returns at once from a second gateway that says *stalled*.
+  That made retries go back to the denier, and the crowd's test fell to 98.8%, so they now skip it. It passes with only 99.3%.
 - In `TestBugADeepOverloadDelaysNoBoardAndNoOutcome`, 1,530 TLS clients stopped asking: each had one denial, and sent nothing while it waited for a handshake that starved gateways never gave. Such a Claim is now repeated like any other in a handover.
   That does not end the wait. **A TLS client that is left out in a deep overload learns of it only when handshakes work again,** which is a cost of this rule.
 - A datagram client that lost a flooded round's draw needed one more Claim, since its first gateway sends no Outcome. That gateway's refusal now counts as its denial, if no other gateway was sent the onion.

@@ -105,3 +105,37 @@ func TestDenialsInANetworkOfTwoGateways(t *testing.T) {
 		}
 	}
 }
+
+// Promise P77. Two of three gateways are on the small side of a partition, so nobody can confirm that round 1 left the client out.
+func TestAnUnconfirmedDenialCostsNoLaterRound(t *testing.T) {
+	playBoth(t, "partition", func(s *scenario) {
+		s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			var round uint64
+			switch f := f.(type) {
+			case wire.Upload:
+				round = f.Round
+			case wire.Claim:
+				round = f.Round
+			}
+			if c.Gateway != 0 {
+				c.Send(wire.Waiting{Round: round, State: wire.Stalled})
+			}
+			return c.Gateway != 0
+		}
+		s.start()
+		s.at(5)
+		go s.c.Claim(s.Context(), 1, anOnion.ID())
+
+		for round := uint64(2); round <= 30; round++ {
+			s.at(float64(round-1)*30 - 5)
+			go s.c.Deliver(s.Context(), round, &anOnion)
+			s.at(float64(round-1) * 30)
+			if got := uploadsOf(s, round); len(got) != 1 || got[0] != 0 {
+				s.Errorf("round %d was uploaded to the gateways %v", round, got)
+			}
+		}
+		if dials := len(s.Dials()); dials > 30 {
+			s.Errorf("%d dials in 30 periods", dials)
+		}
+	})
+}

@@ -73,9 +73,12 @@ func (m *Machine) believes(r *request, from *Source, status wire.Status) bool {
 	return false
 }
 
-// askAnother turns a request away from a gateway that has denied it.
+// askAnother turns a request away from a gateway that has denied it. That gateway may be the only one that
+// works, so later uploads still go there.
 func (m *Machine) askAnother(r *request, gateway uint16) {
-	m.demote(gateway)
+	if r.asks == upload {
+		m.demote(gateway) // no honest gateway knows the outcome yet
+	}
 	if r.gateway != gateway && r.awaiting {
 		return // another is being asked already
 	}
@@ -85,7 +88,7 @@ func (m *Machine) askAnother(r *request, gateway uint16) {
 	switch {
 	case !r.onStream || m.datagramsWork:
 		r.onStream = false
-		r.gateway = m.order[0]
+		r.gateway = m.gatewayAfter(gateway)
 		r.due = m.now + minTimeout // the answer to the hedged Claim may be on its way
 	case m.handingOver():
 		r.due = m.now + m.net.Period
@@ -122,5 +125,17 @@ func (m *Machine) leavesDenier(r *request) bool {
 		r.due = m.now + m.net.Period
 	}
 	m.wake = m.now
+	return true
+}
+
+// returnToDenier takes a TLS client back to the gateway that denied a request, when the one that was to confirm
+// that says "stalled". It reports whether it has.
+func (m *Machine) returnToDenier(r *request) bool {
+	if r == nil || r.denials.inRow == 0 || r.denials.include(m.conn.gateway) {
+		return false
+	}
+	m.demote(m.conn.gateway)
+	m.moveToEnd(func(g uint16) bool { return !r.denials.include(g) })
+	m.leave(nil)
 	return true
 }

@@ -155,7 +155,7 @@ func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
 	}
 
 	m.stalled = f.State == wire.Stalled
-	if fresh {
+	if fresh && !m.stalled {
 		r.denials.heardWaiting(r.gateway)
 	}
 	if fresh && r.awaiting {
@@ -185,6 +185,7 @@ func (m *Machine) putOff(from *Source, r *request) {
 			r.gateway = m.order[0]
 		}
 	case c.state != open:
+	case m.stalled && c.failures == 0 && m.returnToDenier(r):
 	case c.leaveAt == never:
 		// Leaving costs a handshake, and in a real stall every TLS client leaves. So the wait doubles with
 		// every third gateway, unless a reply could then expire before the client has tried them all.

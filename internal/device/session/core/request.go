@@ -289,6 +289,9 @@ func (m *Machine) timedOut(r *request) bool {
 		m.demote(r.gateway)
 		r.gateway = m.order[0]
 	}
+	if len(m.order) > 2 && r.denials.include(r.gateway) {
+		r.gateway = m.gatewayAfter(r.gateway) // its answer is known
+	}
 	if r.asks == probe && r.misses >= probeTries {
 		m.probeFailed(r)
 		return false
