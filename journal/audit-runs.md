@@ -33,6 +33,18 @@ No run lost, doubled or misdelivered an accepted message. The causes of the firs
   So in runs 85 and 89, all three rounds were lost while nodes were starting.
 - **Run 93.** The new HTTP/2 probe misread every status, because nodes limit their header table to one byte and it expected none. It was corrected, and the run was not repeated.
 
+Five more runs looked for the causes. They were made by an author of the changes, and do not replace the failed ones.
+
+| commit | plan and seed | cores | result |
+|---|---|---|---|
+| cadb7796 | `split` 32925 | 3 | It passed, so the failure was a regression. |
+| 81621a52 | the same | 3 | It passed with [the fix](denials.md#what-went-wrong-on-the-way), whose own test failed first. |
+| cadb7796 | `disks` 73716 | 3 | **It failed, with 40 rounds lost,** against 2 at 685409a4. Three cores are too few for this plan. |
+| 218f0616 | the same | 9 | It passed. |
+| 218f0616 | `zones` 54173 | 8 | It passed. The round that was lost on three cores is still not explained. |
+
+`long` and `messenger` were not run again.
+
 The check of cadb7796 itself had ten runs. `split` (seeds 52991 and 32925), `clocks` (49917 and 23778), `hung` (44635 and 61791), `library` (40090), `long` (48951) and `messenger` (51007) passed.
 `standard` with seed 76698 failed on six cores: 83 punctual onions were *left out* of the flood's first round.
 

@@ -65,3 +65,15 @@ In the first of those two runs, one client that was left out learnt so only afte
 
 Three tests of starved workers failed at first, for pauses of 200, 760 and 780 ms. The loop that tests the timers slept on a timer that the simulator does not pause, so it fell into step with the pauses, and always began a test just before one ended.
 A real process cannot run during its pause. The loop now sleeps on the timer that the simulator does pause.
+
+## The workloads at a881ac8c
+
+Each ran once, on cores of its own, with `GOMAXPROCS=2`. None had a violation. The test bed's power losses drop no unsynced write.
+
+| workload | cores | result |
+|---|---|---|
+| `zones` | 6 | All 11 rounds committed. The calm one took 2.81 s, those with a failure 4.81, 7.89 and 9.66 s, and the others 2.11 to 2.54 s. One upload of 1,100,000 was left out. |
+| `empty` | 6 | All five rounds committed, from the first, in 1.4 to 2.0 s. The measured ones made no handshake. |
+| `all-restart` | 2 | Each power cut cost two rounds, and the next one committed with every reply. |
+| `cold-start-5` | 3 | All 20 rounds committed, with every upload. |
+| `zone-p3-striped` | 4 | All nine rounds committed, with every upload. |
