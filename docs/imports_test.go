@@ -26,8 +26,11 @@ var importRules = []struct {
 
 	// The client's side never imports the servers' side, nor the reverse.
 	{"app", "messenger client device protocol host", ""},
-	{"messenger", "client device/quiet device/spool device/store protocol", ""},
+	{"messenger", "client device protocol host/sleep", ""},
 	{"client", "device/quiet device/session protocol host/durable host/lockfile", ""},
+	{"device/contact", "client device/clock device/history device/records protocol", "net os"},
+	{"device/desk", "client device/clock device/quiet device/records device/spool protocol host/sleep", ""},
+	{"device/history", "device/clock protocol", "net os"},
 	{"device", "protocol host", ""},
 	{"ops", "server protocol host", ""},
 	{"server", "protocol host", ""},

@@ -5,18 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 var (
-	errRequest      = errors.New("accept this request first")
 	errNotRequest   = errors.New("this contact is not a request")
-	errEnded        = errors.New("this conversation cannot go on; remove it, and start another")
 	errContactLimit = fmt.Errorf("there are %d contacts already; remove some", MaxContacts)
 )
 
@@ -28,18 +26,7 @@ func cleanName(name, otherwise string) (string, error) {
 	return name, nil
 }
 
-// usable returns the reason why nothing can be sent to a contact, or nil.
-func (s *snapshot) usable() error {
-	switch s.state() {
-	case Request:
-		return errRequest
-	case Expired:
-		return errEnded
-	}
-	return nil
-}
-
-func (m *Messenger) find(id ID) (*contact, error) {
+func (m *Messenger) find(id ID) (*contact.Contact, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.life.Err() != nil {
@@ -50,7 +37,7 @@ func (m *Messenger) find(id ID) (*contact, error) {
 	return m.contacts[id], nil
 }
 
-func (m *Messenger) all() []*contact {
+func (m *Messenger) all() []*contact.Contact {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Collect(maps.Values(m.contacts))
@@ -66,8 +53,8 @@ func (m *Messenger) known(id ID) bool {
 
 func (m *Messenger) requests() (ids []ID) {
 	for _, c := range m.all() {
-		if c.now.Load().Note != nil {
-			ids = append(ids, c.id)
+		if c.Now().Note != nil {
+			ids = append(ids, c.ID())
 		}
 	}
 	return ids
@@ -75,34 +62,39 @@ func (m *Messenger) requests() (ids []ID) {
 
 func (m *Messenger) atContactLimit() bool { return len(m.all())-len(m.requests()) >= MaxContacts }
 
-// edit changes one contact's record.
-func (m *Messenger) edit(id ID, change func(*snapshot) error) error {
+// with runs a call that may change one contact.
+func (m *Messenger) with(id ID, call func(*contact.Contact) error) error {
 	return m.do(func() error {
 		c, err := m.find(id)
 		if err != nil {
 			return err
 		}
-		defer m.saving.begin()()
-		return c.update(change)
+		defer m.writer.Begin()()
+		return call(c)
 	})
+}
+
+// edit changes one contact's record.
+func (m *Messenger) edit(id ID, change func(*contact.Snapshot) error) error {
+	return m.with(id, func(c *contact.Contact) error { return c.Update(change) })
 }
 
 // Invite makes a contact whose Invitation one person can use. Like every new
 // contact it takes a free line, or else starts parked.
 func (m *Messenger) Invite(name string) (ID, error) {
-	return m.add(name, "New contact", saved{}, nil, func() (*convo.Conversation, error) { return convo.Invite(m.net, m.round()), nil })
+	return m.add(name, "New contact", contact.Snapshot{}, nil, func() (*convo.Conversation, error) { return convo.Invite(m.net, m.clock.Round()), nil })
 }
 
 // Join takes someone's invitation.
 func (m *Messenger) Join(name, invitation string) (ID, error) {
-	return m.add(name, "New contact", saved{}, nil, func() (*convo.Conversation, error) {
+	return m.add(name, "New contact", contact.Snapshot{}, nil, func() (*convo.Conversation, error) {
 		var others []*convo.Conversation
 		for _, c := range m.all() {
-			if t := c.now.Load().Talk; t != nil {
+			if t := c.Now().Talk; t != nil {
 				others = append(others, t)
 			}
 		}
-		return convo.Join(m.net, invitation, m.round(), others)
+		return convo.Join(m.net, invitation, m.clock.Round(), others)
 	})
 }
 
@@ -129,21 +121,21 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return m.add(name, desk.Name, saved{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.round()) })
+	return m.add(name, desk.Name, contact.Snapshot{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.clock.Round()) })
 }
 
 // KnockAgain allows three more tries. The desk still sees one request.
 func (m *Messenger) KnockAgain(id ID) error {
-	return m.edit(id, func(s *snapshot) error {
-		if err := s.usable(); err != nil {
+	return m.edit(id, func(s *contact.Snapshot) error {
+		if err := s.Usable(); err != nil {
 			return err
 		}
-		return s.Talk.KnockAgain(m.round())
+		return s.Talk.KnockAgain(m.clock.Round())
 	})
 }
 
 // add makes a contact whose record begins as s. Desk is nil unless it begins with a knock.
-func (m *Messenger) add(name, otherwise string, s saved, desk *convo.Card, start func() (*convo.Conversation, error)) (ID, error) {
+func (m *Messenger) add(name, otherwise string, s contact.Snapshot, desk *convo.Card, start func() (*convo.Conversation, error)) (ID, error) {
 	name, err := cleanName(name, otherwise)
 	if err != nil {
 		return "", err
@@ -153,7 +145,7 @@ func (m *Messenger) add(name, otherwise string, s saved, desk *convo.Card, start
 	}
 
 	var id ID
-	defer m.saving.begin()()
+	defer m.writer.Begin()()
 	err = m.doExclusive(func() error {
 		t, err := start()
 		switch {
@@ -165,177 +157,43 @@ func (m *Messenger) add(name, otherwise string, s saved, desk *convo.Card, start
 			return errContactLimit
 		}
 		s.Name = name
-		s.Added = time.Now()
+		s.Added = m.clock.Now()
 		s.Talk = t
-		c := m.newContact(m.localID(t.ID()), s)
+		c := contact.New(&m.env, m.localID(t.ID()), s)
 		if desk != nil {
-			c.card = desk.SpareKeys(m.round())
+			c.KeepCard(desk.SpareKeys(m.clock.Round()))
 		}
 		if err := m.move(c, freeLine(m.lines), nil); err != nil {
-			m.store.Delete(contactRecord(c.id))
+			c.Erase()
 			return err
 		}
-		if c.card != nil {
-			// A full disk must not stop a knock. Without this record, the user may be told to start again.
-			m.put(cardRecord(c.id), encode(c.card))
-		}
+		c.SaveCard()
 		id = m.register(c)
 		return nil
 	})
 	return id, err
 }
 
-func (m *Messenger) newContact(id ID, s saved) *contact {
-	c := &contact{m: m, id: id, record: contactRecord(id)}
-	c.now.Store(&snapshot{saved: s})
-	return c
-}
-
-func (m *Messenger) register(c *contact) ID {
+func (m *Messenger) register(c *contact.Contact) ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.contacts[c.id] = c
-	return c.id
+	m.contacts[c.ID()] = c
+	return c.ID()
 }
 
-// Send queues a message, and returns its number once it is on the disk. After
-// ErrUncertain, the next opening may find that it has been queued.
-func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
-	return m.SendAs("", id, text)
-}
+// Dismiss says that the user has read a contact's Problem. The part of it that is
+// about the past is not shown again, unless it happens again.
+func (m *Messenger) Dismiss(id ID) error { return m.DismissShown(id, "") }
 
-// SendAs is Send for a desk's journalist, whose name is stored with the message and is not sent.
-func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64, err error) {
-	// A refusal would let a journalist test guesses at the owner's passphrase.
-	if journalist == "" && m.passphrases.occurIn(text) {
-		return 0, ErrHasPassphrase
-	}
-	stripped := Stripped(text)
-	text, packed, err := m.prepare(text)
-	if err != nil {
-		return 0, err
-	}
-
-	err = m.edit(id, func(s *snapshot) error {
-		if err := s.usable(); err != nil {
-			return err
-		}
-		item, err := s.Talk.SayPacked(packed)
-		if err != nil {
-			return err
-		}
-		s.add(entry{Mine: true, By: journalist, Text: text, Stripped: stripped, Item: item, Keep: s.Talk.Lifetime()}, m.now())
-		queued := 0
-		for _, e := range s.Recent {
-			if e.Item != 0 {
-				queued += len(e.Text)
-			}
-		}
-		number = s.Count
-		if queued > MaxQueued {
-			return ErrQueueFull
-		}
-		return nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	return number, nil
-}
-
-// Rounds says how many rounds a text would take to reach a contact, if nothing is ahead of it
-// and both ends stay online. It sends nothing.
-func (m *Messenger) Rounds(id ID, text string) (int, error) {
-	c, err := m.Contact(id)
-	if err != nil {
-		return 0, err
-	}
-	_, packed, err := m.prepare(text)
-	if err != nil {
-		return 0, err
-	}
-	return convo.Rounds(packed, c.Expiry), nil
-}
-
-// Cancel stops sending a message. The partner discards what they have of it, and is shown none
-// of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
-// is next heard. It then becomes Delivered, or loses that mark if the piece never left.
-// It keeps the mark if it was written before the store was last opened. A folder that was put back cannot be
-// told from one that was not, and the copy that it replaced may have sent the message.
-func (m *Messenger) Cancel(id ID, number uint64) error {
-	return m.edit(id, func(s *snapshot) error {
-		i := slices.IndexFunc(s.Recent, func(e entry) bool { return e.Number == number && e.Item != 0 })
-		if i < 0 || s.Talk == nil {
-			return ErrNotPending
-		}
-
-		e := &s.Recent[i]
-		e.CopyHadTime = !e.written
-		certain, err := s.Talk.Cancel(e.Item)
-		e.Cancelled = true
-		e.MayHaveArrived = !certain
-		if !e.MayHaveArrived {
-			e.Item = 0
-		}
-		return err
-	})
-}
-
-// Confirm sends a Held message, or with the number zero all that are held for the contact. If the partner
-// already has one from the original store, it is not shown again.
-func (m *Messenger) Confirm(id ID, number uint64) error {
-	return m.edit(id, func(s *snapshot) error {
-		err := ErrNotHeld
-		for _, e := range s.Recent {
-			chosen := number == 0 || number == e.Number
-			if chosen && s.Talk != nil && s.Talk.Release(e.Item) == nil {
-				err = nil
-			}
-		}
-		return err
-	})
-}
-
-// MarkRead says that the user has seen a contact's messages. The partner is not told.
-func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint64) }
-
-// MarkReadTo is like MarkRead, but only up to the given message number. Messages that have
-// arrived since the caller looked stay unread.
-func (m *Messenger) MarkReadTo(id ID, number uint64) error { return m.mark(id, number, number) }
-
-// MarkShownTo says that a contact's messages up to the given number have been printed for a command or
-// a script. Their lifetimes start, as if they had been read, but they still count as unread.
-func (m *Messenger) MarkShownTo(id ID, number uint64) error { return m.mark(id, 0, number) }
-
-func (m *Messenger) mark(id ID, read, shown uint64) error {
-	c, err := m.find(id)
-	if err != nil {
-		return err
-	}
-	if s := c.now.Load(); min(read, s.Count) <= s.Read && min(shown, s.Count) <= s.Shown {
-		return nil
-	}
-
-	return m.do(func() error {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		start := m.timerStart()
-		err := c.updateLocked(func(s *snapshot) error {
-			s.Read = max(s.Read, min(read, s.Count))
-			s.Shown = max(s.Shown, min(shown, s.Count))
-			s.Recent, _ = s.aged(s.Recent, start, time.Time{})
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		return c.ageHistory(start, time.Time{})
-	})
+// DismissShown is like Dismiss, but fails if it would clear something that is not in shown, the
+// Problem that the user has read. An empty text stands for whatever the Problem is now.
+func (m *Messenger) DismissShown(id ID, shown string) error {
+	return m.edit(id, func(s *contact.Snapshot) error { return s.Dismiss(shown) })
 }
 
 // Rename changes a contact's name, which only this store knows.
 func (m *Messenger) Rename(id ID, name string) error {
-	return m.edit(id, func(s *snapshot) (err error) {
+	return m.edit(id, func(s *contact.Snapshot) (err error) {
 		s.Name, err = cleanName(name, "")
 		return err
 	})
@@ -343,9 +201,9 @@ func (m *Messenger) Rename(id ID, name string) error {
 
 // SetVerified records whether the user has compared safety numbers.
 func (m *Messenger) SetVerified(id ID, verified bool) error {
-	return m.edit(id, func(s *snapshot) error {
+	return m.edit(id, func(s *contact.Snapshot) error {
 		s.Verified = verified
-		if verified && s.state() != Active {
+		if verified && s.State() != Active {
 			return errors.New("there is no safety number until you have met")
 		}
 		return nil
@@ -361,11 +219,11 @@ func (m *Messenger) SetVerified(id ID, verified bool) error {
 // either device may be seized: the thief then finds fewer messages. That gain was not measured. See
 // journal/lifetimes.md.
 func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
-	return m.edit(id, func(s *snapshot) error {
-		if err := s.usable(); err != nil {
+	return m.edit(id, func(s *contact.Snapshot) error {
+		if err := s.Usable(); err != nil {
 			return err
 		}
-		return s.Talk.SetLifetime(d, m.round())
+		return s.Talk.SetLifetime(d, m.clock.Round())
 	})
 }
 
@@ -377,7 +235,7 @@ func (m *Messenger) Remove(id ID) error {
 
 // remove erases contacts. The caller must hold m.admin.
 func (m *Messenger) remove(ids ...ID) (err error) {
-	gone := make([]*contact, len(ids))
+	gone := make([]*contact.Contact, len(ids))
 	for i, id := range ids {
 		gone[i], err = m.find(id)
 		if err != nil {
@@ -390,28 +248,36 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 			delete(s.Removed, id)
 		}
 		for _, c := range gone {
-			s.Removed[c.id] = m.removalTime(c.now.Load())
-			s.RemovedKnocks += c.now.Load().Knocks
+			s.Removed[c.ID()] = m.removalTime(c.Now())
+			s.RemovedKnocks += c.Now().Knocks
 		}
 	})
 	if err != nil {
 		for _, c := range gone {
-			c.mu.Lock()
-			c.maybeRemoved = true
-			c.mu.Unlock()
+			c.BeforeNextSave(func() error { return m.writer.Undo(settingsRecord) })
 		}
 		return err
 	}
 	for _, c := range gone {
-		if line := c.now.Load().Line; line > 0 {
+		if line := c.Now().Line; line > 0 {
 			m.lines[line-1].assign(nil)
 		}
 		m.mu.Lock()
-		delete(m.contacts, c.id)
+		delete(m.contacts, c.ID())
 		m.mu.Unlock()
-		err = cmp.Or(c.erase(), err)
+		err = cmp.Or(c.Erase(), err)
 	}
 	return cmp.Or(m.pruneKnocks(), err)
+}
+
+// removalTime is what the store records about the removal of a contact. That is normally rounded up to
+// the hour. For a source that may knock again it is a time that has certainly passed, so that no
+// later knock counts as declined, whatever the clock says.
+func (m *Messenger) removalTime(s *contact.Snapshot) time.Time {
+	if s.Note == nil && (!s.Accepted || s.State() == Active) {
+		return m.clock.Now().UTC().Truncate(time.Hour).Add(time.Hour)
+	}
+	return slices.MaxFunc([]time.Time{m.clock.Passed(), s.Added}, time.Time.Compare).UTC().Add(time.Second - 1).Truncate(time.Second)
 }
 
 // Park takes a contact's line away; the line goes on sending. The network sees
@@ -431,10 +297,10 @@ func (m *Messenger) Park(id ID) error {
 func (m *Messenger) Resume(id ID) error {
 	return m.doExclusive(func() error {
 		c, err := m.find(id)
-		if err != nil || c.now.Load().Line > 0 {
+		if err != nil || c.Now().Line > 0 {
 			return err
 		}
-		if err := c.now.Load().usable(); err != nil {
+		if err := c.Now().Usable(); err != nil {
 			return err
 		}
 		if l := freeLine(m.lines); l != nil {

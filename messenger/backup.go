@@ -2,12 +2,13 @@ package messenger
 
 import (
 	"encoding/json"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/store"
-	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // Errors from Restore.
@@ -33,21 +34,21 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 		if err := m.store.CheckSecret(secret); err != nil {
 			return err
 		}
-		records, err := m.store.Snapshot(func(name string) bool {
+		set, err := m.store.Snapshot(func(name string) bool {
 			return !strings.HasPrefix(name, linePrefix) && !strings.HasPrefix(name, coverPrefix)
 		})
 		if err != nil {
 			return err
 		}
 
-		m.countUptime()
-		dropExpired(records, m.timerStart(), m.confirmedTime())
+		m.clock.CountUptime()
+		contact.DropExpired(set, m.clock.TimerStart(), m.clock.ConfirmedTime())
 
 		// A boot's ID would tie the backup to the logs of this machine.
-		var clock clockState
-		if json.Unmarshal(records[clockRecord], &clock) == nil {
-			clock.Uptime = uptime{}
-			records[clockRecord] = encode(clock)
+		var saved savedClock
+		if json.Unmarshal(set[clockRecord], &saved) == nil {
+			saved.Uptime = clock.Uptime{}
+			set[clockRecord] = records.Encode(saved)
 		}
 
 		// A line keeps only its budget use. Its state holds its latest onions, which would tie
@@ -57,41 +58,18 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 		m.mu.Unlock()
 		for _, l := range lines {
 			l.mu.Lock()
-			records[lineRecord(l.number)] = l.spent.encode(nil)
+			set[lineRecord(l.number)] = l.spent.encode(nil)
 			l.mu.Unlock()
 		}
 
-		// Otherwise a restore would bring back the access of someone who was revoked since.
-		if journalists := m.Journalists(); len(journalists) > 0 {
-			records[journalistsRecord] = encode(m.newsroom.allRevoked())
-		}
-
-		file = store.SealBackup(secret, records)
-		for _, data := range records {
+		m.newsroom.RevokeIn(set)
+		file = store.SealBackup(secret, set)
+		for _, data := range set {
 			clear(data)
 		}
 		return nil
 	})
 	return file, err
-}
-
-// dropExpired removes from a copy of the store's records the messages that the store may erase, and
-// still holds because it is not running. One that the clock only hides stays, since the clock may be ahead.
-func dropExpired(records map[string][]byte, now moment, confirmed time.Time) {
-	expired := func(e entry) bool { return e.erasable(now, confirmed) }
-	for name, data := range records {
-		var s saved
-		var part []entry
-		switch {
-		case strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && slices.ContainsFunc(s.Recent, expired):
-			s.Recent = slices.DeleteFunc(s.Recent, expired)
-			records[name] = encode(s)
-			clear(data)
-		case strings.HasPrefix(name, historyPrefix) && json.Unmarshal(data, &part) == nil && slices.ContainsFunc(part, expired):
-			records[name] = encode(slices.DeleteFunc(part, expired))
-			clear(data)
-		}
-	}
 }
 
 // Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It
@@ -116,36 +94,23 @@ func restore(dir string, secret store.Secret, backup []byte) error {
 }
 
 func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) error {
-	records, err := store.OpenBackup(secret, backup)
+	set, err := store.OpenBackup(secret, backup)
 	if err != nil {
 		return err
 	}
 
-	var first origin
-	for _, name := range originRecords {
-		json.Unmarshal(records[name], &first) // one of the two is enough
-	}
-	if first.Format != format {
+	first, _ := originOf(set)
+	if !first.readable() {
 		return ErrBackupVersion
 	}
-
-	for name, data := range records {
-		var s saved
-		if strings.HasPrefix(name, contactPrefix) && json.Unmarshal(data, &s) == nil && s.Talk != nil && s.Talk.State() != convo.Expired {
-			s.Notice.FromBackup = true
-			s.AfterRestore = s.Count + 1
-			s.Unheard = true
-			s.Talk.AnnounceRestore()
-			s.Talk.HoldAll()
-			records[name] = encode(s)
-		}
-	}
+	first.upgrade(set)
+	contact.MarkRestored(set)
 
 	var s settings
-	if json.Unmarshal(records[settingsRecord], &s) == nil {
+	if json.Unmarshal(set[settingsRecord], &s) == nil {
 		s.RestoredAt = time.Now()
 		s.ProxyUnknown = !s.Proxy && !direct
-		records[settingsRecord] = encode(s)
+		set[settingsRecord] = records.Encode(s)
 	}
-	return store.Create(dir, secret, records)
+	return store.Create(dir, secret, set)
 }

@@ -74,7 +74,7 @@ func TestBadBackupsAreRefusedAndChangeNothing(t *testing.T) {
 		b.want(restore(dir, secret, file[:20]), ErrBackupDamaged)
 		b.want(restore(dir, secret, nil), ErrNotBackup)
 		b.want(restore(dir, secret, []byte("a photograph")), ErrNotBackup)
-		older := store.SealBackup(secret, map[string][]byte{originRecords[0]: encode(origin{Format: format - 1})})
+		older := store.SealBackup(secret, map[string][]byte{originRecords[0]: encode(origin{Format: 2})})
 		b.want(restore(dir, secret, older), ErrBackupVersion)
 		if Exists(dir) {
 			t.Error("a refused backup left a store")
@@ -97,7 +97,7 @@ func TestADeletedMessageLeavesTheDisk(t *testing.T) {
 		}
 		b.want(alice.DeleteMessage(toBob, count), errUnfinished)
 		b.until("all arrive", func() bool { return alice.sees(toBob).Last.State == Delivered })
-		if len(must(bob.find(toAlice)).now.Load().history) == 0 {
+		if must(bob.find(toAlice)).Now().Archived() == 0 {
 			t.Fatal("nothing was archived")
 		}
 

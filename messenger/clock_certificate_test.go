@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/clock"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -87,12 +88,12 @@ func TestACertificatesDateCannotCrashTheMessenger(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		alice := b.create(Options{})
 		last := time.Date(9999, 12, 31, 23, 59, 0, 0, time.FixedZone("", -3600))
-		var heard clockEvidence
+		var heard clock.Evidence
 		alice.hear(&heard, client.Status{Err: &client.DatesError{NotBefore: last, NotAfter: last}})
 
-		alice.startClock()
+		alice.clock.Start()
 		check(alice.tick(heard))
-		if !alice.timerStart().wall.IsZero() {
+		if !alice.clock.TimerStart().Wall.IsZero() {
 			b.Error("the certificate was ignored")
 		}
 	})

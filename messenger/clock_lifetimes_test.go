@@ -120,7 +120,7 @@ func TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
 		stale.Store(true)
 		b.Set(0, gw.Down)
 		b.Set(0, gw.Up)
-		for i := 0; !bob.Status().heard.disputed && i < 600; i++ {
+		for i := 0; !bob.Status().heard.Disputed && i < 600; i++ {
 			time.Sleep(100 * time.Millisecond)
 		}
 		b.Set(0, gw.Down)

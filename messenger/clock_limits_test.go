@@ -27,7 +27,7 @@ func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 		time.Sleep(3 * day)
 		desk.start()
 		b.rounds(10)
-		if _, kept := desk.desk.keys.Load().Key(1); kept {
+		if _, kept := desk.desk.Keys().Key(1); kept {
 			b.Error("after three days, the desk still has the first day's key")
 		}
 	})
@@ -44,7 +44,7 @@ func TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards(t *testing.T) {
 		time.Sleep(convo.KeyLife - 10*gw.Period)
 		desk := b.create(Options{Desk: "Desk"}).start()
 		b.rounds(40)
-		if _, kept := desk.desk.keys.Load().Key(last - 1); kept {
+		if _, kept := desk.desk.Keys().Key(last - 1); kept {
 			b.Error("the day is over, and the desk can still open a board that it has read")
 		}
 	})

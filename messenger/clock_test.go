@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -47,7 +48,7 @@ func TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts(t *testing.T) {
 		for _, want := range []bool{true, true, true, false} {
 			desk.reopen().start()
 			b.rounds(5)
-			if _, kept := desk.desk.keys.Load().Key(1); kept != want {
+			if _, kept := desk.desk.Keys().Key(1); kept != want {
 				b.Fatalf("in round %d, the first day's key is kept: %v", desk.round(), kept)
 			}
 		}
@@ -61,7 +62,7 @@ func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
 		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch && withheld.Load() }
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		must(source.KnockWithTip("", must(desk.Card()), shortTip))
-		b.until("the tip begins", func() bool { return len(desk.desk.knocks.arriving()) == 1 })
+		b.until("the tip begins", func() bool { return len(desk.desk.Knocks.Arriving()) == 1 })
 		check(source.Close())
 		check(desk.Close())
 
@@ -69,7 +70,7 @@ func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
 		time.Sleep(4 * day)
 		desk.reopen().start()
 		b.rounds(10)
-		if len(desk.desk.knocks.arriving()) != 0 {
+		if len(desk.desk.Knocks.Arriving()) != 0 {
 			b.Error("the desk still has the key of a tip whose boards are all gone")
 		}
 	})
@@ -85,13 +86,13 @@ func TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo(t *testing.T) {
 		time.Sleep(3 * day)
 		desk.start()
 		b.rounds(unreachableAfter + 2)
-		if _, kept := desk.desk.keys.Load().Key(1); !kept || !desk.warned("erases its old keys late") {
+		if _, kept := desk.desk.Keys().Key(1); !kept || !desk.warned("erases its old keys late") {
 			b.Errorf("the key is kept: %v; the warnings are %q", kept, desk.Status().Warnings)
 		}
 
 		withheld.Store(false)
 		b.rounds(3)
-		if _, kept := desk.desk.keys.Load().Key(1); kept || desk.warned("erases its old keys late") {
+		if _, kept := desk.desk.Keys().Key(1); kept || desk.warned("erases its old keys late") {
 			b.Errorf("the key is kept: %v; the warnings are %q", kept, desk.Status().Warnings)
 		}
 	})
@@ -141,8 +142,8 @@ func TestWithheldKeysKeepNoConversationKey(t *testing.T) {
 		if talking, free := talkingWork(), idleWork(); talking != free {
 			b.Errorf("pages and syncs were %v on a free line, and %v on a talking one", free, talking)
 		}
-		for name, c := range map[string]*contact{"has a line": must(alice.find(toBob)), "is parked": must(bob.find(toAlice))} {
-			if erased := c.now.Load().Talk.Erased(); erased+parkedLag+3 < bob.round() || erased >= bob.round() {
+		for name, c := range map[string]*contact.Contact{"has a line": must(alice.find(toBob)), "is parked": must(bob.find(toAlice))} {
+			if erased := c.Now().Talk.Erased(); erased+parkedLag+3 < bob.round() || erased >= bob.round() {
 				b.Errorf("in round %d, a contact that %s has erased its keys up to round %d", bob.round(), name, erased)
 			}
 		}
@@ -253,7 +254,7 @@ func TestProgressMadeWithAWrongClockErasesNoKeyOnceTheClockIsSet(t *testing.T) {
 		desk.clockError.Store(0)
 		desk.disk.set(nil)
 		b.rounds(2)
-		if _, kept := desk.desk.keys.Load().Key(b.Net.RoundAt(time.Now().Add(-20 * time.Hour))); !kept {
+		if _, kept := desk.desk.Keys().Key(b.Net.RoundAt(time.Now().Add(-20 * time.Hour))); !kept {
 			b.Error("the key of boards that are unread and still kept is erased")
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/clock"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -234,9 +235,9 @@ func TestACorrectClockIsNotBlamedBeforeTheNetworkBegins(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		alice := b.create(Options{})
 		alice.clockError.Store(int64(time.Until(b.Net.Genesis) - time.Hour)) // all that it has seen fits that time
-		alice.startClock()
-		check(alice.tick(clockEvidence{}))
-		if alice.clockWrong() {
+		alice.clock.Start()
+		check(alice.tick(clock.Evidence{}))
+		if alice.clock.Wrong() {
 			b.Error("an hour before the first round, the clock is called wrong")
 		}
 	})
@@ -248,16 +249,16 @@ func TestRunningBeforeTheNetworkBeginsEndsNoRound(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		alice := b.create(Options{})
 		alice.clockError.Store(int64(5 * time.Hour))
-		alice.startClock()
+		alice.clock.Start()
 		for range 3 {
 			time.Sleep(time.Hour)
-			check(alice.tick(clockEvidence{}))
+			check(alice.tick(clock.Evidence{}))
 		}
 
 		alice.clockError.Store(int64(time.Until(b.Net.Genesis) - time.Hour))
-		check(alice.tick(clockEvidence{}))
-		if alice.clockWrong() || alice.over() > 0 {
-			b.Errorf("an hour before the first round, the clock is called wrong: %v; the keys up to round %d may be erased", alice.clockWrong(), alice.over())
+		check(alice.tick(clock.Evidence{}))
+		if alice.clock.Wrong() || alice.clock.Over() > 0 {
+			b.Errorf("an hour before the first round, the clock is called wrong: %v; the keys up to round %d may be erased", alice.clock.Wrong(), alice.clock.Over())
 		}
 	})
 }

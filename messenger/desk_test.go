@@ -20,7 +20,7 @@ import (
 func (b fixture) knock(desk *user, notes ...convo.Note) {
 	round := desk.round()
 	route := must(b.Net.Route(b.Announce(round).Announcement))
-	private, _ := desk.desk.keys.Load().Key(round)
+	private, _ := desk.desk.Keys().Key(round)
 	to := (*onion.PrivateKey)(&private).Public()
 	for _, note := range notes {
 		core := must(route.SealKnock(to, &note, []byte(rand.Text() + rand.Text())[:32]))

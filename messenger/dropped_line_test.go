@@ -5,7 +5,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
+
+	"github.com/harborline/deaddrop/internal/device/contact"
 )
 
 // The background work has listed a line's dummy contact, and saves it while the line is being removed. If that
@@ -14,12 +15,7 @@ func TestARemovedLinesDummyIsNotSavedAgain(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		u := b.create(Options{Lines: 2})
 		dummy := u.dummies()[1]
-		cleanUp := func() {
-			dummy.mu.Lock()
-			defer dummy.mu.Unlock()
-			dummy.stale = true
-			dummy.cleanUp(time.Time{})
-		}
+		cleanUp := func() { dummy.Update(func(*contact.Snapshot) error { return nil }) }
 		pages := u.pagesOf(cleanUp)
 
 		var background sync.WaitGroup

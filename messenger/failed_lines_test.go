@@ -29,7 +29,7 @@ func TestAFailedSetLinesParksNobodySilently(t *testing.T) {
 				u.disk.set(nil)
 				done = err == nil
 
-				if line := c.now.Load().Line; line == 0 || u.lines[line-1].contact() != c {
+				if line := c.Now().Line; line == 0 || u.lines[line-1].contact() != c {
 					b.Errorf("%d failures after %d syncs: the error is %v, and no line serves the contact", failures, first, err)
 				}
 			}

@@ -25,17 +25,15 @@ func (u *user) crash() {
 
 func TestAFailedChangeIsUndone(t *testing.T) {
 	changes := map[string]func(u *user, id ID) error{
-		"remove": func(u *user, id ID) error { return u.Remove(id) },
-		"send":   func(u *user, id ID) error { return errorOf(u.Send(id, "hello")) },
-		"invite": func(u *user, id ID) error { return errorOf(u.Invite("Carol")) },
-		"lines":  func(u *user, id ID) error { return u.SetLines(1) },
-		"journalists": func(u *user, id ID) error {
-			return u.changeGrants(func([]grant) ([]grant, error) { return []grant{{Journalist: Journalist{Name: "Ann"}}}, nil })
-		},
+		"remove":      func(u *user, id ID) error { return u.Remove(id) },
+		"send":        func(u *user, id ID) error { return errorOf(u.Send(id, "hello")) },
+		"invite":      func(u *user, id ID) error { return errorOf(u.Invite("Carol")) },
+		"lines":       func(u *user, id ID) error { return u.SetLines(1) },
+		"journalists": func(u *user, id ID) error { return errorOf(u.AddJournalist("Ann")) },
 	}
 	endings := map[string]func(u *user){
 		"close": func(u *user) { u.ran = true; u.reopen() },
-		"crash": func(u *user) { u.cleanUp(u.confirmedTime()); u.crash() },
+		"crash": func(u *user) { u.cleanUp(u.clock.ConfirmedTime()); u.crash() },
 	}
 	withFixtureOver(t, false, func(b fixture) {
 		u := b.create(Options{Lines: 2, Desk: "Desk"})
@@ -102,10 +100,10 @@ func TestAWarningLastsFromAFailedWriteUntilItIsUndone(t *testing.T) {
 		u.failSyncs()
 		b.want(errorOf(u.Invite("Bob")), ErrUncertain)
 		expect("at once", 1)
-		u.cleanUp(u.confirmedTime())
+		u.cleanUp(u.clock.ConfirmedTime())
 		expect("while the disk fails", 1)
 		u.disk.set(nil)
-		u.cleanUp(u.confirmedTime())
+		u.cleanUp(u.clock.ConfirmedTime())
 		expect("after the undoing", 0)
 	})
 }

@@ -128,6 +128,7 @@ func (b fixture) checkOnions(lines int) {
 // A user is a store, and the messenger that has it open.
 type user struct {
 	*Messenger
+	*host
 	tlsOnly bool
 	fixture fixture
 	dir     string
@@ -152,8 +153,8 @@ func (u *user) reopen() *user {
 		check(u.Close())
 	}
 	u.disk = new(disk)
-	u.Messenger = must(open(u.dir, secret, u.disk.tap, cryptorand.Reader))
-	u.uptime = func() uptime { return uptime{} } // as if the machine were off between two runs
+	u.host = newHost()
+	u.Messenger = must(open(u.dir, secret, u.disk.tap, u.host, cryptorand.Reader))
 	if !u.fixture.compress {
 		u.pack = func(text string) []byte { return []byte(text) }
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
@@ -42,14 +43,14 @@ func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 				group := tips[sent/(clients*pieces)*clients:]
 				group = group[:min(len(group), clients)]
 				at := sent % (clients * pieces)
-				s.knocks.addPiece(group[at%len(group)].id, convo.TipPiece{byte(at / len(group)), pieces})
+				s.Knocks.AddPiece(group[at%len(group)].ID, convo.TipPiece{byte(at / len(group)), pieces})
 				sent++
 				return true
 			}
 		}
 
 		earlyPiece, latePiece := knock(early), knock(late)
-		for len(s.knocks.parts[s.knocks.last]) != entriesPerPart-1 {
+		for s.Knocks.RoomInPart() != 1 {
 			earlyPiece()
 		}
 		for more := true; more; { // one board
@@ -59,23 +60,23 @@ func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 				more = earlyPiece()
 			}
 		}
-		check(s.knocks.saveAll())
+		check(s.Knocks.SaveAll())
 
 		const declined = early - MaxRequests
 		for range declined / MaxRequests {
-			desk.desk.showRequests(func() {})
+			desk.desk.ShowRequests(func() {})
 			check(desk.DeclineAll())
 		}
-		desk.desk.showRequests(func() {})
+		desk.desk.ShowRequests(func() {})
 
 		var full error
 		for i, next := 1, knock(declined); full == nil && next(); i++ {
 			if i%(100*clients) == 0 {
-				full = s.knocks.saveAll()
+				full = s.Knocks.SaveAll()
 			}
 		}
 		if full != nil {
-			b.Errorf("with %d requests, the desk saves no more knocks: %v", len(s.knocks.sources), full)
+			b.Errorf("with %d requests, the desk saves no more knocks: %v", s.Knocks.Count(), full)
 		}
 
 		for i := range 3 {
@@ -88,7 +89,7 @@ func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 			if err := desk.DeclineAll(); err != nil {
 				b.Errorf("declining every request, try %d: %v", i+1, err)
 			}
-			desk.desk.showRequests(func() {})
+			desk.desk.ShowRequests(func() {})
 		}
 		if _, err := desk.Send(friend, strings.Repeat("a", MaxMessage)); err != nil {
 			b.Errorf("a message after that: %v", err)
@@ -96,10 +97,10 @@ func TestAFloodWithinTheLimitCannotFillTheStore(t *testing.T) {
 	})
 }
 
-func addTipKnocks(desk *user, n int) (added []knock) {
+func addTipKnocks(desk *user, n int) (added []knocklog.Knock) {
 	for _, note := range randomNotes(n) {
 		note[len(note)-1] |= 0x80
-		k, _ := desk.desk.addKnock(client.OpenedKnock{Note: note}, 1)
+		k, _ := desk.desk.AddKnock(client.OpenedKnock{Note: note}, 1)
 		added = append(added, k)
 	}
 	return added
@@ -112,7 +113,7 @@ func addTips(desk *user, tips, pieces int) {
 	added := addTipKnocks(desk, tips)
 	for piece := range pieces {
 		for _, tip := range added {
-			s.knocks.addPiece(tip.id, convo.TipPiece{byte(piece), byte(pieces)})
+			s.Knocks.AddPiece(tip.ID, convo.TipPiece{byte(piece), byte(pieces)})
 		}
 	}
 }
@@ -126,16 +127,16 @@ func TestADesksLogStaysPacked(t *testing.T) {
 			withFixtureOver(t, false, func(b fixture) {
 				desk := b.create(Options{Desk: "Desk"})
 				addTips(desk, tips, pieces)
-				check(desk.desk.knocks.saveAll())
-				desk.desk.showRequests(func() {})
-				all := desk.desk.knocks.arriving()
+				check(desk.desk.Knocks.SaveAll())
+				desk.desk.ShowRequests(func() {})
+				all := desk.desk.Knocks.Arriving()
 				for i := range all {
-					all[i], _ = desk.desk.knocks.get(all[i].id)
+					all[i], _ = desk.desk.Knocks.Get(all[i].ID)
 				}
 
 				var ids []ID
 				for _, tip := range all[:declined] {
-					ids = append(ids, tip.id)
+					ids = append(ids, ID(tip.ID))
 				}
 				left := writes
 				desk.disk.set(func(int64) error {
@@ -148,9 +149,9 @@ func TestADesksLogStaysPacked(t *testing.T) {
 				desk.remove(ids...)
 				desk.reopen()
 
-				kept := desk.desk.knocks.arriving()
+				kept := desk.desk.Knocks.Arriving()
 				for i := range kept {
-					kept[i], _ = desk.desk.knocks.get(kept[i].id)
+					kept[i], _ = desk.desk.Knocks.Get(kept[i].ID)
 				}
 				if !reflect.DeepEqual(kept, all[declined:]) {
 					b.Errorf("%d declined, and a fault after %d writes: the %d tips that are left are not the rest", declined, writes, len(kept))
@@ -158,11 +159,11 @@ func TestADesksLogStaysPacked(t *testing.T) {
 
 				parts := 0
 				for name := range desk.records() {
-					if strings.HasPrefix(name, knocksPrefix) {
+					if strings.HasPrefix(name, knocklog.Prefix) {
 						parts++
 					}
 				}
-				if needed := len(kept) * (1 + pieces) / entriesPerPart; parts > needed*8/7+2 {
+				if needed := len(kept) * (1 + pieces) / knocklog.EntriesPerPart; parts > needed*8/7+2 {
 					b.Errorf("%d declined, and a fault after %d writes: the log has %d parts, and needs %d", declined, writes, parts, needed)
 				}
 			})
@@ -178,7 +179,7 @@ func TestDecliningFreesAFullStore(t *testing.T) {
 		const old, fresh = 4 * MaxRequests, 3 * MaxRequests
 		desk := b.create(Options{Desk: "Desk"})
 		addTips(desk, old, 0)
-		check(desk.desk.knocks.saveAll())
+		check(desk.desk.Knocks.SaveAll())
 		desk.start()
 		b.rounds(1)
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/clock"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -45,8 +46,8 @@ func TestEveryMessageArrivesOrItsSenderIsTold(t *testing.T) {
 	}
 }
 
-// A history is one random run of a conversation.
-type history struct {
+// A story is one random run of a conversation.
+type story struct {
 	fixture
 	rng      *rand.Rand
 	actors   [2]*actor
@@ -105,8 +106,8 @@ const (
 	diskRefusesAll
 )
 
-func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{fixture: fixture{World: gw.New(t, 1), T: t, compress: true}, written: map[string]time.Duration{}, counts: map[string]int{}}
+func newHistory(t *testing.T, seed uint64) *story {
+	h := &story{fixture: fixture{World: gw.New(t, 1), T: t, compress: true}, written: map[string]time.Duration{}, counts: map[string]int{}}
 	h.rng = rand.New(rand.NewPCG(seed, 2))
 	h.trouble = pick(h.rng, 0, 5, 25)
 	h.restores = h.rng.IntN(2) == 0
@@ -131,7 +132,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
 
-func (h *history) play() {
+func (h *story) play() {
 	for range 150 {
 		a := h.actors[h.rng.IntN(2)]
 		if h.rng.IntN(100) < 70 {
@@ -152,7 +153,7 @@ func (h *history) play() {
 }
 
 // use does one thing that a user does. Any of them may fail for lack of a disk.
-func (h *history) use(a *actor) {
+func (h *story) use(a *actor) {
 	var err error
 	switch dice := h.rng.IntN(100); {
 	case dice < 35:
@@ -175,7 +176,7 @@ func (h *history) use(a *actor) {
 	}
 }
 
-func (h *history) send(a *actor) error {
+func (h *story) send(a *actor) error {
 	filler := make([]byte, pick(h.rng, 0, 0, 0, 10, 10, 40, 100, 600))
 	for i := range filler {
 		filler[i] = byte(h.rng.Int())
@@ -193,7 +194,7 @@ func (h *history) send(a *actor) error {
 	return err
 }
 
-func (h *history) cancel(a *actor) error {
+func (h *story) cancel(a *actor) error {
 	waiting := slices.DeleteFunc(a.Messages(a.id), func(m Message) bool { return m.State != Queued && m.State != Sending })
 	if len(waiting) == 0 {
 		return nil
@@ -201,9 +202,9 @@ func (h *history) cancel(a *actor) error {
 	return a.Cancel(a.id, pick(h.rng, waiting...).Number)
 }
 
-func (h *history) read(a *actor) {
+func (h *story) read(a *actor) {
 	a.MarkRead(a.id) // it can fail after it has marked the messages
-	read := must(a.find(a.id)).now.Load().Read
+	read := must(a.find(a.id)).Now().Read
 	for text, k := range a.messages {
 		if !k.Mine && k.Number <= read && k.started.IsZero() {
 			k.started = time.Now()
@@ -213,7 +214,7 @@ func (h *history) read(a *actor) {
 }
 
 // disturb does one thing that happens to a machine.
-func (h *history) disturb(a *actor) {
+func (h *story) disturb(a *actor) {
 	switch dice := h.rng.IntN(100); {
 	case dice < 8:
 		h.counts["clock jumps"]++
@@ -247,7 +248,7 @@ func (h *history) disturb(a *actor) {
 }
 
 // rest lets both stay online for a while and write nothing, so that a renewal can get on.
-func (h *history) rest() {
+func (h *story) rest() {
 	for _, a := range h.actors {
 		h.fix(a)
 		check(a.Resume(a.id))
@@ -259,7 +260,7 @@ func (h *history) rest() {
 
 func (a *actor) well() bool { return a.online && a.skew == 0 && a.diskFault == diskWorks }
 
-func (h *history) fix(a *actor) {
+func (h *story) fix(a *actor) {
 	if a.well() {
 		return
 	}
@@ -314,14 +315,14 @@ func (a *actor) snapshot() map[string][]byte {
 	return must(a.store.Snapshot(func(string) bool { return true }))
 }
 
-func (h *history) backUp(a *actor) {
+func (h *story) backUp(a *actor) {
 	a.label("backup")
 	a.setDisk(a.diskFault)
 	a.lineage = append(a.lineage, len(a.backups))
 	a.backups = append(a.backups, savedCopy{a.knowledge.clone(), h.copyStore(a.dir)})
 }
 
-func (h *history) restoreAll(a *actor, backup int) {
+func (h *story) restoreAll(a *actor, backup int) {
 	h.counts["whole restores"]++
 	check(a.Close())
 	a.dir = h.copyStore(a.backups[backup].dir)
@@ -340,7 +341,7 @@ func (a *actor) goBackTo(backup int) {
 
 // restoreFile puts back one file. That must change nothing, unless the backup is from a copy
 // that was abandoned. Then the store may also become that backup, or refuse to open.
-func (h *history) restoreFile(a *actor, backup int, name string) {
+func (h *story) restoreFile(a *actor, backup int, name string) {
 	h.counts["restores of one file"]++
 	a.label("current")
 	check(a.Close())
@@ -348,7 +349,7 @@ func (h *history) restoreFile(a *actor, backup int, name string) {
 	abandoned := !slices.Contains(a.lineage, backup)
 
 	if abandoned {
-		if m, err := open(a.dir, secret, new(disk).tap, cryptorand.Reader); errors.Is(err, ErrMixed) {
+		if m, err := open(a.dir, secret, new(disk).tap, clock.System{}, cryptorand.Reader); errors.Is(err, ErrMixed) {
 			h.counts["refusals to open"]++
 			check(os.Remove(filepath.Join(a.dir, name))) // as the error advises
 		} else {
@@ -368,7 +369,7 @@ func (h *history) restoreFile(a *actor, backup int, name string) {
 }
 
 // round plays one round, as the client and the network would, and then the maintenance.
-func (h *history) round(trouble int) {
+func (h *story) round(trouble int) {
 	round := h.Net.RoundAt(time.Now())
 	aborted := h.rng.IntN(200) < trouble
 	var sent [2]*client.Message
@@ -412,9 +413,9 @@ func (h *history) round(trouble int) {
 		a.lines[0].report(r)
 
 		if a.skew == 0 {
-			a.cleanUp(a.now())
+			a.cleanUp(a.clock.Now())
 		} else {
-			a.cleanUp(a.confirmedTime()) // the gateways say that the clock is wrong
+			a.cleanUp(a.clock.ConfirmedTime()) // the gateways say that the clock is wrong
 		}
 	}
 	for _, a := range h.actors {
@@ -431,7 +432,7 @@ func (a *actor) saveLine() bool {
 	return a.lines[0].Save(nil) == nil
 }
 
-func (h *history) runUntil(what string, done func() bool) {
+func (h *story) runUntil(what string, done func() bool) {
 	for range 1000 {
 		h.round(0)
 		if done() {
@@ -444,14 +445,14 @@ func (h *history) runUntil(what string, done func() bool) {
 func (a *actor) problem() string { return a.sees(a.id).Problem }
 
 // look checks what a user is shown against what was written, and against what was shown before.
-func (h *history) look(a *actor) {
+func (h *story) look(a *actor) {
 	a.clockError.Store(-int64(365 * day)) // so that nothing in the store is hidden
 	held := a.Messages(a.id)
 	a.clockError.Store(int64(a.skew))
 
 	finished := map[uint64]bool{} // a message that was cancelled may still await the partner's word
-	s := must(a.find(a.id)).now.Load()
-	for _, e := range slices.Concat(s.history, s.Recent) {
+	s := must(a.find(a.id)).Now()
+	for e := range s.Backward() {
 		finished[e.Number] = e.Item == 0
 	}
 
@@ -498,7 +499,7 @@ func (h *history) look(a *actor) {
 
 // checkOverdue fails if a message has outlived its lifetime. A timer that could not be saved, or
 // had a wrong clock, starts in the first round after that is fixed.
-func (h *history) checkOverdue(a *actor) {
+func (h *story) checkOverdue(a *actor) {
 	if !a.well() {
 		return
 	}
@@ -514,7 +515,7 @@ func (h *history) checkOverdue(a *actor) {
 }
 
 // finishSending lets the conversation run without faults, and accounts for every message.
-func (h *history) finishSending() {
+func (h *story) finishSending() {
 	for _, a := range h.actors {
 		check(a.Resume(a.id))
 	}
@@ -553,7 +554,7 @@ func (h *history) finishSending() {
 
 // checkEnded is for partners who no longer find each other. Only a backup from before a renewal
 // may cause that, and both must be told within a day.
-func (h *history) checkEnded() {
+func (h *story) checkEnded() {
 	h.counts["ended by an old backup"]++
 	if !slices.ContainsFunc(h.actors[:], func(a *actor) bool { return a.wentBack && a.oldest < h.renewals }) {
 		h.Fatalf("the partners have lost each other, and no backup was from before a renewal")
@@ -569,7 +570,7 @@ func (h *history) checkEnded() {
 }
 
 // fate says what became of a message, and fails if it was lost without a word to its sender.
-func (h *history) fate(a *actor, text string) string {
+func (h *story) fate(a *actor, text string) string {
 	k := a.messages[text]
 	_, arrived := a.partner.messages[text]
 	switch {
@@ -593,7 +594,7 @@ func (h *history) fate(a *actor, text string) string {
 }
 
 // finishReading reads everything, and checks the stores' records once every lifetime is over.
-func (h *history) finishReading() {
+func (h *story) finishReading() {
 	for _, a := range h.actors {
 		h.read(a)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -99,7 +100,7 @@ func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 		desk.start()
 		for _, want := range []bool{true, false} {
 			b.rounds(7)
-			if _, kept := desk.desk.keys.Load().Key(1); kept != want {
+			if _, kept := desk.desk.Keys().Key(1); kept != want {
 				t.Fatalf("round %d: the first key is kept: %v", desk.round(), kept)
 			}
 		}
@@ -109,7 +110,7 @@ func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 func TestLinesAreGivenOutInNoOrder(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		u, given := b.create(Options{Lines: 4}), map[int]bool{}
-		lineOf := func(id ID) int { return must(u.find(id)).now.Load().Line }
+		lineOf := func(id ID) int { return must(u.find(id)).Now().Line }
 		first := must(u.Invite(""))
 		for range 100 {
 			id := must(u.Invite(""))
@@ -164,8 +165,8 @@ func TestARenewalFitsInThePaddedRecord(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		b.until("the keys are renewed", func() bool {
-			for _, c := range []*contact{must(alice.find(toBob)), must(bob.find(toAlice))} {
-				if size := len(encode(c.now.Load().saved)); size+partSize+messageIDs > paddedRecordSize {
+			for _, c := range []*contact.Contact{must(alice.find(toBob)), must(bob.find(toAlice))} {
+				if size := len(encode(c.Now())); size+partSize+messageIDs > paddedRecordSize {
 					b.Fatalf("a record has %d bytes", size)
 				}
 			}
@@ -184,7 +185,7 @@ func TestShortMessagesLeaveTheRecordBeforeTheyOutgrowTheirRoom(t *testing.T) {
 			must(alice.Send(toBob, "ok"))
 			b.until("it is delivered", func() bool { return alice.sees(toBob).Last.State == Delivered })
 			b.rounds(2)
-			if size := len(encode(must(alice.find(toBob)).now.Load().Recent)); size > partSize {
+			if size := len(encode(must(alice.find(toBob)).Now().Recent)); size > partSize {
 				b.Fatalf("finished messages take %d bytes of the record", size)
 			}
 		}
@@ -242,7 +243,7 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 		if time.Sleep(client.BoardsKept + 2*time.Hour); !strings.Contains(source.sees(toDesk).Problem, "Knock again") {
 			t.Errorf("after a day: %+v", source.sees(toDesk))
 		}
-		toSource := desk.reopen().localID(must(source.find(toDesk)).now.Load().Talk.ID())
+		toSource := desk.reopen().localID(must(source.find(toDesk)).Now().Talk.ID())
 		junk := slices.DeleteFunc(desk.requests(), func(id ID) bool { return id == toSource })
 		for _, id := range junk[:150] {
 			check(desk.Decline(id))
@@ -284,7 +285,7 @@ func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 		for range 50 {
 			time.Sleep(b.Net.Period / 10)
 			for _, s := range []Status{alice.Status(), bob.Status()} {
-				if suspected = suspected || s.heard.disputed; s.ClockWrong {
+				if suspected = suspected || s.heard.Disputed; s.ClockWrong {
 					t.Fatal("the user was told that the clock is wrong")
 				}
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/rfjakob/eme"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -218,7 +219,7 @@ func testAWrongClockLosesNothing(t *testing.T, tlsOnly bool) {
 func TestHostileBytesAndMarkup(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		alice, mallory, toMallory, toAlice := b.pair()
-		keys := mallory.contacts[toAlice].now.Load().Talk
+		keys := mallory.contacts[toAlice].Now().Talk
 		mallory.Close()
 		store := must(client.OpenFileStore(filepath.Join(t.TempDir(), "line")))
 		defer store.Close()
@@ -268,8 +269,8 @@ func TestHostileBytesAndMarkup(t *testing.T) {
 func TestUnreadMessagesAreBounded(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
-		check(alice.edit(toBob, func(s *snapshot) error { // as if Bob had written for five days
-			s.add(entry{Text: strings.Repeat("x", maxUnread)}, time.Now())
+		check(alice.edit(toBob, func(s *contact.Snapshot) error { // as if Bob had written for five days
+			s.Add(entry{Text: strings.Repeat("x", maxUnread)}, time.Now())
 			return nil
 		}))
 		must(bob.Send(toAlice, "more"))

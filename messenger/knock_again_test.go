@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/price"
 )
@@ -72,7 +73,7 @@ func TestAPostedTipIsPaidForAndSaysUntilWhenItIsKept(t *testing.T) {
 			round++
 		}
 
-		key, _ := desk.desk.keys.Load().Key(round)
+		key, _ := desk.desk.Keys().Key(round)
 		knocks := onion.OpenPricedKnocks(b.Net.ID, round, (*onion.PrivateKey)(&key), b.Board(round), price.Price(desk.net.KnockPrice(round)))
 		if len(knocks) != 1 || !knocks[0].Paid {
 			b.Error("the first box is not a paid knock")
@@ -91,7 +92,7 @@ func TestPayingShowsInNoTiming(t *testing.T) {
 		card := must(b.create(Options{Desk: "Desk"}).Card())
 		source := b.create(Options{})
 		var steps, exposed atomic.Int64
-		source.try = func(owed bill) ([32]byte, bool) {
+		source.try = func(owed contact.Bill) ([32]byte, bool) {
 			gate := source.run.slots.Gate
 			if gate() < time.Millisecond {
 				exposed.Add(1)
@@ -100,7 +101,7 @@ func TestPayingShowsInNoTiming(t *testing.T) {
 			if steps.Add(1) < int64(price.Full/price.Step) {
 				return [32]byte{}, false
 			}
-			return owed.try()
+			return owed.Try()
 		}
 		source.start()
 		b.rounds(1)

@@ -95,16 +95,16 @@ func TestARetriedBoardHasNoSectionOpenedTwice(t *testing.T) {
 		ctx, cancel := context.WithTimeout(b.T.Context(), 6*gw.Period)
 		defer cancel()
 		var early, whole int
-		waiting := must(desk.desk.openSpool())
+		waiting := must(desk.desk.OpenSpool())
 		defer waiting.Close()
-		desk.desk.read(ctx, client.NewBoards(desk.net, b.Dial), waiting, func(f fetched) {
+		desk.desk.Read(ctx, client.NewBoards(desk.net, b.Dial), waiting, func(f fetched) {
 			switch {
-			case f.round == round && f.reach == nil:
+			case f.Round == round && f.Reach == nil:
 				early++
-			case f.round == round:
+			case f.Round == round:
 				whole++
-			case whole == 0 && f.reach.through >= round:
-				t.Errorf("the boards up to round %d count as read", f.reach.through)
+			case whole == 0 && f.Reach.Through >= round:
+				t.Errorf("the boards up to round %d count as read", f.Reach.Through)
 			}
 		})
 		if early != 2 || whole != 1 || attempts.Load() != 3 {

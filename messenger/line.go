@@ -8,9 +8,10 @@ import (
 	"math/big"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -18,9 +19,6 @@ const (
 	// lineRecordSize is the space reserved for a line's record, which is never larger. An unreported
 	// round takes 474 bytes.
 	lineRecordSize = 480 * client.Backlog
-	// paddedRecordSize is the least size of the record of a contact that has a line. It is
-	// exceeded only while a long message is on its way.
-	paddedRecordSize = 11900
 
 	lineLost = "A line's saved state was lost. To be safe the line sits out one round, and then starts afresh. No message is lost."
 )
@@ -40,11 +38,11 @@ func (t budgetUse) encode(state []byte) []byte {
 type line struct {
 	m      *Messenger
 	number int
-	dummy  *contact // takes the place of a contact in every round that has none
-	stop   func()   // set while it runs, under m.admin
+	dummy  *contact.Contact // takes the place of a contact in every round that has none
+	stop   func()           // set while it runs, under m.admin
 
 	mu      sync.Mutex // never held across a write
-	serves  *contact
+	serves  *contact.Contact
 	asked   uint64    // the last round that it may have composed
 	cost    budgetUse // what that round costs, until it is saved
 	spent   budgetUse
@@ -56,30 +54,11 @@ type line struct {
 
 func (m *Messenger) newLine(number int) *line {
 	m.store.Reserve(lineRecord(number), lineRecordSize)
-	m.store.Reserve(coverRecord(number), paddedRecordSize+spareBytes)
-	return &line{m: m, number: number, dummy: m.newDummy(number), asked: m.round()}
-}
-
-// newDummy makes a contact that has met its partner, who is then forgotten. It goes through the
-// same code and the same saves as a real one, so a free line does as much work as a busy line.
-// Its messages are not sent, and its record is never loaded.
-func (m *Messenger) newDummy(line int) *contact {
-	const round = 4 // one in which a guest visits the rendezvous
-	host := convo.Invite(m.net, round)
-	guest, err := convo.Join(m.net, host.Invitation(), round, nil)
-	if err != nil {
-		panic(err)
-	}
-	host.Compose(round)
-	host.HandleResult(client.Result{Round: round, Outcome: client.Delivered, Talked: true, Payload: guest.Compose(round).Payload})
-
-	c := m.newContact("", saved{Name: "Dummy", Added: time.Now(), Talk: host, Line: line, AssignedAt: time.Now().UnixNano()})
-	c.record = coverRecord(line)
-	return c
+	return &line{m: m, number: number, dummy: contact.NewDummy(&m.env, number, coverRecord(number)), asked: m.clock.Round()}
 }
 
 // dummies lists the dummy contacts of the free lines.
-func (m *Messenger) dummies() (free []*contact) {
+func (m *Messenger) dummies() (free []*contact.Contact) {
 	m.mu.Lock()
 	lines := m.lines
 	m.mu.Unlock()
@@ -100,13 +79,13 @@ func (l *line) decode(data []byte) bool {
 	return err == nil
 }
 
-func (l *line) contact() *contact {
+func (l *line) contact() *contact.Contact {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.serves
 }
 
-func (l *line) assign(c *contact) {
+func (l *line) assign(c *contact.Contact) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.serves = c
@@ -125,7 +104,7 @@ func (l *line) Save(state []byte) error {
 	spent := budgetUse{l.spent.Rounds + l.cost.Rounds, l.spent.Knocks + l.cost.Knocks}
 	l.cost = budgetUse{}
 	l.mu.Unlock()
-	err := l.m.putNow(lineRecord(l.number), spent.encode(state))
+	err := l.m.writer.PutNow(lineRecord(l.number), spent.encode(state))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.failing = err
@@ -143,12 +122,10 @@ func (l *line) compose(round uint64) (m *client.Message) {
 	l.asked = round
 	l.cost = budgetUse{Rounds: 1}
 	if l.serves != nil {
-		if s := l.serves.now.Load(); s.owns(l.number, round) {
-			m = l.serves.compose(s.Talk, round)
-		}
+		m = l.serves.Compose(l.number, round)
 	}
 	if m == nil {
-		l.dummy.now.Load().Talk.Compose(round)
+		l.dummy.Now().Talk.Compose(round)
 	} else if m.Knock != nil {
 		l.cost.Knocks = 1
 	}
@@ -163,15 +140,15 @@ func (l *line) report(r client.Result) {
 		l.cost = budgetUse{} // no onion was built, or it has been counted
 	}
 	l.mu.Unlock()
-	if c == nil || !c.handleResult(l.number, r) {
+	if c == nil || !c.HandleResult(l.number, r) {
 		absent := r
 		if r.Outcome == client.Idle {
 			absent = client.Result{Round: r.Round, Outcome: client.PartnerAbsent, Talked: true}
 		}
-		l.dummy.handleResult(l.number, absent)
+		l.dummy.HandleResult(l.number, absent)
 	}
-	for was := l.m.confirmed.Load(); convo.Confirmed(r.Outcome) && was < r.Round; was = l.m.confirmed.Load() {
-		l.m.confirmed.CompareAndSwap(was, r.Round)
+	if convo.Confirmed(r.Outcome) {
+		l.m.clock.Confirm(r.Round)
 	}
 }
 
@@ -189,7 +166,7 @@ func (l *line) config(ctx context.Context, r *run) client.Config {
 		l.m.notify()
 	}
 	return client.Config{
-		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.random,
+		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.env.Random,
 		Dial: r.dial, Listen: r.listen, AwaitQuiet: r.slots.Await, Resends: true,
 	}
 }
@@ -214,7 +191,7 @@ func (l *line) run(ctx context.Context, r *run) {
 		l.mu.Lock()
 		l.client = nil
 		l.mu.Unlock()
-		sleep(ctx, l.m.net.Period()/4)
+		sleep.For(ctx, l.m.net.Period()/4)
 	}
 }
 
@@ -252,25 +229,25 @@ func freeLine(lines []*line) *line {
 
 // move assigns a contact to a free line, or to none, and saves that together with any other
 // change. The caller must hold m.admin.
-func (m *Messenger) move(c *contact, to *line, change func(*snapshot) error) error {
-	was := c.now.Load().Line
-	err := c.update(func(s *snapshot) error {
+func (m *Messenger) move(c *contact.Contact, to *line, change func(*contact.Snapshot) error) error {
+	was := c.Now().Line
+	err := c.Update(func(s *contact.Snapshot) error {
 		if was > 0 && s.Talk != nil && s.Talk.KnocksAllowed() > 0 {
 			s.LeftKnocking = true
 		}
 		s.Line = 0
 		if to != nil {
 			to.mu.Lock()
-			from := max(m.round(), min(to.asked+1, m.round()+1))
+			from := max(m.clock.Round(), min(to.asked+1, m.clock.Round()+1))
 			to.mu.Unlock()
 			if s.From != 0 {
 				// Another line may have composed this round for it, and no noise
 				// covers a mailbox with three visitors.
-				from = m.round() + 1
+				from = m.clock.Round() + 1
 			}
 			s.Line = to.number
-			s.From = max(from, m.lastEnded()+1) // the clock may be behind
-			s.AssignedAt = time.Now().UnixNano()
+			s.From = max(from, m.clock.LastEnded()+1) // the clock may be behind
+			s.AssignedAt = m.clock.Now().UnixNano()
 		}
 		if change != nil {
 			return change(s)
@@ -361,11 +338,7 @@ func (m *Messenger) dropLines(n int) error {
 	m.mu.Unlock()
 	for _, l := range dropped {
 		l.halt()
-		l.dummy.mu.Lock()
-		l.dummy.removed = true // cleanUp may have listed it already, and must not write while it is deleted
-		l.dummy.mu.Unlock()
-
-		m.store.Delete(coverRecord(l.number))
+		l.dummy.Erase()
 		m.store.Delete(lineRecord(l.number)) // if this fails, the next Open deletes it
 	}
 	return nil

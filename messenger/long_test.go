@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 )
 
@@ -100,7 +101,7 @@ func TestADecompressionBombIsExplainedAndLosesNothing(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		b.compress = true
 		alice, mallory, toMallory, toAlice := b.pair()
-		check(mallory.edit(toAlice, func(s *snapshot) error {
+		check(mallory.edit(toAlice, func(s *contact.Snapshot) error {
 			return errorOf(s.Talk.SayPacked(mallory.pack(strings.Repeat("a", 1<<18))))
 		}))
 		must(mallory.Send(toAlice, "afterwards"))

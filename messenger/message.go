@@ -1,25 +1,28 @@
 package messenger
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // A MessageState is how far a message has come.
-type MessageState string
+type MessageState = history.State
 
 // The states of a message.
 const (
-	Queued    MessageState = "queued"    // saved here, and waiting its turn or for the partner
-	Held      MessageState = "held"      // it was queued in the backup that this store came from; Confirm or Cancel it
-	Sending   MessageState = "sending"   // on its way
-	Posted    MessageState = "posted"    // a tip that is on the boards, whether or not the desk has read it
-	Delivered MessageState = "delivered" // saved on the partner's disk
-	Failed    MessageState = "failed"    // it will not be delivered; the contact's Problem says why
-	Cancelled MessageState = "cancelled" // the user stopped it; see Message.MayHaveArrived
-	Received  MessageState = "received"  // the partner's
+	Queued    = history.Queued    // saved here, and waiting its turn or for the partner
+	Held      = history.Held      // it was queued in the backup that this store came from; Confirm or Cancel it
+	Sending   = history.Sending   // on its way
+	Posted    = history.Posted    // a tip that is on the boards, whether or not the desk has read it
+	Delivered = history.Delivered // saved on the partner's disk
+	Failed    = history.Failed    // it will not be delivered; the contact's Problem says why
+	Cancelled = history.Cancelled // the user stopped it; see Message.MayHaveArrived
+	Received  = history.Received  // the partner's
 )
 
 // A Message is one message, as of one moment. Text is valid UTF-8 without
@@ -58,66 +61,159 @@ type Message struct {
 	Expires time.Time `json:"expires,omitzero"`
 }
 
-// Messages lists a contact's messages, oldest first.
+// Messages lists a contact's messages, oldest first. It starts no lifetime, so call MarkShownTo or
+// MarkReadTo once they have been put out. Show does both steps.
 func (m *Messenger) Messages(id ID) []Message {
 	c, err := m.find(id)
 	if err != nil {
 		return []Message{}
 	}
-	s := c.now.Load()
-	now := m.now()
-	entries := slices.DeleteFunc(slices.Concat(s.history, s.Recent), func(e entry) bool { return e.expired(now) })
-	slices.SortFunc(entries, byNumber)
-	return m.show(s, entries)
+	return m.messages(c.Now())
 }
 
-func (m *Messenger) show(s *snapshot, entries []entry) []Message {
-	var pending []convo.Progress
-	if s.Talk != nil {
-		pending = s.Talk.Pending()
+// Show is Messages, but first starts the lifetimes of all that it returns. They still count as unread.
+func (m *Messenger) Show(id ID) ([]Message, error) {
+	c, err := m.find(id)
+	if err != nil {
+		return nil, err
 	}
-	list := make([]Message, len(entries))
-	for i, e := range entries {
-		v := &list[i]
-		*v = Message{Number: e.Number, Mine: e.Mine, Text: e.Text, At: e.At, State: Received, Lifetime: e.Keep, Expires: e.Expires}
-		if e.Mine {
-			m.showOwn(s, e, pending, v)
+	count := c.Now().Count
+	if err := m.MarkShownTo(id, count); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(m.messages(c.Now()), func(v Message) bool { return v.Number > count }), nil
+}
+
+func (m *Messenger) messages(s *contact.Snapshot) []Message {
+	now := m.clock.Now()
+	transits := s.Transits(m.clock.Round())
+	list := make([]Message, 0, s.Archived()+len(s.Recent))
+	for e := range s.Backward() {
+		if !e.Expired(now) {
+			list = append(list, m.message(s, e, transits).withContent(e))
 		}
-		v.Label = v.label()
 	}
+	slices.Reverse(list)
 	return list
 }
 
-// showOwn decides the state of one of our messages.
-func (m *Messenger) showOwn(s *snapshot, e entry, pending []convo.Progress, v *Message) {
-	v.By = e.By
-	v.Stripped = e.Stripped
-	v.Total = len(e.Text)
-	beforeRestore := e.Number < s.AfterRestore
-
-	at := slices.IndexFunc(pending, func(p convo.Progress) bool { return p.Number == e.Item })
-	switch {
-	case e.Failed:
-		v.State = Failed
-	case e.Cancelled:
-		v.State = Cancelled
-		v.MayHaveArrived = e.MayHaveArrived || e.Resent || e.CopyHadTime || beforeRestore
-	case at < 0:
-		v.State = Delivered
-		v.Sent = v.Total
-		v.MayBeMissing = s.mayBeMissing(e)
-	case pending[at].Held:
-		v.State = Held
-		v.MayHaveArrived = true
-	default:
-		p := pending[at]
-		v.State = Queued
-		v.Sent = v.Total * p.Bytes / max(p.Size, 1)
-		v.Left = time.Duration(p.Rounds) * m.net.Period()
-		if m.present(s) && (p.Ahead == 0 || p.Sent > 0) {
-			v.State = Sending
+// last returns a contact's newest message, or nil. It leaves out the content of a disappearing one whose
+// lifetime has not started, so that no list of contacts can show it.
+func (m *Messenger) last(s *contact.Snapshot) *Message {
+	now := m.clock.Now()
+	for e := range s.Backward() {
+		if e.Expired(now) {
+			continue
 		}
-		v.MayHaveArrived = s.state() != Active && beforeRestore
-		m.showOwnTip(s, e.Item, v)
+		v := m.message(s, e, s.Transits(m.clock.Round()))
+		if !s.Sealed(e) {
+			v = v.withContent(e)
+		}
+		return &v
 	}
+	return nil
+}
+
+// message describes an entry, without its content.
+func (m *Messenger) message(s *contact.Snapshot, e *history.Entry, transits map[uint64]history.Transit) Message {
+	f := s.Fate(e, transits[e.Item])
+	v := Message{
+		Number: e.Number, Mine: e.Mine, At: e.At, By: e.By, Stripped: e.Stripped, Lifetime: e.Keep, Expires: e.Expires,
+		State: f.State, MayBeMissing: f.MayBeMissing, MayHaveArrived: f.MayHaveArrived,
+		Sent: f.Sent, Total: f.Total, Left: time.Duration(f.Rounds) * m.net.Period(),
+	}
+	v.Label = v.label()
+	return v
+}
+
+func (m Message) withContent(e *history.Entry) Message {
+	m.Text = e.Text
+	return m
+}
+
+// Send queues a message, and returns its number once it is on the disk. After
+// ErrUncertain, the next opening may find that it has been queued.
+func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
+	return m.SendAs("", id, text)
+}
+
+// SendAs is Send for a desk's journalist, whose name is stored with the message and is not sent.
+func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64, err error) {
+	// A refusal would let a journalist test guesses at the owner's passphrase.
+	if journalist == "" && m.passphrases.occurIn(text) {
+		return 0, ErrHasPassphrase
+	}
+	stripped := Stripped(text)
+	text, packed, err := m.prepare(text)
+	if err != nil {
+		return 0, err
+	}
+
+	err = m.with(id, func(c *contact.Contact) (err error) {
+		number, err = c.Send(history.Entry{By: journalist, Text: text, Stripped: stripped}, packed)
+		return err
+	})
+	return number, err
+}
+
+// Rounds says how many rounds a text would take to reach a contact, if nothing is ahead of it
+// and both ends stay online. It sends nothing.
+func (m *Messenger) Rounds(id ID, text string) (int, error) {
+	c, err := m.Contact(id)
+	if err != nil {
+		return 0, err
+	}
+	_, packed, err := m.prepare(text)
+	if err != nil {
+		return 0, err
+	}
+	return convo.Rounds(packed, c.Expiry), nil
+}
+
+// Cancel stops sending a message. The partner discards what they have of it, and is shown none
+// of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
+// is next heard. It then becomes Delivered, or loses that mark if the piece never left.
+// It keeps the mark if it was written before the store was last opened. A folder that was put back cannot be
+// told from one that was not, and the copy that it replaced may have sent the message.
+func (m *Messenger) Cancel(id ID, number uint64) error {
+	return m.edit(id, func(s *contact.Snapshot) error { return s.StopSending(number) })
+}
+
+// Confirm sends a Held message, or with the number zero all that are held for the contact. If the partner
+// already has one from the original store, it is not shown again.
+func (m *Messenger) Confirm(id ID, number uint64) error {
+	return m.edit(id, func(s *contact.Snapshot) error { return s.Release(number) })
+}
+
+// DeleteMessage overwrites one message in this store. The partner keeps their copy, and is not
+// told. A message that is still being sent cannot be deleted.
+func (m *Messenger) DeleteMessage(id ID, number uint64) error {
+	return m.with(id, func(c *contact.Contact) error {
+		if err := c.DeleteMessage(number); err != nil {
+			return err
+		}
+		return m.pruneKnocks() // it may have been a tip
+	})
+}
+
+// MarkRead says that the user has seen a contact's messages. The partner is not told.
+func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint64) }
+
+// MarkReadTo is like MarkRead, but only up to the given message number. Messages that have
+// arrived since the caller looked stay unread.
+func (m *Messenger) MarkReadTo(id ID, number uint64) error { return m.mark(id, number, number) }
+
+// MarkShownTo says that a contact's messages up to the given number have been printed for a command or
+// a script. Their lifetimes start, as if they had been read, but they still count as unread.
+func (m *Messenger) MarkShownTo(id ID, number uint64) error { return m.mark(id, 0, number) }
+
+func (m *Messenger) mark(id ID, read, shown uint64) error {
+	c, err := m.find(id)
+	if err != nil {
+		return err
+	}
+	if log := c.Now().Log; !log.Mark(read, shown) {
+		return nil
+	}
+	return m.do(func() error { return c.Mark(read, shown) })
 }

@@ -21,10 +21,18 @@
 // you are online and when you park them, and can find you by blocking clients.
 package messenger
 
+// This package owns the list of contacts, the lines and the settings. The rest is in internal/device:
+//
+//	history   what was said in a conversation, and each message's state
+//	contact   one conversation: its history and its delivery (package convo), saved in one write
+//	desk      the boards, the knocks that wait, and the journalists
+//	clock     what time has certainly passed
+//	records   how all of them write to the store
+//
 // What each activity may have to wait for:
 //
 //	Compose   nothing: it reads its contact's last saved snapshot
-//	Report    its own contact's lock and record, and a slot in Messenger.writers
+//	Report    its own contact's lock and record, and its turn at Messenger.writer
 //	a line    its own record, whose space is reserved
 //	the user  Messenger.admin, to add, remove or move a contact; then that contact's lock
 //
@@ -43,19 +51,23 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk"
+	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // Limits.
 const (
-	MaxMessage  = convo.MaxText   // characters (Unicode code points)
-	MaxQueued   = 16 * MaxMessage // bytes of text not yet delivered to one contact
-	MaxName     = 100             // bytes
+	MaxMessage  = convo.MaxText     // characters (Unicode code points)
+	MaxQueued   = contact.MaxQueued // bytes of text not yet delivered to one contact
+	MaxName     = 100               // bytes
 	MaxLines    = 1000
 	MaxContacts = 5000
-	MaxRequests = 1000    // knocks that a desk has neither accepted nor declined
-	MaxOverflow = 100_000 // knocks that wait for room among the requests; only paid ones are kept beyond it
+	MaxRequests = desk.MaxRequests // knocks that a desk has neither accepted nor declined
+	MaxOverflow = desk.MaxOverflow // knocks that wait for room among the requests; only paid ones are kept beyond it
 )
 
 // Errors that a caller may want to tell apart, with errors.Is. Like all of this
@@ -77,7 +89,7 @@ var (
 	ErrQueueFull   = convo.ErrFull
 	ErrNotPending  = convo.ErrNotPending
 	ErrNotHeld     = convo.ErrNotHeld
-	ErrNoContact   = errors.New("there is no such contact")
+	ErrNoContact   = contact.ErrRemoved
 	ErrNoLine      = errors.New("every line is taken; park another contact, or add a line")
 	ErrNoDesk      = errors.New("this messenger is not a desk")
 	ErrClosed      = errors.New("the messenger is closed")
@@ -117,15 +129,16 @@ type Transport struct {
 type Messenger struct {
 	dir    string
 	store  *store.Store
+	writer *records.Writer
 	net    *client.Network
-	random io.Reader
-	pack   func(text string) []byte    // convo.Pack, except in tests that need messages of a known length
-	uptime func() uptime               // systemUptime, except in tests
-	try    func(bill) ([32]byte, bool) // bill.try, except in tests
+	clock  *clock.Clock
+	env    contact.Env
+	pack   func(text string) []byte            // convo.Pack, except in tests that need messages of a known length
+	try    func(contact.Bill) ([32]byte, bool) // Bill.Try, except in tests
 	origin origin
-	desk   *desk // nil unless this messenger is a desk
+	desk   *desk.Desk // nil unless this messenger is a desk
 
-	newsroom    newsroom
+	newsroom    *desk.Newsroom
 	passphrases passphrases
 
 	life    context.Context // ends with Close
@@ -133,25 +146,18 @@ type Messenger struct {
 	calls   sync.WaitGroup // calls in progress that may write
 	closing sync.Mutex
 
-	changed     atomic.Pointer[chan struct{}]
-	confirmed   atomic.Uint64 // the latest round that the network has confirmed to be over
-	endedBefore uint64        // the same, as the store recorded it in earlier runs
-	clockError  atomic.Int64  // nanoseconds; tests set it to give one messenger a wrong clock
-	clock       clock
+	changed atomic.Pointer[chan struct{}]
 
 	networkMu    sync.Mutex
 	networkState networkState // as last saved
 	leastNoise   atomic.Int64 // zero until it has been online
 
-	writers chan struct{} // a semaphore that limits concurrent calls of put
-	admin   sync.Mutex
-	saving  unfinished
-
+	admin    sync.Mutex
 	knocking sync.Mutex // held by KnockOnce, before admin
 
 	mu       sync.Mutex
 	settings settings // changed under admin too
-	contacts map[ID]*contact
+	contacts map[ID]*contact.Contact
 	lines    []*line // changed under admin too
 	run      *run    // nil unless Run is running
 	ran      bool
@@ -191,23 +197,19 @@ func create(dir string, secret store.Secret, o Options) error {
 		return errLines
 	}
 	first := origin{Format: format, Network: o.Network, Salt: rand.Text()}
-	records := map[string][]byte{settingsRecord: encode(settings{Lines: o.Lines})}
+	set := records.Set{settingsRecord: records.Encode(settings{Lines: o.Lines})}
 	if o.Desk != "" {
-		keys, err := convo.NewDesk(n, o.Desk)
-		if err != nil {
+		if first.Desk, err = desk.Create(set, n, o.Desk, n.RoundAt(time.Now())); err != nil {
 			return err
 		}
-		first.Desk = keys.Name
-		records[deskRecord] = encode(keys)
-		records[boardsRecord] = encode(progress{Next: n.RoundAt(time.Now()), PricedFrom: 1})
 	}
 	for _, name := range originRecords {
-		records[name] = encode(first)
+		set[name] = records.Encode(first)
 	}
 	for i := range o.Lines {
-		records[lineRecord(i+1)] = budgetUse{}.encode(nil)
+		set[lineRecord(i+1)] = budgetUse{}.encode(nil)
 	}
-	return store.Create(dir, secret, records)
+	return store.Create(dir, secret, set)
 }
 
 // Open unlocks a store, and keeps other processes out of it until Close. Damage that leaves
@@ -220,7 +222,7 @@ func Open(dir string, passphrase []byte) (*Messenger, error) {
 // messenger's traffic: its lines' onions and timing, message IDs and backoff. The source
 // must be cryptographically secure and safe for concurrent use.
 func OpenWithRand(dir string, passphrase []byte, random io.Reader) (*Messenger, error) {
-	m, err := open(dir, store.Passphrase(passphrase), nil, random)
+	m, err := open(dir, store.Passphrase(passphrase), nil, clock.System{}, random)
 	if err != nil {
 		return nil, explainWrong(passphrase, err)
 	}
@@ -228,18 +230,17 @@ func OpenWithRand(dir string, passphrase []byte, random io.Reader) (*Messenger, 
 	return m, nil
 }
 
-func open(dir string, secret store.Secret, tap store.Tap, random io.Reader) (*Messenger, error) {
+func open(dir string, secret store.Secret, tap store.Tap, machine clock.Machine, random io.Reader) (*Messenger, error) {
 	v, contents, err := store.Open(dir, secret, tap)
 	if err != nil {
 		return nil, err
 	}
-	m := &Messenger{dir: dir, store: v, random: random, contacts: map[ID]*contact{}, warnings: map[string]string{}}
+	m := &Messenger{dir: dir, store: v, writer: records.NewWriter(v), contacts: map[ID]*contact.Contact{}, warnings: map[string]string{}}
 	m.pack = convo.Pack
-	m.try = bill.try
-	m.uptime = systemUptime
-	m.writers = make(chan struct{}, maxWriters)
+	m.try = contact.Bill.Try
+	m.env = contact.Env{Storage: m.writer, Random: random, Changed: m.notify}
 	m.changed.Store(new(make(chan struct{})))
-	if err := m.load(contents); err != nil {
+	if err := m.load(contents, machine); err != nil {
 		v.Close()
 		return nil, err
 	}
@@ -256,10 +257,10 @@ func (m *Messenger) Close() error {
 	}
 	m.halt()
 	if !m.ran {
-		m.countUptime()
-		m.cleanUp(m.confirmedTime())
+		m.clock.CountUptime()
+		m.cleanUp(m.clock.ConfirmedTime())
 	}
-	m.undoFailedWrites() // if this fails, their own errors have said that they may take effect
+	m.writer.UndoAll() // if this fails, their own errors have said that they may take effect
 	m.forget()
 	return m.store.Close()
 }

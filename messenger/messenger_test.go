@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
@@ -277,7 +278,7 @@ func TestOldKeysLeaveTheStore(t *testing.T) {
 			var s struct{ Talk map[string]json.RawMessage }
 			check(json.Unmarshal(c.records()[contactRecord(c.id)], &s))
 			s.Talk["Round"] = []byte("0") // a thief would not stop at this
-			var stolen saved
+			var stolen contact.Snapshot
 			check(json.Unmarshal(encode(s), &stolen))
 			if now := c.round(); stolen.Talk.Compose(now-1-c.lag) != nil || stolen.Talk.Compose(now) == nil {
 				t.Errorf("a key from over %d rounds ago is left, or the present one is not", c.lag)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/records"
 )
 
 // The lowest noise that a store has sent under is recorded nowhere else, so it is stored
@@ -23,10 +24,10 @@ type networkState struct {
 	Noise   int    // the lowest noise that it has been online under, or zero
 }
 
-func (m *Messenger) loadNetwork(has func(string, any) bool) error {
+func (m *Messenger) loadNetwork(set records.Set) error {
 	m.networkState.Edition = m.net.Edition()
-	if !has(networkRecords[0], &m.networkState) {
-		has(networkRecords[1], &m.networkState)
+	if !set.Decode(networkRecords[0], &m.networkState) {
+		set.Decode(networkRecords[1], &m.networkState)
 	}
 	m.leastNoise.Store(int64(m.networkState.Noise))
 	if m.networkState.Text == nil {
@@ -61,7 +62,7 @@ func (m *Messenger) keepNetwork() error {
 		return nil
 	}
 	for _, name := range networkRecords {
-		if err := m.put(name, encode(f)); err != nil {
+		if err := m.writer.Put(name, records.Encode(f)); err != nil {
 			return err
 		}
 	}
@@ -72,7 +73,7 @@ func (m *Messenger) keepNetwork() error {
 // trackNoise updates the lowest noise, once any line may have sent. A line that has had a round's keys may
 // have, even if the gateways hang up too quickly for it ever to be seen as connected.
 func (m *Messenger) trackNoise(s Status) {
-	if s.heard.signed > 0 || (s.State != client.Offline && s.State != client.Connecting) {
+	if s.heard.Signed > 0 || (s.State != client.Offline && s.State != client.Connecting) {
 		m.leastNoise.Store(int64(m.noise()))
 	}
 }
@@ -96,7 +97,7 @@ func (m *Messenger) trackNetwork(s Status, reached time.Time) time.Time {
 func (m *Messenger) describeExpiry(s *Status) {
 	s.Expires = m.net.Expires()
 	date := s.Expires.UTC().Format(time.DateOnly)
-	switch err, resumes := m.net.CheckExpiry(time.Now()), m.net.Resumes(); {
+	switch err, resumes := m.net.CheckExpiry(m.clock.Now()), m.net.Resumes(); {
 	case err == nil:
 		return
 	case !resumes.IsZero():

@@ -2,8 +2,9 @@ package messenger
 
 import (
 	"errors"
-	"slices"
 	"strings"
+
+	"github.com/harborline/deaddrop/internal/device/contact"
 )
 
 // Errors of KnockOnce.
@@ -29,13 +30,13 @@ func (m *Messenger) KnockOnce(name, card, tip string) (ID, error) {
 	m.knocking.Lock()
 	defer m.knocking.Unlock()
 	for _, c := range m.all() {
-		s := c.now.Load()
+		s := c.Now()
 		switch {
 		case s.Fingerprint != desk.Fingerprint:
 		case s.Unheard: // it comes from a backup, and may be unable to go on
-		case tip == "" && s.Name == name && s.isUnansweredKnock():
+		case tip == "" && s.Name == name && isUnansweredKnock(s):
 			return "", ErrKnocked
-		case tip != "" && s.beginsWith(text):
+		case tip != "" && beginsWith(s, text):
 			return "", ErrTipRepeated
 		}
 	}
@@ -46,13 +47,12 @@ func (m *Messenger) KnockOnce(name, card, tip string) (ID, error) {
 	return m.KnockWithTip(name, card, tip)
 }
 
-func (s *snapshot) isUnansweredKnock() bool {
-	return s.tip() == nil && (s.state() == Knocking || s.state() == Waiting)
+func isUnansweredKnock(s *contact.Snapshot) bool {
+	return s.TipProgress() == nil && (s.State() == Knocking || s.State() == Waiting)
 }
 
 // beginsWith reports whether the first message is ours, has this text, and has arrived or still can.
-func (s *snapshot) beginsWith(text string) bool {
-	return slices.ContainsFunc(slices.Concat(s.history, s.Recent), func(e entry) bool {
-		return e.Number == 1 && e.Mine && !e.Cancelled && !e.Failed && strings.TrimSpace(e.Text) == strings.TrimSpace(text)
-	})
+func beginsWith(s *contact.Snapshot, text string) bool {
+	e := s.Find(1)
+	return e != nil && e.Mine && !e.Cancelled && !e.Failed && strings.TrimSpace(e.Text) == strings.TrimSpace(text)
 }

@@ -26,6 +26,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/clock"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -59,7 +60,7 @@ func TestVictimsOfTheProbe(t *testing.T) {
 		dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
-		go must(open(dir, secret, nil, cryptorand.Reader)).Run(t.Context(), Transport{Dial: dial})
+		go must(open(dir, secret, nil, clock.System{}, cryptorand.Reader)).Run(t.Context(), Transport{Dial: dial})
 	}
 	io.Copy(io.Discard, os.Stdin) // until the parent ends
 }
@@ -177,7 +178,7 @@ func (p *prober) newVictim(t *testing.T, scenario string) (dir string) {
 	newUser := func() *Messenger {
 		dir := filepath.Join(t.TempDir(), "store")
 		check(create(dir, secret, Options{Network: must(p.Net.Newest().Configuration.Marshal())}))
-		m := must(open(dir, secret, nil, cryptorand.Reader))
+		m := must(open(dir, secret, nil, clock.System{}, cryptorand.Reader))
 		t.Cleanup(func() { m.Close() })
 		return m
 	}

@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/clock"
 	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // A run is one call of Run. All of its traffic waits at the gate of its slots, and all of its
@@ -58,7 +61,7 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 		defer m.finish()
 		var tasks sync.WaitGroup
 		if m.desk != nil {
-			tasks.Go(func() { m.desk.run(r) })
+			tasks.Go(func() { m.desk.Run(r.ctx, r.slots, r.dial) })
 		}
 		tasks.Go(func() { m.payLoop(r) })
 		m.maintain(r)
@@ -129,9 +132,9 @@ func (m *Messenger) maintain(r *run) {
 	var was Status
 	reached := time.Now()
 	keptUp := reached
-	m.startClock()
-	defer m.stopClock() // if this fails, erasure is later by up to a period
-	for sleep(r.ctx, m.net.Period()/ticksPerPeriod-m.net.Period()/120) && r.slots.Next(r.ctx) {
+	m.clock.Start()
+	defer func() { m.saveClock(m.clock.Stop()) }() // if this fails, erasure is later by up to a period
+	for sleep.For(r.ctx, m.net.Period()/clock.TicksPerPeriod-m.net.Period()/120) && r.slots.Next(r.ctx) {
 		s := m.Status()
 		clockChanged := s.ClockWrong != was.ClockWrong || s.DatesDisagree != was.DatesDisagree
 		if s.State != was.State || s.Transport != was.Transport || clockChanged || s.Round != was.Round || s.Edition != was.Edition {
@@ -144,18 +147,15 @@ func (m *Messenger) maintain(r *run) {
 
 		m.tick(s.heard) // if its write fails, it is repeated within a period
 		m.warnOfKeptKeys()
-		m.cleanUp(m.confirmedTime())
+		m.cleanUp(m.clock.ConfirmedTime())
 	}
 }
 
 // cleanUp undoes failed writes, grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
-	err := cmp.Or(m.undoFailedWrites(), diskError(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
+	err := cmp.Or(m.writer.UndoAll(), records.Explain(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
 	for _, c := range slices.Concat(m.all(), m.dummies()) {
-		if c.mu.TryLock() {
-			err = cmp.Or(c.cleanUp(erase), err)
-			c.mu.Unlock()
-		}
+		err = cmp.Or(c.CleanUp(erase), err)
 	}
 	if m.admin.TryLock() {
 		err = cmp.Or(m.forgetRemoved(erase), err)
@@ -180,13 +180,4 @@ func (m *Messenger) forgetRemoved(now time.Time) error {
 		}
 	}
 	return nil
-}
-
-// sleep reports whether ctx is still live afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

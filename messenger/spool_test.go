@@ -2,7 +2,6 @@ package messenger
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"os"
 	"path/filepath"
@@ -31,7 +30,7 @@ const (
 func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
 	round := desk.round()
 	route := must(b.Net.Route(b.Announce(round).Announcement))
-	private, _ := desk.desk.keys.Load().Key(round)
+	private, _ := desk.desk.Keys().Key(round)
 	to := (*onion.PrivateKey)(&private).Public()
 	for _, note := range notes {
 		bill := price.Bill{Price: price.Price(desk.net.KnockPrice(round)), Round: round, Note: note}
@@ -46,25 +45,10 @@ func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
 	}
 }
 
-func (u *user) newFiler() *filer {
-	waiting := must(u.desk.openSpool())
-	u.fixture.Cleanup(func() { waiting.Close() })
-	return u.desk.newFiler(waiting, func() {})
-}
-
-// fileBoard spools and files a board that has some knocks for the desk, and some other boxes.
-func (f *filer) fileBoard(round uint64, knocks []client.OpenedKnock, others []client.BoxContent) {
-	b := openedBoard{knocks, append(make([]client.BoxContent, len(knocks)), others...)}
-	check(f.spool.Add(round, true, b.encode()))
-	f.report(reach{through: round})
-	f.takeNews()
-	check(f.file(context.Background()))
-}
-
 // withRoom lowers the number of sources that a desk's log takes.
 func (u *user) withRoom(unpaid, paid int) *user {
-	u.desk.unpaidRoom = unpaid
-	u.desk.paidRoom = paid
+	u.desk.Limits.Unpaid = unpaid
+	u.desk.Limits.Paid = paid
 	return u
 }
 
@@ -113,7 +97,7 @@ func TestPaidRequestsBeyondTheLogWaitInTheSpool(t *testing.T) {
 		time.Sleep(20 * 24 * time.Hour)
 		desk.reopen().withRoom(2, 3).start()
 		b.rounds(10)
-		if _, kept := desk.desk.keys.Load().Key(1); kept {
+		if _, kept := desk.desk.Keys().Key(1); kept {
 			b.Error("the spool made the desk keep an old daily key")
 		}
 		if requests, texts := desk.declineUntilEmpty(); requests != 8 || !slices.Equal(texts, []string{tipOf(1000)}) {
@@ -134,18 +118,18 @@ func TestNoPaidKnockIsDropped(t *testing.T) {
 			desk.withRoom(2*MaxRequests, 3*MaxRequests)
 		}
 		var knocks []client.OpenedKnock
-		for _, note := range randomNotes(desk.desk.paidRoom + 2500) {
+		for _, note := range randomNotes(desk.desk.Limits.Paid + 2500) {
 			knocks = append(knocks, client.OpenedKnock{Note: note, Paid: true})
 		}
 		filer := desk.newFiler()
 		filer.fileBoard(1, knocks, nil)
 
 		for range 3 {
-			desk.desk.showRequests(func() {})
+			desk.desk.ShowRequests(func() {})
 			check(desk.DeclineAll())
 		}
 		desk.reopen().newFiler().fileBoard(2, nil, nil)
-		if left := desk.desk.knocks.count(); left != len(knocks)-3*MaxRequests {
+		if left := desk.desk.Knocks.Count(); left != len(knocks)-3*MaxRequests {
 			b.Errorf("of %d knocks, %d were declined and %d are left", len(knocks), 3*MaxRequests, left)
 		}
 	})
@@ -211,7 +195,7 @@ func TestADeskWithoutRoomStopsAndDropsNothing(t *testing.T) {
 			if !withheld {
 				desk.withRoom(1, 1)
 			}
-			desk.desk.maxSpool = 150 // less than a board of one box
+			desk.desk.Limits.Spool = 150 // less than a board of one box
 			desk.start()
 			for range 6 {
 				b.knockAndPay(desk, randomNotes(1)...)
@@ -236,7 +220,7 @@ func TestABoardThatCannotBeSpooledIsNotRead(t *testing.T) {
 		obstacle := filepath.Join(desk.dir, "spool.0.1.true")
 		check(os.MkdirAll(filepath.Join(obstacle, "inner"), 0o700))
 		b.postLongTip(desk)
-		if next := desk.desk.progress.Load().Next; next != 1 || !desk.warned(stopped) {
+		if next := desk.desk.Progress().Next; next != 1 || !desk.warned(stopped) {
 			b.Errorf("the desk is at round %d, with the warnings %q", next, desk.Status().Warnings)
 		}
 
@@ -315,8 +299,8 @@ func TestABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T)
 		if !effort.Full || effort.Racing {
 			boxes = 1000
 		}
-		section := openedBoard{contents: make([]client.BoxContent, boxes)}.encode()
-		waiting := must(desk.desk.openSpool())
+		section := openedBoard{Contents: make([]client.BoxContent, boxes)}.Encode()
+		waiting := must(desk.desk.OpenSpool())
 		for i := range 12 {
 			check(waiting.Add(1, i == 11, section))
 		}

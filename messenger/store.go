@@ -1,48 +1,40 @@
 package messenger
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
+	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// The names of the store's records. All are JSON, except the line and knocks records.
-const (
-	format = 3
+// format is the version of the store's records. Format 3 is converted when it is opened or restored.
+const format = 4
 
+// The names of this package's records. All are JSON, except a line's.
+const (
 	settingsRecord = "settings"
-	clockRecord    = "clock"  // holds a clockState
-	deskRecord     = "desk"   // holds a convo.Desk
-	boardsRecord   = "boards" // holds a progress
+	clockRecord    = "clock" // holds a savedClock
 	linePrefix     = "line/"
-	knocksPrefix   = "knocks/"
 	coverPrefix    = "cover/" // a line's dummy contact
-	contactPrefix  = "contact/"
-	historyPrefix  = "history/"
-	cardPrefix     = "card/" // holds a convo.CardKeys
 )
 
 // The store is unusable without its origin, so that is stored twice.
 var originRecords = [2]string{"origin", "origin again"}
 
-func lineRecord(number int) string         { return fmt.Sprint(linePrefix, number) }
-func coverRecord(number int) string        { return fmt.Sprint(coverPrefix, number) }
-func contactRecord(id ID) string           { return contactPrefix + string(id) }
-func cardRecord(id ID) string              { return cardPrefix + string(id) }
-func historyRecord(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
+func lineRecord(number int) string  { return fmt.Sprint(linePrefix, number) }
+func coverRecord(number int) string { return fmt.Sprint(coverPrefix, number) }
 
 // An origin holds the settings that never change after a store is created.
 type origin struct {
@@ -50,6 +42,26 @@ type origin struct {
 	Network []byte
 	Salt    string // makes contacts' IDs differ from their partners'
 	Desk    string
+}
+
+func originOf(set records.Set) (o origin, found bool) {
+	found = set.Decode(originRecords[0], &o) || set.Decode(originRecords[1], &o)
+	return o, found
+}
+
+func (o *origin) readable() bool { return o.Format == format || o.Format == 3 }
+
+// upgrade converts the records of format 3. It returns the names of those that changed, in the order in
+// which they must be written. The origin comes last, so a conversion that was cut short is run again.
+func (o *origin) upgrade(set records.Set) (changed []string) {
+	if o.Format == format {
+		return nil
+	}
+	o.Format = format
+	for _, name := range originRecords {
+		set[name] = records.Encode(o)
+	}
+	return append(contact.Upgrade(set), originRecords[1], originRecords[0])
 }
 
 type settings struct {
@@ -75,69 +87,8 @@ const (
 	warnFor    = 7 * 24 * time.Hour
 
 	// removedSize is the length of an entry of settings.Removed, in JSON.
-	removedSize = 2*idSize + len(`"":"2006-01-02T15:04:05Z",`)
-
-	// spareBytes is kept free in a record, for when the disk has filled up.
-	spareBytes = 8000
+	removedSize = 2*knocklog.IDSize + len(`"":"2006-01-02T15:04:05Z",`)
 )
-
-func encode(v any) []byte {
-	data, err := json.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return data
-}
-
-// pad extends JSON with spaces to the given size, and erases the shorter copy.
-func pad(data []byte, size int) []byte {
-	padded := bytes.Repeat([]byte{' '}, max(size, len(data)))
-	copy(padded, data)
-	clear(data)
-	return padded
-}
-
-// maxWriters bounds the writes that can be ahead of a line's own at the disk.
-const maxWriters = 16
-
-// put writes a record, after waiting for a slot in m.writers. Only a line's own record skips
-// that wait. A write that fails is undone. If that fails too, the error says so, and cleanUp
-// and Close try again.
-func (m *Messenger) put(name string, data []byte) error {
-	m.writers <- struct{}{}
-	defer func() { <-m.writers }()
-	err := m.putNow(name, data)
-	if err != nil {
-		defer m.saving.begin()()
-		err = cmp.Or(diskError(m.store.Undo(name)), err)
-	}
-	return err
-}
-
-// undoFailedWrites keeps the next opening from finding a change that was reported as failed.
-func (m *Messenger) undoFailedWrites() error {
-	defer m.saving.begin()()
-	return diskError(m.store.UndoAll())
-}
-
-// putNow writes a record. It tries a few times, so that a transient fault does not cost a
-// round.
-func (m *Messenger) putNow(name string, data []byte) (err error) {
-	defer m.saving.begin()()
-	for range 3 {
-		if err = m.store.Put(name, data); err == nil {
-			return nil
-		}
-	}
-	return diskError(err)
-}
-
-func diskError(err error) error {
-	if err == nil || errors.Is(err, store.ErrGone) {
-		return err
-	}
-	return fmt.Errorf("the store could not be written; check that the disk has room: %w", err)
-}
 
 // configure changes the settings. It needs m.admin held.
 func (m *Messenger) configure(change func(*settings)) error {
@@ -145,79 +96,90 @@ func (m *Messenger) configure(change func(*settings)) error {
 	s.Removed = map[ID]time.Time{}
 	maps.Copy(s.Removed, m.settings.Removed)
 	change(&s)
-	data := encode(s)
-	if err := m.put(settingsRecord, data); err != nil {
+	data := records.Encode(s)
+	if err := m.writer.Put(settingsRecord, data); err != nil {
 		return err
 	}
-	m.store.Reserve(settingsRecord, len(data)+spareBytes)
+	m.store.Reserve(settingsRecord, len(data)+records.Spare)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.settings = s
 	return nil
 }
 
-// idSize is the length of a contact's ID, in bytes before they are written in hexadecimal.
-const idSize = 6
-
 func (m *Messenger) localID(id convo.ID) ID {
 	mac := hmac.New(sha256.New, []byte(m.origin.Salt))
 	mac.Write([]byte(id))
-	return ID(hex.EncodeToString(mac.Sum(nil)[:idSize]))
+	return ID(hex.EncodeToString(mac.Sum(nil)[:knocklog.IDSize]))
 }
 
 // load builds the messenger from its records. A record that is missing was lost
 // to damage, which the store has counted.
-func (m *Messenger) load(c store.Contents) (err error) {
-	has := func(name string, into any) bool { return json.Unmarshal(c.Records[name], into) == nil }
-	if !has(originRecords[0], &m.origin) && !has(originRecords[1], &m.origin) {
+func (m *Messenger) load(c store.Contents, machine clock.Machine) (err error) {
+	set := records.Set(c.Records)
+	var found bool
+	if m.origin, found = originOf(set); !found {
 		return fmt.Errorf("%w: it no longer says which network it is for", ErrDamaged)
 	}
-	if m.origin.Format != format {
+	if !m.origin.readable() {
 		return fmt.Errorf("the store is in format %d; open it with the version of deaddrop that made it", m.origin.Format)
 	}
 	m.net, err = client.ParseNetwork(m.origin.Network)
+	if err == nil {
+		err = m.loadNetwork(set)
+	}
 	if err != nil {
 		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
 	}
-	if err := m.loadNetwork(has); err != nil {
-		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
-	}
-	names := slices.Sorted(maps.Keys(c.Records))
-	if !has(settingsRecord, &m.settings) {
-		m.settings = settings{Lines: 1, Proxy: true} // when in doubt, require a proxy
-		for number := 1; number <= MaxLines; number++ {
-			if c.Records[lineRecord(number)] != nil {
-				m.settings.Lines = number
-			}
+	for _, name := range m.origin.upgrade(set) {
+		if err := m.writer.Put(name, set[name]); err != nil {
+			return err
 		}
 	}
-	has(clockRecord, &m.clock.clockState)
+
+	var saved savedClock
+	set.Decode(clockRecord, &saved)
+	m.clock = clock.New(machine, m.net, saved.State)
 	m.store.Reserve(clockRecord, clockRecordSize)
+	m.env.Network = m.net
+	m.env.Clock = m.clock
+	m.env.AtDesk = m.origin.Desk != ""
+
+	m.loadSettings(set)
 	m.reportDamage(c)
-	m.loadLines(c.Records)
-	if err := m.loadContacts(names, c.Records); err != nil {
+	m.loadLines(set)
+	if err := m.loadContacts(set); err != nil {
 		return err
 	}
-	m.recountRounds(c.Records)
-	m.recountKnocks(c.Records)
-	if m.origin.Desk != "" {
-		m.loadDesk(has, c.Records)
-		has(journalistsRecord, &m.newsroom.grants) // if it is lost, no journalist has access
-	}
+	m.recountRounds(set, saved.RoundsUsed)
+	m.recountKnocks(set)
+	m.loadDesk(set)
 	return nil
 }
 
-func (m *Messenger) reportDamage(c store.Contents) {
-	m.store.Reserve(settingsRecord, len(c.Records[settingsRecord])+spareBytes)
-	if c.Lost != m.settings.Lost {
-		m.settings.Lost = c.Lost
-		m.settings.LostAt = time.Now()
-		m.configure(func(*settings) {}) // if this fails, the next opening finds the loss again
-		for _, name := range originRecords {
-			m.put(name, encode(m.origin))
+func (m *Messenger) loadSettings(set records.Set) {
+	if set.Decode(settingsRecord, &m.settings) {
+		return
+	}
+	m.settings = settings{Lines: 1, Proxy: true} // when in doubt, require a proxy
+	for number := 1; number <= MaxLines; number++ {
+		if set[lineRecord(number)] != nil {
+			m.settings.Lines = number
 		}
 	}
-	if c.Lost > 0 && time.Since(m.settings.LostAt) < warnFor {
+}
+
+func (m *Messenger) reportDamage(c store.Contents) {
+	m.store.Reserve(settingsRecord, len(c.Records[settingsRecord])+records.Spare)
+	if c.Lost != m.settings.Lost {
+		m.settings.Lost = c.Lost
+		m.settings.LostAt = m.clock.Now()
+		m.configure(func(*settings) {}) // if this fails, the next opening finds the loss again
+		for _, name := range originRecords {
+			m.writer.Put(name, records.Encode(m.origin))
+		}
+	}
+	if c.Lost > 0 && m.clock.Since(m.settings.LostAt) < warnFor {
 		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
 	} else if c.Outdated > 0 {
 		m.warn("damage", "One of the store's two files was older than the other, as after a crash or an unfinished restore. "+
@@ -227,9 +189,9 @@ func (m *Messenger) reportDamage(c store.Contents) {
 	}
 }
 
-func (m *Messenger) loadLines(records map[string][]byte) {
+func (m *Messenger) loadLines(set records.Set) {
 	for number := 1; number <= MaxLines; number++ {
-		data := records[lineRecord(number)]
+		data := set[lineRecord(number)]
 		if number > m.settings.Lines {
 			if data != nil {
 				m.store.Delete(coverRecord(number))
@@ -251,19 +213,18 @@ const unsavedRounds = 2
 // recountRounds keeps the loss of a line's record from refilling the budget of rounds. The lost line
 // takes the highest count of the other lines and the clock's record. If none of those is left, it takes the
 // number of rounds that the network has had, since no line can have used more.
-func (m *Messenger) recountRounds(records map[string][]byte) {
-	used := m.clock.RoundsUsed
-	counted := records[clockRecord] != nil
+func (m *Messenger) recountRounds(set records.Set, used uint64) {
+	counted := set[clockRecord] != nil
 	for _, l := range m.lines {
 		used = max(used, l.spent.Rounds)
-		counted = counted || records[lineRecord(l.number)] != nil
+		counted = counted || set[lineRecord(l.number)] != nil
 	}
 	if !counted {
-		used = max(m.round(), m.endedBefore)
+		used = max(m.clock.Round(), m.clock.LastEnded())
 	}
 
 	for _, l := range m.lines {
-		if records[lineRecord(l.number)] == nil {
+		if set[lineRecord(l.number)] == nil {
 			l.spent.Rounds = used + unsavedRounds
 		}
 	}
@@ -271,15 +232,15 @@ func (m *Messenger) recountRounds(records map[string][]byte) {
 
 // recountKnocks keeps the loss of a line's record from refilling the knock budget. The contacts count
 // their knocks too, so the lost line is charged with those that no other line has counted.
-func (m *Messenger) recountKnocks(records map[string][]byte) {
-	lost := slices.IndexFunc(m.lines, func(l *line) bool { return records[lineRecord(l.number)] == nil })
+func (m *Messenger) recountKnocks(set records.Set) {
+	lost := slices.IndexFunc(m.lines, func(l *line) bool { return set[lineRecord(l.number)] == nil })
 	if lost < 0 {
 		return
 	}
 
 	uncounted := m.settings.RemovedKnocks - m.settings.Knocks
 	for _, c := range m.contacts {
-		uncounted += c.now.Load().Knocks
+		uncounted += c.Now().Knocks
 	}
 	for _, l := range m.lines {
 		uncounted -= int(l.spent.Knocks)
@@ -287,60 +248,25 @@ func (m *Messenger) recountKnocks(records map[string][]byte) {
 	m.lines[lost].spent.Knocks = uint64(max(uncounted, 0))
 }
 
-func (m *Messenger) loadContacts(names []string, records map[string][]byte) error {
-	found := map[ID]*snapshot{}
-	for _, name := range names { // sorted, so contacts come before their histories
-		kind, rest, _ := strings.Cut(name, "/")
-		kind += "/"
-		if kind != contactPrefix && kind != historyPrefix {
-			continue
-		}
-		text, part, _ := strings.Cut(rest, "/")
-		id := ID(text)
-		if _, gone := m.settings.Removed[id]; gone {
-			m.store.Delete(name) // Remove was cut short
-			continue
-		}
-		if found[id] == nil {
-			found[id] = &snapshot{saved: saved{Name: "Damaged conversation"}}
-		}
-		if err := found[id].decode(part, records[name]); err != nil {
-			return fmt.Errorf("%w, or is from another version of deaddrop: %w", ErrDamaged, err)
-		}
-	}
-	// A failed write may have reached the disk, so two contacts can name the same line. The one
-	// that was assigned later gets it.
-	order := slices.SortedFunc(maps.Keys(found), func(a, b ID) int { return cmp.Compare(found[b].AssignedAt, found[a].AssignedAt) })
-	for _, id := range order {
-		c := &contact{m: m, id: id, record: contactRecord(id)}
-		s := found[id]
-		if s.Talk != nil {
-			s.Talk.Rand = m.random
-			m.endedBefore = max(m.endedBefore, s.Talk.Erased())
-		}
-		if s.Talk != nil && s.Talk.State() == convo.Knocking {
-			json.Unmarshal(records[cardRecord(id)], &c.card) // without it, a knock cannot be redated
-		}
-		c.stale = s.deduplicate()
-		if s.Line > 0 && records[lineRecord(s.Line)] == nil && s.Talk != nil && s.Talk.KnocksAllowed() > 0 {
-			s.LeftKnocking = true // the results that were due have been lost with the line's record
-			c.stale = true
-		}
-		if s.Line > len(m.lines) || (s.Line > 0 && m.lines[s.Line-1].contact() != nil) {
-			s.Line = 0
-			c.stale = true
-		}
-		c.now.Store(s)
-		m.contacts[id] = c
-		if s.Line > 0 {
-			m.lines[s.Line-1].assign(c)
-			m.store.Reserve(contactRecord(id), len(records[contactRecord(id)])+spareBytes)
-		}
+func (m *Messenger) loadContacts(set records.Set) (err error) {
+	m.contacts, err = contact.Load(&m.env, set, func(id ID) bool {
+		_, removed := m.settings.Removed[id]
+		return removed
+	})
+	if err != nil {
+		return fmt.Errorf("%w, or is from another version of deaddrop: %w", ErrDamaged, err)
 	}
 
-	for _, name := range names {
-		if id, isCard := strings.CutPrefix(name, cardPrefix); isCard && found[ID(id)] == nil {
-			m.store.Delete(name) // Remove was cut short
+	// A failed write may have reached the disk, so two contacts can name the same line. The one
+	// that was assigned later gets it.
+	lined := slices.DeleteFunc(slices.Collect(maps.Values(m.contacts)), func(c *contact.Contact) bool { return c.Now().Line == 0 })
+	slices.SortFunc(lined, func(a, b *contact.Contact) int { return cmp.Compare(b.Now().AssignedAt, a.Now().AssignedAt) })
+	for _, c := range lined {
+		number := c.Now().Line
+		free := number <= len(m.lines) && m.lines[number-1].contact() == nil
+		c.Settle(free, set[lineRecord(number)] == nil)
+		if free {
+			m.lines[number-1].assign(c)
 		}
 	}
 	return nil

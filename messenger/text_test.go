@@ -16,7 +16,7 @@ func TestWhatIdentifiesASourceIsRemovedOrRefused(t *testing.T) {
 		must(0, Create(dir, []byte(passphrase), Options{Network: gatewaytest.New(t, 1).Net.Text()}))
 		m := must(Open(dir, []byte(passphrase)))
 		defer m.Close()
-		card := must(convo.NewDesk(m.net, "Gazette")).Card(m.round())
+		card := must(convo.NewDesk(m.net, "Gazette")).Card(m.clock.Round())
 		friend := must(m.Invite("Friend"))
 
 		for text, want := range map[string]error{

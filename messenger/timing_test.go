@@ -4,6 +4,7 @@ package messenger
 
 import (
 	"context"
+	"encoding/json"
 	"net"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -148,8 +150,8 @@ func TestAFreeLineSavesAConversationLikeATalkingOne(t *testing.T) {
 			t.Errorf("pages and syncs were %v on a free line, and %v on a talking one", free, talking)
 		}
 
-		var dummy snapshot
-		if err := dummy.decode("", idle.records()[coverRecord(1)]); err != nil || dummy.state() != Active {
+		var dummy contact.Snapshot
+		if err := json.Unmarshal(idle.records()[coverRecord(1)], &dummy); err != nil || dummy.State() != Active {
 			t.Errorf("the free line has saved no conversation: %v", err)
 		}
 	})

@@ -3,10 +3,11 @@ package messenger
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"time"
 	"unicode/utf8"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"
 )
@@ -22,19 +23,19 @@ var (
 )
 
 // A TipState is how far a tip has come.
-type TipState string
+type TipState = contact.TipState
 
 // The states of a tip.
 const (
-	TipSending TipState = "sending" // ours is being posted
-	TipHeld    TipState = "held"    // ours comes from a backup, and waits for Confirm
-	TipPosted  TipState = "posted"  // all of ours is on the boards
-	TipFailed  TipState = "failed"  // ours could not be posted, and waits for the conversation
+	TipSending = contact.TipSending // ours is being posted
+	TipHeld    = contact.TipHeld    // ours comes from a backup, and waits for Confirm
+	TipPosted  = contact.TipPosted  // all of ours is on the boards
+	TipFailed  = contact.TipFailed  // ours could not be posted, and waits for the conversation
 
-	TipArriving   TipState = "arriving"   // at a desk: pieces are still expected
-	TipWhole      TipState = "whole"      // it is among the contact's messages
-	TipIncomplete TipState = "incomplete" // pieces are missing, and no more can come
-	TipDamaged    TipState = "damaged"    // the pieces give no text
+	TipArriving   = contact.TipArriving   // at a desk: pieces are still expected
+	TipWhole      = contact.TipWhole      // it is among the contact's messages
+	TipIncomplete = contact.TipIncomplete // pieces are missing, and no more can come
+	TipDamaged    = contact.TipDamaged    // the pieces give no text
 )
 
 // A Tip is the progress of a first message that travels on the boards, one piece a round. A
@@ -87,7 +88,7 @@ func (m *Messenger) affordableTip(packed []byte) (TipCost, error) {
 	// A knock that leaves meanwhile is counted twice in this order, and in the other not at all.
 	knocks := cost.MostKnocks
 	for _, c := range m.all() {
-		if t := c.now.Load().Talk; t != nil {
+		if t := c.Now().Talk; t != nil {
 			knocks += t.KnocksAllowed()
 		}
 	}
@@ -150,105 +151,26 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 		return "", err
 	}
 
-	s := snapshot{saved: saved{Fingerprint: desk.Fingerprint}}
-	s.add(entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.now())
-	return m.add(name, desk.Name, s.saved, desk, func() (*convo.Conversation, error) {
+	s := contact.Snapshot{Fingerprint: desk.Fingerprint}
+	s.Add(history.Entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.clock.Now())
+	return m.add(name, desk.Name, s, desk, func() (*convo.Conversation, error) {
 		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
 			return nil, err
 		}
-		return convo.KnockWithTip(m.net, card, packed, m.round())
+		return convo.KnockWithTip(m.net, card, packed, m.clock.Round())
 	})
 }
 
 // showTip is the contact's tip, with the time until which a posted one is kept.
-func (m *Messenger) showTip(s *snapshot) *Tip {
-	t := s.tip()
-	if t != nil && t.State == TipPosted {
+func (m *Messenger) showTip(s *contact.Snapshot) *Tip {
+	progress := s.TipProgress()
+	if progress == nil {
+		return nil
+	}
+	t := &Tip{State: progress.State, Pieces: progress.Pieces, Total: progress.Total}
+	if t.State == TipPosted {
 		p, _ := s.Talk.Tip()
 		t.KeptUntil = m.net.BoardKeptUntil(cmp.Or(p.Since, m.net.RoundAt(s.Added))) // an earlier version did not record Since
 	}
 	return t
-}
-
-// tip returns the progress of a contact's tip, at either end, or nil.
-func (s *snapshot) tip() *Tip {
-	if s.Tip.State != "" {
-		return new(s.Tip)
-	}
-	if s.Talk == nil {
-		return nil
-	}
-	p, ok := s.Talk.Tip()
-	if !ok {
-		return nil
-	}
-
-	t := &Tip{State: TipFailed, Pieces: p.Posted, Total: p.Pieces}
-	if p.Sending && s.Talk.Pending()[0].Held {
-		t.State = TipHeld
-	} else if p.Sending {
-		t.State = TipSending
-	} else if p.Posted == p.Pieces {
-		t.State = TipPosted
-	}
-	return t
-}
-
-// showOwnTip corrects the view of a queued message, if it is a tip on the boards.
-func (m *Messenger) showOwnTip(s *snapshot, item uint64, v *Message) {
-	p, ok := s.Talk.Tip()
-	if !ok || item != convo.TipItem {
-		return
-	}
-
-	left := p.Pieces - p.Posted
-	if left > 0 && !p.Sending {
-		return // it waits for the conversation
-	}
-	v.State = Posted
-	v.Sent = v.Total * p.Posted / p.Pieces
-	v.Left = time.Duration(left) * m.net.Period()
-	if left > 0 && (p.Stuck || s.Line == 0) { // it waits for the user to knock again, or to give it a line
-		v.State = Queued
-		v.Left = 0
-	} else if left > 0 {
-		v.State = Sending
-	}
-}
-
-// missedTip reports whether a desk has met a source whose tip it could not read. If the source has
-// cancelled the tip, it never comes.
-func (s *snapshot) missedTip() bool {
-	return s.Tip.State != "" && s.Tip.State != TipWhole && s.state() == Active
-}
-
-// explainTip says what is wrong with a contact's tip, if anything.
-func (s *snapshot) explainTip() string {
-	t := s.tip()
-	if t == nil {
-		return ""
-	}
-
-	again := "If you accept, the source's messenger sends it again as its first message, unless the source has cancelled it."
-	if s.AfterRestore > 0 { // another copy may have confirmed it
-		again = "This store has been restored, so ask the source to repeat it if it does not come by itself."
-	} else if s.Note == nil {
-		again = "The source's messenger sends it again while you are both online, unless the source has cancelled it."
-	}
-	pieces := "None of its pieces has come."
-	if t.Pieces > 0 {
-		pieces = fmt.Sprintf("%d of its %d pieces have come.", t.Pieces, t.Total)
-	}
-
-	switch {
-	case t.State == TipFailed:
-		return "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online."
-	case t.State == TipDamaged:
-		return "This source's tip is damaged or forged, and cannot be read. " + again
-	case t.State == TipIncomplete || (t.State == TipArriving && !s.awaitsTip()):
-		return "This source's tip is incomplete, and none of it can be read. " + pieces + " " + again
-	case t.State == TipArriving:
-		return "A tip from this source is on its way, and can be read once it is whole. " + pieces
-	}
-	return ""
 }

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -144,7 +146,7 @@ func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
 		source, toDesk := b.sendTip(desk, shortTip)
 		b.until("it is posted", func() bool { return source.tipState(toDesk) == TipPosted })
 		toSource := desk.requests()[0]
-		tipKey := desk.desk.knocks.arriving()[0].key
+		tipKey := desk.desk.Knocks.Arriving()[0].Key
 		check(source.Close())
 
 		// The boards of two days are skipped, because reading them takes the test too long.
@@ -156,7 +158,7 @@ func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
 		if c := desk.sees(toSource); c.Tip.State != TipIncomplete || c.Last != nil || !strings.Contains(c.Problem, "incomplete") {
 			b.Fatalf("the request is %+v", c)
 		}
-		if bytes.Contains(desk.records()[knocksRecord(0)], tipKey[:]) {
+		if bytes.Contains(desk.records()[knocklog.RecordName(0)], tipKey[:]) {
 			b.Error("the tip's key is still in the store")
 		}
 
@@ -170,7 +172,7 @@ func TestADamagedTipIsReportedAndSentAgain(t *testing.T) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source := b.create(Options{})
 		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
-		check(source.edit(toDesk, func(s *snapshot) error { // the first piece gets three other bytes
+		check(source.edit(toDesk, func(s *contact.Snapshot) error { // the first piece gets three other bytes
 			before, after, _ := bytes.Cut(encode(s.Talk), []byte(`"Shards":"`))
 			return json.Unmarshal(slices.Concat(before, []byte(`"Shards":"AAAA`), after[4:]), s.Talk)
 		}))
@@ -287,10 +289,10 @@ func TestAFinishedTipLeavesTheDesksLog(t *testing.T) {
 			b.sendTip(desk, shortTip)
 		}
 		b.rounds(2)
-		tips := desk.desk.knocks.arriving()
-		b.until("all are whole", func() bool { return len(desk.desk.knocks.arriving()) == 0 })
+		tips := desk.desk.Knocks.Arriving()
+		b.until("all are whole", func() bool { return len(desk.desk.Knocks.Arriving()) == 0 })
 		for _, tip := range tips {
-			if bytes.Contains(desk.records()[knocksRecord(0)], tip.key[:]) {
+			if bytes.Contains(desk.records()[knocklog.RecordName(0)], tip.Key[:]) {
 				b.Error("a whole tip's key is still in the store")
 			}
 		}
@@ -299,7 +301,7 @@ func TestAFinishedTipLeavesTheDesksLog(t *testing.T) {
 		check(desk.Accept(ids[0], ""))
 		check(desk.Decline(ids[1]))
 		check(desk.DeleteMessage(ids[2], 1))
-		if log := desk.records()[knocksRecord(0)]; bytes.Count(log, []byte{0}) != len(log) {
+		if log := desk.records()[knocklog.RecordName(0)]; bytes.Count(log, []byte{0}) != len(log) {
 			b.Error("the log is not empty")
 		}
 		if len(desk.reopen().Messages(ids[0])) != 1 || len(desk.Messages(ids[2])) != 0 || len(desk.requests()) != 1 {
@@ -344,7 +346,7 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		const floodRound = 5
 		desk := b.create(Options{Desk: "Desk"})
-		keys := desk.desk.keys.Load()
+		keys := desk.desk.Keys()
 		text := tipOf(1000)
 		honest := map[uint64]*convo.Conversation{} // by the round of its knock
 		for _, round := range []uint64{floodRound - 1, floodRound + 1} {
@@ -383,14 +385,14 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 			filer.fileBoard(round, knocks, boxes)
 		}
 
-		log := &desk.reopen().desk.knocks
-		for _, tip := range log.arriving() {
-			if k, _ := log.get(tip.id); len(k.pieces) != *floodPieces {
-				b.Fatalf("a tip of the flood has %d pieces", len(k.pieces))
+		log := desk.reopen().desk.Knocks
+		for _, tip := range log.Arriving() {
+			if k, _ := log.Get(tip.ID); len(k.Pieces) != *floodPieces {
+				b.Fatalf("a tip of the flood has %d pieces", len(k.Pieces))
 			}
 		}
-		if len(log.arriving()) != len(flood) || !desk.warned("flooding") {
-			b.Fatalf("%d of %d tips are watched; %+v", len(log.arriving()), len(flood), desk.Status())
+		if len(log.Arriving()) != len(flood) || !desk.warned("flooding") {
+			b.Fatalf("%d of %d tips are watched; %+v", len(log.Arriving()), len(flood), desk.Status())
 		}
 
 		// The later tip is shown once the journalist has declined what is ahead of it.
@@ -402,7 +404,7 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 				}
 			}
 			check(desk.DeclineAll())
-			desk.desk.showRequests(func() {})
+			desk.desk.ShowRequests(func() {})
 		}
 		if read != len(honest) {
 			b.Errorf("%d honest tips were read", read)

@@ -23,8 +23,8 @@ import (
 var twoRestores = flag.Int("two-restores", effort.Pick(2, 40), "random histories in TestRestoresOnBothSidesHideNoLoss")
 
 // newCalmHistory starts after the first renewal of the keys, so every backup can continue the conversation.
-func newCalmHistory(t *testing.T, seed uint64) (h *history, alice, bob *actor) {
-	h = &history{fixture: fixture{World: gw.New(t, 1), T: t}, written: map[string]time.Duration{}, counts: map[string]int{}}
+func newCalmHistory(t *testing.T, seed uint64) (h *story, alice, bob *actor) {
+	h = &story{fixture: fixture{World: gw.New(t, 1), T: t}, written: map[string]time.Duration{}, counts: map[string]int{}}
 	h.rng = rand.New(rand.NewPCG(seed, 3))
 	h.restores = true
 	h.rounds(1)
@@ -51,7 +51,7 @@ const (
 )
 
 // keep makes a backup, and returns a function that puts it in the store's place.
-func (h *history) keep(a *actor, how way) (goBack func()) {
+func (h *story) keep(a *actor, how way) (goBack func()) {
 	held := a.knowledge.clone()
 	var folder func() string
 	if how == byHand {
@@ -75,7 +75,7 @@ func (h *history) keep(a *actor, how way) (goBack func()) {
 }
 
 // write queues a message of about so many pieces, and returns its text.
-func (h *history) write(a *actor, pieces int) string {
+func (h *story) write(a *actor, pieces int) string {
 	text := fmt.Sprintf("#%d#%s", len(h.written), strings.Repeat("x", (pieces-1)*71))
 	h.written[text] = 0
 	must(a.Send(a.id, text))
@@ -83,7 +83,7 @@ func (h *history) write(a *actor, pieces int) string {
 }
 
 // deliver sends so many short messages, and waits until they are delivered.
-func (h *history) deliver(a *actor, count int) {
+func (h *story) deliver(a *actor, count int) {
 	for range count {
 		h.write(a, 1)
 	}
@@ -91,12 +91,12 @@ func (h *history) deliver(a *actor, count int) {
 }
 
 // settle plays rounds without faults until nothing has been on its way for a while.
-func (h *history) settle() {
+func (h *story) settle() {
 	quiet := 0
 	h.runUntil("nothing waits", func() bool {
 		quiet++
 		for _, a := range h.actors {
-			if a.waiting(a.id) || !a.sees(a.id).Present || must(a.find(a.id)).now.Load().Talk.Querying() {
+			if a.waiting(a.id) || !a.sees(a.id).Present || must(a.find(a.id)).Now().Talk.Querying() {
 				quiet = 0
 			}
 		}
@@ -108,7 +108,7 @@ func (a *actor) has(text string) bool { return slices.Contains(a.texts(a.id, fal
 
 // checkMarks fails if a delivered message that the partner lacks is not marked. If exact is set,
 // it also fails if one that the partner has is marked.
-func (h *history) checkMarks(a *actor, exact bool) {
+func (h *story) checkMarks(a *actor, exact bool) {
 	for _, m := range a.Messages(a.id) {
 		switch has := a.partner.has(m.Text); {
 		case m.State != Delivered:
@@ -121,7 +121,7 @@ func (h *history) checkMarks(a *actor, exact bool) {
 }
 
 // checkCancelled fails if any copy of the partner's store has shown a message that is called certainly cancelled.
-func (h *history) checkCancelled(a *actor) {
+func (h *story) checkCancelled(a *actor) {
 	for _, m := range a.Messages(a.id) {
 		if m.State == Cancelled && !m.MayHaveArrived && a.partner.stored[m.Text] {
 			h.Errorf("%.20q is called certainly cancelled, and the partner was shown it", m.Text)
@@ -129,7 +129,7 @@ func (h *history) checkCancelled(a *actor) {
 	}
 }
 
-func (h *history) checkBothTold() {
+func (h *story) checkBothTold() {
 	for _, a := range h.actors {
 		if !a.told(a.id, "restored") {
 			h.Errorf("a delivered message is gone, and a user is told only %q", a.problem())

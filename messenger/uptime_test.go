@@ -8,13 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/clock"
 	"github.com/harborline/deaddrop/internal/device/store"
 )
 
 // machine returns the uptime of a machine that was started some time ago, never sleeps, and gains 9 s a day.
-func machine(boot string, ago time.Duration) func() uptime {
+func machine(boot string, ago time.Duration) func() clock.Uptime {
 	started := time.Now().Add(-ago)
-	return func() uptime { return uptime{Boot: boot, Awake: time.Since(started) + time.Since(started)/10_000} }
+	return func() clock.Uptime {
+		return clock.Uptime{Boot: boot, Awake: time.Since(started) + time.Since(started)/10_000}
+	}
 }
 
 // The desk is stopped, and gets no round's keys when it starts again. Its clock is then three days ahead.
@@ -47,11 +50,11 @@ func TestWithheldKeysCannotHideTheTimeThatADeskWasStopped(t *testing.T) {
 			}
 			desk.start()
 			b.rounds(3)
-			if _, kept := desk.desk.keys.Load().Key(1); kept != c.kept {
+			if _, kept := desk.desk.Keys().Key(1); kept != c.kept {
 				b.Errorf("if %s, the first day's key is kept: %v", name, kept)
 			}
-			if desk.passed().After(time.Now()) {
-				b.Errorf("if %s, the lower bound is %v after the true time", name, time.Until(desk.passed()))
+			if desk.clock.Passed().After(time.Now()) {
+				b.Errorf("if %s, the lower bound is %v after the true time", name, time.Until(desk.clock.Passed()))
 			}
 		})
 	}
@@ -104,12 +107,12 @@ func TestABackupNamesNoBoot(t *testing.T) {
 func TestTheSystemsUptimeAdvancesWithTheMonotonicClock(t *testing.T) {
 	const pause = 10 * time.Millisecond
 	began := time.Now()
-	first := systemUptime()
+	first := clock.System{}.Uptime()
 	time.Sleep(pause)
-	second := systemUptime()
+	second := clock.System{}.Uptime()
 	took := time.Since(began)
 
-	if runtime.GOOS != "linux" && first == (uptime{}) {
+	if runtime.GOOS != "linux" && first == (clock.Uptime{}) {
 		return
 	}
 	if awake := second.Awake - first.Awake; first.Boot == "" || first.Boot != second.Boot || awake < pause || awake > took {

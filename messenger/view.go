@@ -8,25 +8,26 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"
 )
 
 // An ID names a contact within one store.
-type ID string
+type ID = contact.ID
 
 // A State is how far a contact has come.
-type State string
+type State = contact.State
 
 // The states of a contact.
 const (
-	Invited  State = "invited"  // we made an invitation, and nobody has used it yet
-	Joining  State = "joining"  // we took an invitation, and have not met its maker yet
-	Knocking State = "knocking" // our knock is not on a board yet
-	Waiting  State = "waiting"  // our knock is on a board, and the desk has not answered
-	Request  State = "request"  // at a desk: a source has knocked; Accept or Decline
-	Active   State = "active"
-	Expired  State = "expired" // the invitation ran out before we met, or damage destroyed the keys
+	Invited  = contact.Invited  // we made an invitation, and nobody has used it yet
+	Joining  = contact.Joining  // we took an invitation, and have not met its maker yet
+	Knocking = contact.Knocking // our knock is not on a board yet
+	Waiting  = contact.Waiting  // our knock is on a board, and the desk has not answered
+	Request  = contact.Request  // at a desk: a source has knocked; Accept or Decline
+	Active   = contact.Active
+	Expired  = contact.Expired // the invitation ran out before we met, or damage destroyed the keys
 )
 
 // A Contact is one conversation, as of one moment.
@@ -57,7 +58,8 @@ type Contact struct {
 	Present bool `json:"present"`
 	// Expiry is the lifetime of the messages that are written now; zero is for ever.
 	Expiry time.Duration `json:"expiry"`
-	Last   *Message      `json:"last,omitempty"`
+	// Last is the newest message. It has no content if it is a disappearing one that has not been shown.
+	Last *Message `json:"last,omitempty"`
 	// Renewals counts how often the keys have been renewed. From the first on, the messages
 	// resist a quantum computer. A backup from before the latest cannot continue the conversation,
 	// except in the day after the first.
@@ -96,7 +98,7 @@ type Status struct {
 	// DatesDisagree says that a line cannot connect, because the clock is outside the dates of a gateway's
 	// certificate. Nothing shows which of the two is wrong.
 	DatesDisagree bool `json:"datesDisagree,omitempty"`
-	heard         clockEvidence
+	heard         clock.Evidence
 	Err           string `json:"err,omitempty"` // why there is no connection
 	// Warnings are sentences about damage, a full disk, or an overflowing inbox.
 	Warnings  []string `json:"warnings,omitempty"`
@@ -124,28 +126,11 @@ type Status struct {
 	KnocksUsed int    `json:"knocksUsed"`
 }
 
-// presentFor is how many rounds a partner may miss and still count as there.
-const presentFor = 3
-
-func (s *snapshot) state() State {
-	switch {
-	case s.Note != nil:
-		return Request
-	case s.Talk == nil:
-		return Expired
-	}
-	return State(s.Talk.State())
-}
-
-func (m *Messenger) present(s *snapshot) bool {
-	return s.Line > 0 && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+presentFor >= m.round() && !s.Talk.Stalled()
-}
-
 // Contacts lists all contacts and requests, the most recently active first.
 func (m *Messenger) Contacts() []Contact {
 	list := []Contact{}
 	for _, c := range m.all() {
-		list = append(list, c.view())
+		list = append(list, m.view(c))
 	}
 	active := func(c Contact) time.Time {
 		if c.Last != nil {
@@ -163,23 +148,22 @@ func (m *Messenger) Contact(id ID) (Contact, error) {
 	if err != nil {
 		return Contact{}, err
 	}
-	return c.view(), nil
+	return m.view(c), nil
 }
 
-func (c *contact) view() Contact {
-	m := c.m
-	s := c.now.Load()
+func (m *Messenger) view(c *contact.Contact) Contact {
+	s := c.Now()
 	v := Contact{
-		ID: c.id, Name: s.Name, State: s.state(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
-		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: m.present(s),
+		ID: c.ID(), Name: s.Name, State: s.State(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
+		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: s.Present(m.clock.Round()),
 	}
-	v.Problem = strings.Join(strings.Fields(c.problem(s)+" "+s.explainTip()+" "+m.explain(s)), " ")
+	v.Problem = c.Problem(s)
 	v.Tip = m.showTip(s)
-	v.Dismissible = s.Notice != notice{} || s.missedTip()
+	v.Dismissible = s.Dismissible()
 	v.Accepted = s.Accepted
 	v.Restored = s.Unheard || s.Notice.FromBackup
-	v.Assignee = m.journalistNamed(s.Assignee)
-	v.Unread, _ = s.unread(m.now())
+	v.Assignee = m.newsroom.Named(s.Assignee)
+	v.Unread, _ = s.Unread(m.clock.Now())
 	v.Read = s.Read
 	if s.Talk != nil {
 		v.Renewals = s.Talk.Epoch()
@@ -193,54 +177,8 @@ func (c *contact) view() Contact {
 			v.Incoming = &Incoming{Received: a.Pieces, Total: a.Total, Left: time.Duration(max(a.Total-a.Pieces, 0)) * m.net.Period()}
 		}
 	}
-	var last entry
-	for _, entries := range [][]entry{s.history, s.Recent} {
-		for _, e := range slices.Backward(entries) {
-			if !e.expired(m.now()) {
-				last = slices.MaxFunc([]entry{last, e}, byNumber)
-				break
-			}
-		}
-	}
-	if last.Number > 0 {
-		v.Last = &m.show(s, []entry{last})[0]
-	}
+	v.Last = m.last(s)
 	return v
-}
-
-func (c *contact) problem(s *snapshot) string {
-	_, unread := s.unread(c.m.now())
-	switch state := s.state(); {
-	case c.failing.Load():
-		return "This conversation could not be saved, and waits until it can be. Check that the disk has room."
-	case state == Expired && s.Talk == nil:
-		return "This conversation's keys and latest messages were lost to damage in the store. What is shown is intact. To go on, start a new one."
-	case state == Expired:
-		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
-	case s.AfterRestore > 0 && s.Talk != nil && slices.ContainsFunc(s.Talk.Pending(), func(p convo.Progress) bool { return p.Held }):
-		return "Messages that were waiting in the backup are held, since you may have cancelled them later. Confirm or cancel each one."
-	case unread >= maxUnread:
-		return "So much is unread that this conversation waits until you have looked at it."
-	case state == Active && s.Talk.Stalled() && !c.m.waitedLong(s):
-		return "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. " +
-			"Your messages wait, and none is lost."
-	case state == Waiting && !s.Talk.Posted() && s.Talk.TooEarly(c.m.round()):
-		return "Nothing has been sent, because this was written while the computer's clock was days ahead. Copy your text, remove this contact, and start again."
-	case state == Waiting && !s.Talk.Posted():
-		return "The knock may not have reached the desk, and is not tried again unless you ask."
-	case state == Waiting && time.Since(s.Knocked) > client.BoardsKept:
-		return "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again. " +
-			"If the desk had already answered and you have since restored a backup, remove this contact and knock afresh."
-	case state == Invited && c.m.waitedLong(s):
-		return "Nobody has used this invitation for over a day. If it had been used and you have since restored a backup, make a new one."
-	case state == Joining && s.Accepted && c.m.waitedLong(s):
-		return "The source has not come back for over a day. If this desk's store has been copied or restored, another copy may have answered them first, and this one never will."
-	case (state == Active || state == Joining) && c.m.waitedLong(s):
-		return neverAnswers
-	case state == Joining && s.Line > 0 && c.m.confirmed.Load() > s.From+4*presentFor && c.m.desk == nil:
-		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
-	}
-	return ""
 }
 
 // Budget returns how many rounds of conversation and how many knocks the noise in Status
@@ -251,9 +189,11 @@ func (m *Messenger) Budget() (rounds, knocks int64, err error) {
 	return level.Rounds, level.Knocks, err
 }
 
+const diskHangs = "The disk has not finished a write for some time, so rounds may be missed. What you have just sent or changed may still appear once it does, so do not repeat it yet."
+
 // Status returns the present state.
 func (m *Messenger) Status() Status {
-	s := Status{State: client.Offline, Desk: m.origin.Desk, Round: m.round()}
+	s := Status{State: client.Offline, Desk: m.origin.Desk, Round: m.clock.Round()}
 	s.Network = m.net.Fingerprint()
 	s.Edition = m.net.Edition()
 	s.Noise = m.noise()
@@ -266,9 +206,11 @@ func (m *Messenger) Status() Status {
 	s.Warnings = slices.Sorted(maps.Values(m.warnings))
 	m.mu.Unlock()
 	if m.desk != nil {
-		m.desk.describe(&s)
+		s.Fingerprint = m.desk.Keys().Fingerprint()
+		s.BoardsBehind = m.desk.Behind(s.Round)
+		s.Warnings = append(s.Warnings, m.desk.Warnings()...)
 	}
-	if m.saving.hangs() {
+	if m.writer.Hangs() {
 		s.Warnings = append(s.Warnings, diskHangs)
 	}
 	// A script may ask before cleanUp has run, and cleanUp may have reported another error.
@@ -278,8 +220,8 @@ func (m *Messenger) Status() Status {
 	}
 	m.describeLines(&s, lines)
 	m.describeExpiry(&s)
-	s.ClockWrong = m.clockWrong()
-	s.DatesDisagree = s.heard.outOfDates
+	s.ClockWrong = m.clock.Wrong()
+	s.DatesDisagree = s.heard.OutOfDates
 	return s
 }
 

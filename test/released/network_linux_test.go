@@ -32,7 +32,7 @@ func buildWithSettableClock(t *testing.T) (dir string) {
 		{goroot + "/src/time/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()", "func Now() Time {\nsec, nsec, mono := runtimeNow()\nsec += int64(Shift/Second)"},
 		{goroot + "/src/time/sys_unix.go", "func interrupt() {", "var Shift, _ = ParseDuration(func() string { s, _ := syscall.Getenv(`CLOCK_SHIFT`); return s + `s` }())\nfunc interrupt() {"},
 		{"../../internal/server/gateway/udp/udp_linux.go", "time.Unix(p.control.arrived.Unix())", "time.Unix(p.control.arrived.Unix()).Add(time.Shift)"},
-		{"../../messenger/uptime_linux.go", "string(boot)", `"another "+string(boot)`},
+		{"../../internal/device/clock/uptime_linux.go", "string(boot)", `"another "+string(boot)`},
 	} {
 		source := nt.Must(filepath.Abs(edit.file))
 		text := string(nt.Must(os.ReadFile(source)))

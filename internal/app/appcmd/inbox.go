@@ -78,6 +78,9 @@ func (c *inboxCommand) read(s *store) (_ cli.Answer, err error) {
 		if err != nil {
 			return cli.Answer{}, err
 		}
+		if i := slices.IndexFunc(shown.Messages, func(m messenger.Message) bool { return m.Number == k.Last.Number }); i >= 0 {
+			shown.Last = &shown.Messages[i] // a list of contacts has no text of a disappearing message
+		}
 		box.Contacts = append(box.Contacts, shown)
 	}
 	return cli.Answer{Value: box, Text: box.String()}, nil

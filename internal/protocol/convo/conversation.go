@@ -118,10 +118,6 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 		return errors.New("the conversation's state is damaged")
 	}
 	*c = Conversation{s: s, history: &history{restarted: true}}
-	if s.Meeting != nil && s.Meeting.HasTip {
-		c.ConfirmTip()
-	}
-	c.s.restoreTipID()
 	c.ExposeAll() // what the earlier process sent last is not known
 	return nil
 }

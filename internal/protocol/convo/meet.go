@@ -57,9 +57,6 @@ type meeting struct {
 	Note   Note       `json:",omitzero"`
 	Posted bool       `json:",omitzero"`
 	Tip    tip        `json:",omitzero"`
-
-	// HasTip is only read, from the state of an earlier version, in which ConfirmTip set it.
-	HasTip bool `json:",omitzero"`
 }
 
 func (m *meeting) valid() bool { return m.Tip.valid() && (m.Desk == nil || m.Desk.Span > 0) }

@@ -177,20 +177,6 @@ func (s *saved) tipID() []byte {
 	return id[:idSize]
 }
 
-// restoreTipID replaces the random ID that an earlier version gave the tip's record, as long as
-// no piece of the stream can have been sent.
-func (s *saved) restoreTipID() {
-	if !s.tipQueued() || (s.Met && !s.holdsTextBack()) || s.Out.Acked.Count > 0 {
-		return
-	}
-	o := &s.Out
-	r := &o.Queue[slices.IndexFunc(o.Queue, func(r outgoing) bool { return r.Number == TipItem })]
-	r.ID = [idSize]byte(s.tipID())
-	if first := slices.IndexFunc(o.Window, func(w slot) bool { return w.Number == TipItem }); first >= 0 {
-		o.Window[first].piece = r.piece(0)
-	}
-}
-
 // afterTip is the position of a source's stream whose first piece is a tip from the boards.
 func afterTip(start position) position { return start.after(piece{Control: typeTip}) }
 
@@ -203,24 +189,10 @@ func (c *Conversation) ConfirmTip() {
 	}
 }
 
-// confirmedByHello reports whether an earlier version took the tip out of a stream that has not
-// begun, because the desk's hello confirmed it. A tip that was cancelled had too few knocks.
-func (s *saved) confirmedByHello() bool {
-	return s.TipNeeded > 0 && s.Knocks > s.TipNeeded && !s.tipQueued() && s.Out.Restarted == 0
-}
-
 // acknowledgeTip delivers the tip's item if the desk's acknowledgement confirms it.
 func (s *saved) acknowledgeTip(ack mark, round uint64, events *Events) {
 	o := &s.Out
-	if o.Acked.Count != 0 || ack != afterTip(o.Acked).mark(round) {
-		return
-	}
-	if s.confirmedByHello() {
-		o.Acked = afterTip(o.Acked)
-		o.Next = o.Acked.Count
-		return
-	}
-	if !s.holdsTextBack() {
+	if o.Acked.Count != 0 || ack != afterTip(o.Acked).mark(round) || !s.holdsTextBack() {
 		return
 	}
 

@@ -57,8 +57,8 @@ func TestATipIsConfirmedByTheFirstAcknowledgement(t *testing.T) {
 			m.guest.ConfirmTip()
 		},
 		"by an earlier version": func(m *tipMeeting) {
-			m.guest.s.Meeting.HasTip = true
-			m.guest = reload(reload(m.guest))
+			m.guest.Upgrade([]byte(`{"Meeting":{"HasTip":true}}`))
+			m.guest = reload(m.guest)
 		},
 	} {
 		m := newTipMeeting()
@@ -70,24 +70,6 @@ func TestATipIsConfirmedByTheFirstAcknowledgement(t *testing.T) {
 		if !delivered || len(m.atDesk.Arrived) != 1 || m.atSource.Restored|m.atDesk.Restored != 0 {
 			t.Errorf("confirmed %s: the source has %+v, and the desk %+v", name, m.atSource, m.atDesk)
 		}
-	}
-}
-
-// An earlier version saved both sides after the source had heard a hello that confirmed the tip,
-// and before the desk had heard the source. Nobody must be told of a restore.
-func TestAnUpgradeJustAfterATipWasConfirmedIsNotTakenForARestore(t *testing.T) {
-	m := newTipMeeting()
-	next := must(m.source.Say("Did you read it?"))
-	m.untilTheSourceHearsTheHello()
-	m.source.s.withdrawUnsent(TipItem)
-	m.guest.s.Meeting.HasTip = true
-	m.source = reload(m.source)
-	m.guest = reload(m.guest)
-
-	m.talk(12)
-	delivered := slices.Equal(m.atSource.Delivered, []uint64{next})
-	if !delivered || len(m.atDesk.Arrived) != 1 || m.atSource.Restored|m.atDesk.Restored != 0 {
-		t.Errorf("the source has %+v, and the desk %+v", m.atSource, m.atDesk)
 	}
 }
 
@@ -147,6 +129,7 @@ func TestARestoredSourceDoesNotMakeAnEarlierVersionsTipShowTwice(t *testing.T) {
 		out.Queue[0].ID[0]++
 		out.Window[0].Data[0]++
 		m.source = reload(m.source)
+		m.source.Upgrade(must(m.source.MarshalJSON()))
 
 		m.untilTheSourceHearsTheHello()
 		backup := reload(m.source)

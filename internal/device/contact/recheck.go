@@ -1,8 +1,9 @@
-package messenger
+package contact
 
 import (
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -19,14 +20,14 @@ type recheck struct {
 }
 
 // doubts reports whether the partner may lack a message, for all that is known so far.
-func (r recheck) doubts(e entry) bool {
+func (r recheck) doubts(e *history.Entry) bool {
 	round := e.Receipt.Round
 	implied := r.Unbroken <= round && round+1 < r.Written // it was acknowledged in the next round
 	return e.Record.ID != 0 && r.Since <= round && round < r.Until && !implied
 }
 
 // recheckDelivered starts or continues the recheck.
-func (s *snapshot) recheckDelivered(events convo.Events) {
+func (s *Snapshot) recheckDelivered(events convo.Events) {
 	if events.Restarted {
 		since := s.Talk.CommonBefore()
 		if s.Recheck != (recheck{}) {
@@ -44,11 +45,9 @@ func (s *snapshot) recheckDelivered(events convo.Events) {
 		return
 	}
 
-	entries := slices.Concat(s.history, s.Recent)
-	slices.SortFunc(entries, byNumber)
 	var ids []convo.RecordID
-	for _, e := range slices.Backward(entries) {
-		if e.Number <= s.Recheck.Next && len(ids) < convo.MaxQuery && s.Recheck.doubts(e) && !s.mayBeMissing(e) {
+	for e := range s.Backward() {
+		if e.Number <= s.Recheck.Next && len(ids) < convo.MaxQuery && s.Recheck.doubts(e) && !s.MayBeMissing(e.Number) {
 			ids = append(ids, e.Record.ID)
 			s.Recheck.Next = e.Number - 1
 		}
@@ -61,23 +60,18 @@ func (s *snapshot) recheckDelivered(events convo.Events) {
 }
 
 // takeReport marks the messages that the partner turns out to lack.
-func (s *snapshot) takeReport(report *convo.Report) {
-	entries := slices.Concat(s.history, s.Recent)
+func (s *Snapshot) takeReport(report *convo.Report) {
 	s.Recheck.Unbroken = report.Unbroken
-	for _, e := range entries {
+	for e := range s.Backward() {
 		if slices.Contains(report.Held, e.Record.ID) {
 			s.Recheck.Written = max(s.Recheck.Written, e.Record.Written)
 		}
 	}
 
-	missing := slices.Clone(s.Missing)
-	for _, e := range entries {
-		if slices.Contains(report.Unknown, e.Record.ID) && s.Recheck.doubts(e) {
-			missing = append(missing, e.Number)
-			s.Notice.Restored |= convo.RestoredSomewhere // the partner may only have forgotten the ID
-			s.Notice.PartnerLost = true
-		}
+	if s.Doubt(func(e *history.Entry) bool {
+		return slices.Contains(report.Unknown, e.Record.ID) && s.Recheck.doubts(e)
+	}) {
+		s.Notice.Restored |= convo.RestoredSomewhere // the partner may only have forgotten the ID
+		s.Notice.PartnerLost = true
 	}
-	slices.Sort(missing)
-	s.Missing = slices.Compact(missing)
 }

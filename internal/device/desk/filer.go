@@ -1,4 +1,4 @@
-package messenger
+package desk
 
 // The filer has one rule: a board leaves the spool only when its knocks, and those of every earlier
 // board, are in the store, and it has been searched for the pieces of all their tips. So a slow search,
@@ -11,10 +11,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
 	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/spool"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
@@ -30,7 +31,7 @@ const (
 
 	// maxUnpaidNotes is how many different unpaid notes are examined between two saves. It is enough to fill
 	// the log even if every note that the desk already knows is among them.
-	maxUnpaidNotes = unpaidRoom + MaxContacts + maxRemoved
+	maxUnpaidNotes = unpaidRoom + maxKnown
 )
 
 // A cursor is a place among the knocks of the spool, in the order in which they were spooled.
@@ -42,16 +43,17 @@ type cursor struct {
 // firstUnused is the lowest number for a new entry, all of which must come after the cursor.
 func (c cursor) firstUnused() uint64 { return c.Entry + uint64(min(c.Knock, 1)) }
 
-type filer struct {
-	*desk
+// A Filer is the last stage of the pipeline.
+type Filer struct {
+	*Desk
 	spool *spool.Spool
 	pace  func() // waits until work on secrets may start
 
 	newsMu sync.Mutex
-	news   *reach // from the opener; nil once it has been taken
+	news   *Reach // from the opener; nil once it has been taken
 
-	reach    reach
-	reached  progress // ahead of desk.progress until it is saved
+	reach    Reach
+	reached  Progress // ahead of desk.progress until it is saved
 	searched map[spool.Entry]bool
 	resumeAt int // a full log takes knocks again once it has no more sources than this
 
@@ -61,17 +63,18 @@ type filer struct {
 	unpaid  map[convo.Note]bool
 }
 
-func (d *desk) newFiler(waiting *spool.Spool, pace func()) *filer {
+// NewFiler returns a filer that calls pace before each piece of work on secrets.
+func (d *Desk) NewFiler(waiting *spool.Spool, pace func()) *Filer {
 	d.logFull.Store(false)
 	d.spoolUnreadable.Store(false)
-	return &filer{
-		desk: d, spool: waiting, pace: pace, reached: *d.progress.Load(),
+	return &Filer{
+		Desk: d, spool: waiting, pace: pace, reached: *d.progress.Load(),
 		searched: map[spool.Entry]bool{}, unpaid: map[convo.Note]bool{}, unsaved: len(waiting.Entries()) > 0,
 	}
 }
 
-// report tells the filer that the spool has all that the reader had fetched. It does not wait.
-func (f *filer) report(r reach) {
+// Report tells the filer that the spool has all that the reader had fetched. It does not wait.
+func (f *Filer) Report(r Reach) {
 	f.newsMu.Lock()
 	defer f.newsMu.Unlock()
 	if f.news != nil {
@@ -80,7 +83,8 @@ func (f *filer) report(r reach) {
 	f.news = &r
 }
 
-func (f *filer) takeNews() {
+// TakeNews makes the latest Report count.
+func (f *Filer) TakeNews() {
 	f.newsMu.Lock()
 	defer f.newsMu.Unlock()
 	if f.news == nil {
@@ -90,22 +94,22 @@ func (f *filer) takeNews() {
 	f.reach = *f.news
 	f.news = nil
 	f.unsaved = true
-	f.reached.noteMissed(f.reach.missed)
+	f.reached.noteMissed(f.reach.missed, f.Clock.Now())
 }
 
 // run works in each slot until ctx ends, or it finds a damaged file.
-func (f *filer) run(ctx context.Context, slots quiet.Slots) error {
+func (f *Filer) run(ctx context.Context, slots quiet.Slots) error {
 	tipsShown := true
 	for slots.Next(ctx) {
-		f.spoolFull.Store(f.spool.Size() >= f.maxSpool)
-		f.takeNews()
-		if f.logFull.Load() && f.knocks.count() <= f.resumeAt {
+		f.spoolFull.Store(f.spool.Size() >= f.Limits.Spool)
+		f.TakeNews()
+		if f.logFull.Load() && f.Knocks.Count() <= f.resumeAt {
 			f.logFull.Store(false)
 			f.unsaved = true
 		}
 
 		if f.unsaved {
-			if err := f.file(ctx); errors.Is(err, spool.ErrDamaged) { // anything else is tried again
+			if err := f.File(ctx); errors.Is(err, spool.ErrDamaged) { // anything else is tried again
 				return err
 			}
 			tipsShown = false
@@ -113,15 +117,15 @@ func (f *filer) run(ctx context.Context, slots quiet.Slots) error {
 		if !f.unsaved {
 			tipsShown = tipsShown || f.showTips(f.pace)
 		}
-		f.showRequests(f.pace) // even if the store is full, because declining requests frees it
+		f.ShowRequests(f.pace) // even if the store is full, because declining requests frees it
 		f.eraseKeys(0)         // if this fails, the next iteration tries again
 	}
 	return ctx.Err()
 }
 
-// file works through the spool, and saves what it has found.
-func (f *filer) file(ctx context.Context) error {
-	tips := f.knocks.arriving()
+// File works through the spool, and saves what it has found.
+func (f *Filer) File(ctx context.Context) error {
+	tips := f.Knocks.Arriving()
 	defer func() { clear(tips) }()
 
 	// A late board can call for another search of the entries before it, so there are two passes.
@@ -137,15 +141,15 @@ func (f *filer) file(ctx context.Context) error {
 		}
 
 		if hasKnocks {
-			tips = append(tips, f.fileKnocks(e, b.knocks)...)
+			tips = append(tips, f.fileKnocks(e, b.Knocks)...)
 		}
-		if hasKnocks && len(b.contents) > 0 {
+		if hasKnocks && len(b.Contents) > 0 {
 			f.searchAgainAfter(e.Round)
 		}
-		clear(b.knocks)
-		f.boxes += len(b.contents)
+		clear(b.Knocks)
+		f.boxes += len(b.Contents)
 		f.pace()
-		f.addPieces(tips, convo.NewTipBoard(e.Round, b.contents))
+		f.addPieces(tips, convo.NewTipBoard(e.Round, b.Contents))
 		f.searched[e] = true
 	}
 	return f.save(tips)
@@ -153,7 +157,7 @@ func (f *filer) file(ctx context.Context) error {
 
 // discardDamaged takes every board with a damaged file out of the spool, so that the reader fetches it
 // again or reports it as missed. The opener must have stopped.
-func (f *filer) discardDamaged(ctx context.Context) {
+func (f *Filer) discardDamaged(ctx context.Context) {
 	for _, e := range f.spool.Entries() {
 		if ctx.Err() != nil {
 			return
@@ -165,11 +169,11 @@ func (f *filer) discardDamaged(ctx context.Context) {
 }
 
 // load reads an entry. It gives up a file that the disk fails to read only if the network has a copy.
-func (f *filer) load(e spool.Entry) (openedBoard, error) {
+func (f *Filer) load(e spool.Entry) (OpenedBoard, error) {
 	data, err := f.spool.Read(e, f.pace)
 	defer clear(data)
 	f.spoolUnreadable.Store(err != nil)
-	recent := f.m.now().Sub(f.m.net.Deadline(e.Round)) < client.BoardsKept/2
+	recent := f.Clock.Now().Sub(f.Network.Deadline(e.Round)) < client.BoardsKept/2
 	if err != nil && recent {
 		err = spool.ErrDamaged
 	}
@@ -179,13 +183,13 @@ func (f *filer) load(e spool.Entry) (openedBoard, error) {
 }
 
 // searchAgainAfter is for a board that may have brought tips. It changes nothing if boards come in order.
-func (f *filer) searchAgainAfter(round uint64) {
+func (f *Filer) searchAgainAfter(round uint64) {
 	last := round + f.keys.Load().TipRounds()
 	maps.DeleteFunc(f.searched, func(e spool.Entry, _ bool) bool { return round < e.Round && e.Round <= last })
 }
 
 // fileKnocks moves the cursor through an entry's knocks, unless the log fills up. It returns the new tips.
-func (f *filer) fileKnocks(e spool.Entry, knocks []client.OpenedKnock) (tips []knock) {
+func (f *Filer) fileKnocks(e spool.Entry, knocks []client.OpenedKnock) (tips []knocklog.Knock) {
 	at := &f.reached.Filed
 	if at.Entry != e.Number {
 		*at = cursor{Entry: e.Number}
@@ -195,15 +199,15 @@ func (f *filer) fileKnocks(e spool.Entry, knocks []client.OpenedKnock) (tips []k
 		f.pace()
 		found := knocks[at.Knock]
 		found.Paid = found.Paid || e.Round < f.reached.PricedFrom
-		if found.Paid && f.knocks.count() >= f.paidRoom {
-			f.resumeAt = f.paidRoom - max(1, f.paidRoom/200) // each resumption searches the spool again
+		if found.Paid && f.Knocks.Count() >= f.Limits.Paid {
+			f.resumeAt = f.Limits.Paid - max(1, f.Limits.Paid/200) // each resumption searches the spool again
 			f.logFull.Store(true)
 			return tips
 		}
 		if !found.Paid && !f.admitUnpaid(found.Note) {
 			continue
 		}
-		if k, added := f.addKnock(found, e.Round); added && k.kind == arrivingTip {
+		if k, added := f.AddKnock(found, e.Round); added && k.Kind == knocklog.ArrivingTip {
 			tips = append(tips, k)
 		}
 	}
@@ -212,20 +216,20 @@ func (f *filer) fileKnocks(e spool.Entry, knocks []client.OpenedKnock) (tips []k
 }
 
 // admitUnpaid decides cheaply whether to examine an unpaid note, of which a board can have millions.
-func (f *filer) admitUnpaid(note convo.Note) bool {
+func (f *Filer) admitUnpaid(note convo.Note) bool {
 	if f.unpaid[note] {
 		return false
 	}
-	if f.knocks.count() >= f.unpaidRoom || len(f.unpaid) == maxUnpaidNotes {
-		f.reached.FullAt = time.Now()
+	if f.Knocks.Count() >= f.Limits.Unpaid || len(f.unpaid) == maxUnpaidNotes {
+		f.reached.FullAt = f.Clock.Now()
 		return false
 	}
 	f.unpaid[note] = true
 	return true
 }
 
-// addKnock adds a knock to the log, if it is usable and new.
-func (d *desk) addKnock(found client.OpenedKnock, round uint64) (k knock, added bool) {
+// AddKnock adds a knock to the log, if it is usable and new.
+func (d *Desk) AddKnock(found client.OpenedKnock, round uint64) (k knocklog.Knock, added bool) {
 	keys := d.keys.Load()
 	note, key, isTip := keys.SplitNote(found.Note)
 	name, usable := keys.Request(note)
@@ -234,20 +238,20 @@ func (d *desk) addKnock(found client.OpenedKnock, round uint64) (k knock, added 
 		return k, false
 	}
 
-	k = knock{id: id, kind: plainKnock, paid: found.Paid, round: round, note: note, key: key}
+	k = knocklog.Knock{ID: id, Kind: knocklog.PlainKnock, Paid: found.Paid, Round: round, Note: note, Key: key}
 	if isTip {
-		k.kind = arrivingTip
+		k.Kind = knocklog.ArrivingTip
 	}
-	d.knocks.add(k)
+	d.Knocks.Add(k)
 	return k, true
 }
 
-func (f *filer) addPieces(tips []knock, board convo.TipBoard) {
+func (f *Filer) addPieces(tips []knocklog.Knock, board convo.TipBoard) {
 	for some := range slices.Chunk(tips, 100) {
 		f.pace()
 		for i := range some {
-			if piece, found := board.Find((*convo.TipKey)(&some[i].key)); found {
-				f.knocks.addPiece(some[i].id, piece)
+			if piece, found := board.Find((*convo.TipKey)(&some[i].Key)); found {
+				f.Knocks.AddPiece(some[i].ID, piece)
 			}
 		}
 	}
@@ -255,10 +259,10 @@ func (f *filer) addPieces(tips []knock, board convo.TipBoard) {
 
 // save saves new knocks and pieces, then the progress, and only then empties the spool. After a
 // crash in between, the boards are filed again and their contents are recognised.
-func (f *filer) save(tips []knock) error {
+func (f *Filer) save(tips []knocklog.Knock) error {
 	// These writes would hold an entry for every box. The first may have room for only one.
 	boxes := min(f.boxes, maxEntries)
-	if err := f.knocks.save(1 + (boxes+entriesPerPart-1)/entriesPerPart); err != nil {
+	if err := f.Knocks.Save(1 + (boxes+knocklog.EntriesPerPart-1)/knocklog.EntriesPerPart); err != nil {
 		return err
 	}
 
@@ -269,14 +273,14 @@ func (f *filer) save(tips []knock) error {
 	f.endTips(tips, finished)
 	f.pace()
 	f.prune()
-	if err := f.knocks.save(1 + boxes/(8*entriesPerPart)); err != nil {
+	if err := f.Knocks.Save(1 + boxes/(8*knocklog.EntriesPerPart)); err != nil {
 		return err
 	}
 
 	if read > 0 {
 		f.reached.Next = read + 1
 	}
-	if err := f.m.put(boardsRecord, encode(f.reached)); err != nil {
+	if err := f.Storage.Put(ProgressRecord, records.Encode(f.reached)); err != nil {
 		return err
 	}
 	f.progress.Store(new(f.reached))
@@ -292,7 +296,7 @@ func (f *filer) save(tips []knock) error {
 }
 
 // finishedBy returns the given round, or else the one before the first that has work left in the spool.
-func (f *filer) finishedBy(round uint64) uint64 {
+func (f *Filer) finishedBy(round uint64) uint64 {
 	for _, e := range f.spool.Entries() {
 		if e.Number >= f.reached.Filed.Entry || !f.searched[e] {
 			round = min(round, max(e.Round, 1)-1)
@@ -302,7 +306,7 @@ func (f *filer) finishedBy(round uint64) uint64 {
 }
 
 // discard takes boards out of the spool. Later sections go first, so a crash leaves a board that is partly read.
-func (f *filer) discard(rounds span) error {
+func (f *Filer) discard(rounds span) error {
 	for _, e := range slices.Backward(f.spool.Entries()) {
 		if e.Round < rounds.First || e.Round > rounds.Last {
 			continue
@@ -317,47 +321,47 @@ func (f *filer) discard(rounds span) error {
 
 // endTips opens the tips that have all their pieces, and gives up those that can get no more.
 // Every board up to the given round has been read.
-func (f *filer) endTips(tips []knock, through uint64) {
+func (f *Filer) endTips(tips []knocklog.Knock, through uint64) {
 	keys := f.keys.Load()
 	defer clear(tips)
 	for _, tip := range tips {
 		f.pace()
-		if !f.knocks.hasAllPieces(tip.id) {
-			if through >= tip.round+keys.TipRounds() {
-				f.knocks.endTip(tip.id, incompleteTip, convo.TextKey{})
+		if !f.Knocks.HasAllPieces(tip.ID) {
+			if through >= tip.Round+keys.TipRounds() {
+				f.Knocks.EndTip(tip.ID, knocklog.IncompleteTip, convo.TextKey{})
 			}
 			continue
 		}
 
-		k, _ := f.knocks.get(tip.id)
-		textKey, err := keys.OpenTip((*convo.TipKey)(&k.key), k.round, k.pieces)
+		k, _ := f.Knocks.Get(tip.ID)
+		textKey, err := keys.OpenTip((*convo.TipKey)(&k.Key), k.Round, k.Pieces)
 		if err != nil {
-			f.knocks.endTip(tip.id, damagedTip, convo.TextKey{})
+			f.Knocks.EndTip(tip.ID, knocklog.DamagedTip, convo.TextKey{})
 		} else {
-			f.knocks.endTip(tip.id, wholeTip, textKey)
+			f.Knocks.EndTip(tip.ID, knocklog.WholeTip, textKey)
 		}
 	}
 }
 
 // lastGone is the latest round whose board is certainly no longer kept.
-func (d *desk) lastGone() uint64 {
-	kept := uint64(client.BoardsKept/d.m.net.Period()) + 1
-	return max(d.m.over(), kept) - kept
+func (d *Desk) lastGone() uint64 {
+	kept := uint64(client.BoardsKept/d.Network.Period()) + 1
+	return max(d.Clock.Over(), kept) - kept
 }
 
 // lastRead says how much of the reader's progress is certain. It never goes past a round that is
 // over, so neither a wrong clock nor a gateway that calls every board expired can destroy a later
 // key. The reader skips the boards that are old by the clock, so that must have been right too.
-func (f *filer) lastRead() uint64 {
+func (f *Filer) lastRead() uint64 {
 	if f.reach.unsure {
 		return 0
 	}
-	return min(f.reach.through, f.m.over())
+	return min(f.reach.Through, f.Clock.Over())
 }
 
 // eraseKeys erases the keys that are needed only up to a round that has been read, or for boards that
 // are gone. A spooled board has been opened already, but its tips still need their weekly keys.
-func (f *filer) eraseKeys(read uint64) error {
+func (f *Filer) eraseKeys(read uint64) error {
 	keys := *f.keys.Load()
 	gone := f.lastGone()
 	keys.EraseDailyKeys(gone)
@@ -369,7 +373,7 @@ func (f *filer) eraseKeys(read uint64) error {
 		return nil
 	}
 
-	if err := f.m.put(deskRecord, encode(keys)); err != nil {
+	if err := f.Storage.Put(KeysRecord, records.Encode(keys)); err != nil {
 		return err
 	}
 	f.keys.Store(&keys)

@@ -1,4 +1,4 @@
-package messenger
+package desk
 
 // A desk runs a pipeline of three goroutines:
 //
@@ -21,7 +21,9 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/device/spool"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -57,170 +59,172 @@ func (s span) within(other span) span {
 	return s
 }
 
-// A reach says how far the reader has come.
-type reach struct {
-	through uint64 // every board up to this round has been read, or is gone
-	unsure  bool   // the clock may have been ahead, so through may include boards that are unread
+// A Reach says how far the reader has come.
+type Reach struct {
+	Through uint64 // every board up to this round has been read, or is gone
+	unsure  bool   // the clock may have been ahead, so Through may include boards that are unread
 	missed  span   // boards that were gone before they were read
 }
 
-// fetched is what the reader hands to the opener: a section of a board, its reach, or both.
-type fetched struct {
+// Fetched is what the reader hands to the opener: a section of a board, its reach, or both.
+type Fetched struct {
 	client.Board
-	round   uint64
+	Round   uint64
 	hasRead bool   // Board is set
-	reach   *reach // nil if more sections follow
+	Reach   *Reach // nil if more sections follow
 }
 
-// An openedBoard is what the spool holds for a board, or for one section.
-type openedBoard struct {
-	knocks   []client.OpenedKnock
-	contents []client.BoxContent // of every box, sorted
+// An OpenedBoard is what the spool holds for a board, or for one section.
+type OpenedBoard struct {
+	Knocks   []client.OpenedKnock
+	Contents []client.BoxContent // of every box, sorted
 }
 
 const spooledKnockSize = 1 + client.NoteSize
 
-// encode leaves room for a knock in every box, so the length shows only the number of boxes.
-func (b openedBoard) encode() []byte {
-	if len(b.contents) == 0 {
+// Encode leaves room for a knock in every box, so the length shows only the number of boxes.
+func (b OpenedBoard) Encode() []byte {
+	if len(b.Contents) == 0 {
 		return nil
 	}
 
-	data := make([]byte, 0, 4+len(b.contents)*(len(client.BoxContent{})+spooledKnockSize))
-	data = binary.BigEndian.AppendUint32(data, uint32(len(b.knocks)))
-	for i := range b.contents {
-		data = append(data, b.contents[i][:]...)
+	data := make([]byte, 0, 4+len(b.Contents)*(len(client.BoxContent{})+spooledKnockSize))
+	data = binary.BigEndian.AppendUint32(data, uint32(len(b.Knocks)))
+	for i := range b.Contents {
+		data = append(data, b.Contents[i][:]...)
 	}
-	for _, k := range b.knocks {
+	for _, k := range b.Knocks {
 		data, _ = binary.Append(data, binary.BigEndian, k.Paid) // it has a fixed size
 		data = append(data, k.Note[:]...)
 	}
 	return data[:cap(data)]
 }
 
-// decodeBoard takes only what encode has made, which the spool has authenticated.
-func decodeBoard(data []byte) (b openedBoard) {
+// decodeBoard takes only what Encode has made, which the spool has authenticated.
+func decodeBoard(data []byte) (b OpenedBoard) {
 	if len(data) == 0 {
 		return b
 	}
 
-	b.knocks = make([]client.OpenedKnock, binary.BigEndian.Uint32(data))
+	b.Knocks = make([]client.OpenedKnock, binary.BigEndian.Uint32(data))
 	data = data[4:]
-	b.contents = make([]client.BoxContent, len(data)/(len(client.BoxContent{})+spooledKnockSize))
-	for i := range b.contents {
-		data = data[copy(b.contents[i][:], data):]
+	b.Contents = make([]client.BoxContent, len(data)/(len(client.BoxContent{})+spooledKnockSize))
+	for i := range b.Contents {
+		data = data[copy(b.Contents[i][:], data):]
 	}
-	for i := range b.knocks {
-		b.knocks[i] = client.OpenedKnock{Paid: data[0] != 0, Note: convo.Note(data[1:])}
+	for i := range b.Knocks {
+		b.Knocks[i] = client.OpenedKnock{Paid: data[0] != 0, Note: convo.Note(data[1:])}
 		data = data[spooledKnockSize:]
 	}
 	return b
 }
 
-// run starts the pipeline again whenever the filer has found a damaged file, so that the reader
+// Run reads the boards through dial until ctx ends. Its work on secrets starts only when the slots allow.
+// It starts the pipeline again whenever the filer has found a damaged file, so that the reader
 // fetches that board again.
-func (d *desk) run(r *run) {
-	for r.ctx.Err() == nil {
-		waiting, err := d.openSpool()
+func (d *Desk) Run(ctx context.Context, slots quiet.Slots, dial quiet.DialFunc) {
+	for ctx.Err() == nil {
+		waiting, err := d.OpenSpool()
 		d.spoolFails.Store(err != nil)
 		if err == nil {
-			d.runPipeline(r, waiting)
+			d.runPipeline(ctx, slots, dial, waiting)
 			waiting.Close()
 		}
-		sleep(r.ctx, d.m.net.Period())
+		sleep.For(ctx, d.Network.Period())
 	}
 }
 
-func (d *desk) openSpool() (*spool.Spool, error) {
-	return spool.Open(d.m.dir, []byte(d.m.origin.Salt), d.progress.Load().Filed.firstUnused())
+// OpenSpool opens the folder in which boards wait for the filer.
+func (d *Desk) OpenSpool() (*spool.Spool, error) {
+	return spool.Open(d.Folder, d.SpoolKey, d.progress.Load().Filed.firstUnused())
 }
 
-func (d *desk) runPipeline(r *run, waiting *spool.Spool) {
-	ctx, stop := context.WithCancel(r.ctx)
+func (d *Desk) runPipeline(running context.Context, slots quiet.Slots, dial quiet.DialFunc, waiting *spool.Spool) {
+	ctx, stop := context.WithCancel(running)
 	defer stop()
 	var (
 		err      error // the filer's
 		tasks    sync.WaitGroup
 		unopened atomic.Int64 // boxes
-		queue    = make(chan fetched, aheadBoards)
-		filer    = d.newFiler(waiting, func() { r.slots.Await(r.ctx) })
+		queue    = make(chan Fetched, aheadBoards)
+		filer    = d.NewFiler(waiting, func() { slots.Await(running) })
 	)
 
 	tasks.Go(func() {
 		defer stop()
-		err = filer.run(ctx, r.slots)
+		err = filer.run(ctx, slots)
 	})
 	tasks.Go(func() {
 		for f := range queue {
-			if d.open(ctx, f, waiting) && f.reach != nil {
-				filer.report(*f.reach)
+			if d.open(ctx, f, waiting) && f.Reach != nil {
+				filer.Report(*f.Reach)
 			}
 			unopened.Add(-int64(f.Len()))
 		}
 	})
-	d.read(ctx, client.NewBoards(d.m.net, r.dial), waiting, func(f fetched) {
+	d.Read(ctx, client.NewBoards(d.Network, dial), waiting, func(f Fetched) {
 		unopened.Add(int64(f.Len()))
 		queue <- f
-		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep(ctx, d.m.net.Period()/100) {
+		for (len(queue) == aheadBoards || unopened.Load() > aheadBoxes) && sleep.For(ctx, d.Network.Period()/100) {
 		}
 	})
 
 	close(queue)
 	tasks.Wait()
 	if errors.Is(err, spool.ErrDamaged) {
-		filer.discardDamaged(r.ctx)
+		filer.discardDamaged(running)
 	}
 }
 
 // open opens a section and spools it. It keeps trying, and reports false only if ctx has ended.
-func (d *desk) open(ctx context.Context, f fetched, waiting *spool.Spool) bool {
+func (d *Desk) open(ctx context.Context, f Fetched, waiting *spool.Spool) bool {
 	if !f.hasRead || ctx.Err() != nil {
 		return ctx.Err() == nil
 	}
 
-	b := openedBoard{contents: f.Contents()}
-	convo.SortBoxes(b.contents) // here, because the filer may not work for so long at a time
-	if key, kept := d.keys.Load().Key(f.round); kept {
-		b.knocks = f.OpenPriced(key)
+	b := OpenedBoard{Contents: f.Contents()}
+	convo.SortBoxes(b.Contents) // here, because the filer may not work for so long at a time
+	if key, kept := d.keys.Load().Key(f.Round); kept {
+		b.Knocks = f.OpenPriced(key)
 		clear(key[:])
-	} else if f.reach != nil && f.round >= d.progress.Load().Next { // it has waited a day for the disk
-		f.reach.missed = f.reach.missed.join(span{f.round, f.round})
+	} else if f.Reach != nil && f.Round >= d.progress.Load().Next { // it has waited a day for the disk
+		f.Reach.missed = f.Reach.missed.join(span{f.Round, f.Round})
 	}
-	data := b.encode()
+	data := b.Encode()
 	defer clear(data)
-	clear(b.knocks)
+	clear(b.Knocks)
 
 	for {
-		err := waiting.Add(f.round, f.reach != nil, data)
+		err := waiting.Add(f.Round, f.Reach != nil, data)
 		d.spoolFails.Store(err != nil)
-		if err == nil || !sleep(ctx, d.m.net.Period()/4) {
+		if err == nil || !sleep.For(ctx, d.Network.Period()/4) {
 			return err == nil
 		}
 	}
 }
 
-// read fetches boards until ctx ends, and emits them. A board can take minutes to fail, so after a
+// Read fetches boards until ctx ends, and emits them. A board can take minutes to fail, so after a
 // failure it spends as long again searching for boards that do come.
-func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.Spool, emit func(fetched)) {
-	n := d.m.net
+func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.Spool, emit func(Fetched)) {
+	n := d.Network
 	b := newBacklog(d.progress.Load().Next, waiting.Entries())
-	report := func(f fetched, unsure bool) {
+	report := func(f Fetched, unsure bool) {
 		missed := b.missed.within(span{d.progress.Load().Next, b.missed.Last})
 		if unsure { // the rest may only look old, so it waits until the clock is confirmed
 			missed = missed.within(span{0, d.lastGone()})
 		} else {
 			b.missed = span{}
 		}
-		f.reach = &reach{through: max(b.firstUnread(), 1) - 1, unsure: unsure, missed: missed}
+		f.Reach = &Reach{Through: max(b.firstUnread(), 1) - 1, unsure: unsure, missed: missed}
 		emit(f)
 	}
 
 	var searchUntil time.Time
 	latest := b.next // the latest round that the clock has shown
 	for ctx.Err() == nil {
-		unsure := !d.m.clockAgrees()
-		open := d.m.round()
-		oldest := n.RoundAt(d.m.now().Add(-client.BoardsKept))
+		unsure := !d.Clock.Agrees()
+		open := d.Clock.Round()
+		oldest := n.RoundAt(d.Clock.Now().Add(-client.BoardsKept))
 		if latest > open+1 { // the clock has been set back, so boards that were skipped may still be kept
 			b = newBacklog(min(oldest, d.progress.Load().Next), waiting.Entries())
 			latest = open
@@ -228,34 +232,34 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 		latest = max(latest, open)
 		b.expire(oldest)
 		d.counted.Store(b.next - b.size())
-		full := waiting.Size() >= d.maxSpool
+		full := waiting.Size() >= d.Limits.Spool
 		d.spoolFull.Store(full)           // here too, because the filer may be busy for long
 		if full || b.missed != (span{}) { // the filer must empty the spool and erase keys, even if no board comes
-			report(fetched{}, unsure || !d.m.clockAgrees())
+			report(Fetched{}, unsure || !d.Clock.Agrees())
 		}
 
 		began := time.Now()
 		searching := began.Before(searchUntil)
-		round, due := b.choose(open, searching, func(round uint64) bool { return d.m.now().Before(n.BoardKeptUntil(round)) })
+		round, due := b.choose(open, searching, func(round uint64) bool { return d.Clock.Now().Before(n.BoardKeptUntil(round)) })
 		if full { // but the spool cannot empty while the board before all of its own is unread
 			round = b.firstUnread()
 			due = round < open && round <= d.progress.Load().Next
 		}
 		if !due {
-			sleep(ctx, time.Until(n.Deadline(n.RoundAt(time.Now()))))
+			sleep.For(ctx, time.Until(n.Deadline(n.RoundAt(time.Now()))))
 			continue
 		}
 
 		f, err := b.fetch(ctx, boards, round, emit)
-		unsure = !d.m.clockAgrees() // first, in case the clock is set between the two checks
-		if latest > d.m.round()+1 {
+		unsure = !d.Clock.Agrees() // first, in case the clock is set between the two checks
+		if latest > d.Clock.Round()+1 {
 			continue
 		}
 		b.note(round, err)
 		if err == nil {
 			report(f, unsure)
 		} else if !errors.Is(err, client.ErrExpired) {
-			sleep(ctx, n.Period()/4)
+			sleep.For(ctx, n.Period()/4)
 			if !searching {
 				searchUntil = time.Now().Add(time.Since(began))
 			}
@@ -265,14 +269,14 @@ func (d *desk) read(ctx context.Context, boards *client.Boards, waiting *spool.S
 
 // fetch reads a board, emits all its sections but the last, and returns that one. It leaves out the
 // sections that an earlier attempt has emitted, or a gateway could time their opening again and again.
-func (b *backlog) fetch(ctx context.Context, boards *client.Boards, round uint64, emit func(fetched)) (fetched, error) {
+func (b *backlog) fetch(ctx context.Context, boards *client.Boards, round uint64, emit func(Fetched)) (Fetched, error) {
 	sections := 0
 	last, err := boards.ReadInSections(ctx, round, func(section client.Board) {
 		sections++
 		if sections > b.sections[round] {
 			b.sections[round] = sections
-			emit(fetched{Board: section, round: round, hasRead: true})
+			emit(Fetched{Board: section, Round: round, hasRead: true})
 		}
 	})
-	return fetched{Board: last, round: round, hasRead: true}, err
+	return Fetched{Board: last, Round: round, hasRead: true}, err
 }

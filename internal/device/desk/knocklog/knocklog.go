@@ -1,4 +1,6 @@
-package messenger
+// Package knocklog stores the knocks and tips that a desk has read on the boards, with writes whose
+// number and size do not show how many were for the desk.
+package knocklog
 
 import (
 	"encoding/binary"
@@ -17,8 +19,8 @@ import (
 )
 
 const (
-	// entriesPerPart is how many entries of the log share a record.
-	entriesPerPart = 512
+	// EntriesPerPart is how many entries of the log share a record.
+	EntriesPerPart = 512
 
 	// packedRun is how many neighbouring parts are packed together, if their entries fit in fewer.
 	// So erased entries waste less than an eighth of the log, and freeing a part costs under eight
@@ -26,17 +28,30 @@ const (
 	packedRun = 8
 )
 
-// An entryKind says what an entry of the log holds. They are stored, so new ones go last.
-type entryKind uint8
+// IDSize is the length of a source's ID, in bytes before they are written in hexadecimal.
+const IDSize = 6
 
+// Prefix begins the names of the log's records.
+const Prefix = "knocks/"
+
+// Storage keeps named records, with the promises of *records.Writer.
+type Storage interface {
+	Put(name string, data []byte) error
+	Delete(name string) error
+}
+
+// A Kind says what an entry of the log holds. They are stored, so new ones go last.
+type Kind uint8
+
+// The kinds.
 const (
-	erasedEntry   entryKind = iota // also the padding of a record
-	plainKnock                     // a note
-	arrivingTip                    // a note and a convo.TipKey
-	wholeTip                       // a note and a convo.TextKey
-	incompleteTip                  // a note
-	damagedTip                     // a note
-	tipPiece                       // a convo.TipPiece; its round is not kept, because it shows when the source was online
+	erasedEntry   Kind = iota // also the padding of a record
+	PlainKnock                // a note
+	ArrivingTip               // a note and a convo.TipKey
+	WholeTip                  // a note and a convo.TextKey
+	IncompleteTip             // a note
+	DamagedTip                // a note
+	tipPiece                  // a convo.TipPiece; its round is not kept, because it shows when the source was online
 )
 
 // paidFlag is added to the stored kind of a knock that has paid the price.
@@ -44,16 +59,16 @@ const paidFlag = 0x80
 
 // A logEntry is what one box held for the desk.
 type logEntry struct {
-	kind  entryKind
+	kind  Kind
 	paid  bool
-	id    [idSize]byte // the contact's
+	id    [IDSize]byte // the contact's
 	round uint64
 	body  [client.NoteSize + 32]byte
 
 	part int // the number of the record that holds it
 }
 
-const logEntrySize = 1 + idSize + 8 + len(logEntry{}.body)
+const logEntrySize = 1 + IDSize + 8 + len(logEntry{}.body)
 
 func (e *logEntry) append(data []byte) []byte {
 	kind := byte(e.kind)
@@ -67,29 +82,29 @@ func (e *logEntry) append(data []byte) []byte {
 }
 
 func decodeLogEntry(data []byte) *logEntry {
-	e := &logEntry{kind: entryKind(data[0] &^ paidFlag), id: [idSize]byte(data[1:]), round: binary.BigEndian.Uint64(data[1+idSize:])}
+	e := &logEntry{kind: Kind(data[0] &^ paidFlag), id: [IDSize]byte(data[1:]), round: binary.BigEndian.Uint64(data[1+IDSize:])}
 	e.paid = data[0]&paidFlag != 0
-	copy(e.body[:], data[1+idSize+8:])
+	copy(e.body[:], data[1+IDSize+8:])
 	return e
 }
 
 func (e *logEntry) piece() convo.TipPiece { return convo.TipPiece(e.body[:]) }
 
-func (e *logEntry) contact() ID { return ID(hex.EncodeToString(e.id[:])) }
+func (e *logEntry) contact() string { return hex.EncodeToString(e.id[:]) }
 
-func (e *logEntry) knock() knock {
-	return knock{id: e.contact(), kind: e.kind, paid: e.paid, round: e.round, note: convo.Note(e.body[:]), key: [32]byte(e.body[client.NoteSize:])}
+func (e *logEntry) knock() Knock {
+	return Knock{ID: e.contact(), Kind: e.kind, Paid: e.paid, Round: e.round, Note: convo.Note(e.body[:]), Key: [32]byte(e.body[client.NoteSize:])}
 }
 
-// A knock is a copy of what the log knows about one source.
-type knock struct {
-	id     ID
-	kind   entryKind
-	paid   bool
-	round  uint64
-	note   convo.Note
-	key    [32]byte
-	pieces []convo.TipPiece
+// A Knock is a copy of what the log knows about one source.
+type Knock struct {
+	ID     string
+	Kind   Kind
+	Paid   bool
+	Round  uint64
+	Note   convo.Note
+	Key    [32]byte
+	Pieces []convo.TipPiece
 }
 
 // A source is the entries of one knock and its tip.
@@ -102,15 +117,15 @@ func (s *source) hasAllPieces() bool {
 	return len(s.pieces) > 0 && len(s.pieces) == s.pieces[0].piece().Needed()
 }
 
-// A knockLog stores knocks and their tips, oldest first, until a contact's own record holds
-// them or the user declines them. MaxRequests are shown as requests, paid ones first, and the rest
+// A Log stores knocks and their tips, oldest first, until a contact's own record holds
+// them or the user declines them. Some are shown as requests, paid ones first, and the rest
 // wait for room. Nothing displaces an entry.
 //
 // Changes are made in memory, and mark their records as dirty. Every record has the same size,
-// and save writes as many as it is told to, dirty or not. A box adds at most one entry, so the
+// and Save writes as many as it is told to, dirty or not. A box adds at most one entry, so the
 // desk can choose that number from the sizes of the boards alone.
-type knockLog struct {
-	m       *Messenger
+type Log struct {
+	storage Storage
 	waiting atomic.Int64 // knocks that are not shown yet
 
 	mu      sync.Mutex          // held across its writes
@@ -119,25 +134,28 @@ type knockLog struct {
 	unused  int                 // the first part after those that have been written
 	grown   map[int]bool        // parts with entries that are not on the disk
 	dirty   map[int]bool        // parts with any other change
-	sources map[ID]*source
-	queues  [2][]ID // the paid and the unpaid ones that are not shown yet
+	sources map[string]*source
+	queues  [2][]string // the paid and the unpaid ones that are not shown yet
 }
 
-var errLogBehind = errors.New("not all knocks have been saved yet")
+// ErrBehind says that new entries are not on the disk yet.
+var ErrBehind = errors.New("not all knocks have been saved yet")
 
-func knocksRecord(part int) string { return fmt.Sprint(knocksPrefix, part) }
+// RecordName is the name of the record that holds a part.
+func RecordName(part int) string { return fmt.Sprint(Prefix, part) }
 
-func (l *knockLog) load(m *Messenger, records map[string][]byte) {
-	l.m = m
+// Load builds a log from a store's records.
+func Load(storage Storage, records map[string][]byte) *Log {
+	l := &Log{storage: storage}
 	l.parts = map[int][]*logEntry{}
 	l.grown = map[int]bool{}
 	l.dirty = map[int]bool{}
-	l.sources = map[ID]*source{}
+	l.sources = map[string]*source{}
 
 	var numbers []int
 	for name, data := range records {
-		text, ours := strings.CutPrefix(name, knocksPrefix)
-		if number, err := strconv.Atoi(text); ours && err == nil && len(data) == entriesPerPart*logEntrySize {
+		text, ours := strings.CutPrefix(name, Prefix)
+		if number, err := strconv.Atoi(text); ours && err == nil && len(data) == EntriesPerPart*logEntrySize {
 			numbers = append(numbers, number)
 		}
 	}
@@ -147,7 +165,7 @@ func (l *knockLog) load(m *Messenger, records map[string][]byte) {
 		l.last = number
 		l.unused = number + 1
 		l.parts[number] = nil // even if it has no entries, so that pack finds it
-		for data := range slices.Chunk(records[knocksRecord(number)], logEntrySize) {
+		for data := range slices.Chunk(records[RecordName(number)], logEntrySize) {
 			// A piece is left without its knock if a crash interrupts their erasure. An entry
 			// is there twice if a crash interrupts pack.
 			if e := decodeLogEntry(data); e.kind != erasedEntry && !l.insert(e) {
@@ -155,10 +173,11 @@ func (l *knockLog) load(m *Messenger, records map[string][]byte) {
 			}
 		}
 	}
+	return l
 }
 
 // insert puts an entry in the last part, unless it adds nothing. The caller must hold l.mu.
-func (l *knockLog) insert(e *logEntry) bool {
+func (l *Log) insert(e *logEntry) bool {
 	id := e.contact()
 	s := l.sources[id]
 	switch {
@@ -183,9 +202,9 @@ func (l *knockLog) insert(e *logEntry) bool {
 	return true
 }
 
-func (l *knockLog) append(id ID, e *logEntry) {
+func (l *Log) append(id string, e *logEntry) {
 	hex.Decode(e.id[:], []byte(id))
-	if len(l.parts[l.last]) == entriesPerPart {
+	if len(l.parts[l.last]) == EntriesPerPart {
 		l.last++
 	}
 	if l.insert(e) {
@@ -193,31 +212,42 @@ func (l *knockLog) append(id ID, e *logEntry) {
 	}
 }
 
-// count is the number of sources.
-func (l *knockLog) count() int {
+// Count is the number of sources.
+func (l *Log) Count() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return len(l.sources)
 }
 
-func (l *knockLog) has(id ID) bool {
+// Waiting is the number of knocks that Next has yet to return.
+func (l *Log) Waiting() int64 { return l.waiting.Load() }
+
+// Has reports whether the log holds a source.
+func (l *Log) Has(id string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.sources[id] != nil
 }
 
-// add adds a knock, unless it is known. The caller limits the count.
-func (l *knockLog) add(k knock) {
+// RoomInPart is how many more entries the part that is being filled takes.
+func (l *Log) RoomInPart() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := &logEntry{kind: k.kind, paid: k.paid, round: k.round}
-	copy(e.body[:], k.note[:])
-	copy(e.body[client.NoteSize:], k.key[:])
-	l.append(k.id, e)
+	return EntriesPerPart - len(l.parts[l.last])
 }
 
-// addPiece adds a piece to a tip, if that still needs it.
-func (l *knockLog) addPiece(id ID, p convo.TipPiece) {
+// Add adds a knock, unless it is known. The caller limits the count.
+func (l *Log) Add(k Knock) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := &logEntry{kind: k.Kind, paid: k.Paid, round: k.Round}
+	copy(e.body[:], k.Note[:])
+	copy(e.body[client.NoteSize:], k.Key[:])
+	l.append(k.ID, e)
+}
+
+// AddPiece adds a piece to a tip, if that still needs it.
+func (l *Log) AddPiece(id string, p convo.TipPiece) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := &logEntry{kind: tipPiece}
@@ -225,14 +255,14 @@ func (l *knockLog) addPiece(id ID, p convo.TipPiece) {
 	l.append(id, e)
 }
 
-// arriving lists the tips that are being waited for, without their pieces. They are in the order
+// Arriving lists the tips that are being waited for, without their pieces. They are in the order
 // of the log, so that the pieces of one inbox of requests lie together, and are cheap to erase.
-func (l *knockLog) arriving() (tips []knock) {
+func (l *Log) Arriving() (tips []Knock) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, part := range slices.Sorted(maps.Keys(l.parts)) {
 		for _, e := range l.parts[part] {
-			if e.kind == arrivingTip {
+			if e.kind == ArrivingTip {
 				tips = append(tips, e.knock())
 			}
 		}
@@ -240,30 +270,31 @@ func (l *knockLog) arriving() (tips []knock) {
 	return tips
 }
 
-func (l *knockLog) hasAllPieces(id ID) bool {
+// HasAllPieces reports whether a source's tip can be opened.
+func (l *Log) HasAllPieces(id string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.sources[id] != nil && l.sources[id].hasAllPieces()
 }
 
-// get returns a knock with its pieces.
-func (l *knockLog) get(id ID) (knock, bool) {
+// Get returns a knock with its pieces.
+func (l *Log) Get(id string) (Knock, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.sources[id]
 	if s == nil {
-		return knock{}, false
+		return Knock{}, false
 	}
 
 	k := s.head.knock()
 	for _, e := range s.pieces {
-		k.pieces = append(k.pieces, e.piece())
+		k.Pieces = append(k.Pieces, e.piece())
 	}
 	return k, true
 }
 
-// next takes the knock whose turn it is to be shown, unless it may not be on the disk.
-func (l *knockLog) next() (ID, bool) {
+// Next takes the knock whose turn it is to be shown, unless it may not be on the disk.
+func (l *Log) Next() (string, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, queue := range l.queues {
@@ -279,13 +310,13 @@ func (l *knockLog) next() (ID, bool) {
 	return "", false
 }
 
-// takeKnown takes the knocks that already have a contact, or had one.
-func (l *knockLog) takeKnown() (ids []ID) {
+// TakeKnown takes the knocks that already have a contact, or had one.
+func (l *Log) TakeKnown(isKnown func(id string) bool) (ids []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range l.queues {
-		l.queues[i] = slices.DeleteFunc(l.queues[i], func(id ID) bool {
-			known := l.m.known(id)
+		l.queues[i] = slices.DeleteFunc(l.queues[i], func(id string) bool {
+			known := isKnown(id)
 			if known {
 				ids = append(ids, id)
 			}
@@ -296,7 +327,7 @@ func (l *knockLog) takeKnown() (ids []ID) {
 	return ids
 }
 
-func (l *knockLog) change(id ID, f func(*source)) {
+func (l *Log) change(id string, f func(*source)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s := l.sources[id]; s != nil {
@@ -304,8 +335,8 @@ func (l *knockLog) change(id ID, f func(*source)) {
 	}
 }
 
-// endTip replaces a tip's key. The knock and its key are one entry, so a crash cannot split them.
-func (l *knockLog) endTip(id ID, kind entryKind, key convo.TextKey) {
+// EndTip replaces a tip's key. The knock and its key are one entry, so a crash cannot split them.
+func (l *Log) EndTip(id string, kind Kind, key convo.TextKey) {
 	l.change(id, func(s *source) {
 		s.head.kind = kind
 		copy(s.head.body[client.NoteSize:], key[:])
@@ -313,8 +344,8 @@ func (l *knockLog) endTip(id ID, kind entryKind, key convo.TextKey) {
 	})
 }
 
-// eraseNote keeps only a knock's tip.
-func (l *knockLog) eraseNote(id ID) {
+// EraseNote keeps only a knock's tip.
+func (l *Log) EraseNote(id string) {
 	l.change(id, func(s *source) {
 		if convo.Note(s.head.body[:]) != (convo.Note{}) {
 			clear(s.head.body[:client.NoteSize])
@@ -323,8 +354,8 @@ func (l *knockLog) eraseNote(id ID) {
 	})
 }
 
-// erase removes a knock that has been shown, with its tip.
-func (l *knockLog) erase(id ID) {
+// Erase removes a knock that has been shown, with its tip.
+func (l *Log) Erase(id string) {
 	l.change(id, func(s *source) {
 		for _, e := range append(s.pieces, s.head) {
 			l.dirty[e.part] = true
@@ -335,9 +366,9 @@ func (l *knockLog) erase(id ID) {
 	})
 }
 
-// save writes exactly the given number of records. It fails unless every entry is then on the
+// Save writes exactly the given number of records. It fails unless every entry is then on the
 // disk. Other changes may have to wait for a later call.
-func (l *knockLog) save(records int) error {
+func (l *Log) Save(records int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	due := l.due()
@@ -351,15 +382,15 @@ func (l *knockLog) save(records int) error {
 		}
 	}
 	if len(l.grown) > 0 {
-		return errLogBehind
+		return ErrBehind
 	}
 	return nil
 }
 
-// saveAll packs the log, and writes every change. The number of its writes is secret, so only the
+// SaveAll packs the log, and writes every change. The number of its writes is secret, so only the
 // user's actions may lead to it. It frees room and erases before it adds anything, so that a full
-// store prevents neither. It returns errLogBehind if only new entries could not be written.
-func (l *knockLog) saveAll() error {
+// store prevents neither. It returns ErrBehind if only new entries could not be written.
+func (l *Log) SaveAll() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.pack(); err != nil {
@@ -378,7 +409,7 @@ func (l *knockLog) saveAll() error {
 	for _, part := range l.due() {
 		err := l.write(part)
 		if err != nil && (len(l.dirty) == 0 || part >= l.unused) {
-			return fmt.Errorf("%w: %w", errLogBehind, err)
+			return fmt.Errorf("%w: %w", ErrBehind, err)
 		}
 		if err != nil {
 			return err
@@ -389,7 +420,7 @@ func (l *knockLog) saveAll() error {
 
 // pack deletes the empty parts, and moves entries towards the start of the log wherever that empties
 // another. It keeps their order. It writes only records that exist, and so needs no room.
-func (l *knockLog) pack() error {
+func (l *Log) pack() error {
 	parts, err := l.deleteEmpty(slices.Sorted(maps.Keys(l.parts)))
 	parts = slices.DeleteFunc(parts, func(part int) bool { return l.grown[part] || part == l.last })
 
@@ -397,9 +428,9 @@ func (l *knockLog) pack() error {
 		run := parts[i:min(i+packedRun, len(parts))]
 		free := 0
 		for _, part := range run {
-			free += entriesPerPart - len(l.parts[part])
+			free += EntriesPerPart - len(l.parts[part])
 		}
-		if free < entriesPerPart {
+		if free < EntriesPerPart {
 			i++
 			continue
 		}
@@ -419,11 +450,11 @@ func (l *knockLog) pack() error {
 
 // fill moves as many entries as fit into a part, from the start of the parts that follow it. They are
 // on the disk in their new place before they leave the old one.
-func (l *knockLog) fill(into int, later []int) error {
+func (l *Log) fill(into int, later []int) error {
 	kept := l.parts[into]
 	filled := slices.Clone(kept)
 	for _, part := range later {
-		filled = append(filled, l.parts[part][:min(len(l.parts[part]), entriesPerPart-len(filled))]...)
+		filled = append(filled, l.parts[part][:min(len(l.parts[part]), EntriesPerPart-len(filled))]...)
 	}
 	if len(filled) == len(kept) {
 		return nil
@@ -446,15 +477,15 @@ func (l *knockLog) fill(into int, later []int) error {
 
 // deleteEmpty deletes those of the given parts that are empty, except the last part of the log, and
 // returns the others.
-func (l *knockLog) deleteEmpty(parts []int) (left []int, _ error) {
+func (l *Log) deleteEmpty(parts []int) (left []int, _ error) {
 	for _, part := range parts {
 		if len(l.parts[part]) > 0 || part == l.last {
 			left = append(left, part)
 			continue
 		}
 
-		if err := l.m.store.Delete(knocksRecord(part)); err != nil {
-			return nil, diskError(err)
+		if err := l.storage.Delete(RecordName(part)); err != nil {
+			return nil, err
 		}
 		delete(l.parts, part)
 		delete(l.grown, part)
@@ -465,19 +496,19 @@ func (l *knockLog) deleteEmpty(parts []int) (left []int, _ error) {
 
 // due lists the parts to write. New entries go first and in order, so that a knock reaches the
 // disk before its pieces.
-func (l *knockLog) due() []int {
+func (l *Log) due() []int {
 	dirty := slices.DeleteFunc(slices.Sorted(maps.Keys(l.dirty)), func(part int) bool { return l.grown[part] })
 	return append(slices.Sorted(maps.Keys(l.grown)), dirty...)
 }
 
-func (l *knockLog) write(part int) error {
-	data := make([]byte, entriesPerPart*logEntrySize)
+func (l *Log) write(part int) error {
+	data := make([]byte, EntriesPerPart*logEntrySize)
 	defer clear(data)
 	used := data[:0]
 	for _, e := range l.parts[part] {
 		used = e.append(used)
 	}
-	if err := l.m.put(knocksRecord(part), data); err != nil {
+	if err := l.storage.Put(RecordName(part), data); err != nil {
 		return err
 	}
 

@@ -1,4 +1,4 @@
-package messenger
+package desk
 
 // This file decides the order in which a desk fetches boards. It depends only on the clock and on
 // what the gateways have answered.

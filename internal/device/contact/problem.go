@@ -1,4 +1,4 @@
-package messenger
+package contact
 
 import (
 	"errors"
@@ -6,12 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// A notice is what the user must be told about a conversation's past. It is saved
-// in the write that causes it, and is part of Contact.Problem until Dismiss.
-type notice struct {
+// A Notice is what the user must be told about a conversation's past. It is saved
+// in the write that causes it, and is part of Problem until Dismiss.
+type Notice struct {
 	Restored    convo.Restored `json:",omitzero"`
 	PartnerLost bool           `json:",omitzero"` // the partner's store went back to before something that it had stored
 	FromBackup  bool           `json:",omitzero"` // it began before Restore made this store, and the partner has not been heard since
@@ -22,94 +24,77 @@ type notice struct {
 	FailedToMeet   bool `json:",omitzero"`
 }
 
-// Dismiss says that the user has read a contact's Problem. The part of it that is
-// about the past is not shown again, unless it happens again.
-func (m *Messenger) Dismiss(id ID) error { return m.DismissShown(id, "") }
-
 var errNoticeChanged = errors.New("the notice has changed; read it again")
 
-// DismissShown is like Dismiss, but fails if it would clear something that is not in shown, the
-// Problem that the user has read. An empty text stands for whatever the Problem is now.
-func (m *Messenger) DismissShown(id ID, shown string) error {
-	return m.edit(id, func(s *snapshot) error {
-		cleared := m.explain(s)
-		if s.missedTip() {
-			cleared = s.explainTip() + " " + cleared
-		}
-		if shown != "" && !strings.Contains(shown, strings.Join(strings.Fields(cleared), " ")) {
-			return errNoticeChanged
-		}
-
-		s.Notice = notice{}
-		if s.missedTip() {
-			s.Tip = Tip{}
-		}
-		return nil
-	})
+// Problem is what the user should know or fix about one of the contact's snapshots, in sentences.
+func (c *Contact) Problem(s *Snapshot) string {
+	return strings.Join(strings.Fields(c.problem(s)+" "+s.explainTip()+" "+s.explain()), " ")
 }
 
-// noteRestore records that the two sides' histories differ.
-func (s *snapshot) noteRestore(events convo.Events) {
-	s.Notice.Restored |= events.Restored
-	if events.Restored != 0 {
-		s.AfterRestore = s.Count + 1
+// Dismissible reports whether some of the Problem is about the past.
+func (s *Snapshot) Dismissible() bool { return s.Notice != Notice{} || s.missedTip() }
+
+// Dismiss clears the part of the Problem that is about the past. Unless shown is empty, it fails if
+// that holds anything which is not in shown.
+func (s *Snapshot) Dismiss(shown string) error {
+	cleared := s.explain()
+	if s.missedTip() {
+		cleared = s.explainTip() + " " + cleared
 	}
-	if events.PartnerHas == nil {
-		return
+	if shown != "" && !strings.Contains(shown, strings.Join(strings.Fields(cleared), " ")) {
+		return errNoticeChanged
 	}
 
-	s.Notice.PartnerLost = true
-	var missing []uint64
-	for _, e := range slices.Concat(s.history, s.Recent) {
-		if s.mayBeMissing(e) || !events.PartnerHas.Covers(e.Receipt) {
-			missing = append(missing, e.Number)
-		}
+	s.Notice = Notice{}
+	if s.missedTip() {
+		s.Tip = Tip{}
 	}
-	slices.Sort(missing)
-	s.Missing = missing
+	return nil
 }
 
-func (s *snapshot) mayBeMissing(e entry) bool {
-	_, found := slices.BinarySearch(s.Missing, e.Number)
-	return found
-}
-
-// noteFailures marks the messages that have left the queue without being delivered.
-func (s *snapshot) noteFailures() {
-	if s.Talk == nil {
-		return
+func (c *Contact) problem(s *Snapshot) string {
+	_, unread := s.Unread(c.env.Clock.Now())
+	switch state := s.State(); {
+	case c.failing.Load():
+		return "This conversation could not be saved, and waits until it can be. Check that the disk has room."
+	case state == Expired && s.Talk == nil:
+		return "This conversation's keys and latest messages were lost to damage in the store. What is shown is intact. To go on, start a new one."
+	case state == Expired:
+		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
+	case s.AfterRestore > 0 && s.Talk != nil && slices.ContainsFunc(s.Talk.Pending(), func(p convo.Progress) bool { return p.Held }):
+		return "Messages that were waiting in the backup are held, since you may have cancelled them later. Confirm or cancel each one."
+	case unread >= MaxUnread:
+		return "So much is unread that this conversation waits until you have looked at it."
+	case state == Active && s.Talk.Stalled() && !c.waitedLong(s):
+		return "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. " +
+			"Your messages wait, and none is lost."
+	case state == Waiting && !s.Talk.Posted() && s.Talk.TooEarly(c.env.Clock.Round()):
+		return "Nothing has been sent, because this was written while the computer's clock was days ahead. Copy your text, remove this contact, and start again."
+	case state == Waiting && !s.Talk.Posted():
+		return "The knock may not have reached the desk, and is not tried again unless you ask."
+	case state == Waiting && c.env.Clock.Since(s.Knocked) > client.BoardsKept:
+		return "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again. " +
+			"If the desk had already answered and you have since restored a backup, remove this contact and knock afresh."
+	case state == Invited && c.waitedLong(s):
+		return "Nobody has used this invitation for over a day. If it had been used and you have since restored a backup, make a new one."
+	case state == Joining && s.Accepted && c.waitedLong(s):
+		return "The source has not come back for over a day. If this desk's store has been copied or restored, another copy may have answered them first, and this one never will."
+	case (state == Active || state == Joining) && c.waitedLong(s):
+		return neverAnswers
+	case state == Joining && s.Line > 0 && c.env.Clock.Confirmed() > s.From+4*PresentFor && !c.env.AtDesk:
+		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
 	}
-	pending := s.Talk.Pending()
-	dropped := func(item uint64) bool {
-		return item != 0 && !slices.ContainsFunc(pending, func(p convo.Progress) bool { return p.Number == item })
-	}
-
-	for i := range s.Recent {
-		e := &s.Recent[i]
-		if !dropped(e.Item) {
-			continue
-		}
-		e.Item = 0
-		if e.Cancelled {
-			continue
-		}
-		e.Failed = true
-		if s.state() == Expired {
-			s.Notice.FailedToMeet = true
-		} else {
-			s.Notice.FailedAsRepeat = true
-		}
-	}
+	return ""
 }
 
 // explain puts a contact's notice into sentences, together with any sign that two
 // copies of a store are running now.
-func (m *Messenger) explain(s *snapshot) string {
+func (s *Snapshot) explain() string {
 	var sentences []string
 	say := func(text string) { sentences = append(sentences, text) }
 
 	n := s.Notice
-	if n.FromBackup && s.state() != Active {
+	if n.FromBackup && s.State() != Active {
 		say("This conversation comes from a backup that was made before you were first both online. If that has happened since, it may be unable to go on.")
 	} else if n.FromBackup {
 		say("This conversation comes from a backup, and they have not been heard since. If its keys have had their daily renewal since the backup was made, it cannot go on. " +
@@ -156,7 +141,7 @@ func (m *Messenger) explain(s *snapshot) string {
 }
 
 // wayBack says how to start a new conversation with the same person.
-func (s *snapshot) wayBack() string {
+func (s *Snapshot) wayBack() string {
 	switch {
 	case s.Fingerprint != "":
 		return "To be sure of reaching this newsroom, start a new conversation with its card, and say that you wrote before."
@@ -166,9 +151,9 @@ func (s *snapshot) wayBack() string {
 	return "To be sure of reaching them, start a new conversation with a new invitation."
 }
 
-// longSilence is how long messages wait for a silent partner before the user is told
+// LongSilence is how long messages wait for a silent partner before the user is told
 // that the partner may never answer.
-const longSilence = 24 * time.Hour
+const LongSilence = 24 * time.Hour
 
 // neverAnswers warns of the one kind of restore that the protocol cannot detect: a backup from
 // before the partners met, or last renewed their keys, has no key to the mailbox that the other
@@ -177,19 +162,19 @@ const neverAnswers = "Nothing has been heard from them for over a day. They may 
 	"But if either of you has restored a backup that is older than this conversation's latest keys, or they have removed this contact, " +
 	"no message will arrive, and they may lack some that were delivered: start a new conversation."
 
-// waitedLong reports whether a message or a meeting has waited for longSilence, with
+// waitedLong reports whether a message or a meeting has waited for LongSilence, with
 // nothing heard from the partner in that time. The silence alone is enough, except at a desk,
 // whose sources are usually away.
-func (m *Messenger) waitedLong(s *snapshot) bool {
+func (c *Contact) waitedLong(s *Snapshot) bool {
 	if s.Talk == nil || s.Line == 0 {
 		return false
 	}
-	long := func(t time.Time) bool { return m.now().Sub(t) > longSilence }
-	if s.state() != Active {
+	long := func(t time.Time) bool { return c.env.Clock.Since(t) > LongSilence }
+	if s.State() != Active {
 		return long(time.Unix(0, s.AssignedAt))
 	}
 
-	waiting := slices.ContainsFunc(s.Recent, func(e entry) bool { return e.Item != 0 && long(e.At) })
+	waiting := slices.ContainsFunc(s.Recent, func(e history.Entry) bool { return e.Item != 0 && long(e.At) })
 	missed := !s.Accepted && s.Talk.Absent()
-	return (waiting || missed) && long(m.net.Deadline(s.Talk.LastHeard()))
+	return (waiting || missed) && long(c.env.Network.Deadline(s.Talk.LastHeard()))
 }

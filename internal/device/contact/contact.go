@@ -1,0 +1,313 @@
+// Package contact keeps one conversation durable. It joins the conversation's history (package history)
+// to the protocol that delivers it (package convo), and saves the two in one record, so that a message
+// arrives in the same write as the state that acknowledges it. While a contact has a line, that record has
+// a fixed size and is written once a round, whether or not anything is said.
+//
+// Readers and Compose see only snapshots that are on the disk, so nothing is shown, sent or acknowledged
+// that a crash could undo. They wait for no lock. One contact never waits for another.
+package contact
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/history"
+	"github.com/harborline/deaddrop/internal/device/records"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// ErrRemoved is the error for a contact that has been erased.
+var ErrRemoved = errors.New("there is no such contact")
+
+// ParkedLag is how many rounds of old keys a contact may keep while it gets no outcomes.
+const ParkedLag = 20
+
+// An ID names a contact within one store.
+type ID string
+
+// Storage keeps named records, with the promises of *records.Writer.
+type Storage interface {
+	Put(name string, data []byte) error
+	Delete(name string) error
+	Reserve(name string, size int)
+}
+
+// An Env is all that the contacts of one messenger use of the world.
+type Env struct {
+	Network *client.Network
+	Clock   *clock.Clock
+	Storage Storage
+	Random  io.Reader // for message IDs and backoff
+	Changed func()    // is called after a change that no caller asked for
+	AtDesk  bool
+}
+
+// A Contact is one conversation, or a request for one. It is safe for concurrent use.
+type Contact struct {
+	env     *Env
+	id      ID
+	record  string
+	now     atomic.Pointer[Snapshot]
+	failing atomic.Bool // its last save failed
+	// card is set if we knocked, and the clock may have been days ahead. Its record stays as long as
+	// the contact, because deleting it after the knock would be a write that shows when that was.
+	card  *convo.CardKeys
+	purse purse
+
+	mu         sync.Mutex // held across its writes
+	removed    bool
+	beforeSave func() error // see BeforeNextSave
+	stale      bool         // its record holds something that the snapshot does not
+	erased     uint64       // the round up to which its keys were last erased
+	archived   *Snapshot    // the last one that had nothing to archive
+}
+
+// A Snapshot is a contact at one moment. Its JSON is the contact's record. One that Now has returned is
+// never changed.
+type Snapshot struct {
+	Name        string
+	Added       time.Time
+	Verified    bool                `json:",omitzero"`
+	Talk        *convo.Conversation `json:",omitzero"` // nil in a request, or if the record was lost
+	Note        *convo.Note         `json:",omitzero"` // set only in a request
+	Fingerprint string              `json:",omitzero"` // the fingerprint of the card that we knocked with
+	Knocks      int                 `json:",omitzero"`
+	Knocked     time.Time           `json:",omitzero"` // when the last knock was sent, rounded up to the hour
+
+	Accepted bool   `json:",omitzero"` // it began as a request at this desk
+	Assignee string `json:",omitzero"` // the journalist who is responsible for it
+	Tip      Tip    `json:",omitzero"` // at a desk, the source's tip
+
+	Line       int    // from 1; 0 if it has none
+	From       uint64 // its first round on that line
+	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
+	// LeftKnocking says that it left a line on which knocks may have been waiting for their results,
+	// and has had no result since.
+	LeftKnocking bool `json:",omitzero"`
+
+	Notice  Notice  `json:",omitzero"`
+	Recheck recheck `json:",omitzero"`
+	Unheard bool    `json:",omitzero"` // like Notice.FromBackup, but Dismiss leaves it
+
+	history.Log
+
+	// Unsaved says that some of it is not in the contact's record, but only in the desk's log.
+	Unsaved bool `json:"-"`
+}
+
+// New returns a contact that is saved with its first Update.
+func New(env *Env, id ID, s Snapshot) *Contact {
+	c := &Contact{env: env, id: id, record: RecordName(id)}
+	c.now.Store(&s)
+	return c
+}
+
+// NewDummy makes a contact that has met its partner, who is then forgotten. It goes through the
+// same code and the same saves as a real one, so a free line does as much work as a busy line.
+// Its messages are not sent, and its record is never loaded.
+func NewDummy(env *Env, line int, record string) *Contact {
+	const round = 4 // one in which a guest visits the rendezvous
+	host := convo.Invite(env.Network, round)
+	guest, err := convo.Join(env.Network, host.Invitation(), round, nil)
+	if err != nil {
+		panic(err)
+	}
+	host.Compose(round)
+	host.HandleResult(client.Result{Round: round, Outcome: client.Delivered, Talked: true, Payload: guest.Compose(round).Payload})
+
+	now := env.Clock.Now()
+	c := New(env, "", Snapshot{Name: "Dummy", Added: now, Talk: host, Line: line, AssignedAt: now.UnixNano()})
+	c.record = record
+	env.Storage.Reserve(record, PaddedSize+records.Spare)
+	return c
+}
+
+// ID is the contact's ID.
+func (c *Contact) ID() ID { return c.id }
+
+// Now returns the latest snapshot.
+func (c *Contact) Now() *Snapshot { return c.now.Load() }
+
+func (s *Snapshot) clone() *Snapshot {
+	t := *s
+	t.Log = s.Log.Clone()
+	if s.Talk != nil {
+		t.Talk = s.Talk.Clone()
+	}
+	return &t
+}
+
+// Update changes a copy, saves it in one write, and only then lets anyone see it.
+func (c *Contact) Update(change func(*Snapshot) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.update(change)
+}
+
+func (c *Contact) update(change func(*Snapshot) error) error {
+	if c.removed {
+		return ErrRemoved
+	}
+	s := c.Now().clone()
+	if err := change(s); err != nil {
+		return err
+	}
+	if s.Talk != nil {
+		s.Talk.Rand = c.env.Random
+	}
+	s.noteFailures()
+	s.Unsaved = false
+
+	data := records.Encode(s)
+	if s.Line > 0 {
+		data = pad(data, PaddedSize)
+	}
+	defer clear(data)
+	err := c.prepareToSave()
+	if err == nil {
+		err = c.env.Storage.Put(c.record, data)
+	}
+	c.stale = err != nil
+	c.failing.Store(err != nil)
+	if err != nil {
+		return err
+	}
+	c.now.Store(s)
+	if s.Line > 0 {
+		c.env.Storage.Reserve(c.record, len(data)+records.Spare)
+	}
+	return nil
+}
+
+// BeforeNextSave makes the contact save nothing until a call of undo has succeeded. It is for a failed removal
+// that may have reached the disk, and that the next opening would finish.
+func (c *Contact) BeforeNextSave(undo func() error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.beforeSave = undo
+}
+
+func (c *Contact) prepareToSave() error {
+	if c.beforeSave != nil {
+		if err := c.beforeSave(); err != nil {
+			return err
+		}
+	}
+	c.beforeSave = nil
+	return nil
+}
+
+// Mark notes that the user has seen the messages up to one number, and starts the lifetimes of those up
+// to another.
+func (c *Contact) Mark(read, shown uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	start := c.env.Clock.TimerStart()
+	err := c.update(func(s *Snapshot) error {
+		s.Mark(read, shown)
+		s.Age(start, time.Time{})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.ageArchive(start, time.Time{})
+}
+
+// DeleteMessage overwrites one message.
+func (c *Contact) DeleteMessage(number uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.update(func(s *Snapshot) error { return s.Delete(number) }); err != nil {
+		return err
+	}
+
+	log := c.Now().Log
+	if log.Find(number) == nil {
+		return c.archive() // it rewrites a part whose failed write may hold the message
+	}
+	if err := log.DeleteArchived(number, c.writePart); err != nil {
+		return err
+	}
+	c.replaceLog(log)
+	return nil
+}
+
+// CleanUp erases the messages that had expired by a time, moves finished ones to the archive, erases the
+// old keys of a contact that gets no outcomes, and corrects a first round that came from a wrong clock. It
+// skips a contact that is being saved. Whatever is skipped or fails is tried again in the next call.
+func (c *Contact) CleanUp(erase time.Time) error {
+	if !c.mu.TryLock() {
+		return nil
+	}
+	defer c.mu.Unlock()
+	if c.removed {
+		return nil
+	}
+
+	now := c.env.Clock.TimerStart()
+	err := errors.Join(c.archive(), c.ageArchive(now, erase)) // in this order, or an expired message could slip between them
+	s := c.Now()
+	log := s.Log
+	aged := log.Age(now, erase)
+	over := c.env.Clock.Over()
+	advance := s.Talk != nil && over >= c.erased+ParkedLag
+	next := max(c.env.Clock.Round(), c.env.Clock.LastEnded()) + 1 // no line has composed this round
+	if !aged && !advance && s.From <= next && !c.stale {
+		return err
+	}
+
+	failed := c.update(func(s *Snapshot) error {
+		s.Age(now, erase)
+		s.From = min(s.From, next)
+		if advance {
+			s.Talk.Advance(over)
+		}
+		return nil
+	})
+	if failed == nil && advance {
+		c.erased = over
+	}
+	c.env.Changed()
+	return errors.Join(err, failed)
+}
+
+func (c *Contact) ageArchive(now clock.Moment, erase time.Time) error {
+	log := c.Now().Log
+	changed, err := log.AgeArchive(now, erase, c.writePart)
+	if changed && err == nil {
+		c.replaceLog(log)
+		c.env.Changed()
+	}
+	return err
+}
+
+// archive writes the archive before it removes anything from the record.
+func (c *Contact) archive() error {
+	s := c.Now()
+	if s.Unsaved || s == c.archived {
+		return nil
+	}
+
+	log := s.Log
+	moved, err := log.Archive(c.writePart)
+	if !moved && err == nil {
+		c.archived = s
+		return nil
+	}
+	c.replaceLog(log)
+	c.stale = c.stale || moved
+	return err
+}
+
+// replaceLog publishes a change that needs no write of the contact's own record.
+func (c *Contact) replaceLog(log history.Log) {
+	s := *c.Now()
+	s.Log = log
+	c.now.Store(&s)
+}

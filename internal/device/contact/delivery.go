@@ -1,0 +1,210 @@
+package contact
+
+// This file carries a history's messages over a line: it queues them in the conversation, and
+// tells the history what each round has brought.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/history"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// Limits, in bytes.
+const (
+	MaxQueued = 16 * convo.MaxText // of text that is not yet delivered
+	MaxUnread = 1 << 20            // of what a contact can make us store unasked
+)
+
+// Owns reports whether a round on the given line belongs to this contact. The rounds before
+// From may belong to another contact, or to this one on another line.
+func (s *Snapshot) Owns(line int, round uint64) bool { return s.Line == line && round >= s.From }
+
+// Send queues a message, whose text has been packed, and returns its number once it is on the disk.
+func (c *Contact) Send(e history.Entry, packed []byte) (number uint64, err error) {
+	err = c.Update(func(s *Snapshot) (err error) {
+		if err := s.Usable(); err != nil {
+			return err
+		}
+		if e.Item, err = s.Talk.SayPacked(packed); err != nil {
+			return err
+		}
+		e.Mine = true
+		e.Keep = s.Talk.Lifetime()
+		number = s.Add(e, c.env.Clock.Now())
+
+		queued := 0
+		for _, e := range s.Recent {
+			if e.Item != 0 {
+				queued += len(e.Text)
+			}
+		}
+		if queued > MaxQueued {
+			return convo.ErrFull
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return number, nil
+}
+
+// StopSending cancels one of our messages.
+func (s *Snapshot) StopSending(number uint64) error {
+	e := s.Find(number)
+	if e == nil || e.Item == 0 || s.Talk == nil {
+		return convo.ErrNotPending
+	}
+	certain, err := s.Talk.Cancel(e.Item)
+	if err == nil {
+		s.Cancel(number, certain)
+	}
+	return err
+}
+
+// Release sends a held message, or with the number zero all of them.
+func (s *Snapshot) Release(number uint64) error {
+	err := convo.ErrNotHeld
+	for _, e := range s.Recent {
+		chosen := number == 0 || number == e.Number
+		if chosen && s.Talk != nil && s.Talk.Release(e.Item) == nil {
+			err = nil
+		}
+	}
+	return err
+}
+
+// HandleResult applies a round's result, and reports whether the round was this contact's. If
+// the result cannot be saved, the effect is that of a lost reply: nothing is acknowledged, and
+// the partner sends it again.
+func (c *Contact) HandleResult(line int, r client.Result) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.removed || !c.Now().Owns(line, r.Round) {
+		return false
+	}
+
+	net, now := c.env.Network, c.env.Clock.Now()
+	err := c.update(func(s *Snapshot) error {
+		if _, size := s.Unread(now); size >= MaxUnread && r.Outcome == client.Delivered {
+			s.Talk.ExposeAll()
+			r.Outcome = client.PartnerAbsent
+		}
+		if s.LeftKnocking {
+			r.Dropped += client.Backlog // it never gets the results that were due on its last line
+			s.LeftKnocking = false
+		}
+		if convo.Confirmed(r.Outcome) {
+			s.Talk.Redate(c.card, r.Round+1)
+		}
+		s.Talk.BoardRounds = uint64(net.BoardKeptUntil(r.Round).Sub(net.Deadline(r.Round)) / net.Period())
+		s.apply(s.Talk.HandleResult(r), now)
+		if s.Talk.LastHeard() == r.Round && (s.Unheard || s.Notice.FromBackup) {
+			s.Unheard = false
+			s.Notice.FromBackup = false
+			s.Notice.Restored |= convo.RestoredHere // the histories also agree if both stores have lost the same
+		}
+		s.Age(c.env.Clock.TimerStart(), time.Time{})
+		return nil
+	})
+	if err == nil && convo.Confirmed(r.Outcome) {
+		c.erased = max(c.erased, r.Round)
+	}
+	return true
+}
+
+func (s *Snapshot) apply(events convo.Events, now time.Time) {
+	if events.Knocked {
+		s.Knocks = s.Talk.Knocks()
+		s.Knocked = now.UTC().Truncate(time.Hour).Add(time.Hour)
+	}
+	for i, item := range events.Delivered {
+		s.Deliver(item, events.Receipt, events.Records[i])
+	}
+	for _, item := range events.Withdrawn {
+		s.Withdraw(item, slices.Contains(events.Exposed, item))
+	}
+
+	s.Notice.Unreadable = s.Notice.Unreadable || events.Unreadable
+	s.Notice.Restored |= events.Restored
+	if events.Restored != 0 {
+		s.NoteRestore()
+	}
+	if has := events.PartnerHas; has != nil {
+		s.Notice.PartnerLost = true
+		s.Doubt(func(e *history.Entry) bool { return !has.Covers(e.Receipt) })
+	}
+	s.recheckDelivered(events)
+
+	for _, item := range events.Arrived {
+		if s.Tip.State != TipWhole {
+			s.Tip = Tip{} // a tip that the boards did not bring comes as the first message
+		}
+		s.Add(history.Entry{Text: item.Text, Keep: item.Lifetime}, now)
+	}
+}
+
+// noteFailures marks the messages that have left the queue without being delivered.
+func (s *Snapshot) noteFailures() {
+	if s.Talk == nil {
+		return
+	}
+	pending := s.Talk.Pending()
+	queued := func(item uint64) bool {
+		return slices.ContainsFunc(pending, func(p convo.Progress) bool { return p.Number == item })
+	}
+	switch {
+	case !s.Abandon(queued):
+	case s.State() == Expired:
+		s.Notice.FailedToMeet = true
+	default:
+		s.Notice.FailedAsRepeat = true
+	}
+}
+
+// PresentFor is how many rounds a partner may miss and still count as there.
+const PresentFor = 3
+
+// Present reports whether the partner was heard shortly before a round, and is storing what we send.
+func (s *Snapshot) Present(round uint64) bool {
+	return s.Line > 0 && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+PresentFor >= round && !s.Talk.Stalled()
+}
+
+// Transits says how far each queued item has come by a round.
+func (s *Snapshot) Transits(round uint64) map[uint64]history.Transit {
+	if s.Talk == nil {
+		return nil
+	}
+
+	transits := map[uint64]history.Transit{}
+	for _, p := range s.Talk.Pending() {
+		t := history.Transit{Held: p.Held, Unmet: s.State() != Active, Done: p.Bytes, Size: p.Size, Rounds: p.Rounds}
+		t.Moving = s.Present(round) && (p.Ahead == 0 || p.Sent > 0)
+		if p.Number == convo.TipItem {
+			s.followTip(&t)
+		}
+		transits[p.Number] = t
+	}
+	return transits
+}
+
+// followTip corrects the first item's transit, if that is a tip on the boards.
+func (s *Snapshot) followTip(t *history.Transit) {
+	p, ok := s.Talk.Tip()
+	left := p.Pieces - p.Posted
+	if !ok || (left > 0 && !p.Sending) { // a tip that has failed waits for the conversation
+		return
+	}
+
+	t.Done = p.Posted
+	t.Size = p.Pieces
+	t.Posted = left == 0
+	t.Moving = !p.Stuck && s.Line > 0 // or else it waits for the user to knock again, or to give it a line
+	t.Rounds = 0
+	if t.Moving {
+		t.Rounds = left
+	}
+}

@@ -1,0 +1,49 @@
+package contact
+
+import (
+	"errors"
+
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// A State is how far a contact has come. Package messenger documents each.
+type State string
+
+// The states.
+const (
+	Invited  = State(convo.Invited)
+	Joining  = State(convo.Joining)
+	Knocking = State(convo.Knocking)
+	Waiting  = State(convo.Waiting)
+	Request  = State("request")
+	Active   = State(convo.Active)
+	Expired  = State(convo.Expired)
+)
+
+// Errors of Usable.
+var (
+	ErrRequest = errors.New("accept this request first")
+	ErrEnded   = errors.New("this conversation cannot go on; remove it, and start another")
+)
+
+// State says how far the contact has come.
+func (s *Snapshot) State() State {
+	switch {
+	case s.Note != nil:
+		return Request
+	case s.Talk == nil:
+		return Expired
+	}
+	return State(s.Talk.State())
+}
+
+// Usable returns the reason why nothing can be sent to a contact, or nil.
+func (s *Snapshot) Usable() error {
+	switch s.State() {
+	case Request:
+		return ErrRequest
+	case Expired:
+		return ErrEnded
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+package contact
+
+// This file names a contact's records, loads and erases them, and prepares them for backups.
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/history"
+	"github.com/harborline/deaddrop/internal/device/records"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// PaddedSize is the least size of the record of a contact that has a line. It is
+// exceeded only while a long message is on its way.
+const PaddedSize = 11900
+
+const (
+	contactPrefix = "contact/" // holds a Snapshot
+	historyPrefix = "history/" // holds a part of the archive
+	cardPrefix    = "card/"    // holds a convo.CardKeys
+)
+
+// RecordName is the name of a contact's own record.
+func RecordName(id ID) string { return contactPrefix + string(id) }
+
+// CardRecordName is the name of the record with the spare keys of the card that a contact knocked with.
+func CardRecordName(id ID) string { return cardPrefix + string(id) }
+
+func partName(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
+
+// splitName returns the parts of a record's name, and whether that belongs to a contact.
+func splitName(name string) (prefix string, id ID, rest string, ours bool) {
+	prefix, rest, _ = strings.Cut(name, "/")
+	prefix += "/"
+	text, rest, _ := strings.Cut(rest, "/")
+	return prefix, ID(text), rest, prefix == contactPrefix || prefix == historyPrefix || prefix == cardPrefix
+}
+
+// pad extends JSON with spaces to the given size, and erases the shorter copy.
+func pad(data []byte, size int) []byte {
+	padded := bytes.Repeat([]byte{' '}, max(size, len(data)))
+	copy(padded, data)
+	clear(data)
+	return padded
+}
+
+func (c *Contact) writePart(part int, entries []history.Entry) error {
+	if len(entries) == 0 {
+		return c.env.Storage.Delete(partName(c.id, part))
+	}
+	return c.env.Storage.Put(partName(c.id, part), records.Encode(entries))
+}
+
+// KeepCard lets a knock be redated with a card's spare keys, which may be nil. Call it before the contact
+// gets a line, and SaveCard once it has been saved.
+func (c *Contact) KeepCard(keys *convo.CardKeys) { c.card = keys }
+
+// SaveCard saves the keys of KeepCard if it can. A full disk must not stop a knock, and without them the
+// user may at worst be told to start again.
+func (c *Contact) SaveCard() {
+	if c.card != nil {
+		c.env.Storage.Put(CardRecordName(c.id), records.Encode(c.card))
+	}
+}
+
+// Erase overwrites all of a contact's records. It is never saved again.
+func (c *Contact) Erase() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.removed = true
+	err := c.env.Storage.Delete(c.record)
+	if c.id == "" { // a dummy has no other record
+		return err
+	}
+
+	err = cmp.Or(err, c.env.Storage.Delete(CardRecordName(c.id)))
+	for part := range c.Now().Parts() {
+		err = cmp.Or(err, c.env.Storage.Delete(partName(c.id, part+1)))
+	}
+	return err
+}
+
+// Load builds the contacts from a store's records, and finishes any removal that was cut short. A record
+// that is missing was lost to damage. Before they are used, call Settle on each.
+func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, error) {
+	found := map[ID]*Contact{}
+	var cards []ID
+	for _, name := range slices.Sorted(maps.Keys(set)) { // so contacts come before their archives
+		prefix, id, part, ours := splitName(name)
+		switch {
+		case !ours:
+		case removed(id):
+			env.Storage.Delete(name)
+		case prefix == cardPrefix:
+			cards = append(cards, id)
+		default:
+			if found[id] == nil {
+				found[id] = New(env, id, Snapshot{Name: "Damaged conversation"})
+			}
+			if err := found[id].Now().decode(part, set[name]); err != nil {
+				return nil, err
+			}
+		}
+	}
+
+	for _, id := range cards {
+		if c := found[id]; c == nil {
+			env.Storage.Delete(CardRecordName(id))
+		} else if c.Now().State() == Knocking {
+			set.Decode(CardRecordName(id), &c.card) // without it, a knock cannot be redated
+		}
+	}
+	for _, c := range found {
+		s := c.Now()
+		c.stale = s.Deduplicate()
+		if s.Talk != nil {
+			s.Talk.Rand = env.Random
+			env.Clock.Recall(s.Talk.Erased())
+		}
+		if s.Line > 0 {
+			env.Storage.Reserve(c.record, len(set[c.record])+records.Spare)
+		}
+	}
+	return found, nil
+}
+
+// decode loads the contact's record if part is empty, and otherwise that part of its archive.
+func (s *Snapshot) decode(part string, data []byte) error {
+	if part == "" {
+		return json.Unmarshal(data, s)
+	}
+	var entries []history.Entry
+	number, err := strconv.Atoi(part)
+	if err = errors.Join(err, json.Unmarshal(data, &entries)); err != nil {
+		return err
+	}
+	s.LoadPart(number, entries)
+	return nil
+}
+
+// Settle tells a contact that was loaded with a line whether it keeps that, and whether the results that
+// were due on it have been lost.
+func (c *Contact) Settle(keepsLine, lostResults bool) {
+	s := c.Now()
+	if lostResults && s.Talk != nil && s.Talk.KnocksAllowed() > 0 {
+		s.LeftKnocking = true
+		c.stale = true
+	}
+	if !keepsLine {
+		s.Line = 0
+		c.stale = true
+	}
+}
+
+// DropExpired removes from a copy of a store's records the messages that the store may erase, and
+// still holds because it is not running. One that the clock only hides stays, since the clock may be ahead.
+func DropExpired(set records.Set, now clock.Moment, confirmed time.Time) {
+	expired := func(e history.Entry) bool { return e.Erasable(now, confirmed) }
+	for name, data := range set {
+		var s Snapshot
+		var part []history.Entry
+		switch prefix, _, _, _ := splitName(name); {
+		case !bytes.Contains(data, []byte(`"Keep":`)): // which saves decoding most records
+		case prefix == contactPrefix && set.Decode(name, &s) && slices.ContainsFunc(s.Recent, expired):
+			s.Recent = slices.DeleteFunc(s.Recent, expired)
+			set[name] = records.Encode(s)
+			clear(data)
+		case prefix == historyPrefix && set.Decode(name, &part) && slices.ContainsFunc(part, expired):
+			set[name] = records.Encode(slices.DeleteFunc(part, expired))
+			clear(data)
+		}
+	}
+}
+
+// MarkRestored changes the records of a backup, so that every conversation knows that it comes from one,
+// and holds its queued messages.
+func MarkRestored(set records.Set) {
+	for name := range set {
+		var s Snapshot
+		if strings.HasPrefix(name, contactPrefix) && set.Decode(name, &s) && s.Talk != nil && s.State() != Expired {
+			s.Notice.FromBackup = true
+			s.Unheard = true
+			s.NoteRestore()
+			s.Talk.AnnounceRestore()
+			s.Talk.HoldAll()
+			set[name] = records.Encode(s)
+		}
+	}
+}

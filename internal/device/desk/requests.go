@@ -1,0 +1,174 @@
+package desk
+
+// A request is shown from the desk's log, and gets a record of its own only when the user
+// changes it. A tip is added to its contact in the same way, without a write. So what arrives on
+// the boards causes no writes but the log's, which are padded.
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// An Inbox holds the contacts that a desk's knocks become. None of its methods writes, or waits for a write.
+type Inbox interface {
+	// LocalID returns the ID, of knocklog.IDSize bytes in hexadecimal, that this store gives a conversation.
+	LocalID(convo.ID) string
+	Standing(id string) Standing
+	// Requests counts the requests that have been neither accepted nor declined.
+	Requests() int
+	AddRequest(Knock)
+	// ShowTip brings a contact's tip up to date. It reports false if it must be called again.
+	ShowTip(Knock) bool
+}
+
+// A Standing is what an Inbox knows of one ID.
+type Standing struct {
+	Removed   bool
+	RemovedAt time.Time
+
+	Exists    bool
+	Request   bool // it has not been accepted
+	AwaitsTip bool
+	Unsaved   bool // some of it is only in the desk's log
+}
+
+// A Knock is one source's request, with as much of its tip as has come.
+type Knock struct {
+	ID     string
+	Note   convo.Note
+	Posted time.Time
+
+	Kind          knocklog.Kind
+	Pieces, Total int    // of its tip
+	Text          string // set if the tip is whole
+}
+
+func (d *Desk) known(id string) bool {
+	s := d.Inbox.Standing(id)
+	return s.Exists || s.Removed
+}
+
+// unpack reads the tip of a knock from the log.
+func (d *Desk) unpack(k knocklog.Knock) Knock {
+	shown := Knock{ID: k.ID, Note: k.Note, Posted: d.Network.Deadline(k.Round), Kind: k.Kind, Pieces: len(k.Pieces)}
+	if len(k.Pieces) > 0 {
+		shown.Total = k.Pieces[0].Needed()
+	}
+	if k.Kind == knocklog.WholeTip {
+		var err error
+		if shown.Text, err = (*convo.TextKey)(&k.Key).Text(k.Pieces); err != nil { // part of the log was lost
+			shown.Kind = knocklog.DamagedTip
+		}
+	}
+	return shown
+}
+
+// maxDeclines is how often one source can be declined, while the inbox remembers that, and still be shown again.
+const maxDeclines = 16
+
+// requestID returns the ID for a source's knock in a round, and whether that is a new request. It is
+// not if the desk has the source already, or has removed it since that round. A removed ID stays
+// removed, because changing that would take a write. So each source has a series of IDs.
+func (d *Desk) requestID(name convo.ID, round uint64) (free string, isNew bool) {
+	for range maxDeclines + 1 {
+		id := d.Inbox.LocalID(name)
+		name = convo.ID(id)
+
+		logged := d.Knocks.Has(id) // first, because a knock leaves the log only for the inbox
+		switch s := d.Inbox.Standing(id); {
+		case s.Removed && d.Network.Deadline(round).After(s.RemovedAt):
+		case s.Removed, logged, s.Exists:
+			return "", false
+		case free == "":
+			free = id
+		}
+	}
+	return free, free != ""
+}
+
+// ShowRequests turns knocks from the log into requests until the inbox is full. It calls pace
+// before the work on each knock.
+func (d *Desk) ShowRequests(pace func()) {
+	if d.Knocks.Waiting() == 0 {
+		return
+	}
+
+	room := MaxRequests - d.Inbox.Requests()
+	for room > 0 {
+		pace()
+		id, ok := d.Knocks.Next()
+		if !ok {
+			break
+		}
+
+		if k, ok := d.Knocks.Get(id); ok && !d.known(id) && k.Note != (convo.Note{}) {
+			d.Inbox.AddRequest(d.unpack(k))
+			room--
+		}
+		d.markShown(id)
+	}
+	d.full.Store(room <= 0)
+}
+
+func (d *Desk) markShown(id string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shown[id] = true
+}
+
+// shownIDs lists the knocks that have been shown and are still in the log.
+func (d *Desk) shownIDs() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Keys(d.shown))
+}
+
+// showTips brings the contacts whose tips are arriving up to date, and reports whether it could reach them all.
+func (d *Desk) showTips(pace func()) (done bool) {
+	done = true
+	for _, id := range d.shownIDs() {
+		if !d.Inbox.Standing(id).AwaitsTip {
+			continue
+		}
+		pace()
+		if k, ok := d.Knocks.Get(id); ok && !d.Inbox.ShowTip(d.unpack(k)) {
+			done = false
+		}
+	}
+	d.Changed()
+	return done
+}
+
+// prune erases from the log's memory what the contacts' own records hold, and what the user has
+// removed.
+func (d *Desk) prune() {
+	for _, id := range d.shownIDs() {
+		s := d.Inbox.Standing(id)
+		if !s.Request {
+			d.Knocks.EraseNote(id)
+		}
+		if s.Unsaved || s.AwaitsTip {
+			continue
+		}
+
+		d.Knocks.Erase(id)
+		d.mu.Lock()
+		delete(d.shown, id)
+		d.mu.Unlock()
+	}
+}
+
+// Prune erases from the disk what an action of the user has made unnecessary in the log. If it fails,
+// the desk's next writes or the next opening finish the work.
+func (d *Desk) Prune() error {
+	d.prune()
+	if err := d.Knocks.SaveAll(); !errors.Is(err, knocklog.ErrBehind) {
+		return err
+	}
+	return nil // the desk keeps trying to save its new knocks
+}

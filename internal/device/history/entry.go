@@ -1,0 +1,65 @@
+package history
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// An Entry is a stored message.
+type Entry struct {
+	Number   uint64
+	Mine     bool `json:",omitzero"`
+	Text     string
+	Stripped int    `json:",omitzero"` // how many invisible characters were removed from it
+	By       string `json:",omitzero"` // the journalist who wrote it
+	At       time.Time
+
+	// These are about one of our own. Only Log.Fate gives them a meaning for the user.
+	Item           uint64        `json:",omitzero"` // its number in the queue for delivery, until it has left that
+	Failed         bool          `json:",omitzero"`
+	Cancelled      bool          `json:",omitzero"`
+	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
+	CopyHadTime    bool          `json:",omitzero"` // it was cancelled, but another copy of the store could have sent it
+	Receipt        convo.Receipt `json:",omitzero"` // set once it is delivered
+	Record         convo.Record  `json:",omitzero"` // likewise
+
+	Keep    time.Duration `json:",omitzero"` // how long it stays once delivered or shown
+	Expires time.Time     `json:",omitzero"`
+	RunsOut time.Duration `json:",omitzero"` // the messenger's running time at which it has expired, whatever the clock says
+
+	part    int  // the number of the part of the archive that holds it
+	written bool // it was written since the store was opened, so no copy that was used earlier has it
+}
+
+func (e *Entry) size() int { return len(e.Text) + 100 }
+
+func byNumber(a, b Entry) int { return cmp.Compare(a.Number, b.Number) }
+
+// Expired reports whether the message is hidden at a time on the machine's clock.
+func (e *Entry) Expired(now time.Time) bool { return !e.Expires.IsZero() && !now.Before(e.Expires) }
+
+// Erasable reports whether its lifetime is certainly over, given a time that has certainly passed.
+func (e *Entry) Erasable(now clock.Moment, confirmed time.Time) bool {
+	return (e.RunsOut != 0 && now.Ran >= e.RunsOut) || e.Expired(confirmed)
+}
+
+// timed returns the entry with its two timers started or corrected.
+func (e Entry) timed(now clock.Moment) Entry {
+	// A timer with more than its lifetime left was started by a clock that has since gone back.
+	if e.RunsOut == 0 || e.RunsOut-now.Ran > e.Keep {
+		e.RunsOut = now.Ran + e.Keep
+	}
+
+	switch {
+	case e.Expired(now.Unproven): // its lifetime has passed, even by a clock that is behind
+	case now.Wall.IsZero() && e.RunsOut-e.Keep >= now.Agreed:
+		e.Expires = time.Time{} // the clock may already have been behind when this timer started
+	case now.Wall.IsZero():
+	case e.Expires.IsZero() || e.Expires.Sub(now.Wall) > e.Keep:
+		e.Expires = now.Wall.Add(e.Keep)
+	}
+	return e
+}

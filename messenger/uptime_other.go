@@ -1,5 +1,0 @@
-//go:build !linux
-
-package messenger
-
-func systemUptime() uptime { return uptime{} }
