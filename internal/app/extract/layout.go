@@ -1,0 +1,297 @@
+package extract
+
+// A PDF has no lines, words or tables, only glyphs at positions. This file makes text of them.
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf16"
+
+	"golang.org/x/text/unicode/bidi"
+	"golang.org/x/text/unicode/norm"
+)
+
+// hyphenAtLineEnd is what PDFium gives for a hyphen and the line break after it.
+const hyphenAtLineEnd = 2
+
+// An area is in points, with y upwards.
+type area struct{ left, bottom, right, top float64 }
+
+func (a area) middle() float64 { return (a.left + a.right) / 2 }
+
+// A glyph is a character in PDFium's reading order, or a space or a line break that it has inferred.
+type glyph struct {
+	char   rune
+	area           // from the font's ascent to its descent, and over the glyph's advance
+	ink    area    // the outline's bounding box
+	points float64 // the font's size
+	level  bool    // its baseline is horizontal
+}
+
+// gap is the horizontal distance to another glyph, in ems.
+func (g glyph) gap(other glyph) float64 {
+	return max(other.left-g.right, g.left-other.right) / max(g.points, other.points, 1)
+}
+
+func (g glyph) sharesLineWith(other glyph) bool {
+	overlap := min(g.top, other.top) - max(g.bottom, other.bottom)
+	return g.level && other.level && overlap > min(g.top-g.bottom, other.top-other.bottom)/2
+}
+
+// layOut returns a page's lines. A wide gap becomes a tab, which keeps the cells of a table apart.
+func layOut(glyphs []glyph) string {
+	var text strings.Builder
+	lines := splitLines(glyphs)
+	for i, line := range lines {
+		if slices.ContainsFunc(line, func(g glyph) bool { return isRightToLeft(g.char) }) {
+			text.WriteString(rightToLeftLine(line))
+		} else {
+			text.WriteString(leftToRightLine(line))
+		}
+		if i+1 == len(lines) || !continuesDown(line, lines[i+1]) {
+			text.WriteByte('\n')
+		}
+	}
+	return text.String()
+}
+
+// continuesDown recognises Chinese or Japanese that is set vertically, where each character is a line to PDFium.
+func continuesDown(line, next []glyph) bool {
+	a, b := line[0], next[0]
+	return len(line) == 1 && len(next) == 1 && a.char >= '\u3000' && b.char >= '\u3000' && a.gap(b) < 0 && b.top < a.top && a.bottom-b.top < a.points/2
+}
+
+// isRealSpace is false of a space that PDFium has inferred, which has no width.
+func isRealSpace(g glyph) bool { return g.char == ' ' && g.right > g.left }
+
+// splitLines returns lines that neither begin nor end with a space. It ignores the break that PDFium
+// puts after a superscript.
+func splitLines(glyphs []glyph) (lines [][]glyph) {
+	var previous glyph
+	var spaces []glyph
+	broken := true
+	for _, g := range glyphs {
+		switch {
+		case g.char == '\r' || g.char == '\n':
+			broken = true
+			continue
+		case g.char == ' ':
+			if len(spaces) == 0 || isRealSpace(g) {
+				spaces = append(spaces, g)
+			}
+			continue
+		case utf16.IsSurrogate(previous.char) && utf16.IsSurrogate(g.char):
+			line := lines[len(lines)-1]
+			line[len(line)-1].char = utf16.DecodeRune(previous.char, g.char)
+			previous = line[len(line)-1]
+			continue
+		}
+
+		if broken && !previous.sharesLineWith(g) {
+			lines = append(lines, nil)
+			spaces = nil
+		} else if broken && previous.gap(g) > wordGap && len(spaces) == 0 {
+			spaces = append(spaces, glyph{char: ' '})
+		}
+		broken = g.char == hyphenAtLineEnd
+		if broken {
+			g.char = '-'
+		}
+		lines[len(lines)-1] = append(append(lines[len(lines)-1], spaces...), g)
+		spaces = nil
+		previous = g
+	}
+	return lines
+}
+
+// These are in ems.
+const (
+	wordGap = 0.2
+	cellGap = 1.5
+)
+
+func leftToRightLine(line []glyph) string {
+	var text []rune
+	var previous, space glyph
+	spaced := false
+	for _, g := range line {
+		if g.char == ' ' {
+			space = g
+			spaced = true
+			continue
+		}
+		switch gap := previous.gap(g); {
+		case !spaced:
+		case previous.level && g.level && gap > cellGap:
+			text = append(text, '\t')
+		case g.level && math.Abs(gap) < 0.01 && isRealSpace(space) && space.middle() > g.left:
+			// The next letter is drawn over the space, which therefore stands for a zero-width one.
+		default:
+			text = append(text, ' ')
+		}
+		text = append(text, g.char)
+		previous = g
+		spaced = false
+	}
+	return string(text)
+}
+
+func bidiClass(r rune) bidi.Class {
+	properties, _ := bidi.LookupRune(r)
+	return properties.Class()
+}
+
+func isRightToLeft(r rune) bool { return bidiClass(r) == bidi.R || bidiClass(r) == bidi.AL }
+
+// A cluster is the characters of one glyph with its marks, in the order in which they are read.
+type cluster []rune
+
+// rightToLeftLine works from the positions alone, because PDFium's own order reverses Latin words
+// and the letters of ligatures. It undoes the Unicode bidirectional algorithm (UAX #9), for one
+// level of embedding.
+func rightToLeftLine(line []glyph) string {
+	if !line[0].level {
+		return leftToRightLine(line)
+	}
+	clusters := visualClusters(line)
+	balance := 0
+	for _, c := range clusters {
+		if isRightToLeft(c[0]) {
+			balance++
+		} else if bidiClass(c[0]) == bidi.L {
+			balance--
+		}
+	}
+
+	startsRight := isRightToLeft(clusters[len(clusters)-1][0]) && bidiClass(clusters[0][0]) != bidi.L
+	if balance >= 0 || startsRight {
+		reverseAroundLeftToRight(clusters)
+	} else {
+		for _, run := range rightToLeftRun.FindAllStringIndex(classes(clusters), -1) {
+			reverseAroundLeftToRight(clusters[run[0]:run[1]])
+		}
+	}
+	return string(faceBrackets(slices.Concat(clusters...)))
+}
+
+// These match the letters that classes gives.
+var (
+	rightToLeftRun = regexp.MustCompile(`R([^L\t]*R)?`)
+	leftToRightRun = regexp.MustCompile(`L([^R\t]*[L1])?%?|%?1+([.+]1+)*%?`)
+)
+
+// classes has a letter for the bidirectional class of each cluster.
+func classes(clusters []cluster) string {
+	letters := map[bidi.Class]byte{bidi.L: 'L', bidi.R: 'R', bidi.AL: 'R', bidi.EN: '1', bidi.AN: '1', bidi.CS: '.', bidi.ES: '+', bidi.ET: '%', bidi.S: '\t'}
+	text := make([]byte, len(clusters))
+	for i, c := range clusters {
+		text[i] = cmp.Or(letters[bidiClass(c[0])], ' ')
+	}
+	return string(text)
+}
+
+func reverseAroundLeftToRight(clusters []cluster) {
+	for _, run := range leftToRightRun.FindAllStringIndex(classes(clusters), -1) {
+		slices.Reverse(clusters[run[0]:run[1]])
+	}
+	slices.Reverse(clusters)
+}
+
+// visualClusters returns a line's clusters from left to right, with spaces and tabs for its gaps.
+func visualClusters(line []glyph) (clusters []cluster) {
+	type placed struct {
+		glyph
+		chars, marks []rune
+	}
+	var bases []placed
+	var marks []glyph
+	for _, g := range line {
+		switch last := len(bases) - 1; {
+		case g.char == ' ' && !isRealSpace(g):
+		case unicode.Is(unicode.Mn, g.char) && last >= 0:
+			marks = append(marks, g)
+		case last >= 0 && bases[last].ink == g.ink:
+			bases[last].chars = append(bases[last].chars, g.char)
+		default:
+			bases = append(bases, placed{glyph: g, chars: []rune{g.char}})
+		}
+	}
+	slices.SortStableFunc(bases, func(a, b placed) int { return cmp.Compare(a.middle(), b.middle()) })
+
+	for _, mark := range marks {
+		x := mark.ink.middle()
+		i, _ := slices.BinarySearchFunc(bases, x, func(b placed, x float64) int { return cmp.Compare(b.middle(), x) })
+		outside := func(b placed) float64 { return math.Max(b.left-x, x-b.right) }
+		if i == len(bases) || (i > 0 && outside(bases[i-1]) < outside(bases[i])) {
+			i--
+		}
+		bases[i].marks = append(bases[i].marks, mark.char)
+	}
+
+	var previous glyph
+	spaced := false
+	for _, b := range bases {
+		if b.char == ' ' {
+			spaced = true
+			continue
+		}
+		if gap := previous.gap(b.glyph); len(clusters) > 0 && gap > cellGap {
+			clusters = append(clusters, cluster{'\t'})
+		} else if len(clusters) > 0 && (spaced || gap > wordGap) {
+			clusters = append(clusters, cluster{' '})
+		}
+		clusters = append(clusters, append(ligature(b.chars), b.marks...))
+		previous = b.glyph
+		spaced = false
+	}
+	return clusters
+}
+
+// ligature puts the letters of one glyph in order. PDFium has reversed them, unless the file gave
+// the glyph as one of Unicode's Arabic presentation forms.
+func ligature(chars []rune) cluster {
+	if len(chars) < 2 || !isRightToLeft(chars[0]) {
+		return chars
+	}
+	reversed := slices.Clone(chars)
+	slices.Reverse(reversed)
+	if isPresentationForm(string(chars)) && !isPresentationForm(string(reversed)) {
+		return chars
+	}
+	return reversed
+}
+
+var presentationForms = sync.OnceValue(func() map[string]bool {
+	forms := map[string]bool{}
+	for r := rune(0xfb50); r <= 0xfefc; r++ {
+		forms[norm.NFKC.String(string(r))] = true
+	}
+	return forms
+})
+
+func isPresentationForm(letters string) bool { return presentationForms()[letters] }
+
+// faceBrackets turns each bracket towards the word that it touches, since files differ in whether
+// they give a mirrored bracket's shape or its meaning.
+func faceBrackets(text []rune) []rune {
+	const opening, closing = "([{", ")]}"
+	inWord := func(i int) bool {
+		return i >= 0 && i < len(text) && unicode.In(text[i], unicode.L, unicode.M, unicode.N)
+	}
+	for i, r := range text {
+		kind := max(strings.IndexRune(opening, r), strings.IndexRune(closing, r))
+		switch {
+		case kind < 0:
+		case inWord(i+1) && !inWord(i-1):
+			text[i] = rune(opening[kind])
+		case inWord(i-1) && !inWord(i+1):
+			text[i] = rune(closing[kind])
+		}
+	}
+	return text
+}

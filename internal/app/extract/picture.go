@@ -1,0 +1,218 @@
+package extract
+
+// A picture is decoded, cropped and blacked out as it is stored, then scaled, turned upright and
+// encoded. Blacking out comes before scaling, so that no covered pixel contributes to its neighbours.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"image/png"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/bep/imagemeta"
+	"golang.org/x/image/draw"
+	"golang.org/x/image/webp"
+)
+
+// Scales are the sizes in which a picture can be sent, by the pixels of its longer side. None enlarges it.
+var Scales = []struct {
+	Name string
+	Side int
+}{{"small", 320}, {"medium", 640}, {"large", 1280}}
+
+const (
+	jpegQuality = 50
+	jpegStart   = "\xff\xd8\xff"
+	maxBoxes    = 100
+)
+
+// A Box is part of a picture. Its edges are percentages of the width and the height, from the top left.
+type Box struct {
+	Left   float64 `json:"left"`
+	Top    float64 `json:"top"`
+	Right  float64 `json:"right"`
+	Bottom float64 `json:"bottom"`
+}
+
+var errBadBox = errors.New("a box needs its left, top, right and bottom edges, as percentages from 0 to 100 such as 10,20,60,45")
+
+// UnmarshalText reads LEFT,TOP,RIGHT,BOTTOM.
+func (b *Box) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text)+"\n", "%g,%g,%g,%g\n", &b.Left, &b.Top, &b.Right, &b.Bottom); err != nil || !b.valid() {
+		return errBadBox
+	}
+	return nil
+}
+
+func (b Box) valid() bool {
+	return b.Left >= 0 && b.Left < b.Right && b.Right <= 100 && b.Top >= 0 && b.Top < b.Bottom && b.Bottom <= 100
+}
+
+type pictureFormat struct {
+	name   string
+	meta   imagemeta.ImageFormat
+	config func(io.Reader) (image.Config, error)
+	decode func(io.Reader) (image.Image, error)
+}
+
+func pictureFormatOf(data []byte) (pictureFormat, bool) {
+	switch {
+	case bytes.HasPrefix(data, []byte(jpegStart)):
+		return pictureFormat{"JPEG", imagemeta.JPEG, jpeg.DecodeConfig, jpeg.Decode}, true
+	case bytes.HasPrefix(data, []byte("\x89PNG")):
+		return pictureFormat{"PNG", imagemeta.PNG, png.DecodeConfig, png.Decode}, true
+	case len(data) > 20 && string(data[:4]) == "RIFF" && string(data[8:12]) == "WEBP":
+		return pictureFormat{"WebP", imagemeta.WebP, webp.DecodeConfig, webp.Decode}, true
+	}
+	return pictureFormat{}, false
+}
+
+func convertPicture(format pictureFormat, data []byte, o Options) (Result, error) {
+	crop := Box{0, 0, 100, 100}
+	if o.Crop != nil {
+		crop = *o.Crop
+	}
+	if !crop.valid() || slices.ContainsFunc(o.BlackOut, func(b Box) bool { return !b.valid() }) {
+		return Result{}, errBadBox
+	}
+	if len(o.BlackOut) > maxBoxes {
+		return Result{}, fmt.Errorf("at most %d boxes can be blacked out", maxBoxes)
+	}
+	stored, err := format.read(data)
+	if err != nil {
+		return Result{}, err
+	}
+
+	turn := orientationOf(format, data)
+	canvas := image.NewRGBA(turn.stored(crop, stored.Bounds()))
+	draw.Draw(canvas, canvas.Rect, image.White, image.Point{}, draw.Src) // or what is transparent could show
+	draw.Draw(canvas, canvas.Rect, stored, canvas.Rect.Min, draw.Over)
+	for _, box := range o.BlackOut {
+		draw.Draw(canvas, turn.stored(box, stored.Bounds()), image.Black, image.Point{}, draw.Src)
+	}
+
+	result := Result{Notes: []string{"The picture is made anew from its pixels, without its location, its time or its camera's name. What it shows can still identify you."}}
+	largest := turn.upright(shrink(canvas, Scales[len(Scales)-1].Side))
+	for _, scale := range Scales {
+		var picture image.Image = shrink(largest, scale.Side)
+		area := picture.Bounds()
+		if o.Grey {
+			grey := image.NewGray(area)
+			draw.Draw(grey, area, picture, area.Min, draw.Src)
+			picture = grey
+		}
+		var encoded bytes.Buffer
+		if err := jpeg.Encode(&encoded, picture, &jpeg.Options{Quality: jpegQuality}); err != nil {
+			return Result{}, err
+		}
+		result.Files = append(result.Files, File{Name: "picture.jpg", Type: JPEG, Data: encoded.Bytes(), Scale: scale.Name, Width: area.Dx(), Height: area.Dy()})
+	}
+	return result, nil
+}
+
+func (f pictureFormat) read(data []byte) (image.Image, error) {
+	if f.meta == imagemeta.WebP && string(data[12:16]) == "VP8X" && data[20]&2 != 0 {
+		return nil, errors.New("the WebP file is an animation; save one frame of it as JPEG or PNG")
+	}
+	config, err := f.config(bytes.NewReader(data))
+	if err == nil && int64(config.Width)*int64(config.Height) > maxPixels {
+		return nil, fmt.Errorf("the picture has %d by %d pixels, and the limit is %d million; save a smaller copy", config.Width, config.Height, maxPixels/1_000_000)
+	}
+
+	var picture image.Image
+	if err == nil {
+		picture, err = f.decode(bytes.NewReader(data))
+	}
+	if _, rare := errors.AsType[jpeg.UnsupportedError](err); rare {
+		return nil, errors.New("the JPEG file is of a rare kind that deaddrop cannot read; save it as PNG")
+	}
+	if err != nil || picture.Bounds().Empty() {
+		return nil, damaged(f.name)
+	}
+	return picture, nil
+}
+
+func shrink(picture *image.RGBA, side int) *image.RGBA {
+	size := picture.Rect.Size()
+	longer := max(size.X, size.Y)
+	if longer <= side {
+		return picture
+	}
+	scaled := func(n int) int { return max(1, int(math.Round(float64(n)*float64(side)/float64(longer)))) }
+	smaller := image.NewRGBA(image.Rect(0, 0, scaled(size.X), scaled(size.Y)))
+	draw.CatmullRom.Scale(smaller, smaller.Rect, picture, picture.Rect, draw.Src, nil)
+	return smaller
+}
+
+// An orientation leads from a point of the upright picture to the stored one: first the axes are
+// swapped, and then each is reversed.
+type orientation struct{ swap, reverseX, reverseY bool }
+
+// exifOrientations are by the value of Exif's tag.
+var exifOrientations = map[uint16]orientation{
+	2: {false, true, false}, 3: {false, true, true}, 4: {false, false, true},
+	5: {true, false, false}, 6: {true, false, true}, 7: {true, true, true}, 8: {true, true, false},
+}
+
+// orientationOf takes damaged metadata for none, as viewers do.
+func orientationOf(format pictureFormat, data []byte) (turn orientation) {
+	imagemeta.Decode(imagemeta.Options{
+		R: bytes.NewReader(data), ImageFormat: format.meta, Sources: imagemeta.EXIF,
+		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Tag == "Orientation" && tag.Namespace == "IFD0" },
+		HandleTag: func(tag imagemeta.TagInfo) error {
+			value, _ := tag.Value.(uint16)
+			turn = exifOrientations[value]
+			return imagemeta.ErrStopWalking
+		},
+	})
+	return turn
+}
+
+// stored returns the pixels of the stored picture that a box touches.
+func (o orientation) stored(b Box, bounds image.Rectangle) image.Rectangle {
+	if o.swap {
+		b = Box{b.Top, b.Left, b.Bottom, b.Right}
+	}
+	if o.reverseX {
+		b = Box{100 - b.Right, b.Top, 100 - b.Left, b.Bottom}
+	}
+	if o.reverseY {
+		b = Box{b.Left, 100 - b.Bottom, b.Right, 100 - b.Top}
+	}
+	span := func(from, to float64, size int) (first, end int) {
+		first = min(int(from*float64(size)/100), size-1)
+		return first, max(int(math.Ceil(to*float64(size)/100)), first+1)
+	}
+	left, right := span(b.Left, b.Right, bounds.Dx())
+	top, bottom := span(b.Top, b.Bottom, bounds.Dy())
+	return image.Rect(left, top, right, bottom).Add(bounds.Min)
+}
+
+func (o orientation) upright(stored *image.RGBA) *image.RGBA {
+	size := stored.Rect.Size()
+	upright := image.NewRGBA(image.Rect(0, 0, size.X, size.Y))
+	if o.swap {
+		upright = image.NewRGBA(image.Rect(0, 0, size.Y, size.X))
+	}
+	for y := range size.Y {
+		for x := range size.X {
+			to := image.Pt(x, y)
+			if o.reverseX {
+				to.X = size.X - 1 - x
+			}
+			if o.reverseY {
+				to.Y = size.Y - 1 - y
+			}
+			if o.swap {
+				to = image.Pt(to.Y, to.X)
+			}
+			upright.SetRGBA(to.X, to.Y, stored.RGBAAt(stored.Rect.Min.X+x, stored.Rect.Min.Y+y))
+		}
+	}
+	return upright
+}
