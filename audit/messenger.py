@@ -163,26 +163,20 @@ enrolled = lambda name: nodes[name]["file"].parent / "cert.pem"
 renewed = lambda name: Path(f"office{name[-1]}/certs/{name}.pem")
 
 class Link:
-    """As much of HTTP/2 as a GET needs, which Python's library lacks. Nodes use no dynamic table (docs/api.md)."""
-    HEADERS, SETTINGS = 1, 4
+    """As much of the servers' protocol as a call with no body needs (docs/api.md)."""
+    REQUEST, ANSWER = 1, 2
 
     def __init__(self, connection):
-        self.connection, self.input, self.stream = connection, connection.makefile("rb"), -1
-        connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), self.send(self.SETTINGS, 0, 0)
-
-    def send(self, kind, flags, stream, body=b""):
-        self.connection.sendall(len(body).to_bytes(3, "big") + bytes([kind, flags]) + stream.to_bytes(4, "big") + body)
+        self.connection, self.input, self.call = connection, connection.makefile("rb"), 0
+        connection.sendall(b"deaddrop-calls1\n")
 
     def get(self, path):
-        """Returns 200, 503 or "other", or None if the connection ends with no answer."""
-        self.stream += 2
-        self.send(self.HEADERS, 5, self.stream, b"\x82\x86\x01\x01x\x04" + bytes([len(path)]) + path)  # GET http://x/path, and no body
-        while len(head := self.input.read(9)) == 9:
-            body = self.input.read(int.from_bytes(head[:3], "big"))
-            if head[3] == self.SETTINGS and not head[4]: self.send(self.SETTINGS, 1, 0)
-            if head[3] == self.HEADERS and int.from_bytes(head[5:], "big") == self.stream:
-                field = body.lstrip(b"\x21")  # which limits the table to one byte
-                return 200 if field[0] == 0x88 else 503 if field[1:5] == b"\x03503" else "other"
+        """Returns the status, or None if the connection ends with no answer."""
+        self.call += 1
+        self.connection.sendall(bytes([self.REQUEST]) + self.call.to_bytes(8, "big") + (5 + len(path)).to_bytes(4, "big") + bytes(5) + path)
+        while len(header := self.input.read(13)) == 13:
+            payload = self.input.read(int.from_bytes(header[9:], "big"))
+            if header[0] == self.ANSWER and int.from_bytes(header[1:9], "big") == self.call: return int.from_bytes(payload[5:], "big")
 
 def caller(name, certificate):
     """Returns a function that calls an address with a node's key, and gives the connection if an answer comes, with that status if one is named."""

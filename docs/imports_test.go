@@ -56,7 +56,7 @@ var layers = map[string][]string{
 		"record wire board convo privacy/plot",
 	},
 	"server": {
-		"config health boardstore entry/intake gateway/tcp",
+		"config rpc/multiplex health boardstore entry/intake gateway/tcp",
 		"rpc health/metrics",
 		"api ledger",
 		"replicaclient",

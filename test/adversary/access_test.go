@@ -22,6 +22,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // endpoints says who may call each endpoint of position p; R stands for a round. It is
@@ -190,13 +191,14 @@ func (b *fixture) probe(server netconf.ID, address string, cert tls.Certificate,
 	// Left to itself, crypto/tls keeps back a certificate from a root that was not asked for.
 	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &cert, nil }
 	dialer := tls.Dialer{Config: cfg}
-	transport := rpc.NewTransport(b.Net.Schedule, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) })
-	transport.DisableKeepAlives = true
-	if listed, _ := b.Net.Node(server); address == listed.Ledger {
-		transport.Protocols.SetHTTP1(true)
-	}
+	dial := func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }
+	calls := multiplex.NewTransport(dial)
+	defer calls.Close()
 
-	client := http.Client{Transport: transport, Timeout: time.Minute}
+	client := http.Client{Transport: calls, Timeout: time.Minute}
+	if listed, _ := b.Net.Node(server); address == listed.Ledger {
+		client.Transport = &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}
+	}
 	resp, err := client.Get("http://" + address + path)
 	if err != nil {
 		return 0

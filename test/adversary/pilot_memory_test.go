@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 var edgeControl = flag.Bool("edge-control", false, "behave as honest neighbours do, for comparison")
@@ -95,9 +96,7 @@ func TestCorruptNeighboursCannotExhaustAPilotsWorker(t *testing.T) {
 			b.must(err)
 			t.Cleanup(func() { conn.Close() })
 
-			// The connection stays healthy, and takes one byte of the answer.
-			transport := rpc.NewTransport(b.Net.Schedule, func(context.Context) (net.Conn, error) { return conn, nil })
-			transport.HTTP2.MaxReceiveBufferPerStream = 1
+			transport := multiplex.NewTransport(func(context.Context) (net.Conn, error) { return slowReader{conn}, nil })
 			go transport.RoundTrip(nt.Must(http.NewRequest("POST", "http://worker"+replies.Path, bytes.NewReader(replies.Body))))
 		}
 		asking.Wait()
@@ -112,4 +111,14 @@ func TestCorruptNeighboursCannotExhaustAPilotsWorker(t *testing.T) {
 			t.Errorf("%v used %d MiB, and its machine has %d", id, peak>>20, memory>>20)
 		}
 	}
+}
+
+// A slowReader takes just enough that the server keeps the connection, which is a small part of an answer in a round.
+type slowReader struct{ net.Conn }
+
+func (r slowReader) Read(b []byte) (int, error) {
+	const bytesPerSecond = 200_000
+	n, err := r.Conn.Read(b)
+	time.Sleep(time.Duration(n) * time.Second / bytesPerSecond)
+	return n, err
 }

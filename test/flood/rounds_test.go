@@ -8,12 +8,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/net/http2"
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
@@ -21,6 +20,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 const (
@@ -269,12 +269,12 @@ func keepCertificates(ctx context.Context, c *cluster.Cluster, p port) int64 {
 	listed, _ := c.Net.Node(p.node)
 	return hold(ctx, p, 200, func(raw net.Conn) {
 		conn := tls.Client(raw, config)
-		if p.isGateway() || p.address == listed.Ledger {
-			fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
-		} else {
-			fmt.Fprint(conn, http2.ClientPreface)
-			http2.NewFramer(conn, nil).WriteSettings()
+		if !p.isGateway() && p.address != listed.Ledger {
+			caller := multiplex.NewTransport(func(context.Context) (net.Conn, error) { return conn, nil })
+			caller.RoundTrip(nt.Must(http.NewRequestWithContext(ctx, http.MethodGet, "/echo", nil)))
+			return
 		}
+		fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
 		conn.Read(make([]byte, 1))
 	})
 }

@@ -58,12 +58,9 @@ func (m *meter) take() (c cost) {
 type message struct {
 	body   []byte
 	length int // of the body, as the head states it
-	// bytes and frames are those of its HEADERS and DATA frames, without heartbeats.
+	// bytes and frames are those of its first frame and its Data frames.
 	bytes, frames int
-	// form and variable account for the head. The first is all of its fields, with their values. It leaves
-	// out the values of the path, the host and the body's length, and variable is the bytes that those take.
-	form     string
-	variable int
+	rest          int // the length of its path or its status
 }
 
 // An exchange is one call between two nodes.
@@ -154,7 +151,7 @@ func (w *wiretap) calls(server netconf.ID, rawDown, rawUp net.Conn) {
 	fromCaller.take()
 	fromServer.take()
 
-	link := &tappedLink{wiretap: w, caller: caller, server: server, open: map[uint32]*exchange{}}
+	link := &tappedLink{wiretap: w, caller: caller, server: server, open: map[uint64]*exchange{}}
 	w.tasks.Go(func() {
 		defer rawUp.Close()
 		link.readRequests(&direction{from: down, to: up, meter: fromCaller})

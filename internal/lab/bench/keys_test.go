@@ -25,6 +25,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // Every certificate of every node runs out three times: while clients upload, at a
@@ -92,7 +93,7 @@ func (s *scenario) allShow(end time.Time) error {
 // A line is one connection, which never redials and heeds no revocation.
 type line struct {
 	*tls.Conn
-	calls   *http.ClientConn // nil if it leads to a gateway
+	calls   *multiplex.Transport // nil if it leads to a gateway
 	answers chan error
 }
 
@@ -111,11 +112,9 @@ func (s *scenario) dial(as tls.Certificate, to *cluster.Node) (*line, error) {
 
 	l := &line{Conn: conn.(*tls.Conn), answers: make(chan error, 1)}
 	if to.ID.Role != netconf.Gateway {
-		transport := rpc.NewTransport(s.Net.Schedule, func(context.Context) (net.Conn, error) { return conn, nil })
-		transport.IdleConnTimeout = 0 // only the server may end it
-		l.calls, err = transport.NewClientConn(ctx, "http", to.Address)
+		l.calls = multiplex.NewTransport(func(context.Context) (net.Conn, error) { return conn, nil })
 	}
-	return l, err
+	return l, nil
 }
 
 func (l *line) ask(path string) {

@@ -10,8 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	stdlog "log"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -60,9 +58,6 @@ var errSetBack = errors.New("the position's time has gone back, so this node sta
 // Run serves as the node that cfg describes, until stop ends. A gateway may then
 // take up to a period to return.
 func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
-	// net/http's client logs each odd frame to the standard logger, so a corrupt peer could fill the disk.
-	stdlog.SetOutput(io.Discard)
-
 	for {
 		var background sync.WaitGroup
 		err := runOnce(stop, cfg, log, &background)

@@ -1,20 +1,17 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // A Call is one request to one node.
@@ -26,7 +23,7 @@ type Call struct {
 	// Bulk says that the request or the answer may be long. Such calls share a connection of their own to
 	// each peer, so that pings and other short calls never wait behind them.
 	Bulk bool
-	// LossProbes asks for the padding that speeds up the end of an answer on a long link; see lossprobes.go.
+	// LossProbes asks for the padding that speeds up the end of an answer on a long link; see multiplex/probes.go.
 	LossProbes bool
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
@@ -53,7 +50,7 @@ func (c Call) Each(nodes []netconf.ID) []Call {
 
 // A Client makes calls. It is safe for concurrent use.
 type Client struct {
-	send         func(*http.Request, Call) (*http.Response, error)
+	send         func(context.Context, route, multiplex.Call) (status int, body []byte, err error)
 	pool         *pool // nil unless the client makes its own connections
 	traffic      *config.Traffic
 	self         netconf.ID
@@ -67,10 +64,10 @@ type Client struct {
 	warming      chan struct{} // held during a call by Warm
 }
 
-// NewClient calls over any transport. A request's host is the node's name.
+// NewClient calls over any transport, such as a simulated network. A request's host is the node's name.
 func NewClient(transport http.RoundTripper) *Client {
 	c := &Client{traffic: new(config.Traffic), warming: make(chan struct{}, 1)}
-	c.send = func(req *http.Request, _ Call) (*http.Response, error) { return transport.RoundTrip(req) }
+	c.send = roundTripper{transport}.send
 	c.detector = newDetector(c.ping)
 	return c
 }
@@ -110,7 +107,6 @@ func (c *Client) Do(ctx context.Context, call Call) ([]byte, error) {
 
 var (
 	errSilent = errors.New("the peer stopped sending")
-	errChatty = errors.New("the peer sent too many heartbeats")
 	errStale  = errors.New("this node has yet to hear from its replicas")
 )
 
@@ -139,101 +135,37 @@ func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, er
 	silence := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer silence.Stop()
 
-	body, err := c.roundTrip(ctx, call, late, func(heartbeat bool) {
+	framed := call.framed(late)
+	framed.OnHeartbeat = func() { silence.Reset(idleTimeout) }
+	framed.OnProgress = func(prefix []byte) {
 		silence.Reset(idleTimeout)
-		if !heartbeat {
-			c.detector.heard(call.To)
+		c.detector.heard(call.To)
+		if call.Arriving != nil && len(prefix) > 0 {
+			call.Arriving(prefix)
 		}
-	})
-	if err != nil && context.Cause(ctx) == errSilent {
+	}
+
+	status, body, err := c.send(ctx, route{call.To, call.Bulk}, framed)
+	switch {
+	case err != nil && context.Cause(ctx) == errSilent:
 		return nil, errSilent
+	case err != nil:
+		return nil, err
+	case status != http.StatusOK:
+		return nil, Status(status)
+	default:
+		return body, nil
 	}
-	return body, err
 }
 
-func newRequest(ctx context.Context, call Call, late bool) (*http.Request, error) {
-	method := http.MethodGet
-	if call.Body != nil {
-		method = http.MethodPost
-	}
-	req, err := http.NewRequestWithContext(ctx, method, "https://"+call.To.String()+call.Path, bytes.NewReader(call.Body))
-	if err != nil {
-		return nil, err
-	}
-	req.Header["User-Agent"] = nil // leaves it out
+// framed returns the call as a connection takes it. Its progress is reported to nobody.
+func (c Call) framed(late bool) multiplex.Call {
+	framed := multiplex.Call{Path: c.Path, Body: c.Body, Limit: c.Limit, OnHeartbeat: func() {}, OnProgress: func([]byte) {}}
 	if late {
-		req.Header.Set(lateHeader, "1")
+		framed.Flags |= multiplex.Late
 	}
-	return req, nil
-}
-
-func withinLimit(length int64, limit int) error {
-	if length < 0 || length > int64(limit) {
-		return fmt.Errorf("an answer of %d bytes is not within the limit of %d", length, limit)
+	if c.LossProbes {
+		framed.Flags |= multiplex.WantsProbes
 	}
-	return nil
-}
-
-// withHeartbeats returns a context for one request, which fails if it gets heartbeats much faster
-// than a server sends them. Their average rate counts, since those of a long delay arrive together.
-func withHeartbeats(ctx context.Context, onHeartbeat func()) context.Context {
-	began := time.Now()
-	var count atomic.Int64
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			if count.Add(1) > spareHeartbeats+int64(time.Since(began)/minHeartbeatInterval) {
-				return errChatty
-			}
-			onHeartbeat()
-			return nil
-		},
-	})
-}
-
-func (c *Client) roundTrip(ctx context.Context, call Call, late bool, onActivity func(heartbeat bool)) ([]byte, error) {
-	ctx = withHeartbeats(ctx, func() { onActivity(true) })
-	req, err := newRequest(ctx, call, late)
-	if err != nil {
-		return nil, err
-	}
-	finish := func(resp *http.Response) { resp.Body.Close() }
-	if c.pool != nil && call.LossProbes {
-		req, finish = askForProbes(req)
-	}
-
-	resp, err := c.send(req, call)
-	if err != nil {
-		return nil, err
-	}
-	onActivity(false)
-	body, err := readAnswer(resp, call, func() { onActivity(false) })
-	if err != nil {
-		resp.Body.Close()
-		return nil, err
-	}
-	finish(resp)
-	return body, nil
-}
-
-func readAnswer(resp *http.Response, call Call, onProgress func()) ([]byte, error) {
-	if resp.StatusCode != http.StatusOK {
-		return nil, Status(resp.StatusCode)
-	}
-	length := resp.ContentLength - probesIn(resp)
-	if err := withinLimit(length, call.Limit); err != nil {
-		return nil, err
-	}
-
-	body := make([]byte, length)
-	for rest := body; len(rest) > 0; onProgress() {
-		n, err := io.ReadAtLeast(resp.Body, rest, min(len(rest), minProgress))
-		if err != nil {
-			return nil, err
-		}
-		rest = rest[n:]
-		if call.Arriving != nil {
-			call.Arriving(body[:len(body)-len(rest)])
-		}
-	}
-	return body, nil
+	return framed
 }

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 const (
@@ -30,11 +30,10 @@ const (
 // ErrOldRelease is the error of a call to a node of the first release.
 var ErrOldRelease = errors.New("the peer speaks only HTTP/1.1, so it runs an earlier release; run the same release on all nodes")
 
-// A connection is one HTTP/2 connection to a peer. It is safe for concurrent use.
+// A connection is one connection to a peer. It is safe for concurrent use.
 type connection struct {
-	net.Conn // below HTTP/2
-	streams  *http.ClientConn
-	to       netconf.ID
+	net.Conn // with TLS
+	calls    *multiplex.Caller
 	warmed   atomic.Bool // see Client.Warm
 
 	allowance  atomic.Int64 // bytes that the peer may still send at full speed
@@ -55,24 +54,16 @@ func (p *pool) open(ctx context.Context, to netconf.ID, onSilence func(context.C
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secure, err := p.dialer.handshake(ctx, to, raw)
+	socket := multiplex.NewSocket(raw)
+	secure, err := p.dialer.handshake(ctx, to, socket)
 	if err != nil {
 		return nil, err
 	}
 
-	c := &connection{Conn: secure, to: to, onSilence: onSilence}
+	c := &connection{Conn: secure, onSilence: onSilence}
 	c.allowance.Store(framingAllowance)
 	c.watchdog = time.AfterFunc(quietAfter, c.check)
-
-	transport := NewTransport(p.schedule, func(context.Context) (net.Conn, error) { return c, nil })
-	if p.keeping.Load() {
-		transport.IdleConnTimeout = 0
-	}
-	c.streams, err = transport.NewClientConn(ctx, "http", to.String()+":80")
-	if err != nil {
-		secure.Close()
-		return nil, err
-	}
+	c.calls = multiplex.NewCaller(c, socket, p.schedule.ClientIdleTimeout(), p.keeping.Load)
 	return c, nil
 }
 
@@ -109,21 +100,21 @@ func connectPromptly(ctx context.Context, d dialer, to netconf.ID) (net.Conn, er
 	return nil, ctx.Err()
 }
 
-func (c *connection) send(req *http.Request, limit int) (*http.Response, error) {
+func (c *connection) send(ctx context.Context, call multiplex.Call) (status int, body []byte, err error) {
 	const frameHeaders = 1024 // are less than this fraction of an answer
-	c.allowance.Add(int64(limit) + int64(limit/frameHeaders) + framingAllowance)
+	c.allowance.Add(int64(call.Limit) + int64(call.Limit/frameHeaders) + framingAllowance)
 	if !c.expecting.Swap(true) {
 		c.watchdog.Reset(quietAfter)
 	}
 
-	resp, err := c.streams.RoundTrip(req)
+	status, body, err = c.calls.Call(ctx, call)
 	if err != nil && c.oldRelease.Load() {
-		return nil, ErrOldRelease
+		return 0, nil, ErrOldRelease
 	}
-	return resp, err
+	return status, body, err
 }
 
-// Read is called only by net/http, from one goroutine.
+// Read is called only by c.calls, from one goroutine.
 func (c *connection) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if n == 0 {
@@ -145,8 +136,7 @@ func (c *connection) Read(b []byte) (int, error) {
 }
 
 // check finds out whether a quiet connection is silent. The quiet alone does not show that, because the
-// calls may all have been cancelled. net/http's own PING frames are too rare for this: it would send
-// them on every idle connection, and would close the connection of a peer that is only slow.
+// calls may all have been cancelled.
 func (c *connection) check() {
 	if !c.expecting.Load() || !c.isOpen() {
 		return
@@ -171,29 +161,18 @@ func (c *connection) check() {
 
 // ping reports whether the peer answered.
 func (c *connection) ping(ctx context.Context) bool {
-	req, err := newRequest(ctx, Call{To: c.to, Path: PingPath}, false)
-	if err != nil {
-		return false
-	}
-	resp, err := c.send(req, 0)
-	if err != nil {
-		return false
-	}
-	resp.Body.Close()
-	return true
+	_, _, err := c.send(ctx, Call{Path: PingPath}.framed(false))
+	return err == nil
 }
 
 func (c *connection) isSilent() bool { return c.expecting.Load() && c.isOpen() }
 
-// takesCalls reports whether the connection has room for a call, and the peer has not asked to end it.
-func (c *connection) takesCalls() bool { return c.streams.Available() > 0 }
+// isOpen reports whether the connection takes calls. It is false for nil.
+func (c *connection) isOpen() bool { return c != nil && c.calls.Err() == nil }
 
-// isOpen is false for nil.
-func (c *connection) isOpen() bool { return c != nil && c.streams.Err() == nil }
-
-// close does nothing to nil. It does not wait, since TLS would try to tell a silent peer.
+// close does nothing to a connection that is not open. If its peer has only asked for a new one, its calls can finish.
 func (c *connection) close() {
-	if c != nil {
-		go c.streams.Close()
+	if c.isOpen() {
+		c.calls.Close()
 	}
 }

@@ -4,12 +4,15 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -17,7 +20,7 @@ import (
 )
 
 // These benchmarks report the processor time of both ends together, over TLS on loopback.
-// journal/multiplexed-connections.md has their results.
+// journal/framed-calls.md has their results.
 
 // answerSizes are those of a ping, of a cell with 100 and with 30 machines, and of a piece between positions.
 var answerSizes = []int{0, 64 << 10, 1 << 20, 16 << 20}
@@ -70,6 +73,33 @@ func BenchmarkAnswer(b *testing.B) {
 				_, err := client.Do(b.Context(), forZeros(size))
 				return err
 			})
+		})
+	}
+}
+
+// BenchmarkAnswersOnBusyCores fetches several pieces at once while every core computes, as it does in a
+// round. Only its wall time means something.
+func BenchmarkAnswersOnBusyCores(b *testing.B) {
+	peer, _ := serveZeros(b)
+	client := Connect(peer.worker(1))
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			for b.Context().Err() == nil {
+				for began := time.Now(); time.Since(began) < time.Millisecond/2; {
+				}
+				runtime.Gosched()
+			}
+		}()
+	}
+
+	for _, size := range answerSizes {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for b.Loop() {
+				_, errs := client.BroadcastAll(b.Context(), slices.Repeat([]Call{forZeros(size)}, 5))
+				if err := errors.Join(errs...); err != nil {
+					b.Fatal(err)
+				}
+			}
 		})
 	}
 }

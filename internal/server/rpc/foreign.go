@@ -16,7 +16,7 @@ const (
 	// maxForeignCalls is the most calls that are open, on all of those connections.
 	maxForeignCalls = 2048
 	// foreignRate is how many bytes a second are read from them. Honest requests between positions are a
-	// few hundred bytes long. This limits the frames that no handler sees, and the answers that net/http queues for them.
+	// few hundred bytes long. This limits the frames that no handler sees.
 	foreignRate = 1 << 20
 )
 
@@ -31,17 +31,19 @@ func newForeigner() *foreigner { return &foreigner{reads: rate.NewLimiter(foreig
 // pace waits until n more bytes may be read.
 func (f *foreigner) pace(n int) { time.Sleep(f.reads.ReserveN(time.Now(), n).Delay()) }
 
-// serve passes a call on to h, or calls hangUp if too many are open. A refusal would itself
+// limit passes each call on to h, or calls hangUp if too many are open. A refusal would itself
 // stay in memory for as long as the caller did not read it.
-func (f *foreigner) serve(w http.ResponseWriter, r *http.Request, h http.Handler, hangUp func() error) {
-	open := f.calls.Add(1)
-	defer f.calls.Add(-1)
-	if open > maxForeignCalls {
-		hangUp()
-		return
-	}
+func (f *foreigner) limit(h http.Handler, hangUp func() error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		open := f.calls.Add(1)
+		defer f.calls.Add(-1)
+		if open > maxForeignCalls {
+			hangUp()
+			return
+		}
 
-	h.ServeHTTP(w, r)
-	r.Body.Close()                        // discards what was not read
-	http.NewResponseController(w).Flush() // the call counts until its answer has left
+		h.ServeHTTP(w, r)
+		r.Body.Close()                        // discards what was not read
+		http.NewResponseController(w).Flush() // the call counts until its answer has left
+	})
 }

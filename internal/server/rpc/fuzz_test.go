@@ -4,13 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
-	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -31,29 +28,5 @@ func FuzzRequest(f *testing.F) {
 			return nil, nil
 		}, Group{2, netconf.Worker})
 		mux.ServeHTTP(httptest.NewRecorder(), r.WithContext(WithCaller(t.Context(), netconf.ID{Position: int(position), Role: netconf.Role(role)})))
-	})
-}
-
-// Whatever a peer says before it falls silent, the call ends, within its limit.
-func FuzzResponse(f *testing.F) {
-	f.Add([]byte("HTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nabc"))
-	f.Add([]byte("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"))
-	f.Add([]byte("HTTP/1.1 410 Gone\r\nContent-Length: 0\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, raw []byte) {
-		bubble.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			defer far.Close()
-			go func() {
-				http.ReadRequest(bufio.NewReader(far))
-				go io.Copy(io.Discard, far)
-				far.Write(raw)
-			}()
-			dial := func(context.Context, string, string) (net.Conn, error) { return near, nil }
-			c := NewClient(&http.Transport{DialTLSContext: dial, DisableCompression: true, DisableKeepAlives: true})
-			body, err := c.Do(t.Context(), Call{To: netconf.ID{Position: 1, Role: netconf.Worker}, Path: "/", Limit: 8})
-			if err == nil && (len(body) > 8 || !bytes.Contains(raw, body)) {
-				t.Fatalf("got %q", body)
-			}
-		})
 	})
 }

@@ -15,39 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
-
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
-
-func TestARequestWhoseBodyStopsIsRefused(t *testing.T) {
-	for name, trickle := range map[string]time.Duration{"it stops": time.Hour, "it trickles": time.Second} {
-		withDialledPeer(t, func(t *testing.T, p *dialledPeer) {
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-			defer cancel()
-			body, sender := io.Pipe()
-			go func() {
-				defer sender.Close()
-				for sender.Write([]byte{0}); sleep.For(ctx, trickle); {
-					sender.Write([]byte{0})
-				}
-			}()
-			req := nt.Must(http.NewRequestWithContext(ctx, http.MethodPost, "https://worker0.p1/after/0", body))
-			req.ContentLength = 1000
-
-			began := time.Now()
-			resp, err := p.send(req, Call{To: worker0})
-			if took := time.Since(began); err != nil || Status(resp.StatusCode) != ErrBadRequest || took > dialTime+requestTimeout {
-				t.Fatalf("%s: after %v, got %v and %v", name, took, resp, err)
-			}
-			resp.Body.Close()
-		})
-	}
-}
 
 func TestTheTimeoutOfABodyDoesNotLimitTheWaitForItsAnswer(t *testing.T) {
 	withDialledPeer(t, func(t *testing.T, p *dialledPeer) {
@@ -60,23 +33,6 @@ func TestTheTimeoutOfABodyDoesNotLimitTheWaitForItsAnswer(t *testing.T) {
 	})
 }
 
-func TestAFloodOfHeartbeatsFailsTheCall(t *testing.T) {
-	for _, interval := range []time.Duration{time.Microsecond, 100 * time.Millisecond} {
-		withDialledPeer(t, func(t *testing.T, p *dialledPeer) {
-			var sent atomic.Int64
-			p.mux.mux.HandleFunc("/flood", func(w http.ResponseWriter, r *http.Request) {
-				for sent.Add(1) < 1000 && sleep.For(r.Context(), interval) {
-					w.WriteHeader(http.StatusProcessing)
-				}
-			})
-			_, err := p.Do(t.Context(), Call{To: worker0, Path: "/flood"})
-			if err == nil || !strings.Contains(err.Error(), errChatty.Error()) || sent.Load() > 30 {
-				t.Errorf("after %d heartbeats, %v apart: %v", sent.Load(), interval, err)
-			}
-		})
-	}
-}
-
 // A babbler is a dialer whose peer sends frames that no call asked for, as fast as they are read.
 type babbler struct{ sent atomic.Int64 }
 
@@ -84,11 +40,11 @@ func (b *babbler) connect(context.Context, netconf.ID) (net.Conn, error) {
 	near, far := net.Pipe()
 	go io.Copy(io.Discard, far)
 	go func() {
-		const pingSize = 17
-		frames := http2.NewFramer(far, nil)
-		frames.WriteSettings()
-		for b.sent.Load() < 1<<20 && frames.WritePing(true, [8]byte{}) == nil {
-			b.sent.Add(pingSize)
+		padding := multiplex.Header{Kind: multiplex.Padding}.Append(nil)
+		for b.sent.Add(int64(len(padding))) < 1<<20 {
+			if _, err := far.Write(padding); err != nil {
+				return
+			}
 		}
 	}()
 	return near, nil
@@ -165,10 +121,9 @@ func TestAnotherPositionsOpenCallsAreLimited(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		conn.ping(ctx) // after this it knows how many calls the server allows
 		for range callsOnEach {
 			calls.Go(func() {
-				_, err := conn.send(nt.Must(newRequest(ctx, Call{To: worker0, Path: "/wait"}, false)), 0)
+				_, _, err := conn.send(ctx, Call{Path: "/wait"}.framed(false))
 				ended <- err
 			})
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"net/http/httptrace"
 	"sync"
 	"syscall"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // A link that no call needs is opened again after a pause, which doubles with each attempt.
@@ -41,30 +41,23 @@ type dialing struct {
 	err  error
 }
 
-// send makes a request whose answer has at most limit bytes. A connection may have died while
-// it was idle, so a request that fails together with an old connection is sent once more.
-func (l *link) send(req *http.Request, limit int) (*http.Response, error) {
-	ctx := req.Context()
+// send makes a call. A connection may have died while it was idle, so a call that fails together
+// with an old connection, before its answer has begun, is sent once more.
+func (l *link) send(ctx context.Context, call multiplex.Call) (status int, body []byte, err error) {
 	for resent := false; ; resent = true {
 		conn, wasOpen, err := l.await(ctx)
 		if err != nil {
-			return nil, err
+			return 0, nil, err
 		}
 		if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.GotConn != nil {
 			trace.GotConn(httptrace.GotConnInfo{Reused: wasOpen})
 		}
 
-		resp, err := conn.send(req, limit)
-		if err == nil || ctx.Err() != nil || conn.takesCalls() {
-			return resp, err
+		status, body, err = conn.send(ctx, call)
+		diedIdle := wasOpen && status == 0 && !conn.isOpen()
+		if err == nil || ctx.Err() != nil || resent || !diedIdle {
+			return status, body, err
 		}
-		l.retire(conn)
-		if resent || !wasOpen || req.GetBody == nil {
-			return nil, err
-		}
-
-		req = req.Clone(ctx)
-		req.Body, _ = req.GetBody() // it is in memory
 	}
 }
 
@@ -153,16 +146,6 @@ func (l *link) replace(recovered context.Context, silent *connection) {
 			silent.close() // its process is gone, so its calls should turn to other nodes now
 		}
 		sleep.For(recovered, minReopenPause)
-	}
-}
-
-// retire takes a connection out of use. If the peer has only asked for that, the open calls get time to finish.
-func (l *link) retire(conn *connection) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.current == conn {
-		l.current = nil
-		time.AfterFunc(idleTimeout, conn.close)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 const (
@@ -109,7 +109,7 @@ func (l *listener) run() {
 		}
 
 		source := connlimit.Source(raw.RemoteAddr().String())
-		go l.admit(l.enqueue(raw, source), source)
+		go l.admit(l.enqueue(multiplex.NewSocket(raw), source), source)
 	}
 }
 
@@ -157,7 +157,10 @@ func (l *listener) admit(pending *connlimit.Pending, source netip.Addr) {
 		return
 	}
 
-	conn := &accepted{Conn: secure, foreigner: l.foreigners[organisation], leave: sync.OnceFunc(func() { l.leave(organisation) })}
+	conn := &accepted{
+		Conn: secure, socket: pending.Conn.(*multiplex.Socket),
+		foreigner: l.foreigners[organisation], leave: sync.OnceFunc(func() { l.leave(organisation) }),
+	}
 	select {
 	case l.ready <- conn:
 	case <-l.closed:
@@ -192,12 +195,9 @@ func (l *listener) leave(organisation int) {
 // An accepted connection counts against its organisation's limit until it is closed.
 type accepted struct {
 	*connlimit.Conn
-	foreigner *foreigner // nil if the peer is of our own organisation
+	socket    *multiplex.Socket // below TLS
+	foreigner *foreigner        // nil if the peer is of our own organisation
 	leave     func()
-
-	// ServeTLS sets these before the first request.
-	peer   netconf.ID
-	lapsed bool // the peer's certificate has expired, and this node holds its renewal
 }
 
 func (c *accepted) Read(b []byte) (int, error) {

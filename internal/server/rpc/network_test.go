@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // roundTripTime is that between positions. A dial takes two of them.
@@ -25,12 +26,12 @@ const (
 
 var worker0 = netconf.ID{Position: 1, Role: netconf.Worker}
 
-// A dialledPeer is a client whose calls all reach one HTTP/2 server, over connections in memory.
+// A dialledPeer is a client whose calls all reach one server, over connections in memory.
 type dialledPeer struct {
 	*Client
 	t     *testing.T
 	mux   *Mux
-	conns chan net.Conn
+	serve func(net.Conn)
 
 	connects, handshakes atomic.Int64
 
@@ -39,51 +40,36 @@ type dialledPeer struct {
 	lostBelow     atomic.Int64 // the connections of this many first handshakes pass nothing more
 	handshakeCost atomic.Int64 // a time.Duration, beyond the round trip
 	resetNext     atomic.Bool  // the next bytes find that their connection has died
-
-	mu     sync.Mutex
-	writes []int // their lengths, in both directions
 }
 
 func withDialledPeer(t *testing.T, test func(*testing.T, *dialledPeer)) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := nt.Found()
-		p := &dialledPeer{t: t, mux: NewMux(1), conns: make(chan net.Conn, 1024)}
+		p := &dialledPeer{t: t, mux: NewMux(1)}
 		p.Client = newPooledClient(p, n.Schedule)
 		p.mux.Handle("/after/{milliseconds}", 1<<20, func(ctx context.Context, req Request) ([]byte, error) {
 			sleep.For(ctx, time.Duration(req.Args[0])*time.Millisecond)
 			return req.Body, nil
 		}, Group{1, netconf.Worker})
 
-		server := serverSettings(n.Schedule)
-		server.Handler = p.mux
-		server.BaseContext = func(net.Listener) context.Context { return WithCaller(t.Context(), worker0) }
-		go server.Serve(memoryListener{p.conns, make(chan struct{})})
+		serving, stop := context.WithCancel(WithCaller(t.Context(), worker0))
+		server := multiplex.Server{Handler: p.mux, Idle: n.ServerIdleTimeout()}
+		p.serve = func(conn net.Conn) { server.Serve(serving, conn, nil) }
 		defer func() {
 			p.cut.Store(false)
 			p.refusing.Store(true)
 			time.Sleep(2 * handshakeTimeout)
-			server.Close()
+			stop()
 			time.Sleep(2 * handshakeTimeout)
 		}()
 		test(t, p)
 	})
 }
 
-type memoryListener struct {
-	conns  chan net.Conn
-	closed chan struct{}
-}
-
-func (l memoryListener) Addr() net.Addr { return &net.TCPAddr{} }
-func (l memoryListener) Close() error   { close(l.closed); return nil }
-
-func (l memoryListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
+// A pipeEnd is a caller's end of a connection.
+type pipeEnd struct {
+	net.Conn
+	other net.Conn
 }
 
 func (p *dialledPeer) connect(ctx context.Context, _ netconf.ID) (net.Conn, error) {
@@ -96,22 +82,22 @@ func (p *dialledPeer) connect(ctx context.Context, _ netconf.ID) (net.Conn, erro
 	if p.refusing.Load() {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
-	unused, _ := net.Pipe()
-	return unused, nil
+	client, near := net.Pipe()
+	return pipeEnd{client, near}, nil
 }
 
-func (p *dialledPeer) handshake(ctx context.Context, _ netconf.ID, _ net.Conn) (net.Conn, error) {
+func (p *dialledPeer) handshake(ctx context.Context, _ netconf.ID, raw net.Conn) (net.Conn, error) {
 	number := p.handshakes.Add(1)
 	if !sleep.For(ctx, roundTripTime+time.Duration(p.handshakeCost.Load())) {
 		return nil, ctx.Err()
 	}
 
-	client, near := net.Pipe()
+	near := raw.(*multiplex.Socket).Conn.(pipeEnd).other
 	server, far := net.Pipe()
 	p.pump(number, near, far)
 	p.pump(number, far, near)
-	p.conns <- server
-	return client, nil
+	go p.serve(server)
+	return raw, nil
 }
 
 // pump copies one direction of a connection through a buffer, as TCP does.
@@ -124,9 +110,6 @@ func (p *dialledPeer) pump(number int64, from, to net.Conn) {
 			if err != nil || p.resetNext.Swap(false) {
 				return
 			}
-			p.mu.Lock()
-			p.writes = append(p.writes, n)
-			p.mu.Unlock()
 			queue <- bytes.Clone(buf[:n])
 		}
 	}()
@@ -141,14 +124,6 @@ func (p *dialledPeer) pump(number int64, from, to net.Conn) {
 			}
 		}
 	}()
-}
-
-func (p *dialledPeer) takeWrites() []int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	writes := p.writes
-	p.writes = nil
-	return writes
 }
 
 // burst makes 50 calls at once.

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 const (
@@ -59,9 +59,9 @@ func (p *pool) link(r route) *link {
 	return p.links[r]
 }
 
-// send is a Client's way to send a request.
-func (p *pool) send(req *http.Request, call Call) (*http.Response, error) {
-	return p.link(route{call.To, call.Bulk}).send(req, call.Limit)
+// send is a Client's way to make a call.
+func (p *pool) send(ctx context.Context, r route, call multiplex.Call) (status int, body []byte, err error) {
+	return p.link(r).send(ctx, call)
 }
 
 // KeepConnected opens the connections to some peers now, so that no call has to wait for a handshake.

@@ -1,11 +1,11 @@
-// Package rpc carries calls between nodes. It uses HTTP/2 over mutual TLS 1.3, and takes the
+// Package rpc carries calls between nodes. It uses package multiplex over mutual TLS 1.3, and takes the
 // caller's position and role from its certificate. Package api lists the endpoints.
 //
 // A node has two long-lived connections to each peer, and opens them when it starts (pool.go). Calls share
 // them, so waiting, hedging and cancelling cost no handshake.
 //
 // Every call is idempotent, and may be made before its answer exists. While a server works or
-// waits, it sends heartbeats (102 Processing), so a caller can tell that the connection is alive.
+// waits, it sends heartbeats, so a caller can tell that the connection is alive.
 // A caller that could ask another node does not wait for those: its failure detector (detector.go)
 // notices a dead, paused or partitioned node sooner. Every body has a size limit and every
 // silence a timeout.
@@ -22,16 +22,6 @@ import (
 const (
 	heartbeatInterval = 1500 * time.Millisecond
 	idleTimeout       = 5 * time.Second // after this much silence, cancel the call
-
-	// A call fails if it gets more than spareHeartbeats, and one for each minHeartbeatInterval.
-	spareHeartbeats      = 16
-	minHeartbeatInterval = 250 * time.Millisecond
-
-	// A body that brings less than minProgress bytes counts as silent. A server waits requestTimeout for as many.
-	minProgress    = 64 << 10
-	requestTimeout = 2 * idleTimeout
-
-	lateHeader = "Deaddrop-Late"
 )
 
 // A Status is an error that keeps its identity across a call.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -66,14 +67,13 @@ func (d nodeDialer) connect(ctx context.Context, to netconf.ID) (net.Conn, error
 	if node.Source != "" {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(node.Source)}
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", d.addressOf(to))
-	if err == nil && to.Position != node.ID.Position {
-		raw = counted{raw, &node.Traffic.WANBytes}
-	}
-	return raw, err
+	return dialer.DialContext(ctx, "tcp", d.addressOf(to))
 }
 
 func (d nodeDialer) handshake(ctx context.Context, to netconf.ID, raw net.Conn) (net.Conn, error) {
+	if to.Position != d.node.ID.Position {
+		raw = counted{raw, &d.node.Traffic.WANBytes}
+	}
 	secure := func() (net.Conn, error) { return authenticate(ctx, d.node, to, raw) }
 	if d.node.ID.Role == netconf.Operator {
 		return secure() // its few calls may themselves end the refusals, by a renewal
@@ -140,15 +140,33 @@ func (c counted) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// Peer is the node at the other end of a connection that ServeTLS accepted.
+// Peer is the node at the other end of a connection that a node has accepted.
 func Peer(s *tls.ConnectionState) netconf.ID {
 	id, _ := netconf.Named(s.PeerCertificates[0]) // the handshake verified it
 	return id
 }
 
-// ServeTLS runs server for the network's nodes, or only for those of one group. With no
-// group it admits lapsed peers too, so the server's handler must check each request's connection.
+// ServeTLS runs a server of HTTP/1.1 for the nodes of one group.
 func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Group) error {
+	var releases sync.Map
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		conn := c.(*accepted)
+		releases.Store(c, watchCaller(node, conn, conn.ConnectionState().PeerCertificates))
+		return ctx
+	}
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if state != http.StateClosed {
+			return
+		}
+		if release, ok := releases.LoadAndDelete(c); ok {
+			release.(func())()
+		}
+	}
+	return server.Serve(listenTLS(l, node, only))
+}
+
+// listenTLS admits the network's nodes, or only those of one group. With no group it admits lapsed peers too.
+func listenTLS(l net.Listener, node *config.Node, only *Group) net.Listener {
 	cfg := node.Present(node.Net.ListenTLS(node.TLS))
 	cfg.DynamicRecordSizingDisabled = true
 	verify := cfg.VerifyConnection
@@ -163,50 +181,18 @@ func ServeTLS(server *http.Server, l net.Listener, node *config.Node, only *Grou
 		return verify(s)
 	}
 
-	var releases sync.Map
-	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		conn := acceptedBelow(c)
-		s := conn.ConnectionState()
-		conn.peer = Peer(&s)
-		if conn.peer.Role != netconf.Operator {
-			node.Traffic.Handshakes.Add(1)
-		}
-
-		chain := s.PeerCertificates
-		if renewal := node.RenewalOfLapsed(chain); renewal != nil && only == nil {
-			chain = renewal
-			conn.lapsed = true
-		}
-		releases.Store(c, node.Net.Watch(conn.peer, chain, conn.NetConn()))
-		return context.WithValue(ctx, acceptedKey{}, conn)
-	}
-	server.ConnState = func(c net.Conn, state http.ConnState) {
-		if state != http.StateClosed {
-			return
-		}
-		if release, ok := releases.LoadAndDelete(c); ok {
-			release.(func())()
-		}
-	}
 	organisationOf := func(s tls.ConnectionState) int { return organisation(node, Peer(&s).Position) }
-	l = newListener(l, cfg, organisationOf, serverAddresses(node)...)
-	if server.Protocols != nil && server.Protocols.UnencryptedHTTP2() {
-		l = opaqueListener{l}
-	}
-	return server.Serve(l)
+	return newListener(l, cfg, organisationOf, serverAddresses(node)...)
 }
 
-func acceptedBelow(c net.Conn) *accepted {
-	if opaque, ok := c.(opaqueConn); ok {
-		c = opaque.Conn
+// watchCaller counts a new connection, and closes it when chain is no longer valid.
+func watchCaller(node *config.Node, conn *accepted, chain []*x509.Certificate) (release func()) {
+	peer := Peer(new(conn.ConnectionState()))
+	if peer.Role != netconf.Operator {
+		node.Traffic.Handshakes.Add(1)
 	}
-	return c.(*accepted)
+	return node.Net.Watch(peer, chain, conn.NetConn())
 }
-
-type acceptedKey struct{}
-
-// connectionOf returns the connection on which ServeTLS received a request.
-func connectionOf(r *http.Request) *accepted { return r.Context().Value(acceptedKey{}).(*accepted) }
 
 // organisation numbers a position as a listener does: 0 is the node's own.
 func organisation(node *config.Node, position int) int {

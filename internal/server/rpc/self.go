@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // Shortcut makes the client answer calls to its own node in memory, through the same endpoints
@@ -21,7 +22,7 @@ func (c *Client) Shortcut(self netconf.ID, h http.Handler) {
 func (c *Client) isSelf(id netconf.ID) bool { return c.own != nil && id == c.self }
 
 func (c *Client) askSelf(ctx context.Context, call Call, late bool) ([]byte, error) {
-	req, err := newRequest(WithCaller(ctx, c.self), call, late)
+	req, err := newRequest(WithCaller(ctx, c.self), call.To, call.framed(late))
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +31,7 @@ func (c *Client) askSelf(ctx context.Context, call Call, late bool) ([]byte, err
 	if w.status != http.StatusOK {
 		return nil, Status(w.status)
 	}
-	return w.body, withinLimit(int64(len(w.body)), call.Limit)
+	return w.body, multiplex.WithinLimit(int64(len(w.body)), call.Limit)
 }
 
 // inMemory takes an answer from a Mux, which writes it whole and never changes it.

@@ -11,11 +11,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // A Group is every node of one role in one position.
@@ -63,7 +65,6 @@ func NewMux(position int) *Mux {
 }
 
 func (m *Mux) servePing(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Content-Length", "0") // net/http leaves it out of an answer that is flushed
 	from := Caller(r)
 	waitsForPieces := from.Role == netconf.Replica || from.Role == netconf.Worker
 	if waitsForPieces && m.Impaired != nil && m.Impaired() {
@@ -92,7 +93,7 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
 		var answerBy time.Time
-		req, err := parse(w, r, limit, allowed)
+		req, err := parse(r, limit, allowed)
 		req.answerBy = &answerBy
 		if err == nil {
 			body, err = await(r.Context(), w, h, req)
@@ -108,17 +109,11 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 			w.WriteHeader(int(statusOf(err))) // the reason stays here: the caller may be the adversary
 			return
 		}
-		w.Header().Set("Content-Type", "application/octet-stream")
-		if r.Header.Get(ProbesHeader) != "" {
-			writeWithProbes(r.Context(), w, body)
-			return
-		}
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		w.Write(body)
 	})
 }
 
-func parse(w http.ResponseWriter, r *http.Request, limit int, allowed []Group) (req Request, err error) {
+func parse(r *http.Request, limit int, allowed []Group) (req Request, err error) {
 	req.From = Caller(r)
 	if !slices.Contains(allowed, Group{req.From.Position, req.From.Role}) {
 		return req, ErrForbidden
@@ -139,56 +134,45 @@ func parse(w http.ResponseWriter, r *http.Request, limit int, allowed []Group) (
 		req.Args = append(req.Args, n)
 	}
 
-	req.Late = r.Header.Get(lateHeader) != ""
+	req.Late = r.Header.Get(multiplex.LateHeader) != ""
 	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
 		return req, ErrBadRequest
 	}
-	req.Body, err = readBody(w, r)
-	return req, err
+	req.Body = make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, req.Body); err != nil {
+		return req, ErrBadRequest
+	}
+	return req, nil
 }
 
-// readBody gives up on a caller that stops sending. Heartbeats begin only after the body.
-func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	body := make([]byte, r.ContentLength)
-	if len(body) == 0 {
-		return body, nil
+// await runs a handler, and sends heartbeats until it returns. They are sent on ticks of the clock,
+// so that all of a node's calls wake it once, and those of one connection share a frame.
+func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) ([]byte, error) {
+	untilTick := func() time.Duration {
+		now := time.Now()
+		return now.Truncate(heartbeatInterval).Add(heartbeatInterval).Sub(now)
 	}
 
-	control := http.NewResponseController(w)
-	for rest := body; len(rest) > 0; {
-		control.SetReadDeadline(time.Now().Add(requestTimeout))
-		n, err := io.ReadAtLeast(r.Body, rest, min(len(rest), minProgress))
-		if err != nil {
-			return nil, ErrBadRequest
-		}
-		rest = rest[n:]
-	}
-	control.SetReadDeadline(time.Time{})
-	return body, nil
-}
-
-// await runs a handler, and sends heartbeats until it returns.
-func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (body []byte, err error) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		body, err = h(ctx, req)
-	}()
-	heartbeats := time.NewTicker(heartbeatInterval)
-	defer heartbeats.Stop()
-	for first := true; ; first = false {
-		select {
-		case <-done:
-			return body, err
-		case <-heartbeats.C:
+	var mu sync.Mutex
+	var heartbeats *time.Timer // nil once the handler has returned
+	mu.Lock()
+	heartbeats = time.AfterFunc(untilTick(), func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if heartbeats != nil {
 			w.WriteHeader(http.StatusProcessing)
-			// BBR learns no round-trip time from a lone small packet. Without a
-			// fresh one it would stop to measure in the middle of the answer.
-			if first {
-				w.WriteHeader(http.StatusProcessing)
-			}
+			heartbeats.Reset(untilTick())
 		}
-	}
+	})
+	mu.Unlock()
+
+	defer func() {
+		mu.Lock()
+		defer mu.Unlock()
+		heartbeats.Stop()
+		heartbeats = nil
+	}()
+	return h(ctx, req)
 }
 
 // Listen binds a node's address.
@@ -211,41 +195,52 @@ const syncPath = "/config"
 
 // Serve answers calls over mutual TLS until ctx ends.
 func Serve(ctx context.Context, l net.Listener, node *config.Node, h http.Handler, log *slog.Logger) error {
-	h = admit(node, h)
-	server := serverSettings(node.Net.Schedule)
-	server.BaseContext = func(net.Listener) context.Context { return ctx }
-	server.ErrorLog = slog.NewLogLogger(log.Handler(), slog.LevelDebug)
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header()["Date"] = nil // leaves it out
-		switch conn := connectionOf(r); {
-		case r.ProtoMajor < 2: // the caller runs an earlier release
-			http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout)) // net/http discards the body
-			w.Header().Set("Connection", "close")
-			w.WriteHeader(http.StatusHTTPVersionNotSupported)
-		case conn.foreigner != nil:
-			conn.foreigner.serve(w, r, h, conn.NetConn().Close)
-		default:
-			h.ServeHTTP(w, r)
-		}
-	})
+	l = listenTLS(l, node, nil)
+	defer l.Close()
+	defer context.AfterFunc(ctx, func() { l.Close() })()
 
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := ServeTLS(server, l, node, nil); ctx.Err() == nil {
-		return err
+	for {
+		conn, err := l.Accept()
+		switch {
+		case err == nil:
+			go func() { log.Debug("a connection has ended", "err", serveCalls(ctx, conn.(*accepted), node, h)) }()
+		case ctx.Err() == nil:
+			return err
+		default:
+			return nil
+		}
 	}
-	return nil
 }
 
-// admit passes a call on to h if the node may answer that caller now.
-func admit(node *config.Node, h http.Handler) http.Handler {
+// serveCalls answers the calls on one connection.
+func serveCalls(ctx context.Context, conn *accepted, node *config.Node, h http.Handler) error {
+	state := conn.ConnectionState()
+	chain := state.PeerCertificates
+	renewal := node.RenewalOfLapsed(chain)
+	if renewal != nil {
+		chain = renewal
+	}
+	defer watchCaller(node, conn, chain)()
+
+	server := multiplex.Server{Handler: admit(node, renewal != nil, h), Idle: node.Net.ServerIdleTimeout(), ReadAhead: true}
+	if conn.foreigner != nil {
+		server.Handler = conn.foreigner.limit(server.Handler, conn.NetConn().Close)
+		server.ReadAhead = false
+	}
+	return server.Serve(WithCaller(ctx, Peer(&state)), conn, conn.socket)
+}
+
+// admit passes a call on to h if the node may answer that caller now. The caller has lapsed if
+// its certificate has expired, and this node holds its renewal.
+func admit(node *config.Node, lapsed bool, h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn := connectionOf(r)
-		if conn.peer.Role != netconf.Operator {
+		from := Caller(r)
+		if from.Role != netconf.Operator {
 			node.Traffic.Calls.Add(1)
 		}
 
-		allowed := node.MayServe(conn.peer, slices.Contains(servedWhileStale, r.URL.Path))
-		if conn.lapsed {
+		allowed := node.MayServe(from, slices.Contains(servedWhileStale, r.URL.Path))
+		if lapsed {
 			allowed = r.URL.Path == syncPath
 			w.Header().Set("Connection", "close") // the next connection will present the renewal
 		}
@@ -253,6 +248,6 @@ func admit(node *config.Node, h http.Handler) http.Handler {
 			w.WriteHeader(int(ErrUnavailable))
 			return
 		}
-		h.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), conn.peer)))
+		h.ServeHTTP(w, r)
 	})
 }

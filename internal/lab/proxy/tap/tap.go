@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // A Tap accepts calls under one server's identity, and forwards each call under its
@@ -74,11 +75,9 @@ func (t *Tap) proxy(caller netconf.ID) http.Handler {
 		return &cert, err
 	}
 	dialer := tls.Dialer{Config: cfg, NetDialer: &net.Dialer{Timeout: 10 * time.Second}}
-	transport := rpc.NewTransport(t.Net.Schedule, func(ctx context.Context) (net.Conn, error) {
+	transport := multiplex.NewTransport(func(ctx context.Context) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", t.Address)
 	})
-	transport.MaxConnsPerHost = 1
-	transport.IdleConnTimeout = time.Hour
 
 	return &httputil.ReverseProxy{
 		Transport: transport,
@@ -86,7 +85,6 @@ func (t *Tap) proxy(caller netconf.ID) http.Handler {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme = "http"
 			r.Out.URL.Host = t.Address
-			r.Out.Header.Del(rpc.ProbesHeader) // so that a body is only the answer
 		},
 		ModifyResponse: func(resp *http.Response) error {
 			if resp.StatusCode != http.StatusOK {
