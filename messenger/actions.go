@@ -26,17 +26,7 @@ func cleanName(name, otherwise string) (string, error) {
 	return name, nil
 }
 
-func (m *Messenger) find(id ID) (*contact.Contact, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.life.Err() != nil {
-		return nil, ErrClosed
-	} else if m.contacts[id] == nil {
-		return nil, ErrNoContact
-	}
-	return m.contacts[id], nil
-}
-
+// all lists every contact, whoever asks. What a caller is shown must come from visible.
 func (m *Messenger) all() []*contact.Contact {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -51,8 +41,10 @@ func (m *Messenger) known(id ID) bool {
 	return removed || m.contacts[id] != nil
 }
 
-func (m *Messenger) requests() (ids []ID) {
-	for _, c := range m.all() {
+func (m *Messenger) requests() []ID { return requestsAmong(m.all()) }
+
+func requestsAmong(contacts []*contact.Contact) (ids []ID) {
+	for _, c := range contacts {
 		if c.Now().Note != nil {
 			ids = append(ids, c.ID())
 		}

@@ -23,7 +23,7 @@ var (
 // the caller must give. The lines keep running, and never wait for it.
 //
 // Whoever has the file and the passphrase has what a thief of the device would have had at this
-// moment: every message that has not certainly expired, every conversation's keys, and a desk's identity and card keys.
+// moment: every message and file that has not certainly expired, every conversation's keys, and a desk's identity and card keys.
 // Nothing that the messenger erases later is erased from the file.
 func (m *Messenger) Backup(passphrase []byte) ([]byte, error) {
 	return m.backup(store.Passphrase(passphrase))
@@ -35,10 +35,14 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 			return err
 		}
 		set, err := m.store.Snapshot(func(name string) bool {
-			return !strings.HasPrefix(name, linePrefix) && !strings.HasPrefix(name, coverPrefix)
+			return !strings.HasPrefix(name, linePrefix) && !strings.HasPrefix(name, coverPrefix) && !strings.HasPrefix(name, contact.SparePrefix)
 		})
 		if err != nil {
 			return err
+		}
+
+		if m.journalist != "" && len(m.visible()) < len(m.all()) {
+			return ErrRestricted
 		}
 
 		m.clock.CountUptime()

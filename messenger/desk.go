@@ -5,6 +5,7 @@ package messenger
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
@@ -142,19 +143,24 @@ func (m *Messenger) Accept(id ID, name string) error {
 }
 
 // Decline erases a request. The source is told nothing. If it knocks again, that is a new request.
-func (m *Messenger) Decline(id ID) error {
+func (m *Messenger) Decline(id ID) error { return m.DeclineMany(id) }
+
+// DeclineMany is Decline for several requests. If any of them is not a request, it declines none.
+func (m *Messenger) DeclineMany(ids ...ID) error {
 	return m.doExclusive(func() error {
-		if c, err := m.find(id); err == nil && c.Now().Note == nil {
-			return errNotRequest
+		for _, id := range ids {
+			if c, err := m.find(id); err == nil && c.Now().Note == nil {
+				return errNotRequest
+			}
 		}
-		return m.remove(id)
+		return m.remove(slices.Compact(slices.Sorted(slices.Values(ids)))...)
 	})
 }
 
 // DeclineAll empties the inbox of requests, as after a flood. Knocks that were
 // waiting for room then take their place.
 func (m *Messenger) DeclineAll() error {
-	return m.doExclusive(func() error { return m.remove(m.requests()...) })
+	return m.doExclusive(func() error { return m.remove(requestsAmong(m.visible())...) })
 }
 
 // The user is warned once farBehind boards have been unread for behindFor periods, which leaves a desk that

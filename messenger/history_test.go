@@ -446,8 +446,8 @@ func (a *actor) problem() string { return a.sees(a.id).Problem }
 
 // look checks what a user is shown against what was written, and against what was shown before.
 func (h *story) look(a *actor) {
-	a.clockError.Store(-int64(365 * day)) // so that nothing in the store is hidden
-	held := a.Messages(a.id)
+	a.clockError.Store(-int64(365 * day))                                                      // so that nothing in the store is hidden
+	held := slices.DeleteFunc(a.Messages(a.id), func(m Message) bool { return m.File != nil }) // file_test.go checks those
 	a.clockError.Store(int64(a.skew))
 
 	finished := map[uint64]bool{} // a message that was cancelled may still await the partner's word

@@ -38,6 +38,9 @@ func (m *Messenger) changeNewsroom(change func() error) error {
 		if m.origin.Desk == "" {
 			return ErrNoDesk
 		}
+		if m.journalist != "" { // who could otherwise take the name of a revoked reader
+			return ErrOwnerOnly
+		}
 		return change()
 	})
 }
@@ -67,7 +70,7 @@ func (m *Messenger) RevokeJournalist(name string) error {
 func (m *Messenger) Authenticate(token string) (string, error) { return m.newsroom.Authenticate(token) }
 
 // Assign makes a journalist responsible for a conversation, or nobody if the name is empty.
-// It is only a label: every journalist can still read and answer.
+// It is only a label: SetReaders decides who can read and answer.
 func (m *Messenger) Assign(id ID, journalist string) error {
 	assignee := m.newsroom.Named(journalist)
 	if journalist != "" && assignee == "" {

@@ -10,6 +10,14 @@ func (m Message) label() string {
 		return "delivered, but possibly missing after a restore"
 	case m.State == Queued && m.MayHaveArrived:
 		return "queued, and not confirmed yet"
+	case m.State == Failed && m.refusal == refusedAsUnknown:
+		return "failed, because their deaddrop is too old to receive files"
+	case m.State == Failed && m.refusal == refusedForRoom:
+		return "failed, because they have no room for more files"
+	case m.State == Failed && m.refusal == refusedByUser:
+		return "failed, because they stopped the transfer"
+	case m.State == Failed && m.refusal == refusedAsRepeat:
+		return "failed, but it may have arrived before a restore"
 	}
 	return labels[m.State]
 }

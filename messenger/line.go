@@ -49,6 +49,7 @@ type line struct {
 	state   []byte
 	client  *client.Line // nil unless it runs
 	last    client.Result
+	results int // so far
 	failing error
 }
 
@@ -136,16 +137,18 @@ func (l *line) report(r client.Result) {
 	l.mu.Lock()
 	c := l.serves
 	l.last = (client.Result{Round: r.Round, Outcome: r.Outcome})
+	spare := l.results == 0 || (l.results+l.number)%contact.SpareEvery == 0 // the lines take turns, and a short run has one
+	l.results++
 	if r.Round == l.asked {
 		l.cost = budgetUse{} // no onion was built, or it has been counted
 	}
 	l.mu.Unlock()
-	if c == nil || !c.HandleResult(l.number, r) {
+	if c == nil || !c.HandleResult(l.number, r, spare) {
 		absent := r
 		if r.Outcome == client.Idle {
 			absent = client.Result{Round: r.Round, Outcome: client.PartnerAbsent, Talked: true}
 		}
-		l.dummy.HandleResult(l.number, absent)
+		l.dummy.HandleResult(l.number, absent, spare)
 	}
 	if convo.Confirmed(r.Outcome) {
 		l.m.clock.Confirm(r.Round)
@@ -339,6 +342,7 @@ func (m *Messenger) dropLines(n int) error {
 	for _, l := range dropped {
 		l.halt()
 		l.dummy.Erase()
+		m.store.Delete(contact.SpareRecordName(l.number))
 		m.store.Delete(lineRecord(l.number)) // if this fails, the next Open deletes it
 	}
 	return nil

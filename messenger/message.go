@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ const (
 	Sending   = history.Sending   // on its way
 	Posted    = history.Posted    // a tip that is on the boards, whether or not the desk has read it
 	Delivered = history.Delivered // saved on the partner's disk
-	Failed    = history.Failed    // it will not be delivered; the contact's Problem says why
+	Failed    = history.Failed    // it will not be delivered; its Label or the contact's Problem says why
 	Cancelled = history.Cancelled // the user stopped it; see Message.MayHaveArrived
 	Received  = history.Received  // the partner's
 )
@@ -35,6 +36,8 @@ type Message struct {
 	Text   string       `json:"text"`
 	At     time.Time    `json:"at"`
 	State  MessageState `json:"state"`
+	// File is set if the message is a file, and Text is then empty. ReadFile returns its bytes.
+	File *File `json:"file,omitempty"`
 	// Stripped is how many invisible characters were removed from it before it was sent.
 	Stripped int `json:"stripped,omitempty"`
 	// Label puts State, MayBeMissing and MayHaveArrived into English, for the user.
@@ -59,6 +62,8 @@ type Message struct {
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// Expires is when the message disappears, once its timer has started.
 	Expires time.Time `json:"expires,omitzero"`
+
+	refusal convo.Verdict // for the Label
 }
 
 // Messages lists a contact's messages, oldest first. It starts no lifetime, so call MarkShownTo or
@@ -105,7 +110,7 @@ func (m *Messenger) last(s *contact.Snapshot) *Message {
 		if e.Expired(now) {
 			continue
 		}
-		v := m.message(s, e, s.Transits(m.clock.Round()))
+		v := m.describe(s, e)
 		if !s.Sealed(e) {
 			v = v.withContent(e)
 		}
@@ -114,12 +119,20 @@ func (m *Messenger) last(s *contact.Snapshot) *Message {
 	return nil
 }
 
+// describe is message for a single entry.
+func (m *Messenger) describe(s *contact.Snapshot, e *history.Entry) Message {
+	if e.Item == 0 {
+		return m.message(s, e, nil)
+	}
+	return m.message(s, e, s.Transits(m.clock.Round()))
+}
+
 // message describes an entry, without its content.
 func (m *Messenger) message(s *contact.Snapshot, e *history.Entry, transits map[uint64]history.Transit) Message {
 	f := s.Fate(e, transits[e.Item])
 	v := Message{
 		Number: e.Number, Mine: e.Mine, At: e.At, By: e.By, Stripped: e.Stripped, Lifetime: e.Keep, Expires: e.Expires,
-		State: f.State, MayBeMissing: f.MayBeMissing, MayHaveArrived: f.MayHaveArrived,
+		State: f.State, MayBeMissing: f.MayBeMissing, MayHaveArrived: f.MayHaveArrived, refusal: f.Refusal,
 		Sent: f.Sent, Total: f.Total, Left: time.Duration(f.Rounds) * m.net.Period(),
 	}
 	v.Label = v.label()
@@ -128,17 +141,21 @@ func (m *Messenger) message(s *contact.Snapshot, e *history.Entry, transits map[
 
 func (m Message) withContent(e *history.Entry) Message {
 	m.Text = e.Text
+	if e.File != nil {
+		m.File = new(File(e.File.FileInfo))
+	}
 	return m
 }
 
 // Send queues a message, and returns its number once it is on the disk. After
 // ErrUncertain, the next opening may find that it has been queued.
 func (m *Messenger) Send(id ID, text string) (number uint64, err error) {
-	return m.SendAs("", id, text)
+	return m.SendAs(m.journalist, id, text)
 }
 
 // SendAs is Send for a desk's journalist, whose name is stored with the message and is not sent.
 func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64, err error) {
+	journalist = cmp.Or(m.journalist, journalist)
 	// A refusal would let a journalist test guesses at the owner's passphrase.
 	if journalist == "" && m.passphrases.occurIn(text) {
 		return 0, ErrHasPassphrase
@@ -150,6 +167,9 @@ func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64
 	}
 
 	err = m.with(id, func(c *contact.Contact) (err error) {
+		if !c.Now().ReadableBy(journalist) {
+			return ErrNoContact
+		}
 		number, err = c.Send(history.Entry{By: journalist, Text: text, Stripped: stripped}, packed)
 		return err
 	})
@@ -170,7 +190,7 @@ func (m *Messenger) Rounds(id ID, text string) (int, error) {
 	return convo.Rounds(packed, c.Expiry), nil
 }
 
-// Cancel stops sending a message. The partner discards what they have of it, and is shown none
+// Cancel stops sending a message or a file. The partner discards what they have of it, and is shown none
 // of it. If its last piece may have left already, it is marked MayHaveArrived until the partner
 // is next heard. It then becomes Delivered, or loses that mark if the piece never left.
 // It keeps the mark if it was written before the store was last opened. A folder that was put back cannot be

@@ -2,7 +2,7 @@
 // store that is encrypted under a passphrase.
 //
 // Every message is shown once, despite aborted rounds, absences and crashes. Messages keep their
-// order, except that a short one overtakes a long one that is still on its way. A
+// order, except that a short one overtakes a long one that is still on its way, and any text overtakes a file. A
 // message is on the disk when Send returns, and is marked delivered only once it is on the
 // partner's disk. Both ends must be online at the same time.
 //
@@ -25,6 +25,7 @@ package messenger
 //
 //	history   what was said in a conversation, and each message's state
 //	contact   one conversation: its history and its delivery (package convo), saved in one write
+//	filelog   the files that arrive, stored a piece at a time
 //	desk      the boards, the knocks that wait, and the journalists
 //	clock     what time has certainly passed
 //	records   how all of them write to the store
@@ -127,6 +128,12 @@ type Transport struct {
 // A Messenger is an open store. It is safe for concurrent use, and everything
 // but sending and receiving works without Run.
 type Messenger struct {
+	*shared
+	journalist string // whose view of a desk this is, or empty for the owner's; see As
+}
+
+// shared is the state of an open store, which all views of it have in common.
+type shared struct {
 	dir    string
 	store  *store.Store
 	writer *records.Writer
@@ -235,7 +242,7 @@ func open(dir string, secret store.Secret, tap store.Tap, machine clock.Machine,
 	if err != nil {
 		return nil, err
 	}
-	m := &Messenger{dir: dir, store: v, writer: records.NewWriter(v), contacts: map[ID]*contact.Contact{}, warnings: map[string]string{}}
+	m := &Messenger{shared: &shared{dir: dir, store: v, writer: records.NewWriter(v), contacts: map[ID]*contact.Contact{}, warnings: map[string]string{}}}
 	m.pack = convo.Pack
 	m.try = contact.Bill.Try
 	m.env = contact.Env{Storage: m.writer, Random: random, Changed: m.notify}
@@ -285,6 +292,9 @@ func (m *Messenger) Gone() bool { return m.store.Gone() }
 // Wipe closes the messenger and destroys its store. It destroys the key first, before it waits
 // for the lines to stop.
 func (m *Messenger) Wipe() error {
+	if m.journalist != "" {
+		return ErrOwnerOnly
+	}
 	m.closing.Lock()
 	defer m.closing.Unlock()
 	moved := m.store.Moved() // m.dir may then name another store

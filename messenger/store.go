@@ -195,6 +195,7 @@ func (m *Messenger) loadLines(set records.Set) {
 		if number > m.settings.Lines {
 			if data != nil {
 				m.store.Delete(coverRecord(number))
+				m.store.Delete(contact.SpareRecordName(number))
 				m.store.Delete(lineRecord(number)) // SetLines was cut short
 			}
 			continue

@@ -469,14 +469,14 @@ func TestACancelledTextLeavesTheStore(t *testing.T) {
 	})
 }
 
-// holdsEncoded is like holds, for a text that is somewhere inside a value in base64.
+// holdsEncoded is like holds, and also finds a text that is somewhere inside a value in base64.
 func (u *user) holdsEncoded(text string) bool {
 	for offset := range 3 {
 		if u.holds(base64.StdEncoding.EncodeToString([]byte(text[offset:][:18]))) {
 			return true
 		}
 	}
-	return false
+	return u.holds(text)
 }
 
 // Every try of the knock falls in a round that aborts. The tip then waits for the user, and must not seem to be on its way.

@@ -50,6 +50,11 @@ type Contact struct {
 	Accepted bool `json:"accepted,omitempty"`
 	// Assignee is the journalist who is responsible for it, if any.
 	Assignee string `json:"assignee,omitempty"`
+	// Restricted says that no journalist but the Readers can see it; see SetReaders. If damage has destroyed
+	// that list, there are none.
+	Restricted bool     `json:"restricted,omitempty"`
+	Readers    []string `json:"readers,omitempty"`
+	Notes      int      `json:"notes,omitempty"` // how many it has; see AddNote
 	// Added is when the contact was made, or when its knock was posted.
 	Added     time.Time `json:"added"`
 	LastHeard time.Time `json:"lastHeard,omitzero"`
@@ -69,6 +74,8 @@ type Contact struct {
 	Restored bool `json:"restored,omitempty"`
 	// Incoming is set while a message from the contact has begun to arrive.
 	Incoming *Incoming `json:"incoming,omitempty"`
+	// IncomingFile is set while a file from the contact is arriving.
+	IncomingFile *IncomingFile `json:"incomingFile,omitempty"`
 	// Tip is set at a desk if the source sent one, and at the source until the desk has answered.
 	Tip *Tip `json:"tip,omitempty"`
 	// Problem is one or more sentences about what the user should know or fix.
@@ -129,7 +136,7 @@ type Status struct {
 // Contacts lists all contacts and requests, the most recently active first.
 func (m *Messenger) Contacts() []Contact {
 	list := []Contact{}
-	for _, c := range m.all() {
+	for _, c := range m.visible() {
 		list = append(list, m.view(c))
 	}
 	active := func(c Contact) time.Time {
@@ -165,6 +172,9 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 	v.Assignee = m.newsroom.Named(s.Assignee)
 	v.Unread, _ = s.Unread(m.clock.Now())
 	v.Read = s.Read
+	v.Restricted = s.Restricted
+	v.Readers = slices.Clone(s.Readers)
+	v.Notes = len(s.Memos.List)
 	if s.Talk != nil {
 		v.Renewals = s.Talk.Epoch()
 		v.Expiry = s.Talk.Lifetime()
@@ -174,9 +184,10 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 			v.LastHeard = m.net.Deadline(round)
 		}
 		if a, ok := s.Talk.Incoming(); ok {
-			v.Incoming = &Incoming{Received: a.Pieces, Total: a.Total, Left: time.Duration(max(a.Total-a.Pieces, 0)) * m.net.Period()}
+			v.Incoming = new(m.incoming(a, 0))
 		}
 	}
+	v.IncomingFile = m.incomingFile(s)
 	v.Last = m.last(s)
 	return v
 }

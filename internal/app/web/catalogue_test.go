@@ -22,7 +22,7 @@ import (
 // programFiles are the Go files whose errors and notices can reach the page.
 var programFiles = []string{
 	"*.go", "../../device/store/*.go", "../../../messenger/*.go", "../../protocol/convo/*.go",
-	"../../device/contact/*.go", "../../device/history/*.go", "../../device/records/*.go", "../../device/desk/*.go", "../../device/desk/knocklog/*.go",
+	"../../device/contact/*.go", "../../device/history/*.go", "../../device/filelog/*.go", "../../device/records/*.go", "../../device/desk/*.go", "../../device/desk/knocklog/*.go",
 	"../../protocol/plaintext/*.go", "../../protocol/privacy/level.go", "../../../client/network.go",
 }
 

@@ -8,6 +8,7 @@
 package contact
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/filelog"
 	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -32,6 +34,8 @@ type ID string
 
 // Storage keeps named records, with the promises of *records.Writer.
 type Storage interface {
+	Get(name string) []byte
+	HalfFull() bool
 	Put(name string, data []byte) error
 	Delete(name string) error
 	Reserve(name string, size int)
@@ -61,10 +65,12 @@ type Contact struct {
 
 	mu         sync.Mutex // held across its writes
 	removed    bool
-	beforeSave func() error // see BeforeNextSave
-	stale      bool         // its record holds something that the snapshot does not
-	erased     uint64       // the round up to which its keys were last erased
-	archived   *Snapshot    // the last one that had nothing to archive
+	beforeSave func() error    // see BeforeNextSave
+	stale      bool            // its record holds something that the snapshot does not
+	erased     uint64          // the round up to which its keys were last erased
+	archived   *Snapshot       // the last one that had nothing to archive
+	bulk       map[string]bool // the names of its bodies and pages that may be in the store
+	sweepDue   bool            // some of those may no longer be needed
 }
 
 // A Snapshot is a contact at one moment. Its JSON is the contact's record. One that Now has returned is
@@ -81,7 +87,10 @@ type Snapshot struct {
 
 	Accepted bool   `json:",omitzero"` // it began as a request at this desk
 	Assignee string `json:",omitzero"` // the journalist who is responsible for it
-	Tip      Tip    `json:",omitzero"` // at a desk, the source's tip
+	// Restricted says that of a desk's journalists only the Readers may see it.
+	Restricted bool     `json:",omitzero"`
+	Readers    []string `json:",omitzero"` // never changed, only replaced
+	Tip        Tip      `json:",omitzero"` // at a desk, the source's tip
 
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
@@ -95,6 +104,9 @@ type Snapshot struct {
 	Unheard bool    `json:",omitzero"` // like Notice.FromBackup, but Dismiss leaves it
 
 	history.Log
+	Files filelog.Log `json:",omitzero"` // the partner's
+
+	Memos Memos `json:"-"` // they have a record of their own
 
 	// Unsaved says that some of it is not in the contact's record, but only in the desk's log.
 	Unsaved bool `json:"-"`
@@ -102,7 +114,7 @@ type Snapshot struct {
 
 // New returns a contact that is saved with its first Update.
 func New(env *Env, id ID, s Snapshot) *Contact {
-	c := &Contact{env: env, id: id, record: RecordName(id)}
+	c := &Contact{env: env, id: id, record: RecordName(id), bulk: map[string]bool{}}
 	c.now.Store(&s)
 	return c
 }
@@ -124,6 +136,7 @@ func NewDummy(env *Env, line int, record string) *Contact {
 	c := New(env, "", Snapshot{Name: "Dummy", Added: now, Talk: host, Line: line, AssignedAt: now.UnixNano()})
 	c.record = record
 	env.Storage.Reserve(record, PaddedSize+records.Spare)
+	env.Storage.Reserve(SpareRecordName(line), filelog.PageSize)
 	return c
 }
 
@@ -227,15 +240,16 @@ func (c *Contact) DeleteMessage(number uint64) error {
 		return err
 	}
 
+	c.sweepDue = true
 	log := c.Now().Log
 	if log.Find(number) == nil {
-		return c.archive() // it rewrites a part whose failed write may hold the message
+		return cmp.Or(c.sweep(), c.archive()) // the latter rewrites a part whose failed write may hold the message
 	}
 	if err := log.DeleteArchived(number, c.writePart); err != nil {
 		return err
 	}
 	c.replaceLog(log)
-	return nil
+	return c.sweep()
 }
 
 // CleanUp erases the messages that had expired by a time, moves finished ones to the archive, erases the
@@ -258,8 +272,9 @@ func (c *Contact) CleanUp(erase time.Time) error {
 	over := c.env.Clock.Over()
 	advance := s.Talk != nil && over >= c.erased+ParkedLag
 	next := max(c.env.Clock.Round(), c.env.Clock.LastEnded()) + 1 // no line has composed this round
+	c.sweepDue = c.sweepDue || aged
 	if !aged && !advance && s.From <= next && !c.stale {
-		return err
+		return errors.Join(err, c.sweep())
 	}
 
 	failed := c.update(func(s *Snapshot) error {
@@ -274,13 +289,14 @@ func (c *Contact) CleanUp(erase time.Time) error {
 		c.erased = over
 	}
 	c.env.Changed()
-	return errors.Join(err, failed)
+	return errors.Join(err, failed, c.sweep())
 }
 
 func (c *Contact) ageArchive(now clock.Moment, erase time.Time) error {
 	log := c.Now().Log
 	changed, err := log.AgeArchive(now, erase, c.writePart)
 	if changed && err == nil {
+		c.sweepDue = true
 		c.replaceLog(log)
 		c.env.Changed()
 	}

@@ -23,30 +23,50 @@ const (
 func (s *Snapshot) Owns(line int, round uint64) bool { return s.Line == line && round >= s.From }
 
 // Send queues a message, whose text has been packed, and returns its number once it is on the disk.
-func (c *Contact) Send(e history.Entry, packed []byte) (number uint64, err error) {
-	err = c.Update(func(s *Snapshot) (err error) {
-		if err := s.Usable(); err != nil {
-			return err
+func (c *Contact) Send(e history.Entry, packed []byte) (uint64, error) {
+	return c.queue(e, func(t *convo.Conversation) (item uint64, body []byte, err error) {
+		if item, err = t.SayPacked(packed); err == nil && len(e.Text) > longText {
+			body = t.StoreApart(item)
 		}
-		if e.Item, err = s.Talk.SayPacked(packed); err != nil {
-			return err
-		}
-		e.Mine = true
-		e.Keep = s.Talk.Lifetime()
-		number = s.Add(e, c.env.Clock.Now())
+		return item, body, err
+	})
+}
 
-		queued := 0
+// SendFile is Send for a file, by a journalist if one is named.
+func (c *Contact) SendFile(by string, f convo.PackedFile) (uint64, error) {
+	e := history.Entry{By: by, File: &history.File{FileInfo: f.FileInfo}}
+	return c.queue(e, func(t *convo.Conversation) (uint64, []byte, error) { return t.SendFile(f) })
+}
+
+// queue adds one of our messages. If say returns a body, that is written first. A crash in between leaves
+// a body without a message, which the next opening deletes.
+func (c *Contact) queue(e history.Entry, say func(*convo.Conversation) (item uint64, body []byte, err error)) (number uint64, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err = c.update(func(s *Snapshot) (err error) {
+		queued := len(e.Text)
 		for _, e := range s.Recent {
 			if e.Item != 0 {
 				queued += len(e.Text)
 			}
 		}
-		if queued > MaxQueued {
+		if err := s.Usable(); err != nil {
+			return err
+		} else if queued > MaxQueued {
 			return convo.ErrFull
 		}
-		return nil
+
+		var body []byte
+		if e.Item, body, err = say(s.Talk); err == nil && body != nil {
+			e.Body, err = c.writeBody(body, e.Text)
+		}
+		e.Mine = true
+		e.Keep = s.Talk.Lifetime()
+		number = s.Add(e, c.env.Clock.Now())
+		return err
 	})
 	if err != nil {
+		c.sweepDue = c.sweepDue || e.Body != ""
 		return 0, err
 	}
 	return number, nil
@@ -80,16 +100,22 @@ func (s *Snapshot) Release(number uint64) error {
 // HandleResult applies a round's result, and reports whether the round was this contact's. If
 // the result cannot be saved, the effect is that of a lost reply: nothing is acknowledged, and
 // the partner sends it again.
-func (c *Contact) HandleResult(line int, r client.Result) bool {
+//
+// If spare is set, it makes one more write of a fixed size. See SpareEvery.
+func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.removed || !c.Now().Owns(line, r.Round) {
 		return false
 	}
 
+	if spare {
+		c.writeSpare(line)
+	}
+
 	net, now := c.env.Network, c.env.Clock.Now()
 	err := c.update(func(s *Snapshot) error {
-		if _, size := s.Unread(now); size >= MaxUnread && r.Outcome == client.Delivered {
+		if _, size := s.Unread(now); (size >= MaxUnread || len(s.Files.Tail) >= maxTail) && r.Outcome == client.Delivered {
 			s.Talk.ExposeAll()
 			r.Outcome = client.PartnerAbsent
 		}
@@ -101,7 +127,9 @@ func (c *Contact) HandleResult(line int, r client.Result) bool {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
 		s.Talk.BoardRounds = uint64(net.BoardKeptUntil(r.Round).Sub(net.Deadline(r.Round)) / net.Period())
+		s.Talk.FileRoom = func() int { return c.fileRoom(s) }
 		s.apply(s.Talk.HandleResult(r), now)
+		s.Talk.FileRoom = nil
 		if s.Talk.LastHeard() == r.Round && (s.Unheard || s.Notice.FromBackup) {
 			s.Unheard = false
 			s.Notice.FromBackup = false
@@ -127,6 +155,9 @@ func (s *Snapshot) apply(events convo.Events, now time.Time) {
 	for _, item := range events.Withdrawn {
 		s.Withdraw(item, slices.Contains(events.Exposed, item))
 	}
+	for _, r := range events.Refused {
+		s.Fail(r.Number, r.Verdict)
+	}
 
 	s.Notice.Unreadable = s.Notice.Unreadable || events.Unreadable
 	s.Notice.Restored |= events.Restored
@@ -145,6 +176,7 @@ func (s *Snapshot) apply(events convo.Events, now time.Time) {
 		}
 		s.Add(history.Entry{Text: item.Text, Keep: item.Lifetime}, now)
 	}
+	s.receiveFile(events.File, now)
 }
 
 // noteFailures marks the messages that have left the queue without being delivered.

@@ -18,6 +18,7 @@ type Notice struct {
 	PartnerLost bool           `json:",omitzero"` // the partner's store went back to before something that it had stored
 	FromBackup  bool           `json:",omitzero"` // it began before Restore made this store, and the partner has not been heard since
 	Unreadable  bool           `json:",omitzero"` // see convo.Events
+	NoRoom      bool           `json:",omitzero"` // we have refused one of the partner's files for lack of room
 	// Messages have failed because the partner may have had them before a restore,
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
@@ -55,7 +56,7 @@ func (s *Snapshot) Dismiss(shown string) error {
 func (c *Contact) problem(s *Snapshot) string {
 	_, unread := s.Unread(c.env.Clock.Now())
 	switch state := s.State(); {
-	case c.failing.Load():
+	case c.failing.Load() || len(s.Files.Tail) >= maxTail:
 		return "This conversation could not be saved, and waits until it can be. Check that the disk has room."
 	case state == Expired && s.Talk == nil:
 		return "This conversation's keys and latest messages were lost to damage in the store. What is shown is intact. To go on, start a new one."
@@ -130,6 +131,9 @@ func (s *Snapshot) explain() string {
 	}
 	if n.Unreadable {
 		say("They sent a message that was damaged, or that expands to more than a message may hold. It has been discarded. An unmodified messenger never sends one.")
+	}
+	if n.NoRoom {
+		say("A file from them was refused, because their files take all the room that one contact may use, or the store is too full. Save and delete some, and ask them to send it again.")
 	}
 	if n.FailedAsRepeat {
 		say("The messages marked as failed are not sent, because they may have arrived before the restore and would then be shown twice. Send them again if they still matter.")

@@ -2,6 +2,8 @@ package contact
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
@@ -35,6 +37,11 @@ func (s *Snapshot) State() State {
 		return Expired
 	}
 	return State(s.Talk.State())
+}
+
+// ReadableBy reports whether a desk's journalist may see the contact. The owner, who has no name, always may.
+func (s *Snapshot) ReadableBy(journalist string) bool {
+	return journalist == "" || !s.Restricted || slices.ContainsFunc(s.Readers, func(name string) bool { return strings.EqualFold(name, journalist) })
 }
 
 // Usable returns the reason why nothing can be sent to a contact, or nil.

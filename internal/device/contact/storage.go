@@ -21,13 +21,16 @@ import (
 )
 
 // PaddedSize is the least size of the record of a contact that has a line. It is
-// exceeded only while a long message is on its way.
+// exceeded only while a long text arrives, or many short ones wait.
 const PaddedSize = 11900
 
 const (
 	contactPrefix = "contact/" // holds a Snapshot
 	historyPrefix = "history/" // holds a part of the archive
 	cardPrefix    = "card/"    // holds a convo.CardKeys
+	memosPrefix   = "memos/"   // holds Memos
+	bodyPrefix    = "body/"    // holds one of our files or long texts
+	pagePrefix    = "files/"   // holds a page of the partner's files
 )
 
 // RecordName is the name of a contact's own record.
@@ -43,7 +46,7 @@ func splitName(name string) (prefix string, id ID, rest string, ours bool) {
 	prefix, rest, _ = strings.Cut(name, "/")
 	prefix += "/"
 	text, rest, _ := strings.Cut(rest, "/")
-	return prefix, ID(text), rest, prefix == contactPrefix || prefix == historyPrefix || prefix == cardPrefix
+	return prefix, ID(text), rest, slices.Contains([]string{contactPrefix, historyPrefix, cardPrefix, memosPrefix, bodyPrefix, pagePrefix}, prefix)
 }
 
 // pad extends JSON with spaces to the given size, and erases the shorter copy.
@@ -83,9 +86,12 @@ func (c *Contact) Erase() error {
 		return err
 	}
 
-	err = cmp.Or(err, c.env.Storage.Delete(CardRecordName(c.id)))
+	err = cmp.Or(err, c.env.Storage.Delete(CardRecordName(c.id)), c.env.Storage.Delete(memosPrefix+string(c.id)))
 	for part := range c.Now().Parts() {
 		err = cmp.Or(err, c.env.Storage.Delete(partName(c.id, part+1)))
+	}
+	for name := range c.bulk {
+		err = cmp.Or(err, c.env.Storage.Delete(name))
 	}
 	return err
 }
@@ -94,35 +100,41 @@ func (c *Contact) Erase() error {
 // that is missing was lost to damage. Before they are used, call Settle on each.
 func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, error) {
 	found := map[ID]*Contact{}
-	var cards []ID
-	for _, name := range slices.Sorted(maps.Keys(set)) { // so contacts come before their archives
+	var others []string
+	for _, name := range slices.Sorted(maps.Keys(set)) { // so contacts come before their archives and memos
 		prefix, id, part, ours := splitName(name)
 		switch {
 		case !ours:
 		case removed(id):
 			env.Storage.Delete(name)
-		case prefix == cardPrefix:
-			cards = append(cards, id)
+		case prefix == cardPrefix || prefix == bodyPrefix || prefix == pagePrefix:
+			others = append(others, name)
 		default:
 			if found[id] == nil {
 				found[id] = New(env, id, Snapshot{Name: "Damaged conversation"})
+				found[id].Now().Restricted = env.AtDesk && prefix != contactPrefix // its readers have been lost
 			}
-			if err := found[id].Now().decode(part, set[name]); err != nil {
+			if err := found[id].Now().decode(prefix, part, set[name]); err != nil {
 				return nil, err
 			}
 		}
 	}
 
-	for _, id := range cards {
-		if c := found[id]; c == nil {
-			env.Storage.Delete(CardRecordName(id))
-		} else if c.Now().State() == Knocking {
-			set.Decode(CardRecordName(id), &c.card) // without it, a knock cannot be redated
+	for _, name := range others {
+		prefix, id, _, _ := splitName(name)
+		switch c := found[id]; {
+		case c == nil:
+			env.Storage.Delete(name)
+		case prefix != cardPrefix:
+			c.bulk[name] = true
+		case c.Now().State() == Knocking:
+			set.Decode(name, &c.card) // without it, a knock cannot be redated
 		}
 	}
 	for _, c := range found {
 		s := c.Now()
-		c.stale = s.Deduplicate()
+		repeated := s.Deduplicate()
+		c.stale = c.loadBodies(set) || repeated
 		if s.Talk != nil {
 			s.Talk.Rand = env.Random
 			env.Clock.Recall(s.Talk.Erased())
@@ -134,11 +146,15 @@ func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, er
 	return found, nil
 }
 
-// decode loads the contact's record if part is empty, and otherwise that part of its archive.
-func (s *Snapshot) decode(part string, data []byte) error {
-	if part == "" {
+// decode loads the contact's record, its memos or a part of its archive.
+func (s *Snapshot) decode(prefix, part string, data []byte) error {
+	switch prefix {
+	case contactPrefix:
 		return json.Unmarshal(data, s)
+	case memosPrefix:
+		return json.Unmarshal(data, &s.Memos)
 	}
+
 	var entries []history.Entry
 	number, err := strconv.Atoi(part)
 	if err = errors.Join(err, json.Unmarshal(data, &entries)); err != nil {
@@ -165,11 +181,20 @@ func (c *Contact) Settle(keepsLine, lostResults bool) {
 // DropExpired removes from a copy of a store's records the messages that the store may erase, and
 // still holds because it is not running. One that the clock only hides stays, since the clock may be ahead.
 func DropExpired(set records.Set, now clock.Moment, confirmed time.Time) {
-	expired := func(e history.Entry) bool { return e.Erasable(now, confirmed) }
 	for name, data := range set {
+		prefix, id, _, _ := splitName(name)
+		expired := func(e history.Entry) bool {
+			gone := e.Erasable(now, confirmed)
+			if gone && e.Body != "" {
+				clear(set[bodyName(id, e.Body)])
+				delete(set, bodyName(id, e.Body))
+			}
+			return gone
+		}
+
 		var s Snapshot
 		var part []history.Entry
-		switch prefix, _, _, _ := splitName(name); {
+		switch {
 		case !bytes.Contains(data, []byte(`"Keep":`)): // which saves decoding most records
 		case prefix == contactPrefix && set.Decode(name, &s) && slices.ContainsFunc(s.Recent, expired):
 			s.Recent = slices.DeleteFunc(s.Recent, expired)

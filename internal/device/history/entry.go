@@ -2,9 +2,11 @@ package history
 
 import (
 	"cmp"
+	"encoding/json"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/filelog"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -17,9 +19,15 @@ type Entry struct {
 	By       string `json:",omitzero"` // the journalist who wrote it
 	At       time.Time
 
+	File *File `json:",omitzero"` // nil unless it is a file; never changed
+	// Body names the record that holds one of our files or long texts. That is written once, and the
+	// entry's JSON leaves the text out.
+	Body string `json:",omitzero"`
+
 	// These are about one of our own. Only Log.Fate gives them a meaning for the user.
 	Item           uint64        `json:",omitzero"` // its number in the queue for delivery, until it has left that
 	Failed         bool          `json:",omitzero"`
+	Refusal        convo.Verdict `json:",omitzero"` // why a file has failed
 	Cancelled      bool          `json:",omitzero"`
 	MayHaveArrived bool          `json:",omitzero"` // although it was cancelled
 	CopyHadTime    bool          `json:",omitzero"` // it was cancelled, but another copy of the store could have sent it
@@ -32,6 +40,21 @@ type Entry struct {
 
 	part    int  // the number of the part of the archive that holds it
 	written bool // it was written since the store was opened, so no copy that was used earlier has it
+}
+
+// A File is a message's file, without its content.
+type File struct {
+	convo.FileInfo
+	Stored filelog.File `json:",omitzero"` // where one of the partner's is
+}
+
+// MarshalJSON implements json.Marshaler.
+func (e Entry) MarshalJSON() ([]byte, error) {
+	type plain Entry
+	if e.Body != "" {
+		e.Text = ""
+	}
+	return json.Marshal(plain(e))
 }
 
 func (e *Entry) size() int { return len(e.Text) + 100 }

@@ -39,6 +39,7 @@ type Fate struct {
 	State          State
 	MayHaveArrived bool
 	MayBeMissing   bool
+	Refusal        convo.Verdict
 	Sent, Total    int // bytes
 	Rounds         int
 }
@@ -50,10 +51,14 @@ func (l *Log) Fate(e *Entry, t Transit) Fate {
 	}
 
 	f := Fate{Total: len(e.Text)}
+	if e.File != nil {
+		f.Total = e.File.Size
+	}
 	beforeRestore := e.Number < l.AfterRestore
 	switch {
 	case e.Failed:
 		f.State = Failed
+		f.Refusal = e.Refusal
 	case e.Cancelled:
 		f.State = Cancelled
 		f.MayHaveArrived = e.MayHaveArrived || e.CopyHadTime || beforeRestore
@@ -112,7 +117,18 @@ func (l *Log) Cancel(number uint64, certain bool) {
 
 // Withdraw records that the partner lacks a cancelled item. An exposed one may have been shown all the same.
 func (l *Log) Withdraw(item uint64, exposed bool) {
-	l.settle(item, func(e *Entry) { e.MayHaveArrived = exposed })
+	l.settle(item, func(e *Entry) {
+		e.MayHaveArrived = exposed
+		e.Failed = !e.Cancelled
+	})
+}
+
+// Fail records that an item will not be delivered. The verdict is zero unless the partner has refused it.
+func (l *Log) Fail(item uint64, why convo.Verdict) {
+	l.settle(item, func(e *Entry) {
+		e.Failed = !e.Cancelled
+		e.Refusal = why
+	})
 }
 
 // Abandon fails the messages whose items have left the queue without a word, and reports whether there were any.

@@ -1,6 +1,6 @@
 // Package history is what has been said in one conversation: its messages, what became of them, and
 // when they disappear. It has no disk or clock, and does not know how messages travel. Whatever delivers
-// them reports back through Add, Deliver, Withdraw and Abandon.
+// them reports back through Add, Deliver, Withdraw, Fail and Abandon.
 //
 // A Log's exported fields are its head, which the caller saves in one write with the state of delivery,
 // so that a message is stored together with its acknowledgement. Finished messages move from the head to
@@ -8,9 +8,9 @@
 package history
 
 import (
-	"encoding/json"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +72,15 @@ func (l *Log) Deduplicate() bool {
 		return twice
 	})
 	return len(l.Recent) < before
+}
+
+// LoadTexts gives the entries that have a Body their texts. Call it after LoadPart.
+func (l *Log) LoadTexts(textOf func(body string) string) {
+	for e := range l.Backward() {
+		if e.Body != "" {
+			e.Text = textOf(e.Body)
+		}
+	}
 }
 
 // Parts is the highest number that a stored part can have.
@@ -209,35 +218,62 @@ func (l *Log) aged(entries []Entry, now clock.Moment, erase time.Time) (kept []E
 }
 
 // Archive moves the finished messages from the head to a new part, once there are enough, and reports
-// whether it did. The caller should then save the head. Keep the Log even after an error. It needs no Clone.
+// whether it did. Files count only in a flood, because ArchiveFiles moves them unseen. The caller should
+// then save the head. Keep the Log even after an error. It needs no Clone.
 func (l *Log) Archive(write PartWriter) (moved bool, err error) {
-	var moving, staying []Entry
-	size := 0
-	for _, e := range l.Recent {
-		if e.Item != 0 {
-			staying = append(staying, e)
-			continue
-		}
-		e.part = l.parts + 1
-		data, _ := json.Marshal(e) // a short message takes far more room than its text
-		size += max(e.size(), len(data)+1)
-		clear(data)
-		moving = append(moving, e)
-	}
-	if size < PartSize && !l.partUncertain {
+	finished, texts, files := l.finished(math.MaxInt)
+	if texts < PartSize && texts+files < 2*PartSize && !l.partUncertain {
 		return false, nil
 	}
+	err = l.archive(finished, write)
+	return err == nil, err
+}
 
-	err = write(l.parts+1, moving)
+// ArchiveFiles is Archive for a write that is due in any case, and may have at most the given size. It
+// reports whether it used that write.
+func (l *Log) ArchiveFiles(size int, write PartWriter) (wrote bool, err error) {
+	finished, texts, files := l.finished(size - len("[]"))
+	if files == 0 || texts+files < PartSize/2 {
+		return false, nil
+	}
+	return true, l.archive(finished, write)
+}
+
+// finished returns the oldest of the head's finished messages that fit in a limit, and the room that they take.
+func (l *Log) finished(limit int) (entries []Entry, texts, files int) {
+	for _, e := range l.Recent {
+		if e.Item != 0 {
+			continue
+		}
+		data, _ := e.MarshalJSON() // a short message takes far more room than its text
+		size := max(e.size(), len(data)+1)
+		clear(data)
+		if texts+files+size > limit {
+			break
+		}
+
+		if e.File != nil {
+			files += size
+		} else {
+			texts += size
+		}
+		e.part = l.parts + 1
+		entries = append(entries, e)
+	}
+	return entries, texts, files
+}
+
+func (l *Log) archive(moving []Entry, write PartWriter) error {
+	err := write(l.parts+1, moving)
 	l.partUncertain = err != nil
 	if err != nil {
-		return false, err
+		return err
 	}
 	l.parts++
-	l.Recent = staying
 	l.archived = slices.Concat(l.archived, moving)
-	slices.SortFunc(l.archived, byNumber)
-	return true, nil
+	l.Recent = slices.Clone(l.Recent)
+	l.Deduplicate()
+	return nil
 }
 
 // Delete drops a message from the head. Save the head even if the message is in the archive, because the

@@ -17,6 +17,8 @@ import (
 
 // A Store keeps named records, with the promises of *store.Store.
 type Store interface {
+	Get(name string) []byte
+	HalfFull() bool
 	Put(name string, data []byte) error
 	Delete(name string) error
 	Reserve(name string, size int) error
@@ -66,6 +68,12 @@ func (w *Writer) PutNow(name string, data []byte) (err error) {
 	}
 	return Explain(err)
 }
+
+// Get returns a copy of a record, or nil.
+func (w *Writer) Get(name string) []byte { return w.store.Get(name) }
+
+// HalfFull reports whether half of the store's largest size is taken.
+func (w *Writer) HalfFull() bool { return w.store.HalfFull() }
 
 // Delete overwrites a record, if there is one.
 func (w *Writer) Delete(name string) error { return Explain(w.store.Delete(name)) }

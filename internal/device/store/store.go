@@ -303,6 +303,13 @@ func (v *Store) Grow(pace func()) error {
 	return v.double(total, pace)
 }
 
+// HalfFull reports whether the records take half of the most that a store can ever hold.
+func (v *Store) HalfFull() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.pages-len(v.free) >= maxPages/2
+}
+
 func unpaced() {}
 
 func (v *Store) double(from int, pace func()) error {

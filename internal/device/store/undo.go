@@ -28,6 +28,21 @@ func (v *Store) Undo(name string) error {
 	return uncertain(v.undo(r, name))
 }
 
+// Get returns a copy of what the last successful Put wrote, or nil. It reads nothing from the disk, and waits
+// only for a write of the same record.
+func (v *Store) Get(name string) []byte {
+	v.mu.Lock()
+	r := v.records[name]
+	v.mu.Unlock()
+	if r == nil {
+		return nil
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return append([]byte(nil), r.value...)
+}
+
 // UndoAll is Undo for every record that is not in use at the moment.
 func (v *Store) UndoAll() (err error) {
 	v.mu.Lock()
@@ -101,9 +116,12 @@ func (r *record) remember(data []byte) {
 // forget erases the values from memory. No write may be under way, and none may follow.
 func (v *Store) forget() {
 	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, r := range v.records {
-		clear(r.value)
-	}
+	records := maps.Clone(v.records)
 	v.failed = nil
+	v.mu.Unlock()
+	for _, r := range records {
+		r.mu.Lock() // Get may be running
+		r.remember(nil)
+		r.mu.Unlock()
+	}
 }

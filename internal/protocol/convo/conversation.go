@@ -6,7 +6,7 @@
 //
 // Each message arrives once, whichever rounds are lost in whichever direction, and is called
 // delivered only once the partner has stored it. Messages keep their order, except that a short
-// one overtakes a long one. The
+// one overtakes a long one, and any text overtakes a file. The
 // partner may be hostile: what it sends is bounded, and cleaned of everything
 // but markup. All this holds if the caller keeps two rules:
 //
@@ -66,6 +66,9 @@ type Conversation struct {
 	// BoardRounds is for how many rounds the board of the next result is kept. It is not saved, and
 	// the default is a day's.
 	BoardRounds uint64
+	// FileRoom returns the length of the largest body of a file that the partner may begin to send. It is not
+	// saved, and the default refuses every file.
+	FileRoom func() int
 
 	s       saved
 	history *history
@@ -114,7 +117,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 
 	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
 	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || (!s.Met && s.Meeting.valid()))
-	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() {
+	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() || len(s.In.File.Head) > maxFileHead {
 		return errors.New("the conversation's state is damaged")
 	}
 	*c = Conversation{s: s, history: &history{restarted: true}}
@@ -269,14 +272,17 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 
 // Events lists what happened in one round.
 type Events struct {
-	Arrived    []Item   // from the partner, in order
-	Delivered  []uint64 // the numbers of our items that the partner has now stored
-	Receipt    Receipt  // covers the items in Delivered
-	Records    []Record // one for each item in Delivered
-	Withdrawn  []uint64 // the numbers of cancelled items that the partner is now certain to lack
-	Exposed    []uint64 // those of Withdrawn that it may have shown all the same, if its state was rolled back
-	Unreadable bool     // the partner sent a message that could not be unpacked
-	Knocked    bool     // knocks of ours went out, or may have, and spent privacy budget; see Knocks
+	Arrived    []Item    // from the partner, in order
+	Delivered  []uint64  // the numbers of our items that the partner has now stored
+	Receipt    Receipt   // covers the items in Delivered
+	Records    []Record  // one for each item in Delivered
+	Withdrawn  []uint64  // the numbers of cancelled items that the partner is now certain to lack
+	Exposed    []uint64  // those of Withdrawn that it may have shown all the same, if its state was rolled back
+	Refused    []Refusal // our files that the partner will not store; they have left the queue
+	Unreadable bool      // the partner sent a message that could not be unpacked
+	Knocked    bool      // knocks of ours went out, or may have, and spent privacy budget; see Knocks
+
+	File FileEvents
 
 	// Restored is not zero if the two sides' histories turned out to differ.
 	Restored Restored
@@ -355,6 +361,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		s.Met = true
 		s.Meeting = nil
 		s.HeardAt = r.Round
+		step.fileRoom = c.FileRoom
 		s.receive(decodeFrame(&payload), step, &events)
 	}
 	if known && !step.knock {
@@ -373,12 +380,12 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 
 // receive takes the partner's frame of the step's round.
 func (s *saved) receive(f frame, step step, events *Events) {
-	stored := s.In.receive(f, step.round, events)
+	stored := s.In.receive(f, step, events)
 	if stored {
 		switch f.Control {
 		case typeSetting:
 			s.receiveSetting(f.Data)
-		case typeRestart:
+		case typeRestart, typeRestart | flagFile:
 			s.Out.SettingDue = true // the partner may have lost its own choice
 			s.Out.queueQuery()      // and its report
 		case typeQuery:
@@ -408,6 +415,7 @@ func (s *saved) receive(f frame, step step, events *Events) {
 	if ok && s.Out.Diverged {
 		s.Out.restart(theirs, step.round, events)
 	}
+	s.Out.FilesGo = !s.renewsKeys()
 	s.Out.fill(s.Setting)
 }
 

@@ -30,9 +30,10 @@ const (
 const (
 	flagShort = 0x80 // the data does not fill the frame, whose last byte is its length
 	flagLast  = 0x40 // the piece ends its record
-	// flagLong selects the second of two channels. Each carries one record at a time, so the
-	// pieces of a short message can pass those of a long one.
+	// These select the second and third channels. Each carries one record at a time, so the
+	// pieces of a short message can pass those of a long one, and both those of a file.
 	flagLong = 0x10
+	flagFile = 0x20
 	typeMask = 0x0f
 )
 

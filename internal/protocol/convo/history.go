@@ -24,6 +24,8 @@ type step struct {
 	turnPiece  bool   // the frame held a piece of a turn
 	turnLabel  mark
 	incoming   frameKey // decrypts the partner's frame, which may arrive after the ratchet has moved on
+
+	fileRoom func() int // Conversation.FileRoom, when the result is handled
 }
 
 // A history remembers the steps of the latest rounds. Compose cannot wait for a disk, so the

@@ -6,7 +6,7 @@ package convo
 // The pieces of a held record that are in the window are sent as cancel pieces, just as for a cancelled
 // record, but the record stays in the queue. Another copy of the state may have delivered it, and the
 // receiver looks for repeats only after a restart. So a released record waits for one, and causes one
-// when nothing else is on its way.
+// when nothing else is on its way. A file needs none, because its own first piece says that it may be a repeat.
 
 import (
 	"errors"
@@ -37,6 +37,7 @@ func (c *Conversation) Release(number uint64) error {
 		return ErrNotHeld
 	}
 	r.Hold = released
+	c.s.Out.fill(c.s.Setting)
 	return nil
 }
 
@@ -50,8 +51,10 @@ const (
 )
 
 // needsRestart reports whether it is time to restart the stream for released records.
-func (o *outbox) needsRestart() bool {
-	return len(o.Window) == 0 && slices.ContainsFunc(o.Queue, func(r outgoing) bool { return r.Hold == released })
+func (o *outbox) needsRestart() bool { return len(o.Window) == 0 && o.awaitsRestart() }
+
+func (o *outbox) awaitsRestart() bool {
+	return slices.ContainsFunc(o.Queue, func(r outgoing) bool { return r.Hold == released && !r.File })
 }
 
 func (s *saved) tipHeld() bool { return s.TipNeeded > 0 && s.Out.find(TipItem).Hold == held }

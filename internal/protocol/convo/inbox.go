@@ -14,6 +14,7 @@ type inbox struct {
 	// Partial is the record being received on each channel: its ID, and as much of its body as a
 	// message can have. The long channel comes second.
 	Partial [2][]byte `json:",omitzero"`
+	File    arrival   `json:",omitzero"`
 
 	Seen   seen `json:",omitzero"`
 	Resent int  `json:",omitzero"` // records still to come that may have arrived before
@@ -30,11 +31,16 @@ func (in *inbox) status(asks bool) status {
 }
 
 // receive reports whether a frame holds the stream's next piece, and if so stores it.
-func (in *inbox) receive(f frame, round uint64, events *Events) bool {
+func (in *inbox) receive(f frame, step step, events *Events) bool {
+	round := step.round
 	if !f.inStream() || f.follows != in.At.mark(round) {
 		return false
 	}
-	in.At = in.At.after(f.piece)
+	var verdict Verdict
+	if f.isOfFile() {
+		verdict = in.receiveFile(f.piece, step, events)
+	}
+	in.At = in.At.after(f.judged(verdict))
 	in.LastPiece = round
 
 	partial := &in.Partial[0]
@@ -45,7 +51,13 @@ func (in *inbox) receive(f frame, round uint64, events *Events) bool {
 	// A piece of another type is skipped.
 	switch f.Control &^ (flagLast | flagLong) {
 	case typeRestart:
+		if in.restart(f.Data, round, events) {
+			in.dropFile(events)
+		}
+	case typeRestart | flagFile: // the sender goes on with its file
 		in.restart(f.Data, round, events)
+	case typeCancel | flagFile:
+		in.dropFile(events)
 	case typeRestored:
 		events.Restored |= RestoredThere
 	case typeCancel:
@@ -60,10 +72,10 @@ func (in *inbox) receive(f frame, round uint64, events *Events) bool {
 	return true
 }
 
-func (in *inbox) restart(data []byte, round uint64, events *Events) {
+func (in *inbox) restart(data []byte, round uint64, events *Events) (valid bool) {
 	var r restart
 	if !decodeExactly(data, &r) {
-		return
+		return false
 	}
 
 	discard(&in.Partial[0])
@@ -77,6 +89,7 @@ func (in *inbox) restart(data []byte, round uint64, events *Events) {
 	} else {
 		events.Restored |= RestoredHere
 	}
+	return true
 }
 
 // complete delivers a record, unless it is a duplicate.
@@ -97,8 +110,11 @@ func (in *inbox) complete(record []byte, round uint64, events *Events) {
 			events.Arrived = append(events.Arrived, item)
 		}
 	}
+	in.ageSeen(round)
+}
 
-	// No ID is forgotten while the partner relies on the status that it was given.
+// ageSeen forgets no ID while the partner relies on the status that it was given.
+func (in *inbox) ageSeen(round uint64) {
 	if in.Resent == 0 {
 		in.Seen = in.Seen.aged(round)
 	}

@@ -31,6 +31,7 @@ var (
 // An Item is a message.
 type Item struct {
 	Text     string
+	File     *FileInfo     `json:",omitzero"` // nil unless it is a file
 	Lifetime time.Duration `json:",omitzero"` // how long it stays once delivered or read; 0 is for ever
 }
 
@@ -46,13 +47,17 @@ func (c *Conversation) Say(text string) (uint64, error) {
 
 // SayPacked is Say for a caller that has run CheckText and Pack itself, outside its locks.
 func (c *Conversation) SayPacked(packed []byte) (uint64, error) {
-	var earliest uint64
-	if c.s.Keys != nil {
-		earliest = c.s.Keys.From // no copy of this state has the key of an earlier round
-	}
-	number, err := c.s.Out.add(encodeBody(packed, c.Lifetime()), earliest, c.random())
+	number, err := c.s.Out.add(encodeBody(packed, c.Lifetime()), c.earliest(), c.random())
 	c.s.Out.fill(c.s.Setting)
 	return number, err
+}
+
+// earliest is the first round in which any copy of this state can send what is queued now. None has an earlier key.
+func (c *Conversation) earliest() uint64 {
+	if c.s.Keys == nil {
+		return 0
+	}
+	return c.s.Keys.From
 }
 
 // A message's body is its packed text, after up to two fields. Each field begins with a byte that

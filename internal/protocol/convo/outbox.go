@@ -28,6 +28,8 @@ type outgoing struct {
 	Number   uint64
 	ID       [idSize]byte // random, except for a tip, so that the receiver can tell a repeat from a new item
 	Body     []byte       // never changed
+	Size     int          `json:",omitzero"` // if it is not zero, the body has this length and is stored apart
+	File     bool         `json:",omitzero"` // see transfer.go
 	Earliest uint64       // no copy of this state can have sent it before this round
 
 	Cut       int  `json:",omitzero"` // how many of its pieces have entered Window
@@ -36,6 +38,9 @@ type outgoing struct {
 	Exposed   bool `json:",omitzero"` // its last piece may have reached the partner; see exposure.go
 	Stopped   bool `json:",omitzero"` // it is cancelled, and no round that carried its last piece awaits a result
 	Hold      hold `json:",omitzero"` // see hold.go
+	Again     bool `json:",omitzero"` // it is a file that another copy of this state may have sent
+
+	apart []byte // the body, if that is stored apart; never changed
 }
 
 func (r outgoing) record() Record {
@@ -45,9 +50,31 @@ func (r outgoing) record() Record {
 // piecesFor is how many pieces a record with a body of this size has.
 func piecesFor(bodySize int) int { return (idSize + bodySize + PieceSize - 1) / PieceSize }
 
-func (r outgoing) pieces() int { return piecesFor(len(r.Body)) }
+func (r outgoing) size() int { return max(r.Size, len(r.Body)) }
+
+func (r outgoing) pieces() int {
+	if r.File {
+		return filePieces(r.size())
+	}
+	return piecesFor(r.size())
+}
+
+// start is what comes before the body.
+func (r outgoing) start() []byte {
+	if !r.File {
+		return r.ID[:]
+	}
+	s := fileStart{ID: r.ID, Length: uint32(r.size())}
+	if r.Again {
+		s.Again = r.Earliest + 1
+	}
+	return must(binary.Append(nil, binary.BigEndian, s))
+}
 
 func (r outgoing) channel() byte {
+	if r.File {
+		return flagFile
+	}
 	if r.pieces() > shortPieces {
 		return flagLong
 	}
@@ -55,12 +82,21 @@ func (r outgoing) channel() byte {
 }
 
 func (r outgoing) piece(i int) piece {
-	control := typeText | r.channel()
-	data := append(r.ID[:], r.Body...)[i*PieceSize:]
-	if len(data) <= PieceSize {
-		control |= flagLast
+	p := piece{Control: typeText | r.channel()}
+	if i == r.pieces()-1 {
+		p.Control |= flagLast
 	}
-	return piece{Control: control, Data: slices.Clone(data[:min(len(data), PieceSize)])}
+
+	start, body := r.start(), r.Body
+	if r.Size != 0 {
+		body = r.apart
+	}
+	if i > 0 {
+		body = body[i*PieceSize-len(start):]
+		start = nil
+	}
+	p.Data = slices.Concat(start, body[:min(len(body), PieceSize-len(start))])
+	return p
 }
 
 // A slot is a place in the window.
@@ -79,9 +115,34 @@ func cancelPiece(channel byte) piece { return piece{Control: typeCancel | channe
 // current is the piece that is sent for a slot now.
 func (s slot) current() piece {
 	if s.Cancelled {
-		return cancelPiece(s.Control & flagLong)
+		return cancelPiece(s.Control & (flagLong | flagFile))
 	}
 	return s.piece
+}
+
+// A version is one thing that the partner may have stored for a slot.
+type version struct {
+	piece
+	verdict Verdict // zero unless the piece is a file's
+}
+
+func (v version) from(p position) position { return p.after(v.judged(v.verdict)) }
+
+// ends reports whether the partner stores nothing after it until we have heard of it.
+func (v version) ends() bool { return v.verdict > taken }
+
+// versions lists all that the partner may have stored for a slot, the expected one first.
+func (s slot) versions() (list []version) {
+	if s.Cancelled {
+		list = append(list, version{piece: s.current()})
+	}
+	if !s.isOfFile() {
+		return append(list, version{piece: s.piece})
+	}
+	for v := taken; v <= Skipped; v++ {
+		list = append(list, version{s.piece, v})
+	}
+	return list
 }
 
 // An outbox is the sending half of a stream. A piece gets its place in the stream
@@ -99,6 +160,7 @@ type outbox struct {
 	Restarted uint64 `json:",omitzero"` // the round of the last restart
 
 	SettingDue bool `json:",omitzero"` // the setting has yet to enter Window
+	FilesGo    bool `json:",omitzero"` // no renewal of the keys makes files wait
 	Ignored    int  `json:",omitzero"` // rounds in which the partner was heard and stored nothing, up to stalledAfter
 
 	// These are never changed, only replaced.
@@ -150,13 +212,15 @@ func (o *outbox) remove(number uint64) {
 }
 
 // byTurn orders records as their pieces enter Window. Resent records come first, because the
-// receiver checks only that many for repeats. Short records come before long ones.
+// receiver checks only that many for repeats. Short records come before long ones, and files last.
 func byTurn(a, b outgoing) int {
 	switch {
 	case a.Resent && !b.Resent:
 		return -1
 	case b.Resent && !a.Resent:
 		return 1
+	case a.File && b.File && (a.Cut > 0) != (b.Cut > 0): // a released file waits for one that has begun
+		return cmp.Compare(b.Cut, a.Cut)
 	}
 	return cmp.Or(cmp.Compare(a.channel(), b.channel()), cmp.Compare(a.Number, b.Number))
 }
@@ -176,8 +240,12 @@ func (o *outbox) fill(current setting) {
 	}
 
 	slices.SortFunc(o.Queue, byTurn)
+	filesGo := o.FilesGo && !o.awaitsRestart()
 	for i := 0; i < len(o.Queue) && len(o.Window) < window; {
 		switch r := &o.Queue[i]; {
+		case r.File && r.Hold == released && r.Cut == 0:
+			r.Hold = notHeld
+			r.Again = true
 		case r.Cut == r.pieces(), r.Hold != notHeld && r.Cut == 0:
 			i++
 		case r.Cancelled:
@@ -186,6 +254,8 @@ func (o *outbox) fill(current setting) {
 		case r.Hold != notHeld:
 			o.Window = append(o.Window, slot{piece: cancelPiece(r.channel())})
 			r.Cut = 0
+		case r.File && !filesGo, r.Size != len(r.apart): // the latter until Attach
+			i++
 		default:
 			o.Window = append(o.Window, slot{piece: r.piece(r.Cut), Number: r.Number})
 			r.Cut++
@@ -217,6 +287,7 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	r.Cancelled = true
 	r.Hold = notHeld
 	r.Body = make([]byte, len(r.Body)) // the record may stay for as long as the partner is away
+	r.apart = nil
 	certain = r.Cut < r.pieces()
 	o.cancelSlots(number)
 	if r.Cut == 0 {
@@ -264,14 +335,14 @@ func (o *outbox) piece(number, round uint64) (piece, mark) {
 	i := number - o.Acked.Count
 	at := o.Acked
 	for _, s := range o.Window[:i] {
-		at = at.after(s.current())
+		at = s.versions()[0].from(at)
 	}
 	return o.Window[i].current(), at.mark(round)
 }
 
-// pathTo finds the pieces that lead from a position, through the first few slots, to the one that
+// pathTo finds the versions that lead from a position, through the first few slots, to the one that
 // has the given mark.
-func pathTo(ack mark, round uint64, from position, slots []slot) (path []piece, found bool) {
+func pathTo(ack mark, round uint64, from position, slots []slot) (path []version, found bool) {
 	if from.mark(round) == ack {
 		return nil, true
 	}
@@ -279,13 +350,13 @@ func pathTo(ack mark, round uint64, from position, slots []slot) (path []piece, 
 		return nil, false
 	}
 
-	versions := []piece{slots[0].current()}
-	if slots[0].Cancelled {
-		versions = append(versions, slots[0].piece)
-	}
-	for _, p := range versions {
-		if rest, found := pathTo(ack, round, from.after(p), slots[1:]); found {
-			return append([]piece{p}, rest...), true
+	for _, v := range slots[0].versions() {
+		later := slots[1:]
+		if v.ends() {
+			later = nil
+		}
+		if rest, found := pathTo(ack, round, v.from(from), later); found {
+			return append([]version{v}, rest...), true
 		}
 	}
 	return nil, false
@@ -305,9 +376,15 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 		return
 	}
 
-	for i, p := range stored {
-		o.Acked = o.Acked.after(p)
-		slot := o.Window[i]
+	for _, p := range stored {
+		o.Acked = p.from(o.Acked)
+		slot := o.Window[0]
+		o.Window = slices.Delete(o.Window, 0, 1)
+		if p.ends() {
+			o.endFile(slot.Number, p.verdict, s.round, events)
+			s.carried = false // that piece did not fit
+			break
+		}
 		if slot.Control&flagLast == 0 {
 			continue
 		}
@@ -324,12 +401,9 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 				events.Exposed = append(events.Exposed, slot.Number)
 			}
 		} else {
-			events.Delivered = append(events.Delivered, slot.Number)
-			events.Records = append(events.Records, r.record())
-			events.Receipt = Receipt{Round: s.round - 1, Count: o.Acked.Count}
+			o.deliver(r, s.round, events)
 		}
 	}
-	o.Window = slices.Delete(o.Window, 0, len(stored))
 
 	if s.carried && s.piece <= max(o.Next, o.Acked.Count) {
 		o.Next = s.piece + 1
@@ -338,9 +412,17 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 	o.Diverged = o.needsRestart()
 }
 
+// deliver reports an item that the partner's acknowledgement in a round has shown to be stored.
+func (o *outbox) deliver(r outgoing, round uint64, events *Events) {
+	events.Delivered = append(events.Delivered, r.Number)
+	events.Records = append(events.Records, r.record())
+	events.Receipt = Receipt{Round: round - 1, Count: o.Acked.Count}
+}
+
 // restart continues the stream from where the partner really is, and sends every
 // queued record again from its start. A record fails instead if the partner could
 // have received it and since forgotten its ID, because it might be shown twice.
+// A file is judged by the partner instead, and goes on where it was if the two sides agree on that.
 func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	// The partner has either lost pieces that it acknowledged, or is a copy that our
 	// last restart did not reach. Otherwise it has pieces from another copy of us.
@@ -352,12 +434,21 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 	}
 
 	o.Queue = slices.DeleteFunc(o.Queue, func(r outgoing) bool {
-		return r.Cancelled || (theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten)
+		return r.Cancelled || (!r.File && theirs.Forgotten > 0 && r.Earliest <= theirs.Forgotten)
 	})
 	first := restart{Mine: events.PartnerHas == nil}
+	var keepsFile byte
 	for i := range o.Queue {
 		r := &o.Queue[i]
+		if r.File && r.Cut > 0 && r.Hold == notHeld && theirs.At == o.Acked && len(o.Window) == 0 {
+			keepsFile = flagFile
+			continue
+		}
 		r.Cut = 0
+		if r.File {
+			r.Again = true
+			continue
+		}
 		r.Resent = r.Hold != held
 		if r.Resent {
 			r.Hold = notHeld
@@ -367,6 +458,7 @@ func (o *outbox) restart(theirs status, round uint64, events *Events) {
 
 	o.Acked = theirs.At
 	o.Window = []slot{{piece: first.piece()}}
+	o.Window[0].Control |= keepsFile
 	o.Next = theirs.At.Count
 	o.Diverged = false
 	o.Restarted = round
@@ -392,34 +484,44 @@ type Progress struct {
 func (c *Conversation) Pending() []Progress {
 	o := &c.s.Out
 
-	// unsent lists the pieces that have yet to be sent, in order, by their item's number.
-	var unsent []uint64
+	lead := 0 // pieces that belong to no item, and go first
 	if c.s.holdsTextBack() {
-		unsent = make([]uint64, c.s.Turn.offerersPiecesLeft()) // these belong to no item
+		lead = c.s.Turn.offerersPiecesLeft()
 	}
-	for _, s := range o.Window[o.Next-o.Acked.Count:] {
-		unsent = append(unsent, s.Number)
-	}
+	unsent := o.Window[o.Next-o.Acked.Count:]
+	before := lead + len(unsent) // the rounds before the next piece that has yet to enter Window
+	pause := max(c.FilesWait()-lead, 0)
+
 	var list []Progress
 	for _, r := range o.Queue {
-		if r.Cancelled && r.Cut < r.pieces() {
+		p := Progress{Number: r.Number, Total: r.pieces(), Size: r.size(), Held: r.Hold == held}
+		if r.Cancelled && r.Cut < p.Total {
 			continue
 		}
-		if r.Hold == held {
-			list = append(list, Progress{Number: r.Number, Total: r.pieces(), Size: len(r.Body), Held: true})
+		if p.Held {
+			list = append(list, p)
 			continue
 		}
-		unsent = append(unsent, slices.Repeat([]uint64{r.Number}, r.pieces()-r.Cut)...)
 
-		p := Progress{Number: r.Number, Sent: r.pieces(), Total: r.pieces(), Size: len(r.Body), Rounds: 1}
-		p.Ahead = max(slices.Index(unsent, r.Number), 0)
-		for i, number := range unsent {
-			if number == r.Number {
+		p.Sent = r.Cut
+		p.Rounds = 1
+		if r.Cut < p.Total {
+			if r.File {
+				before += pause
+				pause = 0
+			}
+			p.Ahead = before
+			before += p.Total - r.Cut
+			p.Rounds = before + 1
+		}
+		for i, s := range slices.Backward(unsent) {
+			if s.Number == r.Number {
 				p.Sent--
-				p.Rounds = i + 2
+				p.Ahead = lead + i
+				p.Rounds = max(p.Rounds, lead+i+2)
 			}
 		}
-		p.Bytes = min(max(p.Sent*PieceSize-idSize, 0), p.Size)
+		p.Bytes = min(max(p.Sent*PieceSize-len(r.start()), 0), p.Size)
 		list = append(list, p)
 	}
 

@@ -1,6 +1,7 @@
 package plaintext
 
 import (
+	"bytes"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -22,12 +23,36 @@ func isAccent(r rune) bool {
 }
 
 // Fold returns a text without its case, accents and invisible characters, for comparison with another.
-func Fold(text string) string {
-	folded := make([]byte, 0, len(text))
+func Fold(text string) string { return string(appendFoldedText(make([]byte, 0, len(text)), text)) }
+
+func appendFoldedText(folded []byte, text string) []byte {
 	for _, r := range text {
-		folded = appendFolded(folded, r)
+		if r <= unicode.MaxASCII { // most are, and the call would take most of the time
+			folded = append(folded, lowerASCII[r])
+		} else {
+			folded = appendFolded(folded, r)
+		}
 	}
-	return string(folded)
+	return folded
+}
+
+var lowerASCII = func() (table [unicode.MaxASCII + 1]byte) {
+	for r := range table {
+		table[r] = byte(unicode.ToLower(rune(r)))
+	}
+	return table
+}()
+
+// A Finder looks for one query in many texts, as Search does. It is not safe for concurrent use.
+type Finder struct{ query, folded []byte }
+
+// NewFinder returns a Finder for a query.
+func NewFinder(query string) *Finder { return &Finder{query: []byte(Fold(query))} }
+
+// In reports whether a text holds the query.
+func (f *Finder) In(text string) bool {
+	f.folded = appendFoldedText(f.folded[:0], text)
+	return len(f.query) > 0 && bytes.Contains(f.folded, f.query)
 }
 
 func appendFolded(folded []byte, r rune) []byte {
