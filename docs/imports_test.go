@@ -68,7 +68,7 @@ var layers = map[string][]string{
 	},
 }
 
-// messengerModules is all the third-party code in the program that a source installs.
+// messengerModules is the third-party code that runs with a source's keys in memory.
 // Think hard before you add to it, and never let it grow past 16.
 var messengerModules = []string{
 	"filippo.io/edwards25519",
@@ -87,6 +87,25 @@ var messengerModules = []string{
 	"golang.org/x/sys",
 	"golang.org/x/term",
 	"golang.org/x/text",
+}
+
+// converterModules is the rest of the third-party code in the program that a source installs. It reads
+// file formats, and only in a child process that has no keys. See journal/files-as-text-and-pixels.md.
+var converterModules = []string{
+	"github.com/bep/imagemeta", // which way up a picture is
+	"golang.org/x/image",       // WebP and scaling
+
+	"github.com/klippa-app/go-pdfium", // PDF, with the three below
+	"github.com/tetratelabs/wazero",
+	"github.com/google/uuid",
+	"github.com/jolestar/go-commons-pool/v2",
+
+	"github.com/xuri/excelize/v2", // XLSX and its number formats, with the five below
+	"github.com/xuri/efp",
+	"github.com/xuri/nfp",
+	"github.com/richardlehane/mscfb",
+	"github.com/richardlehane/msoleps",
+	"github.com/tiendc/go-deepcopy",
 }
 
 // goList runs go list in the module's root, for the given operating system.
@@ -179,17 +198,26 @@ func TestInternalHasAtMostTenFolders(t *testing.T) {
 // The public packages are part of the program, so this also keeps etcd, gRPC and
 // Prometheus out of other people's clients.
 func TestTheMessengerLinksOnlyThePinnedModules(t *testing.T) {
-	if len(messengerModules) > 16 {
-		t.Errorf("%d modules are pinned, and the limit is 16", len(messengerModules))
+	if len(messengerModules) > 16 || len(converterModules) > 12 {
+		t.Errorf("%d and %d modules are pinned, and the limits are 16 and 12", len(messengerModules), len(converterModules))
 	}
+	pinned := slices.Sorted(slices.Values(slices.Concat(messengerModules, converterModules)))
 	for _, system := range []string{"linux", "darwin", "windows"} {
-		listing := goList(t, system, "-deps", "-f", "{{with .Module}}{{if not .Main}}{{.Path}}{{end}}{{end}}",
-			"./cmd/deaddrop", "./client", "./messenger")
-		linked := strings.Fields(listing)
-		slices.Sort(linked)
-		linked = slices.Compact(linked)
-		if !slices.Equal(linked, messengerModules) {
-			t.Errorf("on %s, deaddrop links\n%v\nwant\n%v", system, linked, messengerModules)
+		if linked := linkedModules(t, system, "./cmd/deaddrop", "./client", "./messenger"); !slices.Equal(linked, pinned) {
+			t.Errorf("on %s, deaddrop links\n%v\nwant\n%v", system, linked, pinned)
+		}
+	}
+}
+
+func linkedModules(t *testing.T, system string, packages ...string) []string {
+	args := append([]string{"-deps", "-f", "{{with .Module}}{{if not .Main}}{{.Path}}{{end}}{{end}}"}, packages...)
+	return slices.Compact(slices.Sorted(strings.FieldsSeq(goList(t, system, args...))))
+}
+
+func TestNeitherServersNorLibrariesLinkTheConverters(t *testing.T) {
+	for _, linked := range linkedModules(t, "linux", "./cmd/deaddrop-server", "./client", "./messenger") {
+		if slices.Contains(converterModules, linked) {
+			t.Errorf("%s is linked", linked)
 		}
 	}
 }

@@ -5,6 +5,7 @@ package commands
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -32,7 +33,9 @@ func runScripts(t *testing.T, dir string) {
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "halt_on_error=1") // a race in a node must not hide in its log
-			return nil
+			samples, err := filepath.Abs("../../internal/app/extract/testdata")
+			env.Setenv("SAMPLES", samples)
+			return err
 		},
 		Condition: func(name string) (bool, error) {
 			if name != "full" {

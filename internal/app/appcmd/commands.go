@@ -6,21 +6,26 @@ import "github.com/harborline/deaddrop/internal/host/cli"
 
 // commands has a field for each subcommand.
 type commands struct {
-	Chat    chatCommand    `cmd:"" group:"Messenger" help:"Run the messenger, with a page for your browser."`
-	Init    initCommand    `cmd:"" group:"Messenger" help:"Make a store for contacts and messages."`
-	Invite  inviteCommand  `cmd:"" group:"Messenger" help:"Make a one-time invitation, as text and a QR code."`
-	Join    joinCommand    `cmd:"" group:"Messenger" help:"Take up an invitation."`
-	Knock   knockCommand   `cmd:"" group:"Messenger" help:"Ask a desk, by its card, to talk to you."`
-	Send    sendCommand    `cmd:"" group:"Messenger" help:"Send a message."`
-	Inbox   inboxCommand   `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
-	Park    parkCommand    `cmd:"" group:"Messenger" help:"Take a contact off its line, and keep the conversation."`
-	Resume  resumeCommand  `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
-	Dismiss dismissCommand `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
-	Remove  removeCommand  `cmd:"" group:"Messenger" help:"Delete one contact."`
-	Cancel  cancelCommand  `cmd:"" group:"Messenger" help:"Stop sending a message."`
-	Confirm confirmCommand `cmd:"" group:"Messenger" help:"Send a message that is held after a restore."`
-	Delete  deleteCommand  `cmd:"" group:"Messenger" help:"Delete one message."`
-	Export  exportCommand  `cmd:"" group:"Messenger" help:"Print a conversation as plain text."`
+	Chat      chatCommand      `cmd:"" group:"Messenger" help:"Run the messenger, with a page for your browser."`
+	Init      initCommand      `cmd:"" group:"Messenger" help:"Make a store for contacts and messages."`
+	Invite    inviteCommand    `cmd:"" group:"Messenger" help:"Make a one-time invitation, as text and a QR code."`
+	Join      joinCommand      `cmd:"" group:"Messenger" help:"Take up an invitation."`
+	Knock     knockCommand     `cmd:"" group:"Messenger" help:"Ask a desk, by its card, to talk to you."`
+	Send      sendCommand      `cmd:"" group:"Messenger" help:"Send a message or a file."`
+	Save      saveCommand      `cmd:"" group:"Messenger" help:"Write a message's file to the disk."`
+	Inbox     inboxCommand     `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
+	Search    searchCommand    `cmd:"" group:"Messenger" help:"Find messages."`
+	Rename    renameCommand    `cmd:"" group:"Messenger" help:"Change what you call a contact."`
+	Disappear disappearCommand `cmd:"" group:"Messenger" help:"Make later messages disappear after a time."`
+	Park      parkCommand      `cmd:"" group:"Messenger" help:"Take a contact off its line, and keep the conversation."`
+	Resume    resumeCommand    `cmd:"" group:"Messenger" help:"Put a parked contact back on a line."`
+	Dismiss   dismissCommand   `cmd:"" group:"Messenger" help:"Say that you have read a contact's notice."`
+	Remove    removeCommand    `cmd:"" group:"Messenger" help:"Delete one contact."`
+	Cancel    cancelCommand    `cmd:"" group:"Messenger" help:"Stop sending a message or a file."`
+	Refuse    refuseCommand    `cmd:"" group:"Messenger" help:"Stop a file that is arriving."`
+	Confirm   confirmCommand   `cmd:"" group:"Messenger" help:"Send a message that is held after a restore."`
+	Delete    deleteCommand    `cmd:"" group:"Messenger" help:"Delete one message."`
+	Export    exportCommand    `cmd:"" group:"Messenger" help:"Print a conversation as plain text."`
 
 	Lines      linesCommand      `cmd:"" group:"Store" help:"Change the number of lines."`
 	Lock       lockCommand       `cmd:"" group:"Store" help:"Hide everything until the passphrase is given, and keep the lines running."`
@@ -33,9 +38,11 @@ type commands struct {
 	Serve      serveCommand      `cmd:"" group:"Desk" help:"Run a desk unattended, as a service."`
 	Journalist journalistCommand `cmd:"" group:"Desk" help:"Give, list or revoke journalists' access."`
 	Assign     assignCommand     `cmd:"" group:"Desk" help:"Make a journalist responsible for a conversation."`
+	Restrict   restrictCommand   `cmd:"" group:"Desk" help:"Let only some journalists read a conversation."`
+	Note       noteCommand       `cmd:"" group:"Desk" help:"Add, list or delete private notes on a source."`
 	Card       cardCommand       `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`
 	Accept     acceptCommand     `cmd:"" group:"Desk" help:"Answer a source's knock."`
-	Decline    declineCommand    `cmd:"" group:"Desk" help:"Drop a source's knock."`
+	Decline    declineCommand    `cmd:"" group:"Desk" help:"Drop the knocks of one or more sources."`
 
 	Privacy privacyCommand     `cmd:"" help:"Work out how long the noise hides a conversation."`
 	Version cli.VersionCommand `cmd:"" help:"Print the version."`

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
@@ -34,7 +36,7 @@ func (s *store) change(who, verb string, r web.Request) (cli.Answer, error) {
 	if err != nil {
 		return cli.Answer{}, err
 	}
-	if verb == "decline" || verb == "remove" {
+	if verb == "remove" {
 		return cli.Answer{Value: map[string]messenger.ID{"removed": c.ID}, Text: "Removed " + c.Name + "."}, nil
 	}
 	if c, err = s.find(string(c.ID)); err == nil && verb != "park" {
@@ -201,6 +203,47 @@ func (c *contactArgs) do(ctx context.Context, verb string, r web.Request) error 
 	return c.use(ctx, func(s *store) (cli.Answer, error) { return s.change(c.Contact, verb, r) })
 }
 
+// on runs a command on the contact.
+func (c *contactArgs) on(ctx context.Context, command func(*store, messenger.Contact) (cli.Answer, error)) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		contact, err := s.find(c.Contact)
+		if err != nil {
+			return cli.Answer{}, err
+		}
+		return command(s, contact)
+	})
+}
+
+type renameCommand struct {
+	contactArgs
+	Name string `arg:"" help:"The new name. It stays on this machine."`
+}
+
+func (*renameCommand) Help() string {
+	return "Example:\n\n  deaddrop rename 6ee18067407e \"Port source\""
+}
+
+func (c *renameCommand) Run(ctx context.Context) error {
+	return c.do(ctx, "rename", web.Request{Name: c.Name})
+}
+
+type disappearCommand struct {
+	contactArgs
+	After time.Duration `arg:"" help:"How long a message stays once delivered or read, such as 5m or 168h. 0 is for ever."`
+}
+
+func (*disappearCommand) Help() string {
+	return "It holds for later messages and files, on both sides. Nothing stops the other person from keeping a copy.\n\nExample:\n\n  deaddrop disappear Bob 24h"
+}
+
+func (c *disappearCommand) Run(ctx context.Context) error {
+	seconds := int32(c.After / time.Second)
+	if c.After < 0 || time.Duration(seconds)*time.Second != c.After {
+		return c.Print(cli.Answer{}, errors.New("give a time in whole seconds and of at most some years, such as 5m or 168h, or 0 to keep messages"))
+	}
+	return c.do(ctx, "expiry", web.Request{Seconds: seconds})
+}
+
 type acceptCommand struct {
 	contactArgs
 	Name string `help:"What to call the source from now on."`
@@ -219,13 +262,42 @@ func (c *acceptCommand) Run(ctx context.Context) error {
 	return c.do(ctx, "accept", web.Request{Name: c.Name})
 }
 
-type declineCommand struct{ contactArgs }
-
-func (*declineCommand) Help() string {
-	return "The source is not told, and goes on waiting.\n\nExample:\n\n  deaddrop decline 6ee18067407e"
+type declineCommand struct {
+	Contacts []string `arg:"" help:"Names or IDs, as inbox shows them."`
+	storeFlags
 }
 
-func (c *declineCommand) Run(ctx context.Context) error { return c.do(ctx, "decline", web.Request{}) }
+func (*declineCommand) Help() string {
+	return `The sources are not told, and go on waiting. If one of the contacts is no request, none is declined.
+
+Example:
+
+  deaddrop decline 6ee18067407e
+  deaddrop decline $(deaddrop inbox --requests --json | jq -r '.contacts[].id')`
+}
+
+func (c *declineCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(s *store) (cli.Answer, error) {
+		var state web.State
+		if err := s.get("state", &state); err != nil {
+			return cli.Answer{}, err
+		}
+		var ids []messenger.ID
+		var lines []string
+		for _, who := range c.Contacts {
+			contact, err := findIn(state.Contacts, who)
+			if err != nil {
+				return cli.Answer{}, err
+			}
+			if !slices.Contains(ids, contact.ID) {
+				ids = append(ids, contact.ID)
+				lines = append(lines, "Removed "+contact.Name+".")
+			}
+		}
+		err := s.post("decline", web.Request{IDs: ids}, nil)
+		return cli.Answer{Value: map[string]any{"removed": ids[0], "declined": ids}, Text: strings.Join(lines, "\n")}, err
+	})
+}
 
 type parkCommand struct{ contactArgs }
 

@@ -4,6 +4,7 @@ package appcmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -84,7 +85,7 @@ type journalistCommand struct {
 }
 
 func (*journalistCommand) Help() string {
-	return `Every journalist can read and answer all of the desk's conversations. None can change its lines, back it up, wipe it or manage access.
+	return `Every journalist can read and answer all of the desk's conversations, except those that are restricted to others. None can change its lines, back it up, wipe it or manage access.
 
 Example:
 
@@ -171,11 +172,33 @@ type assignCommand struct {
 }
 
 func (*assignCommand) Help() string {
-	return "It is only a label: every journalist can still read and answer. The source is not told.\n\nExample:\n\n  deaddrop assign \"Port source\" \"Ana Ruiz\""
+	return "It is only a label: every journalist can still read and answer, unless you also restrict it. The source is not told.\n\nExample:\n\n  deaddrop assign \"Port source\" \"Ana Ruiz\""
 }
 
 func (c *assignCommand) Run(ctx context.Context) error {
 	return c.do(ctx, "assign", web.Request{Name: c.Journalist})
+}
+
+type restrictCommand struct {
+	contactArgs
+	Journalists []string `arg:"" optional:"" help:"The names of those who may read, answer and remove it."`
+	Everyone    bool     `help:"Open it to every journalist again."`
+}
+
+func (*restrictCommand) Help() string {
+	return `To the other journalists the conversation no longer exists. The desk's owner can always read it. The source is not told.
+
+Example:
+
+  deaddrop restrict "Port source" "Ana Ruiz"
+  deaddrop restrict "Port source" --everyone`
+}
+
+func (c *restrictCommand) Run(ctx context.Context) error {
+	if c.Everyone == (len(c.Journalists) > 0) {
+		return c.Print(cli.Answer{}, errors.New("give either journalists' names or --everyone"))
+	}
+	return c.do(ctx, "restrict", web.Request{Names: c.Journalists})
 }
 
 type linesCommand struct {

@@ -163,16 +163,22 @@ func (box inbox) String() string {
 			lines = append(lines, "  To send a held message, run: deaddrop confirm "+string(c.ID)+" NUMBER")
 		}
 		for _, m := range c.Messages {
-			from := "them"
-			if m.Mine {
-				from = cmp.Or(m.By, "you") + ", " + progress(m)
-			}
-			// The prefix stops a contact's text from imitating this program's output.
-			lines = append(lines, fmt.Sprintf("  %d. %s, %s", m.Number, m.At.Local().Format("2 Jan 15:04"), from),
-				plaintext.Quote("  | ", m.Text))
+			lines = append(lines, describeMessage(m))
 		}
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeMessage(m messenger.Message) string {
+	from := "them"
+	if m.Mine {
+		from = cmp.Or(m.By, "you") + ", " + progress(m)
+	}
+	heading := fmt.Sprintf("  %d. %s, %s\n", m.Number, m.At.Local().Format("2 Jan 15:04"), from)
+	if m.File != nil {
+		return heading + "    " + describeFile(*m.File)
+	}
+	return heading + plaintext.Quote("  | ", m.Text) // the prefix stops a contact's text from imitating this program's output
 }
 
 func explain(s messenger.Status) []string {
@@ -219,11 +225,20 @@ func describe(c messenger.Contact) string {
 	if c.Incoming != nil {
 		text += ", a message is on its way"
 	}
+	if f := c.IncomingFile; f != nil {
+		text += fmt.Sprintf(", receiving %s: %d%%, about %v left", describeFile(f.File), 100*f.Received/max(f.Total, 1), f.Left.Round(time.Second))
+	}
 	if c.Tip != nil && c.Tip.State != messenger.TipWhole {
 		text += describeTip(*c.Tip)
 	}
 	if c.Assignee != "" {
 		text += ", assigned to " + c.Assignee
+	}
+	if c.Restricted {
+		text += ", restricted to " + cmp.Or(strings.Join(c.Readers, " and "), "the owner")
+	}
+	if c.Expiry > 0 {
+		text += fmt.Sprintf(", messages disappear after %v", c.Expiry)
 	}
 	if c.Unread > 0 {
 		text += fmt.Sprintf(", %d unread", c.Unread)
@@ -232,6 +247,9 @@ func describe(c messenger.Contact) string {
 }
 
 func progress(m messenger.Message) string {
+	if m.State == messenger.Queued && m.File != nil && m.Left > 0 {
+		return fmt.Sprintf("%s (about %v left once you are both online)", m.Label, m.Left.Round(time.Second))
+	}
 	if m.State == messenger.Sending {
 		return fmt.Sprintf("%s (%d of %d bytes, about %v left)", m.Label, m.Sent, m.Total, m.Left.Round(time.Second))
 	}

@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -25,18 +27,14 @@ type messageArgs struct {
 
 // act posts to the endpoint contacts/ID/verb. The answer says that the message is now in a state.
 func (c *messageArgs) act(ctx context.Context, verb, state string) error {
-	return c.use(ctx, func(s *store) (cli.Answer, error) {
-		contact, err := s.find(c.Contact)
-		if err != nil {
-			return cli.Answer{}, err
-		}
+	return c.on(ctx, func(s *store, contact messenger.Contact) (cli.Answer, error) {
 		path := "contacts/" + string(contact.ID) + "/"
 		if err := s.post(path+verb, web.Request{Number: c.Number}, nil); err != nil {
 			return cli.Answer{}, err
 		}
 
 		var messages []messenger.Message
-		err = s.get(path+"messages", &messages)
+		err := s.get(path+"messages", &messages)
 		value := map[string]any{"contact": contact.ID, state: c.Number}
 		if i := slices.IndexFunc(messages, func(m messenger.Message) bool { return m.Number == c.Number }); i >= 0 {
 			state = messages[i].Label
@@ -80,26 +78,52 @@ func (c *confirmCommand) Run(ctx context.Context) error {
 	})
 }
 
-type exportCommand struct{ contactArgs }
+type exportCommand struct {
+	contactArgs
+	Files string `nonempty:"" placeholder:"DIR" help:"Also save the conversation's files in this folder, each under its message's number."`
+}
 
 func (*exportCommand) Help() string {
-	return `The text is not encrypted, and deaddrop cannot erase it later. It gives each message's date but not its time, because the times at which a source was online can identify them.
+	return `The text is not encrypted, and deaddrop cannot erase it later. It gives each message's date but not its time, because the times at which a source was online can identify them. Notes are left out.
 
 Example:
 
-  deaddrop export "Port source" > port.txt`
+  deaddrop export "Port source" --files port > port.txt`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	return c.use(ctx, func(s *store) (cli.Answer, error) {
-		contact, err := s.find(c.Contact)
-		if err != nil {
-			return cli.Answer{}, err
-		}
+	return c.on(ctx, func(s *store, contact messenger.Contact) (cli.Answer, error) {
 		messages, err := s.showAll(contact)
+		if err == nil {
+			err = c.saveFiles(s, contact, messages)
+		}
 		text := transcript(contact, messages)
 		return cli.Answer{Value: map[string]string{"name": contact.Name, "text": text}, Text: text}, err
 	})
+}
+
+func (c *exportCommand) saveFiles(s *store, contact messenger.Contact, messages []messenger.Message) error {
+	for _, m := range messages {
+		if m.File == nil {
+			continue
+		}
+		if c.Files == "" {
+			cli.Notice("The export only names the conversation's files. To save them too, add --files DIR.")
+			return nil
+		}
+
+		file, err := s.file(contact, m.Number)
+		if err == nil {
+			err = os.MkdirAll(c.Files, 0o700)
+		}
+		if err == nil {
+			err = writeSaved(filepath.Join(c.Files, file.Name), file)
+		}
+		if err != nil {
+			return fmt.Errorf("message %d: %w", m.Number, err)
+		}
+	}
+	return nil
 }
 
 // transcript prefixes each line of a message, so that no text can pass for a heading.
@@ -110,7 +134,11 @@ func transcript(c messenger.Contact, messages []messenger.Message) string {
 		if m.Mine {
 			author = fmt.Sprintf("%s (%s)", cmp.Or(m.By, "You"), m.Label)
 		}
-		parts = append(parts, fmt.Sprintf("%s, %s\n%s", m.At.UTC().Format(time.DateOnly), author, plaintext.Quote("| ", m.Text)))
+		body := plaintext.Quote("| ", m.Text)
+		if m.File != nil {
+			body = fmt.Sprintf("Message %d is the %s", m.Number, describeFile(*m.File))
+		}
+		parts = append(parts, fmt.Sprintf("%s, %s\n%s", m.At.UTC().Format(time.DateOnly), author, body))
 	}
 	return strings.Join(parts, "\n\n")
 }

@@ -1,6 +1,7 @@
 package appcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,33 +20,51 @@ import (
 type sendCommand struct {
 	contactArgs
 	Text  string        `arg:"" optional:"" default:"-" help:"Up to 10,000 characters. Leave it out to use standard input, which keeps it from ps and the shell's history; line ends that close it are then dropped."`
-	Again bool          `help:"Send it although the same text is on its way to this contact, or was just sent."`
+	Again bool          `help:"Send it although the same text or file is on its way to this contact, or was just sent."`
 	Wait  time.Duration `placeholder:"TIME" help:"Wait this long for it to be delivered, and fail if it is not. It stays in the queue when the time runs out."`
+	fileFlags
 }
 
 func (*sendCommand) Help() string {
 	return `Puts a message in the queue, on the disk. It travels about 70 compressed bytes a round, while both of you have deaddrop chat running.
 
+Of a file, only its visible text or its pixels are sent, without its name, its authors, its comments or its location. Look at the preview first: what a file shows can still identify you. Twenty pages take about two hours, and messages overtake them.
+
 Example:
 
   deaddrop send Bob "The file is real."
-  deaddrop send Bob --wait 10m --json < note.txt`
+  deaddrop send Bob --wait 10m --json < note.txt
+  deaddrop send Newsroom --file memo.docx --preview memo.txt
+  deaddrop send Newsroom --file gate.jpg --grey --black-out 60,0,100,25 --wait 6h`
 }
 
 func (c *sendCommand) Run(ctx context.Context) (err error) {
-	if c.Text == "-" {
-		c.Text, err = readText(ctx, "-", "message")
-	} else if looksLikeFile(c.Text) {
-		err = errors.New("that looks like the name of a file, and nothing was sent: deaddrop carries only text. " +
-			"To send a text file's contents, or these very characters, put them on standard input")
+	r := web.Request{Text: c.Text}
+	switch {
+	case c.givenWithoutFile():
+		err = errors.New("that option is for a file, and nothing was sent; give --file too")
+	case c.File != "" && c.Text != "-":
+		err = errors.New("give a text or --file, not both; a message that you send next overtakes the file")
+	case c.File != "":
+		r, err = c.convert(ctx)
+	case c.Text == "-":
+		r.Text, err = readText(ctx, "-", "message")
+	case looksLikeFile(c.Text):
+		err = errors.New("that looks like the name of a file, and nothing was sent. " +
+			"To send the file, use --file. To send these very characters, put them on standard input")
 	}
 	if err == nil {
-		err = plaintext.Check(c.Text) // before JSON encoding, which silently changes invalid UTF-8
+		err = plaintext.Check(r.Text) // before JSON encoding, which silently changes invalid UTF-8
 	}
 	if err != nil {
 		return c.Print(cli.Answer{}, err)
 	}
-	return c.use(ctx, c.send)
+	return c.on(ctx, func(s *store, to messenger.Contact) (cli.Answer, error) {
+		if c.Preview != "" {
+			return c.preview(s, to, r)
+		}
+		return c.send(s, to, r)
+	})
 }
 
 func noteStripped(count int) {
@@ -65,18 +84,20 @@ func looksLikeFile(arg string) bool {
 
 var pathWithExtension = regexp.MustCompile(`^(~|\.{0,2}|[A-Za-z]:)[/\\]\S+\.\w{2,4}$`)
 
-func (c *sendCommand) send(s *store) (cli.Answer, error) {
-	to, err := s.find(c.Contact)
-	if err != nil {
-		return cli.Answer{}, err
+func (c *sendCommand) send(s *store, to messenger.Contact, r web.Request) (cli.Answer, error) {
+	verb := "/send"
+	if c.File != "" {
+		verb = "/sendfile"
 	}
+	r.Once = !c.Again
 	var sent messenger.Message
-	if err := s.post("contacts/"+string(to.ID)+"/send", web.Request{Text: c.Text, Once: !c.Again}, &sent); err != nil {
+	if err := s.post("contacts/"+string(to.ID)+verb, r, &sent); err != nil {
 		return cli.Answer{}, err
 	}
-	noteStripped(messenger.Stripped(c.Text))
+	noteStripped(messenger.Stripped(r.Text))
 	s.warnIfOffline(to)
 	problem := ""
+	reported := -1 // the twentieths of a file that had been sent at the last report
 	settled := func(state web.State) bool {
 		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {
 			sent = state.Messages[i]
@@ -84,13 +105,17 @@ func (c *sendCommand) send(s *store) (cli.Answer, error) {
 		if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return c.ID == to.ID }); i >= 0 {
 			problem = state.Contacts[i].Problem
 		}
+		if step := 20 * sent.Sent / max(sent.Total, 1); c.Wait > 0 && sent.File != nil && step > reported {
+			reported = step
+			cli.Notice("Message %d: %s.", sent.Number, progress(sent))
+		}
 		return sent.State == messenger.Delivered || sent.State == messenger.Failed || sent.State == messenger.Cancelled
 	}
 	if _, err := s.await(to.ID, c.Wait, settled); err != nil {
 		return cli.Answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
 	}
 	if sent.State == messenger.Failed {
-		return cli.Answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, problem)
+		return cli.Answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, cmp.Or(problem, "It is "+sent.Label+"."))
 	}
 	if sent.State == messenger.Cancelled {
 		return cli.Answer{}, fmt.Errorf("message %d was %s", sent.Number, progress(sent))

@@ -267,10 +267,14 @@ func (s *store) find(who string) (messenger.Contact, error) {
 	if err := s.get("state", &state); err != nil {
 		return messenger.Contact{}, err
 	}
-	if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return string(c.ID) == who }); i >= 0 {
-		return state.Contacts[i], nil
+	return findIn(state.Contacts, who)
+}
+
+func findIn(contacts []messenger.Contact, who string) (messenger.Contact, error) {
+	if i := slices.IndexFunc(contacts, func(c messenger.Contact) bool { return string(c.ID) == who }); i >= 0 {
+		return contacts[i], nil
 	}
-	switch named := slices.DeleteFunc(state.Contacts, func(c messenger.Contact) bool { return c.Name != who }); len(named) {
+	switch named := slices.DeleteFunc(slices.Clone(contacts), func(c messenger.Contact) bool { return c.Name != who }); len(named) {
 	case 0:
 		return messenger.Contact{}, fmt.Errorf("no contact is called %q; deaddrop inbox lists them", who)
 	case 1:

@@ -177,7 +177,7 @@ func checkSupported(data []byte) error {
 		if i == 0 && bytes.Contains(data, []byte("E\x00n\x00c\x00r\x00y\x00p\x00t\x00e\x00d\x00P\x00a\x00c\x00k")) {
 			return errEncrypted
 		}
-		return fmt.Errorf("deaddrop cannot read this format (%s); save the file in another (%s) and send that", format.name, format.saveAs)
+		return fmt.Errorf("this format cannot be read (%s); save the file in another (%s) and send that", format.name, format.saveAs)
 	}
 	if recording.MatchString(string(start)) {
 		return errors.New("the file is sound or video, which is too large to send; write down what is said, or send one frame as a picture")

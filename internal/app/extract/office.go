@@ -52,7 +52,7 @@ func readOffice(d *document, data []byte) error {
 		format = "XLSX"
 		a.err = readXLSX(d, a, data)
 	case strings.HasPrefix(main, "ppt/") || strings.HasPrefix(kind, "application/vnd.oasis.opendocument.presentation"):
-		return errors.New("deaddrop cannot read a presentation; save it as PDF and send that")
+		return errors.New("a presentation cannot be read; save it as PDF and send that")
 	case a.err != nil:
 		format = "ZIP"
 	default:
@@ -69,7 +69,7 @@ func readOffice(d *document, data []byte) error {
 func openArchive(data []byte) (*archive, error) {
 	reader, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
-		return nil, damaged("DOCX, XLSX, ODT, ODS, ZIP")
+		return nil, damaged("Office/ZIP")
 	}
 	a := &archive{parts: map[string]*zip.File{}, left: maxExpanded}
 	var all, markup uint64

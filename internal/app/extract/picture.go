@@ -33,10 +33,7 @@ const (
 
 // A Box is part of a picture. Its edges are percentages of the width and the height, from the top left.
 type Box struct {
-	Left   float64 `json:"left"`
-	Top    float64 `json:"top"`
-	Right  float64 `json:"right"`
-	Bottom float64 `json:"bottom"`
+	Left, Top, Right, Bottom float64
 }
 
 var errBadBox = errors.New("a box needs its left, top, right and bottom edges, as percentages from 0 to 100 such as 10,20,60,45")

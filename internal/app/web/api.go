@@ -26,7 +26,16 @@ package web
 //	POST   api/contacts/ID/confirm     {"number"}            sends that held message, or all
 //	POST   api/contacts/ID/delete      {"number"}
 //	POST   api/contacts/ID/dismiss     {"text"}              the problem that was shown, or none for any
-//	POST   api/contacts/ID/VERB        decline, park, remove or resume
+//	POST   api/contacts/ID/convert     {"name"} and extract.Options, followed at once by a file's bytes; see files.go
+//	POST   api/contacts/ID/filecost    {"name","type","data"} FileCost
+//	POST   api/contacts/ID/sendfile    {"name","type","data"} {"number"}
+//	POST   api/contacts/ID/file        {"number"}            SavedFile
+//	POST   api/contacts/ID/note        {"text"}              {"number"}
+//	POST   api/contacts/ID/unnote      {"number"}
+//	POST   api/contacts/ID/restrict    {"names"}             the journalists who may read it, or none for all
+//	POST   api/contacts/ID/VERB        decline, park, refuse (the file that is arriving), remove or resume
+//	POST   api/decline                 {"ids"}
+//	POST   api/search                  {"text","number"}     [Match], at most that number
 //
 // These are for the store's owner, and give a journalist 403:
 //
@@ -110,6 +119,11 @@ type Request struct {
 	Direct     bool   `json:"direct,omitempty"` // the store that is restored never used a proxy
 	StayUntil  int64  `json:"stayUntil,omitempty"`
 
+	Type  string         `json:"type,omitempty"` // of a file
+	Data  []byte         `json:"data,omitempty"`
+	Names []string       `json:"names,omitempty"`
+	IDs   []messenger.ID `json:"ids,omitempty"`
+
 	// RawPassphrase replaces Passphrase. It is for commands, because an older store may have a
 	// passphrase that is not UTF-8, which a JSON string cannot carry.
 	RawPassphrase []byte `json:"rawPassphrase,omitempty"`
@@ -123,12 +137,17 @@ type api struct {
 	m      *messenger.Messenger
 	drafts drafts
 	once   sync.Mutex // held from the search for a duplicate until the change is made
+
+	converting chan struct{} // holds a value while a file is converted
 }
+
+// as returns the store as a request's user sees it, without the conversations that they may not read.
+func (a *api) as(r Request) *messenger.Messenger { return a.m.As(r.journalist) }
 
 // API serves the endpoints for an open store. It has none of a Server's guards,
 // so it is for calls within one process.
 func API(m *messenger.Messenger) http.Handler {
-	a := &api{m: m}
+	a := &api{m: m, converting: make(chan struct{}, 1)}
 	mux := http.NewServeMux()
 	for pattern, f := range a.sharedEndpoints() {
 		mux.Handle(pattern, f)
@@ -138,8 +157,9 @@ func API(m *messenger.Messenger) http.Handler {
 	}
 	mux.HandleFunc("GET /api/state", a.watch)
 	mux.HandleFunc("POST /api/closing", a.saveClosing)
+	mux.HandleFunc("POST /api/contacts/{id}/convert", a.convert)
 	mux.HandleFunc("GET /api/contacts/{id}/qr", func(w http.ResponseWriter, r *http.Request) {
-		c, err := m.Contact(messenger.ID(r.PathValue("id")))
+		c, err := m.As(userOf(r).journalist).Contact(messenger.ID(r.PathValue("id")))
 		if err == nil {
 			err = drawQR(w, c.Invitation)
 		}
@@ -153,40 +173,59 @@ func API(m *messenger.Messenger) http.Handler {
 // sharedEndpoints are those that a journalist may use. None of them changes anything that an
 // observer of the network can see, or spends a privacy budget.
 func (a *api) sharedEndpoints() map[string]endpoint {
-	m := a.m
 	return map[string]endpoint{
-		"GET /api/card": func(Request) (any, error) {
-			card, err := m.CardFile()
-			return map[string]string{"card": card, "fingerprint": m.Status().Fingerprint}, err
+		"GET /api/card": func(r Request) (any, error) {
+			card, err := a.as(r).CardFile()
+			return map[string]string{"card": card, "fingerprint": a.as(r).Status().Fingerprint}, err
 		},
 		"GET /api/drafts":       func(r Request) (any, error) { return a.drafts.of(r.journalist), nil },
 		"POST /api/drafts/{id}": a.saveDraft,
-		"POST /api/inspect":     func(r Request) (any, error) { return m.Inspect(r.Card) },
+		"POST /api/inspect":     func(r Request) (any, error) { return a.as(r).Inspect(r.Card) },
 		"POST /api/invite":      a.invite,
-		"POST /api/join":        func(r Request) (any, error) { return a.made(m.Join(r.Name, r.Invitation)) },
+		"POST /api/join":        func(r Request) (any, error) { return a.made(a.as(r).Join(r.Name, r.Invitation)) },
 		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
-			_, err := m.Contact(r.id)
-			return append([]messenger.Message{}, m.Messages(r.id)...), err
+			_, err := a.as(r).Contact(r.id)
+			return append([]messenger.Message{}, a.as(r).Messages(r.id)...), err
 		},
-		"POST /api/contacts/{id}/send":    a.send,
-		"POST /api/contacts/{id}/accept":  a.accept,
-		"POST /api/contacts/{id}/assign":  func(r Request) (any, error) { return nil, m.Assign(r.id, r.Name) },
-		"POST /api/contacts/{id}/rename":  func(r Request) (any, error) { return nil, m.Rename(r.id, r.Name) },
-		"POST /api/contacts/{id}/verify":  func(r Request) (any, error) { return nil, m.SetVerified(r.id, r.Verified) },
-		"POST /api/contacts/{id}/cancel":  func(r Request) (any, error) { return nil, m.Cancel(r.id, r.Number) },
-		"POST /api/contacts/{id}/confirm": func(r Request) (any, error) { return nil, m.Confirm(r.id, r.Number) },
-		"POST /api/contacts/{id}/delete":  func(r Request) (any, error) { return nil, m.DeleteMessage(r.id, r.Number) },
-		"POST /api/contacts/{id}/decline": a.ending(m.Decline),
-		"POST /api/contacts/{id}/remove":  a.ending(m.Remove),
-		"POST /api/contacts/{id}/shown":   func(r Request) (any, error) { return nil, m.MarkShownTo(r.id, r.Number) },
-		"POST /api/contacts/{id}/dismiss": func(r Request) (any, error) { return nil, m.DismissShown(r.id, r.Text) },
-		"POST /api/contacts/{id}/park":    func(r Request) (any, error) { return nil, m.Park(r.id) },
-		"POST /api/contacts/{id}/resume":  func(r Request) (any, error) { return nil, m.Resume(r.id) },
+		"POST /api/contacts/{id}/send":     a.send,
+		"POST /api/contacts/{id}/accept":   a.accept,
+		"POST /api/contacts/{id}/assign":   func(r Request) (any, error) { return nil, a.as(r).Assign(r.id, r.Name) },
+		"POST /api/contacts/{id}/rename":   func(r Request) (any, error) { return nil, a.as(r).Rename(r.id, r.Name) },
+		"POST /api/contacts/{id}/verify":   func(r Request) (any, error) { return nil, a.as(r).SetVerified(r.id, r.Verified) },
+		"POST /api/contacts/{id}/cancel":   func(r Request) (any, error) { return nil, a.as(r).Cancel(r.id, r.Number) },
+		"POST /api/contacts/{id}/confirm":  func(r Request) (any, error) { return nil, a.as(r).Confirm(r.id, r.Number) },
+		"POST /api/contacts/{id}/delete":   func(r Request) (any, error) { return nil, a.as(r).DeleteMessage(r.id, r.Number) },
+		"POST /api/contacts/{id}/decline":  a.ending((*messenger.Messenger).Decline),
+		"POST /api/contacts/{id}/remove":   a.ending((*messenger.Messenger).Remove),
+		"POST /api/contacts/{id}/shown":    func(r Request) (any, error) { return nil, a.as(r).MarkShownTo(r.id, r.Number) },
+		"POST /api/contacts/{id}/dismiss":  func(r Request) (any, error) { return nil, a.as(r).DismissShown(r.id, r.Text) },
+		"POST /api/contacts/{id}/park":     func(r Request) (any, error) { return nil, a.as(r).Park(r.id) },
+		"POST /api/contacts/{id}/resume":   func(r Request) (any, error) { return nil, a.as(r).Resume(r.id) },
+		"POST /api/contacts/{id}/filecost": a.fileCost,
+		"POST /api/contacts/{id}/sendfile": a.sendFile,
+		"POST /api/contacts/{id}/file":     a.saveFile,
+		"POST /api/contacts/{id}/refuse":   func(r Request) (any, error) { return nil, a.as(r).RefuseFile(r.id) },
+		"POST /api/contacts/{id}/restrict": func(r Request) (any, error) { return nil, a.as(r).SetReaders(r.id, r.Names) },
+		"POST /api/contacts/{id}/unnote":   func(r Request) (any, error) { return nil, a.as(r).DeleteNote(r.id, r.Number) },
+		"POST /api/contacts/{id}/note": func(r Request) (any, error) {
+			number, err := a.as(r).AddNote(r.id, r.Text)
+			return map[string]uint64{"number": number}, err
+		},
+		"POST /api/search": func(r Request) (any, error) {
+			return append([]messenger.Match{}, a.as(r).Search(r.Text, int(r.Number))...), nil
+		},
+		"POST /api/decline": func(r Request) (any, error) {
+			err := a.as(r).DeclineMany(r.IDs...)
+			if err == nil {
+				a.drafts.dropContacts(r.IDs...)
+			}
+			return nil, err
+		},
 		"POST /api/contacts/{id}/read": func(r Request) (any, error) {
-			return nil, m.MarkReadTo(r.id, cmp.Or(r.Number, math.MaxUint64))
+			return nil, a.as(r).MarkReadTo(r.id, cmp.Or(r.Number, math.MaxUint64))
 		},
 		"POST /api/contacts/{id}/expiry": func(r Request) (any, error) {
-			return nil, m.SetExpiry(r.id, time.Duration(r.Seconds)*time.Second)
+			return nil, a.as(r).SetExpiry(r.id, time.Duration(r.Seconds)*time.Second)
 		},
 	}
 }
@@ -246,21 +285,21 @@ func (a *api) made(id messenger.ID, err error) (any, error) {
 
 // accept also assigns the conversation to the journalist who accepts it, unless it has an assignee.
 func (a *api) accept(r Request) (any, error) {
-	if err := a.m.Accept(r.id, r.Name); err != nil {
+	if err := a.as(r).Accept(r.id, r.Name); err != nil {
 		return nil, err
 	}
-	if c, _ := a.m.Contact(r.id); r.journalist != "" && c.Assignee == "" {
-		return nil, a.m.Assign(r.id, r.journalist)
+	if c, _ := a.as(r).Contact(r.id); r.journalist != "" && c.Assignee == "" {
+		return nil, a.as(r).Assign(r.id, r.journalist)
 	}
 	return nil, nil
 }
 
 // ending makes an endpoint that erases a contact, and everyone's drafts for it.
-func (a *api) ending(erase func(messenger.ID) error) endpoint {
+func (a *api) ending(erase func(*messenger.Messenger, messenger.ID) error) endpoint {
 	return func(r Request) (any, error) {
-		err := erase(r.id)
+		err := erase(a.as(r), r.id)
 		if err == nil {
-			a.drafts.dropContact(r.id)
+			a.drafts.dropContacts(r.id)
 		}
 		return nil, err
 	}

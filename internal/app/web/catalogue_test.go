@@ -23,7 +23,7 @@ import (
 var programFiles = []string{
 	"*.go", "../../device/store/*.go", "../../../messenger/*.go", "../../protocol/convo/*.go",
 	"../../device/contact/*.go", "../../device/history/*.go", "../../device/filelog/*.go", "../../device/records/*.go", "../../device/desk/*.go", "../../device/desk/knocklog/*.go",
-	"../../protocol/plaintext/*.go", "../../protocol/privacy/level.go", "../../../client/network.go",
+	"../extract/*.go", "../../protocol/plaintext/*.go", "../../protocol/privacy/level.go", "../../../client/network.go",
 }
 
 // labelFile has the labels of messages, which the page translates as texts of its own.
@@ -120,12 +120,15 @@ func neverShown(n ast.Node) bool {
 	switch n := n.(type) {
 	case *ast.CallExpr:
 		name, _ = n.Fun.(*ast.Ident)
+		if method, ok := n.Fun.(*ast.SelectorExpr); ok {
+			name = method.Sel
+		}
 	case *ast.ValueSpec:
 		name = n.Names[0]
 	case *ast.BasicLit:
 		return notProse.MatchString(n.Value)
 	}
-	return name != nil && slices.Contains([]string{"panic", "policy", "sequences", "commonWords", "documents"}, name.Name)
+	return name != nil && slices.Contains([]string{"panic", "policy", "sequences", "commonWords", "documents", "unsupported", "MustCompile"}, name.Name)
 }
 
 // format returns the text of a string constant or a concatenation, with %s for anything else.

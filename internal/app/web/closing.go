@@ -33,7 +33,7 @@ func (a *api) saveClosing(w http.ResponseWriter, r *http.Request) {
 	}
 
 	for id, draft := range last {
-		if _, err := a.m.Contact(id); err == nil || (id == tipDraft && who.token == "") {
+		if _, err := a.m.As(who.journalist).Contact(id); err == nil || (id == tipDraft && who.token == "") {
 			a.drafts.putLast(draftKey{who.journalist, id}, draft)
 		}
 	}

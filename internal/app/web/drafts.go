@@ -53,7 +53,7 @@ type draftKey struct {
 }
 
 func (a *api) saveDraft(r Request) (any, error) {
-	if _, err := a.m.Contact(r.id); err != nil {
+	if _, err := a.as(r).Contact(r.id); err != nil {
 		return nil, err
 	}
 	if len(r.Text) > maxDraft {
@@ -61,7 +61,7 @@ func (a *api) saveDraft(r Request) (any, error) {
 	}
 	revision := a.drafts.put(draftKey{r.journalist, r.id}, r)
 
-	rounds, _ := a.m.Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
+	rounds, _ := a.as(r).Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
 	return map[string]any{"rounds": rounds, "revision": revision}, nil
 }
 
@@ -205,8 +205,8 @@ func (d *drafts) dropAuthor(journalist string) {
 	d.drop(func(key draftKey) bool { return strings.EqualFold(key.journalist, journalist) })
 }
 
-func (d *drafts) dropContact(contact messenger.ID) {
-	d.drop(func(key draftKey) bool { return key.contact == contact })
+func (d *drafts) dropContacts(contacts ...messenger.ID) {
+	d.drop(func(key draftKey) bool { return slices.Contains(contacts, key.contact) })
 }
 
 func (d *drafts) drop(unwanted func(draftKey) bool) {

@@ -24,26 +24,30 @@ func (a *api) send(r Request) (any, error) {
 	if r.Once {
 		a.once.Lock()
 		defer a.once.Unlock()
-		if number := repeated(a.m.Messages(r.id), r.Text, time.Now()); number > 0 {
+		if number := repeated(a.as(r).Messages(r.id), hasText(r.Text), time.Now()); number > 0 {
 			return nil, fmt.Errorf("you have already sent this text, as message %d; to send it a second time, add --again", number)
 		}
 	}
 
-	number, err := a.m.SendAs(r.journalist, r.id, r.Text)
+	number, err := a.as(r).Send(r.id, r.Text)
 	if err == nil && r.Draft {
 		a.drafts.markSent(draftKey{r.journalist, r.id}, r)
 	}
 	return map[string]uint64{"number": number}, err
 }
 
-// repeated returns the number of a message of ours that has this text, and is on its way or was just sent.
-// It returns zero if there is none.
-func repeated(messages []messenger.Message, text string, now time.Time) uint64 {
+func hasText(text string) func(messenger.Message) bool {
 	text, _ = plaintext.Strip(text)
+	return func(m messenger.Message) bool { return m.File == nil && m.Text == text }
+}
+
+// repeated returns the number of a message of ours that is the same, and is on its way or was just sent.
+// It returns zero if there is none.
+func repeated(messages []messenger.Message, same func(messenger.Message) bool, now time.Time) uint64 {
 	for i, m := range slices.Backward(messages) {
 		ended := m.State == messenger.Failed || m.State == messenger.Cancelled || m.MayBeMissing
 		justSent := i == len(messages)-1 && now.Sub(m.At) < repeatWindow
-		if m.Mine && m.Text == text && !ended && (m.State != messenger.Delivered || justSent) {
+		if m.Mine && !ended && (m.State != messenger.Delivered || justSent) && same(m) {
 			return m.Number
 		}
 	}
@@ -55,7 +59,7 @@ func (a *api) invite(r Request) (any, error) {
 	if r.Once {
 		a.once.Lock()
 		defer a.once.Unlock()
-		named := slices.DeleteFunc(a.m.Contacts(), func(c messenger.Contact) bool {
+		named := slices.DeleteFunc(a.as(r).Contacts(), func(c messenger.Contact) bool {
 			return c.State == messenger.Expired || !slices.Equal(strings.Fields(c.Name), strings.Fields(convo.CleanName(r.Name)))
 		})
 		if len(named) == 1 && named[0].Invitation != "" {
@@ -64,5 +68,5 @@ func (a *api) invite(r Request) (any, error) {
 			return nil, errSameName
 		}
 	}
-	return a.made(a.m.Invite(r.Name))
+	return a.made(a.as(r).Invite(r.Name))
 }

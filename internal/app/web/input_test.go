@@ -151,7 +151,7 @@ func TestWhichMessagesCountAsRepeated(t *testing.T) {
 		"answered":        {[]messenger.Message{mine(messenger.Delivered, time.Minute), answer}, 0},
 		"cancelled":       {[]messenger.Message{mine(messenger.Cancelled, time.Minute)}, 0},
 	} {
-		if got := repeated(c.messages, "yes\u200b", now); got != c.want {
+		if got := repeated(c.messages, hasText("yes\u200b"), now); got != c.want {
 			t.Errorf("%s: got %d", name, got)
 		}
 	}

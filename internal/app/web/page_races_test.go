@@ -106,7 +106,7 @@ func TestDeclineAllSparesARequestThatCameLater(t *testing.T) {
 	knock(1)
 	junk := desk.Contacts()[0].ID
 	b.sees("#inbox-title", "1 request")
-	b.eval(`document.querySelector("#clear-button").click(); ""`) // the button shows only from five requests on
+	b.eval(`document.querySelector("#clear-button").click(); ""`) // the button shows only from two requests on
 	b.sees("dialog#clear", "")
 	knock(2)
 	b.until("document.querySelector('#inbox-title').textContent.includes('2 requests')")

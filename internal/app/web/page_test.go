@@ -32,11 +32,10 @@ func TestBrowserSearchesOldMessagesAndKeepsADraft(t *testing.T) {
 	b.until("document.querySelector('#composer textarea').value === 'Half a thought'")
 
 	b.eval(`const dataTransfer = new DataTransfer();
-		dataTransfer.items.add(new File(["pixels"], "photo.png"));
+		dataTransfer.items.add(new File(["Dropped words"], "notes.txt"));
 		document.querySelector("#scroll").dispatchEvent(new DragEvent("drop", {dataTransfer, bubbles: true, cancelable: true})); ""`)
-	b.sees("dialog", "Files cannot be sent")
-	b.screen("files")
-	b.finish("Got it")
+	b.sees("#file-text", "Dropped words")
+	b.dismiss()
 
 	b.sees("#cost", "to send")
 	b.open("cancel")

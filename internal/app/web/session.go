@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -232,7 +233,11 @@ func (s *Server) wipe(Request) (any, error) {
 // forward hands a request to the open store, and ends it if the store is locked or closed. It
 // checks access only once the whole body has come, because the sender chooses when that is.
 func (s *Server) forward(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	limit := int64(maxBody)
+	if path.Base(r.URL.Path) == "convert" {
+		limit = maxConvertBody
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	if err != nil {
 		fail(w, http.StatusBadRequest, errBadBody)
 		return

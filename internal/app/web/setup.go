@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/app/extract"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/privacy"
 	"github.com/harborline/deaddrop/messenger"
@@ -36,6 +37,7 @@ type setup struct {
 
 	MaxLines   int `json:"maxLines"`
 	MaxMessage int `json:"maxMessage"`
+	MaxInput   int `json:"maxInput"`
 	MaxBackup  int `json:"maxBackup"`
 
 	// These are set only if Open is, because the network's configuration is in the store.
@@ -71,7 +73,7 @@ func (s *Server) setup(r Request) (_ any, err error) {
 	out := setup{
 		Exists: exists, Moved: s.moved.Load(), Running: open != nil && open.ctx.Err() == nil, Open: open != nil && open.access(r.journalist).Err() == nil,
 		Journalist: r.journalist, Cards: []offer{},
-		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, MaxBackup: MaxBackup,
+		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, MaxBackup: MaxBackup, MaxInput: extract.MaxInput,
 	}
 	if chosen, ok := s.preferences.Load(r.journalist); ok {
 		out.Preferences = chosen.(preferences)

@@ -38,9 +38,10 @@ type State struct {
 	Journalists []messenger.Journalist `json:"journalists"`
 	Period      time.Duration          `json:"period"`
 
-	// These two belong to the contact that was asked for. Writing lists the other journalists
+	// These three belong to the contact that was asked for. Writing lists the other journalists
 	// who have a draft for it.
 	Messages []messenger.Message `json:"messages"`
+	Notes    []messenger.Note    `json:"notes,omitempty"`
 	Writing  []string            `json:"writing"`
 	// Found has, for each contact with a message that holds the text searched for, an excerpt
 	// of the newest such message.
@@ -163,23 +164,21 @@ func (s State) withRequests(space int) State {
 
 func (a *api) state(r *http.Request) State {
 	open := messenger.ID(r.FormValue("open"))
+	m := a.m.As(userOf(r).journalist)
 	s := State{
-		Status:      a.m.Status(),
-		Contacts:    append([]messenger.Contact{}, a.m.Contacts()...),
-		Journalists: a.m.Journalists(),
-		Period:      a.m.Network().Period(),
-		Messages:    append([]messenger.Message{}, a.m.Messages(open)...),
-		Writing:     a.drafts.otherAuthors(userOf(r).journalist, open),
+		Status:      m.Status(),
+		Contacts:    append([]messenger.Contact{}, m.Contacts()...),
+		Journalists: m.Journalists(),
+		Period:      m.Network().Period(),
+		Messages:    append([]messenger.Message{}, m.Messages(open)...),
 		Sent:        a.drafts.sentBy(userOf(r).journalist),
 	}
 	s.Messages = slices.DeleteFunc(s.Messages, newerThan(s.Contacts, open))
-	query := r.FormValue("find")
-	s.Found = a.search(s.Contacts, query)
-	for _, m := range s.Messages {
-		if match(m, query) >= 0 {
-			s.Matches = append(s.Matches, m.Number)
-		}
+	if _, err := m.Contact(open); err == nil {
+		s.Notes = m.Notes(open)
+		s.Writing = a.drafts.otherAuthors(userOf(r).journalist, open)
 	}
+	s.search(m, r.FormValue("find"), open)
 	for _, c := range s.Contacts {
 		if r.FormValue("brief") != "" && c.ID != open && c.Last != nil {
 			c.Last.Text = excerpt(c.Last.Text, 0)
@@ -204,29 +203,24 @@ func newerThan(contacts []messenger.Contact, id messenger.ID) func(messenger.Mes
 	return func(m messenger.Message) bool { return m.Number > last }
 }
 
-func (a *api) search(contacts []messenger.Contact, query string) map[messenger.ID]string {
-	found := map[messenger.ID]string{}
+func (s *State) search(m *messenger.Messenger, query string, open messenger.ID) {
+	s.Found = map[messenger.ID]string{}
 	if query == "" {
-		return found
+		return
 	}
-	for _, c := range contacts {
-		for _, m := range slices.Backward(a.m.Messages(c.ID)) {
-			if index := match(m, query); index >= 0 {
-				found[c.ID] = excerpt(m.Text, index)
-				break
-			}
+	for _, match := range m.Search(query, 0) { // the newest first
+		text := match.Message.Text
+		if match.Message.File != nil {
+			text = match.Message.File.Name
+		}
+		if s.Found[match.Contact] == "" {
+			s.Found[match.Contact] = excerpt(text, max(plaintext.Search(text, query), 0))
+		}
+		if match.Contact == open {
+			s.Matches = append(s.Matches, match.Message.Number)
 		}
 	}
-	return found
-}
-
-// match returns where a message holds a query, ignoring case and accents, or -1. It leaves out a disappearing
-// message that has not been shown, because an excerpt would show it without starting its lifetime.
-func match(m messenger.Message, query string) int {
-	if query == "" || (!m.Mine && m.Lifetime > 0 && m.Expires.IsZero()) {
-		return -1
-	}
-	return plaintext.Search(m.Text, query)
+	slices.Sort(s.Matches)
 }
 
 // excerpt returns the part of a text that begins a little before the character at an index.

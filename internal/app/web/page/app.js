@@ -2,6 +2,7 @@
 
 import { openDialog } from "./dialogs.js";
 import { $, $$, announce, clone, emptyLists, emptyPage, put, reconcile } from "./dom.js";
+import { drawFileDialog } from "./files.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
 import { drawList } from "./list.js";
 import { current, model, select, watch } from "./model.js";
@@ -11,6 +12,7 @@ import { drawThread } from "./thread.js";
 import { drawTip, stayUntil } from "./tip.js";
 import * as words from "./words.js";
 
+const narrow = matchMedia("(width <= 44rem)"); // as in style.css
 let screen = "";
 let stopped = false; // model.gone at the last drawing
 let atHome = false; // on a narrow screen: the ways to start are on show, not the list
@@ -74,11 +76,13 @@ function drawApp() {
   $("#thread").hidden = !open;
   $("#home").hidden = open;
   $("#app").classList.toggle("inside", open || atHome);
+  if ((open || atHome) && narrow.matches && !history.state?.inside) history.pushState({ inside: true }, "");
   drawOffers();
   drawList();
   drawThread();
   drawJournalists();
   drawTip();
+  drawFileDialog();
   drawStatus();
   tellNews();
 }
@@ -147,7 +151,15 @@ function leave(home, focus) {
 }
 
 $("#new").addEventListener("click", () => leave(true, "#home-title"));
-for (const back of $$(".back")) back.addEventListener("click", () => leave(false, "#search"));
+for (const back of $$(".back")) back.addEventListener("click", () => (history.state?.inside ? history.back() : leave(false, "#search")));
+
+// On a narrow screen, whatever covers the list has an entry in the browser's history, so that Back
+// returns to the list. The entry has the page's own address, and says nothing of the conversation.
+window.addEventListener("popstate", () => {
+  if (screen !== "app" || history.state?.inside) return;
+  $("dialog[open]")?.close();
+  leave(false, "#search");
+});
 
 document.addEventListener("keydown", event => {
   if (event.key !== "k" || !(event.ctrlKey || event.metaKey) || !model.state) return;
@@ -159,17 +171,17 @@ document.addEventListener("keydown", event => {
 document.addEventListener("dragover", event => event.dataTransfer.types.includes("Files") && event.preventDefault());
 for (const type of ["drop", "paste"]) document.addEventListener(type, takeFile);
 
-function takeFile(event) {
-  const { files } = event.dataTransfer ?? event.clipboardData;
-  if (!files.length || event.clipboardData?.getData("text/plain")) return;
+async function takeFile(event) {
+  const [file] = (event.dataTransfer ?? event.clipboardData).files;
+  if (!file || event.clipboardData?.getData("text/plain")) return;
   event.preventDefault();
+  if (!$("dialog[open]") && $("#attach").checkVisibility()) await openDialog("files");
   const field = $$("input[type=file]", $("dialog[open]") ?? document).find(input => input.checkVisibility());
-  if (field) {
-    field.files = files;
-    field.dispatchEvent(new Event("change"));
-  } else if (screen === "app") {
-    openDialog("files");
-  }
+  if (!field) return;
+  const chosen = new DataTransfer(); // the event's own list is emptied once the event is over
+  chosen.items.add(file);
+  field.files = chosen.files;
+  field.dispatchEvent(new Event("change"));
 }
 
 // Each of these may bring the user back to a conversation with unread messages.

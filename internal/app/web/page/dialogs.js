@@ -3,15 +3,14 @@
 // which gets their values and, last, its button. Both get the conversation as it was on opening. A submit may
 // return { next: "name" } to open another dialog, or { conversation: id } to show a conversation.
 
+import { deskDialogs } from "./desk.js";
 import { $, $$, announce, clone, complain, idleFromNow, onSubmit, put, saveFile } from "./dom.js";
+import { fetchFile, fileDialogs } from "./files.js";
 import { fromProgram, t } from "./language.js";
 import { current, get, model, post, select, tell } from "./model.js";
 import { settingsDialogs } from "./settings.js";
 import { tipDialogs } from "./tip.js";
 import * as words from "./words.js";
-
-const requests = () => model.state.contacts.filter(c => c.state === "request");
-let listed; // the requests that the user saw before "Decline all"; a later one may be a real source
 
 const start = endpoint => async values => ({ conversation: (await post(endpoint, values)).id });
 
@@ -25,6 +24,8 @@ let cardFile = "";
 $("#save-card").addEventListener("click", () => saveFile("newsroom.card", cardFile + "\n"));
 
 const dialogs = {
+  ...deskDialogs,
+  ...fileDialogs,
   ...settingsDialogs,
   ...tipDialogs,
 
@@ -37,13 +38,19 @@ const dialogs = {
   delete: { submit: ({ number }, c) => tell(c.id, "delete", { number: +number }) },
   cancel: { submit: ({ number }, c) => tell(c.id, "cancel", { number: +number }) },
   release: { submit: ({ number }, c) => tell(c.id, "confirm", { number: +number }) },
-  files: {},
 
   export: {
-    async submit(_, c) {
+    fill() {
+      $("#export-files").hidden = !model.state.messages.some(m => m.file);
+    },
+    async submit({ files }, c) {
       const messages = await get(`contacts/${encodeURIComponent(c.id)}/messages`);
       const { contacts } = await get("state?brief=1"); // the name may have changed a moment ago
       saveFile("conversation.txt", words.transcript(contacts.find(({ id }) => id === c.id) ?? c, messages, model.setup.journalist));
+      for (const { number } of messages.filter(m => files && m.file)) {
+        const { name, bytes } = await fetchFile(c.id, number);
+        saveFile(name, bytes);
+      }
       // The dialog has kept the newest messages from being marked as read.
       if (messages.length) await tell(c.id, "shown", { number: messages.at(-1).number });
     },
@@ -55,15 +62,6 @@ const dialogs = {
       if (!model.state) return;
       cardFile = card;
       put($("#card-fingerprint"), fingerprint);
-    },
-  },
-
-  clear: {
-    fill() {
-      listed = new Set(requests().map(c => c.id));
-    },
-    async submit() {
-      for (const c of requests()) if (listed.has(c.id)) await tell(c.id, "decline");
     },
   },
 

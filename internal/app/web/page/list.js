@@ -38,7 +38,7 @@ export function drawList() {
   }
   put($("#inbox-title"), t("Inbox · {n} request|Inbox · {n} requests", { n: requests.length }));
   $("#inbox-head").hidden = $("#inbox").hidden = !requests.length;
-  $("#clear-button").hidden = requests.length < 5 || shown.length < model.state.contacts.length;
+  $("#clear-button").hidden = requests.length < 2 || shown.length < model.state.contacts.length;
   $("#contacts-title").hidden = !requests.length || !others.length;
   put($("#none"), shown.length ? "" : model.gone ? t("A page that has stopped shows no conversations.") : model.state.contacts.length ? t("Nothing matches.") : t("No conversations yet."));
 }

@@ -1,6 +1,7 @@
 // The open conversation: how far it has come, its messages, and the composer.
 
 import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
+import { drawNotes } from "./desk.js";
 import { t } from "./language.js";
 import { current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
@@ -34,12 +35,14 @@ export function drawThread() {
     c.expiry && t("Disappears after {time}", { time: words.span(words.seconds(c.expiry)) }),
   ].filter(Boolean).join(" · "));
   drawAssignment(c);
+  drawNotes(c);
   drawStage(c);
   markRead(c);
   const moving = (c.present || c.tip?.state === "sending") && !c.parked && !model.silent && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
   drawIncoming(c, moving);
+  drawIncomingFile(c, moving);
 
   const notice = words.notice(c, status, messages.some(words.unfinished));
   put($("#notice-text"), notice);
@@ -95,6 +98,7 @@ function drawAssignment(c) {
     put(option, name || t("Nobody"));
   });
   if (assignee.value !== (c.assignee ?? "")) assignee.value = c.assignee ?? "";
+  put($("#readers-button span"), words.readers(c));
   const writing = (model.loaded === c.id && model.state.writing) || [];
   put($("#writing"), writing.length ? t("{names} has a draft here|{names} have drafts here", { names: writing.join(", "), n: writing.length }) : "");
 }
@@ -137,6 +141,14 @@ function drawIncoming({ incoming }, moving) {
   Object.assign($("#incoming progress"), { hidden: !incoming.total, max: incoming.total || 1, value: incoming.received });
 }
 
+function drawIncomingFile({ incomingFile }, moving) {
+  $("#incoming-file").hidden = !incomingFile;
+  put($("#incoming-file .file"), !incomingFile ? "" : incomingFile.name ? words.file(incomingFile) : t("A file is on its way"));
+  if (!incomingFile) return;
+  put($("#incoming-file .quiet"), words.incomingFile(incomingFile, moving));
+  Object.assign($("#incoming-file progress"), { max: incomingFile.total || 1, value: incomingFile.received });
+}
+
 function drawBubble(item, m, before, c, moving) {
   item.className = `${m.mine ? "mine" : "theirs"} ${m.state}`;
   put($(".day", item), before && words.day(before.at) === words.day(m.at) ? "" : words.day(m.at));
@@ -150,6 +162,8 @@ function drawBubble(item, m, before, c, moving) {
   $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted";
   put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
   $(".text", item).classList.toggle("quiet", withheld);
+  put($(".file", item), m.file && !withheld ? words.file(m.file) : "");
+  $("[data-open=save]", item).hidden = !m.file || withheld;
   put($(".stripped", item), words.stripped(m.stripped));
   put($(".meta span", item), words.progress(m, moving));
   $(".meta use", item).setAttribute("href", { delivered: "#i-check", posted: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");

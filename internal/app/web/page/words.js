@@ -119,11 +119,20 @@ const heading = (m, journalist) => author(m, journalist) + (m.label === "deliver
 // text begins the lifetime, so only the open conversation may, and only to a user who is there.
 export const unstarted = m => !m.mine && !!m.lifetime && !m.expires;
 
+const kilobytes = bytes => (bytes / 1000).toLocaleString(locale, { style: "unit", unit: "kilobyte", maximumFractionDigits: bytes < 10_000 ? 1 : 0 });
+export const size = bytes => kilobytes(Math.max(bytes, 100));
+
+// file describes a file. Its name is its sender's choice.
+export const file = f => t("File: {name} ({size})", { name: isolate(f.name), size: size(f.size) });
+
+const summary = m => (m.file ? file(m.file) : m.text);
+
 export function preview(c, draft, journalist) {
   if (c.dismissible) return t("Needs your attention");
   if (draft) return t("Draft: {text}", { text: isolate(draft.slice(0, 120)) });
   if (c.incoming && !c.unread) return t("A message is on its way");
-  const text = c.last && (unstarted(c.last) ? t("A disappearing message") : isolate(c.last.text.slice(0, 120)));
+  if (c.incomingFile && !c.unread) return t("A file is on its way");
+  const text = c.last && (unstarted(c.last) ? t("A disappearing message") : isolate(summary(c.last).slice(0, 120)));
   const last = c.last && (c.last.mine ? `${heading(c.last, journalist)}: ` : "") + text;
   if (!last || (c.state !== "active" && c.state !== "request" && !c.accepted)) return presence(c);
   return c.parked ? `${t("Parked")} · ${last}` : last;
@@ -179,9 +188,11 @@ export function notice(c, status, waiting) {
   return t("They are not online now. Both of you must be, so your message waits here. Leave deaddrop running.");
 }
 
+const percent = (part, whole) => (Math.floor((100 * part) / (whole || 1)) / 100).toLocaleString(locale, { style: "percent" });
+
 // progress is the line under a message. moving says that both ends are online.
 export function progress(m, moving) {
-  const share = (Math.floor((100 * m.sent) / (m.total || 1)) / 100).toLocaleString(locale, { style: "percent" });
+  const share = percent(m.sent, m.total);
   const left = moving && m.left > 0 && t("about {time} left", { time: span(seconds(m.left)) });
   const lifetime = m.lifetime && t("kept for {time}", { time: span(seconds(m.lifetime)) });
   const expires = m.expires ? t("disappears {when}", { when: when(m.expires) }) : lifetime;
@@ -200,12 +211,21 @@ export function incoming({ left }, moving) {
   return [t("A message is on its way"), left > 0 && t("about {time} left", { time: span(seconds(left)) })].filter(Boolean).join(" · ");
 }
 
+export function incomingFile({ received, total, left }, moving) {
+  const share = percent(received, total);
+  if (!moving) return t("{share} has come. The rest follows when you are both online.", { share });
+  return `${t("Receiving {share}", { share })} · ${t("about {time} left", { time: span(seconds(left)) })}`;
+}
+
+export const readers = c => (c.restricted ? t("Restricted to: {names}", { names: c.readers?.join(", ") || t("The desk's owner") }) : t("Every journalist can read it"));
+
 // transcript is a conversation as plain text. It leaves out the times, because the times at which
 // a source was online can identify them. The bars keep a message from passing for a heading.
 // It may be passed on, so it names a journalist even to themselves.
 export function transcript(c, messages, journalist = "") {
   const entries = messages.map(m => {
-    return `${new Date(m.at).toJSON()?.slice(0, 10)}, ${m.mine ? heading(m, m.by ? "" : journalist) : isolate(c.name)}\n| ${m.text.split("\n").map(isolate).join("\n| ")}`;
+    const body = m.file ? `${t("Message {n}", { n: m.number })}. ${file(m.file)}` : `| ${m.text.split("\n").map(isolate).join("\n| ")}`;
+    return `${new Date(m.at).toJSON()?.slice(0, 10)}, ${m.mine ? heading(m, m.by ? "" : journalist) : isolate(c.name)}\n${body}`;
   });
   return [`${t("Conversation with {name}", { name: isolate(c.name) })}\n${t("Dates are in UTC.")}`, ...entries].join("\n\n") + "\n";
 }
@@ -220,7 +240,7 @@ export function arrived(was, c) {
 export function news(was, c, isOpen) {
   if (!was) return c.state === "request" ? t("Someone has knocked") : "";
   if (c.dismissible && !was.dismissible) return `${c.name}: ${fromProgram(c.problem)}`;
-  if (arrived(was, c)) return isOpen && !unstarted(c.last) ? `${c.name}: ${c.last.text}` : t("New message from {name}.", c);
+  if (arrived(was, c)) return isOpen && !unstarted(c.last) ? `${c.name}: ${summary(c.last)}` : t("New message from {name}.", c);
   if (c.last?.state === "delivered" && was.last?.number === c.last.number && was.last.state !== "delivered") {
     return t("Delivered to {name}.", c);
   }

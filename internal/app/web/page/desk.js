@@ -1,0 +1,69 @@
+// A desk's dialogs: private notes, who can read a conversation, and declining several requests.
+
+import { $, $$, clone, put, reconcile } from "./dom.js";
+import { t } from "./language.js";
+import { model, post, tell } from "./model.js";
+import * as words from "./words.js";
+
+const requests = () => model.state.contacts.filter(c => c.state === "request");
+
+// offer fills a list with a checkbox for each choice. The list is not redrawn, so the user's ticks stay.
+function offer(list, choices) {
+  list.replaceChildren();
+  list.dataset.filled = ""; // for emptyPage
+  for (const { value, name, detail = "", checked = false } of choices) {
+    const row = list.appendChild(clone("#choice"));
+    Object.assign($("input", row), { value, checked });
+    put($("b", row), name);
+    put($("span", row), detail);
+  }
+}
+
+const values = selector => $$(selector).map(input => input.value);
+
+export const deskDialogs = {
+  notes: {
+    async submit({ text }, c) {
+      await tell(c.id, "note", { text });
+      return { next: "notes" };
+    },
+  },
+
+  unnote: {
+    async submit({ number }, c) {
+      await tell(c.id, "unnote", { number: +number });
+      return { next: "notes" };
+    },
+  },
+
+  readers: {
+    fill(_, c) {
+      const names = model.state.journalists.filter(j => !j.revoked).map(j => j.name);
+      offer($("#reader-choices"), names.map(name => ({ value: name, name, checked: !!c.readers?.includes(name) })));
+    },
+    submit: (_, c) => tell(c.id, "restrict", { names: values("#reader-choices :checked") }),
+  },
+
+  // The list stays as it was on opening, because a request that came later may be a real source.
+  clear: {
+    fill() {
+      offer($("#request-choices"), requests().map(c => ({ value: c.id, name: c.name, detail: words.preview(c) })));
+    },
+    async submit(_, __, button) {
+      const chosen = new Set(values(button?.id === "decline-all" ? "#request-choices input" : "#request-choices :checked"));
+      if (!chosen.size) throw new Error(t("Select the requests to decline."));
+      await post("decline", { ids: requests().map(c => c.id).filter(id => chosen.has(id)) });
+    },
+  },
+};
+
+export function drawNotes(c) {
+  put($("#notes-button .badge"), c.notes ?? 0);
+  $("#notes-button .badge").hidden = !c.notes;
+  const notes = (model.loaded === c.id && model.state.notes) || [];
+  reconcile($("#note-list"), notes, note => note.number, () => clone("#note"), (item, note) => {
+    put($(".text", item), note.text);
+    put($("span", item), `${words.author(note, model.setup.journalist)} · ${words.day(note.at)}`);
+    $("button", item).dataset.number = note.number;
+  });
+}
