@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +141,21 @@ func claiming(name string, size uint64, flags uint16) []byte {
 	w.CreateRaw(&zip.FileHeader{Name: name, UncompressedSize64: size, Flags: flags})
 	w.Close()
 	return b.Bytes()
+}
+
+func TestRowsAndColumnsOfNoSizeAreHidden(t *testing.T) {
+	a, _ := openArchive(fixture(t, "ledger.xlsx"))
+	var parts []string
+	for name := range a.parts {
+		content := regexp.MustCompile(`hidden="true"([^>]*) width="[\d.]+"`).ReplaceAllString(string(a.read(name)), `$1 width="0"`)
+		parts = append(parts, name, regexp.MustCompile(`ht="[\d.]+" hidden="true"`).ReplaceAllString(content, `ht="0"`))
+	}
+	if all := strings.Join(parts, ""); !strings.Contains(all, ` width="0"`) || !strings.Contains(all, ` ht="0"`) {
+		t.Fatal("the fixture was not changed")
+	}
+	if got, err := convert("", zipped(parts...), Options{}); err != nil || string(got.Files[0].Data) != ledger {
+		t.Errorf("got %+v, and the error %v", got, err)
+	}
 }
 
 func TestARefusalNamesItsCause(t *testing.T) {

@@ -50,7 +50,7 @@ func readOffice(d *document, data []byte) error {
 		readDOCX(d, a.xml(main), func(kind string) *node { return a.xml(a.related(main, kind)) })
 	case strings.HasPrefix(main, "xl/") && path.Ext(main) == ".xml":
 		format = "XLSX"
-		a.err = readXLSX(d, a, data)
+		a.err = readXLSX(d, a, main, data)
 	case strings.HasPrefix(main, "ppt/") || strings.HasPrefix(kind, "application/vnd.oasis.opendocument.presentation"):
 		return errors.New("a presentation cannot be read; save it as PDF and send that")
 	case a.err != nil:
@@ -122,16 +122,24 @@ func (a *archive) xml(name string) *node {
 
 // related returns the name of the part that has a kind of relationship to another, or to the archive.
 func (a *archive) related(from, kind string) string {
-	folder, name := path.Split(from)
-	for link := range a.xml(folder + "_rels/" + name + ".rels").find("Relationships").all("Relationship") {
-		if target := link.attr("Target"); path.Base(link.attr("Type")) == kind {
-			if path.IsAbs(target) {
-				return target[1:]
-			}
-			return path.Join(folder, target)
+	for link := range a.links(from) {
+		if path.Base(link.attr("Type")) == kind {
+			return target(from, link)
 		}
 	}
 	return ""
+}
+
+func (a *archive) links(from string) iter.Seq[*node] {
+	folder, name := path.Split(from)
+	return a.xml(folder + "_rels/" + name + ".rels").child("Relationships").all("Relationship")
+}
+
+func target(from string, link *node) string {
+	if name := link.attr("Target"); path.IsAbs(name) {
+		return name[1:]
+	}
+	return path.Join(path.Dir(from), link.attr("Target"))
 }
 
 // A node is an XML element, or a text if it has no name. Names are without their namespace. The methods
@@ -147,7 +155,10 @@ func parseXML(content []byte) (*node, error) {
 	decoder := xml.NewDecoder(plaintext.NewReader(bytes.NewReader(content)))
 	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil } // the formats allow only UTF-8 and UTF-16
 	open := []*node{{}}
-	for len(open) <= maxDepth {
+	for tokens := 0; len(open) <= maxDepth; tokens++ {
+		if tokens > maxExpanded/8 { // real files have longer ones, and each takes 100 bytes of memory
+			return nil, errExpands
+		}
 		token, err := decoder.Token()
 		if err == io.EOF {
 			return open[0], nil

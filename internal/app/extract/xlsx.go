@@ -2,18 +2,15 @@ package extract
 
 import (
 	"bytes"
-	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
 )
 
-// unsavedResult matches a formula for which a script has saved no value.
-var unsavedResult = regexp.MustCompile(`<c r="\w+"( s="\d+")?><f>[^<]*</f>(<v ?/>|<v></v>)?</c>`)
-
 // readXLSX leaves number formats to Excelize. The default date format depends on the reader's
 // country, so those dates are written as year, month and day.
-func readXLSX(d *document, a *archive, data []byte) error {
+func readXLSX(d *document, a *archive, main string, data []byte) error {
 	file, err := excelize.OpenReader(bytes.NewReader(data), excelize.Options{
 		UnzipSizeLimit:    maxArchive,
 		UnzipXMLSizeLimit: maxArchive, // a larger part would be written to a temporary file
@@ -24,55 +21,74 @@ func readXLSX(d *document, a *archive, data []byte) error {
 	}
 
 	book := workbook{document: d}
-	for _, name := range file.GetSheetList() {
-		if visible, err := file.GetSheetVisible(name); err != nil {
-			return err
-		} else if !visible {
+	parts := map[string]string{}
+	for link := range a.links(main) {
+		parts[link.attr("Id")] = target(main, link)
+	}
+	for entry := range a.xml(main).child("workbook", "sheets").all("sheet") {
+		if state := entry.attr("state"); state != "" && state != "visible" {
 			book.hiddenSheets++
 			continue
 		}
-		s := xlsxSheet{File: file, sheet: book.add(name), looks: map[int]look{}, columns: map[int]bool{}}
+		layout := a.xml(parts[entry.attr("id")]).child("worksheet")
+		if layout == nil { // it is a chart, or a.err says what is wrong
+			continue
+		}
+		s := xlsxSheet{File: file, sheet: book.add(entry.attr("name")), looks: map[int]look{}}
+		s.survey(layout)
 		if err := s.read(); err != nil {
 			return err
 		}
 	}
 	book.finish()
-
-	for name := range a.parts {
-		if strings.HasPrefix(name, "xl/worksheets/") && unsavedResult.Match(a.read(name)) {
-			d.note("Some formulas were saved without their results, so their cells are empty. Open the file in a spreadsheet and save it again.")
-		}
-	}
 	return a.err
 }
 
 type xlsxSheet struct {
 	*excelize.File
-	sheet   *sheet
-	page    look
-	looks   map[int]look // by style
-	columns map[int]bool // whether each is hidden
+	sheet *sheet
+	page  look
+	looks map[int]look // by style
+
+	hiddenColumns [maxColumns]bool
+	hiddenRows    map[int]bool
+}
+
+// survey finds what Excelize does not report, such as a column that is hidden by having no width.
+func (s *xlsxSheet) survey(layout *node) {
+	isHidden := func(n *node, extent string, least float64) bool {
+		size, err := strconv.ParseFloat(n.attr(extent), 64)
+		return isOn(n.attr("hidden"), false) || (err == nil && size < least)
+	}
+	for column := range layout.child("cols").all("col") {
+		for x := max(column.number("min", 1), 1); x <= min(column.number("max", 0), maxColumns); x++ {
+			s.hiddenColumns[x-1] = isHidden(column, "width", 0.5) // in characters
+		}
+	}
+
+	s.hiddenRows = map[int]bool{}
+	y := 0
+	for row := range layout.child("sheetData").all("row") {
+		y = row.number("r", y+1)
+		s.hiddenRows[y] = isHidden(row, "ht", unreadablePoints)
+		for c := range row.all("c") {
+			if c.child("f") != nil && c.child("v").content() == "" && c.attr("t") != "str" {
+				s.sheet.book.note("Some formulas were saved without their results, so their cells are empty. Open the file in a spreadsheet and save it again.")
+			}
+		}
+	}
+
+	if layout.child("tableParts", "tablePart") == nil && layout.child("conditionalFormatting") == nil {
+		s.page = onWhite() // those two can shade cells whose own style does not
+	}
 }
 
 func (s *xlsxSheet) read() error {
-	name := s.sheet.name
-	// This also parses the whole sheet, whereas the iterator below would take damage for its end.
-	formats, err := s.GetConditionalFormats(name)
-	if err != nil && strings.Contains(err.Error(), "not a worksheet") {
-		return nil // it is a chart
-	} else if err != nil {
-		return err
-	}
-	if tables, _ := s.GetTables(name); len(tables) == 0 && len(formats) == 0 {
-		s.page = onWhite() // those two can shade cells whose own style does not
-	}
-
-	rows, err := s.Rows(name)
+	rows, err := s.Rows(s.sheet.name)
 	if err != nil {
 		return err
 	}
 	for y := 1; rows.Next() && !s.sheet.book.full(); y++ {
-		options := rows.GetRowOpts()
 		texts, err := rows.Columns()
 		if err != nil {
 			return err
@@ -88,21 +104,9 @@ func (s *xlsxSheet) read() error {
 				s.sheet.book.hide(text)
 			}
 		}
-		// The iterator gives a missing row the options of the next, but such a row is empty.
-		s.sheet.addRows(cells, 1, options.Hidden, s.isHidden)
+		s.sheet.addRows(cells, 1, s.hiddenRows[y], func(x int) bool { return x >= maxColumns || s.hiddenColumns[x] })
 	}
 	return rows.Error()
-}
-
-func (s *xlsxSheet) isHidden(column int) bool {
-	hidden, known := s.columns[column]
-	if !known {
-		letters, _ := excelize.ColumnNumberToName(column + 1)
-		visible, _ := s.GetColVisible(s.sheet.name, letters)
-		hidden = !visible
-		s.columns[column] = hidden
-	}
-	return hidden
 }
 
 func (s *xlsxSheet) lookOf(x, y int) look {

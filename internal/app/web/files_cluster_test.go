@@ -55,6 +55,9 @@ func TestBrowserFilesArriveAsPreviewed(t *testing.T) {
 	}
 
 	desk := open(deskServer, "Port source")
+	if !edgeWithin(3*patience, func() bool { return deskServer.open.Load().m.Contacts()[0].Renewals > 0 }) {
+		t.Fatal("the keys were not renewed, and files wait for that")
+	}
 	desk.sees("#incoming-file", "left")
 	desk.picture("file-incoming")
 	source.picture("file-sending")
