@@ -9,9 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/clock"
@@ -101,8 +104,9 @@ func (c *Contact) Erase() error {
 func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, error) {
 	found := map[ID]*Contact{}
 	var others []string
+	toDecode := map[*Contact][]string{}
 	for _, name := range slices.Sorted(maps.Keys(set)) { // so contacts come before their archives and memos
-		prefix, id, part, ours := splitName(name)
+		prefix, id, _, ours := splitName(name)
 		switch {
 		case !ours:
 		case removed(id):
@@ -114,10 +118,11 @@ func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, er
 				found[id] = New(env, id, Snapshot{Name: "Damaged conversation"})
 				found[id].Now().Restricted = env.AtDesk && prefix != contactPrefix // its readers have been lost
 			}
-			if err := found[id].Now().decode(prefix, part, set[name]); err != nil {
-				return nil, err
-			}
+			toDecode[found[id]] = append(toDecode[found[id]], name)
 		}
+	}
+	if err := decodeAll(set, toDecode); err != nil {
+		return nil, err
 	}
 
 	for _, name := range others {
@@ -146,8 +151,29 @@ func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, er
 	return found, nil
 }
 
+// decodeAll decodes each contact's records in order, and several contacts at once. That is most of the time
+// that a large desk takes to open.
+func decodeAll(set records.Set, names map[*Contact][]string) error {
+	contacts := slices.Collect(maps.Keys(names))
+	errs := make([]error, runtime.GOMAXPROCS(0))
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for w := range errs {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(contacts)); i = next.Add(1) - 1 {
+				for _, name := range names[contacts[i]] {
+					errs[w] = cmp.Or(errs[w], contacts[i].Now().decode(name, set[name]))
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return cmp.Or(errs...)
+}
+
 // decode loads the contact's record, its memos or a part of its archive.
-func (s *Snapshot) decode(prefix, part string, data []byte) error {
+func (s *Snapshot) decode(name string, data []byte) error {
+	prefix, _, part, _ := splitName(name)
 	switch prefix {
 	case contactPrefix:
 		return json.Unmarshal(data, s)

@@ -148,9 +148,15 @@ func (l *Log) Add(e Entry, now time.Time) uint64 {
 }
 
 // Mark notes that the user has seen the messages up to one number, and that those up to another have been
-// shown. It reports whether that is new.
+// shown. It reports whether that must be saved, which it need not be if it only shows messages without a lifetime.
 func (l *Log) Mark(read, shown uint64) (changed bool) {
-	changed = min(read, l.Count) > l.Read || min(shown, l.Count) > l.Shown
+	changed = min(read, l.Count) > l.Read
+	for e := range l.Backward() {
+		if changed || e.Number <= l.Shown {
+			break
+		}
+		changed = e.Number <= shown && l.Sealed(e)
+	}
 	l.Read = max(l.Read, min(read, l.Count))
 	l.Shown = max(l.Shown, min(shown, l.Count))
 	return changed

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
 )
 
 // A backup is one file:
@@ -34,19 +36,37 @@ var (
 
 // SealBackup encrypts records as a backup file.
 func SealBackup(secret Secret, records map[string][]byte) []byte {
-	encoded, _ := json.Marshal(records) // strings and bytes always encode
-	defer clear(encoded)
-	size := smallestBackup
-	for size < len(encoded) {
-		size *= 2
-	}
-	padded := bytes.Repeat([]byte{' '}, size)
-	defer clear(padded)
-	copy(padded, encoded)
-
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	file := newCipher(secret(salt, Normalised)).Seal(slices.Concat([]byte(backupMagic), salt), zeroNonce, padded, []byte(backupMagic))
+	key := make(chan []byte, 1)
+	go func() { key <- secret(salt, Normalised) }()
+
+	// A desk's backup can be hundreds of megabytes, so it is encoded and encrypted in one buffer.
+	keys := map[string][]byte{}
+	length := len("{}")
+	for name, data := range records {
+		keys[name], _ = json.Marshal(name) // a string always encodes
+		length += len(keys[name]) + len(`:"",`) + base64.StdEncoding.EncodedLen(len(data))
+	}
+	size := smallestBackup
+	for size < length {
+		size *= 2
+	}
+	header := len(backupMagic) + saltSize
+	file := make([]byte, 0, header+size+chacha20poly1305.Overhead+sha256.Size)
+	file = append(append(file, backupMagic...), salt...)
+
+	file = append(file, '{')
+	for name, data := range records {
+		file = append(append(file, keys[name]...), `:"`...)
+		file = append(base64.StdEncoding.AppendEncode(file, data), `",`...)
+	}
+	file = append(bytes.TrimSuffix(file, []byte(",")), '}')
+	for spaces := bytes.Repeat([]byte{' '}, pageSize); len(file) < header+size; {
+		file = append(file, spaces[:min(len(spaces), header+size-len(file))]...)
+	}
+
+	file = newCipher(<-key).Seal(file[:header], zeroNonce, file[header:], []byte(backupMagic))
 	sum := sha256.Sum256(file)
 	return append(file, sum[:]...)
 }

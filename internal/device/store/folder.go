@@ -86,15 +86,22 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	return nil
 }
 
+// fill writes a new store's records, and syncs only at the end. Nobody can open the store before that.
 func (v *Store) fill(records map[string][]byte) error {
+	files := v.mirrors
+	v.mirrors = [2]File{unsynced{files[0]}, unsynced{files[1]}}
 	err := v.double(0, unpaced)
 	for name, data := range records {
 		if err == nil {
 			err = v.Put(name, data)
 		}
 	}
-	return err
+	return errors.Join(err, files[0].Sync(), files[1].Sync())
 }
+
+type unsynced struct{ File }
+
+func (unsynced) Sync() error { return nil }
 
 // Open locks a store, reads it, and repairs what a crash or damage has left.
 func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -64,9 +65,12 @@ func (p page) seal(keys *keyring, at int) []byte {
 }
 
 // openPage returns nil for a page that is torn or damaged.
-func openPage(keys *keyring, sealed []byte, at int) *page {
+func openPage(keys *keyring, sealed []byte, at int) *page { return openPageIn(nil, keys, sealed, at) }
+
+// openPageIn is openPage with a buffer that the page does not keep. Most pages are free, or not full.
+func openPageIn(scratch []byte, keys *keyring, sealed []byte, at int) *page {
 	for _, aead := range keys.all() {
-		if plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], associatedData(at)); err == nil {
+		if plain, err := aead.Open(scratch[:0], sealed[:aead.NonceSize()], sealed[aead.NonceSize():], associatedData(at)); err == nil {
 			return decodePage(plain)
 		}
 	}
@@ -81,7 +85,7 @@ func decodePage(plain []byte) *page {
 		name:  string(plain[25:][:plain[24]]),
 	}
 	if !p.free() {
-		p.piece = plain[headerSize:][:min(pieceSize, p.size-p.index*pieceSize)]
+		p.piece = slices.Clone(plain[headerSize:][:min(pieceSize, p.size-p.index*pieceSize)])
 	}
 	return p
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // Contents is what Open found.
@@ -62,18 +64,38 @@ func (v *Store) scan() (s scan, err error) {
 		lengths[m] = int(min(info.Size()/pageSize, maxPages))
 	}
 
-	sealed := make([]byte, pageSize)
+	// One goroutine reads, in order, and others decrypt what it has read.
+	var openers sync.WaitGroup
+	defer openers.Wait()
+	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
+	for range cap(buffers) {
+		buffers <- nil
+	}
 	for m, f := range v.mirrors {
-		s[m] = make([]*page, max(lengths[0], lengths[1]))
-		for at := range lengths[m] {
-			if n, err := f.ReadAt(sealed, int64(at)*pageSize); n < pageSize {
-				return s, readError(err)
+		pages := make([]*page, max(lengths[0], lengths[1]))
+		s[m] = pages
+		for first := 0; first < lengths[m]; first += scanStep {
+			size := min(scanStep, lengths[m]-first) * pageSize
+			sealed := slices.Grow(<-buffers, size)[:size]
+			for i := range size / pageSize {
+				if n, err := f.ReadAt(sealed[i*pageSize:][:pageSize], int64(first+i)*pageSize); n < pageSize {
+					return s, readError(err)
+				}
 			}
-			s[m][at] = openPage(v.keys, sealed, at)
+			openers.Go(func() {
+				scratch := make([]byte, plainSize)
+				for i := range size / pageSize {
+					pages[first+i] = openPageIn(scratch, v.keys, sealed[i*pageSize:][:pageSize], first+i)
+				}
+				buffers <- sealed[:0]
+			})
 		}
 	}
 	return s, nil
 }
+
+// scanStep is how many pages one goroutine decrypts at a time.
+const scanStep = 64
 
 // newest returns the later of the two pages at a place, or nil if neither can be read.
 func (s scan) newest(at int) *page {
