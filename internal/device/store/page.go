@@ -48,9 +48,12 @@ func pageOf(name string, s stamp, data []byte, index int) page {
 // associatedData binds a page to its position in the file.
 func associatedData(at int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(at)) }
 
-func (p page) seal(keys *keyring, at int) []byte {
+func (p page) seal(keys *keyring, at int) []byte { return p.sealIn(make([]byte, pageSize), keys, at) }
+
+// sealIn is seal into a buffer of a page's size.
+func (p page) sealIn(out []byte, keys *keyring, at int) []byte {
 	aead := keys.all()[0]
-	out := make([]byte, pageSize)
+	clear(out)
 	nonce := out[:aead.NonceSize()]
 	plain := out[aead.NonceSize():][:plainSize]
 	rand.Read(nonce)

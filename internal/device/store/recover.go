@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"runtime"
 	"slices"
@@ -64,38 +65,39 @@ func (v *Store) scan() (s scan, err error) {
 		lengths[m] = int(min(info.Size()/pageSize, maxPages))
 	}
 
-	// One goroutine reads, in order, and others decrypt what it has read.
-	var openers sync.WaitGroup
-	defer openers.Wait()
-	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
-	for range cap(buffers) {
-		buffers <- nil
-	}
 	for m, f := range v.mirrors {
-		pages := make([]*page, max(lengths[0], lengths[1]))
-		s[m] = pages
-		for first := 0; first < lengths[m]; first += scanStep {
-			size := min(scanStep, lengths[m]-first) * pageSize
-			sealed := slices.Grow(<-buffers, size)[:size]
-			for i := range size / pageSize {
-				if n, err := f.ReadAt(sealed[i*pageSize:][:pageSize], int64(first+i)*pageSize); n < pageSize {
-					return s, readError(err)
-				}
-			}
-			openers.Go(func() {
-				scratch := make([]byte, plainSize)
-				for i := range size / pageSize {
-					pages[first+i] = openPageIn(scratch, v.keys, sealed[i*pageSize:][:pageSize], first+i)
-				}
-				buffers <- sealed[:0]
-			})
+		s[m] = make([]*page, max(lengths[0], lengths[1]))
+		if err := v.scanMirror(f, s[m][:lengths[m]]); err != nil {
+			return s, readError(err)
 		}
 	}
 	return s, nil
 }
 
-// scanStep is how many pages one goroutine decrypts at a time.
-const scanStep = 64
+// scanMirror reads and decrypts a mirror's pages. A large one is shared among the processors.
+func (v *Store) scanMirror(f File, pages []*page) error {
+	const leastShare = 4096 // pages
+	shares := min(runtime.GOMAXPROCS(0), 1+len(pages)/leastShare)
+	errs := make([]error, shares)
+	read := func(share int) {
+		sealed, scratch := make([]byte, pageSize), make([]byte, plainSize)
+		for at := share * len(pages) / shares; at < (share+1)*len(pages)/shares; at++ {
+			if n, err := f.ReadAt(sealed, int64(at)*pageSize); n < pageSize {
+				errs[share] = cmp.Or(err, io.ErrUnexpectedEOF)
+				return
+			}
+			pages[at] = openPageIn(scratch, v.keys, sealed, at)
+		}
+	}
+
+	var others sync.WaitGroup
+	for share := 1; share < shares; share++ {
+		others.Go(func() { read(share) })
+	}
+	read(0)
+	others.Wait()
+	return cmp.Or(errs...)
+}
 
 // newest returns the later of the two pages at a place, or nil if neither can be read.
 func (s scan) newest(at int) *page {

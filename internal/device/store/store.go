@@ -326,9 +326,9 @@ func (v *Store) double(from int, pace func()) error {
 	for m, f := range v.mirrors {
 		for start := max(from, v.blanked); start < to; start += growStep {
 			pace()
-			blank := make([]byte, 0, growStep*pageSize)
-			for at := start; at < start+growStep; at++ {
-				blank = append(blank, page{}.seal(v.keys, at)...)
+			blank := make([]byte, growStep*pageSize)
+			for i := range growStep {
+				page{}.sealIn(blank[i*pageSize:][:pageSize], v.keys, start+i)
 			}
 			err := v.syncs[m].writeAndSync(f, func() error {
 				_, err := f.WriteAt(blank, int64(start)*pageSize)

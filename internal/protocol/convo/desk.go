@@ -6,6 +6,7 @@ import (
 	"crypto/mlkem"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +46,16 @@ type Desk struct {
 	Span     uint64  // how many rounds each key is used for
 	Keys     ratchet // indexed by round / Span
 	KEMKeys  ratchet // indexed by week
+
+	public [ed25519.PublicKeySize]byte // of Identity, which is needed for every knock
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (d *Desk) UnmarshalJSON(data []byte) error {
+	type stored Desk
+	err := json.Unmarshal(data, (*stored)(d))
+	d.derivePublic()
+	return err
 }
 
 // Format keeps secrets out of logs.
@@ -60,7 +71,9 @@ func NewDesk(n Network, name string) (*Desk, error) {
 	if !validName(name) {
 		return nil, ErrName
 	}
-	return &Desk{name, n.ID(), random(), rounds(n, KeyLife), newRatchet(random()), newRatchet(random())}, nil
+	d := &Desk{Name: name, Network: n.ID(), Identity: random(), Span: rounds(n, KeyLife), Keys: newRatchet(random()), KEMKeys: newRatchet(random())}
+	d.derivePublic()
+	return d, nil
 }
 
 // Key is the private key that opens a round's board, unless it has been erased.
@@ -99,9 +112,11 @@ func (d *Desk) EraseDailyKeys(round uint64) {
 	}
 }
 
-func (d *Desk) identity() []byte {
-	return ed25519.NewKeyFromSeed(d.Identity[:]).Public().(ed25519.PublicKey)
+func (d *Desk) derivePublic() {
+	copy(d.public[:], ed25519.NewKeyFromSeed(d.Identity[:]).Public().(ed25519.PublicKey))
 }
+
+func (d *Desk) identity() []byte { return slices.Clone(d.public[:]) }
 
 // Fingerprint identifies the desk. It is the same on all of its cards.
 func (d *Desk) Fingerprint() string { return fingerprint(d.identity()) }

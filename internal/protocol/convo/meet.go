@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"filippo.io/edwards25519/field"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,9 +96,21 @@ func shared(private, public [32]byte) ([]byte, error) {
 	return must(ecdh.X25519().NewPrivateKey(private[:])).ECDH(must(ecdh.X25519().NewPublicKey(public[:])))
 }
 
+// usable reports whether shared accepts a key, which it does unless eight times that point is the neutral
+// one. Three doublings in projective coordinates show that, and a flooded desk asks for every knock.
 func usable(public [32]byte) bool {
-	_, err := shared([32]byte{1}, public)
-	return err == nil
+	const a = 486662 // of Curve25519
+	x, z := must(new(field.Element).SetBytes(public[:])), new(field.Element).One()
+	var xx, zz, xz field.Element
+	for range 3 {
+		xx.Square(x)
+		zz.Square(z)
+		xz.Multiply(x, z)
+		x.Square(x.Subtract(&xx, &zz))                            // (x² − z²)²
+		z.Add(z.Add(z.Mult32(&xz, a), &xx), &zz).Multiply(z, &xz) // xz (x² + axz + z²)
+		z.Mult32(z, 4)
+	}
+	return z.Equal(new(field.Element)) == 0
 }
 
 // A seed binds a note to its network and, for a knock, to its desk. A hostile
