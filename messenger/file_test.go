@@ -298,6 +298,40 @@ func TestAQueuedFileWhoseBodyIsLostFails(t *testing.T) {
 	})
 }
 
+// The power fails at each write and sync in turn, of sending a file and of the rounds in which one arrives. The
+// writes that were not synced are kept, undone or torn.
+func TestAPowerCutAtAnyWriteLosesNoPartOfAFile(t *testing.T) {
+	withCalm(t, func(h *story, alice, bob *actor) {
+		var sent []string
+		for call := 0; call < 60; call += effort.Pick(7, 1) {
+			for _, a := range h.actors {
+				left := call
+				a.disk.set(func(int64) error {
+					if left--; left < 0 {
+						return errDisk
+					}
+					return nil
+				})
+
+				name := fmt.Sprint(len(sent), "-", call, "-", a == alice)
+				alice.SendFile(alice.id, photo(name, 600))
+				h.pass(3)
+				a.disk.cutPower(h.rng)
+				a.restart()
+				if last := alice.sees(alice.id).Last; last != nil && last.File.Name == name { // an error may leave it queued
+					sent = append(sent, name)
+				}
+				h.pass(4)
+			}
+			h.runUntil("they arrive", func() bool { return !alice.waiting(alice.id) })
+		}
+
+		if got := bob.files(); !slices.Equal(got, sent) || bulk(alice.records()) != len(sent) || bob.problem() != "" {
+			h.Errorf("Alice sent %q, and Bob has %q and is told %q", sent, got, bob.problem())
+		}
+	})
+}
+
 // sameTiming is a source of randomness that gives every line the same times for its uploads and requests.
 type sameTiming struct{}
 
