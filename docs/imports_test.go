@@ -50,7 +50,7 @@ var importRules = []struct {
 // from the layers below its own. Each name is one package, without its subfolders.
 var layers = map[string][]string{
 	"protocol": {
-		"price",
+		"price arena",
 		"onion noise ticket plaintext",
 		"netconf mix exchange privacy",
 		"record wire board convo privacy/plot",

@@ -27,22 +27,45 @@ const (
 var ErrDamaged = fmt.Errorf("a file is damaged: %w", fs.ErrNotExist)
 
 // Sum is the checksum of some data, and of the place where it belongs: a file's name and an offset.
-func Sum(name string, offset int64, data []byte) uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli) // this returns a shared table
-	place := binary.BigEndian.AppendUint64([]byte(name), uint64(offset))
-	return crc32.Update(crc32.Checksum(place, table), table, data)
+func Sum(name string, offset int64, data []byte) uint32 { return NewSummer(name).Sum(offset, data) }
+
+// A Summer computes Sum for many parts of one file. It is for one goroutine.
+type Summer struct {
+	name   uint32
+	offset [8]byte
 }
+
+// NewSummer returns the Summer for a file.
+func NewSummer(name string) *Summer {
+	return &Summer{name: crc32.Checksum([]byte(name), castagnoli())}
+}
+
+// Sum is the package's Sum, for the Summer's file.
+func (s *Summer) Sum(offset int64, data []byte) uint32 {
+	table := castagnoli()
+	binary.BigEndian.PutUint64(s.offset[:], uint64(offset))
+	return crc32.Update(crc32.Update(s.name, table, s.offset[:]), table, data)
+}
+
+// castagnoli returns a shared table.
+func castagnoli() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) }
 
 // sizedName is the name that the checksums of a checked file cover.
 func sizedName(name string, size int64) string { return fmt.Sprint(name, "/", size) }
 
 // WithSums returns the checked file that has this name and content.
-func WithSums(name string, content []byte) []byte {
+func WithSums(name string, content []byte) []byte { return AppendSums(name, slices.Clip(content)) }
+
+// CheckedSize is the length of a checked file with that much content.
+func CheckedSize(content int) int { return content + (content/blockSize+1)*sumSize }
+
+// AppendSums is WithSums, but copies nothing if content has the capacity for the whole file.
+func AppendSums(name string, content []byte) []byte {
 	size := int64(len(content))
-	name = sizedName(name, size)
-	file := slices.Grow(slices.Clip(content), (len(content)/blockSize+1)*sumSize)
+	summer := NewSummer(sizedName(name, size))
+	file := slices.Grow(content, CheckedSize(len(content))-len(content))
 	for at := int64(0); at <= size; at += blockSize {
-		file = binary.BigEndian.AppendUint32(file, Sum(name, at, content[at:min(at+blockSize, size)]))
+		file = binary.BigEndian.AppendUint32(file, summer.Sum(at, content[at:min(at+blockSize, size)]))
 	}
 	return file
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // A Folder is a flat set of files. It is safe for concurrent use. A missing file
-// gives fs.ErrNotExist.
+// gives fs.ErrNotExist. A Folder keeps no reference to the data that it is given.
 type Folder interface {
 	// Write replaces a file atomically. A crash may leave a temporary file, whose
 	// name begins with this one.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -15,8 +16,9 @@ type Bucket struct {
 	// Board is the last position's part of the board: the knocks' boxes.
 	Board []byte
 
-	shape Shape
-	input Manifest
+	memory *arena.Arena
+	shape  Shape
+	input  Manifest
 	// Slots are numbered through the cells, and cell i's begin at starts[i].
 	starts []int
 	// answers is, for each slot, the index of its answer: in the reply shard, or
@@ -34,7 +36,7 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	if err := input.check(cells, s.Shards); err != nil {
 		return nil, err
 	}
-	b := &Bucket{shape: s, input: input, starts: make([]int, 1, len(cells)+1)}
+	b := &Bucket{memory: r.Memory, shape: s, input: input, starts: make([]int, 1, len(cells)+1)}
 	slots := 0 // public, unlike the number that are used
 	for i, cell := range cells {
 		if len(cell) != s.CellSize(input[i].Len) || usedSlots(cell) > s.Slots(input[i].Len) {
@@ -44,19 +46,24 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 		slots += s.Slots(input[i].Len)
 	}
 
-	entries := Touched[entry](slots)[:0]
-	defer clear(entries[:slots])
-	contents := Touched[[]byte](slots)[:0]
-	for _, cell := range cells {
+	entries := arena.Make[entry](b.memory, slots)[:0]
+	defer arena.Free(b.memory, &entries)
+	origins := arena.Make[origin](b.memory, slots)[:0]
+	defer arena.Free(b.memory, &origins)
+	size := s.slotSize()
+	for i, cell := range cells {
 		for k := range usedSlots(cell) {
-			slot := item(cell[headerSize:], s.slotSize(), k)
-			entries = append(entries, entry{readTag(slot), int32(len(entries))})
-			contents = append(contents, slot[tagSize:])
+			entries = append(entries, entry{readTag(item(cell[headerSize:], size, k)), int32(len(entries))})
+			origins = append(origins, origin{int32(i), int32(k)})
 		}
 	}
-	sortByTag(entries, slots, s.Buckets)
+	sortByTag(b.memory, entries, slots, s.Buckets)
 
-	b.answers = Touched[int32](slots)
+	contents := func(e entry) []byte {
+		at := origins[e.index]
+		return item(cells[at.cell][headerSize:], size, int(at.slot))[tagSize:]
+	}
+	b.answers = arena.Make[int32](b.memory, slots)
 	if s.Last() {
 		b.match(entries, contents)
 	} else {
@@ -65,8 +72,11 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	return b, nil
 }
 
+// An origin is where a slot came from.
+type origin struct{ cell, slot int32 }
+
 // merge makes the output, with one onion for each tag. It overwrites entries.
-func (b *Bucket) merge(entries []entry, contents [][]byte, key ShuffleKey) {
+func (b *Bucket) merge(entries []entry, contents func(entry) []byte, key ShuffleKey) {
 	distinct := entries[:0]
 	for run := range runs(entries) {
 		for _, e := range run {
@@ -76,26 +86,26 @@ func (b *Bucket) merge(entries []entry, contents [][]byte, key ShuffleKey) {
 	}
 
 	size := b.shape.resultSize()
-	b.Output = make([]byte, OutputHeaderSize+len(distinct)*size)
+	b.Output = arena.Make[byte](b.memory, OutputHeaderSize+len(distinct)*size)
 	copy(b.Output, key[:])
 	parallel(len(distinct), 4096, func(from, to int) {
 		for k := from; k < to; k++ {
-			copy(item(b.Output[OutputHeaderSize:], size, k), contents[distinct[k].index])
+			copy(item(b.Output[OutputHeaderSize:], size, k), contents(distinct[k]))
 		}
 	})
 }
 
 // match swaps the bodies of each mailbox that holds exactly two distinct ones. Only a knock's own
 // duplicates have its tag, so it gets the empty reply. Its box is added to the board.
-func (b *Bucket) match(entries []entry, contents [][]byte) {
-	b.swapped = Touched[byte](len(b.answers) * onion.BodySize)[:0]
+func (b *Bucket) match(entries []entry, contents func(entry) []byte) {
+	b.swapped = arena.Make[byte](b.memory, len(b.answers)*onion.BodySize)[:0]
 	for run := range runs(entries) {
 		var m mailbox
 		for _, e := range run {
-			m.add(contents[e.index][:onion.BodySize])
-			m.overfull = m.overfull || contents[e.index][onion.BodySize] == overfullMark
+			m.add(contents(e)[:onion.BodySize])
+			m.overfull = m.overfull || contents(e)[onion.BodySize] == overfullMark
 		}
-		if slot := contents[run[0].index]; slot[onion.BodySize] == knockMark {
+		if slot := contents(run[0]); slot[onion.BodySize] == knockMark {
 			b.Board = append(b.Board, slot[:onion.BodySize]...)
 		}
 		first := int32(len(b.swapped) / onion.BodySize)
@@ -107,7 +117,7 @@ func (b *Bucket) match(entries []entry, contents [][]byte) {
 			switch {
 			case !pair:
 				b.answers[e.index] = -1
-			case bytes.Equal(contents[e.index][:onion.BodySize], m.items[0]):
+			case bytes.Equal(contents(e)[:onion.BodySize], m.items[0]):
 				b.answers[e.index] = first + 1
 			default:
 				b.answers[e.index] = first
@@ -141,7 +151,7 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 
 	back := make([][]byte, s.Shards)
 	s.overSecrets(s.Shards, 1, func(i, _ int) {
-		back[i] = Touched[byte](s.BackCellSize(b.input[i].Len))
+		back[i] = arena.Make[byte](b.memory, s.BackCellSize(b.input[i].Len))
 		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
 			if answer >= 0 {
 				copy(item(back[i][headerSize:], s.answerSize(), k), item(replies, s.answerSize(), int(answer)))
@@ -156,10 +166,9 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	return back, nil
 }
 
-// Erase forgets the bucket's part of the permutation. The Bucket must not be
-// used afterwards.
+// Erase forgets the bucket's part of the permutation. Only Output and Board may be used afterwards.
 func (b *Bucket) Erase() {
-	clear(b.answers)
-	clear(b.swapped[:cap(b.swapped)])
+	arena.Free(b.memory, &b.answers)
+	arena.Free(b.memory, &b.swapped)
 	b.starts = nil
 }

@@ -9,8 +9,9 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
-	"reflect"
 	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 )
 
 var (
@@ -146,11 +147,11 @@ type entry struct {
 // Only one entry with each tag takes part in the sort. A sender can repeat a
 // tag of its own 100,000 times, and the time to sort those would otherwise show
 // whether Alice's tag lies next to it. The output then shows which onion that is.
-func sortByTag(entries []entry, limit, buckets int) {
-	distinct, next := groupByTag(entries, limit)
-	defer clear(next) // a copy of the permutation
-	distinct = sortDistinct(distinct, limit, buckets)
-	defer clear(distinct[:limit])
+func sortByTag(memory *arena.Arena, entries []entry, limit, buckets int) {
+	distinct, next := groupByTag(memory, entries, limit)
+	defer arena.Free(memory, &next)
+	distinct = sortDistinct(memory, distinct, limit, buckets)
+	defer arena.Free(memory, &distinct)
 
 	out := entries[:0]
 	for _, first := range distinct {
@@ -164,14 +165,15 @@ const endOfGroup = -1
 
 // groupByTag overwrites the start of entries with one entry for each tag, and returns those.
 // next links the index of each entry to the index of another one with the same tag.
-func groupByTag(entries []entry, limit int) (distinct []entry, next []int32) {
+func groupByTag(memory *arena.Arena, entries []entry, limit int) (distinct []entry, next []int32) {
 	// An open-addressing hash table of positions in distinct, plus one. Its hash is
 	// new each time, so which tags collide in it says nothing about the tags.
-	table := Touched[int32](2*limit + 1)
+	table := arena.Make[int32](memory, 2*limit+1)
+	defer arena.Free(memory, &table)
 	multiplier := rand.Uint64() | 1
 
 	distinct = entries[:0]
-	next = Touched[int32](limit)
+	next = arena.Make[int32](memory, limit)
 	for _, e := range entries {
 		slot := scale(e.lo*multiplier, len(table))
 		for table[slot] != 0 && distinct[table[slot]-1].tag != e.tag {
@@ -194,12 +196,13 @@ func groupByTag(entries []entry, limit int) (distinct []entry, next []int32) {
 // sortDistinct is a bucket sort for entries whose tags all differ. The tags are uniform over
 // their range and no sender can choose them, so one counting pass leaves only tiny groups to
 // sort. The result is a new slice, with capacity limit.
-func sortDistinct(entries []entry, limit, buckets int) []entry {
+func sortDistinct(memory *arena.Arena, entries []entry, limit, buckets int) []entry {
 	groups := limit/2 + 1
 	// The product's low 64 bits say where a tag lies within its bucket.
 	groupOf := func(e entry) int { return scale(e.hi*uint64(buckets), groups) }
 
-	ends := Touched[int32](groups + 1)
+	ends := arena.Make[int32](memory, groups+1)
+	defer arena.Free(memory, &ends)
 	for _, e := range entries {
 		ends[groupOf(e)+1]++
 	}
@@ -207,7 +210,7 @@ func sortDistinct(entries []entry, limit, buckets int) []entry {
 		ends[g] += ends[g-1]
 	}
 
-	out := Touched[entry](limit)[:len(entries)]
+	out := arena.Make[entry](memory, limit)[:len(entries)]
 	for _, e := range entries {
 		at := &ends[groupOf(e)]
 		out[*at] = e
@@ -222,20 +225,6 @@ func sortDistinct(entries []entry, limit, buckets int) []entry {
 		start = end
 	}
 	return out
-}
-
-// Touched allocates n zeros and writes to each of their pages. The first write to a page of memory takes far longer
-// than the others, so a buffer that is written only as far as it is used would show how far that is.
-func Touched[T any](n int) []T {
-	const pageSize = 4096 // or a multiple of it
-	var zero T
-	buffer := make([]T, n)
-	step := max(1, pageSize/int(reflect.TypeFor[T]().Size()))
-	for k := 0; k < n; k += step {
-		buffer[k] = zero
-	}
-	clear(buffer[max(0, n-step):])
-	return buffer
 }
 
 // runs yields each stretch of sorted entries that share a tag.

@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
+	"runtime"
+
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 )
 
-// A duplicateTable finds the duplicates in an input. It is an open-addressing hash table that
+// A DuplicateTable finds the duplicates in a growing list of onions. It is an open-addressing hash table that
 // holds the first onion with each content. The hash has a random seed, so a sender cannot
 // cause collisions. The seed does not affect any result.
-type duplicateTable struct {
+type DuplicateTable struct {
+	Memory *arena.Arena
+
 	seed  maphash.Seed
-	slots []firstSeen // a power of two, and at most half are used
+	slots []firstSeen // a power of two, and at most three quarters are used
 }
 
 type firstSeen struct {
@@ -19,47 +24,76 @@ type firstSeen struct {
 	next int32 // the onion's index plus one; zero in a free slot
 }
 
-// reserve makes room for n onions in all.
-func (s *duplicateTable) reserve(n int) {
+// Reserve makes room for n onions in all.
+func (s *DuplicateTable) Reserve(n int) {
 	if s.slots == nil {
 		s.seed = maphash.MakeSeed()
 	}
-	if 2*n >= len(s.slots) {
-		s.rebuild(1<<bits.Len(uint(2*n)), n)
+	if need := n + n/3 + 1; need >= len(s.slots) {
+		s.rebuild(1<<bits.Len(uint(need)), n)
 	}
 }
+
+// Free empties the table.
+func (s *DuplicateTable) Free() { arena.Free(s.Memory, &s.slots) }
 
 // forget drops the onions from index n on.
-func (s *duplicateTable) forget(n int) { s.rebuild(len(s.slots), n) }
+func (s *DuplicateTable) forget(n int) { s.rebuild(len(s.slots), n) }
 
-func (s *duplicateTable) rebuild(size, keep int) {
+func (s *DuplicateTable) rebuild(size, keep int) {
 	old := s.slots
-	s.slots = make([]firstSeen, size)
+	defer arena.Free(s.Memory, &old)
+	s.slots = arena.Make[firstSeen](s.Memory, size)
 	for _, e := range old {
 		if e.next != 0 && int(e.next) <= keep {
-			*s.find(e.hash, func(int) bool { return false }) = e
+			s.Add(e.hash, int(e.next-1))
 		}
 	}
 }
 
-// find returns the slot of an onion that is the same, or else a free one.
-func (s *duplicateTable) find(hash uint32, same func(k int) bool) *firstSeen {
-	for at := hash; ; at++ {
-		e := &s.slots[at&uint32(len(s.slots)-1)]
-		if e.next == 0 || (e.hash == hash && same(int(e.next-1))) {
-			return e
+func (s *DuplicateTable) slot(at uint32) *firstSeen { return &s.slots[at&uint32(len(s.slots)-1)] }
+
+// Hashed yields each of some onions with its hash. It reads their slots ahead, in groups, because reads
+// that follow each other closely wait for memory together.
+func (s *DuplicateTable) Hashed(onions []byte, size int) func(yield func([]byte, uint32) bool) {
+	return func(yield func([]byte, uint32) bool) {
+		var group [32]uint32
+		for ; len(onions) > 0; onions = onions[min(len(onions), len(group)*size):] {
+			hashes := group[:min(len(group), len(onions)/size)]
+			for k := range hashes {
+				hashes[k] = uint32(maphash.Bytes(s.seed, item(onions, size, k)))
+			}
+			var sum int32
+			for _, hash := range hashes {
+				sum += s.slot(hash).next
+			}
+			runtime.KeepAlive(sum)
+
+			for k, hash := range hashes {
+				if !yield(item(onions, size, k), hash) {
+					return
+				}
+			}
 		}
 	}
 }
 
-// first returns the index of the first onion with the bytes of onion k. It must
-// be called for each onion in turn.
-func (s *duplicateTable) first(input []byte, size, k int) int32 {
-	sealed := item(input, size, k)
-	hash := uint32(maphash.Bytes(s.seed, sealed))
-	e := s.find(hash, func(other int) bool { return bytes.Equal(sealed, item(input, size, other)) })
-	if e.next == 0 {
-		*e = firstSeen{hash, int32(k + 1)}
+// Find returns the index in list of the first onion with the same bytes, if that has been added.
+func (s *DuplicateTable) Find(list, sealed []byte, hash uint32) (k int, found bool) {
+	for at := hash; s.slot(at).next != 0; at++ {
+		e := s.slot(at)
+		if e.hash == hash && bytes.Equal(sealed, item(list, len(sealed), int(e.next-1))) {
+			return int(e.next - 1), true
+		}
 	}
-	return e.next - 1
+	return 0, false
+}
+
+// Add notes that the list's k'th onion is the first with its bytes.
+func (s *DuplicateTable) Add(hash uint32, k int) {
+	at := hash
+	for s.slot(at).next != 0 {
+		at++
+	}
+	*s.slot(at) = firstSeen{hash, int32(k + 1)}
 }

@@ -112,13 +112,13 @@ func (s *Shard) checkLogged(onions []byte, logged Input) error {
 // two shards, which would make that onion's bucket take longer than its public
 // length predicts, and so show where the shuffle sent it.
 func (s Shape) checkSorted(shard int, onions []byte, key ShuffleKey) error {
-	const chunk = 4096
+	const chunk = 512
 	size := s.inputSize()
 
 	var unsorted atomic.Bool
 	parallel(len(onions)/size, chunk, func(from, to int) {
 		from = max(from-1, 0) // to compare the first onion with the previous chunk's last
-		tags := make([]tag, to-from)
+		tags := make([]tag, chunk+1)[:to-from]
 		tagAll(tags, key, func(k, _ int) []byte { return item(onions, size, from+k) })
 
 		for k, t := range tags {

@@ -16,7 +16,7 @@
 // pages is written. A secret count decides only how often a loop runs, which costs nanoseconds for each onion.
 //
 // Buffers are flat arrays of fixed-size items. Nothing changes a buffer that it
-// was given or has returned.
+// was given or has returned, except that the large ones come from Round.Memory and end with it.
 package mix
 
 import (
@@ -30,6 +30,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -90,6 +91,9 @@ func (s *Secret) PublicKey() onion.PublicKey {
 // A Round is one position's keys for one round. It is safe for concurrent use.
 type Round struct {
 	Shape
+	// Memory must be held while the Round, or anything made from it, is in use. It may be nil.
+	Memory *arena.Arena
+
 	route  *onion.Route
 	opener *onion.Opener
 	board  [onion.MailboxSize]byte

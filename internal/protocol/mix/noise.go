@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/crypto/chacha20"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -27,7 +28,7 @@ func (r *Round) makeNoise(shard int) []byte {
 	total := r.counts.Total()
 	stride := 2 * r.Shards
 	n := 2*(total/stride) + min(2, max(0, total%stride-2*shard))
-	out := make([]byte, n*r.resultSize())
+	out := arena.Make[byte](r.Memory, n*r.resultSize())
 	parallel(n, onion.Batch, func(from, to int) {
 		var cores [onion.Batch]onion.Core
 		var ephemeral [onion.Batch * (onion.Positions - 1) * onion.KeySize]byte

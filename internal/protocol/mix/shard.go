@@ -11,11 +11,16 @@ import (
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/crypto/hmac16"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // A Shard peels one input shard. It is for one goroutine.
 type Shard struct {
+	// AfterInput, if set, is called by Scatter once the input is no longer read, and before the cells are made.
+	AfterInput func()
+
+	memory    *arena.Arena
 	round     *Round
 	index     int
 	noise     []byte
@@ -31,14 +36,16 @@ type Shard struct {
 	// one is opened and tagged: otherwise 100,000 copies each of two onions would
 	// show, in milliseconds, whether they share a mailbox.
 	original []int32
-	seen     duplicateTable
+	seen     DuplicateTable
 }
 
 // NewShard makes the shard's part of the noise, so that no shard can exist without it.
 func (r *Round) NewShard(index int) *Shard {
 	s := &Shard{round: r, index: index, noise: r.makeNoise(index), digest: sha256.New()}
 	size := r.resultSize()
-	s.noiseTags = make([]tag, len(s.noise)/size)
+	s.memory = r.Memory
+	s.seen.Memory = r.Memory
+	s.noiseTags = arena.Make[tag](r.Memory, len(s.noise)/size)
 	parallel(len(s.noiseTags), 4096, func(from, to int) {
 		r.tag(s.noiseTags[from:to], s.noise[from*size:], func(int) bool { return true })
 	})
@@ -47,21 +54,21 @@ func (r *Round) NewShard(index int) *Shard {
 
 // Reserve makes room for an input of n onions that will come in parts.
 func (s *Shard) Reserve(n int) {
-	s.results = reserve(s.results, n*s.round.resultSize())
-	s.keys = reserve(s.keys, n)
-	s.tags = reserve(s.tags, n)
-	s.opened = reserve(s.opened, n)
-	s.original = reserve(s.original, n)
-	s.seen.reserve(n)
+	s.results = reserve(s.memory, s.results, n*s.round.resultSize())
+	s.keys = reserve(s.memory, s.keys, n)
+	s.tags = reserve(s.memory, s.tags, n)
+	s.opened = reserve(s.memory, s.opened, n)
+	s.original = reserve(s.memory, s.original, n)
+	s.seen.Reserve(n)
 }
 
 // reserve leaves no secrets behind in a buffer that it replaces.
-func reserve[T any](s []T, n int) []T {
+func reserve[T any](memory *arena.Arena, s []T, n int) []T {
 	if n <= cap(s) {
 		return s
 	}
-	defer clear(s[:cap(s)])
-	return append(make([]T, 0, max(n, cap(s)*5/4)), s...)
+	defer arena.Free(memory, &s)
+	return append(arena.Make[T](memory, max(n, cap(s)*5/4))[:0], s...)
 }
 
 // Peel opens an input, or as much of it as has arrived. Work on a prefix that an
@@ -102,8 +109,16 @@ func (s *Shard) openNew(input []byte) {
 	s.tags = s.tags[:n]
 	s.opened = s.opened[:n]
 	s.original = s.original[:n]
-	for k := done; k < n; k++ {
-		s.original[k] = s.seen.first(input, r.inputSize(), k)
+
+	k := done
+	for sealed, hash := range s.seen.Hashed(input[done*r.inputSize():n*r.inputSize()], r.inputSize()) {
+		first, found := s.seen.Find(input, sealed, hash)
+		if !found {
+			first = k
+			s.seen.Add(hash, k)
+		}
+		s.original[k] = int32(first)
+		k++
 	}
 	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
 }
@@ -213,7 +228,7 @@ func (s *Shard) body(e entry) []byte { return s.result(e.index)[onion.MailboxSiz
 
 // tagged returns an entry for each opened onion and each noise onion, in order of tag.
 func (s *Shard) tagged() []entry {
-	entries := make([]entry, 0, len(s.tags)+len(s.noiseTags))
+	entries := arena.Make[entry](s.memory, len(s.tags)+len(s.noiseTags))[:0]
 	for k, t := range s.tags {
 		if s.opened[k] {
 			entries = append(entries, entry{t, int32(k)})
@@ -222,7 +237,7 @@ func (s *Shard) tagged() []entry {
 	for k, t := range s.noiseTags {
 		entries = append(entries, entry{t, int32(len(s.tags) + k)})
 	}
-	sortByTag(entries, cap(entries), 1)
+	sortByTag(s.memory, entries, cap(entries), 1)
 	return entries
 }
 
@@ -231,6 +246,7 @@ type Peeled struct {
 	// Cells holds one cell for each bucket.
 	Cells [][]byte
 
+	memory *arena.Arena
 	shape  Shape
 	source Source
 	keys   []onion.ReplyKey
@@ -258,10 +274,16 @@ func (s *Shard) Scatter(input []byte, logged Input) (*Peeled, error) {
 func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
 	r := s.round
 	s.openNew(input)
-	n := len(s.keys)
+	if s.AfterInput != nil {
+		s.AfterInput()
+	}
+
 	p := &Peeled{
 		Cells: make([][]byte, r.Buckets), shape: r.Shape, source: source,
-		keys: s.keys, places: slices.Repeat([]place{nowhere}, n),
+		keys: s.keys, places: arena.Make[place](s.memory, len(s.keys)), memory: s.memory,
+	}
+	for k := range p.places {
+		p.places[k] = nowhere
 	}
 
 	entries := s.tagged()
@@ -269,7 +291,7 @@ func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
 	start := func(j int) int {
 		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
 	}
-	defer clear(entries)
+	defer arena.Free(s.memory, &entries)
 	r.overSecrets(r.Buckets, 1, func(j, _ int) { used[j] = s.fillCell(p, j, entries[start(j):start(j+1)]) })
 	if slices.Contains(used, overflow) {
 		return nil, ErrOverflow
@@ -299,7 +321,7 @@ const (
 func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 	r := s.round
 	n := len(s.keys)
-	p.Cells[j] = Touched[byte](r.CellSize(n))
+	p.Cells[j] = arena.Make[byte](s.memory, r.CellSize(n))
 	slots := r.Slots(n)
 	for run := range runs(entries) {
 		// A run holds the duplicates of one result, which share one slot. At the last
@@ -342,11 +364,14 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 
 // Erase forgets the opened onions and the noise, whether or not they were scattered.
 func (s *Shard) Erase() {
-	clear(s.results[:cap(s.results)])
-	clear(s.noise)
-	clear(s.keys)
-	clear(s.tags[:cap(s.tags)])
-	clear(s.noiseTags)
+	arena.Free(s.memory, &s.results)
+	arena.Free(s.memory, &s.noise)
+	arena.Free(s.memory, &s.keys)
+	arena.Free(s.memory, &s.tags)
+	arena.Free(s.memory, &s.noiseTags)
+	arena.Free(s.memory, &s.opened)
+	arena.Free(s.memory, &s.original)
+	s.seen.Free()
 	*s = Shard{}
 }
 
@@ -396,7 +421,7 @@ func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 
 	size := onion.ReplySizeAt(s.Position)
 	empty := make([]byte, s.answerSize())
-	out := make([]byte, n*size)
+	out := arena.Make[byte](p.memory, n*size)
 	s.overSecrets(n, 4096, func(from, to int) {
 		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {
 			if at := p.places[from+k]; at != nowhere {
@@ -409,9 +434,9 @@ func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 }
 
 // Erase forgets the reply keys and the shard's part of the permutation. Cells
-// may still be on their way out, so they are left to the garbage collector.
+// may still be on their way out, so they last as long as their arena.
 func (p *Peeled) Erase() {
-	clear(p.keys)
-	clear(p.places)
+	arena.Free(p.memory, &p.keys)
+	arena.Free(p.memory, &p.places)
 	p.source = Source{} // Replies now refuses
 }

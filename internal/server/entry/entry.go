@@ -50,7 +50,7 @@ type store struct {
 	holders   atomic.Pointer[[]netconf.ID] // the workers that were listed when the last finished repair pass began
 	readOnly  atomic.Bool                  // the last write of ProbeFile failed
 	probing   durable.Stall
-	lastShard atomic.Int64 // how many onions the last intake shard had
+	lastShard atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
 }
 
 // CheckFormat returns an error if a folder holds intake logs or reply tables from before they had

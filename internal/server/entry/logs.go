@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,8 +37,14 @@ const IntakeFile = "intake2"
 // ProbeFile is written each round, to see whether the disk works.
 const ProbeFile = "probe"
 
-// expectedShardLen guesses how many onions the next intake shard will have.
-func (s *store) expectedShardLen() int { return int(s.lastShard.Load()) * 9 / 8 }
+// expectedShardLen guesses how many onions an intake shard will have.
+func (r *round) expectedShardLen() int {
+	last := r.store.lastShard.Load()
+	if last == nil {
+		return r.Edition.Capacity / r.Edition.Positions[0].Shards
+	}
+	return *last * 9 / 8
+}
 
 // serveBoot offers this worker for the next round's intake logs, if its disk still takes
 // writes. The answer is the ID of this process, Config.Boot.
@@ -64,6 +72,7 @@ func (s *store) probe() error {
 type logCopy struct {
 	*intake.Log
 	head, tail netconf.ID
+	isOriginal bool // this process began it, so all that it has confirmed is on its disk
 	// lastBatch is when any of this worker's logs last received or confirmed a batch. All of them
 	// use one value, because an idle log may yet be sent a batch that another log failed to accept.
 	lastBatch *atomic.Pointer[time.Time]
@@ -113,7 +122,9 @@ func (r *round) open(logs [][2]record.IntakeReplica, first int) (copies map[int]
 			continue
 		case replicas[me].Boot == r.store.Boot:
 			local.Log = intake.Create(r.store.Disk, name, r.Edition.LogLimit())
-			local.Expect(r.store.expectedShardLen())
+			local.Expect(r.expectedShardLen(), r.Pool)
+			local.isOriginal = true
+			r.AtEnd(local.Close)
 		default:
 			local.Log, err = intake.Recover(r.store.Disk, name)
 			if err != nil {
@@ -264,19 +275,26 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 	if err != nil {
 		return nil, err
 	}
-	if all := local.All(); args.Count <= len(all)/onion.Size {
-		return all[:args.Count*onion.Size], nil
+	if onions, ok := local.Recall(args.Count); ok {
+		return onions, nil
 	}
-	return nil, rpc.ErrMissing
+
+	read := func() ([]byte, error) { return local.Read(args.Count) }
+	onions, err := s.copies.read(durable.Name(IntakeFile, args.Round, args.Log), s.Net.Period, read)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, rpc.ErrMissing
+	}
+	return onions, err
 }
 
-// PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker stores
-// that log, so that little is left for after the deadline. The first log has the shard's number.
+// PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker is
+// its head, so that little is left for after the deadline. The first log has the shard's number.
 func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
 	copies, _ := r.logs().Wait(r.Ctx)
-	shard.Reserve(r.store.expectedShardLen())
 	for local, ok := copies[i]; ok; {
-		shard.Peel(local.All())
+		onions := local.All()
+		shard.Reserve(cap(onions) / onion.Size)
+		shard.Peel(onions)
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-frozen:
@@ -286,10 +304,10 @@ func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
 }
 
 // Input returns an input shard of position 1: its logs, concatenated, each cut to the length
-// in the input record.
+// in the input record. It has two users, the mixing and index, and may be freed once both are done.
 func (r *round) Input(i int) *worker.Future[[]byte] {
 	step := worker.InputStep(i)
-	return worker.Once(r.Round, step, func() ([]byte, error) {
+	return worker.Mixing(r.Round, step, func() ([]byte, error) {
 		assignment, err := worker.Fetch(r.Round, record.Intake).Wait(r.Ctx)
 		if err != nil {
 			return nil, err
@@ -302,7 +320,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 		if err != nil {
 			return nil, err
 		}
-		r.store.lastShard.Store(int64(logged.Source(i).Len))
+		r.store.lastShard.Store(new(logged.Source(i).Len))
 
 		logs := assignment.AllLogsOf(i, reserve)
 		parts := make([][]byte, len(logs))
@@ -326,8 +344,34 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 	})
 }
 
-// frozenLog returns the wanted prefix of an intake log, from this worker's own copy
-// or from one of the two workers that store it.
+// index gives the order of a shard's reply table.
+func (r *round) index(i int) *worker.Future[intake.Index] {
+	return worker.Mixing(r.Round, worker.Step{Name: "index", Index: i}, func() (intake.Index, error) {
+		onions, err := r.Input(i).Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		return intake.NewIndex(onions), nil
+	})
+}
+
+// DoneWithInput frees the memory of a shard's first log, if this worker's disk has all of it.
+func (r *round) DoneWithInput(i int) {
+	worker.Mixing(r.Round, worker.Step{Name: "free input", Index: i}, func() (any, error) {
+		if _, err := r.index(i).Wait(r.Ctx); err != nil {
+			return nil, nil
+		}
+		logged, _ := worker.Fetch(r.Round, record.Input).Known()
+		local, err := r.findLog(r.Ctx, i)
+		if err == nil && len(logged.Shards) > i && local.isOriginal && local.Confirmed() >= logged.Shards[i][0].Len {
+			local.Close()
+		}
+		return nil, nil
+	})
+}
+
+// frozenLog returns the wanted prefix of an intake log, from this worker's memory or from one of the two
+// workers that store it. It reads this worker's own disk by a call too, which is hedged in case the disk hangs.
 func (r *round) frozenLog(log int, replicas [2]record.IntakeReplica, want mix.Source, late <-chan struct{}) ([]byte, error) {
 	if want.Len == 0 {
 		return nil, nil
@@ -337,6 +381,10 @@ func (r *round) frozenLog(log int, replicas [2]record.IntakeReplica, want mix.So
 			return own, nil
 		}
 	}
+
 	workers := record.Workers(replicas[0].Worker, replicas[1].Worker)
-	return r.Client.First(r.Ctx, rpc.Hedge{Calls: r.onionsCall(log, want).Each(workers), Late: late})
+	if workers[1] == r.Self {
+		slices.Reverse(workers)
+	}
+	return r.Client.First(r.Ctx, rpc.Hedge{Calls: r.onionsCall(log, want).Each(workers), Late: late, Eager: workers[0] == r.Self})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -46,19 +47,31 @@ func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardA
 	r.MarkLate(worker.InputStep(i), req.Late)
 	// If the caller found the first worker late, this worker must not go on waiting for it either.
 	r.MarkLate(worker.Step{Name: "keep", Index: i}, req.Late && order[0] != r.Self)
-	return worker.Once(r.Round, worker.Step{Name: "table", Index: i}, func() ([]byte, error) {
+	table, err := worker.Mixing(r.Round, worker.Step{Name: "table", Index: i}, func() ([]byte, error) {
 		pending := r.Replies(shape, i)
-		onions, err := r.Input(i).Wait(r.Ctx)
+		index, err := r.index(i).Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
-		index := intake.NewIndex(onions)
 		replies, err := pending.Take(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
-		return index.Table(replies), nil
+		defer arena.Free(r.Memory, &replies)
+
+		if !r.Lasting.Hold() {
+			return nil, rpc.ErrGone
+		}
+		defer r.Lasting.Release()
+		size := len(index) * intake.RowSize
+		table := arena.Make[byte](r.Lasting, durable.CheckedSize(size))[:size] // this worker may store it too
+		index.Fill(table, replies)
+		return table, nil
 	}).Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.Lend(req, r.Lasting, table)
 }
 
 // serveKeep fetches a shard's reply table and its page of the board, and syncs both to
@@ -79,13 +92,21 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 		if err != nil {
 			return nil, err
 		}
-		table, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: s.tableCall(api.Table, r.Number, step.Index).Each(order), Late: r.Late(step)})
+		if !r.Lasting.Hold() {
+			return nil, rpc.ErrGone
+		}
+		defer r.Lasting.Release()
+
+		call := s.tableCall(api.Table, r.Number, step.Index)
+		call.Memory = worker.ReceiveInto(r.Lasting, durable.CheckedSize)
+		table, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: call.Each(order), Late: r.Late(step)})
 		if err != nil {
 			return nil, err
 		}
 
 		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // its path is shorter, so it should have come by now
-		if err := durable.WriteChecked(s.Disk, durable.Name(RepliesFile, r.Number, step.Index), table); err != nil {
+		name := durable.Name(RepliesFile, r.Number, step.Index)
+		if err := s.Disk.Write(name, durable.AppendSums(name, table)); err != nil {
 			return nil, err
 		}
 
@@ -121,18 +142,22 @@ func (r *round) table(shard int) *fetchedTable {
 	return t.(*fetchedTable)
 }
 
-// tableInMemory returns nil unless this process has stored the table, and the round's cutoff has not passed.
-func (s *store) tableInMemory(args api.ShardArgs) *intake.Table {
-	r, err := s.round(args.Round)
-	if err != nil || args.Shard >= r.Edition.Positions[0].Shards {
-		return nil
+// lookUpInMemory reports false unless this process has stored the table, and still has it in memory.
+func (r *round) lookUpInMemory(req rpc.Request, shard int) (answers []byte, ok bool, err error) {
+	if shard >= r.Edition.Positions[0].Shards || !r.Lasting.Hold() {
+		return nil, false, nil
 	}
-	t := r.table(args.Shard)
+	defer r.Lasting.Release()
+
+	t := r.table(shard)
 	select {
 	case <-t.ready:
-		return t.Table
+		memory := r.Pool.NewArena()
+		req.AfterAnswer(memory.Release)
+		answers, err = t.Lookup(memory, req.Body)
+		return answers, true, err
 	default:
-		return nil
+		return nil, false, nil
 	}
 }
 
@@ -149,10 +174,12 @@ func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.Sha
 		return nil, rpc.ErrBadRequest
 	}
 
-	t := r.table(args.Shard)
 	select {
-	case <-t.ready:
-		return t.Lookup(req.Body)
+	case <-r.table(args.Shard).ready:
+		if answers, ok, err := r.lookUpInMemory(req, args.Shard); ok {
+			return answers, err
+		}
+		return nil, rpc.ErrMissing
 	case <-r.Ctx.Done():
 		return nil, rpc.ErrMissing
 	case <-ctx.Done():
@@ -164,8 +191,10 @@ func (s *store) servePrefetch(ctx context.Context, req rpc.Request, args api.Sha
 // worker with an old, empty or damaged disk never wrongly reports an onion as absent.
 // The error is rpc.ErrGone if no other worker has the table either.
 func (s *store) serveLookup(ctx context.Context, req rpc.Request, args api.ShardArgs) (answers []byte, err error) {
-	if t := s.tableInMemory(args); t != nil {
-		return t.Lookup(req.Body)
+	if r, err := s.round(args.Round); err == nil {
+		if answers, ok, err := r.lookUpInMemory(req, args.Shard); ok {
+			return answers, err
+		}
 	}
 
 	name := durable.Name(RepliesFile, args.Round, args.Shard)

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
@@ -45,6 +46,7 @@ type server struct {
 	follower *configsync.Follower
 	recorder *health.Recorder
 	log      *slog.Logger
+	pool     *arena.Pool // only a worker uses it
 }
 
 var roles = map[netconf.Role]func(server, context.Context) error{
@@ -58,9 +60,10 @@ var errSetBack = errors.New("the position's time has gone back, so this node sta
 // Run serves as the node that cfg describes, until stop ends. A gateway may then
 // take up to a period to return.
 func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
+	pool := &arena.Pool{System: pages{}}
 	for {
 		var background sync.WaitGroup
-		err := runOnce(stop, cfg, log, &background)
+		err := runOnce(stop, cfg, pool, log, &background)
 		if !errors.Is(err, errSetBack) {
 			return err
 		}
@@ -92,7 +95,7 @@ func untilSetBack(ctx context.Context, c *clock.Clock, serve func(context.Contex
 }
 
 // runOnce runs one incarnation of a node. Its ports and files are free once background is done too.
-func runOnce(stop context.Context, cfg *config.Node, log *slog.Logger, background *sync.WaitGroup) error {
+func runOnce(stop context.Context, cfg *config.Node, pool *arena.Pool, log *slog.Logger, background *sync.WaitGroup) error {
 	stop, ended := context.WithCancel(stop)
 	defer ended()
 	run, ok := roles[cfg.ID.Role]
@@ -125,7 +128,7 @@ func runOnce(stop context.Context, cfg *config.Node, log *slog.Logger, backgroun
 
 	client := rpc.Connect(cfg)
 	defer client.KeepConnected(func() []netconf.ID { return peersOf(cfg) })()
-	return run(server{cfg, l, client, follower, recorder, log}, stop)
+	return run(server{cfg, l, client, follower, recorder, log, pool}, stop)
 }
 
 // LedgerDir is where a replica keeps its ledger.
@@ -184,19 +187,18 @@ func (s server) runReplica(stop context.Context) error {
 }
 
 func (s server) runWorker(ctx context.Context) error {
-	defer runtime.KeepAlive(tuneCollector())
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
-		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client,
+		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client, Pool: s.pool,
 		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp, Sync: s.follower.Sync,
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), DiskIsFull: watchDisk(ctx, s.cfg, s.log)}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
-	go warmHeap(ctx, w.Clock, s.cfg.Net, s.cfg.ID.Position)
+	go trimPool(ctx, s.pool, s.cfg.Net.Period)
 	return untilSetBack(ctx, w.Clock, func(ctx context.Context) error {
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return rpc.Serve(ctx, s.listener, s.cfg, w, s.log) })

@@ -27,10 +27,13 @@ type Call struct {
 	LossProbes bool
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
 	Check func([]byte) error
-	// Arriving, if set, is called with each longer prefix of an answer. The prefix's capacity is
-	// the answer's whole length. The call may still fail, or another node may answer first.
+	// Arriving, if set, is called with each longer prefix of an answer. The prefix has the capacity
+	// for the whole answer. The call may still fail, or another node may answer first.
 	// Arriving must not block.
 	Arriving func(prefix []byte)
+	// Memory, if set, returns at least n bytes for an answer from another node. done is called when this
+	// call will touch them no more, which may be after a hedged request has returned.
+	Memory func(n int) (answer []byte, done func())
 }
 
 // At returns the call addressed to one node.
@@ -111,13 +114,20 @@ var (
 )
 
 func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err error) {
+	var done func()
+	defer func() {
+		if done != nil {
+			done()
+		}
+	}()
+
 	switch {
 	case c.isSelf(call.To):
 		body, err = c.askSelf(ctx, call, late)
 	case c.stale != nil && c.stale() && !slices.Contains(servedWhileStale, call.Path):
 		err = errStale // the peer may be revoked
 	default:
-		body, err = c.askOther(ctx, call, late)
+		body, err = c.askOther(ctx, call, late, &done)
 	}
 	if err == nil && call.Check != nil {
 		err = call.Check(body)
@@ -128,8 +138,8 @@ func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err
 	return body, nil
 }
 
-// askOther cancels the call if the peer sends nothing for it during idleTimeout.
-func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, error) {
+// askOther cancels the call if the peer sends nothing for it during idleTimeout. It sets done if it takes the call's Memory.
+func (c *Client) askOther(ctx context.Context, call Call, late bool, done *func()) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
@@ -142,6 +152,12 @@ func (c *Client) askOther(ctx context.Context, call Call, late bool) ([]byte, er
 		c.detector.heard(call.To)
 		if call.Arriving != nil && len(prefix) > 0 {
 			call.Arriving(prefix)
+		}
+	}
+	if call.Memory != nil {
+		framed.Memory = func(n int) (answer []byte) {
+			answer, *done = call.Memory(n)
+			return answer
 		}
 	}
 

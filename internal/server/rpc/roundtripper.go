@@ -34,6 +34,7 @@ func (t roundTripper) send(ctx context.Context, r route, call multiplex.Call) (s
 			return nil
 		},
 	})
+	call.Body = bytes.Clone(call.Body) // as a socket would, since the request may outlast its call
 	req, err := newRequest(ctx, r.to, call)
 	if err != nil {
 		return 0, nil, err
@@ -49,8 +50,8 @@ func (t roundTripper) send(ctx context.Context, r route, call multiplex.Call) (s
 		return resp.StatusCode, nil, nil
 	}
 	body, err = call.Allocate(resp.ContentLength)
-	for err == nil && len(body) < cap(body) {
-		part := body[len(body):min(cap(body), len(body)+multiplex.MaxData)]
+	for length := int(resp.ContentLength); err == nil && len(body) < length; {
+		part := body[len(body):min(length, len(body)+multiplex.MaxData)]
 		if _, err = io.ReadFull(resp.Body, part); err == nil {
 			body = body[:len(body)+len(part)]
 			call.OnProgress(body)

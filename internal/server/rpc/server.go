@@ -33,14 +33,28 @@ type Request struct {
 	Late bool     // the caller is asking because another node is late
 	Body []byte
 
-	answerBy *time.Time // nil unless the request came through a Mux
+	terms *answerTerms // nil unless the request came through a Mux
+}
+
+// answerTerms are what a handler says about the sending of its answer.
+type answerTerms struct {
+	deadline time.Time
+	after    func()
+}
+
+// AfterAnswer calls f when the answer is no longer read, because it has left or been given up. An answer
+// to the node itself is not copied, and its caller does read it after that. Call AfterAnswer at most once.
+func (r Request) AfterAnswer(f func()) {
+	if r.terms != nil {
+		r.terms.after = f
+	}
 }
 
 // AnswerWithin gives the caller only this long, from now, to take the answer. A handler calls it
 // if the answer is large, and is of no use after that time.
 func (r Request) AnswerWithin(d time.Duration) {
-	if r.answerBy != nil {
-		*r.answerBy = time.Now().Add(d)
+	if r.terms != nil {
+		r.terms.deadline = time.Now().Add(d)
 	}
 }
 
@@ -92,17 +106,18 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTT
 func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	m.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
-		var answerBy time.Time
+		terms := answerTerms{after: func() {}}
+		defer func() { terms.after() }()
 		req, err := parse(r, limit, allowed)
-		req.answerBy = &answerBy
+		req.terms = &terms
 		if err == nil {
 			body, err = await(r.Context(), w, h, req)
 		}
 
 		// A caller that never reads must not hold a piece in memory for good.
 		deadline := time.Now().Add(2 * time.Minute)
-		if err == nil && !answerBy.IsZero() && answerBy.Before(deadline) {
-			deadline = answerBy
+		if err == nil && !terms.deadline.IsZero() && terms.deadline.Before(deadline) {
+			deadline = terms.deadline
 		}
 		http.NewResponseController(w).SetWriteDeadline(deadline)
 		if err != nil {

@@ -17,15 +17,15 @@ const (
 	maxJitterHashes = 40_000
 )
 
-// jittered is Once for a step that touches mailboxes if this is the last position. There, the
+// jittered is Mixing for a step that touches mailboxes if this is the last position. There, the
 // step's result or error is held back for a random time. Two onions that share a mailbox change
 // the step's duration by some nanoseconds. The previous position chooses which onions share a
 // shard, so the noise does not cover that signal.
 func jittered[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
 	if r.Self.Position != onion.Positions {
-		return Once(r, s, compute)
+		return Mixing(r, s, compute)
 	}
-	return Once(r, s, func() (T, error) {
+	return Mixing(r, s, func() (T, error) {
 		result, err := compute()
 		jitter()
 		// Otherwise the answer would show whether the step itself had ended before the round did.

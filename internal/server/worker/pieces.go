@@ -2,8 +2,10 @@ package worker
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -64,7 +66,7 @@ func (r *Round) inputRecord() *Future[mix.Input] { return Fetch(r, record.Input)
 
 // mixer fetches the round secret from the replicas, and returns the mix.Round made from it.
 func (r *Round) mixer() *Future[*mix.Round] {
-	return Once(r, Step{Name: "secret"}, func() (*mix.Round, error) {
+	return Mixing(r, Step{Name: "secret"}, func() (*mix.Round, error) {
 		if _, err := r.shape().Wait(r.Ctx); err != nil {
 			return nil, err
 		}
@@ -83,7 +85,8 @@ func (r *Round) mixer() *Future[*mix.Round] {
 		defer clear(secret[:])
 		mixer, err := mix.NewRound(r.Self.Position, keys, secret, r.Edition.Distribution)
 		if err == nil {
-			r.eraseAtEnd(mixer.Erase)
+			mixer.Memory = r.Memory
+			r.AtEnd(mixer.Erase)
 		}
 		return mixer, err
 	})
@@ -93,7 +96,7 @@ func (r *Round) mixer() *Future[*mix.Round] {
 // the input record. The onions themselves go to r.arrival(i), from which peelInput reads them.
 func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
 	s := InputStep(i)
-	return Once(r, s, func() (record.ReceivedShard, error) {
+	return Mixing(r, s, func() (record.ReceivedShard, error) {
 		if err := r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)); err != nil {
 			return record.ReceivedShard{}, err
 		}
@@ -101,6 +104,7 @@ func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
 		limit := mix.OutputHeaderSize + r.Edition.ShardLimit(shape.Position)*onion.SizeAt(shape.Position)
 		call := api.Output.CallUpTo(limit, api.BucketArgs{Round: r.Number, Bucket: i}, nil)
 		call.Arriving = r.arrival(i).grow
+		call.Memory = ReceiveInto(r.arrival(i).memory, nil)
 		call.Check = func(output []byte) error { return r.checkOutput(shape, i, output) }
 		output, err := r.AskPosition(shape.Position-1, i, call, r.Late(s))
 		if err != nil {
@@ -133,7 +137,9 @@ func (r *Round) arrival(i int) *arrival {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.arrivals[i] == nil {
-		r.arrivals[i] = &arrival{grown: make(chan struct{}, 1)}
+		memory := r.Pool.NewArena()
+		r.arrivals[i] = &arrival{grown: make(chan struct{}, 1), memory: memory, free: sync.OnceFunc(memory.Release)}
+		r.erasers = append(r.erasers, r.arrivals[i].free)
 	}
 	return r.arrivals[i]
 }
@@ -147,7 +153,7 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 			return nil, err
 		}
 		shard, input, spent, err := r.peelInput(mixer, i)
-		defer r.steps.Go(shard.Erase) // the cells need not wait for it
+		defer r.mixing.Go(shard.Erase) // the cells need not wait for it
 		if err != nil {
 			return nil, err
 		}
@@ -167,7 +173,7 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 			spent += time.Since(start)
 		}
 		r.lastPeel.Store(int64(spent))
-		r.eraseAtEnd(peeled.Erase)
+		r.AtEnd(peeled.Erase)
 		return peeled, nil
 	})
 }
@@ -179,11 +185,13 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 	if r.Self.Position == 1 {
 		frozen := r.Store.Input(i)
 		shard = mixer.NewShard(i)
+		shard.AfterInput = func() { r.Store.DoneWithInput(i) }
 		r.Store.PeelEarly(shard, i, frozen.Done)
 		input, err = frozen.Wait(r.Ctx)
 	} else {
 		received := r.received(mixer.Shape, i)
 		shard = mixer.NewShard(i)
+		shard.AfterInput = r.arrival(i).free
 		input, spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), received.Done)
 		_, err = received.Wait(r.Ctx)
 	}
@@ -194,12 +202,16 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 }
 
 // pullAll gets one piece from each of n shards or buckets.
-func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rpc.Call, error)) ([][]byte, error) {
+func (r *Round) pullAll(into *arena.Arena, n int, hedgeDelay time.Duration, calls func(k int) ([]rpc.Call, error)) ([][]byte, error) {
 	hedges := make([]rpc.Hedge, n)
 	for k := range hedges {
 		var err error
 		if hedges[k].Calls, err = calls(k); err != nil {
 			return nil, err
+		}
+		memory := ReceiveInto(into, nil)
+		for c := range hedges[k].Calls {
+			hedges[k].Calls[c].Memory = memory
 		}
 		hedges[k].Delay = hedgeDelay
 	}
@@ -218,11 +230,13 @@ func (r *Round) pullAll(n int, hedgeDelay time.Duration, calls func(k int) ([]rp
 // position, the jitter of the step returned hides this step's duration too. So nothing from this
 // step may be served there until returned has ended.
 func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
-	return Once(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
+	return Mixing(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
 		pending := r.mixer()
 		// The longer peeling takes, the more the finishing times of healthy workers differ.
 		hedgeDelay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
-		cells, err := r.pullAll(shape.Shards, hedgeDelay, func(i int) ([]rpc.Call, error) {
+		fetched := r.Pool.NewArena()
+		defer fetched.Release()
+		cells, err := r.pullAll(fetched, shape.Shards, hedgeDelay, func(i int) ([]rpc.Call, error) {
 			order, err := r.ShardOrder(i)
 			limit := shape.CellSize(r.Edition.ShardLimit(shape.Position))
 			call := api.Cell.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
@@ -242,7 +256,7 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 
 		bucket, err := mixer.Gather(cells, input)
 		if err == nil {
-			r.eraseAtEnd(bucket.Erase)
+			r.AtEnd(bucket.Erase)
 		}
 		return bucket, err
 	})
@@ -254,10 +268,13 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 	s := Step{Name: "return", Index: j}
 	return jittered(r, s, func() (_ [][]byte, err error) {
 		gathered := r.gathered(shape, j)
+		fetched := r.Pool.NewArena()
+		defer fetched.Release()
 		var replies []byte
 		if next := r.Self.Position + 1; !shape.Last() {
 			limit := r.Edition.ShardLimit(next) * onion.ReplySizeAt(next)
 			call := api.Reply.CallUpTo(limit, api.ShardArgs{Round: r.Number, Shard: j}, nil)
+			call.Memory = ReceiveInto(fetched, nil)
 			replies, err = r.AskPosition(next, j, call, r.Late(s))
 			if err != nil {
 				return nil, err
@@ -267,6 +284,7 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 		if err != nil {
 			return nil, err
 		}
+		defer bucket.Erase()
 		return bucket.Return(replies)
 	})
 }
@@ -275,7 +293,9 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
 	return jittered(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
 		pending := r.peeled(i)
-		back, err := r.pullAll(shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
+		fetched := r.Pool.NewArena()
+		defer fetched.Release()
+		back, err := r.pullAll(fetched, shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
 			limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))
 			call := api.Back.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
 			order, err := r.order(r.Self.Position, j)
@@ -299,6 +319,7 @@ func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
 		if err != nil {
 			return nil, err
 		}
+		defer peeled.Erase()
 		return peeled.Replies(back, replies)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -18,13 +19,18 @@ type Round struct {
 	End     context.CancelFunc
 	Store   RoundStore // nil except at position 1
 
+	// memory.go says who may use these.
+	Memory, Lasting *arena.Arena
+
 	steps    sync.WaitGroup
+	mixing   sync.WaitGroup // the steps that use keys or Memory
 	mu       sync.Mutex
 	futures  map[Step]any
 	late     map[Step]chan struct{}
 	duties   map[Duty][]int
 	arrivals map[int]*arrival
 	erasers  []func()
+	erased   bool
 }
 
 // A Step identifies one computation by its name and the index of its shard or bucket.
@@ -41,12 +47,18 @@ func newRound(ctx context.Context, w *Worker, number uint64) *Round {
 		Worker:   w,
 		Number:   number,
 		Edition:  w.Net.At(number),
+		Memory:   w.Pool.NewArena(),
+		Lasting:  w.Pool.NewArena(),
 		futures:  map[Step]any{},
 		late:     map[Step]chan struct{}{},
 		duties:   map[Duty][]int{},
 		arrivals: map[int]*arrival{},
 	}
 	r.Ctx, r.End = context.WithCancel(ctx)
+	context.AfterFunc(r.Ctx, func() {
+		w.Clock.SleepUntil(ctx, w.Net.Prepare(number+1))
+		r.Lasting.Release()
+	})
 	return r
 }
 
@@ -68,22 +80,34 @@ func (r *Round) run() {
 	<-r.Ctx.Done()
 }
 
-// erase waits for the steps to stop, so that none of them computes on a wiped key.
+// erase waits for the mixing to stop, so that no step computes on a wiped key. It does not
+// wait for the other steps, since a disk may hang.
 func (r *Round) erase() {
 	r.mu.Lock()
 	r.futures = nil
 	r.mu.Unlock()
-	r.steps.Wait()
-	for _, erase := range r.erasers {
+	r.mixing.Wait()
+
+	r.mu.Lock()
+	erasers := r.erasers
+	r.erasers = nil
+	r.erased = true
+	r.mu.Unlock()
+	for _, erase := range erasers {
 		erase()
 	}
-	r.erasers = nil
+	r.Memory.Release()
 }
 
-func (r *Round) eraseAtEnd(erase func()) {
+// AtEnd calls erase once the mixing has stopped.
+func (r *Round) AtEnd(erase func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.erasers = append(r.erasers, erase)
+	if r.erased {
+		go erase()
+	} else {
+		r.erasers = append(r.erasers, erase)
+	}
 }
 
 // takeOn adds one of the round's total shards or buckets to one of the worker's duties. It reports false
@@ -111,6 +135,16 @@ type Future[T any] struct {
 // goes on if whoever asked for it leaves. Steps retry their own calls, so an
 // error is final: the piece is refused for the rest of the round.
 func Once[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
+	return begin(r, &r.steps, s, compute)
+}
+
+// Mixing is Once for a step that may use the round's keys and Memory. It must end soon after the
+// round does, so it must not wait for a disk.
+func Mixing[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
+	return begin(r, &r.mixing, s, compute)
+}
+
+func begin[T any](r *Round, group *sync.WaitGroup, s Step, compute func() (T, error)) *Future[T] {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if f, begun := r.futures[s]; begun {
@@ -123,7 +157,7 @@ func Once[T any](r *Round, s Step, compute func() (T, error)) *Future[T] {
 		return f
 	}
 	r.futures[s] = f
-	r.steps.Go(func() {
+	group.Go(func() {
 		defer close(f.Done)
 		f.value, f.err = compute()
 		if f.err != nil && r.Ctx.Err() == nil {

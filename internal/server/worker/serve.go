@@ -86,19 +86,16 @@ func (w *Worker) serveCell(ctx context.Context, req rpc.Request, args api.CellAr
 	if err != nil {
 		return nil, err
 	}
-	return peeled.Cells[args.Bucket], nil
+	return r.Lend(req, r.Memory, peeled.Cells[args.Bucket])
 }
 
 // admitOutsider is Admit for a caller from another position. It also checks that the caller has
-// the same round keys as this position. The caller must take its answer by the round's cutoff, or
-// by leaving answers unread it could keep several rounds' pieces in memory.
+// the same round keys as this position.
 func (w *Worker) admitOutsider(ctx context.Context, req rpc.Request, duty Duty, piece api.CellArgs) (*Round, mix.Shape, error) {
 	r, shape, err := w.Admit(ctx, duty, piece)
 	if err != nil {
 		return nil, shape, err
 	}
-
-	req.AnswerWithin(w.Net.Cutoff(piece.Round).Sub(w.Clock.Now()))
 	return r, shape, r.checkKeys(ctx, req)
 }
 
@@ -112,7 +109,7 @@ func (w *Worker) serveOutput(ctx context.Context, req rpc.Request, args api.Buck
 	if err != nil {
 		return nil, err
 	}
-	return bucket.Output, nil
+	return r.Lend(req, r.Memory, bucket.Output)
 }
 
 func (w *Worker) serveBoardPart(ctx context.Context, req rpc.Request, args api.BucketArgs) ([]byte, error) {
@@ -129,7 +126,7 @@ func (w *Worker) serveBoardPart(ctx context.Context, req rpc.Request, args api.B
 	if err != nil {
 		return nil, err
 	}
-	return bucket.Board, nil
+	return r.Lend(req, nil, bucket.Board)
 }
 
 func (w *Worker) serveBackCell(ctx context.Context, req rpc.Request, args api.CellArgs) ([]byte, error) {
@@ -143,7 +140,7 @@ func (w *Worker) serveBackCell(ctx context.Context, req rpc.Request, args api.Ce
 	if err != nil {
 		return nil, err
 	}
-	return back[args.Shard], nil
+	return r.Lend(req, r.Memory, back[args.Shard])
 }
 
 func (w *Worker) serveReplies(ctx context.Context, req rpc.Request, args api.ShardArgs) ([]byte, error) {
@@ -153,5 +150,9 @@ func (w *Worker) serveReplies(ctx context.Context, req rpc.Request, args api.Sha
 	}
 
 	r.MarkLate(InputStep(args.Shard), req.Late)
-	return r.Replies(shape, args.Shard).Wait(ctx)
+	replies, err := r.Replies(shape, args.Shard).Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.Lend(req, r.Memory, replies)
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -42,6 +43,8 @@ type Config struct {
 	Sync replicaclient.Subscriber
 	// Sleep, if set, replaces sleep.For in the worker's tests of itself.
 	Sleep func(context.Context, time.Duration) bool
+	// Pool is the memory for rounds. If it is nil, New makes one on Go's heap.
+	Pool *arena.Pool
 	// OpenStore is called once by New, and only at position 1.
 	OpenStore func(*Worker) Store
 }
@@ -67,6 +70,8 @@ type RoundStore interface {
 	Input(i int) *Future[[]byte]
 	// PeelEarly opens the onions of shard i as they are uploaded, until frozen is closed.
 	PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{})
+	// DoneWithInput says that the mixing will not read that Input again.
+	DoneWithInput(i int)
 	// Stopped is called once all of the round's steps have stopped.
 	Stopped()
 }
@@ -93,6 +98,9 @@ type Worker struct {
 func New(cfg Config) *Worker {
 	if cfg.Sleep == nil {
 		cfg.Sleep = sleep.For
+	}
+	if cfg.Pool == nil {
+		cfg.Pool = new(arena.Pool)
 	}
 	p := cfg.Self.Position
 	w := &Worker{
@@ -164,10 +172,11 @@ func (w *Worker) runRound(ctx context.Context, number uint64) {
 
 	r.run()
 	r.erase()
+	r.steps.Wait()
 	if r.Store != nil {
 		r.Store.Stopped()
 	}
-	<-ctx.Done() // until the cutoff, the store answers lookups from memory
+	<-ctx.Done() // until the cutoff, the store may answer from this round's state
 
 	w.mu.Lock()
 	delete(w.rounds, number)

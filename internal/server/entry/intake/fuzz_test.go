@@ -27,10 +27,10 @@ func FuzzLog(f *testing.F) {
 		}
 		tail := Create(durable.Dir(dir), "new", 8)
 		tail.Copy(t.Context(), 0, whole)
-		before := tail.All()
+		before := tail.first(tail.Confirmed())
 		tail.Copy(t.Context(), int(offset>>1), batch)
 		stored, err := durable.Read(durable.Dir(dir), "new")
-		if all := tail.All(); err != nil || !bytes.HasPrefix(all, before) || !bytes.Equal(encode("new", all, 0), stored) || len(all)%onion.Size != 0 || len(all) > 8*onion.Size {
+		if all := tail.first(tail.Confirmed()); err != nil || !bytes.HasPrefix(all, before) || !bytes.Equal(encode("new", all, 0), stored) || len(all)%onion.Size != 0 || len(all) > 8*onion.Size {
 			t.Fatalf("%d bytes became %d, with %d on disk: %v", len(before), len(all), len(stored), err)
 		}
 	})
@@ -46,7 +46,7 @@ func FuzzLookup(f *testing.F) {
 			t.Fatalf("%d and %d bytes: %v", len(table), len(ids), err)
 		}
 		if inMemory, err := NewTable(table); err == nil {
-			more, _ := inMemory.Lookup(ids)
+			more, _ := inMemory.Lookup(nil, ids)
 			answers = append(answers, more...)
 			ids = slices.Concat(ids, ids)
 		}

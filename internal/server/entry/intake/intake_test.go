@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -25,6 +26,25 @@ func onions(n int) []byte {
 	return b
 }
 
+func encode(name string, onions []byte, offset int) []byte {
+	return appendEncoded(nil, name, onions, offset)
+}
+
+func (index Index) Table(replies []byte) []byte {
+	table := make([]byte, len(index)*RowSize)
+	index.Fill(table, replies)
+	return table
+}
+
+// first returns a log's first n onions, as a worker serves them.
+func (l *Log) first(n int) []byte {
+	onions, ok := l.Recall(n)
+	if !ok {
+		onions, _ = l.Read(n)
+	}
+	return onions
+}
+
 // Whatever is lost, frozen or restarted, and when, a copy that Choose picks
 // holds every batch that was confirmed, before or after the choice.
 func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
@@ -32,12 +52,13 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		folders := [2]durable.Dir{durable.Dir(root.TempDir()), durable.Dir(root.TempDir())}
 		logs := [2]*Log{Create(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
+		logs[0].Expect(4, new(arena.Pool))
 		var confirmed, chosen [][]byte
 		var answers [2]Frozen
 		var copies [2][]byte
 		freeze := func(k int) {
 			answers[k] = logs[k].Freeze()
-			copies[k] = logs[k].All()[:answers[k].Len*onion.Size]
+			copies[k] = logs[k].first(answers[k].Len)
 			if source, ok := Choose(answers[0], answers[1]); ok {
 				chosen = append(chosen, copies[slices.IndexFunc(answers[:], func(a Frozen) bool { return a.Source == source })])
 			}
@@ -55,7 +76,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 				logs[k], _ = Recover(folders[k], "log")
 				if rapid.Bool().Draw(t, "catches up") {
 					if other := logs[1-k].Freeze(); other.State == Whole {
-						logs[k].CatchUp(logs[1-k].All()[:other.Len*onion.Size])
+						logs[k].CatchUp(logs[1-k].first(other.Len))
 					}
 				}
 			default:
@@ -91,6 +112,27 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A batch may still be on its way to the tail when its round ends, and another round takes the memory.
+func TestAClosedLogKeepsItsMemoryWhileItForwardsAndThenReadsItsDisk(t *testing.T) {
+	pool := new(arena.Pool)
+	log := Create(durable.Dir(t.TempDir()), "log", 10)
+	log.Expect(10, pool)
+	batch := onions(2)
+	log.Append(t.Context(), batch[:onion.Size], 0, func(int, []byte) error { return nil })
+
+	err := log.Append(t.Context(), batch[onion.Size:], 0, func(_ int, forwarded []byte) error {
+		log.Close()
+		rand.Read(arena.Make[byte](pool.NewArena(), 10*onion.Size))
+		if !bytes.Equal(forwarded, batch[onion.Size:]) {
+			t.Error("the batch changed while it was being forwarded")
+		}
+		return nil
+	})
+	if err == nil || log.All() != nil || !bytes.Equal(log.first(1), batch[:onion.Size]) {
+		t.Errorf("the closed log answered %v, and has %d bytes in memory", err, len(log.All()))
+	}
 }
 
 func TestTwoLostFilesAreNotAnEmptyShard(t *testing.T) {
@@ -134,7 +176,7 @@ func TestATableInMemoryAnswersAsOneOnDiskDoes(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			got, err := table.Lookup(ids)
+			got, err := table.Lookup(nil, ids)
 			want, _ := Lookup(bytes.NewReader(rows), int64(len(rows)), ids)
 			if err != nil || !bytes.Equal(got, want) {
 				t.Errorf("the answers from %d rows differ: %v", n, err)
@@ -158,7 +200,7 @@ func BenchmarkLookup(b *testing.B) {
 	}
 
 	for name, lookup := range map[string]func(*Table){
-		"directory": func(t *Table) { t.Lookup(ids) },
+		"directory": func(t *Table) { t.Lookup(nil, ids) },
 		"search":    func(t *Table) { Lookup(bytes.NewReader(t.rows), int64(len(t.rows)), ids) },
 	} {
 		b.Run(name, func(b *testing.B) {

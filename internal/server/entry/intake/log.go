@@ -5,6 +5,8 @@
 // to the tail, so each copy is a prefix of one sequence. A batch is confirmed when both have
 // synced it and neither is frozen. Freezing either copy therefore fences the log, and the
 // frozen copy has every confirmed onion, unless its worker has restarted.
+//
+// Only the head keeps the onions in memory too, and only until they have been peeled.
 package intake
 
 import (
@@ -16,7 +18,6 @@ import (
 	"fmt"
 	"hash"
 	"hash/crc32"
-	"hash/maphash"
 	"io/fs"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -45,7 +47,6 @@ var (
 type Log struct {
 	folder durable.Folder
 	name   string
-	seed   maphash.Seed
 	limit  int // in bytes, like every length below
 
 	writing chan struct{} // held while writing to disk
@@ -53,9 +54,11 @@ type Log struct {
 	broken  error // after a failed write the file's length is unknown; after a failed read it may be intact
 
 	mu        sync.Mutex
-	data      []byte // only ever appended to, so any prefix can be shared
+	length    int
+	data      []byte       // all of the onions, or nil; only ever appended to, so any prefix can be shared
+	memory    *arena.Arena // of data and seen, while the Log holds it
 	expected  int
-	indexes   map[uint64]int32 // at the head: the index of each onion, by its hash
+	seen      mix.DuplicateTable // at the head
 	confirmed int
 	digest    hash.Hash // of the confirmed onions, so that freezing takes no time
 	frozen    bool
@@ -65,12 +68,13 @@ type Log struct {
 // StoredSize is the size of an onion in a log's file, where a checksum follows it (durable.Sum).
 const StoredSize = onion.Size + crc32.Size
 
-// encode returns the part of a log's file that holds data from an offset on.
-func encode(name string, data []byte, from int) []byte {
-	file := make([]byte, 0, (len(data)-from)/onion.Size*StoredSize)
-	for at := from; at < len(data); at += onion.Size {
-		o := data[at:][:onion.Size]
-		file = binary.BigEndian.AppendUint32(append(file, o...), durable.Sum(name, int64(at), o))
+// appendEncoded appends the stored form of some onions, which lie at an offset in their log.
+func appendEncoded(file []byte, name string, onions []byte, offset int) []byte {
+	file = slices.Grow(file, len(onions)/onion.Size*StoredSize)
+	summer := durable.NewSummer(name)
+	for o := range slices.Chunk(onions, onion.Size) {
+		file = binary.BigEndian.AppendUint32(append(file, o...), summer.Sum(int64(offset), o))
+		offset += onion.Size
 	}
 	return file
 }
@@ -79,9 +83,10 @@ func encode(name string, data []byte, from int) []byte {
 // log, as an old one is.
 func decode(name string, file []byte) []byte {
 	data := make([]byte, 0, len(file)/StoredSize*onion.Size)
+	summer := durable.NewSummer(name)
 	for ; len(file) >= StoredSize; file = file[StoredSize:] {
 		o := file[:onion.Size]
-		if durable.Sum(name, int64(len(data)), o) != binary.BigEndian.Uint32(file[onion.Size:]) {
+		if summer.Sum(int64(len(data)), o) != binary.BigEndian.Uint32(file[onion.Size:]) {
 			break
 		}
 		data = append(data, o...)
@@ -104,7 +109,6 @@ const (
 func Create(folder durable.Folder, name string, limit int) *Log {
 	return &Log{
 		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
-		seed: maphash.MakeSeed(), indexes: map[uint64]int32{},
 		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
 	}
 }
@@ -123,7 +127,8 @@ func Recover(folder durable.Folder, name string) (*Log, error) {
 		return l, l.broken
 	}
 	l.data = decode(name, data)
-	l.advance(len(l.data))
+	l.length = len(l.data)
+	l.advance(l.data)
 	return l, nil
 }
 
@@ -134,16 +139,17 @@ func (l *Log) CatchUp(onions []byte) (err error) {
 	if !bytes.HasPrefix(data, onions) {
 		data = onions
 		if err = l.broken; err == nil {
-			err = l.folder.Write(l.name, encode(l.name, onions, 0))
+			err = l.folder.Write(l.name, appendEncoded(nil, l.name, onions, 0))
 		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.data = data
+	l.length = len(data)
 	l.confirmed = 0
 	l.state = Whole
 	l.digest.Reset()
-	l.advance(len(onions))
+	l.advance(onions)
 	return err
 }
 
@@ -163,20 +169,30 @@ func (l *Log) Append(ctx context.Context, onions []byte, syncInterval time.Durat
 	}
 
 	return l.exclusively(ctx, func() error {
-		l.mu.Lock()
-		data := l.data
-		from := l.confirmed
-		l.mu.Unlock()
+		data, from, release := l.borrow()
+		defer release()
 		if from >= end {
 			return nil
 		}
+		if data == nil {
+			return errFrozen
+		}
+
 		forwarded := make(chan error)
 		go func() { forwarded <- forward(from/onion.Size, data[from:]) }()
-		if err := errors.Join(l.sync(data), <-forwarded); err != nil {
+		if err := errors.Join(l.sync(data[l.written:]), <-forwarded); err != nil {
 			return err
 		}
-		return l.confirm(len(data))
+		return l.confirm(data[from:])
 	})
+}
+
+// borrow returns the onions in memory, which stay there until release is called, and the confirmed length.
+func (l *Log) borrow() (data []byte, confirmed int, release func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.memory.Hold()
+	return l.data, l.confirmed, l.memory.Release
 }
 
 // addNew appends the onions that the log does not have yet, and returns its length.
@@ -192,35 +208,36 @@ func (l *Log) addNew(onions []byte) (end int, err error) {
 		return 0, errFrozen
 	}
 
-	for o := range slices.Chunk(onions, onion.Size) {
-		hash := maphash.Bytes(l.seed, o)
-		index, known := l.indexes[hash]
-		if known && bytes.HasPrefix(l.data[int(index)*onion.Size:], o) {
+	if l.length+len(onions) > l.expected/16 && cap(l.data) < l.expected {
+		l.data = append(arena.Make[byte](l.memory, l.expected)[:0], l.data...)
+	}
+	l.seen.Reserve(max(cap(l.data), l.length+len(onions)) / onion.Size)
+
+	for o, hash := range l.seen.Hashed(onions, onion.Size) {
+		if _, known := l.seen.Find(l.data, o, hash); known {
 			continue
 		}
-		if err := l.add(o); err != nil {
+		if err := l.extend(onion.Size); err != nil {
 			return 0, err
 		}
-		l.indexes[hash] = int32(len(l.data)/onion.Size - 1)
+		l.seen.Add(hash, len(l.data)/onion.Size)
+		l.data = append(l.data, o...)
 	}
-	return len(l.data), nil
+	return l.length, nil
 }
 
-// add appends onions. The caller holds l.mu.
-func (l *Log) add(onions []byte) error {
-	end := len(l.data) + len(onions)
+// extend adds to the log's length, if it may grow by that much. The caller holds l.mu.
+func (l *Log) extend(by int) error {
+	end := l.length + by
 	switch {
-	case len(onions)%onion.Size != 0:
+	case by%onion.Size != 0:
 		return errNotOnions
 	case l.frozen:
 		return errFrozen
 	case end > l.limit || end-l.confirmed > MaxBacklog*onion.Size:
 		return errFull
 	}
-	if end > l.expected/16 && cap(l.data) < l.expected {
-		l.data = append(make([]byte, 0, l.expected), l.data...)
-	}
-	l.data = append(l.data, onions...)
+	l.length = end
 	return nil
 }
 
@@ -228,22 +245,26 @@ func (l *Log) add(onions []byte) error {
 // head may repeat what it has sent before.
 func (l *Log) Copy(ctx context.Context, offset int, onions []byte) error {
 	return l.exclusively(ctx, func() error {
-		have := len(l.All()) - offset*onion.Size
-		if have < 0 {
-			return errors.New("the batch would leave a gap")
-		}
-		l.mu.Lock()
-		err := l.add(onions[min(have, len(onions)):])
-		l.mu.Unlock()
+		unseen, err := l.addUnseen(offset, onions)
 		if err != nil {
 			return err
 		}
-		data := l.All()
-		if err := l.sync(data); err != nil {
+		if err := l.sync(unseen); err != nil {
 			return err
 		}
-		return l.confirm(len(data))
+		return l.confirm(unseen)
 	})
+}
+
+func (l *Log) addUnseen(offset int, onions []byte) (unseen []byte, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	have := l.length - offset*onion.Size
+	if have < 0 {
+		return nil, errors.New("the batch would leave a gap")
+	}
+	unseen = onions[min(have, len(onions)):]
+	return unseen, l.extend(len(unseen))
 }
 
 func (l *Log) exclusively(ctx context.Context, f func() error) error {
@@ -256,39 +277,83 @@ func (l *Log) exclusively(ctx context.Context, f func() error) error {
 	}
 }
 
-func (l *Log) sync(data []byte) error {
-	if l.broken == nil && len(data) > l.written {
-		l.broken = l.folder.Append(l.name, encode(l.name, data, l.written))
-		l.written = len(data)
+// encoded holds buffers for sync.
+var encoded = sync.Pool{New: func() any { return new([]byte) }}
+
+// sync writes the onions that follow those written so far.
+func (l *Log) sync(onions []byte) error {
+	if l.broken == nil && len(onions) > 0 {
+		file := encoded.Get().(*[]byte)
+		defer encoded.Put(file)
+		*file = appendEncoded((*file)[:0], l.name, onions, l.written)
+		l.broken = l.folder.Append(l.name, *file)
+		l.written += len(onions)
 	}
 	return l.broken
 }
 
-func (l *Log) confirm(length int) error {
+// confirm takes the onions that follow those confirmed so far.
+func (l *Log) confirm(onions []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.frozen {
 		return errFrozen
 	}
-	l.advance(length)
+	l.advance(onions)
 	return nil
 }
 
-func (l *Log) advance(confirmed int) {
-	l.digest.Write(l.data[l.confirmed:confirmed])
-	l.confirmed = confirmed
+func (l *Log) advance(confirmed []byte) {
+	l.digest.Write(confirmed)
+	l.confirmed += len(confirmed)
 }
 
-// Expect makes the log allocate space for n onions in one step, to avoid repeated copying as
-// it grows. The allocation waits until a sixteenth of them have arrived. By then the previous
-// round has normally ended, and its memory can be reused.
-func (l *Log) Expect(n int) {
+// Expect makes a new head allocate space for n onions in one step, to avoid repeated copying as it grows. The
+// allocation waits until a sixteenth of them have arrived, since most logs get none. Close must follow.
+func (l *Log) Expect(n int, pool *arena.Pool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.expected = min(n*onion.Size, l.limit)
+	l.memory = pool.NewArena()
+	l.seen.Memory = l.memory
 }
 
-// Prefix returns the first want.Len onions, if this copy has that many and they have the wanted digest.
+// Close freezes the log, and leaves its onions only on disk. What All and Prefix have returned must
+// no longer be in use. It may be called again.
+func (l *Log) Close() {
+	l.mu.Lock()
+	l.freeze()
+	memory := l.memory
+	l.memory = nil
+	l.data = nil
+	l.mu.Unlock()
+	memory.Release()
+}
+
+// Recall returns a copy of the first n onions, if they are in memory.
+func (l *Log) Recall(n int) ([]byte, bool) {
+	data, _, release := l.borrow()
+	defer release()
+	if n > len(data)/onion.Size {
+		return nil, false
+	}
+	return bytes.Clone(data[:n*onion.Size]), true
+}
+
+// Read returns the first n onions from the disk. The error wraps fs.ErrNotExist if the file has fewer.
+func (l *Log) Read(n int) ([]byte, error) {
+	file, err := durable.Read(l.folder, l.name)
+	if err != nil {
+		return nil, err
+	}
+	data := decode(l.name, file)
+	if n > len(data)/onion.Size {
+		return nil, fmt.Errorf("the intake log is too short: %w", fs.ErrNotExist)
+	}
+	return data[:n*onion.Size], nil
+}
+
+// Prefix returns the first want.Len onions, if that many are in memory and they have the wanted digest.
 func (l *Log) Prefix(want mix.Source) ([]byte, bool) {
 	l.mu.Lock()
 	data := l.data
@@ -312,11 +377,12 @@ func (l *Log) Confirmed() int {
 	return l.confirmed / onion.Size
 }
 
-// All returns every onion that this worker has, confirmed or not.
+// All returns every onion that is in memory, confirmed or not. Its capacity is the space that
+// the log has for them, and must not be written.
 func (l *Log) All() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.data[:len(l.data):len(l.data)]
+	return l.data
 }
 
 // A Frozen describes one worker's copy of a log once it is frozen.
@@ -330,9 +396,13 @@ type Frozen struct {
 func (l *Log) Freeze() Frozen {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.frozen = true
-	l.indexes = nil
+	l.freeze()
 	return Frozen{l.source(), l.state}
+}
+
+func (l *Log) freeze() {
+	l.frozen = true
+	l.seen.Free()
 }
 
 // Choose picks a copy that holds every accepted onion, if the answers so far

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
@@ -64,10 +65,9 @@ func NewIndex(onions []byte) Index {
 // place estimates an ID's index in a sorted list of n uniformly random IDs.
 func place(id []byte, n int) int { return int(uint64(binary.BigEndian.Uint32(id)) * uint64(n) >> 32) }
 
-// Table joins the index with the replies, which are in the order of the onions.
-func (index Index) Table(replies []byte) []byte {
+// Fill writes a table of len(index) rows. The replies are in the order of the onions.
+func (index Index) Fill(table, replies []byte) {
 	const rowsAtOnce = 16384
-	table := make([]byte, len(index)*RowSize)
 	var parts errgroup.Group
 	parts.SetLimit(runtime.GOMAXPROCS(0))
 	for first := 0; first < len(index); first += rowsAtOnce {
@@ -81,7 +81,6 @@ func (index Index) Table(replies []byte) []byte {
 		})
 	}
 	parts.Wait()
-	return table
 }
 
 // ErrMalformed means that a lookup or a table does not have a whole number of entries.
@@ -119,11 +118,11 @@ func (t *Table) candidates(id []byte) (from, to int) {
 }
 
 // Lookup returns an answer for each ID, in order.
-func (t *Table) Lookup(ids []byte) ([]byte, error) {
+func (t *Table) Lookup(memory *arena.Arena, ids []byte) ([]byte, error) {
 	if len(ids)%IDSize != 0 {
 		return nil, ErrMalformed
 	}
-	answers := make([]byte, len(ids)/IDSize*AnswerSize)
+	answers := arena.Make[byte](memory, len(ids)/IDSize*AnswerSize)
 	answer := answers
 	for some := range slices.Chunk(ids, 64*IDSize) {
 		t.preload(some)

@@ -32,16 +32,16 @@ type Call struct {
 	Body  []byte
 	Limit int // the longest answer to accept
 
-	// Memory, if set, returns the n bytes into which the answer is read.
+	// Memory, if set, returns at least n bytes, into which the answer is read.
 	Memory func(n int) []byte
 	// OnHeartbeat is called for each heartbeat that comes before the answer has begun.
 	OnHeartbeat func()
 	// OnProgress is called when the answer begins, after each MaxData bytes of it, and at its end.
-	// The prefix's capacity is the answer's whole length.
+	// The prefix has the capacity for the whole answer.
 	OnProgress func(prefix []byte)
 }
 
-// Allocate returns an empty answer with the given capacity, or an error if that is beyond the limit.
+// Allocate returns an empty answer with room for the given length, or an error if that is beyond the limit.
 func (c Call) Allocate(length int64) ([]byte, error) {
 	if err := WithinLimit(length, c.Limit); err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func (c Call) Allocate(length int64) ([]byte, error) {
 	if c.Memory == nil || length == 0 {
 		return make([]byte, 0, length), nil
 	}
-	return c.Memory(int(length))[:0:length], nil
+	return c.Memory(int(length))[:0], nil
 }
 
 // A Caller is the end of a connection that makes calls. It is safe for concurrent use.
@@ -76,7 +76,8 @@ type openCall struct {
 
 	mu       sync.Mutex
 	ended    bool
-	status   int    // zero until the answer begins
+	status   int // zero until the answer begins
+	length   int
 	answer   []byte // what has arrived
 	reported int    // the length that OnProgress last saw
 	err      error
@@ -337,6 +338,7 @@ func (o *openCall) beginAnswer(status int, length int64) {
 		return
 	}
 
+	o.length = int(length)
 	o.OnProgress(o.answer)
 	if length == 0 {
 		o.end(nil)
@@ -344,13 +346,13 @@ func (o *openCall) beginAnswer(status int, length int64) {
 }
 
 func (o *openCall) extend(part []byte) {
-	if len(part) > cap(o.answer)-len(o.answer) {
+	if len(part) > o.length-len(o.answer) {
 		o.end(errProtocol)
 		return
 	}
 
 	o.answer = append(o.answer, part...)
-	isWhole := len(o.answer) == cap(o.answer)
+	isWhole := len(o.answer) == o.length
 	if isWhole || len(o.answer)-o.reported >= MaxData {
 		o.reported = len(o.answer)
 		o.OnProgress(o.answer)

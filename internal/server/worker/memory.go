@@ -1,0 +1,47 @@
+package worker
+
+import (
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/protocol/arena"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A round's large buffers come from the worker's pool, and each belongs to one of three kinds of arena.
+//
+//	arena             its buffers                             it is held
+//	Round.Memory      what mix makes, and the pieces served   until every step begun by Mixing has ended
+//	Round.Lasting     position 1's reply tables               until the round has ended, and the next has reached Prepare
+//	one for a step    the pieces that the step fetches        until that step has used them
+//
+// A call holds an arena too: a handler while its answer is being sent (Lend), and a caller
+// while its answer is arriving (ReceiveInto). A worker's answer to itself is not copied, so the
+// step that asked must hold the arena of that answer.
+
+// Lend returns a buffer as a handler's answer, and holds its arena until the transport is done with it.
+// The caller must take it by the cutoff. By leaving answers unread it could otherwise keep several rounds in memory.
+func (r *Round) Lend(req rpc.Request, from *arena.Arena, answer []byte) ([]byte, error) {
+	if !from.Hold() {
+		return nil, rpc.ErrGone
+	}
+	req.AfterAnswer(from.Release)
+	req.AnswerWithin(r.Net.Cutoff(r.Number).Sub(r.Clock.Now()))
+	return answer, nil
+}
+
+// ReceiveInto returns an rpc.Call's Memory. If room is not nil, it gives the capacity for an answer's length.
+//
+// Only the first answer to begin gets memory from the arena, and any other uses Go's heap. A failed answer may
+// still be being peeled, so it cannot be freed, and a peer could otherwise fill the arena with them.
+func ReceiveInto(a *arena.Arena, room func(n int) int) func(n int) ([]byte, func()) {
+	var taken atomic.Bool
+	return func(n int) ([]byte, func()) {
+		if taken.Swap(true) || !a.Hold() {
+			return make([]byte, n), func() {}
+		}
+		if room != nil {
+			n = room(n)
+		}
+		return arena.Make[byte](a, n), a.Release
+	}
+}
