@@ -91,7 +91,7 @@ func (s *Shard) checkLogged(onions []byte, logged Input) error {
 		if k == 0 {
 			// Peel has usually hashed most of the first part already.
 			s.Peel(part)
-			digest = Digest(s.digest.Sum(nil))
+			digest = s.Digester.SourceOf(part, size).Digest
 		} else {
 			digest = sha256.Sum256(part)
 		}

@@ -2,10 +2,9 @@ package mix
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"hash"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -19,6 +18,8 @@ import (
 type Shard struct {
 	// AfterInput, if set, is called by Scatter once the input is no longer read, and before the cells are made.
 	AfterInput func()
+	// Digester may be replaced before the first Peel, by one that others use on the same input.
+	Digester *Digester
 
 	memory    *arena.Arena
 	round     *Round
@@ -26,9 +27,8 @@ type Shard struct {
 	noise     []byte
 	noiseTags []tag
 
-	input   []byte    // what has been peeled so far
-	digest  hash.Hash // of what Peel was last given
-	results []byte    // what was inside each onion's layer
+	input   []byte // what has been peeled so far
+	results []byte // what was inside each onion's layer
 	keys    []onion.ReplyKey
 	tags    []tag
 	opened  []bool
@@ -41,8 +41,9 @@ type Shard struct {
 
 // NewShard makes the shard's part of the noise, so that no shard can exist without it.
 func (r *Round) NewShard(index int) *Shard {
-	s := &Shard{round: r, index: index, noise: r.makeNoise(index), digest: sha256.New()}
+	s := &Shard{round: r, index: index, noise: r.makeNoise(index)}
 	size := r.resultSize()
+	s.Digester = new(Digester)
 	s.memory = r.Memory
 	s.seen.Memory = r.Memory
 	s.noiseTags = arena.Make[tag](r.Memory, len(s.noise)/size)
@@ -78,13 +79,9 @@ func reserve[T any](memory *arena.Arena, s []T, n int) []T {
 // whatever it holds and whichever bucket it will go to.
 func (s *Shard) Peel(input []byte) {
 	input = input[:len(input)-len(input)%s.round.inputSize()]
-	unhashed, extends := bytes.CutPrefix(input, s.input)
-	if !extends {
-		s.digest.Reset()
-	}
 
 	var hashing sync.WaitGroup
-	hashing.Go(func() { s.digest.Write(unhashed) })
+	hashing.Go(func() { s.Digester.advance(input) })
 	s.openNew(input)
 	hashing.Wait()
 }
@@ -323,7 +320,14 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 	n := len(s.keys)
 	p.Cells[j] = arena.Make[byte](s.memory, r.CellSize(n))
 	slots := r.Slots(n)
+	done, preloaded := 0, 0
 	for run := range runs(entries) {
+		if done >= preloaded {
+			preloaded = min(done+preloadGroup, len(entries))
+			s.preload(entries[done:preloaded])
+		}
+		done += len(run)
+
 		// A run holds the duplicates of one result, which share one slot. At the last
 		// position it holds all accesses to one mailbox, which take two slots at most.
 		var kept mailbox
@@ -360,6 +364,23 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 		}
 	}
 	return used
+}
+
+const preloadGroup = 32
+
+// preload brings some entries' results into the processor's cache. They lie all over
+// memory, and reads that follow each other closely wait for it together.
+func (s *Shard) preload(entries []entry) {
+	const cacheLine = 64
+	var sum byte
+	for _, e := range entries {
+		result := s.result(e.index)
+		for at := 0; at < len(result); at += cacheLine {
+			sum += result[at]
+		}
+		sum += result[len(result)-1]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Erase forgets the opened onions and the noise, whether or not they were scattered.

@@ -15,9 +15,10 @@ import (
 // work that was done on other bytes. Only the first answer to begin is followed, because two
 // different answers could otherwise make the shard start again at every step.
 type arrival struct {
-	grown  chan struct{}
-	memory *arena.Arena
-	free   func() // ends the round's hold on memory, and may be called again
+	grown    chan struct{}
+	digester mix.Digester // shared with the shard that peels it
+	memory   *arena.Arena
+	free     func() // ends the round's hold on memory, and may be called again
 
 	mu       sync.Mutex
 	onions   []byte // a prefix of the shard, until finished is set

@@ -113,7 +113,7 @@ func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
 
 		key, onions, _ := shape.SplitOutput(output) // checkOutput has tried it
 		r.arrival(i).finish(onions)
-		return record.ReceivedShard{Source: mix.SourceOf(onions, onion.SizeAt(shape.Position)), UpstreamKey: key}, nil
+		return record.ReceivedShard{Source: r.arrival(i).digester.SourceOf(onions, onion.SizeAt(shape.Position)), UpstreamKey: key}, nil
 	})
 }
 
@@ -191,6 +191,7 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 	} else {
 		received := r.received(mixer.Shape, i)
 		shard = mixer.NewShard(i)
+		shard.Digester = &r.arrival(i).digester
 		shard.AfterInput = r.arrival(i).free
 		input, spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), received.Done)
 		_, err = received.Wait(r.Ctx)
