@@ -215,7 +215,7 @@ func visualClusters(line []glyph) (clusters []cluster) {
 		case g.char == ' ' && !isRealSpace(g):
 		case unicode.Is(unicode.Mn, g.char) && last >= 0:
 			marks = append(marks, g)
-		case last >= 0 && bases[last].ink == g.ink:
+		case last >= 0 && bases[last].ink == g.ink && bases[last].char != ' ':
 			bases[last].chars = append(bases[last].chars, g.char)
 		default:
 			bases = append(bases, placed{glyph: g, chars: []rune{g.char}})
@@ -236,7 +236,7 @@ func visualClusters(line []glyph) (clusters []cluster) {
 	var previous glyph
 	spaced := false
 	for _, b := range bases {
-		if b.char == ' ' {
+		if b.char == ' ' && len(b.marks) == 0 {
 			spaced = true
 			continue
 		}
