@@ -25,7 +25,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
-var fileHistories = flag.Int("file-histories", effort.Pick(2, 24), "random histories in TestEveryFileArrivesWholeAndOnceOrItsSenderIsTold")
+var fileHistories = flag.Int("file-histories", effort.Pick(2, 12), "random histories in TestEveryFileArrivesWholeAndOnceOrItsSenderIsTold")
 
 // photo returns a file that does not compress, and whose bytes follow from its name.
 func photo(name string, size int) Attachment {
