@@ -13,10 +13,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strings"
 	"time"
 )
 
@@ -129,5 +129,5 @@ func (h *head) Write(p []byte) (int, error) {
 
 // mentionsMemory recognises how the runtime and the race detector report a refused allocation.
 func (h head) mentionsMemory() bool {
-	return strings.Contains(string(h), "out of memory") || strings.Contains(string(h), " allocate ")
+	return regexp.MustCompile(`out of memory| allocate |address space`).Match(h)
 }

@@ -174,6 +174,12 @@ func TestBrowserPreviewsAndEditsAFile(t *testing.T) {
 		t.Error("the original was changed")
 	}
 	b.screen("files-queued")
+
+	b.eval(`window.names = []; HTMLAnchorElement.prototype.click = function () { names.push(this.download); }; ""`)
+	b.open("details")
+	b.open("export")
+	b.finish("Save as a text file")
+	b.until("names.join() === 'conversation.txt,file-1.txt,file-2.jpg,file-3.bin'")
 	b.open("cancel")
 	b.finish("Stop sending it")
 	b.sees(".cancelled", "document.txt")

@@ -115,6 +115,17 @@ func TestDeclineAllSparesARequestThatCameLater(t *testing.T) {
 	if left := desk.Contacts(); len(left) != 1 || left[0].ID == junk {
 		t.Errorf("%d requests are left, want only the later one", len(left))
 	}
+
+	b.until("!document.querySelector('#inbox-title').textContent.includes('2 requests')")
+	b.eval(`document.querySelector("#clear-button").click(); ""`)
+	b.press("Decline those selected")
+	b.sees("#clear .error", "Select the requests")
+	b.tick("#request-choices input")
+	b.screen("decline-several")
+	b.finish("Decline those selected")
+	if left := desk.Contacts(); len(left) != 0 {
+		t.Error("the selected request is still there")
+	}
 }
 
 // Two journalists open one new request. Ana is typing the name "which only you see" when Ben accepts.
