@@ -112,7 +112,7 @@ func original(extension string, data []byte) Result {
 	}
 	return Result{
 		Files: []File{{Name: "original" + extension, Type: Original, Data: data}},
-		Notes: []string{"The original is sent with everything in it, which may name you, your computer, your camera or your location."},
+		Notes: []string{"The original is sent with everything in it, which may name you, your location, your computer or your camera."},
 	}
 }
 

@@ -413,7 +413,7 @@ export default {
     "the file is encrypted; open it with its password, and save a copy without one": "el archivo está cifrado; ábralo con su contraseña y guarde una copia sin ella",
     "only a picture that is encoded again can be cropped, blacked out or made grey": "solo se puede recortar, tapar o pasar a gris una imagen que se codifica de nuevo",
     "the %s file is damaged or incomplete; open it in the program that made it, and save it again": "el archivo %s está dañado o incompleto; ábralo en el programa que lo creó y guárdelo de nuevo",
-    "The original is sent with everything in it, which may name you, your computer, your camera or your location.": "El original se envía con todo lo que contiene, que puede revelar su nombre, su ordenador, su cámara o su ubicación.",
+    "The original is sent with everything in it, which may name you, your location, your computer or your camera.": "El original se envía con todo lo que contiene, que puede revelar su nombre, su ordenador, su cámara o su ubicación.",
     "this format cannot be read (%s); save the file in another (%s) and send that": "deaddrop no puede leer este formato (%s); guarde el archivo en otro (%s) y envíelo",
     "the file is sound or video, which is too large to send; write down what is said, or send one frame as a picture": "el archivo es de sonido o vídeo, demasiado grande para enviarlo; transcriba lo que se dice, o envíe un fotograma como imagen",
     "the file expands to more than %s MiB of XML or %s MiB in all, which is the limit; save only the part that matters, and send that": "al descomprimirse, el archivo supera el límite de %s MiB de XML o de %s MiB en total; guarde solo la parte que importa y envíela",
