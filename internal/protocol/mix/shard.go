@@ -423,35 +423,54 @@ func (m *mailbox) add(body []byte) {
 // The answers to this position's noise are dropped. replies is the replies record. The last
 // position has no such record, because it makes the answers itself.
 func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
+	size := onion.ReplySizeAt(p.shape.Position)
+	out := arena.Make[byte](p.memory, len(p.keys)*size)
+	if err := p.RepliesInto(func(k int) []byte { return item(out, size, k) }, back, replies); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RepliesInto is Replies, but copies the reply to onion k to where(k). It calls that once for each onion, concurrently.
+func (p *Peeled) RepliesInto(where func(k int) []byte, back [][]byte, replies Manifest) error {
 	s := p.shape
 	n := len(p.keys)
 	if p.source == (Source{}) {
-		return nil, errors.New("the shard's keys have been erased")
+		return errors.New("the shard's keys have been erased")
 	}
 	if s.Last() {
 		replies = make(Manifest, s.Buckets)
 	}
 	if err := replies.check(back, s.Buckets); err != nil {
-		return nil, err
+		return err
 	}
 	for _, cell := range back {
 		if len(cell) != s.BackCellSize(n) {
-			return nil, errMalformed
+			return errMalformed
 		}
 	}
 
 	size := onion.ReplySizeAt(s.Position)
 	empty := make([]byte, s.answerSize())
-	out := arena.Make[byte](p.memory, n*size)
+	answer := func(k int) []byte {
+		if at := p.places[k]; at != nowhere {
+			return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
+		}
+		return empty
+	}
+
 	s.overSecrets(n, 4096, func(from, to int) {
-		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {
-			if at := p.places[from+k]; at != nowhere {
-				return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
+		var sealed [onion.Batch * onion.ReplySize]byte
+		for ; from < to; from += onion.Batch {
+			keys := p.keys[from:min(from+onion.Batch, to)]
+			onion.SealReplies(sealed[:], keys, func(k int) []byte { return answer(from + k) })
+			for k := range keys {
+				copy(where(from+k), item(sealed[:], size, k))
 			}
-			return empty
-		})
+		}
+		clear(sealed[:])
 	})
-	return out, nil
+	return nil
 }
 
 // Erase forgets the reply keys and the shard's part of the permutation. Cells

@@ -111,6 +111,7 @@ type round struct {
 	stopped   atomic.Bool
 	lastBatch atomic.Pointer[time.Time] // see logCopy
 	tables    sync.Map                  // of *fetchedTable, by shard
+	indexers  sync.Map                  // of *intake.Indexer, by shard
 }
 
 // Begin opens the round's intake logs, and ends the round once its outcome is logged.

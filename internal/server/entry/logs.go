@@ -295,6 +295,7 @@ func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
 		onions := local.All()
 		shard.Reserve(cap(onions) / onion.Size)
 		shard.Peel(onions)
+		r.indexer(i).Update(onions)
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-frozen:
@@ -304,7 +305,7 @@ func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
 }
 
 // Input returns an input shard of position 1: its logs, concatenated, each cut to the length
-// in the input record. It has two users, the mixing and index, and may be freed once both are done.
+// in the input record. It may be freed after DoneWithInput.
 func (r *round) Input(i int) *worker.Future[[]byte] {
 	step := worker.InputStep(i)
 	return worker.Mixing(r.Round, step, func() ([]byte, error) {
@@ -344,29 +345,34 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 	})
 }
 
-// index gives the order of a shard's reply table.
+// indexer is used first by PeelEarly, and then by index.
+func (r *round) indexer(i int) *intake.Indexer {
+	x, _ := r.indexers.LoadOrStore(i, &intake.Indexer{Memory: r.Memory})
+	return x.(*intake.Indexer)
+}
+
+// DoneWithInput implements worker.RoundStore.
+func (r *round) DoneWithInput(i int) { r.index(i) }
+
+// index gives the order of a shard's reply table. It is the last user of the input, so it frees the
+// memory of the shard's first log, if this worker's disk has all of that.
 func (r *round) index(i int) *worker.Future[intake.Index] {
 	return worker.Mixing(r.Round, worker.Step{Name: "index", Index: i}, func() (intake.Index, error) {
 		onions, err := r.Input(i).Wait(r.Ctx)
 		if err != nil {
-			return nil, err
+			return intake.Index{}, err
 		}
-		return intake.NewIndex(onions), nil
-	})
-}
+		logged, err := worker.Fetch(r.Round, record.Input).Wait(r.Ctx)
+		if err != nil {
+			return intake.Index{}, err
+		}
+		r.indexer(i).Update(onions)
 
-// DoneWithInput frees the memory of a shard's first log, if this worker's disk has all of it.
-func (r *round) DoneWithInput(i int) {
-	worker.Mixing(r.Round, worker.Step{Name: "free input", Index: i}, func() (any, error) {
-		if _, err := r.index(i).Wait(r.Ctx); err != nil {
-			return nil, nil
-		}
-		logged, _ := worker.Fetch(r.Round, record.Input).Known()
 		local, err := r.findLog(r.Ctx, i)
-		if err == nil && len(logged.Shards) > i && local.isOriginal && local.Confirmed() >= logged.Shards[i][0].Len {
+		if err == nil && local.isOriginal && local.Confirmed() >= logged.Shards[i][0].Len {
 			local.Close()
 		}
-		return nil, nil
+		return r.indexer(i).Index(), nil
 	})
 }
 

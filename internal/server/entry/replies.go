@@ -47,31 +47,22 @@ func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardA
 	r.MarkLate(worker.InputStep(i), req.Late)
 	// If the caller found the first worker late, this worker must not go on waiting for it either.
 	r.MarkLate(worker.Step{Name: "keep", Index: i}, req.Late && order[0] != r.Self)
-	table, err := worker.Mixing(r.Round, worker.Step{Name: "table", Index: i}, func() ([]byte, error) {
-		pending := r.Replies(shape, i)
-		index, err := r.index(i).Wait(r.Ctx)
-		if err != nil {
-			return nil, err
-		}
-		replies, err := pending.Take(r.Ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer arena.Free(r.Memory, &replies)
-
-		if !r.Lasting.Hold() {
-			return nil, rpc.ErrGone
-		}
-		defer r.Lasting.Release()
-		size := len(index) * intake.RowSize
-		table := arena.Make[byte](r.Lasting, durable.CheckedSize(size))[:size] // this worker may store it too
-		index.Fill(table, replies)
-		return table, nil
-	}).Wait(ctx)
+	table, err := r.Replies(shape, i).Wait(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return r.Lend(req, r.Lasting, table)
+}
+
+// NewTable implements worker.RoundStore.
+func (r *round) NewTable(i int) (table []byte, where func(k int) []byte, err error) {
+	index, err := r.index(i).Wait(r.Ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	size := index.TableSize()
+	table = arena.Make[byte](r.Lasting, durable.CheckedSize(size))[:size] // this worker may store it too
+	return table, func(k int) []byte { return index.BeginRow(table, k) }, nil
 }
 
 // serveKeep fetches a shard's reply table and its page of the board, and syncs both to

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
@@ -68,7 +69,10 @@ type Mux struct {
 	// Impaired, if set, is called at each ping by a replica or a worker, and must not block. While it
 	// reports true, their failure detectors suspect this node. Set it before the Mux is used.
 	Impaired func() bool
-	mux      http.ServeMux
+	// Bodies, if set, is the memory for requests of more than 4 KiB. Their handlers must
+	// then not keep them, nor answer with them.
+	Bodies *arena.Pool
+	mux    http.ServeMux
 }
 
 // NewMux returns a Mux that answers only pings.
@@ -108,7 +112,12 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 		var body []byte
 		terms := answerTerms{after: func() {}}
 		defer func() { terms.after() }()
-		req, err := parse(r, limit, allowed)
+		var memory *arena.Arena
+		if m.Bodies != nil && r.ContentLength > 4<<10 {
+			memory = m.Bodies.NewArena()
+			defer memory.Release()
+		}
+		req, err := parse(r, memory, limit, allowed)
 		req.terms = &terms
 		if err == nil {
 			body, err = await(r.Context(), w, h, req)
@@ -128,7 +137,7 @@ func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {
 	})
 }
 
-func parse(r *http.Request, limit int, allowed []Group) (req Request, err error) {
+func parse(r *http.Request, memory *arena.Arena, limit int, allowed []Group) (req Request, err error) {
 	req.From = Caller(r)
 	if !slices.Contains(allowed, Group{req.From.Position, req.From.Role}) {
 		return req, ErrForbidden
@@ -153,7 +162,7 @@ func parse(r *http.Request, limit int, allowed []Group) (req Request, err error)
 	if r.ContentLength < 0 || r.ContentLength > int64(limit) {
 		return req, ErrBadRequest
 	}
-	req.Body = make([]byte, r.ContentLength)
+	req.Body = arena.Make[byte](memory, int(r.ContentLength))
 	if _, err := io.ReadFull(r.Body, req.Body); err != nil {
 		return req, ErrBadRequest
 	}

@@ -11,7 +11,7 @@ import (
 //
 //	arena             its buffers                             it is held
 //	Round.Memory      what mix makes, and the pieces served   until every step begun by Mixing has ended
-//	Round.Lasting     position 1's reply tables               until the round has ended, and the next has reached Prepare
+//	Round.Lasting     position 1's reply tables               as long, and until the next round's Prepare
 //	one for a step    the pieces that the step fetches        until that step has used them
 //
 // A call holds an arena too: a handler while its answer is being sent (Lend), and a caller

@@ -290,7 +290,7 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 	})
 }
 
-// Replies returns the replies to an input shard, in the order of its onions.
+// Replies returns the replies to an input shard, in the order of its onions. At position 1 it returns their table.
 func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
 	return jittered(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
 		pending := r.peeled(i)
@@ -321,6 +321,14 @@ func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
 			return nil, err
 		}
 		defer peeled.Erase()
-		return peeled.Replies(back, replies)
+		if r.Store == nil {
+			return peeled.Replies(back, replies)
+		}
+
+		table, where, err := r.Store.NewTable(i)
+		if err != nil {
+			return nil, err
+		}
+		return table, peeled.RepliesInto(where, back, replies)
 	})
 }

@@ -55,10 +55,6 @@ func newRound(ctx context.Context, w *Worker, number uint64) *Round {
 		arrivals: map[int]*arrival{},
 	}
 	r.Ctx, r.End = context.WithCancel(ctx)
-	context.AfterFunc(r.Ctx, func() {
-		w.Clock.SleepUntil(ctx, w.Net.Prepare(number+1))
-		r.Lasting.Release()
-	})
 	return r
 }
 

@@ -103,7 +103,13 @@ func (r *Round) warmConnections(shape mix.Shape, assignments []assignment) {
 	for _, a := range assignments {
 		filler := api.Filler.CallUpTo(size, size, nil)
 		for _, source := range a.sources {
-			calls.Go(func() { r.Client.Warm(ctx, filler.At(source)) })
+			calls.Go(func() {
+				discarded := r.Pool.NewArena()
+				defer discarded.Release()
+				call := filler.At(source)
+				call.Memory = ReceiveInto(discarded, nil)
+				r.Client.Warm(ctx, call)
+			})
 		}
 	}
 	calls.Wait()

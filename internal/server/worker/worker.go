@@ -72,6 +72,9 @@ type RoundStore interface {
 	PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{})
 	// DoneWithInput says that the mixing will not read that Input again.
 	DoneWithInput(i int)
+	// NewTable returns an empty reply table for shard i, and the place in it for the reply to each onion.
+	// It may be called after DoneWithInput, from a step begun by Mixing.
+	NewTable(i int) (table []byte, where func(k int) []byte, err error)
 	// Stopped is called once all of the round's steps have stopped.
 	Stopped()
 }
@@ -123,6 +126,7 @@ func New(cfg Config) *Worker {
 	api.RollCall.Serve(w.Mux, w.serveRollCall)
 	api.Working.Serve(w.Mux, w.serveWorking)
 	w.Mux.Impaired = w.notePing
+	w.Mux.Bodies = cfg.Pool
 	if p < onion.Positions {
 		api.Output.Serve(w.Mux, Timed(w, health.Forwarded, w.serveOutput))
 	} else {
@@ -172,6 +176,10 @@ func (w *Worker) runRound(ctx context.Context, number uint64) {
 
 	r.run()
 	r.erase()
+	go func() {
+		w.Clock.SleepUntil(ctx, w.Net.Prepare(number+1))
+		r.Lasting.Release()
+	}()
 	r.steps.Wait()
 	if r.Store != nil {
 		r.Store.Stopped()

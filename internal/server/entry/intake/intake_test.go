@@ -30,9 +30,17 @@ func encode(name string, onions []byte, offset int) []byte {
 	return appendEncoded(nil, name, onions, offset)
 }
 
+func NewIndex(onions []byte) Index {
+	var x Indexer
+	x.Update(onions)
+	return x.Index()
+}
+
 func (index Index) Table(replies []byte) []byte {
-	table := make([]byte, len(index)*RowSize)
-	index.Fill(table, replies)
+	table := make([]byte, index.TableSize())
+	for k := range index.ids {
+		copy(index.BeginRow(table, k), replies[k*onion.ReplySize:])
+	}
 	return table
 }
 
@@ -152,6 +160,19 @@ func TestLookup(t *testing.T) {
 		want := slices.Concat([]byte{1}, replies[k*onion.ReplySize:][:onion.ReplySize], make([]byte, AnswerSize))
 		if err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("onion %d: %x, %v", k, got, err)
+		}
+	}
+}
+
+func TestAnIndexIsOfTheFinalInputWhateverCameEarlier(t *testing.T) {
+	all := onions(10)
+	final := all[:6*onion.Size]
+	for name, early := range map[string][]byte{"a prefix": slices.Clip(all[:onion.Size]), "more": all, "other onions": onions(3)} {
+		x := Indexer{Memory: new(arena.Pool).NewArena()}
+		x.Update(early)
+		x.Update(final)
+		if !bytes.Equal(x.Index().Table(all), NewIndex(final).Table(all)) {
+			t.Errorf("after %s, the table differs", name)
 		}
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -26,38 +24,75 @@ const (
 	MaxLookup = 1 << 15
 )
 
-// An Index gives the order of a table's rows. It needs only the onions, so it is made while the
-// replies are still on their way.
-type Index []row
+// An Indexer computes the IDs of a shard's onions as they arrive.
+type Indexer struct {
+	Memory *arena.Arena
 
-type row struct {
-	id    onion.ID
-	onion int32
+	onions []byte
+	ids    []onion.ID
 }
 
-// NewIndex sorts a shard's onions by ID. It is a bucket sort. IDs are hashes, so the
+// Update takes the shard, or what has arrived of it, which must stay unchanged until the next Update.
+// Its capacity is the length to expect.
+func (x *Indexer) Update(onions []byte) {
+	same := min(len(onions), len(x.onions))
+	if !bytes.Equal(onions[:same], x.onions[:same]) {
+		same = 0
+	}
+	x.ids = x.ids[:same/onion.Size]
+	if len(onions)/onion.Size > cap(x.ids) {
+		old := x.ids
+		x.ids = append(arena.Make[onion.ID](x.Memory, cap(onions)/onion.Size)[:0], old...)
+		arena.Free(x.Memory, &old)
+	}
+	for k := len(x.ids); k < len(onions)/onion.Size; k++ {
+		x.ids = append(x.ids, (*onion.Onion)(onions[k*onion.Size:]).ID())
+	}
+
+	x.onions = onions
+}
+
+// An Index gives the order of a table's rows. It needs only the onions, so it is made while the
+// replies are still on their way.
+type Index struct {
+	ids  []onion.ID // by onion
+	rows []int32    // by onion
+}
+
+// Index sorts the IDs, and reads no onion. It is a bucket sort. IDs are hashes, so the
 // groups are small, unless a client has searched for onions with similar IDs.
-func NewIndex(onions []byte) Index {
-	ids := make([]onion.ID, len(onions)/onion.Size)
-	ends := make([]int32, len(ids)/2+2)
+func (x *Indexer) Index() Index {
+	ids := x.ids
+	ends := arena.Make[int32](x.Memory, len(ids)/2+2)
+	defer arena.Free(x.Memory, &ends)
 	group := func(id *onion.ID) int { return place(id[:], len(ends)-1) }
 	for k := range ids {
-		ids[k] = (*onion.Onion)(onions[k*onion.Size:]).ID()
 		ends[group(&ids[k])+1]++
 	}
 	for g := 1; g < len(ends); g++ {
 		ends[g] += ends[g-1]
 	}
-	index := make(Index, len(ids))
+
+	type row struct {
+		id    onion.ID
+		onion int32
+	}
+	sorted := arena.Make[row](x.Memory, len(ids))
+	defer arena.Free(x.Memory, &sorted)
 	for k := range ids {
 		at := &ends[group(&ids[k])]
-		index[*at] = row{ids[k], int32(k)}
+		sorted[*at] = row{ids[k], int32(k)}
 		*at++
 	}
 	start := int32(0)
 	for _, end := range ends {
-		slices.SortFunc(index[start:end], func(a, b row) int { return bytes.Compare(a.id[:], b.id[:]) })
+		slices.SortFunc(sorted[start:end], func(a, b row) int { return bytes.Compare(a.id[:], b.id[:]) })
 		start = end
+	}
+
+	index := Index{ids, arena.Make[int32](x.Memory, len(ids))}
+	for at, r := range sorted {
+		index.rows[r.onion] = int32(at)
 	}
 	return index
 }
@@ -65,22 +100,14 @@ func NewIndex(onions []byte) Index {
 // place estimates an ID's index in a sorted list of n uniformly random IDs.
 func place(id []byte, n int) int { return int(uint64(binary.BigEndian.Uint32(id)) * uint64(n) >> 32) }
 
-// Fill writes a table of len(index) rows. The replies are in the order of the onions.
-func (index Index) Fill(table, replies []byte) {
-	const rowsAtOnce = 16384
-	var parts errgroup.Group
-	parts.SetLimit(runtime.GOMAXPROCS(0))
-	for first := 0; first < len(index); first += rowsAtOnce {
-		parts.Go(func() error {
-			for k := first; k < min(first+rowsAtOnce, len(index)); k++ {
-				out := table[k*RowSize:][:RowSize]
-				copy(out, index[k].id[:])
-				copy(out[IDSize:], replies[int(index[k].onion)*onion.ReplySize:][:onion.ReplySize])
-			}
-			return nil
-		})
-	}
-	parts.Wait()
+// TableSize is the length of the table.
+func (index Index) TableSize() int { return len(index.ids) * RowSize }
+
+// BeginRow writes the ID of onion k into a table, and returns the place for its reply.
+func (index Index) BeginRow(table []byte, k int) (reply []byte) {
+	row := table[int(index.rows[k])*RowSize:][:RowSize]
+	copy(row, index.ids[k][:])
+	return row[IDSize:]
 }
 
 // ErrMalformed means that a lookup or a table does not have a whole number of entries.
