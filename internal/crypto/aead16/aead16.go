@@ -1,5 +1,5 @@
 // Package aead16 seals and opens up to sixteen short messages at once with
-// ChaCha20-Poly1305, each under its own key and with no additional data.
+// ChaCha20-Poly1305, each under its own key.
 //
 // With AVX-512 it makes the sixteen key streams side by side, and allocates
 // nothing. Otherwise, or with GODEBUG=cpu.avx512f=off, it calls
@@ -12,6 +12,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 
+	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 	//lint:ignore SA1019 it is deprecated as easy to misuse; this is the use in RFC 8439
 	"golang.org/x/crypto/poly1305"
@@ -33,6 +34,7 @@ type Message struct {
 	Key           [chacha20poly1305.KeySize]byte
 	Nonce         [chacha20poly1305.NonceSize]byte
 	Plain, Sealed []byte
+	Associated    []byte
 }
 
 // Seal fills each Sealed from its Plain.
@@ -40,7 +42,7 @@ func Seal(messages []Message) {
 	if !wide(messages) {
 		for _, m := range messages {
 			aead, nonce := m.cipher()
-			aead.Seal(m.Sealed[:0], nonce, m.Plain, nil)
+			aead.Seal(m.Sealed[:0], nonce, m.Plain, m.Associated)
 		}
 		return
 	}
@@ -60,7 +62,7 @@ func Open(messages []Message) (ok [Lanes]bool) {
 	if !wide(messages) {
 		for i, m := range messages {
 			aead, nonce := m.cipher()
-			_, err := aead.Open(m.Plain[:0], nonce, m.Sealed, nil)
+			_, err := aead.Open(m.Plain[:0], nonce, m.Sealed, m.Associated)
 			ok[i] = err == nil
 		}
 		return ok
@@ -79,6 +81,20 @@ func Open(messages []Message) (ok [Lanes]bool) {
 	return ok
 }
 
+// XOR applies ChaCha20 alone, with no tag, starting at block first of each key stream. Each Sealed is
+// filled from its Plain, and has the same length. Seal's text starts at block 1.
+func XOR(messages []Message, first uint32) {
+	for i := range messages {
+		m := &messages[i]
+		c, err := chacha20.NewUnauthenticatedCipher(m.Key[:], m.Nonce[:])
+		if err != nil {
+			panic(err)
+		}
+		c.SetCounter(first)
+		c.XORKeyStream(m.Sealed, m.Plain)
+	}
+}
+
 // cipher copies the nonce. Otherwise escape analysis would move all of m to the heap.
 func (m *Message) cipher() (cipher.AEAD, []byte) {
 	aead, err := chacha20poly1305.New(m.Key[:])
@@ -95,7 +111,7 @@ func wide(messages []Message) bool {
 		if len(messages[i].Sealed) != n+tagSize || i >= Lanes {
 			panic("aead16: wrong length")
 		}
-		fits = fits && n <= maxWide && n == len(messages[0].Plain)
+		fits = fits && n <= maxWide && n == len(messages[0].Plain) && len(messages[i].Associated) == 0
 	}
 	return fits
 }
