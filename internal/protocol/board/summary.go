@@ -61,19 +61,14 @@ func (s Summary) message(n *netconf.Network) []byte {
 
 // Verify checks a summary's signature and its size.
 //
-// The signing key is that of the round's edition, or of a later one, because replicas need not
-// keep a replaced key. The size is not held to the round's edition, because an edition that is
-// released late names rounds that ran under an earlier one.
+// The size is not held to the round's edition, because an edition that is released late names
+// rounds that ran under an earlier one.
 func (s Summary) Verify(n *netconf.Network) error {
 	if len(s.Entries)%EntrySize != 0 || s.Pages() > onion.MaxShards {
 		return errors.New("the summary of the board is malformed")
 	}
 
-	message := s.message(n)
-	signed := func(e *netconf.Edition) bool {
-		return ed25519.Verify(ed25519.PublicKey(e.Positions[0].SigningKey), message, s.Signature[:])
-	}
-	if !slices.ContainsFunc(n.Since(s.Round), signed) {
+	if !n.SignedByEntry(s.Round, s.message(n), s.Signature) {
 		return errors.New("position 1 did not sign the summary of the board")
 	}
 

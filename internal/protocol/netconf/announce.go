@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -33,6 +34,14 @@ func SignKeys(key ed25519.PrivateKey, set onion.KeySet) Signature {
 // Signed reports whether a position signed this set.
 func (n *Network) Signed(position int, set onion.KeySet, sig Signature) bool {
 	return ed25519.Verify(ed25519.PublicKey(n.At(set.Round).Positions[position-1].SigningKey), keySetMessage(set), sig[:])
+}
+
+// SignedByEntry reports whether position 1 signed a message about a round. The signing key is that of the
+// round's edition, or of a later one, because replicas need not keep a replaced key.
+func (n *Network) SignedByEntry(round uint64, message []byte, sig Signature) bool {
+	return slices.ContainsFunc(n.Since(round), func(e *Edition) bool {
+		return ed25519.Verify(ed25519.PublicKey(e.Positions[0].SigningKey), message, sig[:])
+	})
 }
 
 // Route verifies an announcement. An honest position signs one set a round, so

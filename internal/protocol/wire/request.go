@@ -1,68 +1,71 @@
 package wire
 
-import "github.com/harborline/deaddrop/internal/protocol/onion"
-
-// A datagram's source address may be forged, so a gateway must not send more bytes than it
-// received, or it would amplify attacks on others. Each request is therefore padded to the total
-// size of all its answers, with their IP and UDP headers. We say that it pays for them. A shorter
-// datagram is ignored. Requests over TLS need no padding.
-const (
-	// UploadDatagram pays for Waiting, for Accepted with a Ticket and an Announce, and for an Outcome.
-	UploadDatagram = 920
-	// ClaimDatagram pays for Waiting and an Outcome.
-	ClaimDatagram = 300
-	// HedgeDatagram is a Claim that pays only for an Outcome, and so gets no Waiting.
-	HedgeDatagram = 200
-	// PollDatagram pays for a Ticket and an Announce.
-	PollDatagram = 560
+import (
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
-// A RequestKind says which frame a request holds.
-type RequestKind byte
+// A Kind says what a request is for.
+type Kind uint8
 
 // The kinds of request.
 const (
-	UploadRequest RequestKind = kindUpload
-	ClaimRequest  RequestKind = kindClaim
-	PollRequest   RequestKind = kindPoll
+	Upload Kind = iota + 1 // a client's one onion for a round; sending it again, anywhere, is harmless
+	Keys                   // a question for a round's keys, and a new ticket
+	Claim                  // a question for the Outcome of an onion that was sent earlier
 )
 
-// MinDatagram is the length of the shortest datagram that may carry a request of this kind.
-func (k RequestKind) MinDatagram() int {
-	switch k {
-	case UploadRequest:
-		return UploadDatagram
-	case ClaimRequest:
-		return HedgeDatagram
-	default:
-		return PollDatagram
-	}
-}
-
-// A Request is an Upload, a Claim or a Poll, in a form that can be parsed without allocating.
+// A Request is what a client sends.
 type Request struct {
-	Kind  RequestKind
-	Round uint64
-	Onion *onion.Onion // of an Upload; it points into the parsed bytes
-	ID    onion.ID     // of a Claim
+	Kind  Kind
+	Round uint64 // it travels as 32 bits
+	Shard uint16 // of an Upload or a Claim: the shard of position 1 for which the onion was built
+	// Onion belongs to an Upload. After ParseRequest it points into the parsed bytes.
+	Onion *onion.Onion
+	ID    onion.ID // of a Claim
 }
 
-// ParseRequest returns the request at the start of b. Whatever follows it is padding.
-func ParseRequest(b []byte) (Request, error) {
-	kind, fields, _, err := split(b)
-	r := Request{Kind: RequestKind(kind)}
-	if err != nil || !fields.ReadUint64(&r.Round) {
-		return Request{}, ErrMalformed
+// Size is the request's length, without padding.
+func (r *Request) Size() int {
+	if r.Kind == Claim {
+		return ShortSize
+	}
+	return LongSize
+}
+
+func (r *Request) put(b []byte) {
+	b[0] = byte(r.Kind)
+	be.PutUint32(b[1:], uint32(r.Round))
+	be.PutUint16(b[5:], r.Shard)
+	switch body := b[requestFields:]; r.Kind {
+	case Upload:
+		copy(body, r.Onion[:])
+	case Claim:
+		copy(body, r.ID[:])
+	default:
+		clear(body)
+	}
+}
+
+// TicketOf returns the ticket of a request, which must have a request's length.
+func TicketOf(request []byte) ticket.Ticket { return ticket.Ticket(request) }
+
+// NonceOf returns the nonce of a request, which must have a request's length.
+func NonceOf(request []byte) Nonce { return Nonce(request[ticket.Size:]) }
+
+// ParseRequest returns the fields of a request that Sealer.OpenRequests has found authentic.
+func ParseRequest(request []byte) (Request, error) {
+	b := request[requestHead:]
+	r := Request{Kind: Kind(b[0]), Round: uint64(be.Uint32(b[1:])), Shard: be.Uint16(b[5:])}
+	if r.Kind < Upload || r.Kind > Claim || len(request) != r.Size() {
+		return Request{}, ErrInvalid
 	}
 
-	switch r.Kind {
-	case UploadRequest:
-		r.Onion = (*onion.Onion)(fields)
-	case ClaimRequest:
-		r.ID = onion.ID(fields)
-	case PollRequest:
-	default:
-		return Request{}, ErrMalformed
+	switch body := b[requestFields:]; r.Kind {
+	case Upload:
+		r.Onion = (*onion.Onion)(body)
+	case Claim:
+		r.ID = onion.ID(body)
 	}
 	return r, nil
 }

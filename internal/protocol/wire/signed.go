@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// Only position 1's replicas hold its signing key, so no gateway can make the statements in this file.
+
+// An Expiry says that no reply and no board of a round before Before is kept any longer.
+type Expiry struct {
+	Before    uint64
+	Signature netconf.Signature
+}
+
+// SignExpiry must be called only for what is final in the ledger.
+func SignExpiry(key ed25519.PrivateKey, n *netconf.Network, before uint64) Expiry {
+	e := Expiry{Before: before}
+	e.Signature = netconf.Signature(ed25519.Sign(key, e.message(n)))
+	return e
+}
+
+func (e Expiry) message(n *netconf.Network) []byte {
+	return be.AppendUint64(append([]byte("deaddrop expiry"), n.ID[:]...), e.Before)
+}
+
+// Verify reports whether position 1 signed e.
+func (e Expiry) Verify(n *netconf.Network) bool {
+	return n.SignedByEntry(e.Before, e.message(n), e.Signature)
+}
+
+// A Statement describes an epoch, which is the time for which the gateways issue tickets under one key.
+type Statement struct {
+	Epoch      uint64
+	FirstRound uint64
+	KeyHash    [sha256.Size]byte // of the epoch's public handshake key
+	// RevokedHash is that of the list of revoked gateways, which is a file that any gateway serves.
+	RevokedHash [sha256.Size]byte
+	Signature   netconf.Signature
+}
+
+const statementSize = 8 + 8 + 2*sha256.Size + ed25519.SignatureSize
+
+// Sign must be called only for an epoch that is final in the ledger.
+func (s *Statement) Sign(key ed25519.PrivateKey, n *netconf.Network) {
+	s.Signature = netconf.Signature(ed25519.Sign(key, s.message(n)))
+}
+
+// Verify reports whether position 1 signed s. Whether the epoch is too old is for the caller to judge.
+func (s *Statement) Verify(n *netconf.Network) bool {
+	return n.SignedByEntry(s.FirstRound, s.message(n), s.Signature)
+}
+
+func (s *Statement) message(n *netconf.Network) []byte {
+	return slices.Concat([]byte("deaddrop epoch"), n.ID[:], s.appendTo(nil)[:statementSize-ed25519.SignatureSize])
+}
+
+func (s *Statement) appendTo(b []byte) []byte {
+	b = be.AppendUint64(be.AppendUint64(b, s.Epoch), s.FirstRound)
+	return append(append(append(b, s.KeyHash[:]...), s.RevokedHash[:]...), s.Signature[:]...)
+}
+
+func parseStatement(b []byte) Statement {
+	return Statement{
+		Epoch:       be.Uint64(b),
+		FirstRound:  be.Uint64(b[8:]),
+		KeyHash:     [sha256.Size]byte(b[16:]),
+		RevokedHash: [sha256.Size]byte(b[16+sha256.Size:]),
+		Signature:   netconf.Signature(b[16+2*sha256.Size:]),
+	}
+}
