@@ -101,7 +101,7 @@ func (s *Shard) checkLogged(onions []byte, logged Input) error {
 	}
 
 	if r.Position == 1 {
-		return nil // intake accepts an onion only into its assigned shard
+		return nil // an onion opens only in the shard that it names
 	}
 	return r.checkSorted(s.index, onions, logged.UpstreamKey)
 }

@@ -18,6 +18,7 @@ import (
 type Shard struct {
 	round     *Round
 	index     int
+	opener    *onion.Opener
 	noise     []byte
 	noiseTags []tag
 
@@ -36,7 +37,7 @@ type Shard struct {
 
 // NewShard makes the shard's part of the noise, so that no shard can exist without it.
 func (r *Round) NewShard(index int) *Shard {
-	s := &Shard{round: r, index: index, noise: r.makeNoise(index), digest: sha256.New()}
+	s := &Shard{round: r, index: index, opener: r.opener.In(index), noise: r.makeNoise(index), digest: sha256.New()}
 	size := r.resultSize()
 	s.noiseTags = make([]tag, len(s.noise)/size)
 	parallel(len(s.noiseTags), 4096, func(from, to int) {
@@ -116,7 +117,7 @@ func (s *Shard) open(from, to int) {
 	}
 	in := r.inputSize()
 	out := r.resultSize()
-	r.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
+	s.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
 	r.tag(s.tags[from:to], s.results[from*out:], func(k int) bool { return s.opened[from+k] })
 
 	var junk hmac16.MAC
@@ -398,7 +399,7 @@ func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 	empty := make([]byte, s.answerSize())
 	out := make([]byte, n*size)
 	s.overSecrets(n, 4096, func(from, to int) {
-		onion.SealReplies(out[from*size:to*size], p.keys[from:to], func(k int) []byte {
+		onion.SealReplies(out[from*size:to*size], s.Position, p.keys[from:to], func(k int) []byte {
 			if at := p.places[from+k]; at != nowhere {
 				return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
 			}

@@ -38,7 +38,7 @@ func (o *Opener) openBatch(dst, sealed []byte, keys []ReplyKey, ok []bool, share
 				n++
 			}
 		}
-		x25519.Mul(dh[:n], enc[:n], (*[32]byte)(&o.key))
+		x25519.Mul(dh[:n], enc[:n], (*[32]byte)(o.key))
 		if shared != nil {
 			for i, k := range index[:n] {
 				shared[k] = dh[i]
@@ -46,7 +46,7 @@ func (o *Opener) openBatch(dst, sealed []byte, keys []ReplyKey, ok []bool, share
 		}
 		for from := 0; from < n; from += lanes {
 			to := min(from+lanes, n)
-			messages, replyKeys := s.derive(&o.layer, dh[from:to], enc[from:to])
+			messages, replyKeys := s.derive(dh[from:to], enc[from:to], &o.layer)
 			for i, k := range index[from:to] {
 				messages[i].Plain = item(dst, size-LayerSize, k)
 				messages[i].Sealed = item(sealed, size, k)[KeySize:]
@@ -84,9 +84,19 @@ var baseTable = lazyTable(PublicKey{9})
 // one after another in dst and ephemeral. keys may be nil. A route's first call
 // builds a table for each layer, in about a millisecond each.
 func (r *Route) WrapBatch(dst []byte, position int, cores []Core, ephemeral []byte, keys []ReplyKeys) {
+	r.wrapBatch(dst, position, cores, nil, ephemeral, keys)
+}
+
+// WrapEach is WrapBatch for clients' onions that name different shards, each of them below Shards.
+func (r *Route) WrapEach(dst []byte, cores []Core, shards []uint16, ephemeral []byte, keys []ReplyKeys) {
+	r.wrapBatch(dst, 1, cores, shards, ephemeral, keys)
+}
+
+func (r *Route) wrapBatch(dst []byte, position int, cores []Core, shards []uint16, ephemeral []byte, keys []ReplyKeys) {
 	var (
 		s       schedule
 		enc, dh [Batch][32]byte
+		each    [lanes]*layer
 	)
 	size := SizeAt(position)
 	layers := Positions + 1 - position
@@ -104,7 +114,14 @@ func (r *Route) WrapBatch(dst []byte, position int, cores []Core, ephemeral []by
 			r.tables[p-1]().Mul(dh[:n], dh[:n])
 			for from := 0; from < n; from += lanes {
 				to := min(from+lanes, n)
-				messages, replyKeys := s.derive(&r.layers[p-1], dh[from:to], enc[from:to])
+				used := append(each[:0], &r.layers[p-1])
+				if p == 1 && shards != nil {
+					used = each[:0]
+					for _, shard := range shards[first+from : first+to] {
+						used = append(used, &r.entry()[shard])
+					}
+				}
+				messages, replyKeys := s.derive(dh[from:to], enc[from:to], used...)
 				for i := range messages {
 					k := first + from + i
 					frame(&messages[i], item(dst, size, k)[at:][:SizeAt(p)], &enc[from+i])
@@ -125,28 +142,6 @@ func frame(m *aead16.Message, buf []byte, enc *[32]byte) {
 	copy(buf, enc[:])
 	m.Plain = buf[KeySize : len(buf)-TagSize]
 	m.Sealed = buf[KeySize:]
-}
-
-// SealReplies fills dst with inner(k) sealed under keys[k], for each k in turn.
-func SealReplies(dst []byte, keys []ReplyKey, inner func(k int) []byte) {
-	var messages [lanes]aead16.Message
-	for first := 0; first < len(keys); first += lanes {
-		n := min(lanes, len(keys)-first)
-		for i := range n {
-			m := &messages[i]
-			k := first + i
-			m.Key = keys[k]
-			m.Plain = inner(k)
-			m.Sealed = item(dst, len(m.Plain)+TagSize, k)
-		}
-		// The answers lie all over memory. Fetched together, their cache misses overlap.
-		for i := range n {
-			m := &messages[i]
-			m.Plain = m.Sealed[:copy(m.Sealed, m.Plain)]
-		}
-		aead16.Seal(messages[:n])
-	}
-	clear(messages[:])
 }
 
 func item(flat []byte, size, i int) []byte { return flat[i*size : (i+1)*size : (i+1)*size] }

@@ -62,9 +62,16 @@ type schedule struct {
 }
 
 // derive returns a message with its Key and Nonce set, and a reply key, for each
-// X25519 result and ephemeral public key. They last until the next call.
-func (s *schedule) derive(l *layer, dh, enc [][32]byte) (messages []aead16.Message, replyKeys [][32]byte) {
-	var texts [lanes][]byte
+// X25519 result and ephemeral public key. They last until the next call. There is one layer
+// for all, or one for each, with the same recipient.
+func (s *schedule) derive(dh, enc [][32]byte, layers ...*layer) (messages []aead16.Message, replyKeys [][32]byte) {
+	var texts, keys, nonces, exporters [lanes][]byte
+	for i, l := range layers {
+		keys[i] = l.key
+		nonces[i] = l.nonce
+		exporters[i] = l.exporter
+	}
+
 	mac := &s.mac
 	sums := s.sums[:len(dh)]
 	messages = s.messages[:len(dh)]
@@ -75,7 +82,7 @@ func (s *schedule) derive(l *layer, dh, enc [][32]byte) (messages []aead16.Messa
 	mac.Sum(sums, texts[:len(dh)]...)
 	for i := range enc {
 		text := append(append(s.texts[i][:0], sharedPrefix...), enc[i][:]...)
-		texts[i] = append(append(text, l.recipient[:]...), 1)
+		texts[i] = append(append(text, layers[0].recipient[:]...), 1)
 	}
 	mac.Key(sums...)
 	mac.Sum(sums, texts[:len(dh)]...)
@@ -83,15 +90,15 @@ func (s *schedule) derive(l *layer, dh, enc [][32]byte) (messages []aead16.Messa
 	mac.Sum(sums, []byte(secretMessage))
 
 	mac.Key(sums...)
-	mac.Sum(sums, l.key)
+	mac.Sum(sums, keys[:len(layers)]...)
 	for i := range sums {
 		messages[i].Key = sums[i]
 	}
-	mac.Sum(sums, l.nonce)
+	mac.Sum(sums, nonces[:len(layers)]...)
 	for i := range sums {
 		copy(messages[i].Nonce[:], sums[i][:])
 	}
-	mac.Sum(sums, l.exporter)
+	mac.Sum(sums, exporters[:len(layers)]...)
 	mac.Key(sums...)
 	mac.Sum(sums, []byte(replyMessage))
 	return messages, sums

@@ -96,9 +96,13 @@ func (s KeySet) Hash() [32]byte {
 }
 
 // Info is the HPKE info of a position's layer. It binds the whole set, so an
-// onion made under any other set opens nowhere.
-func (s KeySet) Info(position int) []byte {
+// onion made under any other set opens nowhere. Position 1's also binds the shard.
+func (s KeySet) Info(position int, shard uint16) []byte {
 	hash := s.Hash()
 	round := binary.BigEndian.AppendUint64(nil, s.Round)
-	return slices.Concat([]byte("deaddrop onion"), s.Network[:], round, []byte{byte(position)}, hash[:])
+	info := slices.Concat([]byte("deaddrop onion"), s.Network[:], round, []byte{byte(position)}, hash[:])
+	if position == 1 {
+		info = binary.BigEndian.AppendUint16(info, shard)
+	}
+	return info
 }

@@ -50,7 +50,7 @@ func (r *Route) SealKnock(to PublicKey, note *Note, ephemeral []byte) (c Core, e
 	defer s.erase()
 	l := knockLayer(r.set.Network, r.set.Round, to)
 	enc := [32]byte(private.PublicKey().Bytes())
-	messages, _ := s.derive(&l, [][32]byte{[32]byte(shared)}, [][32]byte{enc})
+	messages, _ := s.derive([][32]byte{[32]byte(shared)}, [][32]byte{enc}, &l)
 
 	mailbox := r.Board()
 	box := c[copy(c[:], mailbox[:]):]
@@ -79,7 +79,7 @@ type OpenedKnock struct {
 // Duplicates are removed first, because they would amplify the small timing difference that remains.
 func OpenPricedKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []byte, asked price.Price) (knocks []OpenedKnock) {
 	const step = 8 * Batch
-	o := Opener{*key, knockLayer(network, round, key.Public())}
+	o := Opener{key: key, layer: knockLayer(network, round, key.Public())}
 	plain := make([]byte, step*NoteSize)
 	keys := make([]ReplyKey, step)
 	shared := make([][32]byte, step)
@@ -98,7 +98,6 @@ func OpenPricedKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []b
 			}
 		}
 	}
-	clear(o.key[:])
 	clear(plain)
 	clear(keys)
 	clear(shared)

@@ -1,5 +1,8 @@
 // Package onion defines the bytes that travel the chain: three layers of HPKE
-// around a mailbox and a body, and the reply, which each position seals on its way back.
+// around a mailbox and a body, and the reply, which each position encrypts on its way back.
+//
+// A client names the shard of position 1 that is to take its onion. The shard is part of the outer
+// layer's HPKE info and of the onion's ID, so a copy in another shard neither opens nor stands in for the original.
 //
 // Everything here is a pure function. Randomness is passed in, so that a
 // position can rebuild its noise byte for byte after a crash.
@@ -8,9 +11,11 @@ package onion
 import (
 	"crypto/ecdh"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/crypto/aead16"
 	"github.com/harborline/deaddrop/internal/crypto/x25519"
@@ -29,7 +34,7 @@ const (
 	BodySize  = PayloadSize + TagSize
 	CoreSize  = MailboxSize + BodySize
 	Size      = Positions*LayerSize + CoreSize
-	ReplySize = BodySize + Positions*TagSize
+	ReplySize = BodySize + 2*TagSize // see reply.go
 )
 
 // SizeAt is the size of an onion as it enters a position, counted from 1.
@@ -38,7 +43,15 @@ func SizeAt(position int) int { return Size - (position-1)*LayerSize }
 
 // ReplySizeAt is the size of a reply as it leaves a position. Past the last
 // position it is BodySize.
-func ReplySizeAt(position int) int { return ReplySize - (position-1)*TagSize }
+func ReplySizeAt(position int) int {
+	switch position {
+	case 1:
+		return ReplySize
+	case Positions + 1:
+		return BodySize
+	}
+	return BodySize + TagSize
+}
 
 type (
 	// An Onion is what a client sends each round.
@@ -53,9 +66,19 @@ type (
 	ID [16]byte
 )
 
-// ID is the first half of the onion's SHA-256.
-func (o *Onion) ID() ID {
-	sum := sha256.Sum256(o[:])
+// ShardByID is the shard that a claim names for an onion from before version 6, when a hash of the ID chose
+// the shard. No upload may name it.
+const ShardByID = 0xFFFF
+
+// ID is the first half of the SHA-256 of the onion and of the number of the shard that it was sent to.
+// For ShardByID, it covers the onion alone.
+func (o *Onion) ID(shard uint16) ID {
+	var buffer [Size + 2]byte
+	text := append(buffer[:0], o[:]...)
+	if shard != ShardByID {
+		text = binary.BigEndian.AppendUint16(text, shard)
+	}
+	sum := sha256.Sum256(text)
 	return ID(sum[:])
 }
 
@@ -66,10 +89,11 @@ type Route struct {
 	hash   [32]byte
 	keys   [Positions]*ecdh.PublicKey
 	layers [Positions]layer
+	entry  func() []layer // position 1's layer, for each shard
 	tables [Positions]func() *x25519.Table
 }
 
-// NewRoute prepares for the round of a key set, which it validates.
+// NewRoute prepares for the round of a key set, which it validates. The route leads to shard 0; see To.
 func NewRoute(set KeySet) (*Route, error) {
 	if err := set.Validate(); err != nil {
 		return nil, err
@@ -77,23 +101,44 @@ func NewRoute(set KeySet) (*Route, error) {
 	r := &Route{set: set, hash: set.Hash()}
 	for i, offer := range set.Offers {
 		r.keys[i] = must(ecdh.X25519().NewPublicKey(offer.Key[:]))
-		r.layers[i] = newLayer(set.Info(i+1), offer.Key)
+		r.layers[i] = newLayer(set.Info(i+1, 0), offer.Key)
 		r.tables[i] = lazyTable(offer.Key)
 	}
+	r.entry = sync.OnceValue(func() []layer {
+		layers := make([]layer, r.Shards())
+		for shard := range layers {
+			layers[shard] = r.To(uint16(shard)).layers[0]
+		}
+		return layers
+	})
 	return r, nil
+}
+
+// Shards is the number of shards at position 1.
+func (r *Route) Shards() int { return int(r.set.Offers[0].Shards) }
+
+// To returns the route whose onions open in the given shard of position 1, and in no other.
+func (r *Route) To(shard uint16) *Route {
+	to := *r
+	to.layers[0] = newLayer(r.set.Info(1, shard), r.set.Offers[0].Key)
+	return &to
 }
 
 // Round is the only round in which the route's onions open.
 func (r *Route) Round() uint64 { return r.set.Round }
 
-// Wrap builds a client's onion, and returns the keys that open its reply.
-func (r *Route) Wrap(core *Core, random io.Reader) (o Onion, keys ReplyKeys, err error) {
+// Wrap builds a client's onion for one shard of position 1, and returns the keys that open its reply.
+func (r *Route) Wrap(core *Core, shard uint16, random io.Reader) (o Onion, keys ReplyKeys, err error) {
+	if int(shard) >= r.Shards() {
+		return o, keys, fmt.Errorf("wrap onion: the round has no shard %d", shard)
+	}
+
 	var ephemeral [Positions * KeySize]byte
 	defer clear(ephemeral[:])
 	if _, err := io.ReadFull(random, ephemeral[:]); err != nil {
 		return o, keys, fmt.Errorf("wrap onion: %w", err)
 	}
-	keys = r.WrapFrom(o[:], 1, core, ephemeral[:])
+	keys = r.To(shard).WrapFrom(o[:], 1, core, ephemeral[:])
 	return o, keys, nil
 }
 
@@ -118,7 +163,7 @@ func (r *Route) Seal(buf []byte, position int, ephemeral []byte) ReplyKey {
 	var s schedule
 	defer s.erase()
 	enc := [32]byte(private.PublicKey().Bytes())
-	messages, replyKeys := s.derive(&r.layers[position-1], [][32]byte{[32]byte(shared)}, [][32]byte{enc})
+	messages, replyKeys := s.derive([][32]byte{[32]byte(shared)}, [][32]byte{enc}, &r.layers[position-1])
 	frame(&messages[0], buf, &enc)
 	aead16.Seal(messages)
 	return replyKeys[0]
@@ -126,8 +171,9 @@ func (r *Route) Seal(buf []byte, position int, ephemeral []byte) ReplyKey {
 
 // An Opener removes one position's layer. It is safe for concurrent use.
 type Opener struct {
-	key   PrivateKey
+	key   *PrivateKey
 	layer layer
+	route *Route // nil except at position 1
 }
 
 // Format keeps the key out of logs.
@@ -138,12 +184,24 @@ func (r *Route) Opener(position int, key *PrivateKey) (*Opener, error) {
 	if key.Public() != r.set.Offers[position-1].Key {
 		return nil, errors.New("the key set does not hold this position's round key")
 	}
-	return &Opener{*key, r.layers[position-1]}, nil
+	o := &Opener{key: new(*key), layer: r.layers[position-1]}
+	if position == 1 {
+		o.route = r
+	}
+	return o, nil
+}
+
+// In returns the Opener for one input shard. They differ only at position 1.
+func (o *Opener) In(shard int) *Opener {
+	if o.route == nil {
+		return o
+	}
+	return &Opener{o.key, o.route.To(uint16(shard)).layers[0], o.route}
 }
 
 // Open writes what is inside the layer to dst, which is LayerSize shorter than
 // sealed. It reports false for anything that was not sealed for this position,
-// round and key set.
+// shard, round and key set.
 func (o *Opener) Open(dst, sealed []byte) (ReplyKey, bool) {
 	if len(sealed) != len(dst)+LayerSize {
 		return ReplyKey{}, false
