@@ -1,9 +1,9 @@
 // Package aead16 seals and opens up to sixteen short messages at once with
 // ChaCha20-Poly1305, each under its own key.
 //
-// With AVX-512 it makes the sixteen key streams side by side, and allocates
-// nothing. Otherwise, or with GODEBUG=cpu.avx512f=off, it calls
-// x/crypto/chacha20poly1305 for each. The bytes are the same either way.
+// With AVX-512 or AVX2 it makes the key streams side by side, and allocates nothing. Otherwise,
+// and for a few messages or long ones, it calls x/crypto for each. The bytes are the same either way.
+// GODEBUG=cpu.avx512f=off,cpu.avx2=off selects the slower implementations.
 package aead16
 
 import (
@@ -24,8 +24,11 @@ const (
 
 	tagSize = chacha20poly1305.Overhead
 	block   = 64
-	maxWide = 4 * block // bytes of plaintext
-	minWide = 4         // messages
+
+	// The assembly takes a call within these limits.
+	minWide       = 4         // messages
+	maxWide       = 6 * block // bytes of plaintext
+	maxAssociated = 32
 )
 
 // A Message is one plaintext and its sealed form, which is 16 bytes longer. The
@@ -39,7 +42,7 @@ type Message struct {
 
 // Seal fills each Sealed from its Plain.
 func Seal(messages []Message) {
-	if !wide(messages) {
+	if !wide(messages, tagSize) {
 		for _, m := range messages {
 			aead, nonce := m.cipher()
 			aead.Seal(m.Sealed[:0], nonce, m.Plain, m.Associated)
@@ -47,11 +50,11 @@ func Seal(messages []Message) {
 		return
 	}
 	var s streams
-	s.fill(messages)
+	s.fill(messages, 0, block)
 	for i := range messages {
 		m := &messages[i]
 		n := subtle.XORBytes(m.Sealed, m.Plain, s[i][block:])
-		poly1305.Sum((*[tagSize]byte)(m.Sealed[n:]), s.authenticated(m.Sealed[:n]), (*[32]byte)(s[i][:]))
+		poly1305.Sum((*[tagSize]byte)(m.Sealed[n:]), s.authenticated(m.Associated, m.Sealed[:n]), (*[32]byte)(s[i][:]))
 	}
 	clear(s[:])
 }
@@ -59,7 +62,7 @@ func Seal(messages []Message) {
 // Open decrypts each Sealed into its Plain, and reports which messages were authentic.
 // The Plain of any other message is filled with zeros.
 func Open(messages []Message) (ok [Lanes]bool) {
-	if !wide(messages) {
+	if !wide(messages, tagSize) {
 		for i, m := range messages {
 			aead, nonce := m.cipher()
 			_, err := aead.Open(m.Plain[:0], nonce, m.Sealed, m.Associated)
@@ -68,12 +71,13 @@ func Open(messages []Message) (ok [Lanes]bool) {
 		return ok
 	}
 	var s streams
-	s.fill(messages)
+	s.fill(messages, 0, block)
 	for i := range messages {
 		m := &messages[i]
 		text, tag := m.Sealed[:len(m.Plain)], m.Sealed[len(m.Plain):]
-		ok[i] = poly1305.Verify((*[tagSize]byte)(tag), s.authenticated(text), (*[32]byte)(s[i][:]))
-		if subtle.XORBytes(m.Plain, text, s[i][block:]); !ok[i] {
+		ok[i] = poly1305.Verify((*[tagSize]byte)(tag), s.authenticated(m.Associated, text), (*[32]byte)(s[i][:]))
+		subtle.XORBytes(m.Plain, text, s[i][block:])
+		if !ok[i] {
 			clear(m.Plain)
 		}
 	}
@@ -84,15 +88,24 @@ func Open(messages []Message) (ok [Lanes]bool) {
 // XOR applies ChaCha20 alone, with no tag, starting at block first of each key stream. Each Sealed is
 // filled from its Plain, and has the same length. Seal's text starts at block 1.
 func XOR(messages []Message, first uint32) {
-	for i := range messages {
-		m := &messages[i]
-		c, err := chacha20.NewUnauthenticatedCipher(m.Key[:], m.Nonce[:])
-		if err != nil {
-			panic(err)
+	if !wide(messages, 0) {
+		for i := range messages {
+			m := &messages[i]
+			c, err := chacha20.NewUnauthenticatedCipher(m.Key[:], m.Nonce[:])
+			if err != nil {
+				panic(err)
+			}
+			c.SetCounter(first)
+			c.XORKeyStream(m.Sealed, m.Plain)
 		}
-		c.SetCounter(first)
-		c.XORKeyStream(m.Sealed, m.Plain)
+		return
 	}
+	var s streams
+	s.fill(messages, first, 0)
+	for i := range messages {
+		subtle.XORBytes(messages[i].Sealed, messages[i].Plain, s[i][:])
+	}
+	clear(s[:])
 }
 
 // cipher copies the nonce. Otherwise escape analysis would move all of m to the heap.
@@ -104,37 +117,47 @@ func (m *Message) cipher() (cipher.AEAD, []byte) {
 	return aead, bytes.Clone(m.Nonce[:])
 }
 
-func wide(messages []Message) bool {
-	fits := hasAVX512 && len(messages) >= minWide
+// wide reports whether the assembly takes the messages. Each Sealed must be longer than its Plain by overhead.
+func wide(messages []Message, overhead int) bool {
+	fits := hasVectors && len(messages) >= minWide
 	for i := range messages {
-		n := len(messages[i].Plain)
-		if len(messages[i].Sealed) != n+tagSize || i >= Lanes {
+		m := &messages[i]
+		if len(m.Sealed) != len(m.Plain)+overhead || i >= Lanes {
 			panic("aead16: wrong length")
 		}
-		fits = fits && n <= maxWide && n == len(messages[0].Plain) && len(messages[i].Associated) == 0
+		fits = fits && len(m.Plain) <= maxWide && len(m.Associated) <= maxAssociated
 	}
 	return fits
 }
 
-// streams holds a key stream for each lane, followed by one scratch row. The first
-// block of each stream is the Poly1305 key.
+// streams holds a key stream for each lane, followed by one scratch row. Block 0
+// of a stream is the Poly1305 key.
 type streams [Lanes + 1][block + maxWide]byte
 
-func (s *streams) fill(messages []Message) {
+// fill makes each stream from block first on, for the longest text and extra bytes more.
+func (s *streams) fill(messages []Message, first uint32, extra int) {
 	var states [Lanes][block]byte
+	longest := 1
 	for i := range messages {
 		copy(states[i][:], "expand 32-byte k")
 		*(*[32]byte)(states[i][16:]) = messages[i].Key
+		binary.LittleEndian.PutUint32(states[i][48:], first)
 		*(*[12]byte)(states[i][52:]) = messages[i].Nonce
+		longest = max(longest, len(messages[i].Plain))
 	}
-	streams16(&s[0][0], len(s[0]), &states, 1+(len(messages[0].Plain)+block-1)/block)
+	s.generate(&states, len(messages), (extra+longest+block-1)/block)
 	clear(states[:])
 }
 
-// authenticated returns the bytes that the tag covers. Every text in a batch has the
-// same length, so the zero padding before the lengths is never overwritten.
-func (s *streams) authenticated(text []byte) []byte {
-	end := (copy(s[Lanes][:], text)+15)&^15 + 16
-	binary.LittleEndian.PutUint64(s[Lanes][end-8:], uint64(len(text)))
-	return s[Lanes][:end]
+// authenticated returns the bytes that the tag covers. Each part is padded with zeros to a multiple of 16.
+func (s *streams) authenticated(associated, text []byte) []byte {
+	row := s[Lanes][:]
+	end := 0
+	for _, part := range [...][]byte{associated, text} {
+		*(*[16]byte)(row[end+len(part)&^15:]) = [16]byte{}
+		end += (copy(row[end:], part) + 15) &^ 15
+	}
+	binary.LittleEndian.PutUint64(row[end:], uint64(len(associated)))
+	binary.LittleEndian.PutUint64(row[end+8:], uint64(len(text)))
+	return row[:end+16]
 }

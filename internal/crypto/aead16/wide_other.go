@@ -2,6 +2,6 @@
 
 package aead16
 
-const hasAVX512 = false
+const hasVectors = false
 
-func streams16(_ *byte, _ int, _ *[Lanes][block]byte, _ int) { panic("no assembly") }
+func (*streams) generate(_ *[Lanes][block]byte, _, _ int) { panic("no assembly") }

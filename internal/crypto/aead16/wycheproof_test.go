@@ -26,24 +26,19 @@ func batchWith(v wycheprooftest.Vector, count, lane int) []Message {
 	copy(messages[lane].Key[:], v.Key)
 	copy(messages[lane].Nonce[:], v.IV)
 	copy(messages[lane].Plain, v.Msg)
+	messages[lane].Associated = v.AAD
 	return messages
 }
 
-// This package takes no additional data. A vector that has some still fixes the
-// ciphertext, which is all that the assembly computes, and its tag must be refused.
 func TestWycheproof(t *testing.T) {
-	whole, ciphertextOnly := 0, 0
+	used := 0
 	for _, v := range wycheprooftest.Load(t, "chacha20_poly1305") {
 		if len(v.IV) != chacha20poly1305.NonceSize {
 			continue // the type of Nonce rules these out
 		}
 		sealed := slices.Concat(v.CT, v.Tag)
-		genuine := v.Valid() && len(v.AAD) == 0
-		if len(v.AAD) == 0 {
-			whole++
-		} else {
-			ciphertextOnly++
-		}
+		genuine := v.Valid()
+		used++
 
 		for _, count := range []int{1, Lanes} { // one message never takes the assembly's path
 			for lane := range count {
@@ -67,8 +62,7 @@ func TestWycheproof(t *testing.T) {
 		}
 	}
 
-	t.Logf("%d vectors whole, and the ciphertexts of %d more", whole, ciphertextOnly)
-	if whole == 0 || ciphertextOnly == 0 {
-		t.Error("too few vectors were used")
+	if used < 200 {
+		t.Errorf("only %d vectors were used", used)
 	}
 }

@@ -1,5 +1,5 @@
-// Command chacha20 writes the AVX-512 assembly of internal/crypto/aead16: the block
-// function of RFC 8439, with one key in each of sixteen 32-bit lanes.
+// Command chacha20 writes the assembly of internal/crypto/aead16: the block function of
+// RFC 8439, with one key in each 32-bit lane. AVX-512 has sixteen lanes, and AVX2 eight.
 package main
 
 import (
@@ -13,6 +13,12 @@ import (
 
 func main() {
 	build.ConstraintExpr("!purego")
+	streams16()
+	streams8()
+	build.Generate()
+}
+
+func streams16() {
 	build.TEXT("streams16", attr.NOSPLIT, "func(dst *byte, stride int, states *[16][64]byte, blocks int)")
 	dst, stride, states, blocks := words.Param("dst"), words.Param("stride"), words.Param("states"), words.Param("blocks")
 	state := func(i int) operand.Mem { return operand.Mem{Base: states, Disp: 64 * i} }
@@ -27,22 +33,21 @@ func main() {
 	for i := range x {
 		build.VMOVDQU32(x[i], state(i))
 	}
-	one, count := build.GP32(), build.GP32()
+	one := build.GP32()
 	build.MOVL(operand.U32(1), one)
-	step := words.Apply(build.VPBROADCASTD, one)
+	next := words.Apply(build.VPBROADCASTD, one)
 
 	build.Label("block")
 	x = fetch()
-	build.MOVL(operand.U32(10), count)
-	build.Label("rounds")
-	round(&x, 0)
-	round(&x, 1)
-	build.DECL(count)
-	build.JNZ(operand.LabelRef("rounds"))
+	rounds(func(a, b, d int, rotation operand.U8) {
+		build.VPADDD(x[b], x[a], x[a])
+		build.VPXORD(x[a], x[d], x[d])
+		build.VPROLD(rotation, x[d], x[d])
+	})
 	for i := range x {
 		build.VPADDD(state(i), x[i], x[i])
 	}
-	build.VMOVDQU32(words.Apply(build.VPADDD, state(12), step), state(12))
+	build.VMOVDQU32(words.Apply(build.VPADDD, state(12), next), state(12))
 	words.Transpose(&x)
 	row := build.GP64()
 	build.MOVQ(dst, row)
@@ -55,20 +60,29 @@ func main() {
 	build.JNZ(operand.LabelRef("block"))
 	build.VZEROUPPER()
 	build.RET()
-	build.Generate()
 }
 
-// round emits a column round or, if slant is 1, a diagonal round.
-func round(x *[16]reg.VecVirtual, slant int) {
+// round emits a column round or, if slant is 1, a diagonal round. A quarter round has four steps of
+// the form "a += b; d = (d ^ a) <<< rotation", and step emits one for the words with those indexes.
+func round(slant int, step func(a, b, d int, rotation operand.U8)) {
 	for k, rotation := range []operand.U8{16, 12, 8, 7} {
 		for i := range 4 {
-			a, b, c, d := x[i], x[4+(i+slant)%4], x[8+(i+2*slant)%4], x[12+(i+3*slant)%4]
+			a, b, c, d := i, 4+(i+slant)%4, 8+(i+2*slant)%4, 12+(i+3*slant)%4
 			if k%2 == 1 {
 				a, b, d = c, d, b
 			}
-			build.VPADDD(b, a, a)
-			build.VPXORD(a, d, d)
-			build.VPROLD(rotation, d, d)
+			step(a, b, d, rotation)
 		}
 	}
+}
+
+// rounds emits all twenty.
+func rounds(step func(a, b, d int, rotation operand.U8)) {
+	count := build.GP32()
+	build.MOVL(operand.U32(10), count)
+	build.Label("rounds")
+	round(0, step)
+	round(1, step)
+	build.DECL(count)
+	build.JNZ(operand.LabelRef("rounds"))
 }

@@ -22,14 +22,19 @@ func Fetch(base reg.Register, i int) reg.VecVirtual {
 	return Apply(build.VMOVDQU32, operand.Mem{Base: base, Disp: 64 * i})
 }
 
+// TransposeSquares transposes each square of 4 × 4 words within itself. apply chooses the registers' width.
+func TransposeSquares(w []reg.VecVirtual, apply func(func(...operand.Op), ...operand.Op) reg.VecVirtual) {
+	for i := 0; i < len(w); i += 4 {
+		a, b := apply(build.VPUNPCKLDQ, w[i+1], w[i]), apply(build.VPUNPCKHDQ, w[i+1], w[i])
+		c, d := apply(build.VPUNPCKLDQ, w[i+3], w[i+2]), apply(build.VPUNPCKHDQ, w[i+3], w[i+2])
+		w[i], w[i+1] = apply(build.VPUNPCKLQDQ, c, a), apply(build.VPUNPCKHQDQ, c, a)
+		w[i+2], w[i+3] = apply(build.VPUNPCKLQDQ, d, b), apply(build.VPUNPCKHQDQ, d, b)
+	}
+}
+
 // Transpose exchanges the rows and columns of 16 × 16 words.
 func Transpose(w *[16]reg.VecVirtual) {
-	for i := 0; i < 16; i += 4 { // each 4 × 4 square within itself
-		a, b := Apply(build.VPUNPCKLDQ, w[i+1], w[i]), Apply(build.VPUNPCKHDQ, w[i+1], w[i])
-		c, d := Apply(build.VPUNPCKLDQ, w[i+3], w[i+2]), Apply(build.VPUNPCKHDQ, w[i+3], w[i+2])
-		w[i], w[i+1] = Apply(build.VPUNPCKLQDQ, c, a), Apply(build.VPUNPCKHQDQ, c, a)
-		w[i+2], w[i+3] = Apply(build.VPUNPCKLQDQ, d, b), Apply(build.VPUNPCKHQDQ, d, b)
-	}
+	TransposeSquares(w[:], Apply)
 	for _, gap := range []int{4, 8} { // then the squares among each other
 		for i := range w {
 			if j := i + gap; i&gap == 0 {
