@@ -59,3 +59,26 @@ Fuzzing found nothing: 136,000 inputs against `crypto/ecdh`, and two minutes for
 One run under `perf` at dcf409c (5.70 s and 216 CPU-seconds, or 0.38 and 0.46 yardsticks; 11.7 GB): the ladder is 63% of the servers' time, tables 4%,
 SHA-256 4%, copying 3%. The 4.9 million ladders after the deadline alone need 3.5 s of 32 cores, or 0.2 yardsticks, which leaves too little of
 the 0.27 for the rest. Older processors (Zen 2, Skylake) take the same path and have not been measured.
+
+## Eight float lanes, and ChaCha20 on AVX2
+
+Skylake and Cascade Lake have AVX-512 without IFMA, and took the four-lane path. The same float arithmetic now runs in eight lanes there, and selects with IFMA's mask code.
+These are microseconds for each result on one core of a Zen 5 EPYC, with the other cores busy: the median of three runs, and the worst. We have not run it on the processors that it is for, whose clock falls under 512-bit multiplications.
+
+| | ladder | table |
+|---|---|---|
+| AVX2 | 13.0 (13.4) | 2.7 (2.9) |
+| **AVX-512 without IFMA** | **6.4** (8.9) | **1.3** (2.2) |
+| IFMA | 3.6 (5.6) | 0.7 (1.1) |
+
+Version 6 of the client protocol seals longer messages, and needs a bare key stream, which the library has only in pure Go on amd64. So `aead16` now takes 384 bytes and associated data, and has an AVX2 form.
+These are nanoseconds for each message, in one run on the same core. The library also allocates twice for each sealed message, and the lanes never do.
+
+| | the library, one at a time | AVX2 | AVX-512 |
+|---|---|---|---|
+| a layer of 208 bytes | 400 to 460 | 280 | 162 |
+| an Answer of 365 bytes | 480 to 520 | 405 | 296 |
+| 128 bytes of key stream | 255 to 276 | 101 | 56 |
+
+**Not built.** Poly1305 in vectors would save at most 0.5 µs for each client in a round, since all of a client's messages have about 110 blocks. A scalar ladder beside the AVX2 one would use the idle integer multiplier,
+but the vector ladder already issues about 3.5 instructions a cycle, and rented cores are hyperthreads that share those slots.

@@ -6,9 +6,12 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-// A quad is four field elements for the AVX2 assembly. Each is the sum of its six
+// An octet is eight field elements for the floating-point assembly. Each is the sum of its six
 // limbs, and limb k is a whole multiple of 2^place[k].
-type quad [6][4]float64
+type octet [6][lanes]float64
+
+// avx2Lanes is how many of an octet's lanes one call of the AVX2 assembly takes.
+const avx2Lanes = 4
 
 var (
 	place   = [7]uint{0, 43, 85, 128, 170, 213, 255}
@@ -27,14 +30,14 @@ func floats(b *[32]byte) (limbs [6]float64) {
 	return limbs
 }
 
-func (q *quad) set(lane int, b *[32]byte) {
+func (q *octet) set(lane int, b *[32]byte) {
 	for k, limb := range floats(b) {
 		q[k][lane] = limb
 	}
 }
 
 // get reads one lane. The assembly leaves its value between -p and p.
-func (q *quad) get(lane int, e *field.Element) {
+func (q *octet) get(lane int, e *field.Element) {
 	var l [6]int64
 	for k := range l {
 		l[k] = int64(q[k][lane] * perUnit[k])
@@ -58,29 +61,35 @@ func (q *quad) get(lane int, e *field.Element) {
 	e.SetBytes(b[:])
 }
 
-// A fours collects a batch of results, four at a time, for the portable division.
-type fours struct {
-	num, den   quad
+// An eights collects a batch of results, eight at a time, for the portable division.
+type eights struct {
+	num, den   octet
 	nums, dens [Batch]field.Element
 }
 
 // take moves num and den into the results, starting at index i.
-func (f *fours) take(i int) {
-	for lane := range 4 {
+func (f *eights) take(i int) {
+	for lane := range lanes {
 		f.num.get(lane, &f.nums[i+lane])
 		f.den.get(lane, &f.dens[i+lane])
 	}
-	f.num, f.den = quad{}, quad{}
+	f.num, f.den = octet{}, octet{}
 }
 
-func mulFloats(dst, points [][32]byte, swaps *[255]uint16) {
-	var f fours
-	for i := 0; i < len(points); i += 4 {
-		var u quad
-		for lane := range min(4, len(points)-i) {
+func mulFloats(dst, points [][32]byte, swaps *[255]uint16, via path) {
+	var f eights
+	for i := 0; i < len(points); i += lanes {
+		var u octet
+		for lane := range min(lanes, len(points)-i) {
 			u.set(lane, &points[i+lane])
 		}
-		ladder4(&f.num, &f.den, &u, swaps)
+		if via == avx512 {
+			ladderAVX512(&f.num[0][0], &f.den[0][0], &u[0][0], swaps)
+		} else {
+			for at := 0; at < min(lanes, len(points)-i); at += avx2Lanes {
+				ladderAVX2(&f.num[0][at], &f.den[0][at], &u[0][at], swaps)
+			}
+		}
 		f.take(i)
 	}
 	divide(dst, f.nums[:], f.dens[:])
@@ -89,13 +98,14 @@ func mulFloats(dst, points [][32]byte, swaps *[255]uint16) {
 // A floatTable is laid out as a wideTable is.
 type floatTable struct {
 	rows  [windows][3][6][perRow]float64
-	start [4]quad
+	start [4]octet
+	via   path
 }
 
-func toFloats(t *Table) *floatTable {
-	f := new(floatTable)
+func toFloats(t *Table, via path) *floatTable {
+	f := &floatTable{via: via}
 	for k := range t.start {
-		for lane := range 4 {
+		for lane := range lanes {
 			f.start[k].set(lane, (*[32]byte)(t.start[k].Bytes()))
 		}
 	}
@@ -112,15 +122,21 @@ func toFloats(t *Table) *floatTable {
 }
 
 func (t *floatTable) mul(dst, scalars [][32]byte) {
-	var f fours
-	var words [windows / perWord][4]uint64
-	for i := 0; i < len(scalars); i += 4 {
-		for lane := range min(4, len(scalars)-i) {
+	var f eights
+	var words [windows / perWord][lanes]uint64
+	for i := 0; i < len(scalars); i += lanes {
+		for lane := range min(lanes, len(scalars)-i) {
 			for k, word := range digits(&scalars[i+lane]) {
 				words[k][lane] = word
 			}
 		}
-		comb4(&f.num, &f.den, &words, &t.start, &t.rows)
+		if t.via == avx512 {
+			combAVX512(&f.num[0][0], &f.den[0][0], &words[0][0], &t.start[0][0][0], &t.rows)
+		} else {
+			for at := 0; at < min(lanes, len(scalars)-i); at += avx2Lanes {
+				combAVX2(&f.num[0][at], &f.den[0][at], &words[0][at], &t.start[0][0][at], &t.rows)
+			}
+		}
 		f.take(i)
 	}
 	clear(words[:])

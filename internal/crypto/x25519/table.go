@@ -56,8 +56,8 @@ func newTable(point *[32]byte, via path) (*Table, error) {
 	switch t.start = [4]field.Element{*X, *Y, *Z, *T}; via {
 	case ifma:
 		t.wide, t.rows = widen(t), nil
-	case avx2:
-		t.floats, t.rows = toFloats(t), nil
+	case avx2, avx512:
+		t.floats, t.rows = toFloats(t, via), nil
 	}
 	return t, nil
 }

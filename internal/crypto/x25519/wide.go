@@ -64,7 +64,7 @@ func (f *fractions) divide(dst [][32]byte) {
 	for i := range n {
 		f.dropZeros(i)
 		before[i] = product
-		mul8(&product, &product, &f.den[i])
+		mulIFMA(&product, &product, &f.den[i])
 	}
 	var each [lanes]field.Element
 	for lane := range each {
@@ -76,9 +76,9 @@ func (f *fractions) divide(dst [][32]byte) {
 		product.set(lane, (*[32]byte)(each[lane].Bytes()))
 	}
 	for i := n - 1; i >= 0; i-- {
-		mul8(&before[i], &before[i], &product)
-		mul8(&product, &product, &f.den[i])
-		mul8(&f.num[i], &f.num[i], &before[i])
+		mulIFMA(&before[i], &before[i], &product)
+		mulIFMA(&product, &product, &f.den[i])
+		mulIFMA(&f.num[i], &f.num[i], &before[i])
 	}
 	for i := range dst {
 		dst[i] = f.num[i/lanes].get(i % lanes)
@@ -107,7 +107,7 @@ func mulWide(dst, points [][32]byte, swaps *[255]uint16) {
 		for lane := range min(lanes, len(points)-i) {
 			u.set(lane, &points[i+lane])
 		}
-		ladder8(&f.num[i/lanes], &f.den[i/lanes], &u, swaps)
+		ladderIFMA(&f.num[i/lanes], &f.den[i/lanes], &u, swaps)
 	}
 	f.divide(dst)
 }
@@ -147,7 +147,7 @@ func (w *wideTable) mul(dst, scalars [][32]byte) {
 				words[k][lane] = word
 			}
 		}
-		comb8(&f.num[i/lanes], &f.den[i/lanes], &words, &w.start, &w.rows)
+		combIFMA(&f.num[i/lanes], &f.den[i/lanes], &words, &w.start[0], &w.rows)
 	}
 	clear(words[:])
 	f.divide(dst)

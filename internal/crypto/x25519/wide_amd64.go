@@ -8,30 +8,41 @@ var fastest = func() path {
 	switch x := &cpu.X86; {
 	case !x.HasAVX2 || !x.HasFMA:
 		return portable
-	case !x.HasAVX512F || !x.HasAVX512DQ || !x.HasAVX512IFMA:
+	case !x.HasAVX512F || !x.HasAVX512DQ:
 		return avx2
+	case !x.HasAVX512IFMA:
+		return avx512
 	}
 	return ifma
 }()
 
 //go:noescape
-func mul8(dst, a, b *vector)
+func mulIFMA(dst, a, b *vector)
 
-// ladder8 requires that the upper bits of u's limbs are zero, as set leaves them.
+// ladderIFMA requires that the upper bits of u's limbs are zero, as set leaves them.
 //
 //go:noescape
-func ladder8(x, z, u *vector, swaps *[255]uint16)
+func ladderIFMA(x, z, u *vector, swaps *[255]uint16)
 
 //go:noescape
-func comb8(num, den *vector, digits *[6][lanes]uint64, start *[4]vector, rows *[windows][3][5][perRow]uint64)
+func combIFMA(num, den *vector, digits *[6][lanes]uint64, start *vector, rows *[windows][3][5][perRow]uint64)
 
-// mul4 lets the tests reach the limb bounds.
+// These take pointers to the first lane that they are to use. The tests reach the limb bounds with mul.
 //
 //go:noescape
-func mul4(dst, a, b *quad)
+func mulAVX512(dst, a, b *float64)
 
 //go:noescape
-func ladder4(x, z, u *quad, swaps *[255]uint16)
+func ladderAVX512(x, z, u *float64, swaps *[255]uint16)
 
 //go:noescape
-func comb4(num, den *quad, digits *[6][4]uint64, start *[4]quad, rows *[windows][3][6][perRow]float64)
+func combAVX512(num, den *float64, digits *uint64, start *float64, rows *[windows][3][6][perRow]float64)
+
+//go:noescape
+func mulAVX2(dst, a, b *float64)
+
+//go:noescape
+func ladderAVX2(x, z, u *float64, swaps *[255]uint16)
+
+//go:noescape
+func combAVX2(num, den *float64, digits *uint64, start *float64, rows *[windows][3][6][perRow]float64)

@@ -13,7 +13,7 @@ func TestWycheproof(t *testing.T) {
 	for name, via := range paths() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			width := [...]int{portable: 1, avx2: 4, ifma: lanes}[via]
+			width := [...]int{portable: 1, avx2: lanes, avx512: lanes, ifma: lanes}[via]
 			tables := 0
 			for _, v := range vectors {
 				point := [32]byte(v.Public)

@@ -1,8 +1,8 @@
 // Package x25519 computes the X25519 function of RFC 7748 in batches.
 //
-// It processes eight points at once with AVX-512 IFMA, four with AVX2 and FMA, and
-// otherwise one. GODEBUG=cpu.avx512f=off,cpu.avx2=off selects the slower
-// implementations. All three return the bytes that the RFC specifies for every input,
+// It processes eight points at once with AVX-512, which is faster with its IFMA instructions, four with
+// AVX2 and FMA, and otherwise one. GODEBUG=cpu.avx512ifma=off,cpu.avx512f=off,cpu.avx2=off selects
+// the slower implementations. All four return the bytes that the RFC specifies for every input,
 // so any machine can replay another's work. None branches on a scalar, uses one in an
 // address, or allocates. internal/crypto/asmgen generates the assembly, and documents
 // its limb bounds.
@@ -21,6 +21,7 @@ type path int
 const (
 	portable path = iota
 	avx2
+	avx512
 	ifma
 )
 
@@ -41,8 +42,8 @@ func mul(dst, points [][32]byte, scalar *[32]byte, via path) {
 		switch j := min(i+Batch, len(points)); via {
 		case ifma:
 			mulWide(dst[i:j], points[i:j], &swaps)
-		case avx2:
-			mulFloats(dst[i:j], points[i:j], &swaps)
+		case avx2, avx512:
+			mulFloats(dst[i:j], points[i:j], &swaps, via)
 		default:
 			mulPortable(dst[i:j], points[i:j], &swaps)
 		}

@@ -21,7 +21,7 @@ import (
 // paths names each implementation that this processor can run.
 func paths() map[string]path {
 	all := map[string]path{}
-	for via, name := range []string{"portable", "avx2", "ifma"}[:fastest+1] {
+	for via, name := range []string{"portable", "avx2", "avx512", "ifma"}[:fastest+1] {
 		all[name] = path(via)
 	}
 	return all
@@ -185,7 +185,7 @@ func TestLimbBounds(t *testing.T) {
 	}
 	for range 20_000 {
 		a, b, c := draw(), draw(), vector{}
-		mul8(&c, &a, &b)
+		mulIFMA(&c, &a, &b)
 		for lane := range lanes {
 			x, y := value(&a, lane), value(&b, lane)
 			if a.get(lane) != encode(x.Mod(x, prime)) || c.get(lane) != encode(x.Mul(x, y).Mod(x, prime)) || c[4][lane] > top {
@@ -200,7 +200,7 @@ func TestFloatLimbBounds(t *testing.T) {
 	if fastest < avx2 {
 		t.Skip("this processor has no AVX2")
 	}
-	value := func(q *quad, lane int) *big.Int {
+	value := func(q *octet, lane int) *big.Int {
 		n := new(big.Int)
 		for k := range q {
 			limb, _ := big.NewFloat(q[k][lane]).Int(nil)
@@ -209,23 +209,29 @@ func TestFloatLimbBounds(t *testing.T) {
 		return n
 	}
 	r := rand.New(rand.NewPCG(1, 2))
-	draw := func() (q quad) {
+	draw := func() (q octet) {
 		for k := range q {
 			top := int64(1) << (place[k+1] - place[k])
 			edge := []int64{0, 1, top, top - 1, top / 2, top/2 + 1, top - 19, r.Int64N(top)}[r.IntN(8)]
 			for lane, limb := range []int64{top - r.Int64N(3), r.Int64N(1<<30) - top, edge, edge * (1 - 2*r.Int64N(2))} {
 				q[k][lane] = float64(limb) * unit[k]
+				q[k][lane+avx2Lanes] = q[k][lane]
 			}
 		}
 		return q
 	}
 	for range 20_000 {
-		a, b, c := draw(), draw(), quad{}
+		a, b, c := draw(), draw(), octet{}
 		for k := range b { // so that each kind meets each
-			b[k] = [4]float64(append(b[k][:], b[k][:]...)[int64(a[0][1])&3:])
+			b[k] = [lanes]float64(append(b[k][:], b[k][:]...)[int64(a[0][1])&3:])
 		}
-		mul4(&c, &a, &b)
-		for lane := range 4 {
+		if fastest >= avx512 { // the upper lanes keep its results
+			mulAVX512(&c[0][0], &a[0][0], &b[0][0])
+		} else {
+			mulAVX2(&c[0][avx2Lanes], &a[0][avx2Lanes], &b[0][avx2Lanes])
+		}
+		mulAVX2(&c[0][0], &a[0][0], &b[0][0])
+		for lane := range lanes {
 			var e field.Element
 			x, y := value(&a, lane), value(&b, lane)
 			c.get(lane, &e)
@@ -264,7 +270,7 @@ func TestAssemblyForAVX2KeepsToSixteenRegisters(t *testing.T) {
 func TestFloatsAroundZero(t *testing.T) {
 	for k := range unit {
 		for n := int64(-20); n <= 20; n++ {
-			var q quad
+			var q octet
 			var e field.Element
 			q[k][0] = float64(n) * unit[k]
 			want := new(big.Int).Lsh(big.NewInt(n), place[k])

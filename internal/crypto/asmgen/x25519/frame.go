@@ -35,13 +35,18 @@ func (f *frame) slot() element {
 	if f.used > f.slots {
 		panic("the frame is too small")
 	}
-	return f.at(f.base, f.used-1)
+	return f.spaced(f.base, f.used-1, f.vector())
 }
 
-// at is the i'th of the elements that a register points to.
-func (f *frame) at(pointer reg.Register, i int) (e element) {
+// An argument's limbs have this many lanes. A function with fewer is called once for each part of them.
+const argumentLanes = 8
+
+// at is the i'th of the elements that an argument points to.
+func (f *frame) at(pointer reg.Register, i int) element { return f.spaced(pointer, i, 8*argumentLanes) }
+
+func (f *frame) spaced(pointer reg.Register, i, stride int) (e element) {
 	for k := range f.limbs {
-		e = append(e, operand.Mem{Base: pointer, Disp: (f.limbs*i + k) * f.vector()})
+		e = append(e, operand.Mem{Base: pointer, Disp: (f.limbs*i + k) * stride})
 	}
 	return e
 }
@@ -101,7 +106,7 @@ func (f *frame) each(op func(...operand.Op), a, b element) (r element) {
 func (f *frame) finish() {
 	z := f.zero()
 	for i := range f.used {
-		f.store(f.at(f.base, i), f.fill(z, z))
+		f.store(f.spaced(f.base, i, f.vector()), f.fill(z, z))
 	}
 	build.VZEROUPPER()
 	build.RET()

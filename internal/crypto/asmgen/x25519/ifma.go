@@ -17,12 +17,14 @@ import (
 //	       Fit only for carry, which takes limbs < 2^59 and makes them tight.
 type ifma struct {
 	*frame
+	masks
 	nineteen, wrap, low47 operand.Op
 	bias                  element
 }
 
 func newIFMA(slots int) field {
 	f := &ifma{frame: &frame{limbs: 5, lanes: 8, register: build.ZMM, move: build.VMOVDQU64}}
+	f.masks = masks{f.frame}
 	f.open(slots)
 	f.nineteen, f.wrap = f.number(19), f.number(19<<5) // 2^255 and 2^260, modulo p
 	f.low47 = f.number(1<<47 - 1)
@@ -33,23 +35,7 @@ func newIFMA(slots int) field {
 
 func (f *ifma) number(c uint64) operand.Op { return f.apply(build.VPBROADCASTQ, constant(c)) }
 
-func (f *ifma) mask(word operand.Mem) operand.Op {
-	k := build.K()
-	build.KMOVW(word, k)
-	return k
-}
-
 func (f *ifma) add(a, b element) element { return f.each(build.VPADDQ, a, b) }
-
-// choose reads both elements in full, because a masked load might skip memory that it
-// does not need and so leak the mask.
-func (f *ifma) choose(mask operand.Op, a, b element) element {
-	a = f.load(a)
-	for i, limb := range f.load(b) {
-		build.VMOVDQA64(limb, mask, a[i])
-	}
-	return a
-}
 
 // sub takes a loose b. It adds 1024p, written with limbs just under 2^57, so
 // that none goes negative.
@@ -144,25 +130,4 @@ func (f *ifma) addScaled(a, b element, small operand.Op) element {
 	}
 	build.VPMADD52LUQ(f.wrap, over, a[0]) // over < 2^13
 	return a
-}
-
-func (f *ifma) windows(digits operand.Mem) func() (operand.Op, lookup) {
-	word, bit4, bit5 := f.apply(f.move, digits), f.number(16), f.number(32)
-	return func() (operand.Op, lookup) {
-		index, negative, upper := build.ZMM(), build.K(), build.K()
-		build.VPTESTNMQ(bit5, word, negative)
-		build.VMOVDQA64(word, index)
-		build.VPTERNLOGQ(operand.U8(0x55), word, word, negative, index) // not
-		build.VPTESTMQ(bit4, index, upper)
-		build.VPSRLQ(operand.U8(6), word, word)
-		return negative, func(entries operand.Mem) operand.Op {
-			var halves [2]operand.Op
-			for h := range halves {
-				halves[h] = f.apply(f.move, entries.Offset(2*h*f.vector()))
-				build.VPERMT2Q(entries.Offset((2*h+1)*f.vector()), index, halves[h])
-			}
-			build.VMOVDQA64(halves[1], upper, halves[0])
-			return halves[0]
-		}
-	}
 }

@@ -1,6 +1,6 @@
 // Command x25519 generates the assembly of internal/crypto/x25519: a Montgomery ladder
-// and a fixed-base comb, each for AVX-512 and for AVX2. No branch or address in that
-// code depends on a scalar or a point.
+// and a fixed-base comb, each for IFMA, for the rest of AVX-512, and for AVX2. No branch or
+// address in that code depends on a scalar or a point.
 package main
 
 import (
@@ -13,10 +13,9 @@ import (
 
 // A field emits the arithmetic of one function. Products take tight elements and
 // return loose ones; up to three of those make a sum, which carry makes tight
-// again. ifma.go and avx2.go give the bounds of these three states.
+// again. ifma.go and floats.go give the bounds of these three states.
 type field interface {
 	// The frame type provides these methods.
-	vector() int
 	slot() element
 	at(pointer reg.Register, i int) element
 	zero() operand.Op
@@ -50,20 +49,22 @@ type lookup func(entries operand.Mem) operand.Op
 
 func main() {
 	build.ConstraintExpr("!purego")
-	emit(8, "[5][8]uint64", "[5][32]uint64", 20, newIFMA)
-	emit(4, "[6][4]float64", "[6][32]float64", 25, newAVX2)
+	emit("IFMA", "[5][8]uint64", "[6][8]uint64", "[5][32]uint64", 20, newIFMA)
+	emit("AVX512", "float64", "uint64", "[6][32]float64", 25, newAVX512)
+	emit("AVX2", "float64", "uint64", "[6][32]float64", 25, newAVX2)
 	build.Generate()
 }
 
-func emit(lanes int, vector, entries string, slots int, newField func(slots int) field) {
+// emit takes the Go types to which the arguments point.
+func emit(suffix, vector, digits, entries string, slots int, newField func(slots int) field) {
 	text := func(name, signature string) {
-		build.TEXT(fmt.Sprint(name, lanes), 0, fmt.Sprintf(signature, vector, lanes, entries))
+		build.TEXT(name+suffix, 0, fmt.Sprintf(signature, vector, digits, entries))
 	}
 	text("mul", "func(dst, a, b *%[1]s)")
 	multiply(newField(0))
 	text("ladder", "func(x, z, u *%[1]s, swaps *[255]uint16)")
 	ladder(newField(slots))
-	text("comb", "func(num, den *%s, digits *[6][%d]uint64, start *[4]%[1]s, rows *[42][3]%[3]s)")
+	text("comb", "func(num, den *%s, digits *%s, start *%[1]s, rows *[42][3]%[3]s)")
 	comb(newField(slots))
 }
 
@@ -138,7 +139,7 @@ func comb(f field) {
 	x, y, z, t := f.keep(f.at(start, 0)), f.keep(f.at(start, 1)), f.keep(f.at(start, 2)), f.keep(f.at(start, 3))
 	repeat("word", 6, func() {
 		window := f.windows(operand.Mem{Base: digits})
-		build.ADDQ(operand.U8(f.vector()), digits)
+		build.ADDQ(operand.U8(8*argumentLanes), digits)
 		repeat("window", 7, func() {
 			negative, pick := window()
 			coordinate := func(i int) (e element) {
