@@ -8,6 +8,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"time"
 
@@ -28,14 +29,17 @@ const (
 	Forgotten        ViolationKind = "forgotten"            // a reply that came after its client had dropped the keys
 	Split            ViolationKind = "split outcome"        // one round ended in two ways, for one client or for two
 	NoOutcome        ViolationKind = "no outcome"           // an accepted onion never learnt its fate
-	NeverTold        ViolationKind = "never told"           // nor did one that was neither accepted nor finally refused
+	NeverTold        ViolationKind = "never told"           // nor did one that was sent, and not accepted
 	NothingChecked   ViolationKind = "nothing checked"      // no client had a reply in any measured round
 	WronglyExpired   ViolationKind = "wrongly expired"      // "expired" for a round that no client saw commit
 	LeftOut          ViolationKind = "left out"             // an accepted onion was not in its committed round
 	LateAccepted     ViolationKind = "late accepted"        // an onion first sent after the deadline was taken
-	RefusedIncluded  ViolationKind = "refused included"     // an onion was refused for good, yet taken
+	HastyDenial      ViolationKind = "hasty denial"         // the application was given a denial that had no proof and no second gateway
+	Unconfirmed      ViolationKind = "unconfirmed"          // one gateway denied a reply without proof, and no second ever answered
+	OffTimetable     ViolationKind = "off timetable"        // the client library sent more in a period than the timetable allows
+	Amplified        ViolationKind = "amplified"            // an address got a datagram that it had not paid for
 	Stray            ViolationKind = "stray"                // an answer to a client, or on a connection, that had sent nothing
-	BadAccepted      ViolationKind = "bad accepted"         // a frame that must be refused was taken, or refused for another reason
+	BadAccepted      ViolationKind = "bad accepted"         // a message that must be refused was taken, or refused for another reason
 	JunkOpened       ViolationKind = "junk opened"          // the reply to a bad onion did not fail at the bad layer
 	Undelivered      ViolationKind = "undelivered"          // an outcome reached the client library, and not the application
 	OverCapacity     ViolationKind = "over capacity"        // a round took more onions than the gateways may admit in a flood
@@ -95,8 +99,10 @@ type Report struct {
 	ByKind map[ViolationKind]int
 	// Overflows is how many datagrams were dropped because a generator read too slowly.
 	Overflows int
-	Counters  map[Counter]int64
-	Examples  []Violation // the first few of each kind
+	// Unpaid is how many datagrams no request had paid for. They are violations, unless Run.MayDuplicate.
+	Unpaid   int
+	Counters map[Counter]int64
+	Examples []Violation // the first few of each kind
 }
 
 // Violations counts the violations of all kinds.
@@ -143,6 +149,9 @@ type Run struct {
 	// Sending, if set, says in which measured rounds clients should send. At least one of those
 	// rounds must have a reply, or the run has shown nothing.
 	Sending func(round uint64) bool
+	// MayDuplicate says that a real network lay between the clients and the gateways. It can copy a
+	// datagram, which then looks unpaid for.
+	MayDuplicate bool
 }
 
 // maxInMemory bounds the clients of all the rounds that are checked at once, and so the memory, to about 6 GB.
@@ -153,24 +162,14 @@ func Check(run Run, record Record) (*Report, error) {
 	c := newChecker(run)
 	c.fakes = map[Digest]uint64{}
 	c.lastIn = make([]uint64, run.Clients)
+	if err := c.readOutside(run, record); err != nil {
+		return nil, err
+	}
 	if err := c.checkRounds(run, record); err != nil {
 		return nil, err
 	}
+	c.requests.judge(&c.Report, math.MaxInt64)
 	c.checkSomeReply(run)
-	for e, err := range record(0) {
-		if err != nil {
-			return nil, err
-		}
-		if e.Kind == Accepted || e.Kind == Outcome {
-			c.add(Stray, 0, e.Client)
-		}
-		if e.Kind == Overflowed {
-			c.Overflows += int(e.At)
-		}
-		if e.Kind == Counted {
-			c.Counters[Counter(e.Gateway)] += e.At
-		}
-	}
 	if err := c.trace(run, record); err != nil {
 		return nil, err
 	}
@@ -178,6 +177,30 @@ func Check(run Run, record Record) (*Report, error) {
 		return nil, err
 	}
 	return &c.Report, nil
+}
+
+// readOutside reads round 0.
+func (c *checker) readOutside(run Run, record Record) error {
+	for e, err := range record(0) {
+		if err != nil {
+			return err
+		}
+		c.requests.add(e)
+		switch e.Kind {
+		case Accepted, Outcome:
+			c.add(Stray, 0, e.Client)
+		case Overflowed:
+			c.Overflows += int(e.At)
+		case Counted:
+			c.Counters[Counter(e.Gateway)] += e.At
+		case Unpaid:
+			c.Unpaid++
+			if !run.MayDuplicate {
+				c.add(Amplified, uint64(c.requests.periodOf(e.At)), e.Client)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRounds gives each of a few rounds at a time to a checker of its own. What depends on earlier rounds
@@ -221,6 +244,8 @@ func (c *checker) conclude(part *checker, r Round, deadline int64) {
 	part.countIncluded(&r, deadline)
 	part.checkBoard(&r, deadline)
 	c.Rounds = append(c.Rounds, r)
+	c.requests.merge(part.requests)
+	c.requests.judge(&c.Report, int64(r.Round)-keysAhead)
 
 	for _, v := range part.Examples {
 		c.note(v)
@@ -237,6 +262,7 @@ func (c *checker) conclude(part *checker, r Round, deadline int64) {
 func newChecker(run Run) *checker {
 	return &checker{
 		Report:     Report{ByKind: map[ViolationKind]int{}, Counters: map[Counter]int64{}},
+		requests:   newRequestCounts(run),
 		grace:      int64(run.Grace),
 		wrong:      map[Digest][]Violation{},
 		maxFakes:   run.MaxFakes,
@@ -254,6 +280,8 @@ type checker struct {
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation
+
+	requests requestCounts
 
 	reading  reading
 	fakes    map[Digest]uint64 // the boxes that no client of their round sent, and that round

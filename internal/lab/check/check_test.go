@@ -150,16 +150,21 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"expired", func(s script) { s.tell(alice, wire.Expired, Digest{}) }, NoOutcome, alice},
 		{"accepted but not included", func(s script) { s.tell(alone, wire.NotIncluded, Digest{}) }, LeftOut, alone},
 		{"a late upload", func(s script) { s.event(alice, Uploaded).At = at(2, 0.001) }, LateAccepted, alice},
-		{"refused but included", func(s script) { s.event(alice, Accepted).Kind = Refused }, RefusedIncluded, alice},
-		{"a frame of the wrong length is taken", func(s script) { s.event(alone, Built).Reason = wire.Malformed }, BadAccepted, alone},
-		{"a frame is refused for the wrong reason", func(s script) {
+		{"a message of the wrong length is taken", func(s script) { s.event(alone, Built).Marks = Malformed }, BadAccepted, alone},
+		{"a message of the wrong length is answered", func(s script) {
 			s.drop(alone, Outcome)
-			s.event(alone, Built).Reason = wire.Early
-			*s.event(alone, Accepted) = Event{Kind: Refused, Client: alone, Reason: wire.Late}
+			s.event(alone, Built).Marks = Malformed
+			*s.event(alone, Accepted) = Event{Kind: Refused, Client: alone, Status: wire.Busy}
+		}, BadAccepted, alone},
+		{"an upload for another round is taken", func(s script) { s.event(alone, Built).Status = wire.OtherRound }, BadAccepted, alone},
+		{"an upload is refused for the wrong reason", func(s script) {
+			s.drop(alone, Outcome)
+			s.event(alone, Built).Status = wire.OtherRound
+			*s.event(alone, Accepted) = Event{Kind: Refused, Client: alone, Status: wire.Elsewhere}
 		}, BadAccepted, alone},
 		{"a bad onion fails at the wrong layer", func(s script) {
 			s.event(alone, Built).Marks, s.event(alone, Built).Body = Junk, Unopened(2)
-			s.tell(alone, wire.Replied, Unopened(3))
+			s.tell(alone, wire.Replied, Unopened(1))
 		}, JunkOpened, alone},
 		{"an outcome for nothing", func(s script) { s.add(2, Event{Kind: Outcome, Client: spare, Status: wire.NotIncluded}) }, Stray, spare},
 	} {
@@ -192,7 +197,7 @@ func TestWhatIsNoViolation(t *testing.T) {
 		{"a stall for all", everyone(func(s script, c uint32) { s.event(c, Outcome).Kind = Stalled }), Undecided, 0},
 		{"a late partner is refused", func(s script) {
 			s.event(bob, Uploaded).At, s.event(bob, Accepted).Kind = at(2, 1), Refused
-			s.drop(bob, Outcome)
+			s.tell(bob, wire.NotIncluded, Digest{})
 			s.tell(alice, wire.Replied, empty)
 		}, Committed, 2},
 		{"a copy gets the same reply", func(s script) {

@@ -49,7 +49,7 @@ func TestOnlyAFloodExcusesARefusalAsFull(t *testing.T) {
 	s.drop(alone, Accepted)
 	s.tell(alone, wire.NotIncluded, Digest{})
 	// The refusal comes at the deadline, after the hedged claim.
-	s.add(2, Event{Kind: Claimed, Client: alone, Gateway: 1}, Event{Kind: Refused, Client: alone, Reason: wire.Full})
+	s.add(2, Event{Kind: Claimed, Client: alone, Gateway: 1}, Event{Kind: Refused, Client: alone, Status: wire.Full})
 
 	for _, floodedRound := range []uint64{1, 2} {
 		withFlood := run

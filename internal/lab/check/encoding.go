@@ -21,7 +21,7 @@ const (
 	maxEncoded = 1 + imageSize
 )
 
-// fieldStarts has the kind; the status, reason and marks; the gateway; the client; each half of the
+// fieldStarts has the kind; the status and marks; the gateway; the client; each half of the
 // time; the mailbox or the sealed reply; the body; and the end.
 var fieldStarts = [9]int{0, 1, 4, 6, 10, 14, headerSize, headerSize + len(Digest{}), imageSize}
 
@@ -48,8 +48,7 @@ func (m *image) encode(b []byte, e *Event) []byte {
 	next := *m
 	next[0] = byte(e.Kind)
 	next[1] = byte(e.Status)
-	next[2] = byte(e.Reason)
-	next[3] = byte(e.Marks)
+	binary.BigEndian.PutUint16(next[2:], uint16(e.Marks))
 	binary.BigEndian.PutUint16(next[4:], e.Gateway)
 	binary.BigEndian.PutUint32(next[6:], e.Client)
 	binary.BigEndian.PutUint64(next[10:], uint64(e.At))
@@ -92,8 +91,7 @@ func (m *image) decode(b []byte, e *Event) (length int, err error) {
 	*e = Event{
 		Kind:    Kind(m[0]),
 		Status:  wire.Status(m[1]),
-		Reason:  wire.Reason(m[2]),
-		Marks:   Marks(m[3]),
+		Marks:   Marks(binary.BigEndian.Uint16(m[2:])),
 		Gateway: binary.BigEndian.Uint16(m[4:]),
 		Client:  binary.BigEndian.Uint32(m[6:]),
 		At:      int64(binary.BigEndian.Uint64(m[10:])),

@@ -17,10 +17,9 @@ type Record func(round uint64) iter.Seq2[Event, error]
 // onion in a round.
 type Event struct {
 	Kind    Kind
-	Status  wire.Status // Outcome only
-	Reason  wire.Reason // Refused: the one given. Built: the one that the protocol demands, if any
-	Marks   Marks       // Built; Raw on an Uploaded, a Refused or an Outcome; Datagram on a Refused
-	Gateway uint16      // or any other number that tells a client's connections apart
+	Status  wire.Status // of a response. Built: the refusal that the protocol demands, if any
+	Marks   Marks
+	Gateway uint16 // or any other number that tells a client's connections apart
 	Client  uint32
 	At      int64 // Unix nanoseconds
 
@@ -31,7 +30,7 @@ type Event struct {
 	Sealed Digest
 }
 
-// A Kind is a sort of event. Those from Uploaded to Outcome stand for a frame.
+// A Kind is a sort of event. Those from Uploaded to Outcome, and Asked, stand for a message.
 type Kind uint8
 
 // The kinds.
@@ -40,7 +39,7 @@ const (
 	Uploaded                 // At is before the first byte was written
 	Claimed
 	Accepted
-	Refused
+	Refused // an Answer that neither takes the upload nor keeps it for the draw; none is final
 	Stalled
 	Outcome
 	Handed   // the generator gave the onion to the client, which may have no connection
@@ -57,10 +56,14 @@ const (
 	Delivered
 	// Overflowed is in round 0. At is how many datagrams a generator's sockets dropped.
 	Overflowed
-	// Rejected is the client library telling its application that a refusal is final.
-	Rejected
+	// Asked is a request for the round's keys.
+	Asked
 	// Counted is in round 0. It adds At to the Counter that Gateway holds.
 	Counted
+	// Restarted is the client library starting afresh, with a timetable that knows of no earlier request.
+	Restarted
+	// Unpaid is in round 0. It is a datagram from a gateway that no request from its address has paid for.
+	Unpaid
 )
 
 // A Counter is a total that the generators keep. No promise depends on one.
@@ -80,18 +83,24 @@ const (
 // Count returns the event that adds to a counter.
 func Count(c Counter, n int64) Event { return Event{Kind: Counted, Gateway: uint16(c), At: n} }
 
-// Marks say what is special about an onion or its sender.
-type Marks uint8
+// Marks say what is special about an onion, its sender or a message.
+type Marks uint16
 
-// The marks.
+// The marks of an onion that is Built.
 const (
 	Hostile     Marks = 1 << iota // counted apart from the honest
 	Slow                          // it reads slowly, so its latency is in no total
 	Junk                          // it must reach no mailbox; Body is the Unopened that its reply must be
 	MaybeCopied                   // another client may send the same bytes, so a reply does not prove that these were taken
 	Knock                         // its mailbox is the board
-	Datagram                      // it is sent by datagram, so no refusal is final
-	Raw                           // the request, or the one that was answered, bypassed the client library
+	Datagram                      // its client uses datagrams
+	Malformed                     // it is sent in a message of the wrong length, which must get no response
+)
+
+// The marks of a message.
+const (
+	Raw    Marks = Malformed << (1 + iota) // the request, or the one that was answered, bypassed the client library
+	Proved                                 // position 1 has signed what the Outcome denies
 )
 
 // A Digest stands for a body.
@@ -111,9 +120,9 @@ func DigestOfReply(r *onion.Reply) Digest {
 
 var empty = DigestOf(onion.Body{})
 
-// Unopened stands for a reply that opens under the keys of the positions before
-// this one, and not under its key.
-func Unopened(position int) Digest { return Digest{byte(position - 1)} }
+// Unopened stands for the reply to an onion that did not open at a position. Position 2 adds no tag,
+// so a client cannot tell it from position 3.
+func Unopened(position int) Digest { return Digest{byte(min(position-1, 1))} }
 
 // KeysDiscarded stands for a reply that came so late that its keys had been discarded.
 func KeysDiscarded() Digest { return Digest{onion.Positions} }

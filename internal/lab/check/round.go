@@ -20,65 +20,53 @@ type client struct {
 	due, sent, answered       int64 // sent is the first upload, and answered the first outcome
 	handed, dropped, rejoined int64
 
-	id                        uint32
-	streams                   [2]int32 // the first two on which it sent anything, from 1
-	uploads, claims, refusals uint16
-	outcomes, deliveries      uint16
-	status                    wire.Status
-	marks                     Marks
-	demanded                  wire.Reason
+	id                   uint32
+	streams              [2]int32 // the first two on which it sent anything, from 1
+	uploads, claims      uint16
+	outcomes, deliveries uint16
+	status               wire.Status
+	marks                Marks
+	demanded             wire.Status
 
-	built, accepted, wrongReason, stalled, expired bool
-	full                                           bool   // a gateway refused it as full
-	rejected                                       bool   // the client library told the application that a refusal was final
-	owedToApplication                              bool   // the client library received an outcome that it must believe
-	deniedBy                                       uint16 // one more than the gateway of the latest outcome that it received
+	built, accepted, refused, wrongReason, stalled, expired bool
+	full                                                    bool // a gateway refused it as full
 
-	own ownUploads
+	library libraryOutcomes
 }
 
-// ownUploads is what the wire shows of the uploads that the client library made itself. It lets the
-// checker judge a refusal without believing the library.
-type ownUploads struct {
-	count    uint16
-	gateway  uint16 // of the latest
-	refused  bool   // that gateway has since refused the client over TLS
-	rejected bool   // the library called a refusal final, and by then the wire had shown that it was
+// libraryOutcomes is what the wire shows of the outcomes that the client library received. It lets the
+// checker judge what the library tells its application, without believing the library.
+type libraryOutcomes struct {
+	deniedBy [wire.Expired - wire.Replied]uint16 // for each denial, one more than the latest gateway that sent it
+	final    uint8                               // a bit for each status that the library must believe
 }
 
-func (u *ownUploads) note(e Event) {
-	switch {
-	case e.Marks&Raw != 0:
-	case e.Kind == Uploaded:
-		u.count++
-		u.gateway = e.Gateway
-		u.refused = false
-	case e.Kind == Refused && e.Marks&Datagram == 0 && e.Gateway == u.gateway:
-		u.refused = true
-	case e.Kind == Rejected:
-		u.rejected = u.refused && u.count == 1
+// note takes an outcome. One without a reply needs a proof, or must come from two gateways.
+func (l *libraryOutcomes) note(e Event) {
+	if e.Marks&Raw != 0 || !e.Status.Ends() {
+		return
+	}
+	final := e.Status == wire.Replied || e.Marks&Proved != 0
+	if !final {
+		by := &l.deniedBy[e.Status-wire.Aborted]
+		final = *by != 0 && *by != e.Gateway+1
+		*by = e.Gateway + 1
+	}
+	if final {
+		l.final |= 1 << e.Status
 	}
 }
 
-// finallyRefused reports whether the client may conclude that its onion is in no round.
-// On TLS it may if every upload was refused. A datagram can be replayed after the deadline,
-// so its refusal proves nothing, and the client must claim.
-func (s *client) finallyRefused() bool {
-	return s.marks&Datagram == 0 && s.uploads > 0 && s.refusals >= s.uploads
-}
+func (l *libraryOutcomes) denied() bool { return slices.Max(l.deniedBy[:]) != 0 }
+
+// mustBeRefused reports whether the onion was sent in a way that no gateway may take.
+func (s *client) mustBeRefused() bool { return s.demanded != 0 || s.marks&Malformed != 0 }
 
 // mustBeTold reports whether the sender of an onion that was not accepted still needs an outcome, to
-// know whether the onion was in its round. A hostile client is owed one only if it asked.
+// know whether the onion was in its round. No refusal tells it that, since the gateway may be stolen, and
+// the network can replay an upload. A hostile client is owed an outcome only if it asked.
 func (s *client) mustBeTold() bool {
-	knows := s.finallyRefused() || (s.own.rejected && s.uploads == 1) || s.demanded != 0
-	return s.uploads > 0 && !knows && (s.marks&Hostile == 0 || s.claims > 0)
-}
-
-// undelivered reports whether the client library kept an outcome from its application. One that follows
-// a final refusal is no news to the application, unless it is a reply.
-func (s *client) undelivered() bool {
-	known := s.own.rejected && s.status != wire.Replied
-	return s.handed != 0 && s.owedToApplication && s.deliveries == 0 && !known
+	return s.uploads > 0 && !s.mustBeRefused() && (s.marks&Hostile == 0 || s.claims > 0)
 }
 
 // taken reports whether a gateway is known to have taken this client's upload.
@@ -106,14 +94,14 @@ func (c *checker) read(round uint64, record Record) error {
 			return fmt.Errorf("round %d of the record names client %d, of %d", round, e.Client, len(c.clients))
 		}
 		s := &c.clients[e.Client]
-		s.own.note(e)
+		c.requests.add(e)
 		switch s.id = e.Client; e.Kind {
 		case Built:
 			if s.built {
 				return fmt.Errorf("round %d of the record has two onions of client %d; are two runs mixed?", round, e.Client)
 			}
 			s.built, s.mailbox, s.body, s.due = true, e.Mailbox, e.Body, e.At
-			s.marks, s.demanded = e.Marks, e.Reason
+			s.marks, s.demanded = e.Marks, e.Status
 		case Handed:
 			s.handed = e.At
 		case Dropped:
@@ -130,19 +118,19 @@ func (c *checker) read(round uint64, record Record) error {
 		case Accepted:
 			s.accepted = true
 		case Refused:
-			if s.uploads > 0 && !s.accepted && s.claims == 0 { // else it answers a poll, or may answer a claim
-				s.refusals++
-			}
-			s.full = s.full || e.Reason == wire.Full
-			s.wrongReason = s.wrongReason || (s.demanded != 0 && e.Reason != s.demanded && e.Reason != wire.Renew)
-		case Rejected:
-			s.rejected = true
+			s.refused = true
+			s.full = s.full || e.Status == wire.Full
+			s.wrongReason = s.wrongReason || (s.mustBeRefused() && e.Status != s.demanded && e.Status != wire.Renew)
+		case Asked, Restarted:
 		case Stalled:
 			s.stalled = true
 		case Outcome:
 			c.outcome(round, s, e)
 		case Delivered:
 			s.deliveries++
+			if s.handed != 0 && e.Status != wire.Replied && s.library.final&(1<<e.Status) == 0 {
+				c.add(HastyDenial, round, s.id)
+			}
 			c.compare(round, s, e)
 		default:
 			return fmt.Errorf("round %d of the record has an event of unknown kind %d", round, e.Kind)
@@ -176,21 +164,8 @@ func (c *checker) outcome(round uint64, s *client, e Event) {
 		c.add(Stray, round, s.id)
 	}
 	s.outcomes++
-	if e.Marks&Raw == 0 {
-		s.noteLibraryOutcome(e)
-	}
+	s.library.note(e)
 	c.compare(round, s, e)
-}
-
-// noteLibraryOutcome decides whether the client library now owes its application an outcome. One without a reply
-// must have come from two gateways, unless it is an abort over TLS.
-func (s *client) noteLibraryOutcome(e Event) {
-	final := e.Status == wire.Replied || (e.Status == wire.Aborted && e.Marks&Datagram == 0)
-	confirmed := s.deniedBy != 0 && s.deniedBy != e.Gateway+1
-	refusedElsewhere := e.Status == wire.NotIncluded && s.full && s.refusals > 0 && !s.accepted &&
-		s.uploads == 1 && s.own.count == 1 && s.own.gateway != e.Gateway // that refusal counts as the first denial
-	s.owedToApplication = s.owedToApplication || final || confirmed || refusedElsewhere
-	s.deniedBy = e.Gateway + 1
 }
 
 // compare requires every outcome of an onion to be the same, except that "expired" may
@@ -244,15 +219,14 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 	taken := s.taken()
 	uninformed := !s.informed() && !(verdict == Undecided && s.stalled)
+	waiting := s.handed != 0 && s.deliveries == 0 // the application is
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
 		return Stray
-	case s.demanded != 0 && (taken || s.wrongReason):
+	case s.mustBeRefused() && (taken || s.wrongReason):
 		return BadAccepted
 	case taken && s.sent > deadline:
 		return LateAccepted
-	case taken && s.finallyRefused(), taken && s.rejected && s.uploads == 1:
-		return RefusedIncluded
 	case s.status == wire.Aborted && verdict == Committed:
 		return Split
 	case s.expired && verdict != Committed:
@@ -265,8 +239,10 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return NeverTold
 	case s.deliveries > 1:
 		return Doubled
-	case s.undelivered():
+	case waiting && s.library.final != 0:
 		return Undelivered
+	case waiting && s.library.denied():
+		return Unconfirmed
 	}
 	return ""
 }
@@ -286,7 +262,7 @@ func (s *client) presence() presence {
 		return absent
 	case s.accepted || s.status == wire.Replied:
 		return present
-	case s.status == wire.NotIncluded || s.finallyRefused() || s.demanded != 0:
+	case s.status == wire.NotIncluded || s.mustBeRefused():
 		return absent
 	}
 	return unknown

@@ -72,9 +72,9 @@ func (c *checker) countIncluded(r *Round, deadline int64) {
 // A Tally is what became of some clients' onions.
 type Tally struct {
 	Uploaded   int // clients that sent their onion
-	Missed     int // clients that had one, and no way to send it
+	Missed     int // clients that had one, and no way to send it, or were kept silent by the share
 	Accepted   int // with a receipt, or with a reply although the receipt was lost
-	Refused    int // finally, or else refused and then found not to be in the round
+	Refused    int // refused, and then found not to be in the round
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
 	Uninformed int // accepted, and given no outcome
@@ -163,7 +163,7 @@ func since(from, to int64, happened bool) float64 {
 }
 
 func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
-	if good := deadline - int64(GoodTime); verdict == Committed && s.built && s.demanded == 0 && s.presence() != present {
+	if good := deadline - int64(GoodTime); verdict == Committed && s.built && !s.mustBeRefused() && s.presence() != present {
 		if s.uploads > 0 && s.sent <= good {
 			t.Stranded++
 		} else if s.due <= good {
@@ -181,7 +181,7 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		if t.Accepted++; !s.informed() {
 			t.Uninformed++
 		}
-	case s.finallyRefused(), (s.refusals > 0 || s.full) && s.presence() == absent:
+	case s.refused && s.presence() == absent:
 		t.Refused++
 	case s.status == wire.NotIncluded:
 		t.Excluded++
