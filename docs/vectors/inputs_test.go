@@ -40,7 +40,8 @@ func writeInputs(t *testing.T) {
 	write("round_keys", roundKeys())
 	write("announcements", announcements(n, f))
 	write("summaries", summaries(n, f))
-	write("frames", frames(nt.Announce(nt.Keys(n, round), f)))
+	write("spans", spans())
+	write("draws", draws())
 	pair := []vector{partner("the first partner", true), partner("the second partner", false)}
 	write("onions", pair)
 	write("replies", replies(workOnion(nt.Keys(n, round), pair[0]), workOnion(nt.Keys(n, round), pair[1])))
@@ -48,7 +49,8 @@ func writeInputs(t *testing.T) {
 
 	cryptotest.SetGlobalRandom(t, 1) // for the nonces
 	write("requests", requests())
-	write("responses", responses(nt.Announce(nt.Keys(n, round), f)))
+	write("responses", responses(n, f))
+	write("handshakes", handshakes(n, f))
 }
 
 func knocks(set onion.KeySet) []vector {
@@ -80,16 +82,16 @@ func second(n *netconf.Network) netconf.Configuration {
 }
 
 func editions(n *netconf.Network, f *nt.Founders) []vector {
-	packed := func(name string, valid bool, d netconf.Configuration) vector {
-		return vector{Name: name, Valid: valid, Frame: nt.Must(wire.Pack(2, nt.Must(d.Marshal())))}
+	served := func(name string, valid bool, d netconf.Configuration) vector {
+		return vector{Name: name, Valid: valid, TOML: string(nt.Must(d.Marshal()))}
 	}
 	elsewhere := second(n)
 	elsewhere.Name, elsewhere.Earlier = "another", nil
 	return []vector{
-		packed("the second edition", true, nt.Sign(second(n), f)),
-		packed("unsigned", false, second(n)),
-		packed("the first again, under a frame that says 2", false, n.Newest().Configuration),
-		packed("another network's, signed by the same roots", false, nt.Sign(elsewhere, f)),
+		served("the second edition", true, nt.Sign(second(n), f)),
+		served("unsigned", false, second(n)),
+		served("the first again", false, n.Newest().Configuration),
+		served("another network's, signed by the same roots", false, nt.Sign(elsewhere, f)),
 	}
 }
 
@@ -168,16 +170,21 @@ func announcements(n *netconf.Network, f *nt.Founders) []vector {
 	edited := func(name string, change func(*A)) vector {
 		a := nt.Announce(nt.Keys(n, round), f)
 		change(&a)
-		return vector{Name: name, Frame: wire.Append(nil, wire.Announce{Announcement: a})}
+		return vector{Name: name, Round: a.Keys.Round, Keys: new(wire.PackKeys(&a))[:]}
 	}
 	signed := func(name string, change func(*onion.KeySet)) vector {
 		return edited("signed by all, but "+name, func(a *A) { change(&a.Keys); *a = nt.Announce(a.Keys, f) })
 	}
 	sound := edited("sound", func(*A) {})
 	sound.Valid = true
+	largest := signed("with the largest numbers", func(s *onion.KeySet) {
+		s.Noise, s.Offers[0].Shards, s.Offers[2].Shards = 100_000_000, onion.MaxShards, onion.MaxShards
+	})
+	largest.Valid = true
 	keys := roundKeys()
 	return []vector{
 		sound,
+		largest,
 		edited("the round changed after signing", func(a *A) { a.Keys.Round++ }),
 		edited("a key changed after signing", func(a *A) { a.Keys.Offers[2].Key = onion.PublicKey{9} }),
 		edited("the noise changed after signing", func(a *A) { a.Keys.Noise++ }),
@@ -186,8 +193,7 @@ func announcements(n *netconf.Network, f *nt.Founders) []vector {
 		edited("position 2 signed for position 3", func(a *A) { a.Signatures[2] = a.Signatures[1] }),
 		signed("for another network", func(s *onion.KeySet) { s.Network[0] ^= 1 }),
 		signed("with no noise", func(s *onion.KeySet) { s.Noise = 0 }),
-		signed("with no shards", func(s *onion.KeySet) { s.Offers[0].Shards = 0 }),
-		signed("with 513 shards", func(s *onion.KeySet) { s.Offers[1].Shards = 513 }),
+		signed("with too much noise", func(s *onion.KeySet) { s.Noise = 100_000_001 }),
 		signed("with a key that is not canonical", func(s *onion.KeySet) { s.Offers[0].Key[31] |= 0x80 }),
 		signed("with a key of small order", func(s *onion.KeySet) { s.Offers[1].Key = onion.PublicKey{1} }),
 		signed("with a key of mixed order", func(s *onion.KeySet) { s.Offers[2].Key = onion.PublicKey(keys[len(keys)-1].Key) }),
@@ -199,8 +205,7 @@ func summaries(n *netconf.Network, f *nt.Founders) []vector {
 	summary := func(name string, valid bool, signer int, change func(*board.Summary), pages ...[]byte) vector {
 		s := board.Sign(f.SigningKeys[signer-1], n, round, board.Entries(pages...))
 		change(&s)
-		header := wire.Summary{Round: s.Round, Pages: uint16(s.Pages()), Signature: s.Signature}
-		return vector{Name: name, Valid: valid, Frame: append(wire.Append(nil, header), s.Entries...), Box: bytes.Join(pages, nil)}
+		return vector{Name: name, Valid: valid, Round: s.Round, Summary: s.Encode(), Box: bytes.Join(pages, nil)}
 	}
 	unchanged := func(*board.Summary) {}
 	otherBoxes := summary("a box changed after signing", false, 1, unchanged, pages...)
@@ -215,41 +220,12 @@ func summaries(n *netconf.Network, f *nt.Founders) []vector {
 	}
 }
 
-func frames(a netconf.Announcement) []vector {
-	sound := func(name string, f wire.Frame) vector {
-		return vector{Name: name, Valid: true, Frame: wire.Append(nil, f)}
-	}
-	return []vector{
-		sound("Upload", wire.Upload{Round: round, Onion: onion.Onion{0xaa, 255: 0xbb}}),
-		sound("Claim", wire.Claim{Round: round, ID: onion.ID{0xaa, 15: 0xbb}}),
-		sound("Announce", wire.Announce{Announcement: a}),
-		sound("Accepted", wire.Accepted{Round: round, AskAfterMillis: 2500}),
-		sound("Refused", wire.Refused{Round: round, Reason: wire.Renew, Open: round, RetryMillis: 1000}),
-		sound("Outcome", wire.Outcome{Round: round, Status: wire.Replied, Reply: onion.Reply{0xaa, 143: 0xbb}}),
-		sound("Waiting", wire.Waiting{Round: round, State: wire.Stalled}),
-		sound("Fetch", wire.Fetch{Round: round, Page: 258, Box: 3}),
-		sound("Leaf, without the boxes that follow it", wire.Leaf{Round: round, Status: wire.Replied, Boxes: 1024}),
-		sound("Edition", wire.Edition{Number: 2, Left: 258, Slice: [wire.SliceSize]byte{0xaa, 1023: 0xbb}}),
-		sound("Ticket", sampleTicket),
-		sound("Poll", wire.Poll{Round: round}),
-		sound("Sealed, of the least length", wire.Sealed{0xaa}),
-		sound("Sealed, of the greatest length", wire.Sealed{0xaa, 1199: 0xbb}),
-		sound("Summary, without the entries that follow it", wire.Summary{Round: round, Pages: 258, Signature: netconf.Signature{0xaa, 63: 0xbb}}),
-		{Name: "an empty Sealed", Frame: []byte{13, 0, 0}},
-		{Name: "a Sealed of 1,201 bytes", Frame: wire.Append(nil, make(wire.Sealed, 1201))},
-		{Name: "a Ticket of version 2", Frame: []byte{11, 0, 180, 182: 0}},
-		{Name: "type 0", Frame: []byte{0, 0, 0}},
-		{Name: "type 15", Frame: []byte{15, 0, 9, 11: 1}},
-		{Name: "a Claim that names a shard", Frame: []byte{2, 0, 26, 10: 1, 28: 0}},
-		{Name: "a Waiting that is too short", Frame: []byte{7, 0, 8, 10: 1}},
-		{Name: "a Waiting that is too long", Frame: []byte{7, 0, 10, 11: 1, 0}},
-		{Name: "a Waiting that is cut off", Frame: []byte{7, 0, 9, 10: 1}},
-	}
-}
-
 func partner(name string, first bool) vector {
 	v := vector{Name: name, Valid: true, Secret: new(nt.Seed("secret"))[:], First: &first, Payload: make([]byte, onion.PayloadSize)}
 	copy(v.Payload, "from "+name)
+	if first {
+		v.Shard = 1
+	}
 	for p := 1; p <= onion.Positions; p++ {
 		v.Layers = append(v.Layers, layer{RoundKey: nt.RoundKey(p)[:], Ephemeral: new(nt.Seed(name, p))[:]})
 	}
@@ -261,8 +237,9 @@ func replies(own, other vector) []vector {
 	reply := func(name string, valid bool, body []byte, spoilAt int) vector {
 		v := vector{Name: name, Valid: valid, ReceiveKey: own.ReceiveKey, Reply: body}
 		for i, l := range slices.Backward(own.Layers) {
-			sealed := make([]byte, len(v.Reply)+onion.TagSize)
-			if (*onion.ReplyKey)(l.ReplyKey).Seal(sealed, v.Reply); i+1 == spoilAt {
+			sealed := make([]byte, onion.ReplySizeAt(i+1))
+			onion.SealReplies(sealed, i+1, []onion.ReplyKey{onion.ReplyKey(l.ReplyKey)}, func(int) []byte { return v.Reply })
+			if i+1 == spoilAt {
 				sealed[0] ^= 1
 			}
 			v.Reply, v.ReplyKeys = sealed, slices.Insert(v.ReplyKeys, 0, l.ReplyKey)

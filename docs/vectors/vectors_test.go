@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"os"
 	"reflect"
 	"testing"
@@ -42,8 +41,9 @@ type vector struct {
 	Time        time.Time `json:"time,omitzero"`
 	Open        uint64    `json:"open,omitzero"`
 	Key         hexBytes  `json:"key,omitzero"`
-	Frame       hexBytes  `json:"frame,omitzero"`
-	Fields      []string  `json:"fields,omitzero"`
+	Round       uint64    `json:"round,omitzero"`
+	Keys        hexBytes  `json:"keys,omitzero"`
+	Summary     hexBytes  `json:"summary,omitzero"`
 	SetHash     hexBytes  `json:"set_hash,omitzero"`
 
 	Secret     hexBytes   `json:"secret,omitzero"`
@@ -53,6 +53,7 @@ type vector struct {
 	Core       hexBytes   `json:"core,omitzero"`
 	Layers     []layer    `json:"layers,omitzero"`
 	Onion      hexBytes   `json:"onion,omitzero"`
+	Shard      uint16     `json:"shard,omitzero"`
 	OnionID    hexBytes   `json:"onion_id,omitzero"`
 	ReplyKeys  []hexBytes `json:"reply_keys,omitzero"`
 	Reply      hexBytes   `json:"reply,omitzero"`
@@ -61,12 +62,15 @@ type vector struct {
 	Ephemeral hexBytes `json:"ephemeral_private_key,omitzero"`
 	Box       hexBytes `json:"box,omitzero"`
 
-	Gateway   int      `json:"gateway,omitzero"`
-	TLS       bool     `json:"tls,omitzero"`
-	Padding   hexBytes `json:"padding,omitzero"`
-	Ticket    hexBytes `json:"ticket,omitzero"`
-	RequestID hexBytes `json:"request_id,omitzero"`
-	Datagram  hexBytes `json:"datagram,omitzero"`
+	Gateway  uint16     `json:"gateway,omitzero"`
+	Over     string     `json:"over,omitzero"`
+	Nonce    hexBytes   `json:"nonce,omitzero"`
+	Message  hexBytes   `json:"message,omitzero"`
+	Halves   []hexBytes `json:"halves,omitzero"`
+	Fields   fields     `json:"fields,omitzero"`
+	Serial   hexBytes   `json:"serial,omitzero"`
+	Byte     *uint8     `json:"byte,omitzero"`
+	Duration int64      `json:"nanoseconds,omitzero"`
 }
 
 type layer struct {
@@ -83,19 +87,21 @@ func TestVectors(t *testing.T) {
 		writeInputs(t)
 	}
 	n := nt.Must(netconf.Load("network.toml"))
-	set := nt.Must(wire.Read(bytes.NewReader(read("announcements")[0].Frame))).(wire.Announce).Keys
+	set := announcement(n, read("announcements")[0]).Keys
 	for file, work := range map[string]func(vector) vector{
 		"descriptions":  workDescription,
 		"editions":      workEdition,
 		"schedule":      func(v vector) vector { return vector{Valid: true, Time: v.Time, Open: n.RoundAt(v.Time)} },
 		"round_keys":    func(v vector) vector { return vector{Valid: onion.PublicKey(v.Key).Validate() == nil, Key: v.Key} },
-		"frames":        workFrame,
+		"handshakes":    func(v vector) vector { return workHandshake(n, v) },
+		"spans":         func(v vector) vector { return workSpan(n, v) },
+		"draws":         workDraw,
 		"announcements": func(v vector) vector { return workAnnouncement(n, v) },
 		"summaries":     func(v vector) vector { return workSummary(n, v) },
 		"onions":        func(v vector) vector { return workOnion(set, v) },
 		"replies":       workReply,
 		"requests":      workRequest,
-		"responses":     workResponse,
+		"responses":     func(v vector) vector { return workResponse(n, v) },
 		"knocks":        func(v vector) vector { return workKnock(set, v) },
 	} {
 		vectors := read(file)
@@ -132,90 +138,34 @@ func workDescription(v vector) vector {
 }
 
 func workEdition(v vector) vector {
-	var packed []byte
-	for r := bytes.NewReader(v.Frame); r.Len() > 0; {
-		f := nt.Must(wire.Read(r)).(wire.Edition)
-		packed = append(packed, f.Slice[:]...)
-	}
 	n := nt.Must(netconf.Load("network.toml"))
-	if text, err := wire.Unpack(packed); err == nil {
-		if newer, _ := n.Adopt(text); newer {
-			return vector{Valid: true, Frame: v.Frame, Canonical: n.Newest().Canonical()}
-		}
+	if newer, _ := n.Adopt([]byte(v.TOML)); !newer {
+		return vector{TOML: v.TOML}
 	}
-	return vector{Frame: v.Frame}
-}
-
-func workFrame(v vector) vector {
-	f, err := wire.Read(bytes.NewReader(v.Frame))
-	if err != nil {
-		return vector{Frame: v.Frame}
-	}
-	var fields []any
-	switch f := f.(type) {
-	case wire.Upload:
-		fields = []any{f.Round, f.Onion}
-	case wire.Claim:
-		fields = []any{f.Round, f.ID}
-	case wire.Announce:
-		fields = []any{f.Keys.Round, f.Keys.Network}
-		for i, o := range f.Keys.Offers {
-			fields = append(fields, o.Key, o.Shards, f.Signatures[i])
-		}
-		fields = append(fields, f.Keys.Noise)
-	case wire.Accepted:
-		fields = []any{f.Round, f.AskAfterMillis}
-	case wire.Refused:
-		fields = []any{f.Round, f.Reason, f.Open, f.RetryMillis}
-	case wire.Outcome:
-		fields = []any{f.Round, f.Status, f.Reply}
-	case wire.Waiting:
-		fields = []any{f.Round, f.State}
-	case wire.Fetch:
-		fields = []any{f.Round, f.Page, f.Box}
-	case wire.Summary:
-		fields = []any{f.Round, f.Pages, f.Signature}
-	case wire.Leaf:
-		fields = []any{f.Round, f.Status, f.Boxes}
-	case wire.Edition:
-		fields = []any{f.Number, f.Left, f.Slice}
-	case wire.Ticket:
-		fields = []any{f.Edition, f.From, [32]byte(f.Key), f.Ticket}
-	case wire.Poll:
-		fields = []any{f.Round}
-	case wire.Sealed:
-		fields = []any{[]byte(f)}
-	}
-	got := vector{Valid: true, Frame: wire.Append(nil, f)}
-	for _, field := range fields {
-		format := "%d"
-		if kind := reflect.TypeOf(field).Kind(); kind == reflect.Array || kind == reflect.Slice {
-			format = "%x"
-		}
-		got.Fields = append(got.Fields, fmt.Sprintf(format, field))
-	}
-	return got
+	return vector{Valid: true, TOML: v.TOML, Canonical: n.Newest().Canonical()}
 }
 
 func workSummary(n *netconf.Network, v vector) vector {
-	frame, entries, _ := wire.Parse(v.Frame)
-	header := frame.(wire.Summary)
-	s := board.Summary{Round: header.Round, Signature: header.Signature, Entries: entries}
-	valid := s.Verify(n) == nil
+	s, err := board.ParseSummary(n, v.Round, v.Summary)
+	valid := err == nil
 
 	boxes := bytes.NewBuffer(v.Box)
 	for page := range s.Pages() {
 		valid = valid && s.Matches(page, boxes.Next(int(s.Boxes(page))*onion.BoxSize))
 	}
-	return vector{Valid: valid, Frame: v.Frame, Box: v.Box}
+	return vector{Valid: valid, Round: v.Round, Summary: v.Summary, Box: v.Box}
+}
+
+func announcement(n *netconf.Network, v vector) netconf.Announcement {
+	return (*wire.PackedKeys)(v.Keys).Announcement(n.ID, v.Round)
 }
 
 func workAnnouncement(n *netconf.Network, v vector) vector {
-	a := nt.Must(wire.Read(bytes.NewReader(v.Frame))).(wire.Announce)
-	if _, err := n.Route(a.Announcement); err != nil {
-		return vector{Frame: v.Frame}
+	a := announcement(n, v)
+	if _, err := n.Route(a); err != nil {
+		return vector{Round: v.Round, Keys: v.Keys}
 	}
-	return vector{Valid: true, Frame: v.Frame, SetHash: new(a.Keys.Hash())[:]}
+	return vector{Valid: true, Round: v.Round, Keys: v.Keys, SetHash: new(a.Keys.Hash())[:]}
 }
 
 func workOnion(set onion.KeySet, v vector) vector {
@@ -226,17 +176,17 @@ func workOnion(set onion.KeySet, v vector) vector {
 	for _, l := range v.Layers {
 		ephemeral.Write(l.Ephemeral)
 	}
-	o, keys, err := route.Wrap(&core, &ephemeral)
+	o, keys, err := route.Wrap(&core, v.Shard, &ephemeral)
 	got := vector{
 		Valid: err == nil, Secret: v.Secret, First: v.First, Payload: v.Payload,
-		ReceiveKey: new(drop.Incoming())[:], Core: core[:], Onion: o[:], OnionID: new(o.ID())[:],
+		ReceiveKey: new(drop.Incoming())[:], Core: core[:], Onion: o[:], Shard: v.Shard, OnionID: new(o.ID(v.Shard))[:],
 	}
 	sealed := o[:]
 	for i, l := range v.Layers {
 		inside := make([]byte, onion.SizeAt(i+2))
-		key, ok := nt.Must(route.Opener(i+1, (*onion.PrivateKey)(l.RoundKey))).Open(inside, sealed)
+		key, ok := nt.Must(route.To(v.Shard).Opener(i+1, (*onion.PrivateKey)(l.RoundKey))).Open(inside, sealed)
 		got.Valid, sealed = got.Valid && ok && key == keys[i], inside
-		got.Layers = append(got.Layers, layer{l.RoundKey, l.Ephemeral, set.Info(i + 1), inside, key[:]})
+		got.Layers = append(got.Layers, layer{l.RoundKey, l.Ephemeral, set.Info(i+1, v.Shard), inside, key[:]})
 	}
 	return got
 }
@@ -248,7 +198,9 @@ func workReply(v vector) vector {
 	}
 	body, genuine := keys.Open(onion.Reply(v.Reply))
 	got := vector{Valid: genuine, ReplyKeys: v.ReplyKeys, ReceiveKey: v.ReceiveKey, Reply: v.Reply, Result: "garbled"}
-	if payload, met := onion.BodyKey(v.ReceiveKey).Open(body); met {
+	if !keys[0].Sealed((*onion.Reply)(v.Reply)) {
+		got.Result = "ignored"
+	} else if payload, met := onion.BodyKey(v.ReceiveKey).Open(body); met {
 		got.Result, got.Payload = "delivered", payload[:]
 	} else if genuine {
 		got.Result = "absent"
