@@ -24,6 +24,10 @@ type Answer struct {
 	// Edition is the low byte of the newest edition that it knows.
 	Edition uint8
 
+	// RenewSoon comes with a ticket whose chain dates from before a revocation, and ends within four periods.
+	// The client must make a handshake at a random time in the next two, and goes on as usual meanwhile.
+	RenewSoon bool
+
 	Credential ticket.Credential // if Status.BringsTicket
 	Open       uint64            // otherwise: the round that is open
 	RenewIn    time.Duration     // with Renew: how long to wait before the handshake, in whole milliseconds
@@ -47,9 +51,10 @@ func (a *Answer) KeysRound(r *Request) uint64 {
 }
 
 const (
-	hasKeysBit = 0x80
-	shardBits  = 9
-	shardMask  = 1<<shardBits - 1
+	hasKeysBit   = 0x80
+	renewSoonBit = 0x40
+	shardBits    = 9
+	shardMask    = 1<<shardBits - 1
 )
 
 // PackedKeys is an announcement without its network and round, which the client knows. After the three
@@ -98,6 +103,9 @@ func (a *Answer) put(b []byte) {
 		be.PutUint32(b[13:], uint32(a.RenewIn.Milliseconds()))
 	}
 
+	if a.RenewSoon {
+		b[0] |= renewSoonBit
+	}
 	if a.HasKeys {
 		b[0] |= hasKeysBit
 		copy(b[5+credentialSize:], a.Keys[:])
@@ -107,7 +115,8 @@ func (a *Answer) put(b []byte) {
 }
 
 func parseAnswer(b []byte) (Answer, error) {
-	a := Answer{Status: Status(b[0] &^ hasKeysBit), Share: b[1], Expected: Span(b[2]), Spread: Span(b[3]), Edition: b[4]}
+	a := Answer{Status: Status(b[0] &^ (hasKeysBit | renewSoonBit)), Share: b[1], Expected: Span(b[2]), Spread: Span(b[3]), Edition: b[4]}
+	a.RenewSoon = b[0]&renewSoonBit != 0
 	switch {
 	case a.Status.BringsTicket():
 		a.Credential = ticket.Credential{Ticket: ticket.Ticket(b[5:]), Key: ticket.ClientKey(b[5+ticket.Size:])}

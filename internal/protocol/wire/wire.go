@@ -99,7 +99,7 @@ const (
 const (
 	Ready      Status = iota + 16 // the request held no onion, and the gateway is taking uploads
 	Accepted                      // the onion is synced in two zones; if the round commits, it is in it
-	Entered                       // the round is flooded, and the onion is kept for the draw
+	Entered                       // the onion is kept here, for a flood's draw or until a log takes it
 	Full                          // the onion lost the draw, or there is no room for it
 	Busy                          // the chain's draw is above the share
 	Second                        // this chain has sent another onion for the round
