@@ -7,17 +7,18 @@ import (
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/price"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // BoardsKept is how long after its round's deadline a board can be read.
 const BoardsKept = netconf.BoardsKept
 
 // ErrExpired says that a round's board is no longer kept.
-var ErrExpired = session.ErrExpired
+var ErrExpired = fetch.ErrExpired
 
 // A Board is every knock of one round, real and fake, or one section of those. See ReadInSections.
 type Board struct {
@@ -69,11 +70,11 @@ func (b Board) Contents() []BoxContent {
 	return contents
 }
 
-// Boards reads a network's boards, on connections that no line uses. An observer can see that
-// a client reads boards, so read every board in full.
+// Boards reads a network's boards, on connections that no line uses. They are not encrypted, so an
+// observer sees which boards a client reads. Read every board in full.
 type Boards struct {
 	net    *netconf.Network
-	reader *session.Reader
+	reader *fetch.Reader
 }
 
 // NewBoards connects to nothing until Read. dial is as in Config, and may be nil.
@@ -81,7 +82,8 @@ func NewBoards(n *Network, dial func(ctx context.Context, network, address strin
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	return &Boards{n.n, session.NewReader(n.n, session.TLS(n.n, dial))}
+	plain := fetch.Plain(n.n, dial)
+	return &Boards{n.n, fetch.NewReader(n.n, plain, fetch.TLS(n.n, plain, wire.FilesALPN))}
 }
 
 // Read waits for a round to end, and returns its whole board or an error. After
@@ -90,7 +92,7 @@ func NewBoards(n *Network, dial func(ctx context.Context, network, address strin
 // program that must keep running should use ReadInSections.
 func (b *Boards) Read(ctx context.Context, round uint64) (Board, error) {
 	boxes, err := b.reader.Read(ctx, round)
-	return b.board(round, session.Section{Boxes: boxes, Total: len(boxes) / onion.BoxSize}), readError(round, err)
+	return b.board(round, fetch.Section{Boxes: boxes, Total: len(boxes) / onion.BoxSize}), readError(round, err)
 }
 
 // ReadInSections is like Read, but divides a board of more than 32 MiB into sections no larger than
@@ -101,11 +103,11 @@ func (b *Boards) Read(ctx context.Context, round uint64) (Board, error) {
 // error, the next call gives the same sections again. Open each only once, or a gateway could time
 // that work as often as it liked.
 func (b *Boards) ReadInSections(ctx context.Context, round uint64, earlier func(Board)) (last Board, err error) {
-	section, err := b.reader.ReadInSections(ctx, round, func(s session.Section) { earlier(b.board(round, s)) })
+	section, err := b.reader.ReadInSections(ctx, round, func(s fetch.Section) { earlier(b.board(round, s)) })
 	return b.board(round, section), readError(round, err)
 }
 
-func (b *Boards) board(round uint64, s session.Section) Board {
+func (b *Boards) board(round uint64, s fetch.Section) Board {
 	return Board{b.net.ID, round, s.Boxes, s.Total, price.For(b.net.At(round).Capacity)}
 }
 

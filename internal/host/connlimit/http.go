@@ -45,7 +45,7 @@ func (c httpConn) CloseWrite() error {
 // Their connections leave the queue, so that no flood can close them.
 func Authenticated(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(pendingKey{}).(*Pending).release()
+		r.Context().Value(pendingKey{}).(*Pending).Release()
 		h.ServeHTTP(w, r)
 	})
 }

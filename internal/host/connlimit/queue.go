@@ -1,6 +1,8 @@
 package connlimit
 
 import (
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -24,6 +26,7 @@ import (
 // each arrival slow would fill the kernel's queue, which is fair to nobody.
 type Queue struct {
 	slots int
+	busy  func() bool // see YieldWhile; may be nil
 
 	mu        sync.Mutex
 	freeTurns int
@@ -93,6 +96,24 @@ func NewQueue(slots, turns int) *Queue {
 		protectedSources:   byLoss,
 		rotation:           ranking[*source]{before: (*source).computesBefore, place: func(s *source) *int { return &s.rotationPlace }},
 	}
+}
+
+// While more urgent work is waiting, a turn is followed by a rest of restFactor times its length,
+// within these limits. So handshakes get an eighth of their usual time, and never stop.
+const (
+	restFactor   = 7
+	shortestRest = 2 * time.Millisecond
+	longestRest  = 250 * time.Millisecond
+)
+
+// YieldWhile makes handshakes rest whenever busy returns true. Call it before any connection is added.
+func (q *Queue) YieldWhile(busy func() bool) { q.busy = busy }
+
+// Full reports whether one more connection would displace another.
+func (q *Queue) Full() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.held >= q.slots
 }
 
 // Source returns the address under which a "host:port" is counted: the IPv4 address, or
@@ -272,9 +293,21 @@ func (p *Pending) Protect() {
 	}
 }
 
-// release frees the slot and leaves the connection open. It reports whether the
+// Progressed puts a connection behind the others of its source that could lose their slots.
+func (p *Pending) Progressed() {
+	q := p.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+
+	if !p.left {
+		p.progress = time.Now()
+		q.rank(p, true)
+	}
+}
+
+// Release frees the slot and leaves the connection open. It reports whether the
 // connection still had its slot.
-func (p *Pending) release() bool {
+func (p *Pending) Release() bool {
 	p.queue.mu.Lock()
 	defer p.queue.mu.Unlock()
 
@@ -287,7 +320,7 @@ func (p *Pending) release() bool {
 
 // Close frees the slot and closes the connection.
 func (p *Pending) Close() error {
-	p.release()
+	p.Release()
 	return p.Conn.Close()
 }
 
@@ -338,7 +371,7 @@ func (q *Queue) grantTurn() {
 // connection's turns, gives up after timeout, and frees the slot either way.
 func (s *Server) HandshakeQueued(p *Pending, timeout time.Duration) (*Conn, error) {
 	conn, err := s.HandshakeInSlot(p, timeout)
-	if !p.release() && err == nil {
+	if !p.Release() && err == nil {
 		return nil, net.ErrClosed
 	}
 	return conn, err
@@ -349,7 +382,7 @@ func (s *Server) HandshakeInSlot(p *Pending, timeout time.Duration) (*Conn, erro
 	timer := time.AfterFunc(timeout, func() { p.Close() })
 	defer timer.Stop()
 
-	scheduled := &scheduledConn{Conn: p.Conn, pending: p}
+	scheduled := &scheduledConn{Conn: p.Conn, pending: p, anonymous: s.config.ClientAuth == tls.NoClientCert}
 	conn, err := s.Handshake(scheduled)
 	scheduled.endTurn()
 	scheduled.pending = nil
@@ -360,9 +393,13 @@ func (s *Server) HandshakeInSlot(p *Pending, timeout time.Duration) (*Conn, erro
 // back before it waits for the network. So a silent or slow peer delays nobody.
 type scheduledConn struct {
 	net.Conn
-	pending *Pending // nil after the handshake
+	pending *Pending // nil once no more turns are needed
 	unread  []byte
 	hasTurn bool
+	since   time.Time // when it got the turn
+	// An anonymous client's last flight costs almost nothing, and needs no turn. If it waited for one
+	// behind every other source's hello, a long queue would let no handshake finish in time.
+	anonymous bool
 }
 
 func (c *scheduledConn) Read(b []byte) (int, error) {
@@ -386,6 +423,7 @@ func (c *scheduledConn) Read(b []byte) (int, error) {
 		if !c.hasTurn {
 			return 0, net.ErrClosed
 		}
+		c.since = time.Now()
 	}
 
 	n := copy(b, c.unread)
@@ -423,12 +461,31 @@ func (c *scheduledConn) awaitTurn() bool {
 
 func (c *scheduledConn) Write(b []byte) (int, error) {
 	c.endTurn()
+	if c.pending != nil && c.anonymous && hasEncryptedRecord(b) {
+		c.pending = nil
+	}
 	return c.Conn.Write(b)
 }
 
+// hasEncryptedRecord reports whether a flight of whole records follows the key exchange.
+func hasEncryptedRecord(flight []byte) bool {
+	const applicationData = 23
+	for len(flight) >= headerSize && flight[0] != applicationData {
+		flight = flight[min(headerSize+int(binary.BigEndian.Uint16(flight[3:])), len(flight)):]
+	}
+	return len(flight) >= headerSize
+}
+
 func (c *scheduledConn) endTurn() {
-	if c.hasTurn {
-		c.hasTurn = false
-		c.pending.queue.returnTurn()
+	if !c.hasTurn {
+		return
+	}
+	c.hasTurn = false
+
+	q := c.pending.queue
+	if q.busy != nil && q.busy() {
+		time.AfterFunc(min(max(restFactor*time.Since(c.since), shortestRest), longestRest), q.returnTurn)
+	} else {
+		q.returnTurn()
 	}
 }

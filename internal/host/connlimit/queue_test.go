@@ -42,7 +42,7 @@ func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
 	if q.held != 8 || len(q.sources) != 3 {
 		t.Errorf("the queue holds %d connections from %d sources, want 8 from 3", q.held, len(q.sources))
 	}
-	if !peer.release() {
+	if !peer.Release() {
 		t.Error("the peer lost its slot")
 	}
 }
@@ -180,7 +180,7 @@ func TestTheRankingsAgreeWithAScan(t *testing.T) {
 
 			switch p := held[random.IntN(len(held))]; random.IntN(8) {
 			case 0:
-				p.release()
+				p.Release()
 			case 1, 2:
 				p.Protect()
 			case 3:

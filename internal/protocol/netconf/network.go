@@ -102,6 +102,11 @@ func (n *Network) Adopt(text []byte) (newer bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	return n.AdoptParsed(other)
+}
+
+// AdoptParsed is Adopt for the result of Parse.
+func (n *Network) AdoptParsed(other *Network) (newer bool, err error) {
 	if other.ID != n.ID {
 		return false, errors.New("the configuration is of another network")
 	}

@@ -4,17 +4,17 @@ package configsync
 // moved since, and its certificate will have expired, so no other server would answer it. It then gets the
 // newest edition as a client does, from a gateway. So does a running node that was cut off while they moved.
 //
-// The gateway may be corrupt or revoked. It is sent nothing, and only an edition that all three roots have
-// signed is taken from it. The node stays stale until a majority of its replicas has answered.
+// The gateway may be corrupt or revoked, and anyone on the path can answer for it. So only an edition that
+// all three roots have signed is taken. The node stays stale until a majority of its replicas has answered.
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net"
+	"net/http"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -33,7 +33,7 @@ func (f *Follower) askGateways(ctx context.Context) {
 	}
 }
 
-// askGateway adopts the edition with which a gateway greets every connection.
+// askGateway adopts a gateway's newest edition.
 func (f *Follower) askGateway(ctx context.Context, id netconf.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -49,49 +49,26 @@ func (f *Follower) askGateway(ctx context.Context, id netconf.ID) error {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 
-	secure := f.node.Net.DialTLS(id)
-	secure.NextProtos = []string{wire.ALPN}
-	conn, err := connlimit.Client(ctx, raw, secure)
+	status, file, err := plainhttp.New(raw).Get(wire.EditionPath, wire.MaxFile)
+	if err != nil || status != http.StatusOK {
+		return err
+	}
+	text, err := wire.UnpackEdition(file)
 	if err != nil {
 		return err
 	}
-
-	var packed []byte
-	for range wire.MaxSlices {
-		frame, err := wire.Read(conn)
-		if err != nil {
-			return err
-		}
-		slice, ok := frame.(wire.Edition)
-		if !ok || slice.Number <= uint64(f.node.Net.Newest().Edition) {
-			return nil
-		}
-		packed = append(packed, slice.Slice[:]...)
-		if slice.Left > 0 {
-			continue
-		}
-
-		text, err := wire.Unpack(packed)
-		if err != nil {
-			return err
-		}
-		if f.isReplacedIn(text) {
-			return nil
-		}
-		return f.apply(Update{Configuration: text})
+	later, err := netconf.Parse(text)
+	if err != nil || later.Newest().Edition <= f.node.Net.Newest().Edition || f.isReplacedIn(later) {
+		return err
 	}
-	return errors.New("the gateway's edition is too long")
+	return f.apply(Update{Configuration: text})
 }
 
 // isReplacedIn reports whether an edition gives this running replica's place to another machine. The
 // edition is then of no use to it: it has been revoked, and would only exit instead of finding its peers.
-func (f *Follower) isReplacedIn(text []byte) bool {
+func (f *Follower) isReplacedIn(later *netconf.Network) bool {
 	self := f.node.ID
 	if self.Role != netconf.Replica || f.node.Stale() {
-		return false
-	}
-	later, err := netconf.Parse(text)
-	if err != nil {
 		return false
 	}
 	ours, _ := f.node.Net.Node(self)

@@ -1,48 +1,70 @@
-// Package tcp tunes a gateway's TCP connections for many clients that each send little.
+// Package tcp lets one goroutine read many connections that each send little, and lets any goroutine
+// write to them without waiting.
 //
-// Each connection has a goroutine, so Go's scheduler keeps them fair. But Go would wake a
-// thread for every packet, which costs several times more than handling it. So on Linux a
-// connection can leave Go's poller for one that looks for input only at intervals, and then
-// wakes all the readers together.
+// Go would give each connection a goroutine, and wake a thread for every packet, which costs several times
+// more than handling it. So on Linux a connection leaves Go's poller for one that is asked only at
+// intervals. Other systems, and connections that are not TCP, get the same behaviour from goroutines.
 package tcp
 
 import (
+	"errors"
+	"io"
 	"net"
+	"os"
 	"time"
 )
 
-// A Conn is a client's connection. Closing it discards whatever has not been sent, so that
-// a peer which does not read can pin no kernel memory afterwards.
-type Conn interface {
-	net.Conn
-	// Batch makes input wait for the poller's next interval. It suits a connection that
-	// carries only short messages. No Read or Write may be in progress.
-	Batch()
-	// HasRoom reports whether a Write of a short message would return without waiting. It is
-	// false before Batch, and for good once a Write has found the socket full: crypto/tls
-	// may still hold its lock for that Write when the peer has emptied the socket.
-	HasRoom() bool
-	// HungUp reports whether the peer is known to have closed its end.
-	HungUp() bool
+// A Socket is a connection on which no call waits.
+//
+// Read returns ErrNoInput when there is nothing to read. Only the goroutine that polls may call it.
+// Write takes all its bytes, or fails because the peer has left too many unread, and the Socket must then be closed.
+type Socket interface {
+	io.ReadWriteCloser
 	// Age is a lower bound on how long ago the latest input reached the machine.
 	Age() time.Duration
 }
 
-// A Pace is called after each of a poller's passes, with how many readers that woke, and whether more may
-// have input. It waits until the next pass is due, and returns the most readers to wake then, from 1 to MaxPass.
-type Pace func(woken int, more bool) (limit int)
+// ErrNoInput is a timeout, because crypto/tls can go on reading after one.
+var ErrNoInput = os.ErrDeadlineExceeded
 
-// MaxPass is the most readers that a poller wakes together.
-const MaxPass = 1024
+var errUnread = errors.New("the peer does not read")
 
 const (
-	// maxUnsent is how much the kernel holds for a peer that does not read, before writes wait.
-	maxUnsent = 8 << 10
-	// sendBuffer is for bytes that have been sent, and are not yet acknowledged.
-	sendBuffer = 256 << 10
+	// maxUnread is about how much may be on its way to the peer of a Socket.
+	maxUnread = 32 << 10
+
+	// A connection that carries files may have fileWindow bytes that were sent and are not
+	// acknowledged. The kernel takes only maxUnsent more from a writer.
+	fileWindow = 256 << 10
+	maxUnsent  = 8 << 10
 )
 
-func tune(conn *net.TCPConn) {
-	conn.SetLinger(0)
-	conn.SetWriteBuffer(sendBuffer)
+// TuneForMessages limits the kernel's memory for a connection. Closing it will discard whatever has
+// not been sent, so that a peer which does not read can pin none afterwards.
+func TuneForMessages(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+		tcp.SetKeepAlive(false) // idle connections are closed anyway, and a probe would cost two packets in each round
+		tcp.SetWriteBuffer(maxUnread)
+	}
+}
+
+// TuneForFiles is TuneForMessages for a connection that must fill a long link.
+func TuneForFiles(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+		tcp.SetWriteBuffer(fileWindow)
+		limitUnsent(tcp)
+	}
+}
+
+// Adopt takes over a connection on which no call is in progress. ready is called whenever there may be
+// new input: from Poll, or from another goroutine. Until then, one Read is worth trying.
+func (p *Poller) Adopt(conn net.Conn, ready func()) Socket {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if s := p.watch(tcp, ready); s != nil {
+			return s
+		}
+	}
+	return newPortable(conn, ready)
 }

@@ -1,69 +1,57 @@
 package tcp
 
 import (
-	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// A Poller wakes the readers of batched connections. It is safe for concurrent use.
+// A Poller finds the sockets that have new input, with edge-triggered epoll. The zero value is
+// ready. Only one goroutine may call Poll, and the other methods are safe for concurrent use.
 type Poller struct {
-	pace   Pace
-	epoll  func() (int, error) // starts the polling goroutine at its first call
-	closed atomic.Bool
-
 	mu      sync.Mutex
-	readers map[int32]chan struct{} // by descriptor
+	epoll   int
+	sockets map[int32]*socket // by descriptor; nil until the first is watched, and after Close
+	closed  bool
+	events  [256]unix.EpollEvent
 }
 
-// NewPoller returns a Poller that calls pace after each pass.
-func NewPoller(pace Pace) *Poller {
-	p := &Poller{pace: pace, readers: map[int32]chan struct{}{}}
-	p.epoll = sync.OnceValues(func() (int, error) {
-		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-		if err == nil {
-			go p.run(epoll)
+// Poll calls the ready function of each socket that has new input, and does not wait.
+// It reports whether any socket depends on its being called again.
+func (p *Poller) Poll() (watching bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+
+	// Peers that send without a pause could otherwise keep this loop going.
+	for left := len(p.sockets); left > 0; left -= len(p.events) {
+		n, _ := instant(unix.SYS_EPOLL_PWAIT, p.epoll, unsafe.Pointer(&p.events[0]), len(p.events), 0)
+		for _, event := range p.events[:n] {
+			if s := p.sockets[event.Fd]; s != nil {
+				s.readable = true
+				s.hungUp = event.Events != unix.EPOLLIN
+				s.ready()
+			}
 		}
-		return epoll, err
-	})
-	return p
-}
-
-// Close ends the polling goroutine within a second. The connections must be closed first.
-func (p *Poller) Close() { p.closed.Store(true) }
-
-// idleAfter is how long there must have been no input before the poller waits for some.
-// Such a wait costs more than many polls, for the reason that is given at instant.
-const idleAfter = time.Second
-
-func (p *Poller) run(epoll int) {
-	defer unix.Close(epoll)
-	events := make([]unix.EpollEvent, MaxPass)
-	var lastInput time.Time
-	for !p.closed.Load() {
-		n, _ := instant(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&events[0]), len(events), 0)
-		if n == 0 && time.Since(lastInput) > idleAfter {
-			n, _ = unix.EpollWait(epoll, events, 1000)
+		if n < len(p.events) {
+			break
 		}
-		if n > 0 {
-			lastInput = time.Now()
-		}
-
-		p.mu.Lock()
-		for _, event := range events[:max(n, 0)] {
-			signal(p.readers[event.Fd])
-		}
-		p.mu.Unlock()
-
-		events = events[:p.pace(max(n, 0), n == len(events))]
 	}
+	return len(p.sockets) > 0
+}
+
+// Close releases the poller. Its sockets must be closed too.
+func (p *Poller) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sockets != nil {
+		unix.Close(p.epoll)
+	}
+	p.sockets = nil
+	p.closed = true
 }
 
 // instant makes a system call that does not wait, and does not tell Go's scheduler. Telling it
@@ -76,208 +64,130 @@ func instant(number uintptr, fd int, data unsafe.Pointer, length, flags int) (in
 	return int(n), nil
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// watch returns a copy of a descriptor, and signals ready whenever that has new input.
-func (p *Poller) watch(original int, ready chan struct{}) (int, error) {
-	epoll, err := p.epoll()
-	if err != nil {
-		return 0, err
-	}
-	fd, err := unix.FcntlInt(uintptr(original), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return 0, err
-	}
-
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)}
-	if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &event); err != nil {
-		unix.Close(fd)
-		return 0, err
-	}
-	p.readers[int32(fd)] = ready // it stays until the number is used again, which does no harm
-	return fd, nil
-}
-
-// Wrap takes over a connection.
-func (p *Poller) Wrap(tcp *net.TCPConn) Conn {
-	tune(tcp)
-	c := &conn{Conn: tcp, poller: p}
-	c.control(func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
-	return c
-}
-
-// A conn is an ordinary connection until Batch, and a bare descriptor after it. From then on
-// a deadline applies only to the calls that begin after it is set.
-type conn struct {
-	net.Conn
-	poller *Poller
-
-	readBy  time.Time
-	writeBy atomic.Int64  // in Unix nanoseconds, or zero; crypto/tls may write during a Read
-	filled  atomic.Bool   // a write has found the socket full
-	ready   chan struct{} // nil until Batch
-	timer   *time.Timer
-
-	mu     sync.RWMutex // keeps fd from being closed, and reused, during a call
-	fd     int
-	closed bool
-}
-
-// control calls f with the connection's descriptor, unless it is closed.
-func (c *conn) control(f func(fd int)) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.ready != nil && !c.closed {
-		f(c.fd)
-	} else if raw, err := c.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+// control calls f with a connection's descriptor, unless it is closed.
+func control(conn *net.TCPConn, f func(fd int)) {
+	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
 }
 
-// Batch leaves the connection as it is if it fails.
-func (c *conn) Batch() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+func limitUnsent(conn *net.TCPConn) {
+	control(conn, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
+}
+
+// watch returns nil, and leaves the connection as it is, if the process is out of descriptors.
+func (p *Poller) watch(conn *net.TCPConn, ready func()) Socket {
+	s := &socket{poller: p, ready: ready, readable: true}
+	err := net.ErrClosed
+	control(conn, func(fd int) { s.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil {
-		return
+		return nil
+	}
+	if p.add(s) != nil {
+		unix.Close(s.fd)
+		return nil
+	}
+	conn.Close() // this takes the socket out of Go's poller; the copy keeps it open
+	return s
+}
+
+func (p *Poller) add(s *socket) (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return net.ErrClosed
+	}
+	if p.sockets == nil {
+		if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+			return err
+		}
+		p.sockets = map[int32]*socket{}
 	}
 
-	ready := make(chan struct{}, 1)
-	closed := raw.Control(func(fd uintptr) { c.fd, err = c.poller.watch(int(fd), ready) })
-	if err == nil && closed == nil {
-		c.ready = ready
-		c.timer = time.NewTimer(0)
-		c.Conn.Close() // this takes the socket out of Go's poller; the copy keeps it open
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.fd)}
+	if err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.fd, &event); err != nil {
+		return err
 	}
+	p.sockets[int32(s.fd)] = s
+	return nil
 }
 
-func (c *conn) HasRoom() bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.ready == nil || c.closed || c.filled.Load() {
-		return false
+// A socket is a bare descriptor. Its only buffers are the kernel's.
+type socket struct {
+	poller *Poller
+	ready  func()
+
+	// These two belong to the goroutine that polls.
+	readable bool // a read may find something
+	hungUp   bool // and so may the one after a short read
+
+	mu     sync.Mutex // keeps fd from being closed, and reused, during a call
+	closed bool
+	fd     int
+}
+
+// call makes a system call that reads or writes.
+func (s *socket) call(number uintptr, b []byte, flags int) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0, net.ErrClosed
 	}
-	return polled(c.fd, unix.POLLOUT)
+	return instant(number, s.fd, unsafe.Pointer(unsafe.SliceData(b)), len(b), flags)
 }
 
-func (c *conn) HungUp() (hungUp bool) {
-	c.control(func(fd int) { hungUp = polled(fd, unix.POLLRDHUP) })
-	return hungUp
+// Read makes one system call for a usual message, because a short read shows that the socket is empty.
+func (s *socket) Read(b []byte) (int, error) {
+	if !s.readable {
+		return 0, ErrNoInput
+	}
+	n, err := s.call(unix.SYS_RECVFROM, b, 0)
+	switch {
+	case err == unix.EAGAIN:
+		s.readable = false
+		return 0, ErrNoInput
+	case err != nil:
+		return 0, net.ErrClosed // crypto/tls would take some of the kernel's errors for temporary
+	case n == 0:
+		return 0, io.EOF
+	}
+	s.readable = n == len(b) || s.hungUp
+	return n, nil
 }
 
-// polled reports whether a socket has an event. It does not wait.
-func polled(fd int, event int16) bool {
-	asked := unix.PollFd{Fd: int32(fd), Events: event}
-	var noWait unix.Timespec
-	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
-	return asked.Revents&event != 0
+func (s *socket) Write(b []byte) (int, error) {
+	n, err := s.call(unix.SYS_SENDTO, b, unix.MSG_NOSIGNAL)
+	if err == nil && n < len(b) {
+		err = errUnread
+	}
+	return n, err
 }
 
-func (c *conn) Age() (age time.Duration) {
+func (s *socket) Age() time.Duration {
 	const tick = 10 * time.Millisecond // the kernel counts in ticks of at most this length
-	c.control(func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			age = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-tick)
-		}
-	})
-	return age
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0
+	}
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-tick)
 }
 
-func (c *conn) Read(b []byte) (n int, err error) {
-	if c.ready == nil {
-		return c.Conn.Read(b)
+func (s *socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return net.ErrClosed
 	}
-	for expired := false; ; {
-		err = net.ErrClosed
-		c.control(func(fd int) { n, err = instant(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b), 0) })
-		if n == 0 && err == nil {
-			return 0, io.EOF
-		}
-		if !errors.Is(err, unix.EAGAIN) {
-			return max(n, 0), err
-		}
-		if expired {
-			return 0, os.ErrDeadlineExceeded
-		}
+	s.closed = true
 
-		c.timer.Stop()
-		if !c.readBy.IsZero() {
-			c.timer.Reset(time.Until(c.readBy))
-		}
-		select {
-		case <-c.ready:
-		case <-c.timer.C:
-			expired = true // but the poller may be behind, and input be waiting
-		}
-	}
-}
-
-// Write seldom finds the socket full, since messages are short. It then tries again at intervals.
-func (c *conn) Write(b []byte) (written int, err error) {
-	if c.ready == nil {
-		return c.Conn.Write(b)
-	}
-	for written < len(b) {
-		var n int
-		err = net.ErrClosed
-		c.control(func(fd int) {
-			n, err = instant(unix.SYS_SENDTO, fd, unsafe.Pointer(&b[written]), len(b)-written, unix.MSG_NOSIGNAL)
-		})
-		if err == nil {
-			written += n
-			continue
-		}
-		if !errors.Is(err, unix.EAGAIN) {
-			return written, err
-		}
-
-		c.filled.Store(true)
-		if by := c.writeBy.Load(); by != 0 && time.Now().UnixNano() > by {
-			return written, os.ErrDeadlineExceeded
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return written, nil
-}
-
-func (c *conn) SetDeadline(t time.Time) error {
-	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
-}
-
-func (c *conn) SetReadDeadline(t time.Time) error {
-	if c.ready == nil {
-		return c.Conn.SetReadDeadline(t)
-	}
-	c.readBy = t
-	return nil
-}
-
-func (c *conn) SetWriteDeadline(t time.Time) error {
-	if c.ready == nil {
-		return c.Conn.SetWriteDeadline(t)
-	}
-	if t.IsZero() {
-		t = time.Unix(0, 0)
-	}
-	c.writeBy.Store(t.UnixNano())
-	return nil
-}
-
-func (c *conn) Close() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.ready == nil || c.closed {
-		return c.Conn.Close()
-	}
-	c.closed = true
-	defer signal(c.ready)
-	return unix.Close(c.fd)
+	s.poller.mu.Lock()
+	delete(s.poller.sockets, int32(s.fd))
+	s.poller.mu.Unlock()
+	return unix.Close(s.fd)
 }

@@ -2,29 +2,17 @@
 
 package tcp
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
-// A Poller does nothing on this system. Input is not batched, and its age is not known.
+// A Poller does nothing on this system, where every Socket has a goroutine.
 type Poller struct{}
 
-// NewPoller returns a Poller.
-func NewPoller(Pace) *Poller { return new(Poller) }
+// Poll reports that it need not be called again.
+func (*Poller) Poll() (watching bool) { return false }
 
 // Close does nothing.
 func (*Poller) Close() {}
 
-// Wrap takes over a connection.
-func (*Poller) Wrap(conn *net.TCPConn) Conn {
-	tune(conn)
-	return plain{conn}
-}
+func (*Poller) watch(*net.TCPConn, func()) Socket { return nil }
 
-type plain struct{ net.Conn }
-
-func (plain) Batch()             {}
-func (plain) HasRoom() bool      { return false }
-func (plain) HungUp() bool       { return false }
-func (plain) Age() time.Duration { return 0 }
+func limitUnsent(*net.TCPConn) {}

@@ -1,4 +1,4 @@
-package session
+package fetch
 
 // A corrupt position 1 can sign a board of gigabytes, so a desk reads a large one in sections. A
 // section is as many whole pages as fit in sectionBoxes.

@@ -1,4 +1,4 @@
-package gateway
+package streams
 
 import (
 	"crypto/tls"
@@ -10,6 +10,15 @@ import (
 )
 
 var errCertificateExpired = errors.New("this gateway's certificate has expired")
+
+// TLS is the configuration for clients' connections. It issues no TLS session
+// tickets, which would link one connection of a client to the next.
+func TLS(cert tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert},
+		NextProtos: []string{wire.ALPN, wire.FilesALPN}, SessionTicketsDisabled: true,
+	}
+}
 
 // WithholdExpired changes a configuration that has GetCertificate, so that a client's handshake fails
 // while the certificate has expired. The client could not use it, and would take it to mean that its own

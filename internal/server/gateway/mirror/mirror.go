@@ -1,6 +1,4 @@
-package gateway
-
-// The mirror copies every board that is kept from the workers to this gateway's disk. Only
+// Package mirror copies every board that is kept from the workers to this gateway's disk. Only
 // the clock and the ledger drive it: readers look at what it has, and cannot make it call anyone.
 //
 // It is one loop. Each step chooses a board, newest first, and adds one file of pages to it. So a
@@ -15,11 +13,14 @@ package gateway
 //
 // A round that is not in the store is unknown, never absent. It counts as expired here only if it has
 // lapsed, or this gateway can no longer find it. Readers ask both homes, and other gateways too.
+package mirror
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,8 +33,10 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
+	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -53,8 +56,36 @@ const (
 
 var errStorage = errors.New("could not store a board")
 
-type mirror struct {
-	gateway   *Gateway
+// Config is everything that a Mirror touches.
+type Config struct {
+	Net   *netconf.Network
+	Relay *relay.Relay
+	// Self is the gateway's name, which decides the boards whose home it is.
+	Self netconf.ID
+	Disk durable.Folder
+	// ExtraRoom, if not zero, is the most bytes of boards whose home is another gateway.
+	ExtraRoom int64
+	// DiskIsFull, if set, reports whether Disk lacks room for the boards of more uploads. It must not block.
+	DiskIsFull func() bool
+	// Commits returns the gateway's copy of the ledger's list, which is never nil.
+	Commits func() *record.Commits
+	Rounds  Rounds
+	Log     *slog.Logger
+}
+
+// Rounds is what the gateway knows of recent rounds. No method may block.
+type Rounds interface {
+	// Follow makes the gateway ask the ledger for a round's outcome, unless it has.
+	Follow(round uint64)
+	// Followed returns the outcome that the gateway has seen, if any. waiting is true while it is still asking.
+	Followed(round uint64) (end relay.Ending, waiting bool)
+	// HasWaiters reports whether any client has yet to be sent a round's outcome.
+	HasWaiters(round uint64) bool
+}
+
+// A Mirror is a gateway's copy of the boards. It is safe for concurrent use.
+type Mirror struct {
+	cfg       Config
 	store     *boardstore.Store
 	summaries *summaryStore
 	calls     *rate.Limiter
@@ -91,65 +122,64 @@ func (b missingBoard) isLost() bool {
 	return (b.gone || b.end.Status == wire.Expired) && !inDoubt
 }
 
-func newMirror(g *Gateway) *mirror {
-	return &mirror{
-		gateway:   g,
-		store:     boardstore.New(durable.WithSpares(g.Disk)),
-		summaries: &summaryStore{net: g.Net, disk: g.Disk, valid: map[uint64]board.Summary{}},
+// New returns a Mirror that touches nothing until Run.
+func New(cfg Config) *Mirror {
+	return &Mirror{
+		cfg:       cfg,
+		store:     boardstore.New(durable.WithSpares(cfg.Disk)),
+		summaries: &summaryStore{net: cfg.Net, disk: cfg.Disk, valid: map[uint64]board.Summary{}},
 		calls:     rate.NewLimiter(callsPerSecond, callBurst),
 		missing:   map[uint64]missingBoard{},
 		changed:   make(chan struct{}),
 	}
 }
 
-func (m *mirror) openRound() uint64 { return m.gateway.Net.RoundAt(m.gateway.Relay.Now()) }
+func (m *Mirror) openRound() uint64 { return m.cfg.Net.RoundAt(m.cfg.Relay.Now()) }
 
 // firstRecent is the oldest of the rounds that every gateway keeps, and copies before any other.
-func (m *mirror) firstRecent() uint64 { return max(m.openRound(), board.Recent+1) - board.Recent }
+func (m *Mirror) firstRecent() uint64 { return max(m.openRound(), board.Recent+1) - board.Recent }
 
-func (m *mirror) isHome(round uint64) bool {
-	return slices.Contains(board.Homes(m.gateway.Net.Current(), round), m.gateway.Self)
+func (m *Mirror) isHome(round uint64) bool {
+	return slices.Contains(board.Homes(m.cfg.Net.Current(), round), m.cfg.Self)
 }
 
 // isExtra reports whether this gateway may do without its copy of a board.
-func (m *mirror) isExtra(round uint64) bool { return round < m.firstRecent() && !m.isHome(round) }
+func (m *Mirror) isExtra(round uint64) bool { return round < m.firstRecent() && !m.isHome(round) }
 
-func (m *mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round) && m.isExtra(round) }
+func (m *Mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round) && m.isExtra(round) }
 
-func (m *mirror) lapsed(round uint64) bool {
-	g := m.gateway
-	return g.committed.Load().Lapsed(g.Net, round, g.Relay.Now())
+func (m *Mirror) lapsed(round uint64) bool {
+	return m.cfg.Commits().Lapsed(m.cfg.Net, round, m.cfg.Relay.Now())
 }
 
 // storedSummary returns a round's summary, if it is here. One of an abort counts only once the ledger has
 // ended the round without a commit. Replicas whose clocks were ahead have signed aborts of rounds that were
 // still to come, and a later ledger runs those rounds.
-func (m *mirror) storedSummary(round uint64) (board.Summary, bool) {
+func (m *Mirror) storedSummary(round uint64) (board.Summary, bool) {
 	summary, ok := m.summaries.get(round)
 	if !ok || summary.Pages() > 0 {
 		return summary, ok
 	}
-	if end, _ := m.followed(round); end.Status != 0 {
+	if end, _ := m.cfg.Rounds.Followed(round); end.Status != 0 {
 		return summary, end.Status != wire.Replied
 	}
-	list := m.gateway.committed.Load()
+	list := m.cfg.Commits()
 	return summary, list.Covers(round) && !list.Has(round)
 }
 
 // whole reports whether a round's summary and all the pages that it lists are here.
-func (m *mirror) whole(round uint64) (board.Summary, bool) {
+func (m *Mirror) whole(round uint64) (board.Summary, bool) {
 	summary, ok := m.storedSummary(round)
 	return summary, ok && len(m.store.Missing(round, summary.Pages())) == 0
 }
 
-// run keeps the store complete until ctx ends.
-func (m *mirror) run(ctx context.Context) {
-	g := m.gateway
-	for listed := uint64(0); g.Relay.Agreed(ctx) == nil && ctx.Err() == nil; {
+// Run keeps the store complete until ctx ends.
+func (m *Mirror) Run(ctx context.Context) {
+	for listed := uint64(0); m.cfg.Relay.Agreed(ctx) == nil && ctx.Err() == nil; {
 		if open := m.openRound(); open != listed {
 			m.listMissing(open)
 			if listed == 0 {
-				sleep.For(ctx, g.Net.Period/100) // or the first board would be the one whose outcome arrives first
+				sleep.For(ctx, m.cfg.Net.Period/100) // or the first board would be the one whose outcome arrives first
 			}
 			listed = open
 		}
@@ -158,27 +188,26 @@ func (m *mirror) run(ctx context.Context) {
 		if round, ok := m.next(); ok {
 			m.step(ctx, round)
 		} else {
-			sleep.For(ctx, min(g.Net.Period/30, g.Net.Deadline(listed).Sub(g.Relay.Now())))
+			sleep.For(ctx, min(m.cfg.Net.Period/30, m.cfg.Net.Deadline(listed).Sub(m.cfg.Relay.Now())))
 		}
 	}
 }
 
 // listMissing removes the boards that have lapsed, and brings m.missing up to date.
-func (m *mirror) listMissing(open uint64) {
-	g := m.gateway
+func (m *Mirror) listMissing(open uint64) {
 	unswept := m.storing.Watch(func() error { return errors.Join(m.store.Sweep(m.lapsed), m.summaries.sweep(m.lapsed)) })
 	if unswept != nil {
-		g.Log.Warn("could not remove old boards", "err", unswept)
+		m.cfg.Log.Warn("could not remove old boards", "err", unswept)
 	}
 	if err := m.storing.Watch(func() error { return m.store.Scrub(open) }); err != nil {
-		g.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
+		m.cfg.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
 	}
 
 	m.trim()
 
 	// After a stall, commits outlast the day. Readers are told only of the last day's aborts.
-	oldest := g.Net.OldestBoard(g.Relay.Now())
-	rounds := slices.Clone(g.committed.Load().Before(oldest).Rounds)
+	oldest := m.cfg.Net.OldestBoard(m.cfg.Relay.Now())
+	rounds := slices.Clone(m.cfg.Commits().Before(oldest).Rounds)
 	for round := oldest; round < open; round++ {
 		rounds = append(rounds, round)
 	}
@@ -195,8 +224,8 @@ func (m *mirror) listMissing(open uint64) {
 			missing[round] = b
 		}
 	}
-	for round := g.Net.Oldest(g.Relay.Now()); round < open; round++ {
-		g.round(round) // a start or a pause may have left it without anyone to ask for its outcome
+	for round := m.cfg.Net.Oldest(m.cfg.Relay.Now()); round < open; round++ {
+		m.cfg.Rounds.Follow(round) // a start or a pause may have left it without anyone to ask for its outcome
 	}
 
 	m.mu.Lock()
@@ -206,38 +235,20 @@ func (m *mirror) listMissing(open uint64) {
 }
 
 // wakeReaders makes the readers that are waiting look again. The caller holds m.mu.
-func (m *mirror) wakeReaders() {
+func (m *Mirror) wakeReaders() {
 	close(m.changed)
 	m.changed = make(chan struct{})
-}
-
-// followed returns the outcome that the gateway has seen for a round (round.go). waiting is
-// true while it is still asking the ledger.
-func (m *mirror) followed(number uint64) (end relay.Ending, waiting bool) {
-	g := m.gateway
-	g.mu.Lock()
-	r := g.rounds[number]
-	g.mu.Unlock()
-
-	if r == nil {
-		return end, false
-	}
-	if seen := r.ending.Load(); seen != nil {
-		return *seen, false
-	}
-	return end, true
 }
 
 // awaitQuiet waits while the last round is being mixed, or its replies are being delivered. A
 // round that has no outcome after a third of a period is stalled, and no longer holds the
 // boards back.
-func (m *mirror) awaitQuiet(ctx context.Context) {
-	g := m.gateway
+func (m *Mirror) awaitQuiet(ctx context.Context) {
 	for last := m.openRound() - 1; m.delivered < last; last = m.openRound() - 1 {
-		end, waiting := m.followed(last)
+		end, waiting := m.cfg.Rounds.Followed(last)
 		if waiting {
-			stalled := g.Relay.Now().After(g.Net.Deadline(last).Add(g.Net.Period / 3))
-			if stalled || !sleep.For(ctx, g.Net.Period/300) {
+			stalled := m.cfg.Relay.Now().After(m.cfg.Net.Deadline(last).Add(m.cfg.Net.Period / 3))
+			if stalled || !sleep.For(ctx, m.cfg.Net.Period/300) {
 				return
 			}
 			continue
@@ -245,7 +256,7 @@ func (m *mirror) awaitQuiet(ctx context.Context) {
 
 		// The first pause gives the other gateways time to look up their clients' replies.
 		for pauses := 0; end.Status == wire.Replied && pauses < 3; pauses++ {
-			if !sleep.For(ctx, g.Net.Period/30) || !g.hasWaiters(last) {
+			if !sleep.For(ctx, m.cfg.Net.Period/30) || !m.cfg.Rounds.HasWaiters(last) {
 				break
 			}
 		}
@@ -254,7 +265,7 @@ func (m *mirror) awaitQuiet(ctx context.Context) {
 }
 
 // awaitTurn waits until a call may be made.
-func (m *mirror) awaitTurn(ctx context.Context) error {
+func (m *Mirror) awaitTurn(ctx context.Context) error {
 	err := m.calls.Wait(ctx)
 	m.awaitQuiet(ctx)
 	return err
@@ -263,7 +274,7 @@ func (m *mirror) awaitTurn(ctx context.Context) error {
 // next chooses the board for the next step: the oldest that is owed, or else the newest of those
 // that have failed least often, so that boards which cannot be had do not hold up the rest.
 // Failures do not count against a recent board.
-func (m *mirror) next() (best uint64, ok bool) {
+func (m *Mirror) next() (best uint64, ok bool) {
 	now := time.Now()
 	open := m.openRound()
 	recent := m.firstRecent()
@@ -289,7 +300,7 @@ func (m *mirror) next() (best uint64, ok bool) {
 
 // canProceed reports whether a step could achieve anything for a board without waiting for its
 // round to end.
-func (m *mirror) canProceed(round uint64, b missingBoard) bool {
+func (m *Mirror) canProceed(round uint64, b missingBoard) bool {
 	switch b.end.Status {
 	case wire.Aborted:
 		return !b.gone
@@ -298,14 +309,13 @@ func (m *mirror) canProceed(round uint64, b missingBoard) bool {
 	case wire.Expired:
 		return false
 	default:
-		end, _ := m.followed(round)
-		return end.Status != 0 || m.gateway.committed.Load().Covers(round)
+		end, _ := m.cfg.Rounds.Followed(round)
+		return end.Status != 0 || m.cfg.Commits().Covers(round)
 	}
 }
 
 // step works on one board, and records how that went.
-func (m *mirror) step(ctx context.Context, round uint64) {
-	g := m.gateway
+func (m *Mirror) step(ctx context.Context, round uint64) {
 	b := m.missing[round]
 	err := m.copy(ctx, round, &b)
 	switch {
@@ -317,7 +327,7 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 		}
 	case err != nil:
 		b.failures++
-		b.retryAt = time.Now().Add(g.Net.Period / 30 * time.Duration(min(b.failures, 10)))
+		b.retryAt = time.Now().Add(m.cfg.Net.Period / 30 * time.Duration(min(b.failures, 10)))
 	}
 
 	if b.end.Status == wire.Replied && round >= m.newest {
@@ -343,14 +353,14 @@ func (m *mirror) step(ctx context.Context, round uint64) {
 
 	if errors.Is(err, errStorage) && ctx.Err() == nil {
 		m.cannotStore.Store(true)
-		g.Log.Warn("readers must go to other gateways; check this one's disk", "err", err)
-		sleep.For(ctx, g.Net.Period/10) // the next board would fail too
+		m.cfg.Log.Warn("readers must go to other gateways; check this one's disk", "err", err)
+		sleep.For(ctx, m.cfg.Net.Period/10) // the next board would fail too
 	}
 }
 
 // copy finds a round's outcome if it is still unknown, and stores one file. It returns
 // rpc.ErrGone if the workers say that they no longer have the board.
-func (m *mirror) copy(ctx context.Context, round uint64, b *missingBoard) (err error) {
+func (m *Mirror) copy(ctx context.Context, round uint64, b *missingBoard) (err error) {
 	if b.end.Status == 0 {
 		if b.end, err = m.outcome(ctx, round); err != nil {
 			return err
@@ -376,12 +386,11 @@ func (m *mirror) copy(ctx context.Context, round uint64, b *missingBoard) (err e
 	return err
 }
 
-func (m *mirror) outcome(ctx context.Context, round uint64) (relay.Ending, error) {
-	g := m.gateway
-	if end, _ := m.followed(round); end.Status != 0 {
+func (m *Mirror) outcome(ctx context.Context, round uint64) (relay.Ending, error) {
+	if end, _ := m.cfg.Rounds.Followed(round); end.Status != 0 {
 		return end, nil
 	}
-	if g.committed.Load().Aborted(round) {
+	if m.cfg.Commits().Aborted(round) {
 		return relay.Ending{Round: round, Status: wire.Aborted}, nil
 	}
 	if err := m.awaitTurn(ctx); err != nil {
@@ -390,11 +399,11 @@ func (m *mirror) outcome(ctx context.Context, round uint64) (relay.Ending, error
 
 	calling, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return g.Relay.End(calling, round)
+	return m.cfg.Relay.End(calling, round)
 }
 
 // summary returns a round's summary, which it first fetches and stores if necessary.
-func (m *mirror) summary(ctx context.Context, round uint64) (board.Summary, error) {
+func (m *Mirror) summary(ctx context.Context, round uint64) (board.Summary, error) {
 	if summary, ok := m.storedSummary(round); ok {
 		return summary, nil
 	}
@@ -404,7 +413,7 @@ func (m *mirror) summary(ctx context.Context, round uint64) (board.Summary, erro
 
 	calling, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	summary, err := m.gateway.Relay.Summary(calling, round)
+	summary, err := m.cfg.Relay.Summary(calling, round)
 	if err != nil {
 		return summary, err
 	}
@@ -416,7 +425,7 @@ func (m *mirror) summary(ctx context.Context, round uint64) (board.Summary, erro
 
 // download fetches a step's worth of a board's missing pages. With an error, it returns
 // the pages that came before it.
-func (m *mirror) download(ctx context.Context, end relay.Ending, summary board.Summary) (map[int][]byte, error) {
+func (m *Mirror) download(ctx context.Context, end relay.Ending, summary board.Summary) (map[int][]byte, error) {
 	// Gateways take the pages in different orders, or all would ask the same two workers at once.
 	missing := m.store.Missing(end.Round, end.Shards())
 	rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
@@ -424,7 +433,7 @@ func (m *mirror) download(ctx context.Context, end relay.Ending, summary board.S
 	pages := map[int][]byte{}
 	size := 0
 	for _, page := range missing {
-		boxes, err := m.gateway.Relay.Page(ctx, end, summary, page, m.awaitTurn)
+		boxes, err := m.cfg.Relay.Page(ctx, end, summary, page, m.awaitTurn)
 		if err != nil {
 			return pages, err
 		}
@@ -437,13 +446,16 @@ func (m *mirror) download(ctx context.Context, end relay.Ending, summary board.S
 	return pages, nil
 }
 
-// diskFails reports whether writes fail or hang.
-func (m *mirror) diskFails(period time.Duration) bool {
-	return m.cannotStore.Load() || m.storing.Exceeds(period)
+// DiskFails reports whether writes fail or hang.
+func (m *Mirror) DiskFails() bool {
+	return m.cannotStore.Load() || m.storing.Exceeds(m.cfg.Net.Period)
 }
 
+// Failing reports whether copying the newest board, or the one before, keeps failing.
+func (m *Mirror) Failing() bool { return m.failing.Load() }
+
 // put stores pages.
-func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
+func (m *Mirror) put(round uint64, total int, pages map[int][]byte) error {
 	if err := m.storing.Watch(func() error { return m.store.Put(round, total, pages) }); err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
@@ -453,53 +465,57 @@ func (m *mirror) put(round uint64, total int, pages map[int][]byte) error {
 }
 
 // trim removes the oldest extra copies, if those no longer fit. A full disk has room for none.
-func (m *mirror) trim() {
-	g := m.gateway
-	room := g.ExtraBoardRoom
-	if g.diskIsFull() {
+func (m *Mirror) trim() {
+	room := m.cfg.ExtraRoom
+	if m.cfg.DiskIsFull != nil && m.cfg.DiskIsFull() {
 		room = 0
 	} else if room == 0 {
 		return
 	}
 	if err := m.storing.Watch(func() error { return m.store.Trim(room, m.isExtra) }); err != nil {
-		g.Log.Warn("could not remove old boards", "err", err)
+		m.cfg.Log.Warn("could not remove old boards", "err", err)
 	}
 }
 
-// An availability is what a reader can expect for a round.
-type availability int
+// Look says what there is of a round, as files.Boards requires. It starts no work.
+func (m *Mirror) Look(ctx context.Context, round uint64) files.Sight {
+	// Desks count on "expired", so it must not come from this machine's own clock.
+	agreeing, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	switch {
+	case m.cfg.Relay.Agreed(agreeing) != nil:
+		return files.Sight{State: files.Unavailable}
+	case round <= m.openRound():
+	case m.DiskFails(): // that board will not come here; the operator's status command relies on this answer
+		return files.Sight{State: files.Unavailable}
+	default:
+		return files.Sight{State: files.Early}
+	}
 
-const (
-	stored    availability = iota // the summary is here, with every page that it lists
-	expired                       // it will never be here, although other gateways may have it
-	coming                        // the round has not ended, or its board is on its way here
-	delayed                       // other gateways probably have it sooner
-	elsewhere                     // there is no room for an extra copy, and its homes have it
-)
-
-// look says what there is of a round, and gives its summary if its board is stored. The
-// channel is closed when that may have changed. look starts no work. The gateway's clock must
-// be the position's.
-func (m *mirror) look(round uint64) (_ availability, summary board.Summary, changed <-chan struct{}) {
 	m.mu.Lock()
 	b := m.missing[round]
-	changed = m.changed
+	changed := m.changed
 	m.mu.Unlock()
 
 	summary, whole := m.whole(round)
-	_, waiting := m.followed(round)
+	_, waiting := m.cfg.Rounds.Followed(round)
 	switch {
 	case m.lapsed(round):
-		return expired, summary, nil
+		return files.Sight{State: files.Expired}
 	case whole:
-		return stored, summary, nil
+		return files.Sight{State: files.Stored, Summary: summary}
 	case b.isLost():
-		return expired, summary, nil
+		return files.Sight{State: files.Expired}
 	case m.crowdedOut(round):
-		return elsewhere, summary, nil
+		return files.Sight{State: files.Elsewhere}
 	case waiting || (round >= m.firstRecent() && b.failures == 0):
-		return coming, summary, changed
+		return files.Sight{State: files.Coming, Changed: changed}
 	default:
-		return delayed, summary, changed
+		return files.Sight{State: files.Delayed, Changed: changed}
 	}
+}
+
+// Page returns a page of a board that is stored.
+func (m *Mirror) Page(round uint64, page int) (*io.SectionReader, error) {
+	return m.store.Page(round, page)
 }

@@ -1,15 +1,14 @@
-package session
+package fetch
 
 import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -18,7 +17,7 @@ import (
 
 // A download is a board that has been partly read.
 type download struct {
-	next    wire.Fetch
+	next    place
 	summary *board.Summary // nil until it has been verified
 	entries []byte         // of the first summary that was verified
 	spoiled bool           // some page has been wrong
@@ -47,6 +46,13 @@ type download struct {
 	turn   time.Duration
 }
 
+// A place is a box of a board.
+type place struct {
+	Round uint64
+	Page  int
+	Box   uint32
+}
+
 // A run is consecutive boxes that came from one gateway.
 type run struct {
 	gateway  netconf.ID
@@ -54,66 +60,55 @@ type run struct {
 	digest   [sha256.Size]byte // set only for a suspect
 }
 
-func (in *download) done() bool { return in.summary != nil && int(in.next.Page) == in.summary.Pages() }
+func (in *download) done() bool { return in.summary != nil && in.next.Page == in.summary.Pages() }
 
-func (in *download) readFrom(conn *link, n *netconf.Network) error {
-	conn.SetWriteDeadline(time.Now().Add(readTimeout))
-	if _, err := conn.Write(wire.Append(nil, in.next)); err != nil {
-		return err
+// offset is where the next box is in the board's file, and size is that file's length. Both are zero
+// until there is a summary.
+func (in *download) offset() (offset, size int64) {
+	if in.summary == nil {
+		return 0, 0
 	}
-	if in.next.IsFirst() {
+	head := int64(len(wire.BoardHead(*in.summary)))
+	boxes := int64(in.next.Box)
+	for page := range in.next.Page {
+		boxes += in.summary.Boxes(page)
+	}
+	return head + boxes*onion.BoxSize, head + in.summary.Size()
+}
+
+// readFrom continues the download on one connection.
+func (in *download) readFrom(l *link, n *netconf.Network) error {
+	if in.next.Page == 0 && in.next.Box == 0 {
 		in.summary = nil
 	}
-
-	var editions editionReceiver
-	slicesLeft := 2 * wire.MaxSlices // one edition on connecting, and one before the board
-	// An honest gateway sends Waiting ten times a period, until the cutoff.
-	for idle := 0; !in.done(); {
-		conn.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
-		f, err := wire.Read(conn)
-		if err != nil {
+	from, size := in.offset()
+	file, length, err := l.open(n, in.next.Round, from)
+	if err != nil {
+		return err
+	}
+	if in.summary == nil {
+		if err := in.takeSummary(file, n); err != nil {
 			return err
 		}
-		switch f := f.(type) {
-		case wire.Ticket, wire.Announce, wire.Waiting:
-			if w, _ := f.(wire.Waiting); w.State == wire.CutOff {
-				return core.ErrCutOff
-			}
-			if idle++; idle > 32 {
-				return errors.New("the round has no outcome yet; the network may be stalled")
-			}
-		case wire.Edition:
-			if slicesLeft--; slicesLeft < 0 {
-				return core.ErrProtocol
-			}
-			editions.take(n, f)
-		case wire.Refused:
-			return fmt.Errorf("%w; is this machine's clock right?", &RefusedError{Refused: f})
-		case wire.Summary:
-			if err := in.takeSummary(conn, n, f); err != nil {
-				return err
-			}
-		case wire.Leaf:
-			if err := in.takeLeaf(conn, f); err != nil {
-				return err
-			}
-		default:
-			return core.ErrProtocol
+		_, size = in.offset()
+	}
+	if length != size-from {
+		return plainhttp.ErrMalformed
+	}
+
+	for !in.done() {
+		l.SetReadDeadline(time.Now().Add(readTimeout + n.Period/10))
+		if err := in.takeLeaf(l.gateway, file); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // takeSummary reads and verifies a summary, and makes room for a section of its board.
-func (in *download) takeSummary(conn io.Reader, n *netconf.Network, f wire.Summary) error {
-	if in.summary != nil || f.Round != in.next.Round || f.Pages > onion.MaxShards {
-		return core.ErrProtocol
-	}
-	summary := board.Summary{Round: f.Round, Signature: f.Signature, Entries: make([]byte, int(f.Pages)*board.EntrySize)}
-	if _, err := io.ReadFull(conn, summary.Entries); err != nil {
-		return err
-	}
-	if err := summary.Verify(n); err != nil {
+func (in *download) takeSummary(file io.Reader, n *netconf.Network) error {
+	summary, err := wire.ReadBoardHead(file, n, in.next.Round)
+	if err != nil {
 		return err
 	}
 
@@ -128,49 +123,40 @@ func (in *download) takeSummary(conn io.Reader, n *netconf.Network, f wire.Summa
 	return nil
 }
 
-// takeLeaf adds a leaf to the download. If the connection breaks, it keeps the boxes that arrived
-// whole, because a crowded gateway may end every connection in the middle of a leaf.
-func (in *download) takeLeaf(conn *link, f wire.Leaf) error {
+// takeLeaf adds up to a leaf of boxes to the download. If the connection breaks, it keeps those that
+// arrived whole, because a crowded gateway may end every connection in the middle of a leaf.
+func (in *download) takeLeaf(gateway netconf.ID, file io.Reader) error {
 	at := &in.next
-	switch {
-	case f == wire.Leaf{Round: at.Round, Status: wire.Expired}:
-		return ErrExpired
-	case f.Round != at.Round, f.Status != wire.Replied, in.summary == nil:
-		return core.ErrProtocol
-	case int64(f.Boxes) != min(in.summary.Boxes(int(at.Page))-int64(at.Box), board.LeafBoxes):
-		return core.ErrProtocol
-	}
-
-	size := in.summary.Boxes(int(at.Page))
+	size := in.summary.Boxes(at.Page)
 	if size > in.limit && in.survey == nil {
 		in.survey = newSurvey(in.limit)
 	}
 	surveying := in.survey != nil && !in.survey.verified
 
-	wanted := int64(f.Boxes)
+	wanted := min(size-int64(at.Box), board.LeafBoxes)
 	if !surveying {
 		wanted = min(wanted, in.limit-int64(at.Box-in.start))
 	}
-	if err := in.takeBoxes(conn, int(wanted), surveying); err != nil {
+	if err := in.takeBoxes(gateway, file, int(wanted), surveying); err != nil {
 		return err
 	}
 
-	endsPage := f.Boxes < board.LeafBoxes && int64(at.Box) == size
+	endsPage := int64(at.Box) == size
 	endsSection := int64(at.Box-in.start) == in.limit && int64(at.Box) < size
 	switch {
 	case surveying && endsPage:
-		return in.endSurvey(conn.gateway)
+		return in.endSurvey(gateway)
 	case !surveying && (endsPage || endsSection):
-		return in.check(conn.gateway, endsPage)
+		return in.check(gateway, endsPage)
 	}
 	return nil
 }
 
 // takeBoxes reads so many boxes. It gives them to the survey, or else adds them to the section.
-func (in *download) takeBoxes(conn *link, count int, surveying bool) error {
+func (in *download) takeBoxes(gateway netconf.ID, file io.Reader, count int, surveying bool) error {
 	had := len(in.boxes)
 	room := in.boxes[had : had+count*onion.BoxSize]
-	arrived, err := io.ReadFull(conn, room)
+	arrived, err := io.ReadFull(file, room)
 	whole := room[:arrived-arrived%onion.BoxSize]
 	if surveying {
 		in.survey.add(whole)
@@ -178,7 +164,7 @@ func (in *download) takeBoxes(conn *link, count int, surveying bool) error {
 		in.boxes = in.boxes[:had+len(whole)]
 	}
 
-	in.noteRun(conn.gateway, int64(len(whole)))
+	in.noteRun(gateway, int64(len(whole)))
 	in.next.Box += uint32(len(whole) / onion.BoxSize)
 	in.progress += int64(len(whole))
 	return err
@@ -198,7 +184,7 @@ func (in *download) noteRun(gateway netconf.ID, size int64) {
 
 // endSurvey checks the page that a gateway has just ended. Either way, that page is fetched again.
 func (in *download) endSurvey(gateway netconf.ID) error {
-	if !in.survey.verify(in.summary.Digest(int(in.next.Page))) {
+	if !in.survey.verify(in.summary.Digest(in.next.Page)) {
 		in.survey = nil
 		return in.reject(gateway)
 	}
@@ -214,7 +200,7 @@ func (in *download) check(gateway netconf.ID, endsPage bool) error {
 	at := &in.next
 	start := len(in.boxes) - int(in.unchecked())
 	boxes := in.boxes[start:]
-	want := in.summary.Digest(int(at.Page))
+	want := in.summary.Digest(at.Page)
 	if in.survey != nil {
 		want = in.survey.digests[int64(in.start)/in.limit]
 	}
@@ -233,11 +219,11 @@ func (in *download) check(gateway netconf.ID, endsPage bool) error {
 		return errSectionEnd
 	}
 
-	*at = wire.Fetch{Round: at.Round, Page: at.Page + 1}
+	*at = place{Round: at.Round, Page: at.Page + 1}
 	in.start = 0
 	in.survey = nil
 	held := int64(len(in.boxes) / onion.BoxSize)
-	if !in.done() && held > 0 && held+in.summary.Boxes(int(at.Page)) > in.limit {
+	if !in.done() && held > 0 && held+in.summary.Boxes(at.Page) > in.limit {
 		return errSectionEnd
 	}
 	return nil

@@ -1,4 +1,4 @@
-package session
+package fetch
 
 import (
 	"context"
@@ -12,20 +12,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // ErrExpired is a board that the network no longer keeps.
 var ErrExpired = errors.New("the board of that round is no longer kept")
 
 const (
-	readTimeout = 20 * time.Second // for a connection, or for one leaf
-	maxFailures = 4                // in a row, with nothing gained
-	turnPeriods = 5                // see turn
+	maxSleep    = 5 * time.Second
+	maxFailures = 4 // in a row, with nothing gained
+	turnPeriods = 5 // see turn
 
 	// A connection that brings fewer bytes a second than this counts as having gained nothing. It
 	// is a fifth of what it takes to keep up with normal boards.
@@ -41,17 +40,17 @@ var (
 	errSlow        = errors.New("a gateway took too long to send the board")
 )
 
-// A Reader fetches boards over TLS, on a connection that it reuses. If that breaks, it resumes
+// A Reader fetches boards, on a connection that it reuses. If that breaks, it resumes
 // at another gateway from the knock that it had reached. It is safe for concurrent use.
 //
 // It believes no single gateway. A board, or the news that a round aborted, must match a summary
 // that position 1 has signed, which also limits what the reader holds in memory. An expiry needs
-// several gateways' word, and a gateway that stalls keeps the reader for at most two turns, and is then
-// avoided (debts.go); stay has the one exception. What the reader sends depends only on the clock and on
-// what the gateways send, for it opens no box.
+// position 1's signature too, or several gateways' word inside TLS. A gateway that stalls, or whoever forges
+// its responses, keeps the reader for at most two turns, and is then avoided (debts.go); stay has the one
+// exception. What the reader sends depends only on the clock and on what it receives, for it opens no box.
 type Reader struct {
-	net  *netconf.Network
-	dial func(ctx context.Context, gateway int) (net.Conn, error)
+	net           *netconf.Network
+	plain, secure Dial
 
 	mu     sync.Mutex
 	idle   *link
@@ -60,16 +59,9 @@ type Reader struct {
 	debts debts
 }
 
-// A link is a reader's connection.
-type link struct {
-	net.Conn
-	gateway netconf.ID
-	dialed  time.Time
-}
-
-// NewReader connects to nothing until Read. dial is as in Config.
-func NewReader(n *netconf.Network, dial func(ctx context.Context, gateway int) (net.Conn, error)) *Reader {
-	r := &Reader{net: n, dial: dial}
+// NewReader connects to nothing until Read. secure must authenticate the gateway; see TLS.
+func NewReader(n *netconf.Network, plain, secure Dial) *Reader {
+	r := &Reader{net: n, plain: plain, secure: secure}
 	r.debts = debts{tolerated: n.Period, limit: n.Period + r.turn(), forgiven: map[netconf.ID]time.Time{}}
 	return r
 }
@@ -115,7 +107,7 @@ func (r *Reader) read(ctx context.Context, round uint64, limit int64, earlier fu
 	}
 
 	in := download{
-		next: wire.Fetch{Round: round}, limit: limit, since: time.Now(),
+		next: place{Round: round}, limit: limit, since: time.Now(),
 		owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, turn: r.turn(),
 	}
 	err := r.fetch(ctx, &in, earlier)
@@ -153,15 +145,14 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 		case err == errSectionEnd:
 			earlier(in.takeSection())
 			s = search{}
-		case err == ErrExpired && round < r.net.OldestBoard(time.Now()):
-			return err
+		case err == ErrExpired, err == errUnconfirmed && round < r.net.OldestBoard(time.Now()):
+			return ErrExpired
 		case err == errMixedPage: // this gateway may be the honest one, so it sends the page again
 			choices = []netconf.ID{gateway}
 			continue
-		case err == ErrExpired:
+		case err == errUnconfirmed:
 			s.failures++
 			s.expired = append(without(s.expired, gateway), gateway)
-			err = errUnconfirmed
 		case float64(in.progress-most) > minRate*took.Seconds():
 			s = search{}
 		case hungUp(err) && time.Now().Before(r.net.Cutoff(round)):
@@ -181,7 +172,8 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 		}
 
 		if err != errUnconfirmed {
-			pause := core.Backoff(r.net.Period/60, r.net.Period/5, s.failures, rand.Uint64())
+			pause := min(r.net.Period/60<<s.failures, r.net.Period/5)
+			pause -= rand.N(pause/4 + 1)
 			in.owed[gateway] += pause
 			sleep.For(ctx, pause)
 		}
@@ -265,34 +257,60 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 		choices = without(choices, l.gateway)
 	}
 	if l != nil && !slices.Contains(choices, l.gateway) {
-		closeSocketOf(l.Conn)
+		l.close()
 		l = nil
 	}
 	if l == nil {
-		l = &link{gateway: choices[rand.N(len(choices))], dialed: time.Now()}
-		dialing, cancel := context.WithTimeout(ctx, readTimeout)
-		defer cancel()
-		if l.Conn, err = r.dial(dialing, l.gateway.Index); err != nil {
-			return l.gateway, err
+		gateway = choices[rand.N(len(choices))]
+		if l, err = r.connect(ctx, gateway, false); err != nil {
+			return gateway, err
 		}
 	}
 
+	gateway = l.gateway
 	turn, cancel := context.WithTimeout(ctx, r.stay(in))
 	defer cancel()
-	stop := context.AfterFunc(turn, func() { closeSocketOf(l.Conn) })
-	err = in.readFrom(l, r.net)
+	if err := r.use(turn, l, in); err != errUnproved {
+		return gateway, err
+	}
+	if l, err = r.connect(turn, gateway, true); err != nil {
+		return gateway, err
+	}
+	return gateway, r.use(turn, l, in)
+}
+
+func (r *Reader) connect(ctx context.Context, gateway netconf.ID, secure bool) (*link, error) {
+	dial := r.plain
+	if secure {
+		dial = r.secure
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+
+	dialed := time.Now()
+	conn, err := dial(ctx, gateway.Index)
+	if err != nil {
+		return nil, err
+	}
+	return &link{Conn: plainhttp.New(conn), gateway: gateway, dialed: dialed, secure: secure}, nil
+}
+
+// use continues a download on a connection until the turn ends, and then keeps the connection or closes it.
+func (r *Reader) use(turn context.Context, l *link, in *download) error {
+	stop := context.AfterFunc(turn, l.close)
+	err := in.readFrom(l, r.net)
 	if err != nil && err != errSectionEnd && turn.Err() != nil {
 		err = errSlow
 	}
 
 	unwanted := l
-	if stop() && (err == nil || err == ErrExpired) {
+	if stop() && (err == nil || err == ErrExpired || err == errUnconfirmed) {
 		unwanted = r.swapIdle(l)
 	}
 	if unwanted != nil {
-		closeSocketOf(unwanted.Conn)
+		unwanted.close()
 	}
-	return l.gateway, err
+	return err
 }
 
 // swapIdle keeps a connection, or none, for two periods. It returns the one that was being kept.
@@ -304,7 +322,7 @@ func (r *Reader) swapIdle(l *link) (kept *link) {
 	}
 	r.idle = l
 	if l != nil {
-		r.expiry = time.AfterFunc(2*r.net.Period, func() { closeSocketOf(l.Conn) })
+		r.expiry = time.AfterFunc(2*r.net.Period, l.close)
 	}
 	return kept
 }

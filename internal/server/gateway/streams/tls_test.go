@@ -1,4 +1,4 @@
-package gateway_test
+package streams_test
 
 import (
 	"context"

@@ -1,0 +1,86 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// A Dial connects to a gateway's TCP port.
+type Dial = func(ctx context.Context, gateway int) (net.Conn, error)
+
+// Address returns where a gateway listens, for connections and for datagrams.
+func Address(n *netconf.Network, gateway int) (address string, listed bool) {
+	node, listed := n.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
+	current := n.Current().Nodes(1, netconf.Gateway)
+	if gateway < len(current) && current[gateway].Address != "" {
+		node = current[gateway] // a later edition's machine may not be up yet
+	}
+	return node.Address, listed
+}
+
+// Plain makes a Dial from a function such as net.Dialer's DialContext, or a proxy's.
+func Plain(n *netconf.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) Dial {
+	return func(ctx context.Context, gateway int) (net.Conn, error) {
+		address, listed := Address(n, gateway)
+		if !listed {
+			return nil, fmt.Errorf("gateway %d has left the network", gateway)
+		}
+		return dial(ctx, "tcp", address)
+	}
+}
+
+// TLS adds a handshake to a Dial, so that the connection is to the gateway named and to nobody else.
+// The protocol is wire.ALPN or wire.FilesALPN.
+func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
+	return func(ctx context.Context, gateway int) (net.Conn, error) {
+		raw, err := plain(ctx, gateway)
+		if err != nil {
+			return nil, err
+		}
+
+		id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
+		config := n.DialTLS(id)
+		config.NextProtos = []string{protocol}
+		conn, err := connlimit.DatedClient(ctx, raw, config)
+		if dates, ok := errors.AsType[*connlimit.DatesError](err); ok {
+			// The thief of a revoked key has no say about the clock.
+			if invalid := n.CheckStillValid(id, dates.Chain); errors.Is(invalid, netconf.ErrRevoked) {
+				err = invalid
+			}
+		}
+		if otherVersion(conn, err, protocol) {
+			err = ErrOtherVersion
+		}
+		if err != nil {
+			raw.Close()
+			return nil, fmt.Errorf("handshake with gateway %d: %w", gateway, err)
+		}
+		return conn, nil
+	}
+}
+
+// ErrOtherVersion is a gateway that refused the protocol in a TLS handshake.
+var ErrOtherVersion = errors.New("it does not speak " + wire.ALPN + "; upgrade this program, or wait until the gateway is upgraded")
+
+func otherVersion(conn *connlimit.Conn, err error, protocol string) bool {
+	if err != nil {
+		return strings.Contains(err.Error(), "no application protocol") // crypto/tls exports no type for this alert
+	}
+	return conn.ConnectionState().NegotiatedProtocol != protocol
+}
+
+// CloseSocket closes the socket under TLS. Closing TLS would first write an alert, and
+// could block on a gateway that reads nothing.
+func CloseSocket(conn net.Conn) {
+	if secure, ok := conn.(*connlimit.Conn); ok {
+		conn = secure.NetConn()
+	}
+	conn.Close()
+}

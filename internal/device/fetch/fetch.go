@@ -1,0 +1,111 @@
+// Package fetch gets a network's public files from its gateways: boards, the newest edition, and the list of
+// revoked gateways. wire/files.go lists them. They travel by plain HTTP, so anyone on the path can read
+// a request and forge a response. A client follows these rules:
+//
+//   - It believes a board or an abort only under position 1's signed summary, an edition only under the three
+//     roots' signatures, and a list of revoked gateways only under the hash in a signed Statement.
+//   - It skips a board on position 1's signed Expiry. Without one it asks again inside TLS, and needs
+//     the word of several gateways (Reader). Any other response only sends it to another gateway.
+//   - A request has a path and perhaps an offset, and nothing else. The client reads every board in full, and
+//     every edition too, whichever it has. A reader asks for the edition first on each connection, and
+//     makes a new connection when a response names a later edition than that connection has brought.
+//   - Every length and every wait has a limit.
+//   - It connects only through the Dial that it is given, and follows no redirect.
+package fetch
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/plainhttp"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// readTimeout is for a connection, for a file that is not a board, or for one leaf of a board.
+const readTimeout = 20 * time.Second
+
+// Edition gets one gateway's newest edition, and adopts it if it is newer than n's. It returns the number
+// of that edition, whose signatures it has verified. It hangs up first, so the gateway sees no reaction.
+func Edition(ctx context.Context, n *netconf.Network, dial Dial, gateway int) (number int, err error) {
+	status, file, err := get(ctx, dial, gateway, wire.EditionPath)
+	if err == nil {
+		number, err = adopt(n, status, file)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("get the newest edition from gateway %d: %w", gateway, err)
+	}
+	return number, nil
+}
+
+func adopt(n *netconf.Network, status int, file []byte) (number int, err error) {
+	switch status {
+	case http.StatusNoContent:
+		return 1, nil
+	case http.StatusOK:
+	default:
+		return 0, statusError(status)
+	}
+
+	text, err := wire.UnpackEdition(file)
+	if err != nil {
+		return 0, err
+	}
+	theirs, err := netconf.Parse(text)
+	if err != nil {
+		return 0, errors.New("it is not an edition that the three roots have signed") // the cause could quote a stranger
+	}
+	_, err = n.AdoptParsed(theirs)
+	return theirs.Newest().Edition, err
+}
+
+// Revoked gets one gateway's list of revoked gateways, and returns it only if it has the given hash,
+// which must be that of a verified Statement.
+func Revoked(ctx context.Context, dial Dial, gateway int, hash [sha256.Size]byte) ([]byte, error) {
+	status, list, err := get(ctx, dial, gateway, wire.RevokedPath)
+	switch {
+	case err != nil:
+	case status != http.StatusOK:
+		err = statusError(status)
+	case sha256.Sum256(list) != hash:
+		err = errors.New("it is not the list that position 1 signed for this epoch")
+	default:
+		return list, nil
+	}
+	return nil, fmt.Errorf("get the list of revoked gateways from gateway %d: %w", gateway, err)
+}
+
+// get makes one request, on a connection of its own.
+func get(ctx context.Context, dial Dial, gateway int, path string) (status int, file []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
+	defer cancel()
+	conn, err := dial(ctx, gateway)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer CloseSocket(conn)
+	defer context.AfterFunc(ctx, func() { CloseSocket(conn) })()
+
+	return plainhttp.New(conn).Get(path, wire.MaxFile)
+}
+
+// A statusError is a response that brought no file.
+type statusError int
+
+func (status statusError) Error() string {
+	switch status {
+	case http.StatusAccepted:
+		return "the round has no outcome yet; the network may be stalled"
+	case http.StatusNotFound:
+		return "the gateway does not have it yet"
+	case http.StatusTooEarly:
+		return "the gateway says that the round has not begun; is this machine's clock right?"
+	case http.StatusServiceUnavailable:
+		return "the gateway is cut off from its position, or cannot store boards"
+	}
+	return fmt.Sprintf("the response has HTTP status %d", int(status))
+}

@@ -1,0 +1,194 @@
+package streams
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
+)
+
+const (
+	// A client has this long for its first byte. Its handshake may wait in the queue for a period,
+	// and then has this long too.
+	handshakeTimeout = 10 * time.Second
+	// behindAfter is how long messages may wait to be read before handshakes give way to them.
+	behindAfter = 100 * time.Millisecond
+)
+
+// Serve accepts connections until ctx ends or the listener fails, and then closes it and them.
+func (s *Server[S]) Serve(ctx context.Context, l net.Listener) error {
+	var tasks sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.closeAll()
+	defer tasks.Wait()
+	defer cancel()
+	context.AfterFunc(ctx, func() { l.Close() })
+
+	tasks.Go(func() {
+		for sleep.For(ctx, s.cfg.Period) {
+			s.endPeriod()
+		}
+	})
+
+	// Accepting is never paced. The kernel's queue is fair to nobody, and desks would wait in it too.
+	for ctx.Err() == nil {
+		raw, err := l.Accept()
+		switch {
+		case ctx.Err() != nil && err != nil:
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept clients: %w", err)
+		case err != nil: // out of files, most likely
+			s.cfg.Log.Warn("could not accept a client", "err", err)
+			sleep.For(ctx, 100*time.Millisecond)
+		default:
+			s.start(ctx, &tasks, raw)
+		}
+	}
+	return nil
+}
+
+func (s *Server[S]) behind() bool {
+	return (s.cfg.Behind != nil && s.cfg.Behind()) || s.Lag() >= behindAfter
+}
+
+// start gives a new connection a slot, and a goroutine until it is known what it is for.
+func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Conn) {
+	tcp.TuneForMessages(raw)
+	address, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
+	prefix := ticket.PrefixOf(address.Addr())
+
+	ctx, cancel := context.WithCancel(ctx)
+	l := &link{Conn: raw, onClose: cancel}
+	slot := s.slots.AddToGroup(l, uint64(prefix))
+	tasks.Go(func() {
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { slot.Close() })()
+
+		stream, forFiles, err := s.open(l, slot)
+		switch {
+		case err != nil, forFiles && s.cfg.Files == nil:
+			slot.Close()
+		case forFiles:
+			tcp.TuneForFiles(raw)
+			s.cfg.Files(ctx, fileConn{stream, raw})
+			slot.Release()
+		default:
+			s.add(&conn[S]{prefix: prefix, slot: slot, stream: stream}, l)
+		}
+	})
+}
+
+// open reads a connection's first byte, and makes the handshake if there is to be one. A request for a
+// file begins with a capital letter, which neither a TLS record nor a message's length does.
+func (s *Server[S]) open(l *link, slot *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
+	first := make([]byte, 1)
+	l.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	if _, err := io.ReadFull(l, first); err != nil {
+		return nil, false, err
+	}
+	l.SetReadDeadline(time.Time{})
+	l.unread = first
+
+	forFiles = 'A' <= first[0] && first[0] <= 'Z'
+	if forFiles || s.secure == nil {
+		return l, forFiles, nil
+	}
+	secure, err := s.secure.HandshakeInSlot(slot, s.cfg.Period+handshakeTimeout)
+	if err != nil {
+		return nil, false, err
+	}
+	return secure, secure.ConnectionState().NegotiatedProtocol == wire.FilesALPN, nil
+}
+
+// add gives a connection its number, and leaves it to the caller of Read.
+func (s *Server[S]) add(c *conn[S], l *link) {
+	c.heardIn.Store(s.period.Load())
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	s.ready.hold(c) // until it is whole
+	c.socket = s.poller.Adopt(l.Conn, func() { s.ready.push(c, c.heavy.Load()) })
+	l.socket = c.socket
+	l.Conn = nil
+	l.onClose = func() { s.remove(c.id) }
+
+	s.mu.Lock()
+	s.lastID++
+	c.id = s.lastID
+	s.conns[c.id] = c
+	s.mu.Unlock()
+
+	s.ready.release(c) // its first message may have come with the handshake
+}
+
+func (s *Server[S]) remove(id ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, id)
+}
+
+// A link is what lies below TLS. At first that is the accepted connection, on which calls wait. Once it
+// carries messages it is a socket, on which none does, and only Read, Write and Close may be called.
+type link struct {
+	net.Conn
+	socket tcp.Socket
+	unread []byte // the first byte
+
+	mu      sync.Mutex // keeps Close apart from the change to a socket
+	closed  bool
+	onClose func()
+}
+
+func (l *link) current() io.ReadWriteCloser {
+	if l.socket != nil {
+		return l.socket
+	}
+	return l.Conn
+}
+
+func (l *link) Read(b []byte) (int, error) {
+	if l.unread == nil {
+		return l.current().Read(b)
+	}
+	n := copy(b, l.unread)
+	l.unread = nil
+	return n, nil
+}
+
+func (l *link) Write(b []byte) (int, error) { return l.current().Write(b) }
+
+func (l *link) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	l.onClose()
+	return l.current().Close()
+}
+
+// A fileConn is a connection for files, with TLS or without. Closing it never waits for the peer.
+type fileConn struct {
+	net.Conn
+	raw net.Conn
+}
+
+func (c fileConn) Close() error { return c.raw.Close() }
+
+func (c fileConn) CloseWrite() error {
+	if tcp, ok := c.raw.(interface{ CloseWrite() error }); ok {
+		return tcp.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
