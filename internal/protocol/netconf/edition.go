@@ -39,10 +39,9 @@ func (e *Edition) Serving(position int, role Role) (ids []ID) {
 const LogsPerShard = 3
 
 // LogLimit is the most onions in one intake log. Any two of a shard's logs have room for
-// the shard's part of a flooded round, and any one for its part of the capacity.
+// all gateways' quotas for it (ShardQuotas), and any one for its part of the capacity.
 func (e *Edition) LogLimit() int {
-	half := (e.MaxUploads() + 1) / 2
-	return min(half, half/e.Positions[0].Shards*4/3+1024)
+	return min((e.MaxUploads()+1)/2, e.MaxUploads()/e.Positions[0].Shards+1+e.listedGateways()*shardSlack/2)
 }
 
 // ShardLimit is the most onions in one input shard of a position. Later positions

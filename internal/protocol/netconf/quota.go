@@ -70,12 +70,38 @@ func (n *Network) ConnectionQuota(round uint64, gateway int) int {
 // MaxUploads is the most that the gateways together admit to a flooded round. Each admits
 // a quota on arrival, a quota by a draw, and a quota from TLS connections that were open
 // before the round. A drained gateway does too, since its clients leave it gradually.
-func (e *Edition) MaxUploads() int {
-	gateways := 0
+func (e *Edition) MaxUploads() int { return 3 * e.GatewayQuota() * e.listedGateways() }
+
+func (e *Edition) listedGateways() (gateways int) {
 	for _, node := range e.Nodes(1, Gateway) {
 		if node.Address != "" {
 			gateways++
 		}
 	}
-	return 3 * e.GatewayQuota() * gateways
+	return gateways
+}
+
+// shardSlack is added to each of ShardQuotas, for the chance variation of small numbers.
+const shardSlack = 32
+
+// ShardQuotas returns, for each shard, the most uploads that name it which a gateway may admit to a round.
+// The gateway's three quotas still limit their sum.
+//
+// Those quotas are divided twice: among its home shards, and evenly among all shards. The second part is
+// for the clients of other gateways that have failed. So wherever a flood is aimed, a shard gets at most twice its
+// even part of MaxUploads, which two of its logs can hold (LogLimit).
+func (n *Network) ShardQuotas(round uint64, gateway int) []int {
+	e := n.At(round)
+	shards := e.Positions[0].Shards
+	units := make([]int, shards)
+	for _, shard := range e.Homes().units[gateway] {
+		units[shard]++
+	}
+
+	all := 2*e.GatewayQuota() + n.ConnectionQuota(round, gateway)
+	quotas := make([]int, shards)
+	for shard := range quotas {
+		quotas[shard] = min(all, (3*e.GatewayQuota()*units[shard]+all)/shards+shardSlack)
+	}
+	return quotas
 }

@@ -94,13 +94,13 @@ func (v verifiedRevocation) same(r Revocation) bool {
 
 // trust holds a Network's revocations, and the open connections that they may affect.
 type trust struct {
-	mu      sync.Mutex
-	revoked [onion.Positions][]verifiedRevocation // replaced, never changed
-	digest  [sha256.Size]byte                     // of revoked
-	watched map[*watch]bool
-	levels  [onion.Positions]int64 // see RevocationLevel
+	mu       sync.Mutex
+	revoked  [onion.Positions][]verifiedRevocation // replaced, never changed
+	digest   [sha256.Size]byte                     // of revoked
+	watched  map[*watch]bool
+	enforced [onion.Positions]RevokedKeys // see Network.Enforced
 
-	enforcing sync.Mutex // held from a change of revoked until levels follows it
+	enforcing sync.Mutex // held from a change of revoked until enforced follows it
 }
 
 type watch struct {
@@ -116,7 +116,10 @@ func (t *trust) list(position int) []verifiedRevocation {
 }
 
 func (t *trust) isRevoked(position int, chain []*x509.Certificate) bool {
-	list := t.list(position)
+	return revokes(t.list(position), chain)
+}
+
+func revokes(list []verifiedRevocation, chain []*x509.Certificate) bool {
 	if len(chain) > 0 && revokesKey(list, chain[0]) {
 		return true
 	}
@@ -247,12 +250,12 @@ func (n *Network) enforce(fresh [onion.Positions][]verifiedRevocation) {
 		n.recheck(w)
 	}
 
-	// The levels rise last. A ticket key that is made for the new level must not reach a revoked
+	// This comes last. A ticket key that follows these revocations must not reach a revoked
 	// node over a connection that is about to be closed.
 	n.trust.mu.Lock()
 	defer n.trust.mu.Unlock()
 	for i, list := range n.trust.revoked {
-		n.trust.levels[i] = levelOf(list)
+		n.trust.enforced[i] = revokedKeysOf(list)
 	}
 }
 
@@ -339,30 +342,4 @@ func (n *Network) recheck(w *watch) {
 	if n.CheckStillValid(w.id, w.chain) != nil {
 		w.conn.Close()
 	}
-}
-
-// RevocationLevel is a number that rises with each revocation of a position, once the revoked node's
-// connections are closed. It is zero if there is none.
-func (n *Network) RevocationLevel(position int) int64 {
-	n.trust.mu.Lock()
-	defer n.trust.mu.Unlock()
-	return n.trust.levels[position-1]
-}
-
-// levelOf orders lists by the number of the root's revocations, then by the latest time, and then by
-// their length. The root's count first, because they undo those of a stolen issuer, whose thief chose
-// their times. The time alone would not do for the rest: whoever passes revocations on can leave one
-// out, and the node that it names would then be given what follows the others.
-func levelOf(list []verifiedRevocation) int64 {
-	const timeBits = 39 // 17,000 years
-	var byRoot, latest int64
-	for _, r := range list {
-		if !r.OldIssuers {
-			latest = max(latest, min(r.Unix, 1<<timeBits-1))
-		}
-		if r.byRoot() {
-			byRoot++
-		}
-	}
-	return (byRoot<<timeBits+latest)*(MaxRevocations+1) + int64(len(list))
 }

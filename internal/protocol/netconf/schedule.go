@@ -178,7 +178,7 @@ func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 
 // RequestInterval is how often a gateway lets a client repeat one request, after the first few.
 func (s Schedule) RequestInterval() time.Duration { return max(s.period/60, 100*time.Millisecond) }
 
-// ticketKeyRotation is how often each replica makes a new key for sealing tickets.
+// ticketKeyRotation is the length of an epoch, unless a revocation ends it.
 const ticketKeyRotation = 6 * time.Hour
 
 // TicketKeyDue reports whether a ticket key that was made in one round should be

@@ -5,8 +5,6 @@ import (
 	"crypto/aes"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"math/bits"
 	"slices"
 
@@ -16,18 +14,19 @@ import (
 
 // An Assignment says where position 1 stores a round's uploads.
 //
-// Each onion has one assigned shard, and no other shard accepts it. If it could be in
+// Each onion opens in one shard only, which its client has named. If it could open in
 // several, its bucket would take longer to gather than the bucket's public length
 // predicts, and the network could cause that just by dropping acknowledgements. So
 // that an upload still has somewhere to go when a machine fails, each shard is made
 // of several logs on different machines. Duplicates within a shard do no harm: they
 // are set aside before they are opened.
 type Assignment struct {
-	ShardKey ShardKey
 	// Logs holds the head and the tail of each intake log. See LogsOf.
 	Logs [][2]IntakeReplica
 	// DisksFull says that some of those workers have room only for empty rounds, so gateways must refuse uploads.
 	DisksFull bool `json:",omitempty"`
+	// Absent lists the gateways that seem to have no clients. It is only a hint, for netconf.Homes.Pick.
+	Absent []int `json:",omitempty"`
 }
 
 // ErrOneZone means that an upload could not be stored in two zones.
@@ -36,15 +35,12 @@ var ErrOneZone = errors.New("the workers that can hold uploads are not in two zo
 // NewAssignment gives each log to two of the workers, in different zones. A shard's first log goes to the
 // shard's worker and its backup worker. A shard's logs have as few zones and workers in common as
 // possible. So if the workers are in three zones or more, one of the logs outlasts the loss of any zone.
-func NewAssignment(e *netconf.Edition, workers []IntakeReplica, random io.Reader) (Assignment, error) {
+func NewAssignment(e *netconf.Edition, workers []IntakeReplica) (Assignment, error) {
 	first, err := NewReserve(e, workers)
 	if err != nil {
 		return Assignment{}, err
 	}
 	a := Assignment{Logs: slices.Repeat(first, netconf.LogsPerShard)}
-	if _, err := io.ReadFull(random, a.ShardKey[:]); err != nil {
-		return Assignment{}, fmt.Errorf("draw the key for assigned shards: %w", err)
-	}
 
 	s := spreader{workers: workers, zones: map[int]string{}, spares: [2]map[int]int{{}, {}}}
 	for _, id := range IDs(workers) {
@@ -154,35 +150,18 @@ func (a Assignment) AllLogsOf(shard int, reserve Reserve) (logs []Log) {
 	return logs
 }
 
-// A ShardKey chooses a round's assigned shards. Clients do not know it, so they cannot
-// prepare distinct onions that fill one shard. Privacy does not depend on its secrecy.
+// A ShardKey chose the shard of each onion, in a round from before version 6.
 type ShardKey [16]byte
 
-// Chooser returns the function that gives an onion's assigned shard, by its ID.
-// That function is not safe for concurrent use.
-func (k ShardKey) Chooser(shards int) func(onion.ID) int {
+// ShardOf returns the shard that the key chose for an ID.
+func (k ShardKey) ShardOf(id onion.ID, shards int) int {
 	block, err := aes.NewCipher(k[:])
 	if err != nil {
 		panic(err) // the key's length is fixed
 	}
-	buffer := new(onion.ID)
-	return func(id onion.ID) int {
-		*buffer = id
-		block.Encrypt(buffer[:], buffer[:])
-		shard, _ := bits.Mul64(binary.BigEndian.Uint64(buffer[:]), uint64(shards))
-		return int(shard)
-	}
-}
-
-// Admits reports whether a batch consists of whole onions that all belong in a log's shard.
-func (a Assignment) Admits(log int, batch []byte) bool {
-	shardOf := a.ShardKey.Chooser(a.Shards())
-	for o := range slices.Chunk(batch, onion.Size) {
-		if len(o) != onion.Size || shardOf((*onion.Onion)(o).ID()) != log%a.Shards() {
-			return false
-		}
-	}
-	return true
+	block.Encrypt(id[:], id[:])
+	shard, _ := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(shards))
+	return int(shard)
 }
 
 // Orders gives the order in which position 1's workers are asked for each shard's pieces. The two that

@@ -116,7 +116,7 @@ type Ended struct {
 	// ReplyReplicas holds, for each shard, the indexes of the two workers that store its replies
 	// and its page of the board.
 	ReplyReplicas [][2]int `json:",omitempty"`
-	// ShardKey is the intake record's. It says in which shard to look for an onion.
+	// ShardKey is zero, except in a round from before version 6.
 	ShardKey ShardKey `json:",omitzero"`
 	// PageDigests identifies the round's board.
 	PageDigests PageDigests `json:",omitempty"`

@@ -71,18 +71,20 @@ const maxCommits = 2 << 20
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Poll      = define[None]("/poll", 0, 256+MaxBulletin*3/2+2*record.MaxTicketKeys*record.TicketKeySize, replicas, workers, gateways, operators)
-	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
-	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
-	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
-	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
-	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
-	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
-	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
-	Reached   = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
-	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
-	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
-	Leader    = define[None]("/leader", 0, 0, operators)
+	Poll       = define[None]("/poll", 0, 256+MaxBulletin*3/2+record.MaxEpochs*TicketKeySize*4/3+64, replicas, workers, gateways, operators)
+	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
+	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
+	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
+	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
+	EpochShare = define[uint64]("/epochshare/{round}", len(mix.Digest{})+8+MaxSecretShare, MaxSecretShare, replicas)
+	Commits    = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
+	Summary    = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
+	Expiry     = define[None]("/expiry", 0, 512, gateways)
+	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	Reached    = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
+	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
+	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
+	Leader     = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
 	// position's renewed certificates in under 1.6 MB.
@@ -175,7 +177,6 @@ type PollAnswer struct {
 	// Bulletin is only for gateways, and is left out unless it says that a worker cannot work.
 	Bulletin Bulletin `json:",omitempty"`
 
-	// These are secret. Only position 1 has them, and a stale replica sends neither.
-	TicketKeys []byte `json:",omitempty"` // only for gateways; see record.EncodeTicketKeys
-	Salts      []byte `json:",omitempty"` // only for replicas; the keys derive from them
+	// TicketKeys is secret, and only for gateways; see EncodeTicketKeys. A stale replica sends none.
+	TicketKeys []byte `json:",omitempty"`
 }

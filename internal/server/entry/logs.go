@@ -189,11 +189,7 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 	if local.head != r.Self {
 		return nil, rpc.ErrConflict
 	}
-	assignment, err := worker.Fetch(r.Round, record.Intake).Wait(ctx)
-	if err != nil {
-		return nil, err // the round has ended since the log was found
-	}
-	if !assignment.Admits(args.Log, req.Body) {
+	if len(req.Body)%onion.Size != 0 {
 		return nil, rpc.ErrBadRequest
 	}
 	r.monitor(local.tail)

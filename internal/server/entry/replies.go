@@ -52,7 +52,7 @@ func (s *store) serveTable(ctx context.Context, req rpc.Request, args api.ShardA
 		if err != nil {
 			return nil, err
 		}
-		index := intake.NewIndex(onions)
+		index := intake.NewIndex(onions, i)
 		replies, err := pending.Take(r.Ctx)
 		if err != nil {
 			return nil, err

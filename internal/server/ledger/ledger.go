@@ -66,6 +66,7 @@ type Ledger struct {
 	keptFrom uint64   // earlier rounds' commits are deleted unless spared, or were imported from an earlier ledger
 	commits  []uint64 // the rounds that have an outcome record, in order
 	empty    []uint64 // those of them that had no onion
+	epochs   []byte   // see epochs.go
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

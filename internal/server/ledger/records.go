@@ -32,6 +32,7 @@ const (
 	keptKey      = "kept"      // absent until Close first deletes a commit; holds the arguments of record.Commits.Forget
 	importedKey  = "imported"  // absent until the commits of an earlier ledger have all been written; see import.go
 	addressesKey = "addresses" // see checkAddress
+	epochsKey    = "epochs"    // see epochs.go
 	recordPrefix = "r"         // then the round, big-endian, then the kind
 	commitPrefix = "o"         // takes the place of recordPrefix for outcome records, which Forget leaves
 )
@@ -200,6 +201,7 @@ func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
 		l.keptFrom = m.epoch
 		l.commits = nil
 		l.empty = nil
+		l.epochs = nil
 		for _, kv := range kvs {
 			l.learn(kv)
 		}
@@ -254,6 +256,8 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 		l.closed = binary.BigEndian.Uint64(kv.Value)
 	case keptKey:
 		l.forgetCommits(valueOf(kv))
+	case epochsKey:
+		l.epochs = valueOf(kv)
 	case addressesKey, importedKey: // not part of the view
 	default:
 		key := kv.Key[len(recordPrefix):]

@@ -211,7 +211,7 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	position := relay.New(s.cfg.Net, s.client)
+	position := relay.New(s.cfg.Net, s.cfg.ID, s.client)
 	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net.Schedule)
 
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))

@@ -120,7 +120,8 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 		return record.Assignment{}, err
 	}
 	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
-	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live), r.Random)
+	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live))
+	assignment.Absent = r.absentGateways()
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
 		return slices.Contains(full, pair[0].Worker) || slices.Contains(full, pair[1].Worker)
 	})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -30,6 +31,7 @@ const longestSearch = 8
 type reachState struct {
 	mu     sync.Mutex
 	rounds map[uint64]*roundReach
+	polled map[netconf.ID]time.Time // when each gateway last polled this replica
 }
 
 type roundReach struct {
@@ -92,6 +94,39 @@ func (r *Replica) reporters(round uint64) []netconf.ID {
 	return slices.DeleteFunc(r.Net.At(round).Serving(1, netconf.Gateway), func(gateway netconf.ID) bool {
 		return known == nil || known.reports[gateway] == nil
 	})
+}
+
+// notePoll notes that a gateway is running.
+func (s *reachState) notePoll(gateway netconf.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled == nil {
+		s.polled = map[netconf.ID]time.Time{}
+	}
+	s.polled[gateway] = time.Now()
+}
+
+// absentGateways lists those that report no uploads, or are silent, unless all are. A gateway that
+// polls and does not report is overloaded, and so has clients.
+func (r round) absentGateways() (absent []int) {
+	s := &r.reach
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reporters := r.reporters(r.number)
+	serving := r.Net.At(r.number).Serving(1, netconf.Gateway)
+	for _, gateway := range serving {
+		hasClients := time.Since(s.polled[gateway]) < r.Net.Period
+		if slices.Contains(reporters, gateway) {
+			hasClients = slices.Contains(s.rounds[r.number].reports[gateway], api.WorkerAnswered)
+		}
+		if !hasClients {
+			absent = append(absent, gateway.Index)
+		}
+	}
+	if len(absent) == len(serving) {
+		return nil
+	}
+	return absent
 }
 
 // isUnreached reports whether some gateways' links to a worker are all broken, or so many of them that clients

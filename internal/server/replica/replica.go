@@ -48,6 +48,9 @@ type Ledger interface {
 	// Commits waits until the round next has ended, and returns record.Commits.Update for it.
 	Commits(ctx context.Context, next uint64) (record.Commits, error)
 	Forget(ctx context.Context, below uint64) error
+	// Epochs and SwapEpochs read and write the one value that belongs to no round; see record.Epochs.
+	Epochs(ctx context.Context) ([]byte, error)
+	SwapEpochs(ctx context.Context, old, value []byte) error
 	Healthy() bool
 }
 
@@ -58,7 +61,7 @@ type Config struct {
 	Signing func(public []byte) ed25519.PrivateKey // nil if this replica lacks that key
 	Ledger  Ledger
 	Client  *rpc.Client
-	Disk    durable.Folder // for shares of round secrets
+	Disk    durable.Folder // for shares of round secrets and ticket keys
 	Random  io.Reader
 	Wall    func() time.Time // this machine's clock: one vote among the replicas
 	Log     *slog.Logger
@@ -79,9 +82,9 @@ type Replica struct {
 	monitor *monitor
 
 	// These are at position 1 only.
-	ticketKeys *ticketKeyStore
-	intake     intakeState
-	reach      reachState
+	epochs *epochStore
+	intake intakeState
+	reach  reachState
 
 	reported reportedLengths // at position 1
 }
@@ -111,10 +114,12 @@ func New(cfg Config) *Replica {
 		serveRecord(r, record.Outcome)
 		r.serve(api.Commits, r.serveCommits)
 		r.serve(api.Summary, r.serveSummary)
+		api.Expiry.Serve(r.Mux, r.serveExpiry)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
-		r.ticketKeys = newTicketKeyStore(r)
+		r.epochs = newEpochStore(r)
+		r.serve(api.EpochShare, r.epochs.serveShare)
 		r.Recorder.AddSource(r.intake.report)
 		r.Recorder.AddSource(r.reportBrokenLinks)
 	}
@@ -131,8 +136,8 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.poll(ctx) })
 	wg.Go(func() { r.secrets.sweep(ctx) })
 	wg.Go(func() { r.expireRounds(ctx) })
-	if r.ticketKeys != nil {
-		wg.Go(func() { r.ticketKeys.run(ctx) })
+	if r.epochs != nil {
+		wg.Go(func() { r.epochs.run(ctx) })
 	}
 	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })
@@ -141,12 +146,8 @@ func (r *Replica) Run(ctx context.Context) {
 }
 
 func (r *Replica) poll(ctx context.Context) {
-	var copySalts replicaclient.Subscriber
-	if r.ticketKeys != nil {
-		copySalts = r.ticketKeys.receive
-	}
 	replicas := replicaclient.New(r.Net, r.Self.Position, r.Client)
-	replicas.Poll(ctx, replicaclient.PollInterval, r.clock.Read, copySalts, r.Sync)
+	replicas.Poll(ctx, replicaclient.PollInterval, r.clock.Read, r.Sync)
 }
 
 // expireRounds runs at each cutoff. Position 1 closes the round, and any that passed while it was
@@ -244,19 +245,16 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 		answer.Config, answer.Stale = r.Describe(req.From)
 	}
 	if req.From.Role == netconf.Gateway {
+		r.reach.notePoll(req.From)
 		if news := r.monitor.news(); slices.Contains(news, api.CannotWork) {
 			answer.Bulletin = news
 		}
 	}
 
 	// A stale replica may not know that the caller is revoked.
-	if r.ticketKeys != nil && !answer.Stale {
-		switch req.From.Role {
-		case netconf.Gateway:
-			answer.TicketKeys = record.EncodeTicketKeys(r.ticketKeys.give())
-		case netconf.Replica:
-			answer.Salts = r.ticketKeys.encodeSalts()
-		}
+	if r.epochs != nil && req.From.Role == netconf.Gateway && !answer.Stale {
+		answer.TicketKeys = r.epochs.give()
+		defer clear(answer.TicketKeys)
 	}
 	return json.Marshal(answer)
 }

@@ -371,7 +371,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 		return record.Ended{}, err
 	}
 
-	ended := record.Ended{Committed: true, Empty: isEmpty(input), ShardKey: assignment.ShardKey, ReplyReplicas: make([][2]int, len(hedges))}
+	ended := record.Ended{Committed: true, Empty: isEmpty(input), ReplyReplicas: make([][2]int, len(hedges))}
 	for i, stored := range answers {
 		// Each answer is the digest and size of the shard's page of the board. If the two could
 		// differ, position 3 could choose which readers see which knocks.

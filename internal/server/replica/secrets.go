@@ -15,7 +15,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/clock"
-	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -69,7 +68,7 @@ func (s *secretStore) sharing() sharing { return sharing(s.Net.Replicas(s.Self.P
 // because rounds must go on while two replicas are down.
 func (s *secretStore) distribute(ctx context.Context, round uint64, secret *mix.Secret) error {
 	hash := secret.Hash()
-	request := func(k int) []byte { return slices.Concat(hash[:], s.sharing().share(secret, k)) }
+	request := func(k int) []byte { return slices.Concat(hash[:], s.sharing().share(secret[:], k)) }
 	majority := s.Net.Majority(s.Self.Position)
 
 	if s.sharing() > netconf.MinReplicas {
@@ -95,7 +94,7 @@ func (s *secretStore) serveShare(_ context.Context, req rpc.Request, round uint6
 	switch n := len(mix.Digest{}); len(req.Body) {
 	case n:
 		return durable.Read(s.Disk, durable.Name(shareFile, round, mix.Digest(req.Body)))
-	case n + s.sharing().shareSize():
+	case n + s.sharing().shareSize(len(mix.Secret{})):
 		return nil, s.store(durable.Name(shareFile, round, mix.Digest(req.Body)), req.Body[n:])
 	}
 	return nil, rpc.ErrBadRequest
@@ -105,38 +104,15 @@ func (s *secretStore) serveShare(_ context.Context, req rpc.Request, round uint6
 // that has it in memory. It never draws another. Then it stores this replica's
 // share if that is missing, so that the round can lose any one disk again.
 func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest) {
-	var mu sync.Mutex
-	shares := make([][]byte, s.sharing())
 	calls := s.shareCalls(round, func(int) []byte { return hash[:] })
-	for k := range calls {
-		calls[k].Check = func(b []byte) error {
-			mu.Lock()
-			defer mu.Unlock()
-			shares[k] = b
-			secret, ok := s.sharing().combine(shares, hash)
-			if !ok {
-				return errors.New("another share is needed")
-			}
-			clear(secret[:])
-			return nil
-		}
-	}
-	calls = append(calls, replicaclient.SecretCall(round, hash).Each(s.Net.All(s.Self.Position, netconf.Replica))...)
-	answers, err := s.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls})
+	calls = append(calls, api.Secret.Call(round, nil).Each(s.Net.All(s.Self.Position, netconf.Replica))...)
+	b, err := s.sharing().collect(ctx, s.Client, rpc.Broadcast{Calls: calls}, len(mix.Secret{}), hash)
 	if err != nil {
 		return
 	}
 
-	mu.Lock()
-	secret, ok := s.sharing().combine(shares, hash)
-	mu.Unlock()
-	if b := answers[0].Body; len(b) == len(mix.Secret{}) && (*mix.Secret)(b).Hash() == hash { // a truncated share can have that length too
-		secret = (*mix.Secret)(b)
-	} else if !ok {
-		return
-	}
-
-	own := s.sharing().share(secret, s.Self.Index)
+	secret := (*mix.Secret)(b)
+	own := s.sharing().share(secret[:], s.Self.Index)
 	name := durable.Name(shareFile, round, hash)
 	defer clear(own)
 	s.set(round, secret)

@@ -76,7 +76,6 @@ func (c *Client) pollOnce(ctx context.Context, replica netconf.ID, subscribers [
 	}
 	defer clear(body)
 	defer clear(answer.TicketKeys)
-	defer clear(answer.Salts)
 	if err != nil {
 		answer = api.PollAnswer{}
 	}

@@ -36,12 +36,12 @@ type row struct {
 
 // NewIndex sorts a shard's onions by ID. It is a bucket sort. IDs are hashes, so the
 // groups are small, unless a client has searched for onions with similar IDs.
-func NewIndex(onions []byte) Index {
+func NewIndex(onions []byte, shard int) Index {
 	ids := make([]onion.ID, len(onions)/onion.Size)
 	ends := make([]int32, len(ids)/2+2)
 	group := func(id *onion.ID) int { return place(id[:], len(ends)-1) }
 	for k := range ids {
-		ids[k] = (*onion.Onion)(onions[k*onion.Size:]).ID()
+		ids[k] = (*onion.Onion)(onions[k*onion.Size:]).ID(uint16(shard))
 		ends[group(&ids[k])+1]++
 	}
 	for g := 1; g < len(ends); g++ {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -19,10 +17,17 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
+// MaxLookup is the most IDs for one Lookup or Prefetch.
+const MaxLookup = intake.MaxLookup
+
 // An Ending is how a round ended for everyone. Status is Replied if it committed.
 type Ending struct {
-	Round    uint64
-	Status   wire.Status
+	Round  uint64
+	Status wire.Status
+	// Proof and Before are as in wire.Outcome. They are zero if no replica gave a proof in time.
+	Proof  netconf.Signature
+	Before uint64
+
 	storedBy [][2]int
 	shardKey record.ShardKey
 	empty    bool // it committed with no onion, so no worker need be asked
@@ -34,14 +39,13 @@ func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	ended, err := replicaclient.Get(ctx, r.Client, record.Outcome, round)
 	switch {
 	case errors.Is(err, rpc.ErrGone):
-		return Ending{Round: round, Status: wire.Expired}, nil
+		return r.Denial(ctx, round, wire.Expired), nil
 	case err != nil:
 		return Ending{}, err
 	case !ended.Committed:
-		return Ending{Round: round, Status: wire.Aborted}, nil
-	default:
-		return Ending{round, wire.Replied, ended.ReplyReplicas, ended.ShardKey, ended.Empty}, nil
+		return r.Denial(ctx, round, wire.Aborted), nil
 	}
+	return Ending{Round: round, Status: wire.Replied, storedBy: ended.ReplyReplicas, shardKey: ended.ShardKey, empty: ended.Empty}, nil
 }
 
 // Shards is the number of shards in a round that committed.
@@ -55,99 +59,39 @@ func (e Ending) StoredBy(shard int) (workers [2]int) {
 	return workers
 }
 
-// ShardOf returns a function that gives the shard which has an onion's outcome.
-func (e Ending) ShardOf() func(onion.ID) int { return e.shardKey.Chooser(max(e.Shards(), 1)) }
+// ShardOf returns the shard in which to look for an onion that names one. It is always below max(Shards, 1). If
+// the round has no shard of that name, it is one that does not have the ID either.
+func (e Ending) ShardOf(named uint16, id onion.ID) int {
+	shards := max(e.Shards(), 1)
+	if named == onion.ShardByID && e.shardKey != (record.ShardKey{}) {
+		return e.shardKey.ShardOf(id, shards)
+	}
+	return int(named) % shards
+}
 
-// Answers holds the outcomes of some of the onions that were asked for.
+// Answers holds the outcomes of the onions of one Lookup.
 type Answers struct {
-	Indexes []int // which onions
-	end     Ending
-	places  []int32 // where each is in found
-	found   []byte  // as intake.Lookup returns it; nil unless the round committed with onions
+	end   Ending
+	found []byte // as intake.Lookup returns it; nil unless the round committed with onions
 }
 
-// Outcome returns that of the onion at Indexes[k].
-func (a Answers) Outcome(k int) wire.Outcome {
-	outcome := wire.Outcome{Round: a.end.Round, Status: a.end.Status}
+// Outcome sets dst to that of the k'th onion.
+func (a *Answers) Outcome(k int, dst *wire.Outcome) {
+	*dst = wire.Outcome{Round: a.end.Round, Status: a.end.Status, Proof: a.end.Proof, Before: a.end.Before}
 	if a.end.Status != wire.Replied {
-		return outcome
+		return
 	}
-	if a.end.empty {
-		outcome.Status = wire.NotIncluded
-	} else if found := a.found[int(a.places[k])*intake.AnswerSize:]; found[0] == 1 {
-		outcome.Reply = onion.Reply(found[1:])
-	} else {
-		outcome.Status = wire.NotIncluded
+	if a.found == nil || a.found[k*intake.AnswerSize] != 1 {
+		dst.Status = wire.NotIncluded
+		return
 	}
-	return outcome
+	dst.Reply = onion.Reply(a.found[k*intake.AnswerSize+1:])
 }
 
-// A lookup is one call's worth of onions, which all have one assigned shard.
-type lookup struct {
-	shard   int
-	ids     []byte  // all different
-	indexes []int   // the onions that it answers for
-	places  []int32 // where the ID of each of those is in ids
-
-	prefetched chan struct{} // nil without a prefetch; closed when that has ended
-	found      []byte        // the prefetch's result, or nil
-}
-
-func divide(ids []onion.ID, key record.ShardKey, shards int) (lookups []*lookup) {
-	byShard := make([][]int, max(shards, 1))
-	for shard := range byShard {
-		byShard[shard] = make([]int, 0, len(ids)/len(byShard)*9/8)
-	}
-	shardOf := key.Chooser(len(byShard))
-	for i, id := range ids {
-		shard := shardOf(id)
-		byShard[shard] = append(byShard[shard], i)
-	}
-
-	seen := map[onion.ID]int{}
-	for shard, all := range byShard {
-		clear(seen)
-		lookups = append(lookups, lookupsOf(shard, ids, all, seen)...)
-	}
-	return lookups
-}
-
-// lookupsOf asks for each ID once, and puts its copies last. Copies all have one shard, so whoever
-// sent them could otherwise aim a whole table's lookups at one worker. seen is empty scratch space.
-func lookupsOf(shard int, ids []onion.ID, indexes []int, seen map[onion.ID]int) (lookups []*lookup) {
-	answerFor := func(index, number int) *lookup {
-		l := lookups[number/intake.MaxLookup]
-		l.indexes = append(l.indexes, index)
-		l.places = append(l.places, int32(number%intake.MaxLookup))
-		return l
-	}
-
-	var copies []int
-	for k, index := range indexes {
-		if _, ok := seen[ids[index]]; ok {
-			copies = append(copies, index)
-			continue
-		}
-
-		number := len(seen)
-		seen[ids[index]] = number
-		if number%intake.MaxLookup == 0 {
-			size := min(len(indexes)-k, intake.MaxLookup)
-			lookups = append(lookups, &lookup{shard: shard, ids: make([]byte, 0, size*intake.IDSize), indexes: make([]int, 0, size), places: make([]int32, 0, size)})
-		}
-		l := answerFor(index, number)
-		l.ids = append(l.ids, ids[index][:]...)
-	}
-
-	for _, index := range copies {
-		answerFor(index, seen[ids[index]])
-	}
-	return lookups
-}
-
-func (l *lookup) call(endpoint api.Endpoint[api.ShardArgs], round uint64) rpc.Call {
-	size := len(l.ids) / intake.IDSize * intake.AnswerSize
-	call := endpoint.CallUpTo(size, api.ShardArgs{Round: round, Shard: l.shard}, l.ids)
+func lookupCall(endpoint api.Endpoint[api.ShardArgs], round uint64, shard int, ids []onion.ID) rpc.Call {
+	size := len(ids) * intake.AnswerSize
+	// A call that is no longer waited for may still read its body, so that is a copy.
+	call := endpoint.CallUpTo(size, api.ShardArgs{Round: round, Shard: shard}, slices.Clone(flatten(ids)))
 	call.Check = func(found []byte) error {
 		if len(found) != size {
 			return errors.New("a lookup's answer is too short")
@@ -157,106 +101,77 @@ func (l *lookup) call(endpoint api.Endpoint[api.ShardArgs], round uint64) rpc.Ca
 	return call
 }
 
-// Prefetched is replies that were asked for before their round ended. Only Answer can
+// Prefetched is replies that were asked for before their round ended. Only Lookup can
 // read them, and it needs the round's Ending, so no reply can leave before the commit.
 type Prefetched struct {
-	round    uint64
-	shardKey record.ShardKey
-	shards   int
-	lookups  []*lookup
+	done  chan struct{}
+	found []byte // nil if the call failed
 }
 
-// Prefetch starts to fetch replies, and returns at once. The workers answer as soon as they
-// have synced them, so the transfer overlaps the slower shards and the commit. It may
+// Prefetch starts to fetch up to MaxLookup replies from one shard, and returns at once. The workers answer
+// as soon as they have synced them, so the transfer overlaps the slower shards and the commit. It may
 // return nil.
-func (r *Relay) Prefetch(ctx context.Context, round uint64, ids []onion.ID) *Prefetched {
-	r.mu.Lock()
-	open := r.intakes[round%2]
-	r.mu.Unlock()
-	if open.round != round {
+func (r *Relay) Prefetch(ctx context.Context, round uint64, shard int, ids []onion.ID) *Prefetched {
+	open := r.intake(round)
+	if open.round != round || shard < 0 || shard >= open.Shards() {
 		return nil
 	}
 
-	p := &Prefetched{round, open.ShardKey, open.Shards(), divide(ids, open.ShardKey, open.Shards())}
-	for _, l := range p.lookups {
-		// The first worker makes the table and sends it to the second. Asking the second
-		// keeps these transfers from competing with that one, which the commit waits for.
-		first := open.Logs[l.shard]
-		calls := l.call(api.Prefetch, round).Each(record.Workers(first[1].Worker, first[0].Worker))
-		l.prefetched = make(chan struct{})
-		go func() {
-			defer close(l.prefetched)
-			l.found, _ = r.client.First(ctx, rpc.Hedge{Calls: calls, Once: true})
-		}()
-	}
+	// The first worker makes the table and sends it to the second. Of two that are equally near, asking the second
+	// keeps these transfers from competing with that one, which the commit waits for.
+	pair := open.Logs[shard]
+	workers := r.net.At(round).Nearest(r.self, record.Workers(pair[1].Worker, pair[0].Worker))
+	calls := lookupCall(api.Prefetch, round, shard, ids).Each(workers)
+
+	p := &Prefetched{done: make(chan struct{})}
+	go func() {
+		defer close(p.done)
+		p.found, _ = r.client.First(ctx, rpc.Hedge{Calls: calls, Once: true})
+	}()
 	return p
 }
 
-// Outcomes waits for a round's end, and then calls tell once for each onion. It is End
-// and Answer in one.
-func (r *Relay) Outcomes(ctx context.Context, round uint64, ids []onion.ID, tell func(int, wire.Outcome)) error {
-	end, err := r.End(ctx, round)
-	if err != nil {
-		return err
+// Lookup waits for the outcomes of up to MaxLookup onions of one shard; see Ending.ShardOf. early is the result
+// of Prefetch for the same arguments, or nil. If every copy of the shard's table is lost,
+// the outcome is Expired, which says only that it can no longer be known.
+func (r *Relay) Lookup(ctx context.Context, end Ending, shard int, ids []onion.ID, early *Prefetched) (Answers, error) {
+	if end.Status != wire.Replied || end.empty {
+		return Answers{end: end}, nil
 	}
-	return r.Answer(ctx, end, ids, nil, func(answers Answers) {
-		for k, index := range answers.Indexes {
-			tell(index, answers.Outcome(k))
-		}
-	})
-}
-
-// Answer fetches the outcomes of onions, each from its assigned shard. It calls tell with
-// some of them at a time, as they arrive and from several goroutines. Unless it fails, it
-// tells each once. early is the result of Prefetch for the same onions, or nil. If every copy of an onion's
-// table is lost, its outcome is Expired, which says only that the outcome can no longer be known.
-func (r *Relay) Answer(ctx context.Context, end Ending, ids []onion.ID, early *Prefetched, tell func(Answers)) error {
-	if end.Status == wire.Replied && end.Shards() == 0 {
-		return errors.New("the outcome record names no shard")
+	if shard < 0 || shard >= end.Shards() {
+		return Answers{}, errors.New("the outcome record names no such shard")
 	}
-	if early == nil || early.round != end.Round || early.shardKey != end.shardKey || early.shards != end.Shards() {
-		early = &Prefetched{lookups: divide(ids, end.shardKey, end.Shards())}
+	if found := early.wait(); len(found) == len(ids)*intake.AnswerSize {
+		return Answers{end, found}, nil
 	}
 
-	var g errgroup.Group
-	for _, l := range early.lookups {
-		g.Go(func() (err error) {
-			answers := Answers{Indexes: l.indexes, end: end, places: l.places}
-			if end.Status == wire.Replied && !end.empty {
-				answers.found, err = r.find(ctx, end, l)
-			}
-			if errors.Is(err, errLost) {
-				answers.end.Status = wire.Expired
-				err = nil
-			}
-			if err == nil {
-				tell(answers)
-			}
-			return err
-		})
+	found, err := r.find(ctx, end, shard, lookupCall(api.Lookup, end.Round, shard, ids))
+	if errors.Is(err, errLost) {
+		return Answers{end: Ending{Round: end.Round, Status: wire.Expired}}, nil
 	}
-	return g.Wait()
+	return Answers{end, found}, err
 }
 
 // prefetchGrace is how long after the commit a prefetch is still waited for. Its worker may
 // have failed, and another may have stored the replies in its place.
 const prefetchGrace = 300 * time.Millisecond
 
-// find returns the prefetch's result if that comes in time, and otherwise asks the workers
-// that hold the shard.
-func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error) {
-	if l.prefetched != nil {
-		select {
-		case <-l.prefetched:
-			if l.found != nil {
-				return l.found, nil
-			}
-		case <-time.After(prefetchGrace):
-		}
+func (p *Prefetched) wait() []byte {
+	if p == nil {
+		return nil
 	}
+	select {
+	case <-p.done:
+		return p.found
+	case <-time.After(prefetchGrace):
+		return nil
+	}
+}
 
+// find asks the workers that hold a shard, the nearest first.
+func (r *Relay) find(ctx context.Context, end Ending, shard int, call rpc.Call) ([]byte, error) {
 	// A lookup may wait for many rounds, and a removed worker's successor may meanwhile become the only one that answers.
-	sources := func() []netconf.ID { return record.Sources(r.net, end.Round, end.storedBy[l.shard]) }
+	sources := func() []netconf.ID { return record.Sources(r.net, end.Round, end.storedBy[shard]) }
 	for {
 		asked := sources()
 		asking, cancel := context.WithCancel(ctx)
@@ -265,7 +180,9 @@ func (r *Relay) find(ctx context.Context, end Ending, l *lookup) ([]byte, error)
 			}
 			cancel()
 		}()
-		found, err := r.askUnlessLost(asking, l.call(api.Lookup, end.Round).Each(asked))
+		holders := min(len(asked), 2)
+		nearestFirst := slices.Concat(r.net.Current().Nearest(r.self, asked[:holders]), asked[holders:])
+		found, err := r.askUnlessLost(asking, call.Each(nearestFirst))
 		changed := asking.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err == nil || !changed {

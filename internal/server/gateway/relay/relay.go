@@ -10,8 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -37,10 +38,12 @@ type Relay struct {
 	*clock.Clock
 	*replicaclient.Client
 	net    *netconf.Network
+	self   netconf.ID
 	client *rpc.Client
 
 	started  time.Time
 	accepted acceptedLengths
+	proofs   proofCache
 
 	heardWorker       atomic.Bool // see workers.go
 	cutOffFromWorkers atomic.Bool
@@ -48,13 +51,15 @@ type Relay struct {
 	mu sync.Mutex
 	// intakes holds two rounds, because the next round's intake is logged while this one is open.
 	intakes [2]openIntake
+	homes   [2]*netconf.Homes // likewise; see shards.go
 }
 
 // An openIntake says where one round's onions go.
 type openIntake struct {
 	round uint64
 	record.Assignment
-	reserve *lazyReserve
+	reserve   *lazyReserve
+	uncovered []int // see Relay.uncovered
 }
 
 // A lazyReserve is fetched only if it is needed, since asking for it makes the replicas choose it.
@@ -64,12 +69,14 @@ type lazyReserve struct {
 }
 
 // Connect returns the relay of a gateway.
-func Connect(node *config.Node) *Relay { return New(node.Net, rpc.Connect(node)) }
+func Connect(node *config.Node) *Relay { return New(node.Net, node.ID, rpc.Connect(node)) }
 
 // New is Connect over any client. Run must be running while it is used.
-func New(n *netconf.Network, client *rpc.Client) *Relay {
+func New(n *netconf.Network, self netconf.ID, client *rpc.Client) *Relay {
 	positionClock := clock.New(n, 1)
-	return &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, client: client, started: time.Now()}
+	r := &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, self: self, client: client, started: time.Now()}
+	r.proofs.calls = rate.NewLimiter(rate.Every(proofInterval), proofBurst)
+	return r
 }
 
 // SetStarved makes the relay spare its calls while the function reports true; see rpc.Client.SetStarved.
@@ -108,87 +115,66 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 		return nil
 	}
 	assignment, err := replicaclient.Get(ctx, r.Client, record.Intake, round)
+	if err != nil {
+		return err
+	}
+	intake := openIntake{round: round, Assignment: assignment, reserve: new(lazyReserve)}
+	intake.uncovered = r.uncovered(intake)
+
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s := &r.intakes[round%2]; err == nil && round > s.round {
-		*s = openIntake{round, assignment, new(lazyReserve)}
+	if round > r.intakes[round%2].round {
+		r.intakes[round%2] = intake
 	}
-	return err
+	return nil
 }
 
 // IsOpen reports whether Open would return at once.
-func (r *Relay) IsOpen(round uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.intakes[round%2].round >= round
-}
+func (r *Relay) IsOpen(round uint64) bool { return r.intake(round).round >= round }
 
 // DisksAreFull reports whether a round's intake record says so. It is false until IsOpen.
 func (r *Relay) DisksAreFull(round uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.intakes[round%2].round == round && r.intakes[round%2].DisksFull
+	intake := r.intake(round)
+	return intake.round == round && intake.DisksFull
 }
 
-// Progress receives reports on the onions in a Submit, by their indexes. Its functions
-// are called from several goroutines, and either may be nil.
-type Progress struct {
-	// Accepted means that the onions are synced on two machines.
-	Accepted func(onions []int)
-	// Held is called a few times a period while the workers answer, but none of the
-	// shard's logs accepts anything. Another gateway would do no better.
-	Held func(onions []int)
-}
-
-// Submit sends each onion to its assigned shard, and returns nil once all are accepted.
-// After an error, those that were not accepted may or may not be in the round; only
-// its outcome can tell.
-func (r *Relay) Submit(ctx context.Context, round uint64, onions []onion.Onion, progress Progress) error {
+// Submit hands up to MaxBatch onions to the shard that they name, and returns nil once they are synced in two zones.
+// After an error they may or may not be in the round; only its outcome can tell. A call that is no longer
+// waited for may still read them, so they must not change until the round has ended.
+//
+// held, unless it is nil, is called a few times a period while the workers answer, but none of the
+// shard's logs accepts anything. Another gateway would do no better.
+func (r *Relay) Submit(ctx context.Context, round uint64, shard int, onions []onion.Onion, held func()) error {
 	ctx, cancel := r.Until(ctx, r.net.SubmitEnds(round))
 	defer cancel()
 	if err := r.Open(ctx, round); err != nil {
 		return err
 	}
-	r.mu.Lock()
-	intake := r.intakes[round%2]
-	r.mu.Unlock()
-	if intake.round != round {
+	intake := r.intake(round)
+	switch {
+	case intake.round != round:
 		return errors.New("intake has closed")
-	}
-	if intake.DisksFull && len(onions) > 1 { // they were admitted before the record came
+	case shard < 0 || shard >= intake.Shards():
+		return errors.New("the round has no such shard")
+	case intake.DisksFull && len(onions) > 1: // they were admitted before the record came
 		return errors.New("the workers' disks are full")
 	}
 
 	r.accepted.update(round, func(known *roundLengths) { known.pending++ })
 	defer r.accepted.update(round, func(known *roundLengths) { known.pending-- })
+	return r.submitToShard(ctx, intake, shard, flatten(onions), held)
+}
 
-	shardOf := intake.ShardKey.Chooser(intake.Shards())
-	byShard := map[int][]int{}
-	for k := range onions {
-		shard := shardOf(onions[k].ID())
-		byShard[shard] = append(byShard[shard], k)
-	}
+// flatten returns the memory of some onions or IDs, without copying it.
+func flatten[T onion.Onion | onion.ID](items []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), len(items)*int(unsafe.Sizeof(*new(T))))
+}
 
-	var g errgroup.Group
-	for shard, indexes := range byShard {
-		body := make([]byte, 0, len(indexes)*onion.Size)
-		for _, k := range indexes {
-			body = append(body, onions[k][:]...)
-		}
-		held := func() {
-			if progress.Held != nil {
-				progress.Held(indexes)
-			}
-		}
-		g.Go(func() error {
-			err := r.submitToShard(ctx, intake, shard, body, held)
-			if err == nil && progress.Accepted != nil {
-				progress.Accepted(indexes)
-			}
-			return err
-		})
-	}
-	return g.Wait()
+// intake returns what is known in a round's place, which may belong to another round.
+func (r *Relay) intake(round uint64) openIntake {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.intakes[round%2]
 }
 
 // submitToShard returns nil once one of a shard's logs has accepted a batch. If a
@@ -223,7 +209,7 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		// A call to a silent worker fails last. So if the last error is a refusal, every
 		// worker was reachable.
 		_, refused := errors.AsType[rpc.Status](err)
-		if refused && ctx.Err() == nil && time.Since(lastHeld) > r.net.HeldInterval() && r.Now().Before(r.net.Deadline(round)) {
+		if refused && held != nil && ctx.Err() == nil && time.Since(lastHeld) > r.net.HeldInterval() && r.Now().Before(r.net.Deadline(round)) {
 			lastHeld = time.Now()
 			held()
 		}
@@ -280,22 +266,22 @@ func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
 	return intake.AllLogsOf(shard, intake.reserve.logs)
 }
 
-// State says why an outcome may be late. It distinguishes a position that has lost its ledger
+// State is wire.Ready, wire.Stalled or wire.Elsewhere. It distinguishes a position that has lost its ledger
 // from a gateway that is cut off from its position, because clients should change gateway at
 // once in the second case. A small side of a partition that spans zones can still look like the first.
-func (r *Relay) State(ctx context.Context) wire.State {
+func (r *Relay) State(ctx context.Context) wire.Status {
 	heard, healthy := r.Contact()
 	if healthy && r.client.CutOffFor() > 0 {
-		return wire.CutOff // the ledger runs, but this gateway hears too few replicas to believe them
+		return wire.Elsewhere // the ledger runs, but this gateway hears too few replicas to believe them
 	}
 	if healthy && r.CutOffFromWorkers() {
-		return wire.CutOff
+		return wire.Elsewhere
 	}
 	if healthy {
-		return wire.Slow
+		return wire.Ready
 	}
 	if heard < r.net.Majority(1) && !r.client.Starved() && !r.reachesOtherZones(ctx) {
-		return wire.CutOff
+		return wire.Elsewhere
 	}
 	return wire.Stalled
 }

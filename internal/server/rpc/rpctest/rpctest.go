@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -39,8 +38,8 @@ func Endpoint(path string) string {
 }
 
 // Poll is a healthy replica's answer at /poll, which lists the given ticket keys.
-func Poll(keys ...record.TicketKey) []byte {
-	b, _ := json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Healthy: true, TicketKeys: record.EncodeTicketKeys(keys)})
+func Poll(keys ...api.TicketKey) []byte {
+	b, _ := json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Healthy: true, TicketKeys: api.EncodeTicketKeys(keys...)})
 	return b
 }
 

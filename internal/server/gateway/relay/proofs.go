@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A denial that position 1 has signed is final for a client, from any one gateway. Without the signature it needs
+// the word of a second one. So a proof only saves time, and is not waited for long. Anybody can
+// invent claims for old rounds, so the calls that fetch proofs have a fixed limit.
+
+const (
+	proofTimeout   = 500 * time.Millisecond
+	proofInterval  = 100 * time.Millisecond
+	proofBurst     = 2 * netconf.RecentRounds
+	abortProofKept = 1 << 10
+)
+
+// A proofCache is safe for concurrent use.
+type proofCache struct {
+	calls *rate.Limiter
+
+	mu      sync.Mutex
+	edition *netconf.Edition // the newest when the proofs were fetched; another may change the signing key
+	expiry  wire.Expiry
+	aborts  map[uint64]netconf.Signature
+}
+
+// Denial returns the Ending of a round that is known to be Aborted or Expired, with a proof if one can be had.
+// It blocks for half a second at most, and not at all if the proof is cached or the limit on calls is reached.
+func (r *Relay) Denial(ctx context.Context, round uint64, status wire.Status) Ending {
+	end := r.KnownDenial(round, status)
+	if end.Proof != (netconf.Signature{}) || !r.proofs.calls.Allow() {
+		return end
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	if status == wire.Aborted {
+		r.fetchAbortProof(ctx, round)
+	} else {
+		r.fetchExpiry(ctx)
+	}
+	return r.KnownDenial(round, status)
+}
+
+// KnownDenial is Denial without any call.
+func (r *Relay) KnownDenial(round uint64, status wire.Status) Ending {
+	c := &r.proofs
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if newest := r.net.Newest(); c.edition != newest {
+		c.edition = newest
+		c.expiry = wire.Expiry{}
+		c.aborts = map[uint64]netconf.Signature{}
+	}
+
+	end := Ending{Round: round, Status: status}
+	if status == wire.Aborted {
+		end.Proof = c.aborts[round]
+	} else if round < c.expiry.Before {
+		end.Proof = c.expiry.Signature
+		end.Before = c.expiry.Before
+	}
+	return end
+}
+
+func (r *Relay) fetchAbortProof(ctx context.Context, round uint64) {
+	summary, err := r.Summary(ctx, round)
+	if err != nil || summary.Pages() > 0 {
+		return
+	}
+
+	c := &r.proofs
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.aborts) == abortProofKept {
+		clear(c.aborts)
+	}
+	c.aborts[round] = summary.Signature
+}
+
+func (r *Relay) fetchExpiry(ctx context.Context) {
+	call := api.Expiry.Call(api.None{}, nil)
+	call.Check = func(b []byte) error {
+		var expiry wire.Expiry
+		if json.Unmarshal(b, &expiry) != nil || !expiry.Verify(r.net) {
+			return errors.New("position 1 did not sign the expiry")
+		}
+
+		c := &r.proofs
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if expiry.Before > c.expiry.Before {
+			c.expiry = expiry
+		}
+		return nil
+	}
+	r.client.Broadcast(ctx, rpc.Broadcast{Calls: call.Each(r.net.All(1, netconf.Replica)), Once: true})
+}
