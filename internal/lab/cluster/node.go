@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -165,12 +166,16 @@ func (n *Node) probe(ctx context.Context) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for announced := n.ID.Role != netconf.Gateway; !announced; {
-		f, err := wire.Read(conn)
-		if err != nil {
-			return fmt.Errorf("no round is announced: %w", err)
-		}
-		_, announced = f.(wire.Announce)
+	if n.ID.Role != netconf.Gateway {
+		return nil
+	}
+
+	welcome, err := wire.Greet(conn, n.cluster.Net.RoundAt(time.Now()))
+	if err == nil && !welcome.HasKeys {
+		err = errors.New(welcome.Status.String())
+	}
+	if err != nil {
+		return fmt.Errorf("no round is announced: %w", err)
 	}
 	return nil
 }

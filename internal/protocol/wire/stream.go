@@ -43,6 +43,18 @@ func ParsePlainWelcome(message []byte) (Welcome, error) {
 	return parseWelcome(message)
 }
 
+// Greet sends a Greeting on a new connection, and waits for its Welcome. It is for tools; a client does not block.
+func Greet(conn io.ReadWriter, round uint64) (Welcome, error) {
+	if _, err := conn.Write(AppendFramed(nil, Greeting(round))); err != nil {
+		return Welcome{}, err
+	}
+	message, err := ToClient().Read(conn)
+	if err != nil {
+		return Welcome{}, err
+	}
+	return ParsePlainWelcome(message)
+}
+
 // AppendFramed adds a message and its length to dst.
 func AppendFramed(dst, message []byte) []byte {
 	return append(be.AppendUint16(dst, uint16(len(message))), message...)
