@@ -6,12 +6,13 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A flooded gateway tells clients apart by the /24 prefix of their TLS handshake. That cannot
+// A flooded gateway tells clients apart by the /24 prefix of their handshake. That cannot
 // be forged, so the generator needs addresses that really are its machine's.
 var (
 	// loopbackSources is 65,536 prefixes, which are local on any Linux machine.
@@ -84,4 +85,9 @@ func (g *generator) dialFrom(source netip.Addr, to *account) netem.Dial {
 		dialer.Control = deferPortChoice
 	}
 	return dialSocket(g.delayDial(g.gate.Around(dialer.DialContext)), to)
+}
+
+// dialTLS is dialFrom, for a gateway's TLS.
+func (g *generator) dialTLS(source netip.Addr, to *account, protocol string) fetch.Dial {
+	return fetch.TLS(g.net, fetch.Plain(g.net, g.dialFrom(source, to)), protocol)
 }

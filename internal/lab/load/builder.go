@@ -20,6 +20,7 @@ type builder struct {
 	// These are for the onions that are wrapped together.
 	bare      []*builtOnion
 	cores     []onion.Core
+	shards    []uint16
 	ephemeral []byte
 	wrapped   []byte
 	keys      []onion.ReplyKeys
@@ -36,32 +37,59 @@ func newBuilder(g *generator) *builder {
 	}
 }
 
-// build wraps the clients' onions, and saves their reply keys.
-func (b *builder) build(p *plan, clients []int, due time.Time, keys []onion.ReplyKeys) []onion.Onion {
+// A parcel is an onion that is ready to be sent.
+type parcel struct {
+	onion onion.Onion
+	shard uint16
+}
+
+// build wraps the clients' onions, saves their reply keys, and records them.
+func (b *builder) build(p *plan, clients []int, due time.Time) []parcel {
 	g := b.g
 	all := b.all[:len(clients)]
 	for i, c := range clients {
-		var heard quote
 		if p.parts[c].Quote {
-			heard = g.recorder.quote(c)
+			p.heard[c] = g.recorder.quote(c)
 		}
-		client := g.numbers.inRecord(c)
-		p.beginIn(&all[i], &b.streams[i], client, heard)
-		all[i] = *p.prepare(client, &all[i])
+		shard, fixed := p.fixedShard(g.numbers.inRecord(c))
+		if !fixed {
+			shard = g.backend.shard(p, c)
+		}
+		b.begin(i, p, c, shard)
 	}
 	b.finish(p.route, all)
 
-	onions := make([]onion.Onion, len(clients))
+	parcels := make([]parcel, len(clients))
 	for i, c := range clients {
-		onions[i] = all[i].onion
-		keys[c] = all[i].keys
+		parcels[i] = parcel{all[i].onion, all[i].shard}
+		p.keys[c] = all[i].keys
 		event := all[i].event(p, p.parts[c], due, g.net.Period)
 		if !p.parts[c].TLS && !g.Workload.Direct {
 			event.Marks |= check.Datagram
 		}
 		g.recorder.built(p.round, c, event)
 	}
-	return onions
+	return parcels
+}
+
+// redirect wraps a client's onion anew, for another shard. What the record says about it still holds.
+func (b *builder) redirect(p *plan, client int, shard uint16) parcel {
+	b.begin(0, p, client, shard)
+	b.finish(p.route, b.all[:1])
+	p.keys[client] = b.all[0].keys
+	return parcel{b.all[0].onion, shard}
+}
+
+// begin prepares a client's onion in the i'th place.
+func (b *builder) begin(i int, p *plan, client int, shard uint16) {
+	var heard quote
+	if p.parts[client].Quote {
+		heard = p.heard[client]
+	}
+	number := b.g.numbers.inRecord(client)
+	p.beginIn(&b.all[i], &b.streams[i], number, heard)
+	b.all[i].shard = shard
+	b.all[i] = *p.prepare(number, &b.all[i])
 }
 
 // finish adds the layers that each onion lacks. Those that have none yet, which
@@ -69,6 +97,7 @@ func (b *builder) build(p *plan, clients []int, due time.Time, keys []onion.Repl
 func (b *builder) finish(route *onion.Route, all []builtOnion) {
 	b.bare = b.bare[:0]
 	b.cores = b.cores[:0]
+	b.shards = b.shards[:0]
 	for i := range all {
 		f := &all[i]
 		if f.layer <= onion.Positions {
@@ -80,10 +109,11 @@ func (b *builder) finish(route *onion.Route, all []builtOnion) {
 		}
 		b.bare = append(b.bare, f)
 		b.cores = append(b.cores, f.core)
+		b.shards = append(b.shards, f.shard)
 	}
 
 	n := len(b.bare)
-	route.WrapBatch(b.wrapped[:n*onion.Size], 1, b.cores, b.ephemeral[:n*ephemeralSize], b.keys[:n])
+	route.WrapEach(b.wrapped[:n*onion.Size], b.cores, b.shards, b.ephemeral[:n*ephemeralSize], b.keys[:n])
 	for i, f := range b.bare {
 		f.onion = onion.Onion(b.wrapped[i*onion.Size:])
 		f.keys = b.keys[i]

@@ -3,12 +3,12 @@ package load
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -17,7 +17,7 @@ import (
 )
 
 // direct is the backend that acts as a gateway, with that gateway's keys and its relay code. It
-// records the frames that the gateway would have exchanged with the clients.
+// records the messages that the gateway would have exchanged with the clients.
 type direct struct {
 	g        *generator
 	relay    *relay.Relay
@@ -25,10 +25,10 @@ type direct struct {
 	gateway  int
 
 	mu      sync.Mutex
-	pending map[uint64]*pendingReplies
+	pending map[uint64]map[uint16]*pendingReplies // by round and shard
 }
 
-// pendingReplies lists the onions of a round that were submitted.
+// pendingReplies lists the onions that were submitted to one shard in a round.
 type pendingReplies struct {
 	clients []int
 	claims  []onion.ID
@@ -41,7 +41,7 @@ func newDirect(g *generator) (*direct, error) {
 	}
 	g.net, g.maxChunk = node.Net, relay.MaxBatch // it follows editions as that gateway would
 	follower := configsync.Follow(node, slog.New(slog.DiscardHandler))
-	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, pending: map[uint64]*pendingReplies{}}, nil
+	return &direct{g: g, relay: relay.Connect(node), follower: follower, gateway: node.ID.Index, pending: map[uint64]map[uint16]*pendingReplies{}}, nil
 }
 
 func (d *direct) run(ctx context.Context, _ context.CancelFunc) error {
@@ -63,36 +63,56 @@ func (d *direct) route(ctx context.Context, round uint64) (*onion.Route, error) 
 
 func (d *direct) arrange(context.Context, *plan) {}
 
-func (d *direct) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
-	round := p.round
-	all := func(f wire.Frame) {
-		now := time.Now()
-		for _, c := range clients {
-			d.g.recorder.saw(c, d.gateway, f, now)
+func (d *direct) shard(p *plan, client int) uint16 { return p.homes.pick(d.gateway, client) }
+
+func (d *direct) send(ctx context.Context, p *plan, clients []int, parcels []parcel) {
+	now := time.Now()
+	late := !now.Before(d.g.net.Deadline(p.round))
+	senders := map[uint16][]int{}
+	onions := map[uint16][]onion.Onion{}
+	for i, c := range clients {
+		d.g.recorder.sent(p.round, c, d.gateway, wire.Upload, now, 0)
+		if late {
+			d.g.recorder.answered(p.round, c, d.gateway, wire.OtherRound, now)
 		}
+		shard := parcels[i].shard
+		senders[shard] = append(senders[shard], c)
+		onions[shard] = append(onions[shard], parcels[i].onion)
 	}
-	all(wire.Upload{Round: round})
-	if !time.Now().Before(d.g.net.Deadline(round)) {
-		all(wire.Refused{Round: round, Reason: wire.Late})
-		return
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for shard, clients := range senders {
+		d.expect(p.round, shard, clients, onions[shard])
+		wg.Go(func() {
+			// After an error, only the sealed round can say what became of the onions.
+			if !late && d.relay.Submit(ctx, p.round, int(shard), onions[shard], nil) == nil {
+				for _, c := range clients {
+					d.g.recorder.answered(p.round, c, d.gateway, wire.Accepted, time.Now())
+				}
+			}
+		})
 	}
+}
+
+// expect adds onions to those whose outcomes are to be collected.
+func (d *direct) expect(round uint64, shard uint16, clients []int, onions []onion.Onion) {
 	claims := make([]onion.ID, len(onions))
 	for i := range onions {
-		claims[i] = onions[i].ID()
+		claims[i] = onions[i].ID(shard)
 	}
-	// After an error, only the sealed round can say what became of the others.
-	d.relay.Submit(ctx, round, onions, relay.Progress{Accepted: func(accepted []int) {
-		for _, i := range accepted {
-			d.g.recorder.saw(clients[i], d.gateway, wire.Accepted{Round: round}, time.Now())
-		}
-	}})
+
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.pending[round] == nil {
-		d.pending[round] = new(pendingReplies)
+		d.pending[round] = map[uint16]*pendingReplies{}
 	}
-	o := d.pending[round]
-	o.clients, o.claims = append(o.clients, clients...), append(o.claims, claims...)
+	if d.pending[round][shard] == nil {
+		d.pending[round][shard] = new(pendingReplies)
+	}
+	o := d.pending[round][shard]
+	o.clients = append(o.clients, clients...)
+	o.claims = append(o.claims, claims...)
 }
 
 func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, err error) {
@@ -101,7 +121,7 @@ func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, 
 	case err != nil, end.Status == wire.Aborted:
 		return nil, err
 	case end.Status != wire.Replied:
-		return nil, session.ErrExpired
+		return nil, fetch.ErrExpired
 	}
 	summary, err := d.relay.Summary(ctx, round)
 	if err != nil {
@@ -119,31 +139,47 @@ func (d *direct) board(ctx context.Context, round uint64, _ int) (boxes []byte, 
 
 func (d *direct) collect(ctx context.Context, round uint64) {
 	d.mu.Lock()
-	o := d.pending[round]
+	byShard := d.pending[round]
 	delete(d.pending, round)
 	d.mu.Unlock()
-	if o == nil {
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for shard, o := range byShard {
+		for from := 0; from < len(o.claims); from += relay.MaxLookup {
+			to := min(from+relay.MaxLookup, len(o.claims))
+			wg.Go(func() { d.lookUp(ctx, round, int(shard), o.clients[from:to], o.claims[from:to]) })
+		}
+	}
+}
+
+// lookUp records the outcomes of some onions. An error leaves their clients without one, which the checker reports.
+func (d *direct) lookUp(ctx context.Context, round uint64, shard int, clients []int, claims []onion.ID) {
+	end, err := d.relay.End(ctx, round)
+	if err != nil {
+		return
+	}
+	answers, err := d.relay.Lookup(ctx, end, shard, claims, nil)
+	if err != nil {
 		return
 	}
 
-	// The outcomes are only stamped while the servers are timed. Their buffer is touched now,
-	// or its page faults would be counted in the servers' latency.
-	type arrival struct {
-		wire.Outcome
-		at int64 // Unix nanoseconds, or -1
+	// The outcomes are only stamped while the servers are timed.
+	at := time.Now()
+	r := d.g.recorder
+	var outcome wire.Outcome
+	for k := 0; r.milestones != nil && k < len(clients); k++ {
+		answers.Outcome(k, &outcome)
+		r.milestones.delivered(&outcome)
 	}
-	arrivals := slices.Repeat([]arrival{{at: -1}}, len(o.claims))
-	// An error leaves clients without an outcome, which the checker reports.
-	d.relay.Outcomes(ctx, round, o.claims, func(i int, outcome wire.Outcome) {
-		arrivals[i] = arrival{outcome, time.Now().UnixNano()}
-		d.g.recorder.milestones.delivered(outcome)
-	})
-
 	sleep.For(ctx, d.g.net.Period/stragglersDivisor)
-	for i, a := range arrivals {
-		if a.at != -1 {
-			event := d.g.recorder.saw(o.clients[i], d.gateway, a.Outcome, time.Unix(0, a.at))
-			d.g.recorder.delivered(round, o.clients[i], event)
+
+	for k, c := range clients {
+		answers.Outcome(k, &outcome)
+		e := check.Event{Kind: check.Outcome, Status: outcome.Status}
+		if outcome.Status == wire.Replied {
+			e, _ = r.replyEvent(round, c, &outcome.Reply)
 		}
+		r.delivered(round, c, r.addOn(round, c, d.gateway, e, at))
 	}
 }

@@ -58,7 +58,7 @@ func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 	if kind == mute || kind == abandoning {
 		gateway, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: c.drawGateway(client)})
 		tcp, err = c.g.dialFrom(c.g.source(client, 0), nil)(dialing, "tcp", gateway.Address)
-	} else if secure, err = c.dialRaw(dialing, client, nil); err == nil {
+	} else if secure, err = c.dialRaw(dialing, client, c.drawGateway(client), nil); err == nil {
 		tcp = socketOf(secure.Conn)
 	}
 	if err != nil {
@@ -83,7 +83,7 @@ func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 
 // trickle sends claims a byte at a time, until the connection ends.
 func trickle(conn *rawConn, perByte time.Duration) {
-	claim := conn.seal(wire.Append(nil, wire.Claim{}))
+	claim, _ := conn.seal(fillerClaim())
 	for i := 0; ; i++ {
 		conn.Write(claim[i%len(claim):][:1])
 		conn.SetReadDeadline(time.Now().Add(perByte))

@@ -70,7 +70,9 @@ func (s Spec) Covers(n *netconf.Network) check.Run {
 		Deadline:   n.Deadline,
 		MaxFakes:   onion.Positions * n.Newest().Distribution.K,
 		MaxUploads: func(round uint64) int { return n.At(round).MaxUploads() },
-		Flooded:    func(round uint64) bool { return s.flooded(n, round) },
+		// With addresses of its own, a generator is on loopback.
+		MayDuplicate: !s.Sources.IsValid(),
+		Flooded:      func(round uint64) bool { return s.flooded(n, round) },
 		Sending: func(round uint64) bool {
 			t := s.traffic(round)
 			return round >= s.Measured() && t.Sending*t.Connected > 0
@@ -151,8 +153,10 @@ type backend interface {
 	arrange(ctx context.Context, p *plan)
 	// route waits for a round's keys, until ctx ends.
 	route(ctx context.Context, round uint64) (*onion.Route, error)
-	// send takes the onions of clients, which it numbers from 0.
-	send(ctx context.Context, p *plan, clients []int, onions []onion.Onion)
+	// shard is the one for which a client's onion should be built. Clients are numbered from 0.
+	shard(p *plan, client int) uint16
+	// send takes the onions of clients.
+	send(ctx context.Context, p *plan, clients []int, onions []parcel)
 	// collect is called after every on-time send has returned. When it returns, their outcomes have been
 	// recorded or ctx has ended.
 	collect(ctx context.Context, round uint64)
@@ -187,6 +191,11 @@ type plan struct {
 	board [onion.MailboxSize]byte
 	parts []workload.Part // this generator's
 	older *roundInputs    // an earlier round's, if any
+	homes shardHomes
+
+	// These are by client, and are filled in as the onions are built.
+	keys  []onion.ReplyKeys
+	heard []quote // empty unless the workload quotes
 }
 
 // Run plays every round of the spec, or stops early with ctx. It calls progress
@@ -292,7 +301,10 @@ func (g *generator) play(ctx context.Context, p *plan) {
 	p.setRoute(g.Workload.Seed, route)
 	p.board = route.Board()
 	g.last.Store(new(p.roundInputs))
-	keys, chunks := g.recorder.begin(p.round), g.chunks(p.parts)
+	p.homes = newShardHomes(g.net.At(p.round))
+	p.keys = g.recorder.begin(p.round)
+	p.heard = make([]quote, len(g.recorder.quotes))
+	chunks := g.chunks(p.parts)
 
 	var next atomic.Int64
 	var wg, late sync.WaitGroup
@@ -302,7 +314,7 @@ func (g *generator) play(ctx context.Context, p *plan) {
 			for k := next.Add(1); int(k) <= len(chunks) && ctx.Err() == nil; k = next.Add(1) {
 				clients := chunks[k-1]
 				due := g.at(p.round, p.parts[clients[0]].Due)
-				onions := b.build(p, clients, due, keys)
+				onions := b.build(p, clients, due)
 				senders := &wg
 				if !due.Before(g.net.Deadline(p.round)) {
 					senders = &late

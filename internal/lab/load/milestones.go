@@ -61,7 +61,7 @@ func (h *milestones) accepted(round uint64) {
 	}
 }
 
-func (h *milestones) delivered(outcome wire.Outcome) {
+func (h *milestones) delivered(outcome *wire.Outcome) {
 	if h == nil {
 		return
 	}

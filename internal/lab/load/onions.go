@@ -34,7 +34,7 @@ type builtOnion struct {
 	keys   onion.ReplyKeys
 	layer  int // the position that the outermost layer so far is for
 	badAt  int // the position at which it must not open, if any
-	refuse wire.Reason
+	shard  uint16
 	random *rand.ChaCha8
 }
 
@@ -124,6 +124,9 @@ func (f *builtOnion) wrap(route *onion.Route, position int) *builtOnion {
 		var ephemeral [onion.KeySize]byte
 		f.random.Read(ephemeral[:])
 		f.layer--
+		if f.layer == 1 {
+			route = route.To(f.shard)
+		}
 		f.keys[f.layer-1] = route.Seal(f.outer(), f.layer, ephemeral[:])
 	}
 	return f
@@ -195,22 +198,20 @@ func (p *plan) attack(part workload.Part, own *builtOnion) *builtOnion {
 	layer := int(part.Layer)
 	if part.Act == workload.CopyOld {
 		if p.older != nil { // or else no round so far had keys
-			own = p.older.begin(int(part.Victim), quote{}).wrap(p.older.route, 1)
+			old := p.older.begin(int(part.Victim), quote{})
+			old.shard = own.shard
+			own = old.wrap(p.older.route, 1)
 			own.badAt = 1
 		}
 		return own
 	}
 	stolen := p.begin(int(part.Victim), quote{})
+	stolen.shard = own.shard
 	copy(own.core[:], stolen.core[:onion.MailboxSize])
 	switch part.Act {
 	case workload.Near:
 		own.core[part.Number/8%onion.MailboxSize] ^= 1 << (part.Number % 8)
-	case workload.WrongLength:
-		own.refuse = wire.Malformed
-	case workload.WrongRound:
-		if own.refuse = wire.Late; wrongRound(p.round, part) > p.round {
-			own.refuse = wire.Early
-		}
+	case workload.WrongLength, workload.WrongRound: // the onion is sound, and its request is not
 	case workload.Corrupt:
 		outer := own.wrap(p.route, layer).outer()
 		outer[own.random.Uint64()%uint64(len(outer))] ^= 1
@@ -235,7 +236,7 @@ func (p *plan) attack(part workload.Part, own *builtOnion) *builtOnion {
 
 // wrongRound returns a round so far from the right one that no clock error or lag makes it valid.
 func wrongRound(round uint64, part workload.Part) uint64 {
-	return [...]uint64{max(round, 2) - 2, round + 1000, 0, math.MaxUint64}[part.Number%4]
+	return [...]uint64{max(round, 2) - 2, round + 1000, 0, math.MaxUint32}[part.Number%4]
 }
 
 // event tells the checker what was built.
@@ -243,9 +244,14 @@ func (f *builtOnion) event(p *plan, part workload.Part, due time.Time, period ti
 	e := check.Event{
 		Kind:    check.Built,
 		At:      due.Add(time.Duration(p.group(part).Withhold * float64(period))).UnixNano(),
-		Reason:  f.refuse,
 		Mailbox: [onion.MailboxSize]byte(f.core[:]),
 		Body:    check.DigestOf(onion.Body(f.core[onion.MailboxSize:])),
+	}
+	switch part.Act {
+	case workload.WrongLength:
+		e.Marks |= check.Malformed
+	case workload.WrongRound:
+		e.Status = wire.OtherRound
 	}
 	if e.Mailbox == p.board {
 		e.Marks |= check.Knock
@@ -270,4 +276,35 @@ func (p *plan) group(part workload.Part) workload.Group {
 		return workload.Group{}
 	}
 	return p.Timing.Groups[part.Group-1]
+}
+
+// request returns the upload of a pending onion, for the wrong round if the part asks for that.
+func (p *pendingOnion) request(part *workload.Part) wire.Request {
+	r := wire.Request{Kind: wire.Upload, Round: p.plan.round, Shard: p.shard, Onion: &p.onion}
+	if part.Act == workload.WrongRound {
+		r.Round = wrongRound(r.Round, *part)
+	}
+	return r
+}
+
+// fillerClaim is a claim that only costs a gateway a response. Round 0 has always expired.
+func fillerClaim() wire.Request { return wire.Request{Kind: wire.Claim} }
+
+// extraUploads returns the uploads that follow a client's accepted one. The first and the last go to
+// the same mailbox with another body, so that the client's reply shows if they get in. The others are
+// random bytes, which are cheaper.
+func (p *plan) extraUploads(client int, shard uint16) (requests []wire.Request) {
+	f := p.begin(client, quote{})
+	f.shard = shard
+	f.random.Read(f.core[onion.MailboxSize:])
+	for k := 1; k < p.Hostile.OnionsEach; k++ {
+		next := *f
+		if k == 1 || k == p.Hostile.OnionsEach-1 {
+			next.wrap(p.route, 1)
+		} else {
+			f.random.Read(next.onion[:])
+		}
+		requests = append(requests, wire.Request{Kind: wire.Upload, Round: p.round, Shard: shard, Onion: &next.onion})
+	}
+	return requests
 }

@@ -2,16 +2,17 @@ package load
 
 import (
 	"context"
+	crand "crypto/rand"
 	"encoding/binary"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -19,42 +20,33 @@ import (
 // This file has what no real TLS client would do. It happens on a second connection, with a
 // goroutine and a ticket of its own, and bypasses the client's state machine.
 
-// rawStream, plus the number of the attempt, identifies in the record a request that is not the
-// machine's.
-const rawStream = 0xff00
-
-// fillerFrames is how many frames a client that never reads adds to each upload, to fill its buffers.
+// fillerClaims is how many claims a client that never reads adds to each upload, to fill its buffers.
 // It is just too few for a gateway to close the connection.
-const fillerFrames = 60
+const fillerClaims = 60
 
-// A rawConn is a connection, and the ticket of its greeting.
+// A rawConn is a connection, and the ticket of its Welcome.
 type rawConn struct {
 	net.Conn
-	gateway int
-	ticket  wire.Ticket
+	gateway    int
+	credential ticket.Credential
 }
 
-// dialRaw connects from a client's address, and reads the greeting up to its ticket.
-func (c *clientPool) dialRaw(ctx context.Context, client int, to *account) (*rawConn, error) {
-	gateway := c.drawGateway(client)
-	conn, err := session.TLS(c.g.net, c.g.dialFrom(c.g.source(client, 0), to))(ctx, gateway)
+// dialRaw connects from a client's address, and gets a ticket.
+func (c *clientPool) dialRaw(ctx context.Context, client, gateway int, to *account) (*rawConn, error) {
+	conn, err := c.g.dialTLS(c.g.source(client, 0), to, wire.ALPN)(ctx, gateway)
 	if err != nil {
 		return nil, err
 	}
 
 	raw := &rawConn{Conn: conn, gateway: gateway}
 	defer context.AfterFunc(ctx, raw.close)()
-	for {
-		f, err := wire.Read(conn)
-		if err != nil {
-			raw.close()
-			return nil, err
-		}
-		if t, ok := f.(wire.Ticket); ok {
-			raw.ticket = t
-			return raw, nil
-		}
+	welcome, err := wire.Greet(conn, c.g.net.RoundAt(time.Now()))
+	if err != nil {
+		raw.close()
+		return nil, err
 	}
+	raw.credential = welcome.Credential
+	return raw, nil
 }
 
 // drawGateway draws a gateway, unless the client is pinned to one.
@@ -67,43 +59,30 @@ func (c *clientPool) drawGateway(client int) int {
 
 func (c *rawConn) close() { socketOf(c.Conn).Close() }
 
-// seal returns a request for each frame.
-func (c *rawConn) seal(frames ...[]byte) (sealed []byte) {
-	for _, frame := range frames {
-		var id ticket.RequestID
-		binary.BigEndian.PutUint64(id[:], rand.Uint64())
-		request := ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, c.gateway, id, frame, 0)
-		sealed = wire.Append(sealed, wire.Sealed(request))
+// seal returns requests as they are to be written, and the exchange of the first.
+func (c *rawConn) seal(requests ...wire.Request) (framed []byte, first wire.Exchange) {
+	sealer := wire.Sealer{Random: crand.Reader}
+	for k := range requests {
+		x := wire.Exchange{Key: c.credential.Key, Nonce: sealer.NewNonce(), Gateway: uint16(c.gateway)}
+		message := sealer.Request(make([]byte, wire.LongSize), &x, &c.credential.Ticket, &requests[k])
+		sealer.Flush()
+		framed = wire.AppendFramed(framed, message)
+		if k == 0 {
+			first = x
+		}
 	}
-	return sealed
-}
-
-// read returns the next frame. Of a response, that is the first.
-func (c *rawConn) read(in io.Reader) (wire.Frame, error) {
-	f, err := wire.Read(in)
-	response, sealed := f.(wire.Sealed)
-	if !sealed {
-		return f, err
-	}
-
-	frames, err := ticket.OpenResponse(response, &c.ticket.Key, c.gateway)
-	if err != nil {
-		return nil, err
-	}
-	f, _, err = wire.Parse(frames)
-	return f, err
+	return framed, first
 }
 
 // needsRawConn reports whether a TLS client sends its onion in a way that no machine would.
 func needsRawConn(part *workload.Part, group workload.Group) bool {
-	bad := part.Act == workload.WrongLength || part.Act == workload.WrongRound || part.Act == workload.Many
-	return bad || part.Reader != workload.Prompt || group.Withhold > 0
+	return part.BadRequest() || part.Act == workload.Many || part.Reader != workload.Prompt || group.Withhold > 0
 }
 
 // retryOnNewConnections schedules the retries of a TLS client that sends them elsewhere.
 func (l *loop) retryOnNewConnections(c *client, p pendingOnion) {
 	part := *p.part(c)
-	if part.Act == workload.WrongLength || part.Act == workload.WrongRound {
+	if part.BadRequest() {
 		return
 	}
 	for k := 1; k <= p.plan.group(part).Retries; k++ {
@@ -118,6 +97,7 @@ type rawUpload struct {
 	pool    *clientPool
 	client  int
 	stream  int
+	gateway int // or anyGateway
 	part    workload.Part
 	conn    *rawConn
 	account *account
@@ -126,9 +106,10 @@ type rawUpload struct {
 // uploadOnRawConn sends an onion, and has the machine claim it if no answer comes. Only attempt
 // 0 misbehaves; the others are plain retries.
 func (l *loop) uploadOnRawConn(c *client, p pendingOnion, attempt int) {
-	u := &rawUpload{pendingOnion: p, pool: l.pool, client: int(c.number), stream: rawStream + attempt, account: c.account}
+	u := &rawUpload{pendingOnion: p, pool: l.pool, client: int(c.number), stream: rawStream + attempt, gateway: anyGateway, account: c.account}
 	if attempt == 0 {
 		u.part = *p.part(c)
+		u.gateway = l.usualGateway(c)
 		u.conn = c.unread
 		c.unread = nil
 	}
@@ -141,7 +122,7 @@ func (l *loop) uploadOnRawConn(c *client, p pendingOnion, attempt int) {
 			} else if u.conn != nil {
 				u.conn.close()
 			}
-			if unknown && u.part.Act != workload.WrongLength && u.part.Act != workload.WrongRound {
+			if unknown && !u.part.BadRequest() {
 				l.claim(c, p)
 			} else {
 				p.batch.finishOne()
@@ -163,23 +144,26 @@ func (u *rawUpload) send(ctx context.Context) (unknown bool) {
 	defer context.AfterFunc(ctx, conn.close)()
 	conn.SetDeadline(later(time.Now(), g.at(round, 0)).Add(2 * g.net.Period))
 
-	request := conn.seal(encodeUpload(round, u.part, u.onion))
+	request, x := conn.seal(u.request(&u.part))
+	if u.part.Act == workload.WrongLength {
+		length := [...]int{wire.LongSize - 1, wire.LongSize + 1, 0, math.MaxUint16}[u.part.Number%4]
+		binary.BigEndian.PutUint16(request, uint16(length))
+		request = append(request, 0)[:wire.PrefixSize+min(length, wire.LongSize+1)]
+	}
 	if hold := u.plan.group(u.part).Withhold; hold > 0 {
 		conn.Write(request[:len(request)-1])
 		request = request[len(request)-1:]
 		sleep.For(ctx, time.Until(g.at(round, u.part.Due+hold)))
 	}
-	u.record(wire.Upload{Round: round})
+	g.recorder.sent(round, u.client, u.stream, wire.Upload, time.Now(), 0)
 	if u.part.Reader != workload.Never {
 		defer conn.close()
 		conn.Write(request)
-		return u.readAnswers(ctx, conn)
+		return u.readResponses(ctx, conn, &x)
 	}
 
-	for range fillerFrames {
-		request = append(request, conn.seal(wire.Append(nil, wire.Claim{}))...) // round 0 has always expired
-	}
-	if _, err := conn.Write(request); err == nil {
+	filler, _ := conn.seal(slices.Repeat([]wire.Request{fillerClaim()}, fillerClaims)...)
+	if _, err := conn.Write(append(request, filler...)); err == nil {
 		u.conn = conn
 	} else {
 		conn.close()
@@ -195,7 +179,11 @@ func (u *rawUpload) connect(ctx context.Context) bool {
 	defer cancel()
 	for u.conn == nil && ctx.Err() == nil {
 		var err error
-		u.conn, err = u.pool.dialRaw(ctx, u.client, u.account)
+		if u.gateway == anyGateway {
+			u.gateway = u.pool.drawGateway(u.client)
+		}
+		u.conn, err = u.pool.dialRaw(ctx, u.client, u.gateway, u.account)
+		u.gateway = anyGateway
 		if err != nil {
 			sleep.For(ctx, g.net.Period/30)
 		} else if u.part.Reader == workload.Never {
@@ -205,80 +193,41 @@ func (u *rawUpload) connect(ctx context.Context) bool {
 	return u.conn != nil
 }
 
-// record files a frame under the round of the one onion that was sent, whatever round it names.
-func (u *rawUpload) record(f wire.Frame) {
-	u.pool.g.recorder.saw(u.client, u.stream, aboutRound(f, u.plan.round), time.Now())
-}
-
-// readAnswers has the result of send.
-func (u *rawUpload) readAnswers(ctx context.Context, conn *rawConn) (unknown bool) {
+// readResponses has the result of send. It files responses under the round of the onion, whatever round was named.
+func (u *rawUpload) readResponses(ctx context.Context, conn *rawConn, x *wire.Exchange) (unknown bool) {
 	g := u.pool.g
+	round := u.plan.round
 	var in io.Reader = conn
 	if u.part.Reader == workload.Slowly {
 		in = slowReader{ctx, conn, g.net.Period / time.Duration(u.plan.Readers.Rate)}
 	}
 
-	for accepted := false; ; {
-		f, err := conn.read(in)
+	for {
+		response, err := wire.ToClient().Read(in)
 		if err != nil {
 			return true
 		}
-		switch f := f.(type) {
-		case wire.Accepted:
-			u.record(f)
-			if u.part.Act == workload.Many && !accepted {
-				conn.Write(conn.seal(u.plan.extraUploads(g.numbers.inRecord(u.client))...))
-			}
-			accepted = true
-		case wire.Refused:
-			if !accepted {
-				u.record(f)
-				return false
-			}
-		case wire.Waiting:
-			u.record(f)
-			if f.State == wire.CutOff {
+
+		if a, err := x.OpenAnswer(response); err == nil {
+			g.recorder.answered(round, u.client, u.stream, a.Status, time.Now())
+			if a.Status != wire.Accepted {
 				return true
 			}
-		case wire.Outcome:
-			u.record(f)
-			return false
+			if u.part.Act == workload.Many {
+				extra, _ := conn.seal(u.plan.extraUploads(g.numbers.inRecord(u.client), u.shard)...)
+				conn.Write(extra)
+			}
+		} else if len(response) == wire.OutcomeSize && x.MayAnswer(response) {
+			o, e, authentic := g.recorder.openOutcome(x, response, round, u.client)
+			if !authentic && u.part.Act == workload.Many {
+				continue // it may be for one of the further onions
+			}
+			if e.Kind != 0 {
+				g.recorder.addOn(round, u.client, u.stream, e, time.Now())
+			}
+			return o.Status != wire.Replied
 		}
 	}
-}
-
-// encodeUpload encodes an upload, with the defect that the part asks for.
-func encodeUpload(round uint64, part workload.Part, o *onion.Onion) []byte {
-	if part.Act == workload.WrongRound {
-		round = wrongRound(round, part)
-	}
-	encoded := wire.Append(nil, wire.Upload{Round: round, Onion: *o})
-	if part.Act == workload.WrongLength {
-		right := len(encoded) - wire.HeaderSize
-		length := [...]int{right - 1, right + 1, 0, 1<<16 - 1}[part.Number%4]
-		present := min(length, ticket.MaxSize-ticket.RequestOverhead-wire.HeaderSize) // as much as a request holds
-		encoded = append(encoded, make([]byte, max(0, present-right))...)[:wire.HeaderSize+present]
-		binary.BigEndian.PutUint16(encoded[1:], uint16(length))
-	}
-	return encoded
-}
-
-// extraUploads encodes the uploads that follow a client's accepted one. The first and the last go to
-// the same mailbox with another body, so that the client's reply shows if they get in. The others are
-// random bytes, which are cheaper.
-func (p *plan) extraUploads(client int) (frames [][]byte) {
-	f := p.begin(client, quote{})
-	f.random.Read(f.core[onion.MailboxSize:])
-	for k := 1; k < p.Hostile.OnionsEach; k++ {
-		next := *f
-		if k == 1 || k == p.Hostile.OnionsEach-1 {
-			next.wrap(p.route, 1)
-		} else {
-			f.random.Read(next.onion[:])
-		}
-		frames = append(frames, wire.Append(nil, wire.Upload{Round: p.round, Onion: next.onion}))
-	}
-	return frames
 }
 
 type slowReader struct {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/harborline/deaddrop/internal/lab/check"
@@ -15,13 +16,14 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A recorder turns frames into the checker's events.
+// A recorder turns messages into the checker's events.
 type recorder struct {
 	first, last uint64 // the run's rounds
 	numbers     numbering
 	net         *netconf.Network
 	out         *check.Writer // nil if no record is kept
 	milestones  *milestones
+	proofs      sync.Map // its keys are Outcomes
 
 	mu     sync.Mutex
 	rounds map[uint64]*roundState
@@ -80,7 +82,7 @@ func (r *recorder) built(round uint64, client int, e check.Event) {
 	r.rounds[round].Sent++
 }
 
-// mark records an event that is not a frame.
+// mark records an event that is not a message.
 func (r *recorder) mark(round uint64, client int, kind check.Kind) {
 	r.add(round, client, check.Event{Kind: kind, At: time.Now().UnixNano()})
 }
@@ -94,63 +96,47 @@ func (r *recorder) quote(client int) quote {
 	return r.quotes[client]
 }
 
-// saw records a frame that a client is about to write, or has read. It returns the event, which
-// is zero for a frame that the checker does not need.
-func (r *recorder) saw(client, stream int, f wire.Frame, at time.Time) check.Event {
-	return r.sawMarked(client, stream, f, at, 0)
-}
+// rawStream, plus the number of the attempt, identifies in the record a request that is not the
+// machine's. Any other stream is the number of a gateway.
+const rawStream = 0xff00
 
-// sawMarked is like saw. Its marks go on an Upload or a Refused, to say that it bypassed the client
-// library, or came by datagram.
-func (r *recorder) sawMarked(client, stream int, f wire.Frame, at time.Time, marks check.Marks) check.Event {
-	if stream >= rawStream {
-		marks |= check.Raw
-	}
-
-	var round uint64
-	var e check.Event
-	switch f := f.(type) {
+// sent records a request that a client is about to send.
+func (r *recorder) sent(round uint64, client, stream int, kind wire.Kind, at time.Time, marks check.Marks) {
+	e := check.Event{Kind: check.Asked, Marks: marks}
+	switch kind {
+	case wire.Claim:
+		e.Kind = check.Claimed
 	case wire.Upload:
-		r.sent(client, stream, wire.UploadRequest, f.Round, at, marks)
-		return e
-	case wire.Accepted:
+		e.Kind = check.Uploaded
 		if client < r.numbers.regular {
-			r.milestones.accepted(f.Round)
+			r.milestones.uploaded(round)
 		}
-		round, e = f.Round, check.Event{Kind: check.Accepted}
-	case wire.Refused:
-		round, e = f.Round, check.Event{Kind: check.Refused, Reason: f.Reason, Marks: marks}
-	case wire.Waiting:
-		if f.State != wire.Stalled {
-			return e
-		}
-		round, e = f.Round, check.Event{Kind: check.Stalled}
-	case wire.Outcome:
-		round, e = f.Round, check.Event{Kind: check.Outcome, Status: f.Status, Body: r.digest(client, &f)}
-		if f.Status == wire.Replied {
-			e.Sealed = check.DigestOfReply(&f.Reply)
-		}
-		e.Marks = marks & check.Raw
-	default:
-		return e
 	}
-	return r.addOn(round, client, stream, e, at)
+	r.addOn(round, client, stream, e, at)
 }
 
-// sent records an Upload or a Claim that a client is about to write.
-func (r *recorder) sent(client, stream int, kind wire.RequestKind, round uint64, at time.Time, marks check.Marks) {
-	if kind == wire.ClaimRequest {
-		r.addOn(round, client, stream, check.Event{Kind: check.Claimed}, at)
+// answered records the status of the Answer to an upload.
+func (r *recorder) answered(round uint64, client, stream int, status wire.Status, at time.Time) {
+	e := check.Event{Kind: check.Refused, Status: status}
+	switch status {
+	case wire.Entered:
 		return
+	case wire.Stalled:
+		e = check.Event{Kind: check.Stalled}
+	case wire.Accepted:
+		e = check.Event{Kind: check.Accepted}
+		if client < r.numbers.regular {
+			r.milestones.accepted(round)
+		}
 	}
-	if client < r.numbers.regular {
-		r.milestones.uploaded(round)
-	}
-	r.addOn(round, client, stream, check.Event{Kind: check.Uploaded, Marks: marks}, at)
+	r.addOn(round, client, stream, e, at)
 }
 
-// addOn records the event of a frame, and returns it with its stream and time.
+// addOn records the event of a message, and returns it with its stream and time.
 func (r *recorder) addOn(round uint64, client, stream int, e check.Event, at time.Time) check.Event {
+	if stream >= rawStream {
+		e.Marks |= check.Raw
+	}
 	e.Gateway = uint16(stream)
 	e.At = at.UnixNano()
 	r.add(round, client, e)
@@ -158,7 +144,7 @@ func (r *recorder) addOn(round uint64, client, stream int, e check.Event, at tim
 }
 
 // delivered records that the client library has given an outcome to its application. e is
-// what saw returned for that outcome.
+// the event of that outcome.
 func (r *recorder) delivered(round uint64, client int, e check.Event) {
 	e.Kind = check.Delivered
 	r.add(round, client, e)
@@ -190,42 +176,93 @@ func (r *recorder) finishRound(round uint64) Progress {
 	return t.Progress
 }
 
-// digest stands for a reply's body, or for the position at whose layer it failed.
-func (r *recorder) digest(client int, outcome *wire.Outcome) check.Digest {
-	if outcome.Status != wire.Replied {
-		return check.Digest{}
+// openOutcome opens a response of an Outcome's length. One that is not authentic is returned as a reply that
+// position 1 did not seal, which is what an onion gets that did not open there. The event has no stream or time
+// yet, and is zero if the checker does not need it.
+func (r *recorder) openOutcome(x *wire.Exchange, response []byte, round uint64, client int) (o wire.Outcome, e check.Event, authentic bool) {
+	unsealed := wire.Outcome{Round: round, Status: wire.Replied}
+	o, err := x.OpenOutcome(response, round, func(reply *onion.Reply) (sealed bool) {
+		unsealed.Reply = *reply
+		e, sealed = r.replyEvent(round, client, reply)
+		return sealed
+	})
+
+	switch {
+	case err != nil:
+		return unsealed, e, false
+	case o.Status == wire.Replied:
+	case o.Status == wire.Stalled:
+		e = check.Event{Kind: check.Stalled}
+	case !o.Status.Ends():
+		e = check.Event{}
+	case r.proved(&o):
+		e = check.Event{Kind: check.Outcome, Status: o.Status, Marks: check.Proved}
+	default:
+		e = check.Event{Kind: check.Outcome, Status: o.Status}
 	}
+	return o, e, true
+}
+
+// proved is Outcome.Proved. All of a round's clients get the same proof, so it remembers the good ones.
+func (r *recorder) proved(o *wire.Outcome) bool {
+	if o.Proof == (netconf.Signature{}) {
+		return false
+	}
+	if _, known := r.proofs.Load(*o); known {
+		return true
+	}
+	good := o.Proved(r.net)
+	if good {
+		r.proofs.Store(*o, nil)
+	}
+	return good
+}
+
+// replyEvent opens a reply, and reports whether position 1 sealed it. The event has no stream or time yet.
+func (r *recorder) replyEvent(round uint64, client int, reply *onion.Reply) (e check.Event, sealed bool) {
+	e = check.Event{Kind: check.Outcome, Status: wire.Replied, Body: check.KeysDiscarded(), Sealed: check.DigestOfReply(reply)}
 	r.mu.Lock()
-	t := r.rounds[outcome.Round]
+	t := r.rounds[round]
 	r.mu.Unlock()
 	if t == nil {
-		return check.KeysDiscarded()
+		return e, false
 	}
 
-	body, digest := unseal(&t.keys[client], outcome.Reply)
+	body, failedAt := unseal(&t.keys[client], *reply)
+	if failedAt != 0 {
+		e.Body = check.Unopened(failedAt)
+		return e, failedAt > 1
+	}
 	if r.quotes != nil {
 		r.mu.Lock()
 		r.quotes[client] = quote(body[:])
 		r.mu.Unlock()
 	}
-	return digest
+	e.Body = check.DigestOf(body)
+	return e, true
 }
 
 var zeroNonce [chacha20poly1305.NonceSize]byte
 
-// unseal opens a reply with a library, and not with the code that sealed it.
-func unseal(keys *onion.ReplyKeys, reply onion.Reply) (onion.Body, check.Digest) {
-	buf := reply[:]
-	for i := range keys {
-		aead, err := chacha20poly1305.New(keys[i][:])
-		if err == nil {
-			buf, err = aead.Open(buf[:0], zeroNonce[:], buf, nil)
-		}
-		if err != nil {
-			return onion.Body{}, check.Unopened(i + 1)
-		}
+// unseal opens a reply with a library, and not with the code that sealed it. If it cannot, it
+// returns the position whose tag is wrong.
+func unseal(keys *onion.ReplyKeys, reply onion.Reply) (body onion.Body, failedAt int) {
+	open := func(key *onion.ReplyKey, sealed []byte) ([]byte, error) {
+		aead, _ := chacha20poly1305.New(key[:]) // the key has the right length
+		return aead.Open(sealed[:0], zeroNonce[:], sealed, nil)
 	}
-	return onion.Body(buf), check.DigestOf(onion.Body(buf))
+	inner, err := open(&keys[0], reply[:])
+	if err != nil {
+		return body, 1
+	}
+
+	second, _ := chacha20.NewUnauthenticatedCipher(keys[1][:], zeroNonce[:])
+	second.SetCounter(1)
+	second.XORKeyStream(inner, inner)
+	if inner, err = open(&keys[2], inner); err != nil {
+		return body, onion.Positions
+	}
+	return onion.Body(inner), 0
 }
 
 func (r *recorder) close() error {

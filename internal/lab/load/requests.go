@@ -2,85 +2,201 @@ package load
 
 import (
 	"encoding/binary"
-	"time"
+	"iter"
+	"math/bits"
+	"net/netip"
 
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A sentRequest lets the generator open the answers that a machine does not, because its
-// request has ended or it never made that request. The checker compares them all.
+// Clients share sockets, and on a fleet's host they share an address too. A response names no client, so a loop
+// keeps the requests that are still owed one, and looks a response up by where it arrived, which gateway
+// sent it, and its first byte. If that leaves several requests, only decryption can tell.
+//
+// The same table does two more jobs. It has the keys to the copies that a machine no longer opens, all of
+// which the checker compares. And a datagram that is not in it is one that nobody has paid for.
+
+// A returnPath is what a response shows of its request before it is opened.
+type returnPath struct {
+	address uint32 // the client's; zero if clients share one; on a connection, the client's index
+	gateway uint16
+	socket  uint8
+	first   byte // of the nonce
+}
+
+// onConnection is the socket of the paths that are not for datagrams.
+const onConnection = 0xff
+
+func addressBits(a netip.Addr) uint32 {
+	if !a.Is4() {
+		return 0
+	}
+	b := a.As4()
+	return binary.BigEndian.Uint32(b[:])
+}
+
+// A responseKind is a kind of message that a request can be owed.
+type responseKind uint8
+
+const (
+	anAnswer responseKind = iota
+	anOutcome
+	aKeyHalf
+	aWelcome
+	responseKinds
+)
+
+// kindOfResponse reports false if no sealed response, or half of a key, has this length.
+func kindOfResponse(length int) (responseKind, bool) {
+	switch length {
+	case wire.AnswerSize:
+		return anAnswer, true
+	case wire.OutcomeSize:
+		return anOutcome, true
+	case wire.KeyHalfSize:
+		return aKeyHalf, true
+	case wire.WelcomeSize:
+		return aWelcome, true
+	}
+	return 0, false
+}
+
+// owed counts responses of each kind.
+type owed [responseKinds]uint8
+
+// paidBy returns the responses that one copy of a request pays for.
+func paidBy(kind wire.Kind) (o owed) {
+	if kind != wire.Claim {
+		o[anAnswer] = 1
+	}
+	if kind != wire.Keys {
+		o[anOutcome] = 1
+	}
+	return o
+}
+
+// A sentRequest is one request, however often its bytes were sent.
 type sentRequest struct {
-	key             ticket.ClientKey
-	round           uint32 // zero if its answers are ignored
-	gateway, stream uint16
+	exchange wire.Exchange
+	stream   uint16 // in the record
+	path     returnPath
+	client   int32
+	round    uint32    // in the record, which for a bad request is not the one that it names
+	kind     wire.Kind // zero in a handshake
+	use      requestUse
+	owed     owed
+
+	holds uint8 // how many of its copies and responses are under way, or parked
+	age   uint8 // in sweeps
+	next  requestID
 }
 
-// requestsKept is for how long such answers can be opened. A large run saves 160 bytes a client here.
-func (g *generator) requestsKept() time.Duration {
-	if g.Workload.IsLarge() {
-		return 2 * g.net.Period
+// A requestUse says who reads a request's responses.
+type requestUse uint8
+
+const (
+	forMachine requestUse = iota
+	forRecord
+	onlyIfTaken // it named another round, so of its Outcomes only a reply says anything about its onion
+	forNobody
+)
+
+// A requestID is a place in a requestTable, from 1.
+type requestID int32
+
+// A requestTable is a hash table with chaining, in pages that are never moved or freed.
+type requestTable struct {
+	buckets []requestID
+	pages   []*[requestsPerPage]sentRequest
+	used    requestID
+	free    requestID // the first of a list
+}
+
+const requestsPerPage = 1024
+
+func newRequestTable(clients int) requestTable {
+	return requestTable{buckets: make([]requestID, 2<<bits.Len(uint(clients)))}
+}
+
+func (t *requestTable) at(id requestID) *sentRequest {
+	return &t.pages[(id-1)/requestsPerPage][(id-1)%requestsPerPage]
+}
+
+func (t *requestTable) bucket(p returnPath) *requestID {
+	const golden = 0x9e3779b97f4a7c15
+	key := uint64(p.address)<<32 | uint64(p.gateway)<<16 | uint64(p.socket)<<8 | uint64(p.first)
+	place, _ := bits.Mul64(key*golden, uint64(len(t.buckets)))
+	return &t.buckets[place]
+}
+
+// add keeps a request, and holds it.
+func (t *requestTable) add(r sentRequest) requestID {
+	id := t.free
+	if id != 0 {
+		t.free = t.at(id).next
+	} else {
+		if t.used%requestsPerPage == 0 {
+			t.pages = append(t.pages, new([requestsPerPage]sentRequest))
+		}
+		t.used++
+		id = t.used
 	}
-	return 4 * g.net.Period
-}
 
-// A requestLog numbers a loop's requests, and remembers the recent ones. A request's ID is its
-// client's index and its number, so a response finds both with no search. A real client's ID is random.
-type requestLog struct {
-	pages []*requestPage // oldest first
-	spare []*requestPage
-	first uint32 // the number of the first page's first request
-	next  uint32
-}
-
-const requestsPerPage = 1023 // with its time, a page then fills five of the allocator's
-
-type requestPage struct {
-	requests [requestsPerPage]sentRequest
-	fullAt   int64 // Unix nanoseconds
-}
-
-func (r *requestLog) add(client int32, request sentRequest) (id ticket.RequestID) {
-	binary.BigEndian.PutUint32(id[:], uint32(client))
-	binary.BigEndian.PutUint32(id[4:], r.next)
-
-	place := (r.next - r.first) % requestsPerPage
-	if place == 0 {
-		r.pages = append(r.pages, r.newPage())
-	}
-	page := r.pages[len(r.pages)-1]
-	page.requests[place] = request
-	if place == requestsPerPage-1 {
-		page.fullAt = time.Now().UnixNano()
-	}
-	r.next++
+	bucket := t.bucket(r.path)
+	r.holds = 1
+	r.next = *bucket
+	*t.at(id) = r
+	*bucket = id
 	return id
 }
 
-func (r *requestLog) newPage() *requestPage {
-	if len(r.spare) == 0 {
-		return new(requestPage)
-	}
-	page := r.spare[len(r.spare)-1]
-	r.spare = r.spare[:len(r.spare)-1]
-	return page
-}
-
-// find returns nil for a request that is forgotten, or was never made.
-func (r *requestLog) find(id ticket.RequestID) *sentRequest {
-	place := binary.BigEndian.Uint32(id[4:]) - r.first
-	if place >= r.next-r.first {
-		return nil
-	}
-	return &r.pages[place/requestsPerPage].requests[place%requestsPerPage]
-}
-
-// forget drops whole pages of requests that were made before a time.
-func (r *requestLog) forget(before time.Time) {
-	for len(r.pages) > 1 && r.pages[0].fullAt < before.UnixNano() {
-		r.spare = append(r.spare, r.pages[0])
-		r.pages = r.pages[1:]
-		r.first += requestsPerPage
+// owing yields the requests that may have caused a response, newest first.
+func (t *requestTable) owing(path returnPath, kind responseKind) iter.Seq[requestID] {
+	return func(yield func(requestID) bool) {
+		for id := *t.bucket(path); id != 0; id = t.at(id).next {
+			if r := t.at(id); r.path == path && r.owed[kind] > 0 && !yield(id) {
+				return
+			}
+		}
 	}
 }
 
-func clientOf(id ticket.RequestID) int { return int(binary.BigEndian.Uint32(id[:])) }
+// hold keeps a request until release is called.
+func (t *requestTable) hold(id requestID) { t.at(id).holds++ }
+
+// release ends a hold. A request that is not held, and is owed nothing, is forgotten.
+func (t *requestTable) release(id requestID) {
+	r := t.at(id)
+	r.holds--
+	if r.holds > 0 || r.owed != (owed{}) {
+		return
+	}
+
+	link := t.bucket(r.path)
+	for *link != id {
+		link = &t.at(*link).next
+	}
+	*link = r.next
+	r.next = t.free
+	t.free = id
+}
+
+// maxAge is for how many periods a response is waited for. It is longer than a reply is kept.
+const maxAge = netconf.RecentRounds + 8
+
+// sweep is called once a period, and gives up on the oldest requests.
+func (t *requestTable) sweep() {
+	for id := requestID(1); id <= t.used; id++ {
+		r := t.at(id)
+		if r.owed == (owed{}) {
+			continue
+		}
+		r.age++
+		if r.age > maxAge {
+			r.owed = owed{}
+			t.hold(id)
+			t.release(id)
+		}
+	}
+}

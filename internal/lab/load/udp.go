@@ -9,8 +9,8 @@ import (
 type packet struct {
 	data []byte
 	peer netip.AddrPort // the gateway's address
-	// source is the address to send from. If it is not valid, the system chooses.
-	source netip.Addr
+	// local is the client's address. If it is not valid, the system chooses one.
+	local netip.Addr
 	// at is when a received packet reached the machine.
 	at time.Time
 }

@@ -36,7 +36,7 @@ type udpHeaders struct {
 	headers   [udpBatch]mmsghdr
 	vectors   [udpBatch]unix.Iovec
 	addresses [udpBatch]unix.RawSockaddrInet6 // large enough for either family
-	controls  [udpBatch]controlMessage
+	controls  [udpBatch][2]controlMessage
 }
 
 // An mmsghdr is the kernel's struct for sendmmsg and recvmmsg.
@@ -45,13 +45,14 @@ type mmsghdr struct {
 	length uint32
 }
 
-// A controlMessage has room for a timestamp or a source address.
+// A controlMessage has room for a timestamp or an address.
 type controlMessage struct {
 	unix.Cmsghdr
 	data [16]byte
 }
 
-func openUDP(ipv6 bool, scratch *udpScratch) (*udpSocket, error) {
+// openUDP returns a socket that tells its packets' local addresses apart if manyAddresses is set.
+func openUDP(ipv6, manyAddresses bool, scratch *udpScratch) (*udpSocket, error) {
 	family := unix.AF_INET
 	var local unix.Sockaddr = &unix.SockaddrInet4{}
 	if ipv6 {
@@ -69,6 +70,9 @@ func openUDP(ipv6 bool, scratch *udpScratch) (*udpSocket, error) {
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.Bind(fd, local),
 	)
+	if err == nil && manyAddresses {
+		err = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
 	if err != nil {
 		unix.Close(fd)
 		return nil, fmt.Errorf("set up a UDP socket: %w", err)
@@ -124,14 +128,24 @@ func (s *udpSocket) receive(handle func(packet)) {
 		now := time.Now()
 		for k := range int(n) {
 			p := packet{data: s.data[k][:s.in.headers[k].length], peer: s.in.peer(k, s.ipv6), at: now}
-			if s.in.headers[k].Controllen > 0 && s.in.controls[k].Type == unix.SCM_TIMESTAMPNS {
-				p.at = time.Unix((*unix.Timespec)(unsafe.Pointer(&s.in.controls[k].data)).Unix())
+			for i := range int(s.in.headers[k].Controllen) / int(unsafe.Sizeof(controlMessage{})) {
+				s.in.controls[k][i].describe(&p)
 			}
 			handle(p)
 		}
 		if int(n) < want {
 			return
 		}
+	}
+}
+
+// describe adds what a received control message says to its packet.
+func (m *controlMessage) describe(p *packet) {
+	switch {
+	case m.Level == unix.SOL_SOCKET && m.Type == unix.SCM_TIMESTAMPNS:
+		p.at = time.Unix((*unix.Timespec)(unsafe.Pointer(&m.data)).Unix())
+	case m.Level == unix.IPPROTO_IP && m.Type == unix.IP_PKTINFO:
+		p.local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&m.data)).Addr)
 	}
 }
 
@@ -142,8 +156,8 @@ func (s *udpSocket) send(packets []packet) {
 		for k, p := range batch {
 			h := s.out.prepare(k, p.data)
 			s.out.setPeer(k, p.peer, s.ipv6)
-			if p.source.IsValid() {
-				setSource(h, &s.out.controls[k], p.source)
+			if p.local.IsValid() {
+				setSource(h, &s.out.controls[k][0], p.local)
 			}
 		}
 

@@ -22,7 +22,7 @@ type udpSocket struct {
 
 type udpScratch struct{}
 
-func openUDP(bool, *udpScratch) (*udpSocket, error) {
+func openUDP(_, _ bool, _ *udpScratch) (*udpSocket, error) {
 	conn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, fmt.Errorf("open a UDP socket: %w", err)

@@ -96,6 +96,9 @@ type Part struct {
 // Hostile reports whether the client is counted apart from the honest.
 func (p Part) Hostile() bool { return p.Act >= Crowd || p.Reader != Prompt || p.Pinned }
 
+// BadRequest reports whether the client sends its onion in a request that no gateway may take.
+func (p Part) BadRequest() bool { return p.Act == WrongLength || p.Act == WrongRound }
+
 // assignRoles assigns the roles, and returns how many clients hold no conversations.
 func (t *Population) assignRoles(traffic Traffic, parts []Part) (mute int) {
 	for _, c := range t.order[:t.count(traffic.Hostile.OneGateway)] {

@@ -1,0 +1,43 @@
+package load
+
+import (
+	"math/rand/v2"
+
+	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+)
+
+// A real client builds its onion for the shard that a gateway has just named. The generator builds onions
+// ahead, for the shard that each client was last told, or is likely to be. If that is not the one that
+// its machine holds when the upload is due, the onion is built again.
+
+// shardHomes predicts which shard a gateway names to a client. Every generator predicts the same.
+type shardHomes struct {
+	homes   *netconf.Homes
+	serving []netconf.ID
+}
+
+func newShardHomes(e *netconf.Edition) shardHomes {
+	return shardHomes{e.Homes(), e.Serving(1, netconf.Gateway)}
+}
+
+func (h shardHomes) pick(gateway, client int) uint16 {
+	return h.homes.Pick(gateway, nil, rand.NewPCG(uint64(client), 0).Uint64())
+}
+
+// usual is the shard of a client, by its number in the record, that is at its first gateway.
+func (h shardHomes) usual(client int) uint16 {
+	return h.pick(h.serving[client%len(h.serving)].Index, client)
+}
+
+// fixedShard returns the shard of a client, by its number in the record, that copies an onion or is copied.
+// The two may be in different generators, and must agree whatever their gateways say.
+func (p *plan) fixedShard(client int) (shard uint16, fixed bool) {
+	switch part := p.part(client); {
+	case part.Copied:
+		return p.homes.usual(client), true
+	case part.Act == workload.CopyBefore, part.Act == workload.CopyAfter, part.Act == workload.CopyOne, part.Act == workload.Reencode:
+		return p.homes.usual(int(part.Victim)), true
+	}
+	return 0, false
+}
