@@ -1,138 +1,160 @@
 package core
 
+// A client ranks the gateways by rendezvous hashing, so a new edition moves as few clients as it can. It goes
+// round them in an order that begins with the best, which is its home, and that takes the zones in turn.
+// Drained gateways come last: they may be all that is left for a client that has been away for weeks.
+//
+// A client that is away from home tries home again after one or two periods, and then half as often each time.
+// It asks for keys there, or dials, and moves only if the answer is good. So the gateways stay evenly loaded,
+// and with them the shards, since a client names the shard of its gateway.
+
 import (
+	"cmp"
 	"slices"
 	"strings"
-
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
-
-// A client keeps the gateways in a random order. It uses the first, and a gateway that fails
-// it goes to the end, with its zone. Drained gateways start at the end: they may be all that is
-// left of the gateways that a client knows, if it has been away for weeks.
 
 const (
-	// MoveRounds is the number of rounds over which TLS clients leave a drained gateway, or fill a new one.
+	// MoveRounds is the number of rounds over which clients leave a drained gateway, or fill a new one.
 	MoveRounds = 4
-	// shuffleRounds is how long an order lasts on average. Without new ones, a gateway that
-	// had failed would stay empty.
-	shuffleRounds = 32
+	// maxReturnPeriods limits the backoff between two tries at home.
+	maxReturnPeriods = 32
 )
 
-func (m *Machine) nodes() []netconf.Node { return m.edition.Positions[0].Gateways }
+type gateways struct {
+	order      []uint16
+	returnAt   instant // when to try home; never while the client is there
+	ranking    uint32  // salts the ranks
+	departures uint8   // tries at home since it last delivered a reply
+}
+
+func (m *Machine) home() uint16 { return m.order[0] }
 
 func (m *Machine) serves(gateway uint16) bool {
-	return int(gateway) < len(m.nodes()) && m.nodes()[gateway].Serves()
+	nodes := m.edition.Positions[0].Gateways
+	return int(gateway) < len(nodes) && nodes[gateway].Serves()
 }
 
-// sameHost reports whether two gateways' addresses differ only in the port.
-func (m *Machine) sameHost(a, b uint16) bool {
-	host := func(gateway uint16) string {
-		address := m.nodes()[gateway].Address
-		return address[:max(strings.LastIndexByte(address, ':'), 0)]
+// zone names what fails together with a gateway: its zone, or without one its host.
+func (m *Machine) zone(gateway uint16) string {
+	nodes := m.edition.Positions[0].Gateways
+	if int(gateway) >= len(nodes) {
+		return ""
 	}
-	return int(max(a, b)) < len(m.nodes()) && host(a) == host(b)
+	address := nodes[gateway].Address
+	return cmp.Or(nodes[gateway].Zone, address[:max(strings.LastIndexByte(address, ':'), 0)])
 }
 
-// failTogether reports whether two gateways are in one zone. If either names none, their hosts decide.
-func (m *Machine) failTogether(a, b uint16) bool {
-	nodes := m.nodes()
-	if int(max(a, b)) < len(nodes) && nodes[a].Zone != "" && nodes[b].Zone != "" {
-		return nodes[a].Zone == nodes[b].Zone
+func (m *Machine) rank(gateway uint16) uint64 {
+	rank := m.random(instant(m.ranking), saltRank+uint64(gateway)) >> 1
+	if !m.serves(gateway) {
+		rank |= 1 << 63
 	}
-	return m.sameHost(a, b)
+	return rank
 }
 
-// shuffle draws a new order, which begins with the given gateway if that one serves.
-func (m *Machine) shuffle(first int) {
-	m.order = slices.Grow(m.order[:0], len(m.nodes()))
-	for g, node := range m.nodes() {
+func (m *Machine) byRank(a, b uint16) int { return cmp.Compare(m.rank(a), m.rank(b)) }
+
+// chooseHome draws ranks until the given gateway is the best, if that one serves.
+func (m *Machine) chooseHome(home int) {
+	m.listGateways()
+	if home >= 0 && home < len(m.edition.Positions[0].Gateways) && m.serves(uint16(home)) {
+		for slices.ContainsFunc(m.order, func(g uint16) bool { return m.byRank(g, uint16(home)) < 0 }) {
+			m.ranking++
+		}
+	}
+	m.sortGateways()
+	m.gateway = m.home()
+	m.nextDial = m.home()
+	m.nextFetch = m.home()
+}
+
+// reorder is called when another edition is in force.
+func (m *Machine) reorder() {
+	m.listGateways()
+	m.sortGateways()
+	m.departures = 0
+	m.returnAt = m.now + m.draw(m.now, MoveRounds*m.net.Period, saltDelay)
+
+	for _, g := range [...]*uint16{&m.gateway, &m.nextDial, &m.nextFetch} {
+		if !m.serves(*g) {
+			*g = m.home()
+		}
+	}
+}
+
+func (m *Machine) listGateways() {
+	nodes := m.edition.Positions[0].Gateways
+	m.order = slices.Grow(m.order[:0], len(nodes))
+	for g, node := range nodes {
 		if node.Address != "" {
-			place := m.random(m.deadline(m.round), saltShuffle+uint64(g)) % uint64(len(m.order)+1)
-			m.order = slices.Insert(m.order, int(place), uint16(g))
-		}
-	}
-
-	m.moveToEnd(func(g uint16) bool { return int(g) != first })
-	m.moveToEnd(func(g uint16) bool { return !m.serves(g) })
-}
-
-// moveToEnd moves the chosen gateways behind all others, and otherwise keeps the order.
-func (m *Machine) moveToEnd(chosen func(gateway uint16) bool) {
-	kept := 0
-	for k, g := range m.order {
-		if !chosen(g) {
-			copy(m.order[kept+1:], m.order[kept:k])
-			m.order[kept] = g
-			kept++
+			m.order = append(m.order, uint16(g))
 		}
 	}
 }
 
-// demote moves a gateway that has failed to the end, behind the others in its zone and on its host.
-func (m *Machine) demote(gateway uint16) {
-	m.moveToEnd(func(g uint16) bool { return m.failTogether(g, gateway) })
-	m.moveToEnd(func(g uint16) bool { return m.failTogether(g, gateway) && m.sameHost(g, gateway) })
-	m.moveToEnd(func(g uint16) bool { return g == gateway })
+// sortGateways fills each place with the best gateway of the zone that has waited longest for its turn.
+func (m *Machine) sortGateways() {
+	slices.SortFunc(m.order, m.byRank)
+	for place := 1; place < len(m.order); place++ {
+		best, longest := place, 0
+		for k := place; k < len(m.order) && m.serves(m.order[k]); k++ {
+			waited := 0
+			for zone := m.zone(m.order[k]); waited < place && m.zone(m.order[place-1-waited]) != zone; {
+				waited++
+			}
+			if waited > longest {
+				best, longest = k, waited
+			}
+		}
+
+		chosen := m.order[best]
+		copy(m.order[place+1:], m.order[place:best])
+		m.order[place] = chosen
+	}
 }
 
-// choosesByDialing reports whether lost datagrams must leave the order alone. A path that blocks datagrams
-// loses them to every gateway, and that would bring one whose dial has just failed ahead of one not yet tried.
-func (m *Machine) choosesByDialing() bool {
-	return !m.datagramsWork && (m.blocked > 0 || m.conn.dialFailed)
-}
-
-// gatewayAfter returns the next gateway in the order, or the first if there is no next.
-func (m *Machine) gatewayAfter(gateway uint16) uint16 {
+// next returns the gateway that follows the given one, or home if that one is unknown.
+func (m *Machine) next(gateway uint16) uint16 {
 	return m.order[(slices.Index(m.order, gateway)+1)%len(m.order)]
 }
 
-// secondGateway returns the best gateway that is unlikely to fail together with the given one.
-func (m *Machine) secondGateway(gateway uint16) uint16 {
+// inAnotherZone returns the next serving gateway that is unlikely to fail together with the given one.
+func (m *Machine) inAnotherZone(gateway uint16) uint16 {
 	best := gateway
-	for _, g := range m.order {
-		switch {
-		case !m.serves(g):
-		case !m.failTogether(g, gateway):
+	g := gateway
+	for range m.order {
+		g = m.next(g)
+		if m.serves(g) && m.zone(g) != m.zone(gateway) {
 			return g
-		case best == gateway:
+		}
+		if m.serves(g) && best == gateway {
 			best = g
 		}
 	}
 	return best
 }
 
-// beginRound updates the order of the gateways. It is called when a round opens, and when the client
-// learns of an edition that is already in force.
-func (m *Machine) beginRound(round uint64, edition *netconf.Edition) {
-	before := m.edition
-	m.round = round
-	m.edition = edition
-	opens := m.deadline(round - 1)
-	random := m.random(opens, saltRound)
+func (m *Machine) gatewayInUse() uint16 {
+	if m.usesTLS() {
+		return m.links[m.main].gateway
+	}
+	return m.gateway
+}
 
-	// A client that is about to reconnect keeps its order, because it has chosen its next gateway.
-	// So does one that is trying each gateway in turn.
-	moving := m.renewAt-opens < MoveRounds*m.net.Period || m.searching()
+// returnDue reports, once each time, whether to try home now.
+func (m *Machine) returnDue(away bool) bool {
 	switch {
-	case edition.Edition != before.Edition:
-		m.shuffle(-1)
-		m.conn.departures = 0
-	case random%shuffleRounds == 0 && !moving:
-		m.shuffle(-1)
-	case m.conn.failures == 0:
-		m.moveToEnd(func(g uint16) bool { return !m.serves(g) })
+	case !away || m.overloaded() || m.stalled:
+		m.returnAt = never
+	case m.returnAt == never:
+		m.returnAt = m.after(doubled(m.net.Period, maxReturnPeriods*m.net.Period, m.departures))
 	}
-	if random%4 == 1 && m.conn.timeouts > 0 {
-		m.conn.timeouts-- // so each is remembered for about four rounds
+	if !m.reached(m.returnAt) {
+		return false
 	}
 
-	// Moving costs a TLS client a handshake. It moves only if its gateway is drained or it has
-	// drawn a new one, so that all clients together stay evenly spread and as few as possible move.
-	old := before.Positions[0].Gateways
-	first := m.order[0]
-	drewNew := int(first) >= len(old) || old[first].Address != m.nodes()[first].Address || old[first].Drained != m.nodes()[first].Drained
-	if m.conn.state == open && (drewNew || !m.serves(m.conn.gateway)) {
-		m.renewAt = min(m.renewAt, opens+m.draw(opens, MoveRounds, saltDelay)*m.net.Period)
-	}
+	m.returnAt = never
+	increment(&m.departures)
+	return true
 }

@@ -1,38 +1,73 @@
-// Package core decides what one client sends to the gateways, where and when. It is
-// a state machine with no socket, goroutine or clock, so a load generator can run
-// millions of the same clients that package session runs one at a time.
+// Package core decides what one client sends to the gateways, where and when. It is a state machine
+// with no socket, goroutine or clock, so a load generator can run millions of the same clients that
+// package session runs one at a time. The caller reports each event with the present time, and then
+// calls Next and carries out its actions until one is Wait.
 //
-// The caller reports each event with the present time, and then calls Next and carries
-// out its actions until one is Wait. A TLS handshake brings a ticket, and every request is
-// sealed with one. Requests go by datagram once datagrams are known to work, and otherwise
-// on the connection. Gateways only ever answer, so the machine asks again for whatever it
-// lacks. "What a client does" in docs/protocol.md states the same rules in prose.
+// A client follows a fixed timetable. It sends only at these moments, and only if it lacks something.
+// T is its upload time, D the deadline and P the period. E and S are the expected delivery time and
+// the spread of the latest Answer, and W is the greater of 0.4 s and S.
+//
+//	moment                                   request        by datagram, to
+//	T − 0.3 P, and T − 0.2 P                 keys           the present gateway, then the next
+//	T                                        upload         the present gateway
+//	1/4, 1/2, 2/3 and 5/6 of the way to D    upload again   the same, then the next each time
+//	in the max(E/4, 4 S) before D + E/2      hedged claim   a gateway in another zone
+//	in the W after D + E                     claim          the same
+//	in the next 2 W, the next 4 W, ...       claim          the next each time
+//	from then on, twice a period             claim          the next; the old rounds take turns
+//	3 P after the last long request          keys           the present gateway
+//
+// Over TLS the same requests go on the connection at the same moments, except for the hedged claim.
+// The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
+// choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go
+// for outcomes without a reply.
 //
 // The machine never sees what an onion or a reply holds. Its actions depend only on the
 // clock, its seed and what the network does, so they cannot show who talks.
 package core
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Config is what a Machine needs. Net must be set.
+// Config is what a Machine needs. Net and Verifier must be set.
 type Config struct {
-	Net *netconf.Network
-	// Gateway is the first one to try. If there is no such gateway, one is picked at random.
+	Net      *netconf.Network
+	Verifier Verifier
+	// Gateway is the client's home. If there is no such gateway, one is picked at random.
 	Gateway int
 	// TLSOnly forbids datagrams. client.Config says what that gains, why it is off by default and
 	// when to turn it on, from journal/tickets-and-datagrams.md.
 	TLSOnly bool
+	// Proxied allows for the delays of a proxy such as Tor; see client.Config, and journal/timetable.md.
+	Proxied bool
 	// Seed drives timing jitter and the choice of gateways. It should be random.
 	Seed uint64
 }
+
+// A Verifier checks signatures for Receive. Many machines may share one that remembers its results.
+type Verifier interface {
+	// Keys reports whether all three positions have signed a round's keys. The caller keeps those.
+	Keys(round uint64, keys *wire.PackedKeys) bool
+	HandshakeKey(*wire.SignedKey) (*wire.HandshakeKey, error)
+	Proved(*wire.Outcome) bool
+}
+
+// Signatures has the two methods of a Verifier that keep nothing.
+type Signatures struct{ Net *netconf.Network }
+
+// HandshakeKey is wire.SignedKey.Verify.
+func (s Signatures) HandshakeKey(k *wire.SignedKey) (*wire.HandshakeKey, error) {
+	return k.Verify(s.Net)
+}
+
+// Proved is wire.Outcome.Proved.
+func (s Signatures) Proved(o *wire.Outcome) bool { return o.Proved(s.Net) }
 
 // A Kind is a kind of Action.
 type Kind uint8
@@ -45,36 +80,35 @@ const (
 	// with Connected or Disconnected.
 	Dial
 	// HangUp closes Link's connection or cancels its dial. Report nothing more about it. Err says
-	// why, and is nil if the connection is not needed, is replaced or was reported as Disconnected.
+	// why, and is nil if the connection is not needed or was reported as Disconnected.
 	HangUp
-	// Write sends AppendRequest's bytes on Link's connection.
+	// Write sends Encode's bytes on Link's connection, after their length.
 	Write
-	// Send sends AppendRequest's bytes to Gateway in a datagram.
+	// Send sends Encode's bytes to Gateway in a datagram, after Pad.
 	Send
-	// Fail ends the request for Round with Err, which is ErrMissed or a *RefusedError.
+	// Fail ends the request for Round with Err, which is ErrMissed.
 	Fail
+	// Fetch gets the newest edition and the list of revoked gateways from Gateway. Give up at
+	// Until, and report the result with Fetched.
+	Fetch
 )
 
-// An Action is one thing for the caller to do. Encode its request before reporting any event.
+// An Action is one thing for the caller to do.
 type Action struct {
 	Kind    Kind
-	Hedged  bool // it is the Claim that asks a second gateway for a copy of the Outcome
-	asks    question
-	Link    uint8
+	Message Message // of a Write or a Send
+	Hedged  bool    // it is the Claim that asks a second gateway for a copy of the Outcome
+	Link    uint8   // Datagram, for a Send
+	half    uint8   // of a KeyQuery
 	Gateway int
 	Round   uint64
 	Until   time.Time
 	Err     error
 }
 
-// ErrMissed says that the round's deadline passed with nothing sent, because there was
-// no way to reach a gateway or no announcement.
+// ErrMissed says that nothing was sent in a round, because there was no way to reach a gateway,
+// there were no keys, or the gateways' share left the client out.
 var ErrMissed = errors.New("the round closed before an onion could be sent")
-
-// A RefusedError is a refusal that is final: the request put the onion in no round.
-type RefusedError struct{ wire.Refused }
-
-func (e *RefusedError) Error() string { return "the gateway refused: " + e.Reason.String() }
 
 // A State describes the client's contact with the network.
 type State uint8
@@ -104,67 +138,54 @@ type Status struct {
 }
 
 // A Machine is one client. It is not safe for concurrent use, and must not be copied once
-// it is in use. With one round in progress it takes about 800 bytes.
+// it is in use. With one round in progress it takes under 1 KB, and a calm round allocates nothing.
 type Machine struct {
-	net     *netconf.Network
-	edition *netconf.Edition // the one whose gateways it chooses from
-	seed    uint64
+	net      *netconf.Network
+	edition  *netconf.Edition // the one whose gateways it chooses from
+	verifier Verifier
+	seed     uint64
+	round    uint64 // the open one
 
-	round     uint64 // the open one
-	announced uint64 // the latest whose announcement has come
+	now        instant // of the latest call
+	wake       instant // the earliest timer that Next has come across
+	holdUntil  instant // see Hold
+	disputedAt instant // when a gateway last disputed the clock, or never
 
-	now       instant // of the latest call
-	wake      instant // the earliest timer that Next has come across
-	holdUntil instant // see Hold
-	sentAt    instant // when it last sent anything
-	renewAt   instant // when to get a new ticket by TLS
+	rounds []owed    // in the order in which they were started
+	sent   []attempt // oldest first
 
-	disputedAt   instant // see judgeClock
-	budgetFullAt instant // see budget.go
+	chain
+	gateways
+	datagrams
+	connections
+	files
+	want query
 
-	immediateDelay time.Duration // how long the latest immediate answer took; see rtt
-	acceptedDelay  time.Duration // and the latest Accepted
-	askAfter       time.Duration // how long after a deadline the outcome is overdue
+	// These are from the latest Answer.
+	expected, spread wire.Span
+	share            uint8
+	stalled          bool
 
-	order    []uint16 // the gateways, best first
-	requests []request
-	sent     []attempt
-	conn     connection
-	old      oldConnection
-
-	newest   credential
-	uploaded credential // the one that sealed the latest upload
-
-	chain       uint8 // counts handshakes, each of which begins a new chain of tickets
-	silences    uint8 // datagrams that have timed out since one with the newest ticket was answered
-	longMisses  uint8 // Uploads and probes by datagram that have timed out in the present run; see longMissRun
-	onlyShort   uint8 // runs of those that a short datagram's answer has ended, since a long one was answered
-	blocked     uint8 // probes in a row that have failed although a connection worked
-	unannounced uint8 // wanted rounds in a row that have closed unannounced
-	turnedAway  uint8 // polls in a row that busy gateways have turned away
-
-	// These count rounds, from the open one on. See busy.go.
-	sparingRounds uint8
-	sitsOutRounds uint8
-
-	tlsOnly       bool
-	hasTicket     bool
-	datagramsWork bool
-	stalled       bool
-	disputed      bool // see judgeClock
+	tlsOnly, proxied bool
 }
 
-// New returns a machine whose first action is to dial.
+// New returns a machine whose first action begins a handshake.
 func New(cfg Config, now time.Time) Machine {
-	m := Machine{net: cfg.Net, seed: cfg.Seed, tlsOnly: cfg.TLSOnly, renewAt: never, acceptedDelay: never, askAfter: cfg.Net.Period / 5}
+	m := Machine{net: cfg.Net, verifier: cfg.Verifier, seed: cfg.Seed, tlsOnly: cfg.TLSOnly, proxied: cfg.Proxied}
 	m.now = m.instant(now)
 	m.round = m.net.RoundAt(now)
-	m.holdUntil = m.now
-	m.budgetFullAt = m.now
 	m.edition = m.net.At(m.round)
+	m.share = wire.Everybody
+	m.chooseHome(cfg.Gateway)
 
-	m.shuffle(cfg.Gateway)
-	m.conn = connection{gateway: m.order[0], since: m.now, notBefore: m.now}
+	m.holdUntil = m.now
+	m.dialAt = m.now
+	m.askedAt = m.now
+	m.fallbackAt = m.now + firstContact
+	m.fetchAt = m.now + m.draw(m.now, renewalInterval, saltFetch)
+	m.disputedAt = never
+	m.returnAt = never
+	m.probeAt = never
 	return m
 }
 
@@ -174,36 +195,24 @@ func (m *Machine) Next(now time.Time) Action {
 	m.wake = m.now + idlePeriods*m.net.Period
 
 	// Each step returns the zero Action if it has nothing to do.
-	a := m.eachRequest(m.stepUnsent)
+	a := m.stepUnsent()
 	if a.Kind == Wait && m.reached(m.holdUntil) {
 		a = m.stepTimers()
 	}
-
-	switch a.Kind {
-	case Wait:
+	if a.Kind == Wait {
 		a.Until = m.net.Genesis.Add(m.wake)
-	case Write, Send:
-		m.sentAt = m.now
 	}
 	return a
 }
 
 // stepTimers does everything that Hold postpones.
 func (m *Machine) stepTimers() Action {
-	if a := m.stepOld(); a.Kind != Wait {
-		return a
+	for _, step := range [...]func() Action{m.stepLinks, m.stepChain, m.stepRounds, m.stepKeys, m.stepFiles} {
+		if a := step(); a.Kind != Wait {
+			return a
+		}
 	}
-	m.expireWant()
-	m.startPolls()
-
-	// The request that has waited longest goes first, so that all get their turn at the retry budget.
-	slices.SortFunc(m.requests, func(a, b request) int {
-		return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.asks, b.asks), cmp.Compare(a.round, b.round))
-	})
-	if a := m.eachRequest(m.stepRequest); a.Kind != Wait {
-		return a
-	}
-	return m.stepConnection()
+	return Action{}
 }
 
 // Hold postpones everything but an onion's first upload for a twentieth of a period. Call
@@ -235,48 +244,69 @@ func JustBegun(period, left time.Duration) bool { return left > period/20-period
 
 // Status returns the state at the given time.
 func (m *Machine) Status(now time.Time) Status {
-	s := Status{State: Connected, Gateway: int(m.order[0]), Datagrams: m.datagramsWork, ClockWrong: m.clockWrong(now)}
-	if !m.datagramsWork {
-		s.Gateway = int(m.conn.gateway)
-	}
+	s := Status{State: Connected, Gateway: int(m.gatewayInUse()), Datagrams: m.hasTicket && !m.usesTLS()}
 
-	overdue := m.find(func(r *request) bool { return r.forOnion() && now.After(m.net.Overdue(r.round)) })
-	inReach := m.datagramsWork || m.conn.state == open
+	// A clock that is still wrong is disputed again in time. Without this limit, a clock that has
+	// been set would be blamed for as long as rounds stall.
+	s.ClockWrong = m.disputedAt != never && (m.instant(now)-m.disputedAt).Abs() < m.net.Period*9/4
+
+	inReach := s.Datagrams || (m.hasTicket && m.links[m.main].state == open)
 	switch {
-	case !inReach && m.conn.dialFailed:
+	case !inReach && m.dialFailed:
 		s.State = Offline
 	case !inReach:
 		s.State = Connecting
 	case m.stalled:
 		s.State = Stalled
-	case overdue != nil:
+	case m.any(func(o *owed) bool { return now.After(m.net.Overdue(o.round)) }):
 		s.State = Slow
 	}
 	return s
 }
 
+// Credential returns the newest ticket, if there is one. The load generator uses it to send what
+// no real client would.
+func (m *Machine) Credential() (ticket.Credential, bool) { return m.credential, m.hasTicket }
+
 // advance sets the machine's clock. If that has been set far back, every timer would be
-// late by as much, so they all fire now.
+// late by as much, so they all move with it.
 func (m *Machine) advance(now time.Time) {
 	before := m.now
 	m.now = m.instant(now)
 	if m.now <= before-m.net.Period {
-		for k := range m.requests {
-			m.requests[k].due = m.now
-		}
-		for _, timer := range []*instant{&m.holdUntil, &m.sentAt, &m.renewAt, &m.budgetFullAt, &m.conn.since, &m.conn.notBefore, &m.conn.giveUpAt, &m.conn.leaveAt, &m.old.giveUpAt} {
-			*timer = min(*timer, m.now)
-		}
+		m.shiftTimers(m.now - before)
 	}
 
 	// A timer that was a little late is reported with the time at which it was due. That does not
 	// reopen a round, or what the client sends next would show that the timer was late.
 	round := m.net.RoundAt(now)
-	if round < m.round && m.deadline(m.round-1)-m.now < m.net.Period/200 {
-		round = m.round
+	if round >= m.round || m.deadline(m.round-1)-m.now >= m.net.Period/200 {
+		m.round = round
 	}
-	if edition := m.net.At(round); round != m.round || edition.Edition != m.edition.Edition {
-		m.forgetBusy(round)
-		m.beginRound(round, edition)
+	if edition := m.net.At(m.round); edition.Edition != m.edition.Edition {
+		m.edition = edition
+		m.reorder()
 	}
+}
+
+func (m *Machine) shiftTimers(by time.Duration) {
+	shift := func(timers ...*instant) {
+		for _, t := range timers {
+			if *t != never {
+				*t += by
+			}
+		}
+	}
+
+	shift(&m.holdUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
+	for k := range m.links {
+		l := &m.links[k]
+		shift(&l.since, &l.usedAt, &l.silentAt, &l.leaveAt)
+	}
+	for k := range m.rounds {
+		o := &m.rounds[k]
+		shift(&o.sentAt, &o.due, &o.doubtAt)
+	}
+	m.handshake = nil
+	m.want = query{}
 }

@@ -1,371 +1,327 @@
 package core
 
 import (
-	"errors"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Errors for leaving a gateway.
-var (
-	ErrCutOff   = errors.New("the gateway cannot reach its position")
-	ErrProtocol = errors.New("the gateway broke the protocol")
-)
-
-// Lookahead is how many rounds after the open one can be announced, if our clock is right.
-// Positions plan less than two rounds ahead.
-const Lookahead = 4
-
-// A Source says where frames came from. Get one from Open, and pass the same one to Receive
-// with each frame of a response. For a frame that is not sealed, fill in the exported fields.
-type Source struct {
+// An Event describes a message that Receive has taken. The caller reuses one for all calls.
+type Event struct {
+	// To, Round and Gateway are those of the request. The message is a KeyHalf if To is KeyQuery,
+	// and a Welcome if it is Greeting or Hello.
+	To      Message
+	Round   uint64
 	Gateway int
-	Stream  bool  // the frames came over TLS
-	Link    uint8 // and on which connection
-
-	sealed      bool
-	attempt     attempt // the attempt that the frames answer, as it was before this response
-	newAccepted bool    // the response held the first Accepted of its round
+	// IsOutcome says that Outcome holds the message. Otherwise Welcome does, or for an Answer only Welcome.Answer.
+	IsOutcome bool
+	// Done says that the Outcome ends its round. That happens once, however often an outcome arrives.
+	Done bool
+	// Signed says that position 1 has signed Welcome.Statement, and that no newer one is known.
+	Signed  bool
+	Outcome wire.Outcome
+	Welcome wire.Welcome
 }
 
-// Receive handles a frame. It returns true if the frame is the Outcome that ends a request,
-// which happens once, however often an outcome arrives. See denial.go for an Outcome without a reply.
-//
-// The caller verifies and keeps announcements, and adopts editions. It passes on those
-// frames too, except for an announcement that fails verification.
-func (m *Machine) Receive(now time.Time, from *Source, frame wire.Frame) (done bool) {
+// Receive handles a message from a link, or from Datagram, and describes it in e. It reports false, and leaves
+// e undefined, if the message is forged or answers a request that has ended. The sender's address does not matter.
+func (m *Machine) Receive(now time.Time, path uint8, message []byte, e *Event) bool {
 	m.advance(now)
-	if from.Stream && from.sealed && from.Link != m.conn.link && m.handingOver() {
-		m.receiveOnOld(from, frame)
+	e.IsOutcome = len(message) == wire.OutcomeSize
+	e.Done = false
+	e.Signed = false
+
+	if path != Datagram {
+		m.heard(&m.links[path])
 	}
-	// An outcome counts even from a connection that has been given up. Nothing else does.
-	if f, ok := frame.(wire.Outcome); ok && f.Status >= wire.Replied && f.Status <= wire.Expired {
-		return m.receiveOutcome(from, f.Round, f.Status)
-	}
-	established := m.conn.state == greeting || m.conn.state == open
-	if from.Stream && (from.Link != m.conn.link || !established) {
-		return false
+	switch {
+	case path == Datagram && len(message) == wire.KeyHalfSize:
+		ok := m.receiveHalf(message)
+		if ok {
+			e.To, e.Round, e.Gateway = KeyQuery, 0, int(m.handshake.gateway)
+		}
+		return ok
+	case path != Datagram && len(message) == wire.PlainWelcomeSize:
+		return m.receivePlainWelcome(path, message, e)
 	}
 
-	switch f := frame.(type) {
-	case wire.Accepted:
-		m.receiveAccepted(from, f)
-	case wire.Ticket:
-		m.receiveTicket(from, &f)
-	case wire.Announce:
-		m.receiveAnnounce(from, f.Keys.Round)
-	case wire.Waiting:
-		m.receiveWaiting(from, f)
-	case wire.Refused:
-		m.receiveRefused(from, f)
-	case wire.Edition:
-		m.awaitGreeting() // the greeting's ticket comes after the edition, which may be a long download
-	default:
-		m.reject(from, ErrProtocol)
+	for k := len(m.sent) - 1; k >= 0; k-- {
+		a := &m.sent[k]
+		onPath := a.path == path && (path == Datagram || a.exchange.Gateway == m.links[path].gateway)
+		if !onPath || !a.exchange.MayAnswer(message) || !m.open(a, message, e) {
+			continue
+		}
+
+		// The handlers get the attempt as it was. The network can replay a datagram or its request, so only the
+		// first response may steer the client. Otherwise replays could keep it at a dead gateway.
+		before := *a
+		a.answered = true
+		e.To, e.Round, e.Gateway = a.message, uint64(a.round), int(a.exchange.Gateway)
+		switch {
+		case e.IsOutcome:
+			m.receiveOutcome(&before, e)
+		case a.message != Hello:
+			m.receiveAnswer(&before, &e.Welcome.Answer)
+		case before.chain == m.number:
+			m.receiveWelcome(&before, e)
+		}
+		return true
 	}
 	return false
 }
 
-// reject leaves the gateway of a connection. A bad datagram is simply ignored, and its
-// request times out.
-func (m *Machine) reject(from *Source, why error) {
-	if from.Stream {
-		m.abandon(why)
+// open decrypts a message into e, if it is a response to the attempt.
+func (m *Machine) open(a *attempt, message []byte, e *Event) bool {
+	var err error
+	switch {
+	case a.message == Hello:
+		e.Welcome, err = a.exchange.OpenWelcome(message)
+	case e.IsOutcome && a.forOnion():
+		key := m.owed(uint64(a.round)).key
+		e.Outcome, err = a.exchange.OpenOutcome(message, uint64(a.round), func(r *onion.Reply) bool {
+			e.Outcome.Reply = *r // so that r does not escape to the heap
+			return key != nil && key.Sealed(&e.Outcome.Reply)
+		})
+	case a.message == Claim:
+		return false
+	default:
+		e.Welcome.Answer, err = a.exchange.OpenAnswer(message)
 	}
+	return err == nil
 }
 
-// answeredRequest returns a round's request, if the frames answer one of its attempts.
-func (m *Machine) answeredRequest(from *Source, round uint64) *request {
-	if r := m.outstanding(round); r != nil && from.sealed && from.attempt.belongsTo(r) {
-		return r
-	}
-	return nil
-}
-
-// isFresh reports whether a frame comes from the request's present gateway, and cannot be a replay.
-// Only such a frame may postpone the request, or a replay could keep a client at a dead gateway.
-func (r *request) isFresh(from *Source) bool {
-	a := &from.attempt
-	return a.stream == r.onStream && a.gateway == r.gateway && !a.hedged && (a.stream || !a.answered)
-}
-
-func (m *Machine) receiveAccepted(from *Source, f wire.Accepted) {
-	r := m.answeredRequest(from, f.Round)
-	if r == nil || r.accepted || r.uploads == 0 {
-		return
-	}
-	m.acceptedDelay = m.now - from.attempt.at
-	m.askAfter = min(millis(f.AskAfterMillis), m.net.Period/2)
-	if from.Stream {
-		m.askAfter = min(m.askAfter, m.net.Period/5) // only its claims show a TLS client that its gateway is alive
-	}
-	m.judgeClock(false)
-	m.served(from)
-
-	from.newAccepted = true
-	r.accepted = true
-	r.refusal = nil
-	if !r.onStream {
-		r.gateway = from.attempt.gateway
-	}
-	m.stopUploading(r)
-}
-
-func (m *Machine) receiveOutcome(from *Source, round uint64, status wire.Status) bool {
-	r := m.answeredRequest(from, round)
-	if r == nil || (status != wire.Replied && !m.believes(r, from, status)) {
+func (m *Machine) receivePlainWelcome(path uint8, message []byte, e *Event) bool {
+	l := &m.links[path]
+	var err error
+	e.Welcome, err = wire.ParsePlainWelcome(message)
+	if err != nil || l.state != open || l.greeting != greeted {
+		l.leaveAt = m.now
 		return false
 	}
 
-	m.end(r)
-	m.served(from)
-	m.hold()
+	l.greeting = welcomed
+	e.To, e.Round, e.Gateway = Greeting, uint64(l.greetedFor), int(l.gateway)
+	m.receiveWelcome(&attempt{at: l.usedAt, exchange: wire.Exchange{Gateway: l.gateway}, message: Greeting, path: path, round: l.greetedFor}, e)
+	if m.probeAt == never {
+		m.probeAt = m.now // the old ticket may be why datagrams went unanswered
+	}
 	return true
 }
 
-// served records that a gateway has accepted an onion or sent an outcome.
-func (m *Machine) served(from *Source) {
-	m.stalled = false
-	m.conn.desertions = 0
-	if from.Stream {
-		m.conn.leaveAt = never
-		m.conn.resetBackoff()
+func (m *Machine) receiveWelcome(a *attempt, e *Event) {
+	s := &e.Welcome.Statement
+	e.Signed = s.Epoch >= uint64(m.epoch)
+	if h := m.handshake; h == nil || h.key == nil || h.key.Statement != *s {
+		e.Signed = e.Signed && s.Verify(m.net)
 	}
-	if from.Gateway == int(m.conn.origin) {
-		m.conn.departures = 0
+	if e.Signed {
+		m.epoch = uint32(s.Epoch)
 	}
+
+	// Requests that were sent with a ticket from before this Welcome may have been ignored or refused.
+	lacked := m.needsChain() || a.path == Datagram
+	m.join(&e.Welcome)
+	if lacked {
+		m.askAgain(a.path)
+	}
+	m.receiveAnswer(a, &e.Welcome.Answer)
 }
 
-func (m *Machine) receiveWaiting(from *Source, f wire.Waiting) {
-	if f.State == wire.Busy {
-		m.receiveBusy(from)
-		f.State = wire.Slow
-	}
-	r := m.answeredRequest(from, f.Round)
-	fresh := r != nil && r.isFresh(from)
-	if f.State != wire.Slow && f.State != wire.Stalled {
-		if from.Stream {
-			m.leave(ErrCutOff)
-		} else if fresh {
-			m.redirect(r)
-		}
-		return
-	}
-
-	m.stalled = f.State == wire.Stalled
-	if fresh && !m.stalled {
-		r.denials.heardWaiting(r.gateway)
-	}
-	if fresh && r.awaiting {
-		m.wait(r)
-	}
-	if fresh && from.attempt.asks == claim && !from.attempt.answered {
-		m.immediateDelay = m.now - from.attempt.at
-	}
-	if m.stalled {
-		m.putOff(from, r)
-	}
+func (m *Machine) takeNumbers(answer *wire.Answer) {
+	m.expected = answer.Expected
+	m.spread = answer.Spread
+	m.share = answer.Share
+	m.noteEdition(answer.Edition)
 }
 
-// putOff handles "stalled" and "early". Either may be true of the whole position, or only of this
-// gateway, which cannot tell: it may be on the small side of a partition, or have a slow clock. So
-// the client asks another. r is the round's request that the frame answers, or nil.
-func (m *Machine) putOff(from *Source, r *request) {
-	if r != nil && from.attempt.asks == upload {
-		r.uploadPutOff = true
+func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
+	request := wire.Request{Kind: wire.Kind(a.message), Round: uint64(a.round)}
+	round := answer.KeysRound(&request)
+	hasKeys := answer.HasKeys && m.verifier.Keys(round, &answer.Keys)
+	if hasKeys && m.want.round == round {
+		m.want = query{}
 	}
 
-	c := &m.conn
-	switch {
-	case !from.Stream:
-		if r != nil && r.isFresh(from) {
-			m.demote(r.gateway)
-			r.gateway = m.order[0]
-		}
-	case c.state != open:
-	case m.stalled && c.failures == 0 && m.returnToDenier(r):
-	case c.leaveAt == never:
-		// Leaving costs a handshake, and in a real stall every TLS client leaves. So the wait doubles with
-		// every third gateway, unless a reply could then expire before the client has tried them all.
-		period := m.net.Period
-		wait := doubled(2*period, 8*period, c.desertions/3) + m.draw(m.now, period, saltDelay)
-		if m.searching() {
-			share := searchPeriods * period / time.Duration(len(m.order))
-			wait = min(wait, share-m.draw(m.now, share/4, saltDelay))
-		}
-		c.leaveAt = m.now + wait
-	case m.now >= c.leaveAt:
-		m.desert()
-	}
-}
-
-// searchPeriods is how long a client that may be owed a reply takes to try every gateway. The rest of
-// the time for which a round is recent allows for the first gateway, and for the handshakes.
-const searchPeriods = netconf.RecentRounds * 2 / 3
-
-// searching reports whether the client has left a gateway that put it off, and may be owed a reply.
-func (m *Machine) searching() bool {
-	mayBeIncluded := func(r *request) bool { return r.asks == claim && (r.accepted || !r.uploadPutOff) }
-	return m.conn.desertions > 0 && m.find(mayBeIncluded) != nil
-}
-
-// desert leaves a gateway that has put the client off for too long. The client has waited there, so it
-// does not also back off before the next dial.
-func (m *Machine) desert() {
-	increment(&m.conn.desertions)
-	m.conn.resetBackoff()
-	m.leave(errNotServing)
-}
-
-// askedAt is when the client asked for what a frame answers. The gateway wrote the frame between
-// then and now, however long it has waited to be read, as it does while the machine is paused.
-func (m *Machine) askedAt(from *Source) time.Time {
-	asked := m.conn.dialedAt
-	if from.sealed {
-		asked = from.attempt.at
-	}
-	return m.net.Genesis.Add(min(asked, m.now))
-}
-
-// judgeClock records what a gateway's answer has just said about the clock.
-func (m *Machine) judgeClock(wrong bool) {
-	m.disputed = wrong
-	m.disputedAt = m.now
-}
-
-// clockWrong reports whether a gateway has disputed the clock lately. A client that is in reach
-// asks something every idlePeriods, so a clock that is still wrong is disputed again in time.
-// Without this limit, a clock that has been set would be blamed for as long as rounds stall.
-func (m *Machine) clockWrong(now time.Time) bool {
-	return m.disputed && (m.instant(now)-m.disputedAt).Abs() < idlePeriods*m.net.Period+m.net.Period/4
-}
-
-func (m *Machine) receiveAnnounce(from *Source, round uint64) {
-	// A signed announcement may still be a replay, so a stray one proves nothing.
-	if round < m.net.RoundAt(m.askedAt(from))-1 || round > m.round+Lookahead {
-		m.judgeClock(true)
-	}
-
-	m.announced = max(m.announced, min(round, m.round+1))
-	m.unannounced = 0
-	m.turnedAway = 0
-	if m.conn.state == open {
-		m.conn.giveUpAt = never
-	}
-	if r := m.findByQuestion(poll); r != nil && r.round == round {
-		m.end(r)
-		m.stalled = false
-	}
-}
-
-func (m *Machine) receiveRefused(from *Source, f wire.Refused) {
-	if f.Reason == wire.Late || f.Reason == wire.Early {
-		// A client whose clock is ahead is refused as early, never as late. So if a refusal as late
-		// names an old round, it was only delayed, and says nothing about the clock.
-		now := m.net.Genesis.Add(m.now)
-		ahead := f.Reason == wire.Early && f.Open < m.net.RoundAt(m.askedAt(from).Add(-m.clockTolerance()))
-		m.judgeClock(ahead || f.Open > m.net.RoundAt(now.Add(m.clockTolerance())))
-	}
-	if f.Reason == wire.Renew {
-		m.receiveRenew(from, f)
-		return
-	}
-
-	if r := m.answeredRequest(from, f.Round); r != nil {
-		m.refuse(r, from, f)
-		if f.Reason == wire.Early {
-			m.putOff(from, r)
-		}
-	}
-	aboutOneRound := f.Reason == wire.Late || f.Reason == wire.Early || f.Reason == wire.Second || f.Reason == wire.Full
-	switch {
-	case f.Reason == wire.Closed && from.Stream:
-		m.leave(&RefusedError{f})
-	case !aboutOneRound:
-		m.reject(from, &RefusedError{f})
-	}
-}
-
-// refuse applies a refusal to its request. A refusal speaks for one gateway and one copy of
-// the upload. If there may be another copy, only the round's outcome says what became of
-// the onion. By datagram there may always be one, since the network can replay it.
-func (m *Machine) refuse(r *request, from *Source, f wire.Refused) {
-	ofUpload := r.asks == upload && from.attempt.gateway == r.gateway
-	final := from.attempt.asks == upload && from.Stream && r.uploads == 1 && !r.accepted
-	if final {
-		r.refusal = &RefusedError{f}
-	}
-
-	switch {
-	case f.Reason == wire.Late, f.Reason == wire.Full, f.Reason == wire.Second, f.Reason == wire.Early && final:
-		if ofUpload {
-			m.noteRefusal(r, r.gateway)
-			m.stopUploading(r)
-		} else if r.isFresh(from) && from.attempt.asks == claim {
-			m.wait(r)
-		}
-	case !r.isFresh(from) || from.attempt.asks != r.asks:
-		// It is a replay, or answers an upload that has since become a claim. The request's own timer goes on.
-	case f.Reason == wire.Early:
-		m.wait(r)
-	case !from.Stream:
-		m.redirect(r)
-	}
-}
-
-func (m *Machine) receiveTicket(from *Source, f *wire.Ticket) {
 	// Responses can be reordered or replayed. The ticket that records the latest admission must
-	// not be replaced by one that descends from an older ticket, or from an older handshake.
-	greets := !from.sealed && m.conn.state == greeting
-	newer := from.attempt.key == m.newest.key || (from.newAccepted && from.attempt.chain == m.chain)
-	if !greets && !(from.sealed && newer) {
+	// not be replaced by one that descends from an older ticket, or from an older chain.
+	admitted := a.message == Upload && m.answerUpload(a, answer)
+	if answer.Status.BringsTicket() && a.chain == m.number && (admitted || a.exchange.Key == m.credential.Key) {
+		m.credential = answer.Credential
+	}
+	if a.answered && a.path == Datagram {
 		return
 	}
 
-	m.newest = credential{f.Key, f.Ticket}
-	if greets {
-		m.greeted()
-	} else if !from.Stream && f.Edition > uint64(max(m.conn.editionSought, uint32(m.net.Newest().Edition))) {
-		// The next handshake brings the edition, at a random time before its first round is planned.
-		m.conn.editionSought = uint32(f.Edition)
-		left := m.instant(m.net.Plan(f.From)) - m.now
-		m.renewWithin(m.draw(m.now, max(min(left, renewalInterval), m.net.Period/4), saltRenewal))
+	m.takeNumbers(answer)
+	m.stalled = answer.Status == wire.Stalled
+	m.judgeClock(a, answer)
+	if answer.Status == wire.Renew && a.chain == m.number {
+		m.renewIn(answer.RenewIn)
+	}
+
+	patience := m.patience(a, answer, hasKeys, round)
+	if a.path == Datagram {
+		m.steerDatagrams(a, answer, patience == pleased, hasKeys)
+	} else {
+		m.steerLink(a, answer, patience, hasKeys)
 	}
 }
 
-// renewWithin brings the next handshake forward. Handshakes stay a period apart, whatever a
-// gateway claims.
-func (m *Machine) renewWithin(delay time.Duration) {
-	m.renewAt = min(m.renewAt, max(m.now+delay, m.conn.since+m.net.Period))
-}
-
-// receiveRenew drops a ticket that the gateways no longer honour. A refusal with round zero is
-// only a warning: the ticket still works, and is kept until the next handshake.
-func (m *Machine) receiveRenew(from *Source, f wire.Refused) {
-	const longestRetry = 4 // periods
-	retry := min(millis(f.RetryMillis), longestRetry*m.net.Period)
+// answerUpload reports whether the Answer is the round's first Accepted.
+func (m *Machine) answerUpload(a *attempt, answer *wire.Answer) bool {
+	o := m.owed(uint64(a.round))
+	late := answer.Status == wire.OtherRound && answer.Open > o.round
 	switch {
-	case !m.hasTicket || from.attempt.key != m.newest.key:
-		// It is about a ticket that has been replaced already.
-	case f.Round == 0:
-		m.renewWithin(retry)
-		m.conn.postponed = max(m.conn.postponed, m.maxPostponed()-1) // the ticket will soon be refused
-	case !from.attempt.answered || from.Stream:
-		m.dropTicket()
-		if m.conn.state == open {
-			m.abandon(&RefusedError{f})
-		} else if m.conn.state == closed {
-			m.pause()
+	case o.accepted:
+	case answer.Status == wire.Accepted:
+		o.accepted = true
+		o.stopUploading()
+		if !o.hedged {
+			o.gateway = a.exchange.Gateway
 		}
-		m.conn.notBefore = m.now + retry
+		return true
+	case late, answer.Status == wire.Full, answer.Status == wire.Busy, answer.Status == wire.Second:
+		// Another gateway would do no better, and trying it would multiply a flood.
+		o.refused = true
+		o.stopUploading()
+	}
+	return false
+}
+
+// pleased is the patience with an Answer that gives no reason to leave its gateway.
+const pleased = -1
+
+// patience returns for how many periods a client stays on a connection whose gateway keeps giving such Answers.
+// By datagram it goes to the next gateway at once, since that costs nothing. "Stalled" and a round that is not
+// open yet may be true of only this gateway, which may be on the small side of a partition, or have a slow clock.
+func (m *Machine) patience(a *attempt, answer *wire.Answer, hasKeys bool, round uint64) time.Duration {
+	switch {
+	case answer.Status == wire.Elsewhere:
+		return 0
+	case answer.Status == wire.Stalled, answer.Status == wire.OtherRound && answer.Open < uint64(a.round):
+		return 2
+	case !answer.Status.BringsTicket():
+		return pleased
+	case !m.TakesPart(round):
+		return 16
+	case a.message == Keys && !hasKeys && round <= m.round:
+		return 4
+	}
+	return pleased
+}
+
+func (m *Machine) steerDatagrams(a *attempt, answer *wire.Answer, good, hasKeys bool) {
+	m.datagramsWork()
+	gateway := a.exchange.Gateway
+	switch {
+	case good && hasKeys:
+		m.gateway = gateway
+		m.shard = answer.Shard
+	case good && a.message != Keys:
+		m.gateway = gateway
+	case !good && m.gateway == gateway:
+		m.gateway = m.next(gateway)
 	}
 }
 
-func (m *Machine) dropTicket() {
-	m.closeOld()
-	m.hasTicket = false
-	m.datagramsWork = false
-	m.end(m.findByQuestion(probe))
+func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Duration, hasKeys bool) {
+	l := &m.links[a.path]
+	delay := min(m.now-a.at, m.maxRTT())
+	if a.message == Keys || delay < m.rtt {
+		m.rtt = max(delay, 0)
+	}
+	if hasKeys {
+		l.shard = answer.Shard
+	}
+
+	if answer.Status == wire.Accepted {
+		l.unserved = false
+		l.leaveAt = never
+		m.served(a)
+	}
+	switch {
+	case patience != pleased:
+		m.putOff(l, patience)
+	case hasKeys && !l.unserved && answer.Status.BringsTicket():
+		l.leaveAt = never
+	}
+}
+
+// served ends the backoff of dials, unless a round is still in doubt.
+func (m *Machine) served(a *attempt) {
+	if !m.any(func(o *owed) bool { return m.now >= o.doubtAt }) {
+		m.dials = 0
+		m.slowDials = 0
+	}
+	if a.round%4 == 0 && m.alarms > 0 {
+		m.alarms--
+	}
+}
+
+// judgeClock compares the clock with the round that a gateway says is open. The gateway wrote its
+// Answer between the request and now, however long that has waited to be read.
+func (m *Machine) judgeClock(a *attempt, answer *wire.Answer) {
+	tolerance := m.net.Period / 10 // less than a line has left after its upload, or it might never learn why it is late
+	if answer.Status == wire.Accepted || answer.Status == wire.OtherRound {
+		m.disputedAt = never
+	}
+
+	// A client whose clock is ahead is early. So if it is told that it is late, an old round says nothing.
+	ahead := answer.Open < uint64(a.round) && answer.Open < m.roundAt(min(a.at, m.now)-tolerance)
+	if answer.Status == wire.OtherRound && (ahead || answer.Open > m.roundAt(m.now+tolerance)) {
+		m.disputedAt = m.now
+	}
+}
+
+func (m *Machine) receiveOutcome(a *attempt, e *Event) {
+	o := m.owed(e.Round)
+	status := e.Outcome.Status
+	gateway := a.exchange.Gateway
+	if status == wire.Renew && a.chain == m.number {
+		m.renewIn(e.Outcome.RenewIn)
+	}
+	if (status == wire.Pending || status == wire.Stalled) && o.lastDenier() != int(gateway) {
+		o.inRow = 0
+	}
+
+	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, gateway, &e.Outcome))
+	betrayed := status == wire.NotIncluded && o.accepted
+	if a.path != Datagram {
+		m.judgeLink(a, o, e, betrayed)
+	}
+	if !e.Done {
+		return
+	}
+
+	if status == wire.Replied && gateway == m.home() && gateway == m.gatewayInUse() {
+		m.departures = 0
+	}
+	m.leftOut++
+	if status != wire.NotIncluded {
+		m.leftOut = 0
+	}
+	if betrayed || m.leftOut == 4 {
+		m.leftOut = 0
+		m.gateway = m.next(m.gateway)
+	}
+	m.stalled = false
+	m.finish(o)
+}
+
+// judgeLink takes what an Outcome says about the gateway of its connection.
+func (m *Machine) judgeLink(a *attempt, o *owed, e *Event, betrayed bool) {
+	l := &m.links[a.path]
+	status := e.Outcome.Status
+	if status == wire.Pending || status == wire.Stalled {
+		m.stalled = status == wire.Stalled
+		m.rtt = max(min(m.now-a.at, m.maxRTT()), 0)
+	}
+
+	switch {
+	case status == wire.Elsewhere, betrayed && o.sentTo == witness(l.gateway+1):
+		m.putOff(l, 0)
+	case !e.Done && (status != wire.Pending || m.now >= o.doubtAt):
+		m.putOff(l, 2)
+	}
 }

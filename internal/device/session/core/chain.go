@@ -1,0 +1,207 @@
+package core
+
+// Every request is sealed with a ticket, and each Answer brings the next ticket of the chain. A chain begins
+// with a handshake: a Greeting on a connection, or else two KeyQuerys and a Hello by datagram. Each try by
+// datagram goes to the next gateway. A client dials as well if it hears nothing at its start, or if a handshake
+// by datagram has not succeeded within one or two periods.
+//
+// A client begins a new chain every two to four hours, which a thief of the old one cannot follow. It does so
+// sooner when a gateway says "renew", and when its datagrams have long gone unanswered, since the gateways may
+// have lost its ticket's key. It uses the old chain meanwhile, but gives it up after two more hours. Otherwise
+// a thief who blocked the handshakes could pose as the gateways for ever.
+
+import (
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+const (
+	renewalInterval = 2 * time.Hour
+	// maxKeyAge is the age of an epoch at which its handshake key is refused. An epoch lasts for six hours.
+	maxKeyAge = 7 * time.Hour
+	// firstContact is how long a client that has just started waits for any datagram. It covers three tries.
+	firstContact = 5 * minGap
+	// deadTicketMisses is how many long datagrams in a row go unanswered before the ticket is suspected.
+	deadTicketMisses = 10
+)
+
+type chain struct {
+	credential ticket.Credential // the newest
+	serial     ticket.Serial
+	handshake  *handshake // nil unless one is under way by datagram
+	renewAt    instant
+	joinedAt   instant // of the latest Welcome
+	askedAt    instant // of the latest long request
+	epoch      uint32  // the newest that position 1 is known to have signed
+	number     uint8   // counts the chains
+	hasTicket  bool
+}
+
+// A handshake is the state of one by datagram.
+type handshake struct {
+	signed wire.SignedKey
+	key    *wire.HandshakeKey // once both halves are verified
+	nonce  wire.Nonce         // of the present try's queries
+	cookie ticket.Cookie
+
+	due     instant // of the next try
+	dialAt  instant
+	gateway uint16
+	epoch   uint8 // of the halves
+	have    paths // which halves have come
+	unasked paths // which are still to be asked for in this try
+	tries   uint8
+	hellos  uint8
+	state   tryState
+}
+
+type tryState uint8
+
+const (
+	tryBegun tryState = iota
+	tryAsked          // its nonce has been drawn
+	tryReady          // it has a key and a cookie
+	tryOver
+)
+
+const bothHalves paths = 3
+
+// Join begins a chain with a Welcome that the caller has made itself, as the load generator does to spare itself
+// handshakes. Call it before Next. A client that uses only TLS still dials and greets.
+func (m *Machine) Join(now time.Time, w *wire.Welcome) {
+	m.advance(now)
+	m.join(w)
+	m.takeNumbers(&w.Answer)
+	m.shard = w.Shard
+	m.datagramsWork()
+}
+
+func (m *Machine) join(w *wire.Welcome) {
+	m.credential = w.Credential
+	m.serial = w.Serial
+	m.hasTicket = true
+	m.number++
+	m.handshake = nil
+	m.joinedAt = m.now
+	m.askedAt = m.now
+	m.renewAt = m.after(renewalInterval)
+	for k := range m.rounds {
+		m.rounds[k].credential = m.credential
+	}
+}
+
+// renewIn follows a gateway's "renew". A revocation leaves four periods, of which half is kept for the handshake.
+// Handshakes stay a quarter of a period apart, whatever a gateway says.
+func (m *Machine) renewIn(wait time.Duration) {
+	m.renewAt = min(m.renewAt, max(m.now+min(wait, 2*m.net.Period), m.joinedAt+m.net.Period/4))
+}
+
+// askAgain sends every outstanding round's request on a path that has just become usable.
+func (m *Machine) askAgain(path uint8) {
+	for k := range m.rounds {
+		if o := &m.rounds[k]; o.onion == nil || o.uploads > 0 {
+			o.pending |= 1 << path
+		}
+	}
+}
+
+func (m *Machine) stepChain() Action {
+	if m.hasTicket && m.now-renewalInterval > m.renewAt {
+		m.hasTicket = false
+	}
+
+	due := !m.hasTicket || m.reached(m.renewAt)
+	for k := range m.links {
+		l := &m.links[k]
+		if l.state == open && (l.greeting == ungreeted || (due && l.greeting == welcomed)) {
+			l.greeting = greeted
+			l.greetedFor = uint32(m.neededRound())
+			return m.write(uint8(k), Greeting, uint64(l.greetedFor))
+		}
+	}
+
+	connected := m.good(&m.links[m.main])
+	if m.tlsOnly || connected || (!due && m.misses < deadTicketMisses) {
+		m.handshake = nil
+		return Action{}
+	}
+	return m.stepHandshake()
+}
+
+func (m *Machine) stepHandshake() Action {
+	h := m.handshake
+	if h == nil {
+		h = &handshake{due: m.now, dialAt: m.after(m.net.Period), gateway: m.gateway}
+		m.handshake = h
+		m.wake = m.now // for the dial's timer
+	}
+
+	if m.reached(h.due) {
+		if h.tries > 0 {
+			h.gateway = m.next(h.gateway)
+		}
+		h.state = tryBegun
+		h.unasked = max(bothHalves&^h.have, 1) // it needs a cookie in any case
+		h.due = m.now + m.backoff(minGap*4/3, max(m.net.Period/2, minGap), h.tries)
+		increment(&h.tries)
+	}
+
+	a := Action{Kind: Send, Link: Datagram, Gateway: int(h.gateway)}
+	switch {
+	case h.unasked != 0:
+		a.Message = KeyQuery
+		a.half = h.unasked.take()
+	case h.state == tryReady:
+		// A Hello may wait in a queue, so it gets longer than a query does.
+		h.state = tryOver
+		h.due = m.now + m.backoff(max(m.net.Period/15, 2*minGap), max(m.net.Period/2, 2*minGap), h.hellos)
+		increment(&h.hellos)
+		a.Message = Hello
+		a.Round = m.neededRound()
+	default:
+		return Action{}
+	}
+	return a
+}
+
+func (m *Machine) receiveHalf(message []byte) bool {
+	h := m.handshake
+	half, err := wire.ParseKeyHalf(message)
+	if err != nil || h == nil || h.state != tryAsked || half.Nonce != h.nonce {
+		return false
+	}
+	if !m.hasTicket && !m.usesTLS() {
+		m.fallbackAt = never
+	}
+
+	// A gateway of another epoch, or a forger, must not leave a half behind that spoils the later tries.
+	if h.have != 0 && (half.Epoch != h.epoch || (h.have.has(half.Half) && h.signed[half.Half] != *half.Bytes)) {
+		h.unasked = bothHalves &^ (1 << half.Half)
+		h.have = 0
+		h.key = nil
+	}
+	h.epoch = half.Epoch
+	h.have |= 1 << half.Half
+	h.signed[half.Half] = *half.Bytes
+	h.cookie = half.Cookie
+	if h.have != bothHalves {
+		return true
+	}
+
+	if h.key == nil {
+		h.key, err = m.verifier.HandshakeKey(&h.signed)
+	}
+	if err != nil || h.key.Statement.Epoch < uint64(m.epoch) || m.now-m.deadline(h.key.Statement.FirstRound) > maxKeyAge {
+		// Our clock or our edition may be the cause, and only a connection can show that.
+		h.dialAt = min(h.dialAt, m.now+firstContact)
+		h.state = tryOver
+		h.have = 0
+		h.key = nil
+		return true
+	}
+	m.epoch = uint32(h.key.Statement.Epoch)
+	h.state = tryReady
+	return true
+}

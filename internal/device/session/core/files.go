@@ -1,0 +1,72 @@
+package core
+
+// A client fetches the newest edition and the list of revoked gateways once in each run, and again while Answers
+// name an edition that is ahead of the one that it last fetched. It never compares that with an edition that it has
+// stored, which would show which one it has. A fetch that leaves it behind is repeated at the next gateway,
+// half as often each time, down to once in twenty periods.
+
+import "time"
+
+const maxFetchPeriods = 20
+
+type files struct {
+	fetchAt    instant // never if nothing is known to be lacking
+	nextFetch  uint16
+	fetched    uint8 // the low byte of the edition that the last fetch brought
+	fetches    uint8 // since one brought a newer edition, or the list that was wanted
+	hasFetched bool
+	fetching   bool
+}
+
+// noteEdition takes the edition of an Answer. While a network seems to be in its first, a run's fetch can wait.
+func (m *Machine) noteEdition(low uint8) {
+	if (m.hasFetched && int8(low-m.fetched) > 0) || (!m.hasFetched && low != 1) {
+		m.fetchSoon()
+	}
+}
+
+// Outdated reports that a Welcome has named a list of revoked gateways that the caller lacks.
+func (m *Machine) Outdated(now time.Time) {
+	m.advance(now)
+	m.fetchSoon()
+}
+
+func (m *Machine) fetchSoon() {
+	window := m.net.Period/4 + min(200*m.spreadTime(), maxFetchPeriods*m.net.Period)
+	var pause time.Duration
+	if m.fetches > 0 {
+		pause = doubled(m.net.Period/2, maxFetchPeriods*m.net.Period, m.fetches-1)
+	}
+	if !m.fetching && m.fetchAt > m.now+pause+window {
+		m.fetchAt = m.now + pause + m.draw(m.now, window, saltFetch)
+	}
+}
+
+func (m *Machine) stepFiles() Action {
+	if !m.reached(m.fetchAt) {
+		return Action{}
+	}
+	a := Action{Kind: Fetch, Gateway: int(m.nextFetch), Until: m.net.Genesis.Add(m.now + m.longestDial())}
+	m.nextFetch = m.next(m.nextFetch)
+	m.fetchAt = never
+	m.fetching = true
+	increment(&m.fetches)
+	return a
+}
+
+// Fetched reports the end of a Fetch. The edition is that of the file, if all three positions had signed it, and
+// otherwise zero. lacking says that the caller still lacks the list of revoked gateways.
+func (m *Machine) Fetched(now time.Time, edition int, lacking bool) {
+	m.advance(now)
+	m.fetching = false
+	if edition > 0 && (!m.hasFetched || int8(uint8(edition)-m.fetched) > 0) {
+		m.fetched = uint8(edition)
+		m.hasFetched = true
+		if !lacking {
+			m.fetches = 0
+		}
+	}
+	if lacking || !m.hasFetched {
+		m.fetchSoon()
+	}
+}

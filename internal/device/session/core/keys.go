@@ -1,0 +1,197 @@
+package core
+
+// The next round's keys normally come in the Answer to an upload. A client asks for them only if it lacks them.
+//
+// Under overload, a client whose draw is above the share neither uploads nor asks for keys. It is left with the
+// request that every idle client sends, which brings a fresh share. That goes to the next gateway, so that one
+// gateway's false share cannot keep the client silent.
+//
+// A client also uses TLS once four long datagrams in a row have gone unanswered, which takes it to three zones.
+// It goes on sending datagrams whenever no connection serves it. Beside a good connection it only asks for
+// keys by datagram, at once and then half as often each time, and the first Answer ends the use of TLS.
+
+import (
+	"math/bits"
+	"time"
+)
+
+// Lookahead is how many rounds after the open one can be announced, if our clock is right.
+// Positions plan less than two rounds ahead.
+const Lookahead = 4
+
+const (
+	// idlePeriods is how long a client may send no long request. A gateway closes a connection that is idle for four.
+	idlePeriods = 3
+	// fallbackMisses is how many long datagrams in a row go unanswered before a client dials.
+	fallbackMisses = 4
+	// maxProbePeriods is about an hour at a period of 30 s.
+	maxProbePeriods = 128
+)
+
+// paths is a set of ways to send. Each link is one, and Datagram is another.
+type paths uint8
+
+// Datagram stands in the place of a link for what travels by datagram.
+const Datagram = Links
+
+func (p paths) has(path uint8) bool { return p&(1<<path) != 0 }
+
+// take removes one path from the set.
+func (p *paths) take() uint8 {
+	path := uint8(bits.TrailingZeros8(uint8(*p)))
+	*p &^= 1 << path
+	return path
+}
+
+// datagrams is the state of that transport.
+type datagrams struct {
+	fallbackAt instant // from when to use TLS; never while datagrams are answered
+	probeAt    instant // when to try a datagram beside a good connection
+	gateway    uint16  // the present one
+	shard      uint16  // the one that it has named
+	misses     uint8   // long requests since the last Answer
+	probes     uint8
+	leftOut    uint8 // rounds in a row that committed without the client's onion
+}
+
+// A query is a wish for a round's keys.
+type query struct {
+	round      uint64 // zero if there is none
+	due, until instant
+	tries      uint8
+	pending    paths
+}
+
+func (m *Machine) usesTLS() bool { return m.tlsOnly || m.now >= m.fallbackAt }
+
+// possible returns every path on which a request can go.
+func (m *Machine) possible() (p paths) {
+	if !m.hasTicket {
+		return 0
+	}
+	for k := range m.links {
+		if m.links[k].state == open {
+			p |= 1 << k
+		}
+	}
+	if !m.tlsOnly {
+		p |= 1 << Datagram
+	}
+	return p
+}
+
+// paths returns those on which requests go now.
+func (m *Machine) paths() paths {
+	switch {
+	case !m.usesTLS():
+		return m.possible() & (1 << Datagram)
+	case m.good(&m.links[m.main]):
+		return m.possible() & (1 << m.main)
+	}
+	return m.possible()
+}
+
+// Want asks for a round's keys, until the Verifier has got them or the given time has come. Call it only for
+// keys that are lacking. Of several rounds it keeps the earliest.
+func (m *Machine) Want(now time.Time, round uint64, until time.Time) {
+	m.advance(now)
+	w := &m.want
+	end := min(m.instant(until), m.deadline(round))
+	switch {
+	case w.round == round && m.now < w.until:
+		w.until = max(w.until, end)
+	case w.round == 0 || round < w.round || m.now >= w.until:
+		*w = query{round: round, due: max(m.now, m.deadline(round)-2*m.net.Period), until: end}
+	}
+}
+
+// TakesPart reports whether the gateways' share lets the client upload in a round. Ask it before building an onion.
+func (m *Machine) TakesPart(round uint64) bool {
+	return !m.overloaded() || m.serial.Draw(round) <= m.share
+}
+
+// Shard returns the shard for which to build an onion, in a round in which position 1 has so many.
+func (m *Machine) Shard(shards uint16) uint16 {
+	if l := &m.links[m.main]; m.usesTLS() && l.state == open {
+		return l.shard % shards
+	}
+	return m.shard % shards
+}
+
+// neededRound is the round whose keys the client is likely to need next.
+func (m *Machine) neededRound() uint64 {
+	if m.want.round != 0 && m.now < m.want.until {
+		return m.want.round
+	}
+	return m.round + 1
+}
+
+func (m *Machine) stepKeys() Action {
+	if !m.hasTicket {
+		return Action{}
+	}
+
+	w := &m.want
+	if w.round != 0 && m.now >= w.until {
+		*w = query{}
+	}
+	if w.round != 0 && m.TakesPart(w.round) && m.paths() != 0 && m.reached(w.due) {
+		w.pending |= m.paths() &^ m.awaited()
+		w.due = m.now + doubled(m.net.Period/10, m.net.Period/2, w.tries)
+		increment(&w.tries)
+	}
+
+	idle := idlePeriods * m.net.Period
+	if m.misses > 0 && m.paths().has(Datagram) && !m.overloaded() {
+		idle = m.net.Period
+	}
+	if m.reached(m.askedAt + idle) {
+		w.pending |= m.paths()
+	}
+
+	w.pending &= m.possible()
+	switch {
+	case w.pending != 0:
+		return m.sendLong(w.pending.take(), Keys, m.neededRound())
+	case !m.usesTLS() && m.returnDue(m.gateway != m.home()):
+		return Action{Kind: Send, Link: Datagram, Message: Keys, Gateway: int(m.home()), Round: m.neededRound()}
+	case m.usesTLS() && !m.tlsOnly && m.reached(m.probeAt):
+		m.probeAt = m.now + m.backoff(m.net.Period, maxProbePeriods*m.net.Period, m.probes)
+		increment(&m.probes)
+		m.gateway = m.next(m.gateway)
+		return Action{Kind: Send, Link: Datagram, Message: Keys, Gateway: int(m.gateway), Round: m.neededRound()}
+	}
+	return Action{}
+}
+
+// sendLong sends an upload, or a request for keys.
+func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
+	m.askedAt = m.now
+	if path != Datagram {
+		return m.write(path, what, round)
+	}
+
+	// A datagram is lost more often than a gateway fails, so an upload's first repeat stays with its shard.
+	if m.misses > 1 || (m.misses == 1 && what == Keys) {
+		m.gateway = m.next(m.gateway)
+	}
+	increment(&m.misses)
+
+	limit := uint8(fallbackMisses)
+	if m.overloaded() {
+		limit *= 2
+	}
+	if m.misses >= limit && m.fallbackAt == never {
+		m.fallbackAt = m.now + 2*minGap + m.handshakeWait()
+	}
+	return Action{Kind: Send, Link: Datagram, Message: what, Gateway: int(m.gateway), Round: round}
+}
+
+// datagramsWork is called for each new Answer by datagram.
+func (m *Machine) datagramsWork() {
+	m.misses = 0
+	m.probes = 0
+	m.fallbackAt = never
+	m.probeAt = never
+	m.dialFailed = false
+}

@@ -1,0 +1,348 @@
+package core
+
+// A client that uses TLS has a main connection, and at times a spare. It dials the spare, at the next gateway in
+// its order, for one of three reasons:
+//
+//   - The main connection is bad: it owes a response for too long, or its gateway keeps putting the client off.
+//   - A round is in doubt: one gateway has denied it without a proof, or it has had no outcome for two periods.
+//   - It is time to go home, or to replace a connection that has lasted for two to four hours.
+//
+// That is make-before-break, because a silent gateway may be only busy, and then handshakes are hard to get
+// too. Requests go on both connections until the reason is gone. A spare that has welcomed the client takes
+// the place of a bad main connection, and a bad spare makes way for the next dial.
+
+import (
+	"errors"
+	"time"
+)
+
+// Links is the most TLS connections that a client has at once. Actions and events name a
+// connection by its link, which is a number below Links.
+const Links = 2
+
+var (
+	errUnanswered = errors.New("the gateway did not answer")
+	errPutOff     = errors.New("the gateway does not serve this client")
+	errDropped    = errors.New("the connection was dropped on request")
+)
+
+// A proxy such as Tor may have to build a circuit for a dial, and a circuit may pause for seconds.
+const (
+	proxyDialTimeout   = 30 * time.Second
+	proxyAnswerTimeout = 5 * time.Second
+)
+
+type linkState uint8
+
+const (
+	closed linkState = iota
+	dialing
+	open
+	failed  // and the caller has yet to be told to close it
+	dropped // likewise
+)
+
+type greetingState uint8
+
+const (
+	ungreeted greetingState = iota
+	greeted
+	welcomed
+)
+
+type link struct {
+	since    instant // when the dial began
+	usedAt   instant // of the latest write
+	silentAt instant // when it has owed a response for too long; never if it owes none
+	leaveAt  instant // when it has put the client off for too long; never if it has served since
+
+	round      uint32 // the latest whose outcome it was asked for
+	greetedFor uint32
+	gateway    uint16
+	shard      uint16
+	state      linkState
+	greeting   greetingState
+	unserved   bool // it has been sent an upload since it last accepted one
+	preferred  bool // it is to replace the main connection, even a good one
+}
+
+type connections struct {
+	links      [Links]link
+	dialAt     instant // no dial begins before this
+	rtt        time.Duration
+	nextDial   uint16
+	main       uint8
+	dials      uint8 // since a connection was last all that the client needed
+	slowDials  uint8 // those of them that timed out
+	alarms     uint8 // responses that came after their timeouts, lately
+	dialFailed bool
+}
+
+func (m *Machine) good(l *link) bool { return l.state == open && m.now < min(l.silentAt, l.leaveAt) }
+
+// awaited returns the links on which repeating a request is useless, since TCP still has the last one. After
+// a period it is repeated all the same, in case a busy gateway has dropped it.
+func (m *Machine) awaited() (p paths) {
+	for k := range m.links {
+		if l := &m.links[k]; l.silentAt != never && l.greeting == welcomed && m.now < l.usedAt+m.net.Period {
+			p |= 1 << k
+		}
+	}
+	return p
+}
+
+func (m *Machine) write(path uint8, what Message, round uint64) Action {
+	l := &m.links[path]
+	l.usedAt = m.now
+	l.silentAt = min(l.silentAt, m.now+m.answerTimeout(what))
+	if what == Upload || what == Claim {
+		l.round = max(l.round, uint32(round))
+	}
+	if what == Upload {
+		l.unserved = true
+		m.putOff(l, 4)
+	}
+	return Action{Kind: Write, Link: path, Message: what, Gateway: int(l.gateway), Round: round}
+}
+
+// answerTimeout allows for one retransmission by TCP, and for a gateway that batches uploads for a sixtieth of
+// a period. A false alarm costs a handshake, so each doubles the timeout for a while.
+func (m *Machine) answerTimeout(what Message) time.Duration {
+	d := m.rtt*3/2 + 3*minGap + m.spreadTime()
+	switch {
+	case m.overloaded():
+		d = max(d, m.net.Period)
+	case what == Greeting:
+		d += 2 * time.Second // a gateway that has just started waits for its keys
+	case what == Upload:
+		d += minGap + m.net.Period/60
+	}
+	if m.proxied {
+		d = max(d, proxyAnswerTimeout)
+	}
+	return doubled(d, max(d, m.net.Period), m.alarms)
+}
+
+// putOff gives a gateway so many periods, and up to one more, to serve the client. The cause may be the same at every
+// gateway, as in a stall, and then all clients dial. So the time doubles with every third dial, up to fourfold.
+func (m *Machine) putOff(l *link, periods time.Duration) {
+	wait := periods * m.net.Period << min(m.dials/3, 2)
+	l.leaveAt = min(l.leaveAt, m.now+wait+m.draw(m.now, min(wait, m.net.Period), saltDelay))
+}
+
+// heard is called for every message on a link.
+func (m *Machine) heard(l *link) {
+	if m.now >= l.silentAt {
+		m.alarms = min(m.alarms+1, 6)
+	}
+	l.silentAt = never
+}
+
+// Connected reports that a link's Dial has succeeded.
+func (m *Machine) Connected(now time.Time, path uint8) {
+	m.advance(now)
+	l := &m.links[path]
+	if l.state != dialing {
+		return
+	}
+
+	l.state = open
+	m.rtt = min((m.now-l.since)/2, m.maxRTT())
+	m.dialFailed = false
+	m.pause()
+	m.askAgain(path)
+}
+
+func (m *Machine) maxRTT() time.Duration { return max(m.net.Period/10, time.Second) }
+
+// Disconnected reports that a link's Dial has failed, or that its connection has ended.
+// A HangUp follows, at a time that Hold allows.
+func (m *Machine) Disconnected(now time.Time, path uint8) {
+	m.advance(now)
+	l := &m.links[path]
+	if l.state != dialing && l.state != open {
+		return
+	}
+
+	if l.state == dialing {
+		m.dialFailed = true
+		if m.now-l.since >= m.dialTimeout() {
+			increment(&m.slowDials)
+		}
+	}
+	l.state = failed
+	m.pause()
+}
+
+// Drop gives up every connection, without blaming a gateway.
+func (m *Machine) Drop(now time.Time) {
+	m.advance(now)
+	if l := &m.links[m.main]; l.state == open {
+		m.nextDial = l.gateway
+		m.pause()
+	}
+	for k := range m.links {
+		if m.links[k].state == open {
+			m.links[k].state = dropped
+		}
+	}
+}
+
+// stepLinks dials when a connection is needed, and hangs up when it is not.
+func (m *Machine) stepLinks() Action {
+	for k := range m.links {
+		switch m.links[k].state {
+		case failed:
+			return m.hangUp(uint8(k), nil)
+		case dropped:
+			return m.hangUp(uint8(k), errDropped)
+		}
+	}
+	m.promote()
+	main, spare := &m.links[m.main], &m.links[1-m.main]
+
+	needed := m.tlsOnly || m.reached(m.fallbackAt) || (m.handshake != nil && m.reached(m.handshake.dialAt))
+	switch {
+	case !needed:
+		m.dials = 0
+		m.slowDials = 0
+		for k := range m.links {
+			if l := &m.links[k]; l.state != closed && !m.carries(l) && !(l.state == open && m.needsChain()) {
+				return m.hangUp(uint8(k), nil)
+			}
+		}
+		return Action{}
+	case main.state == closed:
+		return m.dial(m.main)
+	case main.state == dialing:
+		return Action{}
+	}
+
+	inDoubt := len(m.order) > 1 && m.any(func(o *owed) bool { return m.reached(o.doubtAt) })
+	seeking := m.isBad(main) || inDoubt
+	spareIsBad := spare.state == open && m.isBad(spare)
+	switch {
+	case seeking && spare.state == closed:
+		return m.dial(1 - m.main)
+	case seeking && spareIsBad && m.reached(m.dialAt):
+		return m.hangUp(1-m.main, m.grievance(spare))
+	case seeking:
+	case spare.state == closed && m.returnDue(main.gateway != m.home() || m.isOld(main)):
+		return m.goHome()
+	case spare.state == closed:
+	case spare.preferred && !spareIsBad && spare.greeting != welcomed:
+	case m.carries(spare):
+	case spare.state == open && m.overloaded() && !m.reached(spare.usedAt+idlePeriods*m.net.Period):
+		// Another round may soon be in doubt.
+	default:
+		return m.hangUp(1-m.main, nil)
+	}
+	return Action{}
+}
+
+func (m *Machine) needsChain() bool { return !m.hasTicket || m.now >= m.renewAt }
+
+// carries reports whether a connection may still bring an outcome.
+func (m *Machine) carries(l *link) bool {
+	return l.state == open && m.owed(uint64(l.round)) != nil && m.now < l.usedAt+m.net.Period
+}
+
+func (m *Machine) isBad(l *link) bool { return m.reached(l.silentAt) || m.reached(l.leaveAt) }
+
+// isOld reports whether a connection is due for renewal. Without that, a stolen certificate would never expire.
+func (m *Machine) isOld(l *link) bool {
+	if m.now-l.since > 2*renewalInterval+m.longestDial() {
+		l.leaveAt = min(l.leaveAt, m.now+m.net.Period) // home cannot be reached
+	}
+	return m.now-l.since > renewalInterval+m.draw(l.since, renewalInterval, saltDelay)
+}
+
+func (m *Machine) grievance(l *link) error {
+	if m.now >= l.silentAt {
+		return errUnanswered
+	}
+	return errPutOff
+}
+
+// promote lets the spare take the main connection's place, if it is better.
+func (m *Machine) promote() {
+	main, spare := &m.links[m.main], &m.links[1-m.main]
+	answers := spare.state == open && spare.greeting == welcomed && m.now < spare.silentAt
+	serves := answers && spare.leaveAt == never
+	switch {
+	case main.state == closed && spare.state != closed:
+	case main.state == open && m.now >= main.silentAt && answers:
+	case serves && (spare.preferred || !m.good(main)):
+	default:
+		return
+	}
+
+	spare.preferred = false
+	m.main = 1 - m.main
+}
+
+func (m *Machine) hangUp(path uint8, why error) Action {
+	l := &m.links[path]
+	l.state = closed
+	return Action{Kind: HangUp, Link: path, Gateway: int(l.gateway), Err: why}
+}
+
+// dial tries the next gateway, once the pause is over. An onion that is waiting shortens that.
+func (m *Machine) dial(path uint8) Action {
+	if m.any(func(o *owed) bool { return o.onion != nil }) {
+		m.dialAt = min(m.dialAt, m.now+m.net.Period/30)
+	}
+	if !m.reached(m.dialAt) {
+		return Action{}
+	}
+
+	gateway := m.nextDial
+	if other := &m.links[1-path]; other.state != closed && other.gateway == gateway {
+		gateway = m.next(gateway)
+	}
+	m.nextDial = m.next(gateway)
+	increment(&m.dials)
+	return m.dialGateway(path, gateway)
+}
+
+func (m *Machine) goHome() Action {
+	a := m.dialGateway(1-m.main, m.home())
+	m.links[a.Link].preferred = true
+	return a
+}
+
+func (m *Machine) dialGateway(path uint8, gateway uint16) Action {
+	m.links[path] = link{state: dialing, gateway: gateway, shard: m.Shard(^uint16(0)), since: m.now, silentAt: never, leaveAt: never}
+	return Action{Kind: Dial, Link: path, Gateway: int(gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
+}
+
+// dialTimeout bounds TCP and TLS together, since a paused gateway completes the first. It grows, because
+// in a storm a handshake waits in a long queue, and a client that gives up goes to the back of another.
+func (m *Machine) dialTimeout() time.Duration {
+	first := max(m.net.Period/10, 2*time.Second)
+	if m.proxied {
+		first = proxyDialTimeout
+	}
+	return doubled(first, m.longestDial(), m.slowDials)
+}
+
+func (m *Machine) longestDial() time.Duration { return max(2*m.net.Period, time.Minute) }
+
+// pause starts the wait before the next dial. The first few are short, so that one failed gateway's clients get
+// their replies in time, even if the next gateway has failed with it. Later ones grow, since by then every client
+// is likely to be dialing. One dial that timed out suggests a paused gateway, and a second suggests such a storm.
+func (m *Machine) pause() {
+	period := m.net.Period
+	quick := uint8(min(8, len(m.order)))
+	if m.slowDials > 1 {
+		quick = 0
+	}
+	pause := period / 75
+	if m.dials > quick {
+		pause = doubled(period/15, period/2, m.dials-quick-1)
+	}
+
+	// During a hold, the moment at which a failure was noticed may depend on secret work.
+	from := max(m.now, m.holdUntil)
+	m.dialAt = from + pause - m.draw(from, pause*2/3, saltJitter)
+}

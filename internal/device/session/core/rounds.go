@@ -1,0 +1,255 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+)
+
+// repeats are the moments of an upload's repeats, in twelfths of the time from the first to the deadline.
+var repeats = [...]time.Duration{3, 6, 8, 10}
+
+// A ReplyKey tells an onion's reply from a forgery. It is normally position 1's *onion.ReplyKey.
+type ReplyKey interface{ Sealed(*onion.Reply) bool }
+
+// An owed is a round that lacks its outcome.
+type owed struct {
+	round uint64
+	onion *onion.Onion // nil once sending it again cannot help
+	key   ReplyKey
+	id    onion.ID
+	// credential seals all of the round's requests. If one ticket were seen in two rounds, an
+	// observer could follow the client through a change of address.
+	credential ticket.Credential
+
+	sentAt  instant // of the first upload
+	due     instant // of the next claim, which before the first is only its earliest time
+	doubtAt instant // from when one connection is not enough; see links.go
+	denials
+
+	shard   uint16
+	gateway uint16 // where the last datagram went, or the gateway that accepted the onion
+	uploads uint8  // moments that have passed
+	claims  uint8
+	pending paths // on which the present moment's request has yet to go
+	hedged  bool
+}
+
+func (m *Machine) owed(round uint64) *owed {
+	for k := range m.rounds {
+		if m.rounds[k].round == round {
+			return &m.rounds[k]
+		}
+	}
+	return nil
+}
+
+func (m *Machine) any(match func(*owed) bool) bool {
+	for k := range m.rounds {
+		if match(&m.rounds[k]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Deliver uploads an onion that was built for a shard, and gets its outcome. Neither the onion nor the key may
+// change until that ends, which it does with an Event that is Done, with a Fail action, or by Cancel. Several
+// rounds may be outstanding, each once.
+func (m *Machine) Deliver(now time.Time, round uint64, shard uint16, o *onion.Onion, key ReplyKey) error {
+	return m.start(now, owed{round: round, shard: shard, onion: o, id: o.ID(shard), key: key})
+}
+
+// Claim gets the outcome of an onion that was sent earlier. With a nil key, no reply is taken.
+func (m *Machine) Claim(now time.Time, round uint64, shard uint16, id onion.ID, key ReplyKey) error {
+	return m.start(now, owed{round: round, shard: shard, id: id, key: key, hedged: true})
+}
+
+func (m *Machine) start(now time.Time, o owed) error {
+	m.advance(now)
+	if m.owed(o.round) != nil {
+		return fmt.Errorf("round %d is already outstanding", o.round)
+	}
+
+	o.credential = m.credential
+	o.gateway = m.gateway
+	o.due = m.now + minGap
+	o.doubtAt = max(m.deadline(o.round), m.now) + 2*m.net.Period + m.draw(m.deadline(o.round), m.net.Period, saltDoubt)
+	if o.onion == nil {
+		o.pending = m.paths()
+	}
+	m.rounds = append(m.rounds, o)
+	return nil
+}
+
+// Cancel gives a round up, if it is outstanding.
+func (m *Machine) Cancel(round uint64) {
+	m.rounds = slices.DeleteFunc(m.rounds, func(o owed) bool { return o.round == round })
+	m.sent = slices.DeleteFunc(m.sent, func(a attempt) bool { return a.forOnion() && uint64(a.round) == round })
+}
+
+// stepUnsent sends an onion for the first time, or fails if it is too late. Hold does not delay it.
+func (m *Machine) stepUnsent() Action {
+	for k := range m.rounds {
+		switch o := &m.rounds[k]; {
+		case o.onion == nil || o.uploads > 0:
+		case m.paths() != 0:
+			// It goes out even if it seems late, since the gateway's clock decides.
+			o.credential = m.credential
+			o.uploads = 1
+			o.sentAt = m.now
+			o.due = m.now + minGap
+			o.pending = m.paths()
+			return m.transmit(o)
+		case m.reached(m.deadline(o.round)):
+			a := Action{Kind: Fail, Round: o.round, Err: ErrMissed}
+			m.Cancel(o.round)
+			return a
+		}
+	}
+	return Action{}
+}
+
+// stepRounds follows each outstanding round's timetable.
+func (m *Machine) stepRounds() Action {
+	if !m.hasTicket {
+		return Action{}
+	}
+	for k := range m.rounds {
+		o := &m.rounds[k]
+		if o.onion != nil && o.uploads == 0 {
+			continue
+		}
+
+		if o.onion != nil && m.now >= m.deadline(o.round) {
+			o.stopUploading()
+		}
+		for o.onion != nil && m.reached(m.repeatAt(o)) {
+			o.uploads++
+			o.pending |= m.paths() &^ m.awaited()
+		}
+		if o.onion == nil && m.reached(m.claimAt(o)) {
+			o.pending |= m.claimPaths(o) &^ m.awaited()
+			m.scheduleClaim(o)
+		}
+		if o.pending &= m.possible(); o.pending != 0 {
+			return m.transmit(o)
+		}
+
+		if !o.hedged && m.paths().has(Datagram) && m.reached(m.hedgeAt(o)) {
+			o.hedged = true
+			o.gateway = m.inAnotherZone(o.gateway)
+			return Action{Kind: Send, Link: Datagram, Message: Claim, Hedged: true, Gateway: int(o.gateway), Round: o.round}
+		}
+		m.reached(m.claimAt(o))
+	}
+	return Action{}
+}
+
+func (o *owed) stopUploading() {
+	o.onion = nil
+	o.pending = 0
+}
+
+// transmit sends a round's request on the next of its pending paths.
+func (m *Machine) transmit(o *owed) Action {
+	path := o.pending.take()
+	if o.onion != nil {
+		a := m.sendLong(path, Upload, o.round)
+		o.noteUpload(uint16(a.Gateway))
+		if path == Datagram {
+			o.gateway = uint16(a.Gateway)
+		}
+		return a
+	}
+	if path != Datagram {
+		return m.write(path, Claim, o.round)
+	}
+
+	o.hedged = true
+	if o.claims > 1 || o.lastDenier() == int(o.gateway) {
+		o.gateway = m.next(o.gateway)
+	}
+	if len(m.order) > 2 && o.lastDenier() == int(o.gateway) {
+		o.gateway = m.next(o.gateway)
+	}
+	return Action{Kind: Send, Link: Datagram, Message: Claim, Gateway: int(o.gateway), Round: o.round}
+}
+
+// claimPaths adds every other way to ask, once the round is in doubt.
+func (m *Machine) claimPaths(o *owed) paths {
+	if m.usesTLS() && (m.now >= o.doubtAt || o.lastDenier() >= 0) {
+		return m.possible()
+	}
+	return m.paths()
+}
+
+func (m *Machine) repeatAt(o *owed) instant {
+	if int(o.uploads) > len(repeats) {
+		return never
+	}
+	span := m.deadline(o.round) - o.sentAt
+	return o.sentAt + max(span*repeats[o.uploads-1]/12, min(minGap, m.net.Period/20)*time.Duration(o.uploads))
+}
+
+// hedgeAt is as late as it can be while the claim still arrives before the round ends, so that few
+// clients change their address in between.
+func (m *Machine) hedgeAt(o *owed) instant {
+	deadline := m.deadline(o.round)
+	window := max(m.expectedTime()/4, 4*m.spreadTime())
+	return deadline + m.expectedTime()/2 - m.draw(deadline, window, saltHedge)
+}
+
+// claimWindow returns W, and the client's place in it.
+func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
+	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime())
+	if m.overloaded() {
+		window = m.net.Period / 4
+	}
+	return window, m.draw(m.deadline(o.round), window, saltClaim)
+}
+
+func (m *Machine) claimAt(o *owed) instant {
+	if o.claims > 0 {
+		return o.due
+	}
+	_, place := m.claimWindow(o)
+	return max(m.deadline(o.round)+m.expectedTime()+place, o.due)
+}
+
+// scheduleClaim doubles the gap between claims. At half a period, the round queues behind the other old
+// ones, so that a stall or an outage does not multiply the client's rate.
+func (m *Machine) scheduleClaim(o *owed) {
+	window, place := m.claimWindow(o)
+	gap := doubled(window+place, m.net.Period/2, o.claims)
+	increment(&o.claims)
+
+	from := m.now
+	for k := range m.rounds {
+		if other := &m.rounds[k]; gap == m.net.Period/2 && other.claims > 0 {
+			from = max(from, other.due)
+		}
+	}
+	o.due = from + gap
+}
+
+// finish ends a round with its outcome. If that was an old round, the others have probably ended too,
+// so the next in the queue need not wait for its turn.
+func (m *Machine) finish(o *owed) {
+	old := m.now > m.deadline(o.round)+m.net.Period
+	m.Cancel(o.round)
+	m.hold()
+
+	var first *owed
+	for k := range m.rounds {
+		if other := &m.rounds[k]; old && other.claims > 0 && (first == nil || other.due < first.due) {
+			first = other
+		}
+	}
+	if first != nil {
+		first.due = min(first.due, m.now)
+	}
+}
