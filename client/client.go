@@ -21,6 +21,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
@@ -79,7 +80,7 @@ const (
 	Idle          = exchange.Idle          // the round committed, and the line had no message in it
 	Aborted       = exchange.Aborted       // nobody got a reply
 	NotIncluded   = exchange.NotIncluded   // the round committed without our onion
-	Missed        = exchange.Missed        // no gateway took an onion in time, or the line sent none (see Config.Resends)
+	Missed        = exchange.Missed        // the line sent no onion: it lacked keys or a gateway, or sat the round out (see Config.Resends)
 	Expired       = exchange.Expired       // the round did or may have committed, and no reply came in time; the partner may have the message
 	Garbled       = exchange.Garbled       // a server changed the reply; the partner may have the message
 	Posted        = exchange.Posted        // the round committed with our knock in it
@@ -96,7 +97,7 @@ type Config struct {
 	Store   Store
 
 	// Compose is asked once a round for a message, and returns nil for none. It is
-	// not asked in a round whose keys have not come, which the line misses, or after
+	// not asked in a round that the line misses for lack of keys or because of overload, or after
 	// the network's configuration has expired, when the line idles (see Status.Expiry).
 	// Nor is it asked while Report is far behind (see Backlog).
 	// It has a twentieth of a period. If it takes longer, its answer is thrown
@@ -136,8 +137,8 @@ type Config struct {
 	// it on only in one that does. See journal/bug-82-replies-lost-while-both-workers-are-down.md.
 	Resends bool
 
-	// By default a line sends UDP datagrams. It uses TLS to get a ticket for them, and for
-	// everything while datagrams are blocked.
+	// By default a line sends UDP datagrams. It uses TLS while those are blocked, and plain HTTP on
+	// the same TCP port for the network's signed configuration.
 	//
 	// Dial reaches a gateway, for instance through Tor, and the line adds TLS. If Dial is
 	// set and Listen is not, the line uses only the connections that Dial returns: it sends
@@ -154,6 +155,12 @@ type Config struct {
 	// uses 178 MB a month in place of 193. See journal/tickets-and-datagrams.md and
 	// journal/gateway-second-pass.md.
 	TLSOnly bool
+	// Proxied says that Dial goes through a proxy such as Tor. The line then waits 30 s for a connection and at
+	// least 5 s for an answer before it tries another gateway, where it would wait 3 s and about 1 s.
+	//
+	// It gains a first connection without failed tries, and no handshakes because a circuit has paused. It is off
+	// by default, because it slows the recovery from a silent gateway. Turn it on with a proxy. See journal/timetable.md.
+	Proxied bool
 
 	// Rand is the source of the line's keys and timing. It must be cryptographically
 	// secure and safe for concurrent use. The default is crypto/rand.Reader.
@@ -265,7 +272,10 @@ func New(cfg Config) (*Line, error) {
 	// they would repeat requests needlessly, and only if their goroutine happened to run first.
 	readLead := n.Period / 200
 	dial, listen := quiet.Gate(l.holdLeft).Transport(life, readLead, cfg.Dial, cfg.Listen)
-	l.session = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Listen: listen, Gateway: -1, Seed: timing.Seed})
+	l.session = session.New(session.Config{
+		Net: n, Dial: session.TLS(n, dial), Files: fetch.Plain(n, dial), Listen: listen,
+		Proxied: cfg.Proxied, Gateway: -1, Seed: timing.Seed,
+	})
 	return l, nil
 }
 

@@ -229,7 +229,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		return nil // the next round's save lets it be reported
 	}
 
-	e, err := build(route, m, l.cfg.Rand)
+	e, err := build(route, l.session.Shard(route), m, l.cfg.Rand)
 	if err != nil {
 		return err
 	}
@@ -359,7 +359,7 @@ var basePoint = [32]byte{9}
 // message. An idle onion is a message under a random secret that is then forgotten. So
 // that every kind of onion takes the same work, build always seals both a mailbox
 // message and a knock, and discards one of them.
-func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
+func build(route *onion.Route, shard uint16, m *Message, random io.Reader) (entry, error) {
 	var secrets [32 + onion.KeySize]byte
 	defer clear(secrets[:])
 	if _, err := io.ReadFull(random, secrets[:]); err != nil {
@@ -368,7 +368,7 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 	idleSecret := secrets[:32]
 	ephemeral := secrets[32:]
 
-	e := entry{Round: route.Round(), Kind: talkKind}
+	e := entry{Round: route.Round(), Kind: talkKind, Shard: shard}
 	if m == nil {
 		e.Kind = idleKind
 		m = &Message{Secret: [32]byte(idleSecret)}
@@ -392,13 +392,13 @@ func build(route *onion.Route, m *Message, random io.Reader) (entry, error) {
 	*m = Message{}
 	*k = Knock{}
 	if err != nil {
-		return build(route, nil, random) // the reader's key has small order
+		return build(route, shard, nil, random) // the reader's key has small order
 	}
 	if e.Kind == knockKind {
 		inner = knock
 	}
 
-	e.Onion, e.ReplyKeys, err = route.Wrap(&inner, random)
+	e.Onion, e.ReplyKeys, err = route.Wrap(&inner, shard, random)
 	return e, err
 }
 
@@ -413,7 +413,7 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 	delete(l.giveUp, e.Round)
 	l.mu.Unlock()
 
-	// Until the deadline, a run that follows a crash would send a refused onion again.
+	// Until the deadline, a run that follows a crash would still send the onion.
 	if err != nil && waiting.Err() == nil {
 		l.sleepUntil(running, l.net.Deadline(e.Round))
 	}
@@ -471,10 +471,10 @@ func (l *Line) awaitUpload(ctx context.Context) {
 }
 
 // send uploads an onion and waits for its outcome. A resumed onion is one that an earlier run
-// stored and may have sent, so no refusal of it is final.
+// stored and may have sent, so it is claimed even if this run cannot send it.
 func (l *Line) send(ctx context.Context, e *entry, due time.Time, resumed bool) (wire.Outcome, error) {
-	if !resumed || time.Now().Before(l.net.Deadline(e.Round)) {
-		if out, err := l.session.DeliverFrom(ctx, due, e.Round, &e.Onion); err == nil || !resumed {
+	if !resumed || (time.Now().Before(l.net.Deadline(e.Round)) && !e.isVersion5()) {
+		if out, err := l.session.DeliverFrom(ctx, due, e.Round, e.Shard, &e.Onion, e); err == nil || !resumed {
 			return out, err
 		}
 	}
@@ -483,15 +483,24 @@ func (l *Line) send(ctx context.Context, e *entry, due time.Time, resumed bool) 
 	// round. Naming ours would only link this run to the one that sent it. But "not included" says that
 	// the replies are still kept, after a stall or because our clock is fast, and the reply matters more.
 	if !time.Now().Before(l.net.Expiry(e.Round + 1)) { // one period allows for the clocks
-		out, err := l.session.Claim(ctx, e.Round, onion.ID{})
-		if out.Status == wire.Replied {
-			out.Status = wire.Expired // the answer is about an onion that is not ours
-		}
+		out, err := l.session.Claim(ctx, e.Round, 0, onion.ID{}, nil)
 		if out.Status != wire.NotIncluded {
 			return out, err
 		}
 	}
-	return l.session.Claim(ctx, e.Round, e.Onion.ID())
+	return l.session.Claim(ctx, e.Round, e.Shard, e.Onion.ID(e.Shard), e)
+}
+
+// isVersion5 reports whether the onion was built for version 5 of the protocol. It can only be claimed.
+func (e *entry) isVersion5() bool { return e.Shard == onion.ShardByID }
+
+// Sealed reports whether a reply has position 1's tag for the entry's onion.
+func (e *entry) Sealed(reply *onion.Reply) bool {
+	if e.isVersion5() {
+		_, ok := e.ReplyKeys.Convert(reply)
+		return ok
+	}
+	return e.ReplyKeys[0].Sealed(reply)
 }
 
 // open decrypts the reply in an outcome, and classifies the round.
@@ -504,6 +513,10 @@ func (e *entry) open(out wire.Outcome) (Outcome, onion.Payload) {
 	case wire.Expired:
 		return Expired, onion.Payload{}
 	}
+	if e.isVersion5() {
+		out.Reply, _ = e.ReplyKeys.Convert(&out.Reply) // Sealed has accepted it
+	}
+
 	body, genuine := e.ReplyKeys.Open(out.Reply)
 	payload, fromPartner := e.BodyKey.Open(body)
 	switch {

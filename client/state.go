@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-const stateVersion = 2
+const stateVersion = 3
 
 var errStore = errors.New("the line's store failed")
 
@@ -39,6 +39,7 @@ type entry struct {
 	ReplyKeys onion.ReplyKeys
 	BodyKey   onion.BodyKey
 	Payload   onion.Payload
+	Shard     uint16 // for which the onion was built
 }
 
 type header struct {
@@ -78,7 +79,24 @@ func loadState(store Store, n *netconf.Network) (*state, error) {
 	return s, nil
 }
 
+// upgradeState converts a state of version 2, whose entries end before their shards. It returns anything else unchanged.
+func upgradeState(data []byte) []byte {
+	head := binary.Size(header{})
+	end := len(data) - sha256.Size
+	if end < head || data[0] != 2 || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+		return data
+	}
+
+	upgraded := append([]byte{stateVersion}, data[1:head]...)
+	for e := range slices.Chunk(data[head:end], binary.Size(entry{})-2) {
+		upgraded = binary.BigEndian.AppendUint16(append(upgraded, e...), onion.ShardByID)
+	}
+	sum := sha256.Sum256(upgraded)
+	return append(upgraded, sum[:]...)
+}
+
 func decodeState(data []byte) (*state, bool) {
+	data = upgradeState(data)
 	s := new(state)
 	size, err := binary.Decode(data, binary.BigEndian, &s.header)
 	if err != nil || s.Version != stateVersion {

@@ -3,62 +3,27 @@ package session
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
-	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// maxFrames is the most that a gateway may send on a connection in one period. An honest
-// one sends the longest edition and a few answers to each request in less.
-const maxFrames = 512
+// maxMessages is the most that a gateway may send on a connection in one period. An honest
+// one sends two for each request at most.
+const maxMessages = 512
 
 // TLS makes a Config.Dial from a raw dial function, such as net.Dialer's
 // DialContext. The connection is to the gateway named, and to nobody else.
-func TLS(n *netconf.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) func(context.Context, int) (net.Conn, error) {
-	return func(ctx context.Context, gateway int) (net.Conn, error) {
-		address, listed := addressOf(n, gateway)
-		if !listed {
-			return nil, fmt.Errorf("gateway %d has left the network", gateway)
-		}
-		raw, err := dial(ctx, "tcp", address)
-		if err != nil {
-			return nil, err
-		}
-
-		id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
-		config := n.DialTLS(id)
-		config.NextProtos = []string{wire.ALPN}
-		conn, err := connlimit.DatedClient(ctx, raw, config)
-		if dates, ok := errors.AsType[*connlimit.DatesError](err); ok {
-			// The thief of a revoked key has no say about the clock.
-			if invalid := n.CheckStillValid(id, dates.Chain); errors.Is(invalid, netconf.ErrRevoked) {
-				err = invalid
-			}
-		}
-		if otherVersion(conn, err) {
-			err = fmt.Errorf("it does not speak %s; upgrade this program, or wait until the gateway is upgraded", wire.ALPN)
-		}
-		if err != nil {
-			raw.Close()
-			return nil, fmt.Errorf("handshake with gateway %d: %w", gateway, err)
-		}
-		return conn, nil
-	}
+func TLS(n *netconf.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) fetch.Dial {
+	return fetch.TLS(n, fetch.Plain(n, dial), wire.ALPN)
 }
 
-// otherVersion reports whether a handshake found a gateway with another version of the protocol.
-func otherVersion(conn *connlimit.Conn, err error) bool {
-	if err != nil {
-		return strings.Contains(err.Error(), "no application protocol") // crypto/tls exports no type for this alert
-	}
-	return conn.ConnectionState().NegotiatedProtocol != wire.ALPN
-}
+var errFlood = errors.New("the gateway sends more than it was asked for")
 
 // A connection is one dial, and the TLS connection that comes of it. Once it is no longer
 // in Session.conns, nothing that happens to it is reported to the state machine.
@@ -85,9 +50,12 @@ func (s *Session) dial(ctx context.Context, a core.Action) {
 			return
 		}
 
-		c.conn = conn
-		context.AfterFunc(ctx, func() { closeSocketOf(conn) })
-		s.updateIfCurrent(c, s.machine.Connected)
+		context.AfterFunc(ctx, func() { fetch.CloseSocket(conn) })
+		s.updateIfCurrent(c, func(now time.Time) {
+			c.conn = conn
+			s.leaveIfRevoked(now, c)
+			s.machine.Connected(now, c.link)
+		})
 		s.disconnected(c, s.read(c))
 	})
 }
@@ -126,15 +94,6 @@ func (s *Session) hangUp(link uint8) {
 	}
 }
 
-// closeSocketOf closes the socket under TLS. Closing TLS would first write an alert, and
-// could block on a gateway that reads nothing.
-func closeSocketOf(conn net.Conn) {
-	if secure, ok := conn.(*connlimit.Conn); ok {
-		conn = secure.NetConn()
-	}
-	conn.Close()
-}
-
 // write blocks only if the gateway has left a whole socket buffer unread.
 func (s *Session) write(c *connection, request []byte) {
 	c.conn.SetWriteDeadline(time.Now().Add(max(s.cfg.Net.Period/10, time.Second)))
@@ -143,32 +102,21 @@ func (s *Session) write(c *connection, request []byte) {
 	}
 }
 
-// read receives frames until the connection fails. It sets no deadline, because the state
+// read receives messages until the connection fails. It sets no deadline, because the state
 // machine notices when its requests go unanswered.
 func (s *Session) read(c *connection) error {
 	var windowStart time.Time
-	var editions editionReceiver
-	for frames := 0; frames <= maxFrames; frames++ {
-		f, err := wire.Read(c.conn)
+	var e core.Event
+	for messages := 0; messages <= maxMessages; messages++ {
+		message, err := wire.ToClient().Read(c.conn)
 		if err != nil {
 			return err
 		}
 		if time.Since(windowStart) >= s.cfg.Net.Period {
 			windowStart = time.Now()
-			frames = 0
+			messages = 0
 		}
-
-		from := core.Source{Gateway: c.gateway, Stream: true, Link: c.link}
-		received := []wire.Frame{f}
-		switch f := f.(type) {
-		case wire.Edition:
-			editions.take(s.cfg.Net, f)
-		case wire.Sealed:
-			from, received = s.open(f)
-		}
-		if err := s.receive(c, from, received...); err != nil {
-			return err
-		}
+		s.receive(c, message, &e)
 	}
-	return core.ErrProtocol
+	return errFlood
 }

@@ -5,7 +5,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A Socket sends and receives datagrams, all from one local port.
@@ -43,7 +44,8 @@ func (s *Session) closeSocket() {
 }
 
 func (s *Session) readDatagrams(socket Socket) {
-	buffer := make([]byte, ticket.MaxSize+1) // one byte more, to detect a datagram that is too long
+	var e core.Event
+	buffer := make([]byte, wire.MaxDatagram+1) // one byte more, to detect a datagram that is too long
 	for {
 		n, err := socket.Receive(buffer)
 		switch {
@@ -54,9 +56,7 @@ func (s *Session) readDatagrams(socket Socket) {
 			// anyone can send those. The pause keeps a lasting error from spinning.
 			time.Sleep(time.Millisecond)
 		default:
-			if from, frames := s.open(buffer[:n]); frames != nil {
-				s.receive(nil, from, frames...) // a forged announcement is only ignored
-			}
+			s.receive(nil, buffer[:n], &e)
 		}
 	}
 }

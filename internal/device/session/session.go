@@ -2,12 +2,12 @@
 // network and exactly one outcome back, through lost packets and failed gateways.
 //
 // Package core makes every decision about what to send, where and when. This package gives
-// that state machine its sockets and its clock, verifies announcements, and adopts new
+// that state machine its sockets and its clock, verifies the rounds' keys, and fetches new
 // editions of the network's configuration. Run's goroutine does all the sending. One more
 // goroutine reads each TLS connection, and another reads datagrams.
 //
-// A session never opens a reply, so nothing that it sends can depend on one. A gateway can
-// make it hold one frame, a few announcements and one edition, and nothing else.
+// A session checks position 1's tag on a reply and opens no further layer, so nothing that it sends can depend
+// on what a reply holds. A gateway can make it hold one message, a few rounds' keys and two files, and nothing else.
 package session
 
 import (
@@ -16,46 +16,49 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Config is what a session needs. Net and Dial must be set.
 type Config struct {
 	Net *netconf.Network
-	// Dial returns a connection that is ready for frames; see TLS. It must
+	// Dial returns a connection that is ready for messages; see TLS. It must
 	// give up when ctx ends, and the connection must honour deadlines.
-	Dial func(ctx context.Context, gateway int) (net.Conn, error)
+	Dial fetch.Dial
+	// Files returns a connection without TLS; see fetch.Plain. If it is nil, the session learns of
+	// no new edition and of no revoked gateway.
+	Files fetch.Dial
+	// Proxied allows for the delays of a proxy; see client.Config.
+	Proxied bool
 	// Listen opens a socket for datagrams; see ListenUDP. If it is nil the session uses TLS
 	// only. If it fails, the session behaves as if datagrams were blocked.
 	Listen func() (Socket, error)
-	// Gateway is the first one to try. If there is no such gateway, one is picked at random.
+	// Gateway is the client's home. If there is no such gateway, one is picked at random.
 	Gateway int
 	// Seed drives timing jitter and the choice of gateways. If it is zero, a random one is used.
 	Seed uint64
 	// Route verifies an announcement. The default is Net.Route.
 	Route func(netconf.Announcement) (*onion.Route, error)
-	// Observe, if set, sees each frame just before it is sent or just after it is received,
-	// on either transport. It is called from several goroutines, and must not block.
-	Observe func(sent bool, gateway int, f wire.Frame)
+	// Sent, if set, sees each Write and Send just before it happens, and Received each authentic message.
+	// They are called from several goroutines, and must neither block nor keep the Event.
+	Sent     func(core.Action)
+	Received func(*core.Event)
 }
 
-// ErrMissed says that the round's deadline passed with nothing sent, because there was
-// no way to reach a gateway or no announcement.
+// ErrMissed says that nothing was sent in a round, because there was no way to reach a gateway,
+// there were no keys, or the gateways' share left the client out.
 var ErrMissed = core.ErrMissed
-
-// A RefusedError from Deliver is final: that call put the onion in no round.
-type RefusedError = core.RefusedError
 
 // A DatesError says that the clock is outside the dates of a gateway's genuine certificate.
 type DatesError = connlimit.DatesError
@@ -97,6 +100,8 @@ type Session struct {
 
 	mu        sync.Mutex
 	machine   core.Machine
+	sealer    wire.Sealer
+	revoked   revocations
 	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
 	socket    Socket                  // nil until a datagram is sent
 	lastErr   error
@@ -127,17 +132,23 @@ func New(cfg Config) *Session {
 		cfg.Route = cfg.Net.Route
 	}
 	if cfg.Seed == 0 {
-		id := randomID()
+		var id [8]byte
+		rand.Read(id[:])
 		cfg.Seed = binary.BigEndian.Uint64(id[:])
 	}
 
-	return &Session{
+	s := &Session{
 		cfg:       cfg,
 		wake:      make(chan struct{}, 1),
-		machine:   core.New(core.Config{Net: cfg.Net, Gateway: cfg.Gateway, TLSOnly: cfg.Listen == nil, Seed: cfg.Seed}, time.Now()),
+		sealer:    wire.Sealer{Random: rand.Reader},
 		waiters:   map[uint64]chan<- result{},
 		announced: make(chan struct{}),
 	}
+	s.machine = core.New(core.Config{
+		Net: cfg.Net, Verifier: verifier{core.Signatures{Net: cfg.Net}, s},
+		Gateway: cfg.Gateway, TLSOnly: cfg.Listen == nil, Proxied: cfg.Proxied, Seed: cfg.Seed,
+	}, time.Now())
+	return s
 }
 
 // Run carries out the state machine's actions until ctx ends, and returns ctx's error.
@@ -174,7 +185,6 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 	s.mu.Lock()
 	a := s.machine.Next(s.countFrom(s.due))
 
-	var frame wire.Frame
 	var send func()
 	switch a.Kind {
 	case core.Wait:
@@ -187,8 +197,11 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 	case core.Fail:
 		s.finish(a.Round, result{err: a.Err})
 	case core.Write, core.Send:
-		frame = s.machine.Frame(a)
-		send = s.prepare(a, s.machine.AppendRequest(nil, a, randomID()))
+		message := s.machine.Encode(&s.sealer, make([]byte, wire.MaxDatagram), a)
+		s.sealer.Flush()
+		send = s.prepare(a, message)
+	case core.Fetch:
+		s.tasks.Go(func() { s.fetchFiles(ctx, a) })
 	}
 	s.sending = nil
 	if send != nil {
@@ -198,7 +211,9 @@ func (s *Session) step(ctx context.Context) (until time.Time, waiting bool) {
 	s.mu.Unlock()
 
 	if send != nil {
-		s.observe(true, a.Gateway, frame)
+		if s.cfg.Sent != nil {
+			s.cfg.Sent(a)
+		}
 		send()
 	}
 	return a.Until, a.Kind == core.Wait
@@ -215,24 +230,21 @@ func (s *Session) countFrom(due time.Time) time.Time {
 	return now
 }
 
-func randomID() (id ticket.RequestID) {
-	rand.Read(id[:])
-	return id
-}
-
 // prepare returns a function that sends a request, or nil if a datagram cannot be sent. The
 // caller must hold s.mu.
 func (s *Session) prepare(a core.Action, request []byte) (send func()) {
-	if c := s.conns[a.Link]; a.Kind == core.Write {
-		return func() { s.write(c, request) }
+	if a.Kind == core.Write {
+		c := s.conns[a.Link]
+		return func() { s.write(c, wire.AppendFramed(nil, request)) }
 	}
 
 	socket := s.openSocket()
-	address, listed := addressOf(s.cfg.Net, a.Gateway)
+	address, listed := fetch.Address(s.cfg.Net, a.Gateway)
 	if socket == nil || !listed {
 		return nil
 	}
-	return func() { socket.Send(address, request) }
+	to, _ := netip.ParseAddrPort(address) // a name gets the padding that suits any address
+	return func() { socket.Send(address, core.Pad(request, to.Addr())) }
 }
 
 // update reports an event to the state machine, and wakes Run to act on it.
@@ -314,8 +326,8 @@ func (s *Session) HoldLeft() time.Duration {
 	return 0
 }
 
-// Route waits for the round's verified announcement, and asks for it if necessary. It
-// returns ErrMissed if the round's deadline comes first.
+// Route waits for the round's verified announcement, and asks for it if necessary. It returns ErrMissed if the
+// round's deadline comes first, as it does if the gateways' share leaves the client out of the round.
 func (s *Session) Route(ctx context.Context, round uint64) (*onion.Route, error) {
 	return s.RouteFrom(ctx, time.Now(), round)
 }
@@ -323,14 +335,19 @@ func (s *Session) Route(ctx context.Context, round uint64) (*onion.Route, error)
 // RouteFrom is like Route, for a caller that has slept until due, and may have woken a little late.
 func (s *Session) RouteFrom(ctx context.Context, due time.Time, round uint64) (*onion.Route, error) {
 	deadline := s.cfg.Net.Deadline(round)
+	until, limited := ctx.Deadline()
+	if !limited {
+		until = deadline
+	}
+
 	for ctx.Err() == nil {
 		var route *onion.Route
 		var announced <-chan struct{}
 		s.updateFrom(due, func(now time.Time) {
-			route = s.route(round)
+			route = s.usableRoute(round)
 			announced = s.announced
-			if route == nil && now.Before(deadline) {
-				s.machine.Want(now, round)
+			if s.route(round) == nil && now.Before(deadline) {
+				s.machine.Want(now, round, until)
 			}
 		})
 		if route != nil {
@@ -354,7 +371,22 @@ func (s *Session) RouteFrom(ctx context.Context, due time.Time, round uint64) (*
 func (s *Session) KnownRoute(round uint64) *onion.Route {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.usableRoute(round)
+}
+
+// usableRoute is like route, but returns nil for a round that the client sits out.
+func (s *Session) usableRoute(round uint64) *onion.Route {
+	if !s.machine.TakesPart(round) {
+		return nil
+	}
 	return s.route(round)
+}
+
+// Shard returns the shard for which to build an onion now.
+func (s *Session) Shard(route *onion.Route) uint16 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Shard(uint16(route.Shards()))
 }
 
 // route returns a round's route, if it is known. A route is no longer known once a later edition
@@ -373,61 +405,56 @@ func (s *Session) route(round uint64) *onion.Route {
 	return v.route
 }
 
-// verify checks and keeps an announcement. One for a round that is far from the open one is
-// not kept, and matters only as a sign of the time.
-func (s *Session) verify(a netconf.Announcement) error {
-	round := a.Keys.Round
-	open := s.cfg.Net.RoundAt(time.Now())
-	stray := round < open-1 || round > open+core.Lookahead
+// A verifier checks signatures for the state machine, which calls it while s.mu is held.
+type verifier struct {
+	core.Signatures
+	s *Session
+}
 
-	s.mu.Lock()
-	known := s.route(round) != nil || (stray && round <= s.signed && s.machine.Status(time.Now()).ClockWrong)
-	s.mu.Unlock()
-	if known {
-		return nil
+// Keys checks and keeps a round's keys. Those of a round that is far from the open one are
+// not kept, and matter only as a sign of the time.
+func (v verifier) Keys(round uint64, keys *wire.PackedKeys) bool {
+	s := v.s
+	if s.route(round) != nil {
+		return true
 	}
 
+	a := keys.Announcement(s.cfg.Net.ID, round)
 	edition := s.cfg.Net.At(round) // first, so that it is never newer than the one that checks
 	route, err := s.cfg.Route(a)
 	if err != nil {
-		return err
+		return false
 	}
-	if !stray {
-		s.cfg.Net.NoteNoise(a.Keys)
-	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if !s.cfg.Net.Expired(round) { // an expired configuration may name stolen keys
 		s.signed = max(s.signed, round)
 	}
-	if stray {
-		return nil
+
+	if open := s.cfg.Net.RoundAt(time.Now()); open-1 <= round && round <= open+core.Lookahead {
+		s.cfg.Net.NoteNoise(a.Keys)
+		s.routes[round%keptRoutes] = verifiedRoute{route, edition}
+		close(s.announced)
+		s.announced = make(chan struct{})
 	}
-	s.routes[round%keptRoutes] = verifiedRoute{route, edition}
-	close(s.announced)
-	s.announced = make(chan struct{})
-	return nil
+	return true
 }
 
-// Deliver uploads an onion and waits for its outcome, for as long as ctx allows. It sends
-// the same bytes again while that can help, and otherwise claims. Several rounds may be
-// outstanding, each once.
+// Deliver uploads an onion that was built for a shard, and waits for its outcome for as long as ctx allows.
+// It sends the same bytes again while that can help, and otherwise claims. The key is position 1's for
+// the reply. Several rounds may be outstanding, each once.
 //
-// ErrMissed and a *RefusedError both say that this call put the onion in no round. A
-// caller that may have sent it before must then Claim.
-func (s *Session) Deliver(ctx context.Context, round uint64, o *onion.Onion) (wire.Outcome, error) {
-	return s.DeliverFrom(ctx, time.Now(), round, o)
+// ErrMissed says that this call sent nothing. A caller that may have sent the onion before must then Claim.
+func (s *Session) Deliver(ctx context.Context, round uint64, shard uint16, o *onion.Onion, key core.ReplyKey) (wire.Outcome, error) {
+	return s.DeliverFrom(ctx, time.Now(), round, shard, o, key)
 }
 
 // DeliverFrom is like Deliver, for a caller that has slept until due, and may have woken a little late.
-func (s *Session) DeliverFrom(ctx context.Context, due time.Time, round uint64, o *onion.Onion) (wire.Outcome, error) {
-	return s.await(ctx, due, round, func(now time.Time) error { return s.machine.Deliver(now, round, o) })
+func (s *Session) DeliverFrom(ctx context.Context, due time.Time, round uint64, shard uint16, o *onion.Onion, key core.ReplyKey) (wire.Outcome, error) {
+	return s.await(ctx, due, round, func(now time.Time) error { return s.machine.Deliver(now, round, shard, o, key) })
 }
 
-// Claim waits for the outcome of an onion that was sent before a restart.
-func (s *Session) Claim(ctx context.Context, round uint64, id onion.ID) (wire.Outcome, error) {
-	return s.await(ctx, time.Now(), round, func(now time.Time) error { return s.machine.Claim(now, round, id) })
+// Claim waits for the outcome of an onion that was sent before a restart. With a nil key, it takes no reply.
+func (s *Session) Claim(ctx context.Context, round uint64, shard uint16, id onion.ID, key core.ReplyKey) (wire.Outcome, error) {
+	return s.await(ctx, time.Now(), round, func(now time.Time) error { return s.machine.Claim(now, round, shard, id, key) })
 }
 
 // await starts a request, and waits for its end.
@@ -460,64 +487,32 @@ func (s *Session) await(ctx context.Context, due time.Time, round uint64, start 
 	return r.outcome, r.err
 }
 
-// open returns the frames of a response. It returns none if the response does not authenticate.
-func (s *Session) open(response []byte) (from core.Source, frames []wire.Frame) {
-	s.mu.Lock()
-	rest, from, _ := s.machine.Open(time.Now(), response)
-	s.mu.Unlock()
-
-	for {
-		f, after, err := wire.Parse(rest)
-		if err != nil {
-			return from, frames
-		}
-		frames = append(frames, f)
-		rest = after
+// receive gives a message to the state machine, unless it is from a connection that has been
+// replaced. For a datagram, c is nil.
+func (s *Session) receive(c *connection, message []byte, e *core.Event) {
+	var path uint8 = core.Datagram
+	if c != nil {
+		path = c.link
 	}
-}
-
-// receive gives frames to the state machine, unless they are from a connection that has been
-// replaced. It leaves out a forged announcement, and returns its error. For a datagram, c is nil.
-func (s *Session) receive(c *connection, from core.Source, frames ...wire.Frame) (forged error) {
-	frames = slices.DeleteFunc(frames, func(f wire.Frame) bool {
-		s.observe(false, from.Gateway, f)
-		var err error
-		if a, ok := f.(wire.Announce); ok {
-			err = s.verify(a.Announcement)
-		}
-		forged = cmp.Or(forged, err)
-		return err != nil
-	})
 
 	s.update(func(now time.Time) {
-		for _, f := range frames {
-			if (c == nil || c == s.conns[c.link]) && s.machine.Receive(now, &from, f) {
-				outcome := f.(wire.Outcome)
-				s.finish(outcome.Round, result{outcome: outcome})
-			}
+		if (c != nil && c != s.conns[path]) || !s.machine.Receive(now, path, message, e) {
+			return
+		}
+		if s.cfg.Received != nil {
+			s.cfg.Received(e)
+		}
+		if e.Signed && s.revoked.note(&e.Welcome.Statement) {
+			s.machine.Outdated(now)
+		}
+		if e.Done {
+			s.finish(e.Round, result{outcome: e.Outcome})
 		}
 	})
-	return forged
 }
 
 // finish wakes the caller that waits for a round. The caller must hold s.mu.
 func (s *Session) finish(round uint64, r result) {
 	s.waiters[round] <- r
 	delete(s.waiters, round)
-}
-
-func (s *Session) observe(sent bool, gateway int, f wire.Frame) {
-	if s.cfg.Observe != nil {
-		s.cfg.Observe(sent, gateway, f)
-	}
-}
-
-// addressOf returns where a gateway listens, by both transports.
-func addressOf(n *netconf.Network, gateway int) (address string, listed bool) {
-	node, listed := n.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
-	current := n.Current().Nodes(1, netconf.Gateway)
-	if gateway < len(current) && current[gateway].Address != "" {
-		node = current[gateway] // a later edition's machine may not be up yet
-	}
-	return node.Address, listed
 }

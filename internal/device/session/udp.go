@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const (
@@ -38,7 +40,7 @@ type lookup struct {
 	address netip.AddrPort // not valid until a lookup has succeeded
 	expires time.Time
 	running bool
-	waiting []byte // the latest datagram that could not be sent yet
+	waiting [][]byte // the latest datagrams that could not be sent yet; a handshake sends two at once
 }
 
 // LookUpWith replaces the function that looks names up. A datagram that has waited for its address
@@ -55,8 +57,16 @@ func (s *udpSocket) Send(address string, datagram []byte) {
 		to = s.resolve(address, datagram)
 	}
 	if to.IsValid() {
-		s.WriteToUDPAddrPort(datagram, to) // a failure counts as a lost datagram
+		s.write(datagram, to)
 	}
+}
+
+// write first cuts off the padding that only IPv6 needs, which a request for a name has.
+func (s *udpSocket) write(datagram []byte, to netip.AddrPort) {
+	if len(datagram) == wire.LongDatagram6 && to.Addr().Unmap().Is4() {
+		datagram = datagram[:wire.LongDatagram4]
+	}
+	s.WriteToUDPAddrPort(datagram, to) // a failure counts as a lost datagram
 }
 
 // resolve returns a name's cached address, and refreshes it in the background when it is
@@ -71,7 +81,7 @@ func (s *udpSocket) resolve(name string, datagram []byte) netip.AddrPort {
 	}
 
 	if !l.address.IsValid() {
-		l.waiting = datagram
+		l.waiting = append(l.waiting[max(len(l.waiting)-1, 0):], datagram)
 	}
 	if !l.running && time.Now().After(l.expires) {
 		l.running = true
@@ -96,8 +106,8 @@ func (s *udpSocket) refresh(name string, l *lookup) {
 
 	l.address = conn.RemoteAddr().(*net.UDPAddr).AddrPort()
 	l.expires = time.Now().Add(lookupLifetime)
-	if l.waiting != nil {
-		s.WriteToUDPAddrPort(l.waiting, l.address)
-		l.waiting = nil
+	for _, datagram := range l.waiting {
+		s.write(datagram, l.address)
 	}
+	l.waiting = nil
 }

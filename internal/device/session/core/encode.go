@@ -77,9 +77,15 @@ func (m *Machine) Encode(s *wire.Sealer, buffer []byte, a Action) []byte {
 		credential = &o.credential
 	}
 	sent.exchange = wire.Exchange{Key: credential.Key, Nonce: s.NewNonce(), Gateway: uint16(a.Gateway)}
+	if a.Hedged {
+		m.backup.mark = sent.exchange.Nonce[0]
+	}
 	m.remember(sent)
 	return s.Request(buffer, &m.sent[len(m.sent)-1].exchange, &credential.Ticket, &r)
 }
+
+// Exchange returns that of the request or the Hello that was encoded last, with which its responses can be checked.
+func (m *Machine) Exchange() wire.Exchange { return m.sent[len(m.sent)-1].exchange }
 
 // Pad makes a message a datagram for the given address. It moves no byte of a buffer that is long enough for Encode.
 func Pad(message []byte, to netip.Addr) []byte {

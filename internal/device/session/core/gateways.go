@@ -26,6 +26,16 @@ type gateways struct {
 	returnAt   instant // when to try home; never while the client is there
 	ranking    uint32  // salts the ranks
 	departures uint8   // tries at home since it last delivered a reply
+	backup     backup
+}
+
+type backup struct {
+	of, is     witness
+	nth        uint8
+	unanswered uint8
+	// mark is the first byte of the latest hedged claim's Outcome. That normally comes after the round
+	// is forgotten. A forger gains nothing by it but that the client keeps its backup.
+	mark byte
 }
 
 func (m *Machine) home() uint16 { return m.order[0] }
@@ -74,6 +84,7 @@ func (m *Machine) reorder() {
 	m.listGateways()
 	m.sortGateways()
 	m.departures = 0
+	m.backup = backup{}
 	m.returnAt = m.now + m.draw(m.now, MoveRounds*m.net.Period, saltDelay)
 
 	for _, g := range [...]*uint16{&m.gateway, &m.nextDial, &m.nextFetch} {
@@ -119,20 +130,21 @@ func (m *Machine) next(gateway uint16) uint16 {
 	return m.order[(slices.Index(m.order, gateway)+1)%len(m.order)]
 }
 
-// inAnotherZone returns the next serving gateway that is unlikely to fail together with the given one.
-func (m *Machine) inAnotherZone(gateway uint16) uint16 {
-	best := gateway
-	g := gateway
-	for range m.order {
-		g = m.next(g)
-		if m.serves(g) && m.zone(g) != m.zone(gateway) {
-			return g
-		}
-		if m.serves(g) && best == gateway {
-			best = g
-		}
+// backupOf returns where to hedge an onion that a gateway has. That is the edition's choice, which sits beside
+// the reply's second copy, unless that has left two hedged claims in a row unanswered.
+func (m *Machine) backupOf(gateway uint16, round uint64) uint16 {
+	b := &m.backup
+	switch {
+	case b.of != witness(gateway+1) || (b.nth > 0 && (round+m.seed%maxReturnPeriods)%maxReturnPeriods == 0):
+		*b = backup{of: witness(gateway + 1)}
+	case b.unanswered == 2:
+		*b = backup{of: b.of, nth: b.nth + 1}
 	}
-	return best
+	if b.is == 0 {
+		b.is = witness(m.edition.BackupGateway(int(gateway), int(b.nth)) + 1)
+	}
+	b.unanswered++
+	return uint16(b.is - 1)
 }
 
 func (m *Machine) gatewayInUse() uint16 {

@@ -141,11 +141,7 @@ func (m *Machine) stepKeys() Action {
 		increment(&w.tries)
 	}
 
-	idle := idlePeriods * m.net.Period
-	if m.misses > 0 && m.paths().has(Datagram) && !m.overloaded() {
-		idle = m.net.Period
-	}
-	if m.reached(m.askedAt + idle) {
+	if m.reached(m.askedAt + m.idleTime()) {
 		w.pending |= m.paths()
 	}
 
@@ -164,6 +160,21 @@ func (m *Machine) stepKeys() Action {
 	return Action{}
 }
 
+// idleTime is how long the client may send no long request. Many fall silent at the start of a block of rounds,
+// so under overload it is random, and by datagram one block on average.
+func (m *Machine) idleTime() time.Duration {
+	period := m.net.Period
+	switch {
+	case m.overloaded() && m.usesTLS():
+		return period*3/2 + m.draw(m.askedAt, 2*period, saltDelay)
+	case m.overloaded():
+		return 2*period + m.draw(m.askedAt, 4*period, saltDelay)
+	case m.misses > 0 && m.paths().has(Datagram):
+		return period
+	}
+	return idlePeriods * period
+}
+
 // sendLong sends an upload, or a request for keys.
 func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 	m.askedAt = m.now
@@ -177,12 +188,11 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 	}
 	increment(&m.misses)
 
-	limit := uint8(fallbackMisses)
-	if m.overloaded() {
-		limit *= 2
-	}
-	if m.misses >= limit && m.fallbackAt == never {
+	if m.misses >= fallbackMisses && m.fallbackAt == never {
 		m.fallbackAt = m.now + 2*minGap + m.handshakeWait()
+		if m.overloaded() {
+			m.fallbackAt += overloadPeriods * m.net.Period
+		}
 	}
 	return Action{Kind: Send, Link: Datagram, Message: what, Gateway: int(m.gateway), Round: round}
 }

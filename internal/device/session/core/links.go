@@ -111,7 +111,7 @@ func (m *Machine) answerTimeout(what Message) time.Duration {
 	d := m.rtt*3/2 + 3*minGap + m.spreadTime()
 	switch {
 	case m.overloaded():
-		d = max(d, m.net.Period)
+		d = max(d, overloadPeriods*m.net.Period)
 	case what == Greeting:
 		d += 2 * time.Second // a gateway that has just started waits for its keys
 	case what == Upload:

@@ -17,7 +17,7 @@
 //	from then on, twice a period             claim          the next; the old rounds take turns
 //	3 P after the last long request          keys           the present gateway
 //
-// Over TLS the same requests go on the connection at the same moments, except for the hedged claim.
+// Over TLS the same requests go on the connection at the same moments, except for the hedged claim, which overload also stops.
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
 // choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go
 // for outcomes without a reply.

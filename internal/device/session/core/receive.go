@@ -11,9 +11,10 @@ import (
 type Event struct {
 	// To, Round and Gateway are those of the request. The message is a KeyHalf if To is KeyQuery,
 	// and a Welcome if it is Greeting or Hello.
-	To      Message
-	Round   uint64
-	Gateway int
+	To       Message
+	Round    uint64
+	Gateway  int
+	Datagram bool
 	// IsOutcome says that Outcome holds the message. Otherwise Welcome does, or for an Answer only Welcome.Answer.
 	IsOutcome bool
 	// Done says that the Outcome ends its round. That happens once, however often an outcome arrives.
@@ -29,11 +30,14 @@ type Event struct {
 func (m *Machine) Receive(now time.Time, path uint8, message []byte, e *Event) bool {
 	m.advance(now)
 	e.IsOutcome = len(message) == wire.OutcomeSize
+	e.Datagram = path == Datagram
 	e.Done = false
 	e.Signed = false
 
 	if path != Datagram {
 		m.heard(&m.links[path])
+	} else if e.IsOutcome && message[0] == m.backup.mark {
+		m.backup.unanswered = 0
 	}
 	switch {
 	case path == Datagram && len(message) == wire.KeyHalfSize:
@@ -158,6 +162,9 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 	m.judgeClock(a, answer)
 	if answer.Status == wire.Renew && a.chain == m.number {
 		m.renewIn(answer.RenewIn)
+	}
+	if answer.RenewSoon && a.chain == m.number && m.renewAt > m.now+2*m.net.Period {
+		m.renewIn(m.draw(m.now, 2*m.net.Period, saltDelay))
 	}
 
 	patience := m.patience(a, answer, hasKeys, round)

@@ -139,9 +139,9 @@ func (m *Machine) stepRounds() Action {
 			return m.transmit(o)
 		}
 
-		if !o.hedged && m.paths().has(Datagram) && m.reached(m.hedgeAt(o)) {
+		if !o.hedged && !m.overloaded() && m.paths().has(Datagram) && m.reached(m.hedgeAt(o)) {
 			o.hedged = true
-			o.gateway = m.inAnotherZone(o.gateway)
+			o.gateway = m.backupOf(o.gateway, o.round)
 			return Action{Kind: Send, Link: Datagram, Message: Claim, Hedged: true, Gateway: int(o.gateway), Round: o.round}
 		}
 		m.reached(m.claimAt(o))
@@ -225,6 +225,9 @@ func (m *Machine) claimAt(o *owed) instant {
 func (m *Machine) scheduleClaim(o *owed) {
 	window, place := m.claimWindow(o)
 	gap := doubled(window+place, m.net.Period/2, o.claims)
+	if len(m.rounds) > Lookahead {
+		gap = m.net.Period / 2
+	}
 	increment(&o.claims)
 
 	from := m.now

@@ -44,7 +44,10 @@ func (m *Machine) handshakeWait() time.Duration {
 	return m.draw(m.now, min(100*m.spreadTime(), m.net.Period), saltDelay)
 }
 
-// overloaded reports whether the gateways are leaving clients out. Silence then means little.
+// overloadPeriods is how long silence means nothing while the gateways are overloaded.
+const overloadPeriods = 4
+
+// overloaded reports whether the gateways are leaving clients out.
 func (m *Machine) overloaded() bool { return m.share != wire.Everybody }
 
 // reached reports whether a timer has fired. If not, it makes Next wake up in time for it.
