@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -55,7 +54,7 @@ func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
 				err = invalid
 			}
 		}
-		if otherVersion(conn, err, protocol) {
+		if connlimit.RefusedProtocol(err) || (err == nil && conn.ConnectionState().NegotiatedProtocol != protocol) {
 			err = ErrOtherVersion
 		}
 		if err != nil {
@@ -68,13 +67,6 @@ func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
 
 // ErrOtherVersion is a gateway that refused the protocol in a TLS handshake.
 var ErrOtherVersion = errors.New("it does not speak " + wire.ALPN + "; upgrade this program, or wait until the gateway is upgraded")
-
-func otherVersion(conn *connlimit.Conn, err error, protocol string) bool {
-	if err != nil {
-		return strings.Contains(err.Error(), "no application protocol") // crypto/tls exports no type for this alert
-	}
-	return conn.ConnectionState().NegotiatedProtocol != protocol
-}
 
 // CloseSocket closes the socket under TLS. Closing TLS would first write an alert, and
 // could block on a gateway that reads nothing.

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,11 @@ func Client(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error
 	restricted.InsecureSkipVerify = true
 
 	return handshake(ctx, raw, tls.Client, restricted, nil)
+}
+
+// RefusedProtocol reports whether a handshake failed because the server has none of the client's application protocols.
+func RefusedProtocol(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "no application protocol") // crypto/tls exports no type for this alert
 }
 
 // A DatesError says that the server has proved that it holds the key of a genuine certificate,

@@ -1,15 +1,15 @@
 package survey
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"net"
+	"net/http"
 	"os"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -26,10 +26,10 @@ const (
 // A Gateway is what a gateway has shown after a successful handshake.
 type Gateway struct {
 	Expires   time.Time // its certificate, or the issuer's if that is sooner
-	Keys      bool      // it announced the open round
+	Keys      bool      // it gave the open round's keys, or was too busy to
 	Ticket    bool      // it issued a ticket
 	Datagrams bool      // it answered a datagram with that ticket
-	CutOff    bool      // that answer said that it cannot reach its position
+	CutOff    bool      // it said that it cannot reach its position
 	NoBoards  bool      // it said that it cannot store new boards
 }
 
@@ -38,10 +38,10 @@ func (g Gateway) report() health.Report {
 	r := health.Report{Expires: g.Expires}
 	switch {
 	case g.Expires.IsZero(): // there was no handshake
-	case !g.Keys:
-		r.Waiting = "the open round's keys"
 	case !g.Ticket:
 		r.Waiting = "a key for tickets"
+	case !g.Keys:
+		r.Waiting = "the open round's keys"
 	case !g.Datagrams:
 		r.Waiting = "datagrams: it answers by TLS, but not by UDP"
 	case g.CutOff:
@@ -52,7 +52,7 @@ func (g Gateway) report() health.Report {
 	return r
 }
 
-// tryGateway makes a handshake, and tries the greeting's ticket by UDP. It never uploads, so it
+// tryGateway asks for a ticket by TLS, and tries it by UDP. It never uploads, so it
 // takes no part in a round. It returns an error only if the handshake fails.
 func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway, error) {
 	conn, err := handshake(ctx, from, id)
@@ -62,78 +62,83 @@ func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway,
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
 
 	r := Gateway{Expires: health.Expiry(conn.ConnectionState().PeerCertificates)}
 	open := from.Net.RoundAt(time.Now())
-	var given wire.Ticket
-	for !r.Keys {
-		f, err := wire.Read(conn)
-		if err != nil {
-			break
-		}
-		switch f := f.(type) {
-		case wire.Ticket:
-			r.Ticket = true
-			given = f
-			conn.SetReadDeadline(time.Now().Add(retransmitAfter)) // any announcements come with the ticket
-		case wire.Announce:
-			r.Keys = f.Keys.Round == open || f.Keys.Round == from.Net.RoundAt(time.Now())
-		}
+	welcome, err := greet(conn, open)
+	if now := from.Net.RoundAt(time.Now()); err == nil && now != open {
+		open = now
+		welcome, err = greet(conn, open)
 	}
+	if err != nil {
+		return r, nil
+	}
+	r.Ticket = true
+	r.Keys = welcome.HasKeys || welcome.Status == wire.Busy
+	r.CutOff = welcome.Status == wire.Elsewhere
 
-	if r.Ticket {
-		poll := wire.Append(nil, wire.Poll{Round: open})
-		var frames []byte
-		frames, r.Datagrams = askByDatagram(ctx, conn.RemoteAddr().String(), id.Index, &given, poll)
-		r.CutOff = saysCutOff(bytes.NewReader(frames))
+	if r.Keys {
+		r.NoBoards = refusesBoards(ctx, from, id, open+netconf.RecentRounds)
 	}
-	if r.Ticket && r.Keys {
-		// A board that is far in the future is answered at once. A gateway that is merely slow gets no blame.
-		conn.SetDeadline(time.Now().Add(fetchWait))
-		conn.Write(wire.Append(nil, wire.Fetch{Round: open + netconf.RecentRounds}))
-		r.NoBoards = saysCutOff(conn)
-	}
+	r.Datagrams = answersDatagrams(ctx, conn.RemoteAddr().String(), id.Index, &welcome.Credential, open)
 	return r, nil
 }
 
-// saysCutOff reads frames as far as the first Waiting or Refused.
-func saysCutOff(frames io.Reader) bool {
-	for {
-		f, err := wire.Read(frames)
-		if waiting, ok := f.(wire.Waiting); ok {
-			return waiting.State == wire.CutOff
-		}
-		if _, refused := f.(wire.Refused); refused || err != nil {
-			return false
-		}
+func greet(conn net.Conn, round uint64) (wire.Welcome, error) {
+	if _, err := conn.Write(wire.AppendFramed(nil, wire.Greeting(round))); err != nil {
+		return wire.Welcome{}, err
 	}
+	message, err := wire.ToClient().Read(conn)
+	if err != nil {
+		return wire.Welcome{}, err
+	}
+	return wire.ParsePlainWelcome(message)
 }
 
-// askByDatagram uses a connected socket. Like a NAT, that drops an answer which comes
+// refusesBoards asks for a board that is far in the future, which is answered at once. A gateway that is
+// merely slow gets no blame. It asks inside TLS, so that nobody on the path can make a gateway seem broken.
+func refusesBoards(ctx context.Context, from *config.Node, id netconf.ID, round uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, fetchWait)
+	defer cancel()
+	conn, err := connect(ctx, from, id, wire.FilesALPN, wire.InspectALPN)
+	if err != nil {
+		return false
+	}
+	defer conn.NetConn().Close()
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+
+	status, _, _ := plainhttp.New(conn).Get(wire.BoardPath(round), 0)
+	return status == http.StatusServiceUnavailable
+}
+
+// answersDatagrams uses a connected socket. Like a NAT, that drops an answer which comes
 // from another address of the gateway's machine.
-func askByDatagram(ctx context.Context, address string, gateway int, t *wire.Ticket, frame []byte) (frames []byte, answered bool) {
+func answersDatagrams(ctx context.Context, address string, gateway int, c *ticket.Credential, round uint64) bool {
 	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
 	if err != nil {
-		return nil, false
+		return false
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	var id ticket.RequestID
-	rand.Read(id[:])
-	response := make([]byte, ticket.MaxSize)
+	sealer := wire.Sealer{Random: rand.Reader}
+	x := wire.Exchange{Key: c.Key, Nonce: sealer.NewNonce(), Gateway: uint16(gateway)}
+	request := sealer.Request(make([]byte, wire.LongSize), &x, &c.Ticket, &wire.Request{Kind: wire.Keys, Round: round})
+	sealer.Flush()
+	request = wire.Pad(request, conn.RemoteAddr().(*net.UDPAddr).AddrPort().Addr())
+
+	response := make([]byte, wire.MaxDatagram)
 	for {
-		conn.Write(ticket.AppendRequest(nil, &t.Ticket, &t.Key, gateway, id, frame, wire.PollDatagram))
+		conn.Write(request)
 		conn.SetReadDeadline(time.Now().Add(retransmitAfter))
 		n, err := conn.Read(response)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			continue
 		}
-		if err != nil {
-			return nil, false
+		if err == nil {
+			_, err = x.OpenAnswer(response[:n])
 		}
-		frames, err = ticket.OpenResponse(response[:n], &t.Key, gateway)
-		return frames, err == nil
+		return err == nil
 	}
 }

@@ -103,6 +103,11 @@ func Chain(ctx context.Context, from *config.Node, id netconf.ID) ([]*x509.Certi
 
 // handshake connects to a gateway as a client would, and to any other node as from.
 func handshake(ctx context.Context, from *config.Node, id netconf.ID) (*connlimit.Conn, error) {
+	return connect(ctx, from, id, wire.ALPN, wire.InspectALPN)
+}
+
+// connect offers the protocols only to a gateway.
+func connect(ctx context.Context, from *config.Node, id netconf.ID, protocols ...string) (*connlimit.Conn, error) {
 	listed, _ := from.Net.Node(id)
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(from.Routes[id.String()], listed.Address))
 	if err != nil {
@@ -111,9 +116,13 @@ func handshake(ctx context.Context, from *config.Node, id netconf.ID) (*connlimi
 
 	secure := from.Net.DialTLS(id)
 	if id.Role == netconf.Gateway {
-		secure.NextProtos = []string{wire.ALPN, wire.InspectALPN}
+		secure.NextProtos = protocols
 	} else {
 		from.Present(secure)
 	}
-	return connlimit.Client(ctx, raw, secure)
+	conn, err := connlimit.Client(ctx, raw, secure)
+	if connlimit.RefusedProtocol(err) {
+		err = fmt.Errorf("it does not speak %s; run the same version on every gateway and here", wire.ALPN)
+	}
+	return conn, err
 }
