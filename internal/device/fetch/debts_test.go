@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -12,9 +13,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // floodBoxes makes a board large enough for a reader to count a part of it as progress.
@@ -23,7 +22,7 @@ const floodBoxes = 1000
 // streams sends an answer in tenths of a board, at the rate of one board in the given time. If tenths
 // is not zero, it hangs up after that many, as a crowded gateway does.
 func streams(download time.Duration, tenths int) responder {
-	return func(th *theft, f wire.Fetch, w io.Writer) error {
+	return func(th *theft, f ask, w io.Writer) error {
 		const tenth = floodBoxes * onion.BoxSize / 10
 		for i, piece := range slices.Collect(slices.Chunk(th.answer(f), tenth)) {
 			if tenths > 0 && i == tenths {
@@ -39,7 +38,7 @@ func streams(download time.Duration, tenths int) responder {
 }
 
 func after(delay time.Duration, respond responder) responder {
-	return func(th *theft, f wire.Fetch, w io.Writer) error {
+	return func(th *theft, f ask, w io.Writer) error {
 		time.Sleep(delay)
 		return respond(th, f, w)
 	}
@@ -47,13 +46,9 @@ func after(delay time.Duration, respond responder) responder {
 
 // sendsWrongBoxes sends the beginning of an answer with so many wrong boxes, and hangs up.
 func sendsWrongBoxes(count int) responder {
-	return func(th *theft, f wire.Fetch, w io.Writer) error {
-		answer := gw.Answer(th.summary(f.Round, th.pages...), [][]byte{make([]byte, len(th.pages[0]))}, f)
-		headers := wire.Size(wire.Leaf{})
-		if f.IsFirst() {
-			headers += wire.Size(wire.Summary{}) + board.EntrySize
-		}
-		w.Write(answer[:min(len(answer), headers+count*onion.BoxSize)])
+	return func(th *theft, f ask, w io.Writer) error {
+		answer := answerOf(th.summary(f.Round, th.pages...), [][]byte{make([]byte, len(th.pages[0]))}, f)
+		w.Write(answer[:min(len(answer), th.boxesAt(f)+count*onion.BoxSize)])
 		return io.EOF
 	}
 }
@@ -63,7 +58,7 @@ func waysToDelay(download time.Duration) map[string]responder {
 	return map[string]responder{
 		"hangs up at once":                hangsUp,
 		"hangs up a little sooner":        after(download-time.Second, hangsUp),
-		"says expired a little sooner":    after(download-time.Second, says(wire.Expired)),
+		"says expired a little sooner":    after(download-time.Second, says(http.StatusGone)),
 		"says wait, slowly":               lies["says wait, slowly"],
 		"sends one wrong box":             sendsWrongBoxes(1),
 		"sends all but one box wrong":     after(download/2, sendsWrongBoxes(floodBoxes-1)),
@@ -71,7 +66,7 @@ func waysToDelay(download time.Duration) map[string]responder {
 		"takes just under a period":       streams(gw.Period-time.Second, 0),
 		"takes three periods":             streams(3*gw.Period, 0),
 		"sends a tenth slowly, and quits": streams(3*gw.Period, 1),
-		"stalls at every fourth board": func(th *theft, f wire.Fetch, w io.Writer) error {
+		"stalls at every fourth board": func(th *theft, f ask, w io.Writer) error {
 			if f.Round%4 == 0 {
 				return lies["says wait, slowly"](th, f, w)
 			}

@@ -11,14 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // numbered returns count boxes, which begin with their numbers on the board.
@@ -52,7 +51,7 @@ func TestTheLargestBoardFitsInAGibibyte(t *testing.T) {
 				}
 				entries = board.AppendEntry(entries, digest.Sum(nil), size)
 			}
-			summary := summaryOf(n, founders, entries)
+			head := headOf(n, founders, entries)
 
 			held := make(chan uint64, 1000)
 			measure := func() {
@@ -61,28 +60,23 @@ func TestTheLargestBoardFitsInAGibibyte(t *testing.T) {
 				runtime.ReadMemStats(&stats)
 				held <- stats.HeapAlloc
 			}
-			answer := func(f wire.Fetch, w io.Writer) {
-				if f.IsFirst() {
-					w.Write(summary)
-				}
-				for page, box := int(f.Page), int(f.Box); page < pages; {
-					count := min(size-box, board.LeafBoxes)
-					if count < board.LeafBoxes {
+			answer := func(f ask, w io.Writer) error {
+				w.Write(fileHeader(f, len(head)+total*onion.BoxSize))
+				w.Write(head[min(f.From, len(head)):])
+				for box := max(f.From-len(head), 0) / onion.BoxSize; box < total; {
+					count := min(size-box%size, board.LeafBoxes)
+					if _, err := w.Write(numbered(box, count)); err != nil {
+						return err
+					}
+					if box += count; box%size == 0 {
 						measure()
 					}
-					if _, err := w.Write(leaf(numbered(page*size+box, count))); err != nil {
-						return
-					}
-					box += count
-					if count < board.LeafBoxes {
-						page++
-						box = 0
-					}
 				}
+				return io.EOF
 			}
 
 			got := 0
-			take := func(s session.Section) {
+			take := func(s fetch.Section) {
 				measure()
 				for box := range len(s.Boxes) / onion.BoxSize {
 					if number := binary.BigEndian.Uint64(s.Boxes[box*onion.BoxSize:]); number != uint64(got) {
@@ -93,14 +87,8 @@ func TestTheLargestBoardFitsInAGibibyte(t *testing.T) {
 				}
 			}
 			bubble.Test(t, func(t *testing.T) {
-				last, err := session.NewReader(n, func(context.Context, int) (net.Conn, error) {
-					near, far := net.Pipe()
-					go func() {
-						defer far.Close()
-						f, _ := wire.Read(far)
-						answer(f.(wire.Fetch), far)
-					}()
-					return near, nil
+				last, err := newReader(n, func(context.Context, int) (net.Conn, error) {
+					return connectTo(answer), nil
 				}).ReadInSections(t.Context(), 1, take)
 				if take(last); err != nil || got != total {
 					t.Errorf("got %d boxes of %d, and the error %v", got, total, err)

@@ -7,12 +7,13 @@ import (
 	"io"
 	"math"
 	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
-	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,21 +22,14 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-func leaf(boxes []byte) []byte {
-	return append(wire.Append(nil, wire.Leaf{Round: 1, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)}), boxes...)
-}
-
-// readFrom reads round 1 from gateways that answer a Fetch and hang up.
-func readFrom(t *testing.T, n *netconf.Network, answer func(wire.Fetch, io.Writer)) (boxes []byte, err error) {
+// readFrom reads round 1 from gateways that answer one request and hang up.
+func readFrom(t *testing.T, n *netconf.Network, answer func(ask, io.Writer)) (boxes []byte, err error) {
 	bubble.Test(t, func(t *testing.T) {
-		boxes, err = session.NewReader(n, func(context.Context, int) (net.Conn, error) {
-			near, far := net.Pipe()
-			go func() {
-				defer far.Close()
-				f, _ := wire.Read(far)
-				answer(f.(wire.Fetch), far)
-			}()
-			return near, nil
+		boxes, err = newReader(n, func(context.Context, int) (net.Conn, error) {
+			return connectTo(func(f ask, w io.Writer) error {
+				answer(f, w)
+				return io.EOF
+			}), nil
 		}).Read(t.Context(), 1)
 		time.Sleep(time.Minute) // the connection is kept a while
 	})
@@ -50,8 +44,8 @@ func TestAReaderGoesOnFromWhereItWasCut(t *testing.T) {
 	summary := board.Sign(founders.SigningKeys[0], n, 1, board.Entries(pages...))
 	// With the second cut, no connection lasts for a whole leaf.
 	for _, cut := range []int{board.LeafSize + 1000, 8 << 10} {
-		got, err := readFrom(t, n, func(f wire.Fetch, w io.Writer) {
-			answer := gw.Answer(summary, pages, f)
+		got, err := readFrom(t, n, func(f ask, w io.Writer) {
+			answer := answerOf(summary, pages, f)
 			w.Write(answer[:min(len(answer), cut)])
 		})
 		if err != nil || !bytes.Equal(got, want) {
@@ -60,61 +54,73 @@ func TestAReaderGoesOnFromWhereItWasCut(t *testing.T) {
 	}
 }
 
-// summaryOf is the beginning of an answer for round 1.
-func summaryOf(n *netconf.Network, founders *nt.Founders, entries []byte) []byte {
-	return gw.Answer(board.Sign(founders.SigningKeys[0], n, 1, entries), nil, wire.Fetch{Round: 1})
+// headOf is the beginning of the file of round 1.
+func headOf(n *netconf.Network, founders *nt.Founders, entries []byte) []byte {
+	return wire.BoardHead(board.Sign(founders.SigningKeys[0], n, 1, entries))
 }
 
 // Promise: a board comes whole or not at all, and a gateway cannot go on for ever.
 func TestAReaderGivesUp(t *testing.T) {
 	n, founders := nt.Found()
-	summary := summaryOf(n, founders, board.Entries(make([]byte, onion.BoxSize), make([]byte, board.LeafSize)))
-	forever := func(b []byte) func(wire.Fetch, io.Writer) {
-		return func(f wire.Fetch, w io.Writer) {
-			if f.IsFirst() {
-				w.Write(summary)
-				w.Write(leaf(make([]byte, onion.BoxSize)))
-			}
-			for _, err := w.Write(b); err == nil; _, err = w.Write(b) {
+	head := headOf(n, founders, board.Entries(make([]byte, onion.BoxSize), make([]byte, board.LeafSize)))
+	size := len(head) + onion.BoxSize + board.LeafSize
+	forever := func(first, then []byte) func(ask, io.Writer) {
+		return func(_ ask, w io.Writer) {
+			for _, err := w.Write(first); err == nil; _, err = w.Write(then) {
 			}
 		}
 	}
-	halfThen := func(status wire.Status) func(wire.Fetch, io.Writer) {
-		return func(f wire.Fetch, w io.Writer) {
-			if f.Page == 0 {
-				w.Write(summary)
-				w.Write(leaf(make([]byte, onion.BoxSize)))
+	halfThen := func(rest []byte) func(ask, io.Writer) {
+		return func(f ask, w io.Writer) {
+			if f.From == 0 {
+				w.Write(slices.Concat(fileHeader(f, size), head, make([]byte, onion.BoxSize)))
+			} else {
+				w.Write(rest)
 			}
-			w.Write(wire.Append(nil, wire.Leaf{Round: 1, Status: status}))
 		}
 	}
-	for name, answer := range map[string]func(wire.Fetch, io.Writer){
-		"an endless page":  forever(leaf(make([]byte, board.LeafSize))),
-		"an endless wait":  forever(wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow})),
-		"a leaf too large": forever(leaf(make([]byte, board.LeafSize+onion.BoxSize))),
-		"another round":    forever(wire.Append(nil, wire.Leaf{Round: 2, Status: wire.Replied})),
-		"a board too large": func(_ wire.Fetch, w io.Writer) {
-			w.Write(summaryOf(n, founders, board.AppendEntry(nil, make([]byte, 32), math.MaxInt32)))
+	zeros := make([]byte, board.LeafSize)
+	for name, answer := range map[string]func(ask, io.Writer){
+		"an endless file":     forever(append(header(http.StatusOK, math.MaxInt32), head...), zeros),
+		"a file of no length": forever(append([]byte("HTTP/1.1 200 OK\r\n\r\n"), head...), zeros),
+		"a file in chunks":    forever([]byte("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"), []byte("1\r\nx\r\n")),
+		"an endless header":   forever([]byte("HTTP/1.1 200 OK\r\n"), []byte("X: y\r\n")),
+		"an endless denial":   forever(header(http.StatusGone, math.MaxInt32), zeros),
+		"a redirection":       forever([]byte("HTTP/1.1 302 Found\r\nLocation: http://elsewhere.example/\r\nContent-Length: 0\r\n\r\n"), zeros),
+		"another round":       forever(answerOf(board.Sign(founders.SigningKeys[0], n, 2, nil), nil, ask{}), zeros),
+		"a board too large": func(f ask, w io.Writer) {
+			head := headOf(n, founders, board.AppendEntry(nil, make([]byte, 32), 1<<23))
+			w.Write(append(fileHeader(f, len(head)+onion.BoxSize<<23), head...))
 		},
-		"silence":            func(wire.Fetch, io.Writer) { time.Sleep(30 * time.Second) },
-		"half, then aborted": halfThen(wire.Aborted),
-		"half, then expired": halfThen(wire.Expired),
+		"silence":            func(ask, io.Writer) { time.Sleep(30 * time.Second) },
+		"half, then aborted": halfThen(response(http.StatusOK, headOf(n, founders, nil))),
+		"half, then expired": halfThen(response(http.StatusGone, wire.SignExpiry(founders.SigningKeys[0], n, 2).File())),
 	} {
-		if boxes, err := readFrom(t, n, answer); err == nil || boxes != nil || (err == session.ErrExpired) != (name == "half, then expired") {
+		if boxes, err := readFrom(t, n, answer); err == nil || boxes != nil || (err == fetch.ErrExpired) != (name == "half, then expired") {
 			t.Errorf("%s: %d bytes, %v", name, len(boxes), err)
 		}
 	}
+
+	t.Run("an endless wait", func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			th := newTheft(2)
+			read := th.reader(t.Context(), says(http.StatusAccepted), func(int) responder { return says(http.StatusAccepted) })
+			if _, err := read(1); err == nil || !strings.Contains(err.Error(), "stalled") {
+				t.Errorf("the error is %v", err)
+			}
+		})
+	})
 }
 
 func FuzzBoardStream(f *testing.F) {
 	n, founders := nt.Found()
 	box := make([]byte, onion.BoxSize)
-	f.Add(slices.Concat(wire.Append(nil, wire.Waiting{Round: 1, State: wire.Slow}), summaryOf(n, founders, board.Entries(box, nil)), leaf(box), leaf(nil)))
-	f.Add(summaryOf(n, founders, nil))
-	f.Add(wire.Append(nil, wire.Leaf{Round: 1, Status: wire.Aborted}))
-	f.Add(wire.Append(nil, wire.Refused{Round: 1, Reason: wire.Early}))
+	f.Add(response(http.StatusOK, append(headOf(n, founders, board.Entries(box, nil)), box...)))
+	f.Add(response(http.StatusOK, headOf(n, founders, nil)))
+	f.Add(response(http.StatusGone, make([]byte, wire.ExpirySize)))
+	f.Add(response(http.StatusTooEarly, nil))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		boxes, err := readFrom(t, n, func(_ wire.Fetch, w io.Writer) { w.Write(stream) })
+		boxes, err := readFrom(t, n, func(_ ask, w io.Writer) { w.Write(stream) })
 		if boxes != nil && (err != nil || !bytes.Equal(boxes, box)) { // no other board was signed
 			t.Errorf("%d bytes, %v", len(boxes), err)
 		}

@@ -11,13 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const smallSection = board.LeafBoxes + 100
@@ -38,10 +37,10 @@ func theftWithPages(gateways int, sizes ...int) *theft {
 
 // sections reads round 1 in small sections. It includes those that came before an error.
 func (th *theft) sections(t *testing.T, gateways func(int) responder) (all [][]byte, err error) {
-	reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+	reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
 		return th.serve(gateways(gateway)), nil
 	})
-	take := func(s session.Section) {
+	take := func(s fetch.Section) {
 		all = append(all, s.Boxes)
 		if len(s.Boxes) > smallSection*onion.BoxSize || s.Total*onion.BoxSize != len(slices.Concat(th.pages...)) {
 			t.Errorf("a section has %d bytes, of a board of %d boxes", len(s.Boxes), s.Total)
@@ -57,7 +56,7 @@ func (th *theft) sections(t *testing.T, gateways func(int) responder) (all [][]b
 
 // cutsAfter ends each connection after so many bytes.
 func cutsAfter(size int) responder {
-	return func(th *theft, f wire.Fetch, w io.Writer) error {
+	return func(th *theft, f ask, w io.Writer) error {
 		answer := th.answer(f)
 		w.Write(answer[:min(len(answer), size)])
 		return io.EOF
@@ -79,7 +78,7 @@ func TestTheSectionsOfABoardAreTheBoard(t *testing.T) {
 					t.Fatalf("got %d sections and the error %v", len(want), err)
 				}
 
-				for _, cut := range []int{8 << 10, board.LeafSize + wire.Size(wire.Leaf{})} {
+				for _, cut := range []int{8 << 10, board.LeafSize + len(fileHeader(ask{From: 1}, 2*board.LeafSize))} {
 					got, err := th.sections(t, func(int) responder { return cutsAfter(cut) })
 					if err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
 						t.Errorf("cut after %d bytes: got %d sections of %d, and the error %v", cut, len(got), len(want), err)
@@ -113,8 +112,8 @@ func TestNoSectionHasABoxThatAGatewayChanged(t *testing.T) {
 						if answers++; !lies(answers) {
 							return honest(gateway)
 						}
-						return sends(func(th *theft, f wire.Fetch) []byte {
-							return gw.Answer(th.summary(f.Round, th.pages...), [][]byte{changed}, f)
+						return sends(func(th *theft, f ask) []byte {
+							return answerOf(th.summary(f.Round, th.pages...), [][]byte{changed}, f)
 						})
 					})
 
@@ -138,7 +137,7 @@ func TestASecondSummaryCannotReplaceTheFirst(t *testing.T) {
 			if answers++; answers == 1 {
 				return honest(gateway)
 			}
-			return sends(func(th *theft, f wire.Fetch) []byte { return gw.Answer(th.summary(f.Round, other...), other, f) })
+			return sends(func(th *theft, f ask) []byte { return answerOf(th.summary(f.Round, other...), other, f) })
 		})
 		if err == nil || len(got) > 0 {
 			t.Errorf("got %d sections and the error %v", len(got), err)

@@ -10,9 +10,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The honest gateways take four or twelve minutes for a page, which is longer than a turn. The stolen one
@@ -45,19 +43,16 @@ func TestAStolenGatewayCannotSpoilAPageThatTakesLongerThanATurn(t *testing.T) {
 }
 
 // addsOneWrongBox spoils a page, and is silent after that.
-var addsOneWrongBox = sends(func(th *theft, f wire.Fetch) []byte {
+var addsOneWrongBox = sends(func(th *theft, f ask) []byte {
 	answer := th.answer(f)
-	size := wire.Size(wire.Leaf{}) + onion.BoxSize
-	if f.IsFirst() {
-		size += wire.Size(wire.Summary{}) + board.EntrySize
-	}
+	size := th.boxesAt(f) + onion.BoxSize
 	answer[size-1] ^= 1
 	return answer[:size]
 })
 
 // endsWithAWrongBox finishes a page that another gateway began, and spoils the start of any other.
-func endsWithAWrongBox(th *theft, f wire.Fetch, w io.Writer) error {
-	if f.Box == 0 {
+func endsWithAWrongBox(th *theft, f ask, w io.Writer) error {
+	if f.From == 0 {
 		return addsOneWrongBox(th, f, w)
 	}
 	return lies["changes a box"](th, f, w)

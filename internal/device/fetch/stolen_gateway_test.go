@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/board"
@@ -29,8 +30,8 @@ type theft struct {
 	pages    [][]byte
 }
 
-// A responder answers one Fetch. If it returns an error, the gateway hangs up.
-type responder func(th *theft, f wire.Fetch, w io.Writer) error
+// A responder answers one request. If it returns an error, the gateway hangs up.
+type responder func(th *theft, f ask, w io.Writer) error
 
 func newTheft(gateways int) *theft {
 	th := &theft{pages: [][]byte{make([]byte, 5*onion.BoxSize), make([]byte, 7*onion.BoxSize)}}
@@ -45,29 +46,20 @@ func (th *theft) summary(round uint64, pages ...[]byte) board.Summary {
 	return board.Sign(th.founders.SigningKeys[0], th.net, round, board.Entries(pages...))
 }
 
-func (th *theft) answer(f wire.Fetch) []byte {
-	return gw.Answer(th.summary(f.Round, th.pages...), th.pages, f)
+func (th *theft) answer(f ask) []byte {
+	return answerOf(th.summary(f.Round, th.pages...), th.pages, f)
 }
 
 // serve returns a connection to a gateway.
 func (th *theft) serve(respond responder) net.Conn {
-	near, far := net.Pipe()
-	go func() {
-		defer far.Close()
-		for f, err := wire.Read(far); err == nil; f, err = wire.Read(far) {
-			if respond(th, f.(wire.Fetch), far) != nil {
-				return
-			}
-		}
-	}()
-	return near
+	return connectTo(func(f ask, w io.Writer) error { return respond(th, f, w) })
 }
 
 // reader returns the Read function of a reader whose first connection goes to the stolen gateway.
 func (th *theft) reader(ctx context.Context, stolen responder, others func(gateway int) responder) func(uint64) ([]byte, error) {
 	var startAgain context.CancelFunc
 	caught := false
-	reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+	reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
 		respond := stolen
 		switch {
 		case gateway == 0:
@@ -94,26 +86,24 @@ func (th *theft) reader(ctx context.Context, stolen responder, others func(gatew
 	}
 }
 
-func sends(answer func(*theft, wire.Fetch) []byte) responder {
-	return func(th *theft, f wire.Fetch, w io.Writer) error {
+func sends(answer func(*theft, ask) []byte) responder {
+	return func(th *theft, f ask, w io.Writer) error {
 		_, err := w.Write(answer(th, f))
 		return err
 	}
 }
 
-func says(status wire.Status) responder {
-	return sends(func(_ *theft, f wire.Fetch) []byte {
-		return wire.Append(nil, wire.Leaf{Round: f.Round, Status: status})
-	})
+func says(status int) responder {
+	return sends(func(*theft, ask) []byte { return response(status, nil) })
 }
 
-func hangsUp(*theft, wire.Fetch, io.Writer) error { return io.EOF }
+func hangsUp(*theft, ask, io.Writer) error { return io.EOF }
 
 func honest(int) responder { return sends((*theft).answer) }
 
 // drips sends the right answer, in pieces with a pause before each.
 func drips(size int, pause time.Duration) responder {
-	return func(th *theft, f wire.Fetch, w io.Writer) error {
+	return func(th *theft, f ask, w io.Writer) error {
 		for piece := range slices.Chunk(th.answer(f), size) {
 			time.Sleep(pause)
 			if _, err := w.Write(piece); err != nil {
@@ -125,44 +115,50 @@ func drips(size int, pause time.Duration) responder {
 }
 
 var lies = map[string]responder{
-	"says aborted": says(wire.Aborted),
-	"says expired": says(wire.Expired),
-	"sends empty pages": sends(func(th *theft, f wire.Fetch) []byte {
-		return gw.Answer(th.summary(f.Round, th.pages...), [][]byte{nil, nil}, f)
+	"says aborted":                      sends(func(_ *theft, f ask) []byte { return answerOf(board.Summary{}, nil, ask{Round: f.Round}) }),
+	"says that it has none":             says(http.StatusNotFound),
+	"says wait, at once":                says(http.StatusAccepted),
+	"says that the round has not begun": says(http.StatusTooEarly),
+	"replays an older expiry": sends(func(th *theft, f ask) []byte {
+		return response(http.StatusGone, wire.SignExpiry(th.founders.SigningKeys[0], th.net, f.Round).File())
 	}),
-	"changes a box": sends(func(th *theft, f wire.Fetch) []byte {
+	"has position 2 sign an expiry": sends(func(th *theft, f ask) []byte {
+		return response(http.StatusGone, wire.SignExpiry(th.founders.SigningKeys[1], th.net, f.Round+1).File())
+	}),
+	"names a later edition": sends(func(th *theft, f ask) []byte {
+		return bytes.Replace(th.answer(f), []byte("\r\n"), []byte("\r\nEdition: 99\r\n"), 1)
+	}),
+	"says expired": says(http.StatusGone),
+	"sends empty pages": sends(func(th *theft, f ask) []byte {
+		return answerOf(th.summary(f.Round, th.pages...), [][]byte{nil, nil}, f)
+	}),
+	"changes a box": sends(func(th *theft, f ask) []byte {
 		answer := th.answer(f)
 		answer[len(answer)-1] ^= 1
 		return answer
 	}),
-	"leaves a page out of the summary": sends(func(th *theft, f wire.Fetch) []byte {
+	"leaves a page out of the summary": sends(func(th *theft, f ask) []byte {
 		summary := th.summary(f.Round, th.pages...)
 		summary.Entries = summary.Entries[:board.EntrySize]
-		return gw.Answer(summary, th.pages[:1], f)
+		return answerOf(summary, th.pages[:1], f)
 	}),
-	"replays another round's abort": sends(func(th *theft, f wire.Fetch) []byte {
+	"replays another round's abort": sends(func(th *theft, f ask) []byte {
 		summary := th.summary(f.Round + 1)
 		summary.Round = f.Round
-		return gw.Answer(summary, nil, wire.Fetch{Round: f.Round})
+		return answerOf(summary, nil, ask{Round: f.Round})
 	}),
-	"has position 2 sign an abort": sends(func(th *theft, f wire.Fetch) []byte {
-		return gw.Answer(board.Sign(th.founders.SigningKeys[1], th.net, f.Round, nil), nil, wire.Fetch{Round: f.Round})
+	"has position 2 sign an abort": sends(func(th *theft, f ask) []byte {
+		return answerOf(board.Sign(th.founders.SigningKeys[1], th.net, f.Round, nil), nil, ask{Round: f.Round})
 	}),
-	"spoils part of a page and hangs up": func(th *theft, f wire.Fetch, w io.Writer) error {
+	"spoils part of a page and hangs up": func(th *theft, f ask, w io.Writer) error {
 		answer := th.answer(f)
 		answer = answer[:len(answer)-onion.BoxSize]
 		answer[len(answer)-1] ^= 1
 		w.Write(answer)
 		return io.EOF
 	},
-	"is silent": func(*theft, wire.Fetch, io.Writer) error { return nil },
-	"says wait, slowly": func(_ *theft, f wire.Fetch, w io.Writer) (err error) {
-		for err == nil {
-			time.Sleep(20 * time.Second)
-			_, err = w.Write(wire.Append(nil, wire.Waiting{Round: f.Round, State: wire.Slow}))
-		}
-		return err
-	},
+	"is silent":                          func(*theft, ask, io.Writer) error { return nil },
+	"says wait, slowly":                  after(20*time.Second, says(http.StatusAccepted)),
 	"sends each board just in time":      drips(1000, 10*time.Second),
 	"is never slow enough to be avoided": drips(1<<20, gw.Period/3-time.Second),
 }
@@ -201,17 +197,17 @@ func TestABoardHasExpiredOnlyIfNoGatewayThatIsAskedHasIt(t *testing.T) {
 			const gateways, round = 6, 6 // its homes are gateways 0 and 1
 			th := newTheft(gateways)
 			time.Sleep(2 * round * gw.Period)
-			read := th.reader(t.Context(), says(wire.Expired), func(gateway int) responder {
+			read := th.reader(t.Context(), says(http.StatusGone), func(gateway int) responder {
 				switch {
 				case gateway == 1 || !kept:
-					return says(wire.Expired)
+					return says(http.StatusGone)
 				default:
 					return honest(gateway)
 				}
 			})
 
 			for range 20 {
-				if boxes, err := read(round); (kept && (err != nil || len(boxes) == 0)) || (!kept && err != session.ErrExpired) {
+				if boxes, err := read(round); (kept && (err != nil || len(boxes) == 0)) || (!kept && err != fetch.ErrExpired) {
 					t.Errorf("kept is %v, and the reader got %d bytes and the error %v", kept, len(boxes), err)
 				}
 			}
@@ -226,9 +222,9 @@ func TestAGatewayCannotMakeAReaderHoldMoreThanTheBoard(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		th := newTheft(2)
 		limit := board.PageLimit(th.net.Newest(), 0)
-		flood := gw.Answer(th.summary(1, th.pages...), [][]byte{make([]byte, limit), make([]byte, limit)}, wire.Fetch{Round: 1})
+		flood := answerOf(th.summary(1, th.pages...), [][]byte{make([]byte, limit), make([]byte, limit)}, ask{Round: 1})
 		var taken atomic.Int64
-		read := th.reader(t.Context(), func(_ *theft, _ wire.Fetch, w io.Writer) error {
+		read := th.reader(t.Context(), func(_ *theft, _ ask, w io.Writer) error {
 			n, err := w.Write(flood)
 			taken.Add(int64(n))
 			return err
@@ -257,7 +253,7 @@ func TestAStolenHomeCannotKeepADeskBehindInAFlood(t *testing.T) {
 					th := newTheft(gateways)
 					time.Sleep((backlog + 5) * gw.Period)
 					read := th.reader(t.Context(), stall, func(gateway int) responder {
-						return func(th *theft, f wire.Fetch, w io.Writer) error {
+						return func(th *theft, f ask, w io.Writer) error {
 							if !slices.ContainsFunc(board.Homes(th.net.Current(), f.Round), func(id netconf.ID) bool { return id.Index == gateway }) {
 								return io.EOF
 							}
@@ -287,7 +283,7 @@ func TestOneOfTwoGatewaysCannotKeepADeskBehindInAFlood(t *testing.T) {
 	const rounds, download = 200, gw.Period * 6 / 10
 	bubble.Test(t, func(t *testing.T) {
 		th := newTheft(2)
-		read := th.reader(t.Context(), func(*theft, wire.Fetch, io.Writer) error {
+		read := th.reader(t.Context(), func(*theft, ask, io.Writer) error {
 			time.Sleep(download - time.Second)
 			return io.EOF
 		}, func(int) responder { return drips(1<<20, download) })
@@ -310,7 +306,7 @@ func TestOneOfTwoGatewaysCannotKeepADeskBehindInAFlood(t *testing.T) {
 func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded(t *testing.T) {
 	const chunk = 8 << 10
 	crowded := func(int) responder {
-		return func(th *theft, f wire.Fetch, w io.Writer) error {
+		return func(th *theft, f ask, w io.Writer) error {
 			answer := th.answer(f)
 			w.Write(answer[:min(len(answer), chunk)])
 			return io.EOF
@@ -323,8 +319,8 @@ func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded(t *testing.T
 				th.pages = [][]byte{make([]byte, 2*board.LeafSize), make([]byte, 2*board.LeafSize)}
 				spoiled := [][]byte{bytes.Repeat([]byte{1}, 2*board.LeafSize), bytes.Repeat([]byte{1}, 2*board.LeafSize)}
 				time.Sleep(10 * gw.Period)
-				read := th.reader(t.Context(), func(th *theft, f wire.Fetch, w io.Writer) error {
-					answer := gw.Answer(th.summary(f.Round, th.pages...), spoiled, f)
+				read := th.reader(t.Context(), func(th *theft, f ask, w io.Writer) error {
+					answer := answerOf(th.summary(f.Round, th.pages...), spoiled, f)
 					w.Write(answer[:min(len(answer), length)])
 					return io.EOF
 				}, crowded)
@@ -347,15 +343,15 @@ func TestAGatewayThatCannotBeReachedConfirmsNoExpiry(t *testing.T) {
 		const gateways, round = 6, 6 // its homes are gateways 0 and 1
 		th := newTheft(gateways)
 		time.Sleep(2 * round * gw.Period)
-		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+		reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
 			if gateway > 1 {
 				return nil, &net.OpError{Op: "dial", Err: context.DeadlineExceeded}
 			}
-			return th.serve(says(wire.Expired)), nil
+			return th.serve(says(http.StatusGone)), nil
 		})
 
 		for range 20 {
-			if _, err := reader.Read(t.Context(), round); err == nil || err == session.ErrExpired {
+			if _, err := reader.Read(t.Context(), round); err == nil || err == fetch.ErrExpired {
 				t.Errorf("the reader gave the error %v", err)
 			}
 		}
@@ -369,16 +365,16 @@ func TestASilentGatewayConfirmsNoExpiry(t *testing.T) {
 		const gateways, round = 6, 6 // its homes are gateways 0 and 1
 		th := newTheft(gateways)
 		time.Sleep(2 * round * gw.Period)
-		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+		reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
 			if gateway > 1 {
 				silent, _ := net.Pipe()
 				return silent, nil
 			}
-			return th.serve(says(wire.Expired)), nil
+			return th.serve(says(http.StatusGone)), nil
 		})
 
 		for range 20 {
-			if _, err := reader.Read(t.Context(), round); err == nil || err == session.ErrExpired {
+			if _, err := reader.Read(t.Context(), round); err == nil || err == fetch.ErrExpired {
 				t.Errorf("the reader gave the error %v", err)
 			}
 		}
@@ -394,17 +390,17 @@ func TestACrowdedGatewayConfirmsNoExpiry(t *testing.T) {
 		th := newTheft(gateways)
 		time.Sleep(2 * round * gw.Period)
 		crowdedUntil := time.Now().Add(gw.Period)
-		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+		reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
 			switch {
 			case gateway <= 1:
-				return th.serve(says(wire.Expired)), nil
+				return th.serve(says(http.StatusGone)), nil
 			case time.Now().Before(crowdedUntil):
-				return th.serve(func(*theft, wire.Fetch, io.Writer) error { return io.EOF }), nil
+				return th.serve(func(*theft, ask, io.Writer) error { return io.EOF }), nil
 			}
 			return th.serve(honest(gateway)), nil
 		})
 
-		if _, err := reader.Read(t.Context(), round); err == session.ErrExpired {
+		if _, err := reader.Read(t.Context(), round); err == fetch.ErrExpired {
 			t.Error("the desk was told that the board has expired, while four gateways have it")
 		}
 		time.Sleep(3 * gw.Period)
@@ -417,15 +413,15 @@ func TestAGatewayThatSaysExpiredTwiceCountsOnce(t *testing.T) {
 		const gateways, round = 3, 6 // its homes are gateways 0 and 1
 		th := newTheft(gateways)
 		time.Sleep(2 * round * gw.Period)
-		reader := session.NewReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+		reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
 			if gateway == 2 {
 				return th.serve(hangsUp), nil
 			}
-			return th.serve(says(wire.Expired)), nil
+			return th.serve(says(http.StatusGone)), nil
 		})
 
 		for range 20 {
-			if _, err := reader.Read(t.Context(), round); err == nil || err == session.ErrExpired {
+			if _, err := reader.Read(t.Context(), round); err == nil || err == fetch.ErrExpired {
 				t.Errorf("the reader gave the error %v", err)
 			}
 		}
@@ -441,10 +437,10 @@ func TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				th := newTheft(6)
 				time.Sleep(20 * gw.Period)
-				read := th.reader(t.Context(), hangsUp, func(int) responder { return says(wire.Expired) })
+				read := th.reader(t.Context(), hangsUp, func(int) responder { return says(http.StatusGone) })
 				expires := func() bool {
 					for range 40 {
-						if _, err := read(round); err == session.ErrExpired {
+						if _, err := read(round); err == fetch.ErrExpired {
 							return true
 						}
 					}

@@ -53,7 +53,7 @@ func (s *source) Read(b []byte) (n int, err error) {
 // New wraps a connection on which nothing has been read.
 func New(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn, source: source{conn: conn}}
-	c.in = bufio.NewReader(&c.source)
+	c.in = bufio.NewReaderSize(&c.source, 512) // a long read of a body goes past it
 	return c
 }
 
