@@ -182,7 +182,7 @@ func New(cfg Config, now time.Time) Machine {
 	m.dialAt = m.now
 	m.askedAt = m.now
 	m.fallbackAt = m.now + firstContact
-	m.fetchAt = m.now + m.draw(m.now, renewalInterval, saltFetch)
+	m.fetchAt = m.after(renewalInterval / 2)
 	m.disputedAt = never
 	m.returnAt = never
 	m.probeAt = never

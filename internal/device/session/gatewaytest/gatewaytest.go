@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -41,13 +41,15 @@ const (
 	Paused      // completes TCP, and then does nothing
 )
 
-// An Event is a frame that a gateway read, or, with no frame, a dial.
+// An Event is a message that a gateway read, a request for a board, or a dial.
 type Event struct {
-	At       time.Time
-	Gateway  int
-	Frame    wire.Frame
+	At      time.Time
+	Gateway int
+	Message core.Message // zero unless it is a message
+	wire.Request
 	Datagram bool
-	Hedged   bool
+
+	dial, board bool
 }
 
 // A World is a network's gateways and the chain behind them. Round 1 opens when
@@ -55,17 +57,21 @@ type Event struct {
 type World struct {
 	Net *netconf.Network
 
-	// Greet, if it returns true, replaces the announcements that follow the greeting's ticket.
-	Greet func(*Conn) bool
+	// Greet, if set, may change a Welcome. It is not sent if Greet returns false.
+	Greet func(*Conn, *wire.Welcome) bool
+	// Amend, if set, may change any Answer, that of a Welcome included.
+	Amend func(*Conn, *wire.Answer)
 	// Announced says whether the gateways have a round's announcement yet.
 	Announced func(round uint64) bool
 	// Carry, if set, decides the fate of each datagram. It calls deliver any number of times.
 	Carry func(toGateway bool, deliver func())
-	// Script sees each frame first. If it returns true, that is all that happens.
-	Script func(*Conn, wire.Frame) bool
+	// Script sees each request first. If it returns true, that is all that happens.
+	Script func(*Conn) bool
+	// ScriptBoards does the same for each request for a board.
+	ScriptBoards func(*Download) bool
 	// Takes says how long after its deadline a round ends, and whether it aborts.
 	Takes func(round uint64) (latency time.Duration, aborts bool)
-	// WithholdEditions keeps the gateways from sending any edition.
+	// WithholdEditions makes the gateways act as if the network had its first edition.
 	WithholdEditions bool
 	// CertificatesAhead moves the dates of the certificates that are issued from now on.
 	CertificatesAhead time.Duration
@@ -79,11 +85,13 @@ type World struct {
 	mu           sync.Mutex
 	modes        map[int]Mode
 	signers      map[string]ed25519.PrivateKey // by public key
-	conns        []*Conn
+	streams      []*stream
 	certificates map[int]tls.Certificate // by gateway
-	sealing      ticket.SealingKey
+	epochs       map[uint8]*epoch
+	newest       *epoch
+	revoked      netconf.RevokedKeys
 	owed         map[pendingReply]*Conn // the latest request of each
-	events       []Event
+	events       []*Event
 	intake       map[uint64]map[onion.ID]peeled
 }
 
@@ -124,7 +132,7 @@ func NewDescribed(t *testing.T, d netconf.Configuration) *World {
 	for g := range d.Positions[0].Gateways {
 		w.certificate(g)
 	}
-	w.EraseTicketKey()
+	w.epochs = map[uint8]*epoch{}
 	rand.Read(w.key[:])
 	w.public = w.key.Public()
 	t.Cleanup(w.tasks.Wait)
@@ -132,7 +140,7 @@ func NewDescribed(t *testing.T, d netconf.Configuration) *World {
 }
 
 // Announce signs a round's keys.
-func (w *World) Announce(round uint64) (a wire.Announce) {
+func (w *World) Announce(round uint64) (a netconf.Announcement) {
 	a.Keys = onion.KeySet{Network: w.Net.ID, Round: round, Noise: uint32(w.Net.At(round).Noise)}
 	for i := range a.Keys.Offers {
 		a.Keys.Offers[i] = onion.Offer{Key: w.public, Shards: 2}
@@ -168,9 +176,9 @@ func (w *World) Set(gateway int, m Mode) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.modes[gateway] = m
-	for _, c := range w.conns {
-		if c.Gateway == gateway && m == Down {
-			c.Close()
+	for _, s := range w.streams {
+		if s.gateway == gateway && m == Down {
+			s.close()
 		}
 	}
 	for p := range w.owed {
@@ -187,84 +195,62 @@ func (w *World) Mode(gateway int) Mode {
 	return w.modes[gateway]
 }
 
-func (w *World) record(e Event) {
+func (w *World) record(e Event) *Event {
 	e.At = time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.events = append(w.events, e)
+	w.events = append(w.events, &e)
+	return &e
 }
 
-// Seen lists the events whose frame has type F.
-func Seen[F wire.Frame](w *World) []Event {
-	return w.filter(func(e Event) bool { _, ok := e.Frame.(F); return ok })
+// Seen lists the messages of one kind.
+func (w *World) Seen(m core.Message) []Event {
+	return w.filter(func(e *Event) bool { return e.Message == m })
 }
 
-// Dials lists the attempts to connect.
-func (w *World) Dials() []Event { return w.filter(func(e Event) bool { return e.Frame == nil }) }
+// Uploads lists the uploads.
+func (w *World) Uploads() []Event { return w.Seen(core.Upload) }
 
-func (w *World) filter(keep func(Event) bool) []Event {
+// Claims lists the claims.
+func (w *World) Claims() []Event { return w.Seen(core.Claim) }
+
+// Downloads lists the requests for boards.
+func (w *World) Downloads() []Event { return w.filter(func(e *Event) bool { return e.board }) }
+
+// Dials lists the attempts to connect, except those that went on to ask for a file.
+func (w *World) Dials() []Event { return w.filter(func(e *Event) bool { return e.dial }) }
+
+func (w *World) filter(keep func(*Event) bool) (kept []Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(w.events), func(e Event) bool { return !keep(e) })
-}
-
-// sendWhenEnded sends a round's knocks when it ends.
-func (c *Conn) sendWhenEnded(round uint64) {
-	latency, aborts := c.w.Takes(round)
-	if !c.sleepUntil(c.w.Net.Deadline(round).Add(latency)) {
-		return
-	} else if aborts {
-		c.SendAbort(round)
-		return
+	for _, e := range w.events {
+		if keep(e) {
+			kept = append(kept, *e)
+		}
 	}
-	c.SendBoard(round, c.w.Board(round))
+	return kept
 }
 
-// SendAbort tells a reader that a round aborted, with position 1's signature.
-func (c *Conn) SendAbort(round uint64) { c.sendPages(round, nil) }
-
-// SendBoard sends boxes as a round's board, all on the first page, with position 1's signature.
-func (c *Conn) SendBoard(round uint64, boxes []byte) {
-	pages := make([][]byte, board.Pages(c.w.Net.At(round)))
-	pages[0] = boxes
-	c.sendPages(round, pages)
-}
-
-func (c *Conn) sendPages(round uint64, pages [][]byte) {
-	c.SendBytes(Answer(c.w.Summary(round, pages), pages, wire.Fetch{Round: round}))
+// entryKey returns position 1's signing key in a round.
+func (w *World) entryKey(round uint64) ed25519.PrivateKey {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.signers[string(w.Net.At(round).Positions[0].SigningKey)]
 }
 
 // Summary has position 1 sign any pages as a round's board.
 func (w *World) Summary(round uint64, pages [][]byte) board.Summary {
-	w.mu.Lock()
-	key := w.signers[string(w.Net.At(round).Positions[0].SigningKey)]
-	w.mu.Unlock()
-	return board.Sign(key, w.Net, round, board.Entries(pages...))
+	return board.Sign(w.entryKey(round), w.Net, round, board.Entries(pages...))
 }
 
-// SendBytes sends anything on a connection. A gateway that is not up sends nothing.
-func (c *Conn) SendBytes(data []byte) {
-	if c.w.Mode(c.Gateway) == Up {
-		c.stream.out <- data
+// Proved returns Aborted or Expired with position 1's signature.
+func (w *World) Proved(round uint64, status wire.Status) wire.Outcome {
+	o := wire.Outcome{Round: round, Status: status, Proof: w.Summary(round, nil).Signature}
+	if status == wire.Expired {
+		o.Before = round + 1
+		o.Proof = wire.SignExpiry(w.entryKey(o.Before), w.Net, o.Before).Signature
 	}
-}
-
-// Answer is what a gateway that has a summary and pages sends in answer to a Fetch.
-func Answer(s board.Summary, pages [][]byte, f wire.Fetch) (answer []byte) {
-	if f.IsFirst() {
-		answer = append(wire.Append(nil, wire.Summary{Round: s.Round, Pages: uint16(s.Pages()), Signature: s.Signature}), s.Entries...)
-	}
-
-	from := int(f.Box) * onion.BoxSize
-	for _, page := range pages[f.Page:] {
-		for ; from <= len(page); from += board.LeafSize {
-			boxes := page[from:min(from+board.LeafSize, len(page))]
-			answer = wire.Append(answer, wire.Leaf{Round: f.Round, Status: wire.Replied, Boxes: uint16(len(boxes) / onion.BoxSize)})
-			answer = append(answer, boxes...)
-		}
-		from = 0
-	}
-	return answer
+	return o
 }
 
 // Board is a round's knocks so far. There are no fakes among them.
@@ -280,12 +266,12 @@ func (w *World) Board(round uint64) (boxes []byte) {
 	return boxes
 }
 
-func (c *Conn) sleepUntil(t time.Time) bool {
+func sleepUntil(ctx context.Context, t time.Time) bool {
 	select {
 	case <-time.After(time.Until(t)):
-	case <-c.ctx.Done():
+	case <-ctx.Done():
 	}
-	return c.ctx.Err() == nil
+	return ctx.Err() == nil
 }
 
 type peeled struct {
@@ -294,19 +280,20 @@ type peeled struct {
 }
 
 // Take puts an upload in its round.
-func (w *World) Take(u wire.Upload) {
+func (w *World) Take(u wire.Request) {
 	core, keys := w.Peel(u)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.intake[u.Round] == nil {
 		w.intake[u.Round] = map[onion.ID]peeled{}
 	}
-	w.intake[u.Round][u.Onion.ID()] = peeled{core, keys}
+	w.intake[u.Round][u.Onion.ID(u.Shard)] = peeled{core, keys}
 }
 
 // Peel opens all three layers, if it can.
-func (w *World) Peel(u wire.Upload) (core onion.Core, keys onion.ReplyKeys) {
-	route, sealed := must(onion.NewRoute(w.Announce(u.Round).Keys)), u.Onion[:]
+func (w *World) Peel(u wire.Request) (core onion.Core, keys onion.ReplyKeys) {
+	route := must(onion.NewRoute(w.Announce(u.Round).Keys)).To(u.Shard)
+	sealed := u.Onion[:]
 	for i := range keys {
 		inner := make([]byte, onion.SizeAt(i+2))
 		keys[i], _ = must(route.Opener(i+1, &w.key)).Open(inner, sealed)
@@ -331,14 +318,7 @@ func (w *World) Outcome(round uint64, id onion.ID) wire.Outcome {
 		}
 	}
 	partner, _ := oracle.Partner(onion.Body(o.core[onion.MailboxSize:]), bodies)
-
-	reply := partner[:]
-	for _, key := range slices.Backward(o.keys[:]) {
-		outer := make([]byte, len(reply)+onion.TagSize)
-		key.Seal(outer, reply)
-		reply = outer
-	}
-	return wire.Outcome{Round: round, Status: wire.Replied, Reply: onion.Reply(reply)}
+	return wire.Outcome{Round: round, Status: wire.Replied, Reply: o.keys.Seal(partner)}
 }
 
 func must[T any](v T, err error) T {

@@ -1,11 +1,12 @@
 package gatewaytest
 
 import (
+	"bufio"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -17,71 +18,14 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A Conn is a gateway's way back to a client: the answer to one sealed request, or else the
-// connection itself.
-type Conn struct {
-	Gateway  int
-	Datagram bool
-	Hedged   bool   // the request was a datagram that pays only for an Outcome
-	Close    func() // does nothing for a datagram
-
-	w      *World
-	ctx    context.Context
-	stream *stream // nil for a datagram
-	socket *socket // nil on a connection
-
-	ticket  ticket.Contents
-	request *ticket.RequestID // nil if frames are not to be sealed
-}
-
-// A stream is the sending side of a connection.
+// A stream is a gateway's end of a connection.
 type stream struct {
+	gateway int
+	serial  ticket.Serial
+	dial    *Event
 	out     chan []byte
-	edition int // the last one sent
-}
-
-// Serial identifies a running client from one handshake to the next.
-func (c *Conn) Serial() ticket.Serial { return c.ticket.Serial }
-
-// Send sends frames, together. A gateway that is not up sends none.
-func (c *Conn) Send(frames ...wire.Frame) {
-	var data []byte
-	for _, f := range frames {
-		data = wire.Append(data, f)
-	}
-	if len(data) == 0 || c.w.Mode(c.Gateway) != Up {
-		return
-	}
-	if c.request == nil {
-		c.stream.out <- data
-		return
-	}
-
-	response := ticket.AppendResponse(nil, &c.ticket.Key, c.Gateway, *c.request, data)
-	if c.Datagram {
-		c.w.carry(false, func() { c.socket.deliver(response) })
-	} else {
-		c.stream.out <- wire.Append(nil, wire.Sealed(response))
-	}
-}
-
-// handleSealed handles a request that arrived on c, and reports whether its ticket was good.
-func (c Conn) handleSealed(request []byte) bool {
-	contents, err := c.w.sealingKey().Open(must(ticket.TicketOf(request)))
-	if err != nil {
-		return false
-	}
-	id, padded := must2(ticket.OpenRequest(request, &contents.Key, c.Gateway))
-	if c.Datagram && len(request) < must(wire.ParseRequest(padded)).Kind.MinDatagram() {
-		panic("a datagram is too short")
-	}
-
-	c.Hedged = c.Datagram && len(request) < wire.ClaimDatagram
-	c.ticket = contents
-	c.request = &id
-	f, _ := must2(wire.Parse(padded))
-	c.handle(f)
-	return true
+	ctx     context.Context
+	close   func()
 }
 
 func (w *World) gatewayAt(address string) int {
@@ -91,24 +35,86 @@ func (w *World) gatewayAt(address string) int {
 // Dial can be used in place of net.Dialer's DialContext.
 func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	g := w.gatewayAt(address)
-	w.record(Event{Gateway: g})
+	s := &stream{gateway: g, serial: newSerial(), dial: w.record(Event{Gateway: g, dial: true}), out: make(chan []byte, 4096)}
 	if g < 0 || w.Mode(g) == Down || w.ctx.Err() != nil {
 		return nil, errors.New("connection refused")
 	}
 
 	near, far := net.Pipe()
-	c := &Conn{Gateway: g, w: w, stream: &stream{out: make(chan []byte, 4096)}}
-	c.ctx, c.Close = context.WithCancel(w.ctx)
-	context.AfterFunc(c.ctx, func() { far.Close() })
+	s.ctx, s.close = context.WithCancel(w.ctx)
+	context.AfterFunc(s.ctx, func() { far.Close() })
 	if w.Mode(g) != Paused {
-		config := &tls.Config{Certificates: []tls.Certificate{w.certificate(g)}, NextProtos: []string{wire.ALPN}, SessionTicketsDisabled: true}
-		w.tasks.Go(func() { c.serve(tls.Server(far, config)) })
+		w.tasks.Go(func() { w.serve(s, far) })
 	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.conns = append(w.conns, c)
+	w.streams = append(slices.DeleteFunc(w.streams, func(s *stream) bool { return s.ctx.Err() != nil }), s)
 	return near, nil
+}
+
+// A peekedConn is a connection whose first byte has been looked at.
+type peekedConn struct {
+	net.Conn
+	r *bufio.Reader
+}
+
+func (c peekedConn) Read(b []byte) (int, error) { return c.r.Read(b) }
+
+func (w *World) serve(s *stream, raw net.Conn) {
+	defer s.close()
+	peeked := peekedConn{raw, bufio.NewReader(raw)}
+	first, err := peeked.r.Peek(1)
+	if err != nil {
+		return
+	}
+
+	var conn net.Conn = peeked
+	protocol := wire.FilesALPN
+	if first[0] != 'G' {
+		config := &tls.Config{Certificates: []tls.Certificate{w.certificate(s.gateway)}, NextProtos: []string{wire.ALPN, wire.FilesALPN}, SessionTicketsDisabled: true}
+		secure := tls.Server(conn, config)
+		if secure.Handshake() != nil {
+			return
+		}
+		conn = secure
+		protocol = secure.ConnectionState().NegotiatedProtocol
+	}
+	w.tasks.Go(func() {
+		for {
+			select {
+			case data := <-s.out:
+				conn.Write(data)
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	})
+
+	if protocol == wire.ALPN {
+		w.serveMessages(s, conn)
+		return
+	}
+	w.mu.Lock()
+	s.dial.dial = false
+	w.mu.Unlock()
+	w.serveFiles(s, conn)
+}
+
+func (w *World) serveMessages(s *stream, conn net.Conn) {
+	c := Conn{Gateway: s.gateway, w: w, stream: s}
+	for {
+		conn.SetReadDeadline(time.Now().Add(4 * w.Net.Period))
+		switch message, err := wire.ToGateway().Read(conn); {
+		case err != nil:
+			return
+		case w.Mode(s.gateway) != Up:
+		case len(message) == wire.GreetingSize:
+			c.handleGreeting(message)
+		default:
+			c.handleRequest(message)
+		}
+	}
 }
 
 // certificate returns a gateway's certificate. It is reused, because the lengths of
@@ -134,78 +140,16 @@ func (w *World) RenewCertificates(ahead time.Duration) {
 	clear(w.certificates)
 }
 
-// Connections counts the TLS connections that are open.
+// Connections counts the connections that are open.
 func (w *World) Connections() (count int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, c := range w.conns {
+	for _, c := range w.streams {
 		if c.ctx.Err() == nil {
 			count++
 		}
 	}
 	return count
-}
-
-func (c *Conn) serve(conn *tls.Conn) {
-	defer c.Close()
-	if conn.Handshake() != nil {
-		return
-	}
-	c.w.tasks.Go(func() {
-		for {
-			select {
-			case data := <-c.stream.out:
-				conn.Write(data)
-			case <-c.ctx.Done():
-				return
-			}
-		}
-	})
-
-	open := c.w.Net.RoundAt(time.Now())
-	rand.Read(c.ticket.Serial[:])
-	c.ticket.Handshake = open
-	c.Send(c.newTicket(open))
-	if c.w.Greet == nil || !c.w.Greet(c) {
-		c.Send(c.w.announcements(open, open+1)...)
-	}
-
-	for {
-		conn.SetReadDeadline(time.Now().Add(4 * Period))
-		f, _ := wire.Read(conn)
-		switch f := f.(type) {
-		case wire.Fetch:
-			c.handle(f)
-		case wire.Sealed:
-			if !c.handleSealed(f) {
-				return
-			}
-		default:
-			return
-		}
-	}
-}
-
-// sendEdition sends the newest edition on a connection, once.
-func (c *Conn) sendEdition() {
-	if e := c.w.Net.Newest(); !c.Datagram && !c.w.WithholdEditions && len(e.Earlier) > 0 && e.Edition > c.stream.edition {
-		c.stream.edition = e.Edition
-		c.stream.out <- must(wire.Pack(uint64(e.Edition), c.w.Net.Text()))
-	}
-}
-
-// EraseTicketKey makes every existing ticket invalid, so that its datagrams are ignored and its
-// connections are closed.
-func (w *World) EraseTicketKey() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	rand.Read(w.sealing.Secret[:])
-}
-
-func (w *World) sealingKey() *ticket.SealingKey {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return new(w.sealing)
 }
 
 // A socket is a client's end of the in-memory datagrams.
@@ -241,8 +185,15 @@ func (w *World) carry(toGateway bool, deliver func()) {
 
 // arrive is a gateway's handling of one of this socket's datagrams.
 func (s *socket) arrive(gateway int, datagram []byte) {
-	if gateway >= 0 {
-		Conn{Gateway: gateway, Datagram: true, Close: func() {}, w: s.w, ctx: s.w.ctx, socket: s}.handleSealed(datagram)
+	c := Conn{Gateway: gateway, Datagram: true, w: s.w, socket: s}
+	switch {
+	case gateway < 0 || s.w.Mode(gateway) != Up:
+	case len(datagram) == wire.KeyQuerySize:
+		c.handleKeyQuery(datagram)
+	case len(datagram) == wire.HelloSize:
+		c.handleHello((*wire.Hello)(datagram))
+	default:
+		c.handleRequest(wire.Unpad(datagram, netip.IPv4Unspecified())) // it panics if the datagram has not paid
 	}
 }
 
