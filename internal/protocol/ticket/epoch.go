@@ -2,12 +2,13 @@ package ticket
 
 import (
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/hpke"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/netip"
+
+	"github.com/harborline/deaddrop/internal/crypto/hmac16"
 )
 
 // A Secret is the one key of an epoch. Whoever has it can read and forge the datagrams of every
@@ -56,9 +57,14 @@ func (c Cookie) Round() uint64 { return uint64(be.Uint32(c[:])) }
 func (e *Epoch) Cookie(address netip.Addr, gateway uint16, round uint64) (c Cookie) {
 	be.PutUint32(c[:], uint32(round))
 	ip := address.As16()
-	mac := hmac.New(sha256.New, e.cookie[:])
-	mac.Write(be.AppendUint16(append(ip[:], c[:4]...), gateway))
-	copy(c[4:], mac.Sum(nil))
+	message := append(append(make([]byte, 0, 32), ip[:]...), c[:4]...)
+
+	var mac hmac16.MAC
+	defer mac.Erase()
+	var sum [1][32]byte
+	mac.Key(e.cookie)
+	mac.Sum(sum[:], be.AppendUint16(message, gateway))
+	copy(c[4:], sum[0][:])
 	return c
 }
 

@@ -23,16 +23,46 @@ type Issuer struct {
 	messages [lanes]aead16.Message
 }
 
-// Issuer returns an Issuer that takes its nonces from random, which must not fail.
-func (e *Epoch) Issuer(random io.Reader) *Issuer {
-	i := &Issuer{Epoch: e, random: random}
-	i.mac.Key(e.client)
+// NewIssuer returns an Issuer that has no epoch yet. It takes its nonces from random, which must not fail.
+func NewIssuer(random io.Reader) *Issuer {
+	i := &Issuer{random: random}
 	for k := range lanes {
 		state := i.tickets[k][1+nonceSize:]
 		i.texts[k] = i.tickets[k][:]
-		i.messages[k] = aead16.Message{Key: e.state, Plain: state, Sealed: state}
+		i.messages[k] = aead16.Message{Plain: state, Sealed: state}
 	}
 	return i
+}
+
+// Issuer is NewIssuer and Use.
+func (e *Epoch) Issuer(random io.Reader) *Issuer {
+	i := NewIssuer(random)
+	i.Use(e)
+	return i
+}
+
+// Use changes the Issuer's epoch.
+func (i *Issuer) Use(e *Epoch) {
+	if i.Epoch == e {
+		return
+	}
+	i.Epoch = e
+	i.mac.Key(e.client)
+	for k := range lanes {
+		i.messages[k].Key = e.state
+	}
+}
+
+// Erase leaves the Issuer without an epoch, and overwrites its copies of that epoch's keys.
+func (i *Issuer) Erase() {
+	if i.Epoch == nil {
+		return
+	}
+	i.Epoch = nil
+	i.mac.Erase()
+	for k := range lanes {
+		clear(i.messages[k].Key[:])
+	}
 }
 
 // Keys fills dst with the keys of tickets.

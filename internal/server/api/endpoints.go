@@ -177,6 +177,9 @@ type PollAnswer struct {
 	// Bulletin is only for gateways, and is left out unless it says that a worker cannot work.
 	Bulletin Bulletin `json:",omitempty"`
 
+	// Shed is only for gateways. It is wire.Everybody less the position's share.
+	Shed uint8 `json:",omitempty"`
+
 	// TicketKeys is secret, and only for gateways; see EncodeTicketKeys. A stale replica sends none.
 	TicketKeys []byte `json:",omitempty"`
 }

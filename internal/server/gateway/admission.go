@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/rand"
-	"encoding/binary"
+	"hash/maphash"
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
@@ -25,17 +23,24 @@ import (
 // The draw is max-min fair among address prefixes: every prefix's first entrant goes before
 // any prefix's second. So a flood displaces nobody in a prefix that has few clients, however
 // many tickets it has, and however early it comes.
+//
+// Each quota also has a limit for each shard (netconf.Network.ShardQuotas), so that no flood can fill a shard's logs.
+//
+// The round's lock guards an admission. Ordering a flood's entrants takes longer than the sockets
+// can buffer its datagrams, so that is done without the lock: see round.draw.
 type admission struct {
-	// These are what is left of each quota.
-	forConnections int
-	forArrivals    int
-	forDraw        int
+	forConnections, forArrivals, forDraw quota // what is left
 
-	hash     cipher.Block // its key is new in each round, so that the same clients do not always lose
-	entrants []entrant
-	bySerial map[ticket.Serial]int // indexes in entrants
-	won      map[ticket.Prefix]int // each prefix's winners so far
-	drawn    bool                  // the last draw is over
+	entrants pile[entrant]
+	vacant   []int32 // places in entrants that can be used again
+	bySerial map[ticket.Serial]int32
+	ballots  []ballot // of the entrants that are waiting for a draw, unless one is looking at them now
+	limit    int      // on the entrants
+	drawn    bool     // the last draw is over
+
+	// Only the round's goroutine uses these.
+	seed maphash.Seed            // it is new in each round, so that the same clients do not always lose
+	won  map[ticket.Prefix]int32 // each prefix's winners so far
 }
 
 // An entrant is an upload that waits for the draw.
@@ -44,142 +49,157 @@ type entrant struct {
 	onion onion.Onion
 }
 
-func newAdmission(quota, forConnections int) *admission {
-	var key [16]byte
-	rand.Read(key[:])
-	hash, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // the key's length is fixed
-	}
+// A ballot is what the draw needs to know of an entrant.
+type ballot struct {
+	prefix  ticket.Prefix
+	lot     uint32 // a keyed hash of the serial
+	turn    uint32 // and one of the prefix
+	rank    int32  // among the entrants and winners of its prefix
+	entrant int32
+	shard   uint16
+}
 
-	return &admission{
-		forConnections: forConnections,
-		forArrivals:    quota,
-		forDraw:        quota,
-		hash:           hash,
-		bySerial:       map[ticket.Serial]int{},
-		won:            map[ticket.Prefix]int{},
+// A quota is a number of uploads, with a limit for each shard.
+type quota struct {
+	total   int
+	byShard []int
+}
+
+func (q *quota) take(shard uint16) bool {
+	if q.total == 0 || q.byShard[shard] == 0 {
+		return false
+	}
+	q.total--
+	q.byShard[shard]--
+	return true
+}
+
+// part returns a fraction of the quota, rounded down.
+func (q quota) part(numerator, denominator int) quota {
+	of := func(n int) int { return int(int64(n) * int64(numerator) / int64(denominator)) }
+	p := quota{of(q.total), make([]int, len(q.byShard))}
+	for shard, n := range q.byShard {
+		p.byShard[shard] = of(n)
+	}
+	return p
+}
+
+// remove takes a part away.
+func (q *quota) remove(part quota) {
+	q.total -= part.total
+	for shard, n := range part.byShard {
+		q.byShard[shard] -= n
 	}
 }
 
-// admitNow reports whether an upload gets in without a draw.
-func (a *admission) admitNow(established bool) bool {
-	switch {
-	case established && a.forConnections > 0:
-		a.forConnections--
-	case a.forArrivals > 0:
-		a.forArrivals--
-	case a.drawn && a.forDraw > 0:
-		a.forDraw--
-	default:
-		return false
+func newAdmission(n *netconf.Network, round uint64, gateway int, m *memory) *admission {
+	one := n.At(round).GatewayQuota()
+	forConnections := n.ConnectionQuota(round, gateway)
+	all := quota{2*one + forConnections, n.ShardQuotas(round, gateway)}
+	return &admission{
+		forConnections: all.part(forConnections, all.total),
+		forArrivals:    all.part(one, all.total),
+		forDraw:        all.part(one, all.total),
+		entrants:       pile[entrant]{from: &m.entrants},
+		bySerial:       map[ticket.Serial]int32{},
+		limit:          3*one + 1<<16,
+		seed:           maphash.MakeSeed(),
+		won:            map[ticket.Prefix]int32{},
 	}
-	return true
+}
+
+func (a *admission) hasShard(shard uint16) bool { return int(shard) < len(a.forDraw.byShard) }
+
+// admitNow reports whether an upload gets in without a draw.
+func (a *admission) admitNow(shard uint16, established bool) bool {
+	return (established && a.forConnections.take(shard)) || a.forArrivals.take(shard) || (a.drawn && a.forDraw.take(shard))
 }
 
 // entrant returns a serial's entrant, or nil.
 func (a *admission) entrant(serial ticket.Serial) *entrant {
 	if index, ok := a.bySerial[serial]; ok {
-		return &a.entrants[index]
+		return a.entrants.at(index)
 	}
 	return nil
 }
 
-// enter adds an entrant. When there are twice as many as can win, it drops those that
-// cannot, and returns them. Later entrants could only have moved them further back.
-func (a *admission) enter(r *row, o *onion.Onion) (losers []requester) {
-	a.bySerial[r.requester.ticket.Serial] = len(a.entrants)
-	a.entrants = append(a.entrants, entrant{*r, *o})
-	if len(a.entrants) < 2*a.forDraw {
-		return nil
+// enter adds an entrant, unless it is too late for that. The limit on entrants is reached
+// only if they come faster than those that cannot win are sorted out.
+func (a *admission) enter(r *row, o *onion.Onion) bool {
+	if a.drawn || len(a.bySerial) == a.limit {
+		return false
 	}
-	_, losers = a.partition(0, a.forDraw)
-	return losers
+
+	var index int32
+	if last := len(a.vacant) - 1; last >= 0 {
+		index = a.vacant[last]
+		a.vacant = a.vacant[:last]
+		*a.entrants.at(index) = entrant{*r, *o}
+	} else {
+		index = a.entrants.add(&entrant{*r, *o})
+	}
+	a.bySerial[r.ticket.Serial] = index
+	lot := uint32(maphash.Comparable(a.seed, r.ticket.Serial))
+	a.ballots = append(a.ballots, ballot{prefix: r.ticket.Prefix, lot: lot, entrant: index, shard: r.shard})
+	return true
 }
 
-// draw admits the best entrants. The first draw leaves a quarter of the quota to the last,
-// for the clients of a gateway that failed while they were its entrants.
-func (a *admission) draw(last bool) (winners []entrant, losers []requester) {
-	kept := a.forDraw / 4
-	if last {
-		kept = 0
-	}
-	winners, losers = a.partition(a.forDraw-kept, kept)
+// isCrowded reports whether there are twice as many entrants as can win.
+func (a *admission) isCrowded() bool { return len(a.ballots) >= 2*a.forDraw.total+chunkLen }
 
-	a.drawn = last
-	a.forDraw -= len(winners)
-	for k := range winners {
-		a.won[winners[k].row.requester.ticket.Prefix]++
-	}
-	return winners, losers
+// leave removes an entrant whose ballot is gone.
+func (a *admission) leave(index int32) {
+	delete(a.bySerial, a.entrants.at(index).row.ticket.Serial)
+	a.vacant = append(a.vacant, index)
 }
 
-// A sortKey gives an entrant's place in the draw.
-type sortKey struct {
-	prefix, serial uint64 // keyed hashes
-	rank           int32  // among the entrants and winners of its prefix
-	entrant        int32
+// A stage is an occasion on which the entrants are ordered.
+type stage int
+
+const (
+	thinning  stage = iota // nobody wins yet; later entrants could only have moved the losers further back
+	firstDraw              // it leaves a quarter to the last, for the entrants of a gateway that has failed
+	lastDraw
+)
+
+// divide says how much of the draw's quota a stage gives out, and how much it keeps entrants for.
+func (a *admission) divide(s stage) (now, later quota) {
+	quarters := [...]int{thinning: 4, firstDraw: 1, lastDraw: 0}
+	later = a.forDraw.part(quarters[s], 4)
+	now = a.forDraw.part(1, 1)
+	now.remove(later)
+	return now, later
 }
 
-// partition removes and returns the best entrants, up to admitted of them. It keeps the next
-// best, up to kept of them, and removes the rest as losers.
-func (a *admission) partition(admitted, kept int) (winners []entrant, losers []requester) {
-	stays := make([]bool, len(a.entrants))
-	for place, l := range a.order() {
-		switch e := &a.entrants[l.entrant]; {
-		case place < admitted:
-			winners = append(winners, *e)
-		case place < admitted+kept:
-			stays[l.entrant] = true
+// choose gives the best ballots what there is now, and keeps the next best for what there is later.
+// It needs no lock.
+func (a *admission) choose(ballots []ballot, now, later quota) (winners, kept, losers []ballot) {
+	a.order(ballots)
+	for _, b := range ballots {
+		switch {
+		case now.take(b.shard):
+			winners = append(winners, b)
+			a.won[b.prefix]++
+		case later.take(b.shard):
+			kept = append(kept, b)
 		default:
-			losers = append(losers, e.row.requester)
+			losers = append(losers, b)
 		}
 	}
-
-	clear(a.bySerial)
-	remaining := a.entrants[:0]
-	for k := range a.entrants {
-		if stays[k] {
-			a.bySerial[a.entrants[k].row.requester.ticket.Serial] = len(remaining)
-			remaining = append(remaining, a.entrants[k])
-		}
-	}
-	a.entrants = remaining
-	return winners, losers
+	return winners, kept, losers
 }
 
-// order sorts the entrants by their rank within their prefix, and then by their prefix.
-func (a *admission) order() []sortKey {
-	var block [aes.BlockSize]byte
-	hash := func(input [aes.BlockSize]byte) uint64 {
-		block = input
-		a.hash.Encrypt(block[:], block[:])
-		return binary.BigEndian.Uint64(block[:])
-	}
-
-	keys := make([]sortKey, len(a.entrants))
-	for k := range a.entrants {
-		t := &a.entrants[k].row.requester.ticket
-		var prefix [aes.BlockSize]byte
-		binary.BigEndian.PutUint64(prefix[:], uint64(t.Prefix))
-		keys[k] = sortKey{
-			prefix:  hash(prefix),
-			serial:  hash(t.Serial),
-			rank:    int32(a.won[t.Prefix]),
-			entrant: int32(k),
+// order sorts ballots by their rank within their prefix, and then by a keyed hash of their prefix.
+func (a *admission) order(ballots []ballot) {
+	slices.SortFunc(ballots, func(x, y ballot) int { return cmp.Or(cmp.Compare(x.prefix, y.prefix), cmp.Compare(x.lot, y.lot)) })
+	for k := range ballots {
+		if b := &ballots[k]; k > 0 && b.prefix == ballots[k-1].prefix {
+			b.rank = ballots[k-1].rank + 1
+			b.turn = ballots[k-1].turn
+		} else {
+			b.rank = a.won[b.prefix]
+			b.turn = uint32(maphash.Comparable(a.seed, b.prefix))
 		}
 	}
-
-	slices.SortFunc(keys, func(x, y sortKey) int {
-		return cmp.Or(cmp.Compare(x.prefix, y.prefix), cmp.Compare(x.serial, y.serial))
-	})
-	for k := 1; k < len(keys); k++ {
-		if keys[k].prefix == keys[k-1].prefix {
-			keys[k].rank = keys[k-1].rank + 1
-		}
-	}
-	slices.SortFunc(keys, func(x, y sortKey) int {
-		return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.prefix, y.prefix))
-	})
-	return keys
+	slices.SortFunc(ballots, func(x, y ballot) int { return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.turn, y.turn)) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 )
 
 const (
@@ -44,25 +45,33 @@ type budget struct {
 	allowance *rate.Limiter // for all busy prefixes together, while the gateway is behind
 }
 
-// An account is what a request is charged to: either a prefix alone, or the other fields.
-type account struct {
-	prefix ticket.Prefix
-
-	// A copy of a request from another address does not spend the real client's tokens.
+// A sender is the account of one kind of request. Its fields leave no padding, so it is hashed in one piece.
+type sender struct {
 	serial ticket.Serial
-	from   peer
+	// A copy of a request from another address does not spend the real client's tokens.
+	conn streams.ID
+	ip   [16]byte
+	port uint32
 	// Nor does a copy of an earlier request with the client's own address on it. So a
-	// client's first Upload and first Claim in a round always pass.
-	kind  wire.RequestKind
+	// client's first upload and first claim in a round always pass.
+	kind  uint32
 	round uint64
 }
 
-// place returns the index of an account's bucket.
-func (a account) place(hash uint64) uint64 {
-	if a == (account{prefix: a.prefix}) {
-		return budgetBuckets + hash%prefixBuckets
-	}
-	return hash % budgetBuckets
+// A bucket is where an account is kept.
+type bucket struct {
+	fullAt *atomic.Int64
+	owner  int64
+}
+
+func (b *budget) ofSender(s sender) bucket {
+	hash := maphash.Comparable(b.seed, s)
+	return bucket{&b.fullAt[hash%budgetBuckets], int64(hash / budgetBuckets & ownerMask)}
+}
+
+func (b *budget) ofPrefix(p ticket.Prefix) bucket {
+	hash := maphash.Comparable(b.seed, p)
+	return bucket{&b.fullAt[budgetBuckets+hash%prefixBuckets], int64(hash / budgetBuckets & ownerMask)}
 }
 
 func newBudget() *budget {
@@ -83,48 +92,48 @@ func (b *budget) setAllowance(quota int, period time.Duration) {
 }
 
 // take reports whether an account had a token. It gains one in each interval, and holds at most burst.
-func (b *budget) take(a account, interval time.Duration, burst int) bool {
-	hash := maphash.Comparable(b.seed, a)
-	bucket := &b.fullAt[a.place(hash)]
-	owner := int64(hash / budgetBuckets & ownerMask)
-
-	now := time.Since(b.started)
+// now is the time since the budget started.
+func (a bucket) take(now, interval time.Duration, burst int) bool {
 	fullAt := now + interval
-	if stored := bucket.Load(); stored&ownerMask == owner {
+	if stored := a.fullAt.Load(); stored&ownerMask == a.owner {
 		fullAt = max(time.Duration(stored&^ownerMask), now) + interval
 	}
 	if fullAt-now > time.Duration(burst)*interval {
 		return false
 	}
-	bucket.Store(int64(fullAt)&^ownerMask | owner) // two goroutines may get the same token, which does no harm
+	a.fullAt.Store(int64(fullAt)&^ownerMask | a.owner) // two goroutines may get the same token, which does no harm
 	return true
 }
 
-func senderOf(req *request) account {
-	return account{serial: req.requester.ticket.Serial, from: req.requester.peer, kind: req.Kind, round: req.Round}
+// senderOf leaves the request's address out.
+func senderOf(req *request, m *moment) sender {
+	s := sender{serial: req.ticket.Serial, kind: uint32(req.Kind), round: req.Round}
+	if req.Round < m.oldest || req.Round > m.open+2 {
+		s.round = 0 // or each invented round would have a full bucket
+	}
+	return s
 }
 
-// preload brings the buckets of up to batchSize requests into the processor's cache. Reads that
-// follow each other closely wait for memory together, while take would wait for each in turn.
-func (b *budget) preload(requests []request) {
-	places := make([]uint64, 0, 2*batchSize)
-	for k := range requests {
-		for _, a := range [...]account{senderOf(&requests[k]), {prefix: requests[k].requester.ticket.Prefix}} {
-			places = append(places, a.place(maphash.Comparable(b.seed, a)))
-		}
+// findBuckets also brings the buckets into the processor's cache. Reads that follow each
+// other closely wait for memory together, while take would wait for each in turn.
+func (b *budget) findBuckets(requests []*request, m *moment) {
+	for _, req := range requests {
+		s := senderOf(req, m)
+		s.conn = req.peer.conn
+		s.ip = req.peer.ip
+		s.port = uint32(req.peer.port)
+		req.own = b.ofSender(s)
+		req.shared = b.ofPrefix(req.ticket.Prefix)
 	}
-	for _, place := range places {
-		b.fullAt[place].Load()
+	for _, req := range requests {
+		req.own.fullAt.Load()
+		req.shared.fullAt.Load()
 	}
 }
 
-// withinBudget charges a request, before any lock is taken or any answer is sealed.
-func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
-	sender := senderOf(req)
-	if req.Round < g.Net.Oldest(now) || req.Round > open+2 {
-		sender.round = 0 // or each invented round would have a full bucket
-	}
-	if !g.budget.take(sender, g.Net.RequestInterval(), requestBurst) {
+// withinBudget charges a request, before any lock is taken or any response is sealed. now is as for take.
+func (g *Gateway) withinBudget(req *request, m *moment, now time.Duration) bool {
+	if !req.own.take(now, g.Net.RequestInterval(), requestBurst) {
 		return false
 	}
 
@@ -132,12 +141,12 @@ func (g *Gateway) withinBudget(req *request, now time.Time, open uint64) bool {
 	// Without a flood, that is never an upload, or the claim of a client that has uploaded.
 	// Their other requests share an allowance. With no answers at all, honest clients would
 	// retry and make handshakes, and so keep the gateway behind.
-	req.busy = !g.budget.take(account{prefix: req.requester.ticket.Prefix}, g.Net.Period/busyPrefix, busyPrefix)
+	req.busy = !req.shared.take(now, g.Net.Period/busyPrefix, busyPrefix)
 	if !req.busy || req.age < behindAfter {
 		return true
 	}
-	participates := req.Kind == wire.ClaimRequest && classOf(req) == participant
-	spared := (req.Kind == wire.UploadRequest || participates) && g.flooded.Load() != req.Round
-	sender.from = peer{} // so that copies from all addresses share one bucket
-	return g.budget.take(sender, g.Net.RequestInterval(), requestBurst) && (spared || g.budget.allowance.Allow())
+	participates := req.Kind == wire.Claim && classOf(req) == participant
+	spared := (req.Kind == wire.Upload || participates) && g.flooded.Load() != req.Round
+	copies := g.budget.ofSender(senderOf(req, m)) // those from all addresses share one bucket
+	return copies.take(now, g.Net.RequestInterval(), requestBurst) && (spared || g.budget.allowance.Allow())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
@@ -26,7 +27,7 @@ const (
 	// A batch of claims is followed by a pause of claimPause, and pausePerClaim more for each claim.
 	claimPause    = 25 * time.Millisecond
 	pausePerClaim = 5 * time.Microsecond
-	// sparingPause is added while the gateway is busy.
+	// sparingPause is added while the gateway is overloaded.
 	sparingPause = 175 * time.Millisecond
 	// batchWait is the longest that the pause waits for the batch's lookups to end.
 	batchWait = 100 * time.Millisecond
@@ -83,7 +84,7 @@ func newClaimQueue() *claimQueue {
 func (q *claimQueue) add(round uint64, r *row, c class) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	who := claimant{round, r.requester.ticket.Serial}
+	who := claimant{round, r.ticket.Serial}
 	if q.participants[who] {
 		c = other
 	}
@@ -95,10 +96,7 @@ func (q *claimQueue) add(round uint64, r *row, c class) {
 	if c == participant {
 		q.participants[who] = true
 	}
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
+	signal(q.wake)
 }
 
 // take removes a batch of one class, for one round. That is the latest round that is claimed,
@@ -122,7 +120,7 @@ func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
 		}
 		rows = append(rows, claim.row)
 		if c == participant {
-			delete(q.participants, claimant{round, claim.row.requester.ticket.Serial})
+			delete(q.participants, claimant{round, claim.row.ticket.Serial})
 		}
 	}
 	q.waiting[c] = rest
@@ -137,7 +135,7 @@ func (q *claimQueue) takeOldest(c class, n int) []lateClaim {
 	q.waiting[c] = q.waiting[c][len(taken):]
 	if c == participant {
 		for _, claim := range taken {
-			delete(q.participants, claimant{claim.round, claim.row.requester.ticket.Serial})
+			delete(q.participants, claimant{claim.round, claim.row.ticket.Serial})
 		}
 	}
 	return taken
@@ -173,66 +171,85 @@ func (q *claimQueue) leave(l lane) {
 }
 
 // handleClaim takes a claim for a round that is not cold.
-func (g *Gateway) handleClaim(out *outbox, req *request, open uint64) {
-	r := g.round(req.Round)
-	a, lookUp := r.await(&row{requester: req.requester, id: req.ID}, classOf(req))
-	if lookUp && g.queueClaim(out, req, g.claims) {
-		// A busy gateway's lookups take longer than a TLS client waits, and a new connection would cost it more.
-		a.waiting = req.requester.peer.stream != 0 && g.overload.isBusy() && r.overdue.Load() == 0
+func (in *inbox) handleClaim(req *request) {
+	g := in.gateway
+	r := in.round(req.Round)
+	claim := req.row(req.ID)
+	pending, lookUp := r.await(&claim, classOf(req))
+	if lookUp && in.queueClaim(req, g.claims) {
+		// An overloaded gateway's lookups take longer than a TLS client waits, and a new connection would cost it more.
+		pending = g.load.overloaded() && r.overdue.Load() == 0
 	}
-	g.sendAnswer(out, req, a, open)
+	if pending {
+		in.sayPending(req)
+	}
+}
+
+// sayPending tells a client on a connection that its Outcome is still to come. A datagram pays for only one Outcome.
+func (in *inbox) sayPending(req *request) {
+	if req.conn == nil {
+		return
+	}
+	status := in.gateway.status()
+	if status == wire.Ready {
+		status = wire.Pending
+	}
+	in.out.outcome(&req.requester, &wire.Outcome{Status: status})
 }
 
 // queueClaim answers a claim at once if its outcome is cached, and otherwise leaves it to a queue.
-func (g *Gateway) queueClaim(out *outbox, req *request, queue *claimQueue) (queued bool) {
-	if outcome, ok := g.found.get(req.Round, req.ID); ok {
-		respond(out, &req.requester, outcome)
+func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
+	if outcome, ok := in.gateway.found.get(req.Round, req.ID); ok {
+		in.out.outcome(&req.requester, &outcome)
 		return false
 	}
-	queue.add(req.Round, &row{requester: req.requester, id: req.ID}, classOf(req))
+	claim := req.row(req.ID)
+	queue.add(req.Round, &claim, classOf(req))
 	return true
 }
 
 // byShard divides claims by the shard that has their outcomes. A round that did not commit has one shard.
 func byShard(end relay.Ending, rows []row) [][]row {
-	shardOf := end.ShardOf()
 	shards := make([][]row, max(end.Shards(), 1))
 	for k := range rows {
-		shard := shardOf(rows[k].id)
+		shard := end.ShardOf(rows[k].shard, rows[k].id)
 		shards[shard] = append(shards[shard], rows[k])
 	}
 	return shards
 }
 
+// parcelOfClaims takes at most relay.MaxLookup claims.
+func parcelOfClaims(shard int, rows []row) *parcel {
+	p := &parcel{shard: shard, urgency: urgent, late: true}
+	seen := map[onion.ID]int32{}
+	for k := range rows {
+		place, known := seen[rows[k].id]
+		if !known {
+			place = p.addID(rows[k].id)
+			seen[rows[k].id] = place
+		}
+		p.addRow(&rows[k], place)
+	}
+	return p
+}
+
 // await gives a claim a row in the round's table, or else says whether it must be looked up.
-func (r *round) await(claim *row, c class) (a answer, lookUp bool) {
+func (r *round) await(claim *row, c class) (pending, lookUp bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.answering != nil {
+	switch {
+	case r.table != nil:
+		r.table.addIfRoom(claim, c)
+		return true, false
+	case r.answering != nil:
 		// In a slow round everybody claims. If this client's outcome is about to be sent anyway,
 		// answering its claim too would only delay the clients that have had nothing. Once that is
 		// overdue, silence makes the client try another gateway, which may be able to reach its shard.
-		index, ok := r.answering.find(&claim.requester)
-		due := ok && !r.answering.rows[index].hedged() && atomic.LoadUint32(&r.answering.rows[index].sent) == 0
-		return answer{waiting: due && r.overdue.Load() == 0}, !due
+		known := r.answering.find(claim)
+		due := known != nil && atomic.LoadUint32(&known.sent) == 0
+		return due && r.overdue.Load() == 0, !due
 	}
-	if r.table == nil {
-		return answer{}, true
-	}
-
-	serial := claim.requester.ticket.Serial
-	known := r.table.client(serial)
-	if e := r.admission.entrant(serial); e != nil {
-		known = &e.row
-	}
-	if known != nil && known.id != claim.id {
-		return answer{refusal: wire.Second}, false
-	}
-	if index, ok := r.table.find(&claim.requester); ok && c == participant && r.table.rows[index].hedged() {
-		r.table.rows[index].stranded = true
-	}
-	r.table.addIfRoom(claim, c)
-	return answer{waiting: true}, false
+	return false, true
 }
 
 // answerClaims takes the classes in turn, until the gateway stops. Every other pass is for the
@@ -259,9 +276,7 @@ func (g *Gateway) answerClaims() {
 
 // answerBatch starts to answer some claims for one round, and pauses.
 func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row) {
-	g.mu.Lock()
-	r := g.rounds[round]
-	g.mu.Unlock()
+	r := g.knownRound(round)
 	if len(rows) == 0 || r == nil || r.ending.Load() == nil { // the round may have become cold meanwhile
 		return
 	}
@@ -277,14 +292,10 @@ func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row
 		g.tasks.Go(func() {
 			defer lookups.Done()
 			defer g.claims.leave(l)
-			claims := &group{urgency: urgent, late: true}
-			for k := range rows {
-				claims.add(k, &rows[k])
-			}
-			r.answer(claims, rows)
+			r.deliver(parcelOfClaims(shard, rows))
 		})
 	}
-	pace.sparing = g.overload.isBusy()
+	pace.sparing = g.load.overloaded()
 	pace.pause(g.ctx, &lookups, len(rows))
 }
 

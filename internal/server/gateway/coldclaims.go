@@ -7,24 +7,23 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 )
 
 // A day has thousands of cold rounds (record.Commits.IsCold). For each, a gateway keeps only where its replies are
-// stored, which is 16 bytes a shard. Their Claims share one queue and one set of limits, apart from those of the
-// other rounds (claims.go). A Claim that exceeds a limit, or whose lookup fails, is dropped, and its client asks again.
+// stored, which is 16 bytes a shard. Their claims share one queue and one set of limits, apart from those of the
+// other rounds (claims.go). A claim that exceeds a limit, or whose lookup fails, is dropped, and its client asks again.
 
 const (
-	// coldClaimsPerSecond bounds the workers' reads that miss the page cache. Each Claim needs about four.
+	// coldClaimsPerSecond bounds the workers' reads that miss the page cache. Each claim needs about four.
 	coldClaimsPerSecond = 1000
-	// coldBatch is how many Claims of one class are taken before the next class has its turn.
+	// coldBatch is how many claims of one class are taken before the next class has its turn.
 	coldBatch = 32
 
 	// maxColdCalls limits the calls in progress. One pair of workers may have only coldBatch of them, so that
-	// Claims for workers that are down leave room for the others. The same goes for the replicas.
+	// claims for workers that are down leave room for the others. The same goes for the replicas.
 	maxColdCalls = 512
 	// coldCallPeriods is how long a call may take. That is enough for a gateway that is short of processor time.
 	coldCallPeriods = 4
@@ -89,7 +88,7 @@ func (c *coldRounds) endCall(to [2]int) {
 	}
 }
 
-// answerColdClaims takes the classes in turn, and each one's Claims in order, until the gateway stops.
+// answerColdClaims takes the classes in turn, and each one's claims in order, until the gateway stops.
 func (g *Gateway) answerColdClaims() {
 	pace := rate.NewLimiter(coldClaimsPerSecond, coldBatch*int(classes))
 	for g.ctx.Err() == nil {
@@ -117,14 +116,20 @@ func (g *Gateway) answerColdClaims() {
 	}
 }
 
-// answerColdRound starts to answer some Claims. It asks the replicas only about a round that ended before
-// this gateway started, and then remembers their answer.
+// answerColdRound starts to answer some claims. It asks the replicas only for a proof, or about a round that
+// ended before this gateway started, and then remembers their answer.
 func (g *Gateway) answerColdRound(round uint64, rows []row) {
-	if end, known := g.cold.ending(round); known {
+	denial := denialOf(g.committed.Load(), round)
+	if end, known := g.cold.ending(round); known && denial == 0 {
 		g.lookUpCold(end, rows)
 		return
 	}
+
 	g.startColdCall(toReplicas, func(ctx context.Context) {
+		if denial != 0 {
+			g.deliver(ctx, g.Relay.Denial(ctx, round, denial), parcelOfClaims(0, rows), nil)
+			return
+		}
 		end, err := g.Relay.End(ctx, round)
 		if err != nil {
 			return
@@ -138,24 +143,9 @@ func (g *Gateway) answerColdRound(round uint64, rows []row) {
 
 func (g *Gateway) lookUpCold(end relay.Ending, rows []row) {
 	for shard, rows := range byShard(end, rows) {
-		if len(rows) == 0 {
-			continue
+		if len(rows) > 0 {
+			g.startColdCall(end.StoredBy(shard), func(ctx context.Context) { g.deliver(ctx, end, parcelOfClaims(shard, rows), nil) })
 		}
-		g.startColdCall(end.StoredBy(shard), func(ctx context.Context) {
-			ids := make([]onion.ID, len(rows))
-			for k := range rows {
-				ids[k] = rows[k].id
-			}
-			g.Relay.Answer(ctx, end, ids, nil, func(answers relay.Answers) {
-				to := func(k int) *requester { return &rows[answers.Indexes[k]].requester }
-				g.sendMany(urgent, len(answers.Indexes), to, func(out *outbox, k int) {
-					if to(k).peer.stream != 0 {
-						g.found.add(ids[answers.Indexes[k]], answers.Outcome(k))
-					}
-					respond(out, to(k), answers.Outcome(k))
-				})
-			})
-		})
 	}
 }
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -34,8 +34,7 @@ type Socket interface {
 }
 
 // The goroutines that read sockets pause between batches, because waking up costs more than handling
-// a request. The wait makes no request late, since each carries its time of arrival.
-// The pause is shorter in a round's
+// a request. The wait makes no request late, since each carries its time of arrival. The pause is shorter in a round's
 // last tenth, when the most requests arrive and the intake logs are about to be frozen.
 const (
 	readPause     = 20 * time.Millisecond
@@ -54,62 +53,61 @@ func (g *Gateway) pauseReading() {
 func (g *Gateway) readDatagrams(socket Socket) {
 	datagrams := make([]Datagram, batchSize)
 	for k := range datagrams {
-		datagrams[k].Data = make([]byte, ticket.MaxSize+1) // one byte more, to detect a datagram that is too long
+		datagrams[k].Data = make([]byte, wire.MaxDatagram+1) // one byte more, to detect a datagram that is too long
 	}
-	out := &outbox{gateway: g}
-	queue := &queueWatch{gateway: g, socket: socket}
+	in := newInbox(g)
 
-	for work := 0; g.ctx.Err() == nil; {
+	for g.ctx.Err() == nil {
 		n, err := socket.ReadBatch(datagrams)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		queue.note(datagrams[:n])
-		opened := g.handleDatagrams(out, datagrams[:n])
-		work += opened + (n-opened)/dropsPerRead
-		out.flush()
-		g.datagramPace.charge(min(out.flushed, batchSize))
-		out.flushed = 0
-		if n < batchSize {
-			g.pauseReading()
-			work = 0
-		} else if work >= batchSize {
-			g.giveWay()
-			work = 0
+		if n > 0 {
+			g.handleDatagrams(in, datagrams[:n])
 		}
+		g.afterBatch(n == batchSize)
+	}
+}
+
+// afterBatch pauses if the reader has caught up. One that is behind would keep its processor for 10 ms at a time,
+// while the work that it has taken on has many short steps, such as those of a call to a worker.
+func (g *Gateway) afterBatch(more bool) {
+	if !more {
+		g.pauseReading()
+	} else if g.load.behind() {
+		runtime.Gosched()
 	}
 }
 
 // handleDatagrams handles up to batchSize datagrams. It ignores any that fails authentication or is
-// shorter than its answers, because its source address may be a victim's. It returns how many it
-// tried to open.
-func (g *Gateway) handleDatagrams(out *outbox, datagrams []Datagram) (opened int) {
-	requests := make([]request, 0, batchSize)
-	busy := g.overload.isBusy()
-	for _, d := range datagrams {
-		if busy && len(d.Data) < wire.ClaimDatagram {
-			continue // a hedged Claim asks only for a second copy
+// shorter than its responses, because its source address may be a victim's.
+func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
+	in.begin()
+	overloaded := g.load.overloaded()
+	var longest time.Duration // that a long request has waited
+
+	for k := range datagrams {
+		d := &datagrams[k]
+		message := wire.Unpad(d.Data, d.Peer.Addr())
+		if len(message) == wire.LongSize {
+			longest = max(longest, d.Age)
 		}
-		if busy && len(d.Data) > wire.ClaimDatagram && d.Age > g.Net.Period {
-			continue // an Upload has missed its round, and a Poll has been repeated or given up
-		}
-		opened++
-		req, err := g.openRequest(d.Data, peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()})
-		if err == nil && req.size >= req.Kind.MinDatagram() && d.Peer.Port() != 0 {
-			req.age = d.Age
-			requests = append(requests, req)
+
+		switch {
+		case d.Peer.Port() == 0:
+		case len(message) == wire.LongSize && overloaded && d.Age > g.Net.Period/2:
+			// It has missed its round, or has been repeated at another gateway.
+		case message != nil:
+			in.add(message, peerOf(d), d.Age, nil)
+		case len(d.Data) == wire.KeyQuerySize:
+			g.answerKeyQuery(in.out, d, in.open)
+		case len(d.Data) == wire.HelloSize:
+			g.queueHello(d, in.open)
 		}
 	}
+	g.load.waited(datagrams[0].Age, longest)
 
-	g.budget.preload(requests)
-	for k := range requests {
-		g.handle(out, &requests[k])
-	}
-	return opened
-}
-
-// writeDatagrams sends a batch on the next socket in turn.
-func (g *Gateway) writeDatagrams(datagrams []Datagram) {
-	socket := g.Sockets[g.nextSocket.Add(1)%uint32(len(g.Sockets))]
-	socket.WriteBatch(datagrams)
+	in.run()
+	g.datagramPace.charge(in.out.sent)
+	in.out.sent = 0
 }

@@ -10,28 +10,33 @@ import (
 // maxFound is the most outcomes that are cached, of all rounds together. They take about 10 MB.
 const maxFound = 1 << 15
 
-// A foundOutcomes caches what the lookups for Claims over TLS have found. On a gateway that is
-// short of processor time, a Claim for an old round waits periods for its lookup, and its connection may not
-// last that long. Without the cache, every further Claim would begin the same wait, until the round expired.
+// A foundOutcomes caches what the lookups for claims over TLS have found. On a gateway that is
+// short of processor time, a claim for an old round waits periods for its lookup, and its connection may not
+// last that long. Without the cache, every further claim would begin the same wait, until the round expired.
 //
 // An onion's outcome never changes once its round has ended. The cache holds nothing about who asked.
 // The zero value is empty, and it is safe for concurrent use.
 type foundOutcomes struct {
 	mu      sync.Mutex
-	byClaim map[wire.Claim]wire.Outcome
+	byClaim map[foundKey]wire.Outcome
 }
 
-// add evicts an arbitrary entry from a full cache, so that invented Claims cannot close it for good.
+type foundKey struct {
+	round uint64
+	id    onion.ID
+}
+
+// add evicts an arbitrary entry from a full cache, so that invented claims cannot close it for good.
 func (f *foundOutcomes) add(id onion.ID, outcome wire.Outcome) {
 	if outcome.Status == wire.Expired {
 		return // a table that is lost may yet be found
 	}
-	claim := wire.Claim{Round: outcome.Round, ID: id}
+	claim := foundKey{outcome.Round, id}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.byClaim == nil {
-		f.byClaim = map[wire.Claim]wire.Outcome{}
+		f.byClaim = map[foundKey]wire.Outcome{}
 	}
 
 	if _, ok := f.byClaim[claim]; !ok && len(f.byClaim) == maxFound {
@@ -44,7 +49,7 @@ func (f *foundOutcomes) add(id onion.ID, outcome wire.Outcome) {
 }
 
 func (f *foundOutcomes) get(round uint64, id onion.ID) (wire.Outcome, bool) {
-	claim := wire.Claim{Round: round, ID: id}
+	claim := foundKey{round, id}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	outcome, ok := f.byClaim[claim]

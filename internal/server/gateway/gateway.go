@@ -1,24 +1,20 @@
 // Package gateway is where clients reach position 1. It never sees a round secret.
 //
-// Clients send the same sealed requests by UDP (datagram.go) or TLS (stream.go). Either
-// way a request takes one path:
+// Clients send the same sealed requests by UDP (datagram.go) or on TLS connections (connection.go).
+// The goroutine that has read a batch of them runs it to completion, and allocates nothing:
 //
-//	request ─ budget ─ admission ─ the round's table ─ batch ─ relay.Submit ─ Accepted, Ticket
-//	                                  └─ relay.Prefetch ─ the commit ─ relay.Answer ─ Outcome
+//	authenticate ─ budget ─ admission ─ the round's table ─ outbox: issue tickets, seal, send
+//	 request.go   budget.go admission.go     table.go        outbox.go
 //
-// The goroutine that reads a socket or a connection takes a request as far as the batch.
-// Each batch has a goroutine, and so has each round (round.go).
+// An admitted upload goes on in a batch of its shard, and is answered once that is synced in two zones
+// (upload.go). Each round has a goroutine, which holds the draws and sends the outcomes (round.go).
 //
-// A gateway takes one onion for each ticket in each round, if it arrived before the
-// deadline, and sends Accepted only once the onion is on two disks. It keeps nothing about
-// a client between rounds. That is all in the client's ticket, which every gateway can
-// open (tickets.go). So a client whose answer is lost, or whose gateway has failed, can
-// claim its outcome at any gateway, for a day (claims.go, coldclaims.go).
+// A gateway takes one onion from each chain of tickets in each round, if it arrived before the
+// deadline. It keeps nothing about a client between rounds. That is all in the client's ticket, which
+// any gateway can read, and which begins with a handshake (handshake.go). So a client whose outcome is
+// lost, or whose gateway has failed, can claim it at any gateway, for a day (claims.go, coldclaims.go).
 //
-// A gateway that is short of processor time lets fewer clients into each round (overload.go).
-//
-// Board readers use TLS connections of their own (reader.go), and are served from a
-// local copy (mirror.go).
+// A position that is short of processor time lets only a share of its clients into each round (load.go).
 package gateway
 
 import (
@@ -30,15 +26,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/gateway/files"
+	"github.com/harborline/deaddrop/internal/server/gateway/keyring"
+	"github.com/harborline/deaddrop/internal/server/gateway/mirror"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
@@ -60,12 +58,12 @@ type Config struct {
 	Handshakes int
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
 	Writes int
-	// Datagrams, if not zero, is the most Accepted frames and outcomes a second by datagram.
+	// Datagrams, if not zero, is the most outcomes and Answers to uploads a second by datagram.
 	// Outcomes over TLS count against it too.
 	Datagrams int
 	Log       *slog.Logger
 	Recorder  *health.Recorder // may be nil
-	// Self is this gateway's name, which decides the boards whose home it is.
+	// Self is this gateway's name, which decides its home shards and boards.
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
 	Disk durable.Folder
@@ -73,10 +71,10 @@ type Config struct {
 	ExtraBoardRoom int64
 	// DiskIsFull, if set, reports whether Disk lacks room for the boards of more uploads. It must not block.
 	DiskIsFull func() bool
-	// BoardRate is the most bytes a second to all readers together; defaultBoardRate if zero.
+	// BoardRate, if not zero, is the most bytes a second to all readers of files together.
 	BoardRate int
-	// ProcessorTime, if set, returns how much the process has used.
-	ProcessorTime func() time.Duration
+	// Processors may be nil. The gateway then never asks for fewer clients.
+	Processors Processors
 	// Stop, once closed, ends Serve at the next moment that costs no client its round.
 	Stop <-chan struct{}
 }
@@ -88,90 +86,57 @@ type Gateway struct {
 	tasks sync.WaitGroup
 
 	// What it knows of the position.
-	announcements atomic.Pointer[map[uint64][]byte] // as frames, by round
-	committed     atomic.Pointer[record.Commits]    // never nil; see oldrounds.go
-	state         atomic.Uint32                     // a wire.State
-	keys          *keyring
-	recentCommits recentCommits
+	announced atomic.Pointer[announcements]  // never nil
+	committed atomic.Pointer[record.Commits] // never nil; see oldrounds.go
+	state     atomic.Uint32                  // the result of relay.State
+	keys      *keyring.Ring
 
 	// Requests.
-	budget         *budget
-	overload       *overload
-	claims         *claimQueue
-	cold           *coldRounds
-	found          foundOutcomes
-	batches        sync.Pool     // of *batch
-	unconfirmed    atomic.Int64  // uploads that wait for an intake log
-	admitted       atomic.Uint64 // the round of the latest upload that was admitted on arrival
-	flooded        atomic.Uint64 // the latest round that had entrants
-	unsentRefusals atomic.Int64  // losers of a draw that wait to be told
-	refusedFull    atomic.Uint64
-	lastRows       atomic.Int64          // how many rows the last round's table had
-	spareTable     atomic.Pointer[table] // an earlier round's, emptied
+	budget      *budget
+	load        *load
+	hellos      *helloQueue
+	claims      *claimQueue
+	cold        *coldRounds
+	found       foundOutcomes
+	unconfirmed atomic.Int64  // uploads that wait for an intake log
+	admitted    atomic.Uint64 // the round of the latest upload that was admitted on arrival
+	flooded     atomic.Uint64 // the latest round that had entrants
+	refusedFull atomic.Uint64
+	memory      memory
 
 	// Responses.
-	expectedLatency atomic.Int64 // a time.Duration; see noteRound
-	outboxes        sync.Pool    // of *outbox
-	nextSocket      atomic.Uint32
-	streamPace      *pace
-	datagramPace    *pace
+	timing       timing
+	outboxes     sync.Pool // of *outbox
+	nextSocket   atomic.Uint32
+	streamPace   *pace
+	datagramPace *pace
 
-	// TLS connections.
-	slots      *connlimit.Queue
-	secure     *connlimit.Server // nil without Config.TLS
-	poller     *tcp.Poller
-	turnstile  *turnstile
-	streamsMu  sync.RWMutex
-	streams    map[uint64]*stream // by number
-	lastStream uint64
-	packing    sync.Mutex
-	packed     packedEdition
-	mirror     *mirror // nil without a Disk
-	readers    *readers
+	streams *streams.Server[connection]
+	mirror  *mirror.Mirror // nil without a Disk
 
-	mu          sync.Mutex
-	rounds      map[uint64]*round
-	latencies   [4]time.Duration // of the last few rounds
-	lastUploads uploadCounts
-}
-
-// TLS is the configuration for clients' connections. It issues no TLS session
-// tickets, which would link one connection of a client to the next.
-func TLS(cert tls.Certificate) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert},
-		NextProtos: []string{wire.ALPN}, SessionTicketsDisabled: true,
-	}
+	mu     sync.Mutex
+	rounds map[uint64]*round
 }
 
 func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g := &Gateway{
 		Config:       cfg,
 		ctx:          ctx,
-		keys:         newKeyring(cfg.Net.Schedule),
+		keys:         keyring.New(cfg.Net, cfg.Relay),
 		budget:       newBudget(),
-		overload:     newOverload(cfg.Net.Period),
+		load:         newLoad(cfg.Net),
+		hellos:       newHelloQueue(),
 		claims:       newClaimQueue(),
 		cold:         newColdRounds(),
 		streamPace:   newPace(cfg.Writes, 1),
 		datagramPace: newPace(cfg.Datagrams, batchSize),
-		slots:        connlimit.NewQueue(cfg.MaxConns, cfg.Handshakes),
-		turnstile:    newTurnstile(),
-		streams:      map[uint64]*stream{},
-		readers:      newReaders(cfg.BoardRate),
 		rounds:       map[uint64]*round{},
 	}
-	g.poller = tcp.NewPoller(newStreamWatch(g).pace)
-	if cfg.TLS != nil {
-		g.secure = connlimit.NewPublicServer(cfg.TLS)
-	}
-	g.batches.New = func() any { return new(batch) }
-	g.outboxes.New = func() any { return &outbox{gateway: g} }
-	g.announcements.Store(new(map[uint64][]byte))
+	g.outboxes.New = func() any { return newOutbox(g) }
+	g.announced.Store(new(announcements))
 	g.committed.Store(new(record.Commits))
-	g.state.Store(uint32(wire.Slow))
+	g.state.Store(uint32(wire.Ready))
 	g.budget.setAllowance(g.Net.Newest().GatewayQuota(), g.Net.Period)
-	g.expectedLatency.Store(int64(g.usualAskLimit()))
 	return g
 }
 
@@ -179,26 +144,29 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	g := newGateway(ctx, cfg)
-	g.Relay.SetStarved(g.overload.starved)
-	context.AfterFunc(ctx, func() { l.Close() })
-
-	if g.Disk != nil {
-		g.mirror = newMirror(g)
-		g.tasks.Go(func() { g.mirror.run(ctx) })
-	}
+	g.Relay.SetStarved(g.load.starved)
+	g.streams = streams.New[connection](streams.Config{
+		TLS: g.TLS, Period: g.Net.Period, MaxConns: g.MaxConns - files.Share(g.MaxConns), Handshakes: g.Handshakes, Log: g.Log,
+		Files: g.serveFiles().Accept, Behind: g.load.behind,
+	})
 	g.Recorder.SetServer(g.Relay.Now, g.report)
-	g.tasks.Go(func() { g.Relay.Run(ctx, g.receiveKeys, g.Sync) })
+
+	g.tasks.Go(func() { g.Relay.Run(ctx, g.keys.Receive, g.load.receiveShare, g.Sync) })
 	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.Plan, g.prepareRound) })
-	g.tasks.Go(g.recallCommits)
+	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.load.overloaded) })
+	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.CheckLinks, g.reportReached) })
+	g.tasks.Go(g.followRecentRounds)
 	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
-	g.tasks.Go(func() { g.Relay.WatchWorkers(ctx, g.Self.Index, g.overload.isBusy) })
-	g.tasks.Go(func() { g.Relay.EachRound(ctx, g.Net.CheckLinks, g.reportReached) })
+	g.tasks.Go(g.reportLoad)
 	g.tasks.Go(g.answerClaims)
 	g.tasks.Go(g.answerColdClaims)
+
+	g.tasks.Go(g.readConnections)
 	for _, socket := range g.Sockets {
 		context.AfterFunc(ctx, func() { socket.Close() })
 		g.tasks.Go(func() { g.readDatagrams(socket) })
+		g.tasks.Go(g.answerHellos)
 	}
 	g.tasks.Go(func() {
 		select {
@@ -209,30 +177,71 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		}
 	})
 
-	err := g.accept(l)
+	err := g.streams.Serve(ctx, l)
 	cancel()
-	g.closeStreams()
 	g.tasks.Wait()
-	g.poller.Close()
 	return err
+}
+
+// serveFiles starts the server of boards and editions, and the mirror from which it takes the boards.
+func (g *Gateway) serveFiles() *files.Server {
+	cfg := files.Config{
+		Net: g.Net, Rate: g.BoardRate, MaxConns: files.Share(g.MaxConns),
+		Expiry: func() wire.Expiry {
+			end := g.Relay.KnownDenial(0, wire.Expired)
+			return wire.Expiry{Before: end.Before, Signature: end.Proof}
+		},
+		Revoked: func() []byte {
+			if key := g.keys.Newest(); key != nil {
+				return key.Revoked
+			}
+			return nil
+		},
+	}
+	if g.Disk != nil {
+		g.mirror = mirror.New(mirror.Config{
+			Net: g.Net, Relay: g.Relay, Self: g.Self, Disk: g.Disk, ExtraRoom: g.ExtraBoardRoom, DiskIsFull: g.DiskIsFull,
+			Log: g.Log, Commits: g.committed.Load, Rounds: followedRounds{g},
+		})
+		cfg.Boards = g.mirror
+		g.tasks.Go(func() { g.mirror.Run(g.ctx) })
+	}
+
+	server := files.New(cfg)
+	g.tasks.Go(func() { server.Run(g.ctx) })
+	return server
+}
+
+// announcements holds the keys of the latest rounds, each at its number modulo the length.
+type announcements [4]struct {
+	round uint64
+	keys  wire.PackedKeys
+}
+
+// keysOf returns a round's signed keys, or nil.
+func (g *Gateway) keysOf(round uint64) *wire.PackedKeys {
+	all := g.announced.Load()
+	if a := &all[round%uint64(len(all))]; a.round == round && round != 0 {
+		return &a.keys
+	}
+	return nil
 }
 
 // prepareRound fetches what a round's clients will need, before they need it.
 func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 	g.round(round) // so that its outcome is followed even if no client comes
-	a, err := g.Relay.Announcement(ctx, round)
+	announcement, err := g.Relay.Announcement(ctx, round)
 	if err != nil {
 		return
 	}
 
 	g.mu.Lock()
-	known := map[uint64][]byte{round: wire.Append(nil, wire.Announce{Announcement: a})}
-	for other, frame := range *g.announcements.Load() {
-		if other+3 >= round {
-			known[other] = frame
-		}
+	all := *g.announced.Load()
+	if a := &all[round%uint64(len(all))]; a.round < round {
+		a.round = round
+		a.keys = wire.PackKeys(&announcement)
 	}
-	g.announcements.Store(&known)
+	g.announced.Store(&all)
 	g.mu.Unlock()
 
 	g.Relay.SleepUntil(ctx, g.Net.Assign(round)) // asking any sooner would only cost heartbeats
@@ -245,14 +254,11 @@ func (g *Gateway) reportReached(ctx context.Context, round uint64) {
 	if g.admitted.Load()+2 < round { // no upload in the open round, nor in the one before
 		answered = api.WorkerAnsweredIdle
 	}
-	g.Relay.ReportReached(ctx, round, answered, g.overload.isBusy)
+	g.Relay.ReportReached(ctx, round, answered, g.load.overloaded)
 }
 
-// announcement returns a round's Announce frame, or nil.
-func (g *Gateway) announcement(round uint64) []byte { return (*g.announcements.Load())[round] }
-
-// recallCommits finds out which rounds committed before this gateway started.
-func (g *Gateway) recallCommits() {
+// followRecentRounds finds out how the rounds before this gateway's start ended.
+func (g *Gateway) followRecentRounds() {
 	if g.Relay.Agreed(g.ctx) != nil {
 		return
 	}
@@ -262,7 +268,7 @@ func (g *Gateway) recallCommits() {
 	}
 }
 
-// watchPosition keeps the state that Waiting frames report up to date.
+// watchPosition keeps the gateway's state up to date.
 func (g *Gateway) watchPosition() {
 	for warned := false; sleep.UntilTick(g.ctx, g.Net.GatewaySyncInterval()); {
 		g.state.Store(uint32(g.Relay.State(g.ctx)))
@@ -275,10 +281,29 @@ func (g *Gateway) watchPosition() {
 	}
 }
 
-// turnsAway reports whether clients are told that this gateway is cut off, even when it has a round's keys
-// and its intake record. Its uploads would not reach an intake log.
-func (g *Gateway) turnsAway() bool {
-	return g.Relay.CutOffFromWorkers() && wire.State(g.state.Load()) == wire.CutOff
+// status is Ready, Stalled or Elsewhere. An overloaded gateway always says Ready. The other two follow from timeouts,
+// which may then show only its own delays, and they make clients give up the connections on which they are owed outcomes.
+func (g *Gateway) status() wire.Status {
+	if g.load.overloaded() {
+		return wire.Ready
+	}
+	return wire.Status(g.state.Load())
 }
 
 func (g *Gateway) diskIsFull() bool { return g.DiskIsFull != nil && g.DiskIsFull() }
+
+// index is the number by which clients know this gateway.
+func (g *Gateway) index() uint16 { return uint16(g.Self.Index) }
+
+// A moment is one reading of the position's clock, which serves for a whole batch.
+type moment struct {
+	now    time.Time
+	latest time.Time // see clock.Clock.Latest
+	open   uint64
+	oldest uint64 // the first recent round
+}
+
+func (g *Gateway) moment() moment {
+	now := g.Relay.Now()
+	return moment{now: now, latest: g.Relay.Latest(), open: g.Net.RoundAt(now), oldest: g.Net.Oldest(now)}
+}

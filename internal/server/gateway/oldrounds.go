@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Replies are kept for as long as their round's commit record, and the gateway follows the ledger's list of those
-// (record.Commits). Once a round is cold, the list answers its Claims: "aborted" if the round never committed, "not
-// included" if it was empty, and "expired" if its record is gone. That causes no call to any server. Only a Claim for
-// a round that has replies is looked up (coldclaims.go). During a stall the list stops growing, and the client is told
-// to wait and ask again.
+// (record.Commits). Once a round is cold, the list answers its claims: "aborted" if the round never committed, "not
+// included" if it was empty, and "expired" if its record is gone. That needs no call, but for the proof. Only a claim for
+// a round that has replies is looked up (coldclaims.go). During a stall the list stops growing, and the client
+// has to ask again.
 
 // followCommits brings the list up to date once a period, whatever clients ask.
 func (g *Gateway) followCommits() {
@@ -26,7 +28,9 @@ func (g *Gateway) followCommits() {
 		next := g.Net.Oldest(g.Relay.Now()) // the oldest recent round
 		g.committed.Store(&list)
 		g.cold.keepOnly(list)
-		g.recentCommits.addFrom(list, next)
+		if list.From > 1 {
+			g.Relay.Denial(g.ctx, list.From-1, wire.Expired) // readers of boards get only a proof that is at hand
+		}
 		if list.Covers(next) {
 			g.Relay.SleepUntil(g.ctx, g.Net.Expiry(next))
 		}
@@ -51,18 +55,34 @@ func (g *Gateway) untilCold(round uint64) (context.Context, context.CancelFunc) 
 	return ctx, cancel
 }
 
-// handleColdClaim answers a Claim for a cold round, or queues it.
-func (g *Gateway) handleColdClaim(out *outbox, req *request, open uint64) {
-	switch list := g.committed.Load(); {
-	case !list.Covers(req.Round):
-		g.sendAnswer(out, req, answer{waiting: true}, open)
-	case list.Aborted(req.Round):
-		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Aborted})
-	case !list.Has(req.Round):
-		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.Expired})
-	case list.IsEmpty(req.Round):
-		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.NotIncluded})
-	default:
-		g.queueClaim(out, req, g.cold.claims)
+// denialOf returns Aborted or Expired, or zero if the round has replies. The list must cover the round.
+func denialOf(list *record.Commits, round uint64) wire.Status {
+	switch {
+	case list.Aborted(round):
+		return wire.Aborted
+	case !list.Has(round):
+		return wire.Expired
 	}
+	return 0
+}
+
+// handleColdClaim answers a claim for a cold round, or queues it.
+func (in *inbox) handleColdClaim(req *request) {
+	g := in.gateway
+	list := g.committed.Load()
+	if !list.Covers(req.Round) {
+		in.sayPending(req)
+		return
+	}
+
+	if denial := denialOf(list, req.Round); denial != 0 {
+		if end := g.Relay.KnownDenial(req.Round, denial); end.Proof != (netconf.Signature{}) {
+			in.out.outcome(&req.requester, &wire.Outcome{Status: denial, Proof: end.Proof, Before: end.Before})
+			return
+		}
+	} else if list.IsEmpty(req.Round) {
+		in.out.outcome(&req.requester, &wire.Outcome{Status: wire.NotIncluded})
+		return
+	}
+	in.queueClaim(req, g.cold.claims)
 }

@@ -1,54 +1,81 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"net/netip"
-	"slices"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/keyring"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 )
-
-// A peer is where a request came from: a TLS connection, or else a UDP address. It holds
-// no pointer, so the garbage collector need not scan a table of them, and a table keeps no
-// closed connection alive.
-type peer struct {
-	stream uint64 // the connection's number, which is never zero
-	ip     [16]byte
-	port   uint16
-	local  [16]byte // the address of this machine that the datagram was sent to
-}
-
-// A requester is the sender of a request. It holds all that is needed to answer, now or later.
-type requester struct {
-	peer     peer
-	request  ticket.RequestID
-	ticket   ticket.Contents
-	sealedBy ticket.KeyID // the key that the ticket was sealed under
-}
-
-// An outbox seals one goroutine's responses. It collects datagrams, so that one system call
-// sends many. What goes to a TLS connection is passed on at once.
-type outbox struct {
-	gateway   *Gateway
-	datagrams []Datagram
-	sealed    []byte // the datagrams' bytes, one after another
-	flushed   int    // counts the datagrams that have been sent
-
-	// These are scratch space for the outbox's user.
-	frames     [ticket.MaxSize]byte
-	requesters [batchSize]requester
-}
 
 // batchSize is the most datagrams for one system call.
 const batchSize = 64
 
-// newOutbox returns an outbox, which the caller must release.
-func (g *Gateway) newOutbox() *outbox { return g.outboxes.Get().(*outbox) }
+// A peer is where a request came from: a TLS connection, or else a UDP address. It holds no pointer, so the
+// garbage collector need not scan a table of them, and a table keeps no closed connection alive.
+type peer struct {
+	conn  streams.ID // zero for a datagram
+	ip    [16]byte
+	local [16]byte // the address of this machine that the datagram was sent to
+	port  uint16
+}
+
+func peerOf(d *Datagram) peer {
+	return peer{ip: d.Peer.Addr().As16(), port: d.Peer.Port(), local: d.Local.As16()}
+}
+
+func (p *peer) address() netip.Addr { return netip.AddrFrom16(p.ip).Unmap() }
+
+// A requester is the sender of a request. It holds all that is needed to respond, now or later.
+type requester struct {
+	peer     peer
+	exchange wire.Exchange
+	epoch    uint8 // of its ticket
+	ticket   ticket.State
+}
+
+// An outbox collects one goroutine's responses, so that they are sealed side by side and sent
+// with one system call. Nothing leaves it before it is full or flushed.
+type outbox struct {
+	gateway *Gateway
+	sealer  wire.Sealer
+	issuer  *ticket.Issuer
+	sent    int // counts the datagrams that have left
+
+	n         int
+	to        [batchSize]peer
+	messages  [batchSize][]byte
+	buffers   [batchSize][max(wire.KeyHalfSize, wire.WelcomeSize)]byte
+	datagrams [batchSize]Datagram
+
+	// The Answers among the messages are made last, when their tickets are issued together.
+	drafts      []draft
+	states      [batchSize]ticket.State
+	credentials [batchSize]ticket.Credential
+	picker      relay.Picker
+	pickerRound uint64
+
+	requesters [batchSize]requester // scratch space for the outbox's user
+}
+
+// A draft is an Answer that lacks its ticket.
+type draft struct {
+	place     int
+	exchange  wire.Exchange
+	status    wire.Status
+	keysRound uint64
+	key       *keyring.Key // under which to issue it
+}
+
+func newOutbox(g *Gateway) *outbox {
+	return &outbox{gateway: g, sealer: wire.Sealer{Random: rand.Reader}, issuer: ticket.NewIssuer(rand.Reader), drafts: make([]draft, 0, batchSize)}
+}
+
+// outbox returns an outbox, which the caller must release.
+func (g *Gateway) outbox() *outbox { return g.outboxes.Get().(*outbox) }
 
 // release sends what is left.
 func (o *outbox) release() {
@@ -56,137 +83,106 @@ func (o *outbox) release() {
 	o.gateway.outboxes.Put(o)
 }
 
-// scratch returns an empty buffer for frames. It is valid until the next call.
-func (o *outbox) scratch() []byte { return o.frames[:0] }
-
-// respond sends one frame.
-func respond[F wire.Frame](o *outbox, to *requester, f F) { o.send(to, wire.Append(o.scratch(), f)) }
-
-// sendWithTicket is send for frames that may include a Ticket. A Ticket names the newest
-// edition, so a TLS connection is first sent that edition, unless it has been already.
-func (o *outbox) sendWithTicket(to *requester, frames []byte) {
-	if s := o.gateway.stream(to.peer.stream); s != nil {
-		s.sendEdition()
+// next returns the place of a new message.
+func (o *outbox) next(to *peer) int {
+	if o.n == batchSize {
+		o.flush()
 	}
-	o.send(to, frames)
+	o.to[o.n] = *to
+	o.n++
+	return o.n - 1
 }
 
-// send seals frames as one response. It does not keep them.
-func (o *outbox) send(to *requester, frames []byte) {
-	start := len(o.sealed)
-	o.sealed = slices.Grow(o.sealed, len(frames)+ticket.ResponseOverhead)
-	o.sealed = ticket.AppendResponse(o.sealed, &to.ticket.Key, o.gateway.Self.Index, to.request, frames)
+// outcome sends an Outcome.
+func (o *outbox) outcome(to *requester, outcome *wire.Outcome) {
+	k := o.next(&to.peer)
+	o.messages[k] = o.sealer.Outcome(o.buffers[k][:], &to.exchange, outcome)
+}
 
-	if to.peer.stream != 0 {
-		if s := o.gateway.stream(to.peer.stream); s != nil {
-			s.send(wire.Append(o.scratch(), wire.Sealed(o.sealed[start:])))
-		}
-		o.sealed = o.sealed[:start]
+// answer sends an Answer with the keys of a round, and with the requester's next ticket if the status brings one.
+// key is that of its present ticket.
+func (o *outbox) answer(to *requester, key *keyring.Key, status wire.Status, keysRound uint64) {
+	// A thief of the old key reads this Answer, and must not get a ticket that outlasts the revocation.
+	if newest := o.gateway.keys.Newest(); key.ReplacedIn == 0 && newest != nil {
+		key = newest
+	}
+
+	k := o.next(&to.peer)
+	o.states[len(o.drafts)] = to.ticket
+	o.drafts = append(o.drafts, draft{k, to.exchange, status, keysRound, key})
+}
+
+// describe fills in what an Answer says to every client alike.
+func (g *Gateway) describe(a *wire.Answer) {
+	a.Share = g.load.announced()
+	a.Expected, a.Spread = g.timing.spans(g.Net.Period)
+	a.Edition = uint8(g.Net.Newest().Edition)
+}
+
+// addKeys gives an Answer a round's keys, if they are known, and the shard that the client should name.
+func (o *outbox) addKeys(a *wire.Answer, round uint64, serial ticket.Serial) {
+	keys := o.gateway.keysOf(round)
+	a.HasKeys = keys != nil
+	if keys == nil {
 		return
 	}
 
-	o.datagrams = append(o.datagrams, Datagram{
-		Peer:  netip.AddrPortFrom(netip.AddrFrom16(to.peer.ip).Unmap(), to.peer.port),
-		Local: netip.AddrFrom16(to.peer.local).Unmap(),
-		Data:  o.sealed[start:],
-	})
-	if len(o.datagrams) == batchSize {
-		o.flush()
+	if o.pickerRound != round {
+		o.picker = o.gateway.Relay.Picker(round)
+		o.pickerRound = round
 	}
+	a.Keys = *keys
+	a.Shard = o.picker.Pick(uint64(serial))
 }
 
+// finishDrafts issues the tickets, and makes the Answers.
+func (o *outbox) finishDrafts() {
+	for from, to := 0, 0; from < len(o.drafts); from = to {
+		key := o.drafts[from].key
+		for to < len(o.drafts) && o.drafts[to].key == key {
+			to++
+		}
+		o.issuer.Use(key.Epoch)
+		o.issuer.Issue(o.credentials[from:to], o.states[from:to])
+	}
+
+	var a wire.Answer
+	o.gateway.describe(&a)
+	for k := range o.drafts {
+		d := &o.drafts[k]
+		a.Status = d.status
+		a.Credential = o.credentials[k]
+		a.Open = d.keysRound
+		a.RenewSoon = d.key.ReplacedIn != 0 && d.status.BringsTicket()
+		a.RenewIn = o.gateway.renewIn(d.key, o.states[k].Serial)
+		o.addKeys(&a, d.keysRound, o.states[k].Serial)
+		o.messages[d.place] = o.sealer.Answer(o.buffers[d.place][:], &d.exchange, &a)
+	}
+	clear(o.drafts)
+	o.drafts = o.drafts[:0]
+}
+
+// flush sends everything. It leaves no epoch's key behind, since an outbox may lie unused after that must be erased.
 func (o *outbox) flush() {
-	if len(o.datagrams) > 0 {
-		o.gateway.writeDatagrams(o.datagrams)
-		o.flushed += len(o.datagrams)
+	g := o.gateway
+	if len(o.drafts) > 0 {
+		o.finishDrafts()
 	}
-	o.datagrams = o.datagrams[:0]
-	o.sealed = o.sealed[:0]
-}
+	o.issuer.Erase()
+	o.pickerRound = 0
+	o.sealer.Flush()
 
-// A pace limits the rate at which one transport sends responses in bulk, such as a round's
-// outcomes. A gateway can send those faster than its machine's network interface takes
-// them, and the interface then drops the excess without telling the sender. Immediate
-// answers never wait, but responses in bulk leave room for them.
-type pace struct {
-	limiter *rate.Limiter
-	answers *rate.Limiter // limits how much of limiter's rate immediate answers can take
-	step    int           // how many responses wait for the limiter together
-	urgent  atomic.Int64  // how many goroutines are sending urgent responses
-}
-
-// paceInterval is the longest time whose packets may be sent together.
-const paceInterval = 5 * time.Millisecond
-
-// newPace takes a rate of zero as no limit. A step is at least the given number of responses, and
-// at least a millisecond's worth, because a sender has to be woken for each.
-func newPace(perSecond, step int) *pace {
-	step = max(step, perSecond/1000)
-	p := &pace{limiter: rate.NewLimiter(rate.Inf, 0), answers: rate.NewLimiter(0, 0), step: step}
-	if perSecond > 0 {
-		p.limiter = rate.NewLimiter(rate.Limit(perSecond), step+perSecond/int(time.Second/paceInterval))
-		p.answers = rate.NewLimiter(rate.Limit(perSecond)*3/4, step+perSecond/int(time.Second/readPause))
-	}
-	return p
-}
-
-// charge accounts for packets that did not wait for this pace, such as immediate answers. They can
-// take three quarters of it and no more, so that a flood of requests cannot stop the outcomes.
-func (p *pace) charge(answers int) {
-	if now := time.Now(); p.answers.AllowN(now, answers) {
-		p.limiter.ReserveN(now, answers)
-	}
-}
-
-// An urgency says whether responses must wait for more important ones.
-type urgency bool
-
-const (
-	urgent     urgency = true
-	background urgency = false // these are sent only while no urgent ones are
-)
-
-// sendMany calls send for each k from 0 to n-1, at the pace of the transport of to(k).
-// The two transports send at the same time.
-func (g *Gateway) sendMany(u urgency, n int, to func(k int) *requester, send func(out *outbox, k int)) {
-	var streams, datagrams []int32
-	for k := range n {
-		if to(k).peer.stream != 0 {
-			streams = append(streams, int32(k))
+	datagrams := o.datagrams[:0]
+	for k, message := range o.messages[:o.n] {
+		if to := &o.to[k]; to.conn != 0 {
+			g.streams.Write(to.conn, message)
 		} else {
-			datagrams = append(datagrams, int32(k))
+			datagrams = append(datagrams, Datagram{Peer: netip.AddrPortFrom(to.address(), to.port), Local: netip.AddrFrom16(to.local).Unmap(), Data: message})
 		}
 	}
-
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		g.sendPaced(g.streamPace, u, streams, send)
-	}()
-	g.sendPaced(g.datagramPace, u, datagrams, send)
-	<-done
-}
-
-func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outbox, k int)) {
-	if u == urgent {
-		p.urgent.Add(1)
-		defer p.urgent.Add(-1)
+	if len(datagrams) > 0 {
+		g.Sockets[g.nextSocket.Add(1)%uint32(len(g.Sockets))].WriteBatch(datagrams)
 	}
-	out := g.newOutbox()
-	defer out.release()
-
-	for some := range slices.Chunk(all, p.step) {
-		for u == background && p.urgent.Load() > 0 && sleep.For(g.ctx, paceInterval) {
-		}
-		if p.limiter.WaitN(g.ctx, len(some)) != nil {
-			return
-		}
-		if p == g.streamPace {
-			g.datagramPace.charge(len(some)) // the same interface has to take both
-		}
-		for _, k := range some {
-			send(out, int(k))
-		}
-		out.flush()
-	}
+	o.sent += len(datagrams)
+	o.n = 0
 }

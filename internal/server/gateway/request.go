@@ -1,186 +1,215 @@
 package gateway
 
 import (
-	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/keyring"
 )
 
-// maxAge bounds the effect of a step of the machine's clock on a request's age. An upload
-// that is read later than this has missed the freeze of the intake logs anyway.
-const maxAge = 2 * time.Second
+const (
+	// maxAge bounds the effect of a step of the machine's clock on a request's age. An upload
+	// that is read later than this has missed the freeze of the intake logs anyway.
+	maxAge = 2 * time.Second
 
-// A request is one authenticated frame from a client, by either transport.
+	// chainLife is how long the tickets that descend from one handshake work. Without it an
+	// attacker could borrow addresses once, and keep their prefixes in the draw for ever.
+	chainLife = 6 * time.Hour
+
+	// After a revocation every chain must be replaced by a handshake, and those are spread over renewalPeriods.
+	// The old chains work for graceRounds, so that nobody misses a round: a client hears of it at its next upload.
+	renewalPeriods = 2
+	graceRounds    = renewalPeriods + 2
+)
+
+// A request is one message from a client, by either transport.
 type request struct {
 	wire.Request
-	requester requester
-	// size is the length of the datagram, which limits what may be sent back. Over TLS
-	// there is no such limit, and size is that of the longest datagram.
-	size int
+	requester
+	sealed []byte
+	key    *keyring.Key // of its ticket's epoch
+	conn   *connection  // nil for a datagram
 	// age is how long ago the request reached this machine. Lateness is judged by then,
 	// so that a backlog cannot make an upload late.
 	age time.Duration
-	// established says that this is the round's first upload on a TLS connection that was
-	// open before the round.
-	established bool
-	// busy says that the ticket's prefix is over its budget.
-	busy bool
+
+	own, shared bucket // its sender's and its prefix's
+	busy        bool   // the prefix is over its budget
 }
 
-// openRequest authenticates a sealed request, and decrypts it in place.
-func (g *Gateway) openRequest(sealed []byte, from peer) (request, error) {
-	shown, err := ticket.TicketOf(sealed)
-	if err != nil {
-		return request{}, err
-	}
-	key := g.keys.find(shown.KeyID())
+func (req *request) row(id onion.ID) row {
+	return row{requester: req.requester, id: id, shard: req.Shard}
+}
+
+// An inbox takes one goroutine's requests through the gateway, a batch at a time: begin, up to batchSize
+// calls of add, and run. It keeps nothing from one batch to the next.
+type inbox struct {
+	gateway *Gateway
+	out     *outbox
+	moment
+	lastRound *round
+
+	requests  []request
+	order     []uint32 // a request's epoch, its length and its index
+	authentic []*request
+
+	// These are the arguments of the calls that work on many requests side by side.
+	sealed  [batchSize][]byte
+	tickets [batchSize]ticket.Ticket
+	keys    [batchSize]ticket.ClientKey
+	states  [batchSize]ticket.State
+	ok      [batchSize]bool
+}
+
+func newInbox(g *Gateway) *inbox {
+	return &inbox{gateway: g, out: newOutbox(g), requests: make([]request, 0, batchSize)}
+}
+
+func (in *inbox) begin() { in.moment = in.gateway.moment() }
+
+// add takes a message of a request's length, which run decrypts in place. It ignores a ticket of an unknown epoch.
+func (in *inbox) add(message []byte, from peer, age time.Duration, conn *connection) {
+	shown := wire.TicketOf(message)
+	key := in.gateway.keys.Find(shown.Epoch())
 	if key == nil {
-		return request{}, ticket.ErrInvalid
-	}
-
-	req := request{requester: requester{peer: from, sealedBy: key.ID}, size: len(sealed)}
-	req.requester.ticket, err = key.Open(shown)
-	if err != nil {
-		return request{}, err
-	}
-	id, padded, err := ticket.OpenRequest(sealed, &req.requester.ticket.Key, g.Self.Index)
-	if err != nil {
-		return request{}, err
-	}
-	req.requester.request = id
-	req.Request, err = wire.ParseRequest(padded)
-	return req, err
-}
-
-// handle answers a request now, or arranges for that, unless its sender is over budget.
-func (g *Gateway) handle(out *outbox, req *request) {
-	now := g.Relay.Now()
-	open := g.Net.RoundAt(now)
-	req.age = min(max(req.age, 0), maxAge)
-	if !g.withinBudget(req, now, open) {
-		return
-	}
-	if err := g.checkTicket(&req.requester, open); err != nil {
-		respond(out, &req.requester, g.renewal(&req.requester, req.Round, open, errors.Is(err, errStolen)))
 		return
 	}
 
-	if req.Kind == wire.ClaimRequest && req.Round < open {
-		g.overload.claimed()
-	}
-	switch {
-	case req.Kind == wire.PollRequest:
-		g.handlePoll(out, req, open)
-	case req.Kind == wire.UploadRequest:
-		g.handleUpload(out, req, now)
-	case req.Round > open:
-		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: wire.Early, Open: open})
-	case req.ID == onion.ID{} && req.Round < g.Net.Oldest(now) && g.committed.Load().Has(req.Round):
-		// A restarted line asks only whether the replies are kept. The workers of this ID's shard may be down.
-		respond(out, &req.requester, wire.Outcome{Round: req.Round, Status: wire.NotIncluded})
-	case g.isCold(req.Round, now):
-		g.handleColdClaim(out, req, open)
-	default:
-		g.handleClaim(out, req, open)
-	}
+	k := len(in.requests)
+	in.order = append(in.order, uint32(shown.Epoch())<<24|uint32(len(message))<<8|uint32(k))
+	in.requests = in.requests[:k+1]
+	req := &in.requests[k]
+	req.peer = from
+	req.epoch = shown.Epoch()
+	req.sealed = message
+	req.key = key
+	req.conn = conn
+	req.age = min(max(age, 0), maxAge)
 }
 
-// An answer is what a round tells a request at once. The round decides it under its lock,
-// and the caller seals it afterwards. The zero answer says nothing.
-type answer struct {
-	accepted bool
-	waiting  bool
-	refusal  wire.Reason
-}
-
-func (g *Gateway) sendAnswer(out *outbox, req *request, a answer, open uint64) {
-	switch {
-	case a.accepted:
-		g.sendAccepted(out, &req.requester, req.Round)
-	case a.refusal != 0:
-		respond(out, &req.requester, wire.Refused{Round: req.Round, Reason: a.refusal, Open: open})
-	case a.waiting && req.Round+busyPatience < open && g.overload.isBusy():
-		// Silence makes a client try another gateway, without giving up this one.
-	case a.waiting && req.size >= wire.ClaimDatagram: // a hedged Claim is only long enough for an Outcome
-		respond(out, &req.requester, g.waiting(req.Round))
-	}
-}
-
-func (g *Gateway) handleUpload(out *outbox, req *request, now time.Time) {
-	open := g.Net.RoundAt(now.Add(-req.age))
-	var a answer
-	switch {
-	case req.Round > open:
-		a.refusal = wire.Early
-	case req.Round < open:
-		a.refusal = wire.Late
-	case !g.Relay.Latest().Add(-req.age).Before(g.Net.Deadline(open)):
-		if later := g.Relay.Now(); g.Net.RoundAt(later.Add(-req.age)) > open {
-			// The process has merely been stopped since it read the clock. "Closed" would make a TLS client hang up.
-			g.handleUpload(out, req, later)
-			return
+// run handles the batch, and sends the responses that are due.
+func (in *inbox) run() {
+	g := in.gateway
+	slices.Sort(in.order)
+	for from, to := 0, 0; from < len(in.order); from = to {
+		for to < len(in.order) && in.at(to).key == in.at(from).key {
+			to++
 		}
-		a.refusal = wire.Closed // this machine was suspended, and may be past the deadline
+		in.authenticate(from, to)
 	}
 
-	// A repeated upload must not be refused as late, because its first copy may be in the round.
-	if req.Round == open || req.Round+1 == open {
-		a = g.round(req.Round).upload(req, a.refusal)
+	g.budget.findBuckets(in.authentic, &in.moment)
+	now := time.Since(g.budget.started)
+	for _, req := range in.authentic {
+		if g.withinBudget(req, &in.moment, now) {
+			in.handle(req)
+		}
 	}
-	g.sendAnswer(out, req, a, open)
+	in.out.flush()
+
+	clear(in.requests)
+	in.requests = in.requests[:0]
+	in.order = in.order[:0]
+	in.authentic = in.authentic[:0]
+	in.lastRound = nil
 }
 
-func (g *Gateway) handlePoll(out *outbox, req *request, open uint64) {
-	frames := g.appendSuccessor(out.scratch(), &req.requester, open, req.requester.ticket.Accepted)
+// at returns the request at a place of the order.
+func (in *inbox) at(place int) *request { return &in.requests[uint8(in.order[place])] }
 
+// authenticate opens the requests at some places, which all have one epoch.
+func (in *inbox) authenticate(from, to int) {
+	g := in.gateway
+	n := to - from
+	for k := range n {
+		in.sealed[k] = in.at(from + k).sealed
+		in.tickets[k] = wire.TicketOf(in.sealed[k])
+	}
+
+	issuer := in.out.issuer
+	issuer.Use(in.at(from).key.Epoch)
+	issuer.Keys(in.keys[:n], in.tickets[:n])
+	issuer.Read(in.states[:n], in.tickets[:n], in.open)
+	in.out.sealer.OpenRequests(in.ok[:n], in.sealed[:n], in.keys[:n], g.index())
+
+	for k := range n {
+		req := in.at(from + k)
+		err := wire.ErrInvalid
+		if in.ok[k] {
+			req.Request, err = wire.ParseRequest(req.sealed)
+		}
+		if err == nil {
+			req.exchange = wire.Exchange{Key: in.keys[k], Nonce: wire.NonceOf(req.sealed), Gateway: g.index()}
+			req.ticket = in.states[k]
+			in.authentic = append(in.authentic, req)
+		} else if req.conn != nil {
+			g.streams.Close(req.peer.conn)
+		}
+	}
+}
+
+// round is Gateway.round, without the lock if the last request was for the same one.
+func (in *inbox) round(number uint64) *round {
+	if in.lastRound == nil || in.lastRound.number != number {
+		in.lastRound = in.gateway.round(number)
+	}
+	return in.lastRound
+}
+
+// handle responds to an authentic request, or arranges for that.
+func (in *inbox) handle(req *request) {
+	g := in.gateway
+	if req.conn != nil && req.Kind != wire.Keys {
+		g.streams.Protect(req.peer.conn) // the client now waits for an outcome
+	}
+
+	switch ended := g.chainHasEnded(req.key, req.ticket.Handshake, in.open); {
+	case ended && req.Kind == wire.Claim:
+		in.out.outcome(&req.requester, &wire.Outcome{Status: wire.Renew, RenewIn: g.renewIn(req.key, req.ticket.Serial)})
+	case ended:
+		in.out.answer(&req.requester, req.key, wire.Renew, in.open)
+	case req.Kind == wire.Upload:
+		in.handleUpload(req)
+	case req.Kind == wire.Keys:
+		in.handleKeys(req)
+	case req.Round > in.open:
+		in.sayPending(req)
+	case req.ID == onion.ID{} && req.Round < in.oldest && g.committed.Load().Has(req.Round):
+		// A restarted line asks only whether the replies are kept. The workers of its shard may be down.
+		in.out.outcome(&req.requester, &wire.Outcome{Status: wire.NotIncluded})
+	case req.Round+1 < in.open && g.isCold(req.Round, in.now):
+		in.handleColdClaim(req)
+	default:
+		in.handleClaim(req)
+	}
+}
+
+// chainHasEnded reports whether a client must make a handshake before it is served again.
+func (g *Gateway) chainHasEnded(key *keyring.Key, handshake, open uint64) bool {
+	revoked := key.ReplacedIn != 0 && open > key.ReplacedIn+graceRounds
+	return revoked || (open > handshake && open-handshake > uint64(chainLife/g.Net.Period))
+}
+
+// renewIn is how long a client whose chain has ended should wait. After a revocation all have ended at once.
+func (g *Gateway) renewIn(key *keyring.Key, serial ticket.Serial) time.Duration {
+	if key.ReplacedIn == 0 {
+		return 0
+	}
+	return time.Duration(uint64(serial) % uint64(renewalPeriods*g.Net.Period))
+}
+
+func (in *inbox) handleKeys(req *request) {
+	g := in.gateway
 	// Positions plan a round when the one two before it is open.
-	soon := open <= req.Round && req.Round <= open+2
-	// Only a client whose clock is ahead lacks keys that far ahead, and Waiting would not tell it so.
-	ahead := req.Round == open+2 && g.announcement(req.Round) == nil && g.announcement(open) != nil
-	switch {
-	case (!soon || ahead) && !g.letsIn(req.requester.ticket.Serial, open):
-		frames = wire.Append(frames, g.waiting(req.Round)) // a busy gateway reads many Polls after their round
-	case !soon || ahead:
-		frames = append(frames, g.announcement(open)...) // it shows the client that its clock is wrong
-	case !g.letsIn(req.requester.ticket.Serial, req.Round):
-		frames = wire.Append(frames, g.waiting(req.Round))
-	case g.turnsAway():
-		frames = wire.Append(frames, g.waiting(req.Round))
-	case g.announcement(req.Round) != nil:
-		frames = append(frames, g.announcement(req.Round)...)
-	default: // "busy" would stop the client from asking again
-		frames = wire.Append(frames, wire.Waiting{Round: req.Round, State: wire.State(g.state.Load())})
+	soon := in.open <= req.Round && req.Round <= in.open+2
+	// Only a client whose clock is ahead lacks keys that far ahead.
+	ahead := req.Round == in.open+2 && g.keysOf(req.Round) == nil && g.keysOf(in.open) != nil
+	if !soon || ahead {
+		in.out.answer(&req.requester, req.key, wire.OtherRound, in.open)
+		return
 	}
-	if len(frames) > 0 {
-		out.sendWithTicket(&req.requester, frames)
-	}
+	in.out.answer(&req.requester, req.key, g.status(), req.Round)
 }
-
-// sendAccepted also gives the client all that it needs for the next round. That keeps
-// the work out of the time after the deadline, and a client that loses this answer
-// sends its upload again anyway.
-func (g *Gateway) sendAccepted(out *outbox, to *requester, round uint64) {
-	frames := wire.Append(out.scratch(), wire.Accepted{Round: round, AskAfterMillis: millis(g.askAfter(round))})
-	frames = g.appendSuccessor(frames, to, round, round)
-	if g.letsIn(to.ticket.Serial, round+1) {
-		frames = append(frames, g.announcement(round+1)...)
-	} else {
-		frames = wire.Append(frames, wire.Waiting{Round: round + 1, State: wire.Busy})
-	}
-	out.sendWithTicket(to, frames)
-}
-
-// waiting says "busy" in place of any other state. Those follow from timeouts, which on a busy gateway
-// may show only its own delays, and they make clients give up the connections on which they are owed outcomes.
-func (g *Gateway) waiting(round uint64) wire.Waiting {
-	state := wire.State(g.state.Load())
-	if g.overload.isBusy() {
-		state = wire.Busy
-	}
-	return wire.Waiting{Round: round, State: state}
-}
-
-func millis(d time.Duration) uint32 { return uint32(max(d, 0).Milliseconds()) }

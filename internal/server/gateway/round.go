@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 )
@@ -18,7 +17,7 @@ const (
 	// reach their workers. The fetch goes on, but clients are no longer told to wait for it.
 	lookupOverdue = 5 * time.Second
 
-	// hedgeDelay is how long after a commit the answers to hedged Claims begin. By then the
+	// hedgeDelay is how long after a commit the outcomes of hedged claims begin. By then the
 	// uploaders' outcomes are being sent, and those go first. It is also longer than most
 	// bursts of loss.
 	hedgeDelay = 100 * time.Millisecond
@@ -28,24 +27,31 @@ const (
 type round struct {
 	gateway *Gateway
 	number  uint64
-	quota   int
 	done    chan struct{} // closed once the table's clients have been answered, or that is overdue
+	crowded chan struct{} // tells the round's goroutine to sort out the entrants that cannot win
 
 	// kept ends when the round is cold, or its replies are gone. It is set before ending.
 	kept   context.Context
 	expire context.CancelFunc
 
+	submitting  sync.WaitGroup               // the goroutines that use intakes and the entrants
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
+	lastSent    atomic.Int64                 // how long after the deadline the table's latest outcomes were sent
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
 	nowOverdue  chan struct{}                // tells watchExpiry of another such fetch
 	lostWarning sync.Once                    // logs that some of those had been accepted
 
+	// Only the round's goroutines use these, one after the other.
+	parcels []*parcel
+	packed  int32 // how many of the table's rows are in them
+
 	mu        sync.Mutex
 	table     *table     // nil once the round has ended
-	admission *admission // likewise
+	admission *admission // nil once nothing more is submitted
+	intakes   []intake   // by shard; likewise
 	admitted  bool       // it has admitted an onion
-	batch     *batch
+	uploads   counts
 	answering *table // the table, from the round's end until its rows have been answered
 }
 
@@ -57,71 +63,31 @@ func (g *Gateway) round(number uint64) *round {
 		return r
 	}
 
-	quota := g.Net.At(number).GatewayQuota()
-	g.budget.setAllowance(quota, g.Net.Period) // an edition may have changed the quota
+	edition := g.Net.At(number)
+	g.budget.setAllowance(edition.GatewayQuota(), g.Net.Period) // an edition may have changed the quota
 	r := &round{
 		gateway:    g,
 		number:     number,
-		quota:      quota,
 		done:       make(chan struct{}),
+		crowded:    make(chan struct{}, 1),
 		nowOverdue: make(chan struct{}, 1),
-		table:      newTable(quota),
-		admission:  newAdmission(quota, g.Net.ConnectionQuota(number, g.Self.Index)),
+		table:      g.memory.newTable(edition.GatewayQuota()),
+		admission:  newAdmission(g.Net, number, g.Self.Index, &g.memory),
+	}
+	r.intakes = make([]intake, len(r.admission.forDraw.byShard))
+	for shard := range r.intakes {
+		r.intakes[shard].onions.from = &g.memory.onions
 	}
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
 	return r
 }
 
-// writableTable returns the table. If that is empty, it takes over the memory of an earlier round's
-// table. Only uploads call it, so that a claim for another round cannot take that memory.
-// The caller holds r.mu.
-func (r *round) writableTable() *table {
-	if len(r.table.rows) == 0 {
-		if spare := r.gateway.spareTable.Swap(nil); spare != nil {
-			r.table.rows = spare.rows
-			r.table.first = spare.first
-		}
-	}
-	return r.table
-}
-
-// A group is some rows of a table, whose outcomes are fetched together.
-type group struct {
-	urgency urgency
-	rows    []int32
-	ids     []onion.ID
-	early   *relay.Prefetched
-	late    bool // the rows are Claims that came after the round had ended
-}
-
-func (g *group) add(index int, r *row) {
-	g.rows = append(g.rows, int32(index))
-	g.ids = append(g.ids, r.id)
-}
-
-// groups divides a table's rows from a given one on. A datagram client that only claimed here has
-// nearly always had its outcome from another gateway, so it can wait. So can all but one row of
-// each open connection: a client needs no more, and one stranger could fill the table with them.
-func (g *Gateway) groups(t *table, from int) []*group {
-	half := (len(t.rows) - from) * 9 / 16 // with some to spare
-	first := &group{urgency: urgent, rows: make([]int32, 0, half), ids: make([]onion.ID, 0, half)}
-	hedged := &group{urgency: background, rows: make([]int32, 0, half), ids: make([]onion.ID, 0, half)}
-	served := map[uint64]bool{} // connections
-	for k := from; k < len(t.rows); k++ {
-		isUrgent := t.rows[k].uploaded
-		if stream := t.rows[k].requester.peer.stream; stream != 0 {
-			isUrgent = !served[stream] && g.stream(stream) != nil
-			served[stream] = true
-		}
-
-		to := hedged
-		if isUrgent {
-			to = first
-		}
-		to.add(k, &t.rows[k])
-	}
-	return []*group{first, hedged}
+// knownRound returns nil for a round that the gateway does not follow.
+func (g *Gateway) knownRound(number uint64) *round {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.rounds[number]
 }
 
 // run takes a round through its steps. After the last, the list of commits answers for it (oldrounds.go).
@@ -132,10 +98,9 @@ func (r *round) run() {
 	defer r.forget()
 	r.kept, r.expire = context.WithCancel(ctx)
 
-	var prefetched []*group
 	var intake sync.WaitGroup
 	untilEnd, ended := context.WithCancel(ctx)
-	intake.Go(func() { prefetched = r.closeIntake(untilEnd, ctx) })
+	intake.Go(func() { r.closeIntake(untilEnd, ctx) })
 
 	g.Relay.SleepUntil(ctx, g.Net.Start(r.number)) // asking any sooner would only cost heartbeats
 	end, err := sleep.Retry(ctx, time.Second, func() (relay.Ending, error) { return g.Relay.End(ctx, r.number) })
@@ -145,11 +110,10 @@ func (r *round) run() {
 	if err == nil {
 		r.ending.Store(&end)
 		if end.Status == wire.Replied {
-			g.recentCommits.add(r.number)
 			g.cold.remember(end)
 		}
 		g.tasks.Go(r.watchExpiry)
-		r.answerTable(ctx, prefetched)
+		r.answerTable(ctx)
 	} else {
 		close(r.done)
 	}
@@ -163,73 +127,72 @@ func (r *round) forget() {
 	delete(g.rounds, r.number)
 }
 
-// closeIntake holds the two draws, and then asks for the replies of everyone in the table,
-// so that most of them arrive before the commit. It stops waiting for those
-// moments when untilEnd ends.
-func (r *round) closeIntake(untilEnd, ctx context.Context) []*group {
+// closeIntake holds the two draws. It then asks for the replies of the uploaders, and later for those of
+// the hedged claims, so that most arrive before the commit. It stops waiting for those moments when untilEnd ends.
+func (r *round) closeIntake(untilEnd, ctx context.Context) {
 	g := r.gateway
-	if g.Relay.SleepUntil(untilEnd, g.Net.Draw(r.number)) == nil {
-		r.draw(untilEnd, false)
-	}
-	if g.Relay.SleepUntil(untilEnd, g.Net.LastDraw(r.number)) == nil {
-		r.draw(untilEnd, true)
-	}
-	if g.Relay.SleepUntil(untilEnd, g.Net.Freeze(r.number)) != nil {
-		return nil
-	}
+	r.drawAt(untilEnd, g.Net.Draw(r.number), firstDraw)
+	r.drawAt(untilEnd, g.Net.LastDraw(r.number), lastDraw)
 
-	r.mu.Lock()
-	groups := g.groups(r.table, 0)
-	r.mu.Unlock()
-	for _, group := range groups {
-		group.early = g.Relay.Prefetch(ctx, r.number, group.ids)
+	prefetch := func(at time.Time) {
+		if g.Relay.SleepUntil(untilEnd, at) != nil {
+			return
+		}
+		for _, p := range r.pack(r.table, nil) {
+			p.early = g.Relay.Prefetch(ctx, r.number, p.shard, p.ids)
+		}
 	}
-	return groups
+	prefetch(g.Net.Freeze(r.number))
+	expected, _ := g.timing.spans(g.Net.Period)
+	prefetch(g.Net.Freeze(r.number).Add(expected.Of(g.Net.Period) / 2))
+}
+
+// drawAt holds a draw at a time, and keeps the entrants few until then.
+func (r *round) drawAt(ctx context.Context, at time.Time, s stage) {
+	waiting, cancel := r.gateway.Relay.Until(ctx, at)
+	defer cancel()
+	for waiting.Err() == nil {
+		select {
+		case <-r.crowded:
+			r.draw(ctx, thinning)
+		case <-waiting.Done():
+		}
+	}
+	if ctx.Err() == nil {
+		r.draw(ctx, s)
+	}
 }
 
 // answerTable sends the outcome to every client that is waiting for it. The round's
 // outcome record has been logged.
-func (r *round) answerTable(ctx context.Context, prefetched []*group) {
+func (r *round) answerTable(ctx context.Context) {
 	g := r.gateway
 	r.mu.Lock()
 	t := r.table
 	r.answering = t
 	r.table = nil
-	r.admission = nil
+	r.uploads.rows = int(t.rows.len)
 	r.mu.Unlock()
-
-	covered := 0
-	for _, group := range prefetched {
-		covered += len(group.rows)
-	}
-	stranded := &group{urgency: urgent}
-	for k := range t.rows {
-		if t.rows[k].stranded {
-			stranded.add(k, &t.rows[k])
-		}
-	}
+	g.tasks.Go(func() { r.releaseIntake(ctx) })
 
 	var sending sync.WaitGroup
-	for _, group := range append(slices.Concat(prefetched, g.groups(t, covered)), stranded) {
-		if len(group.rows) == 0 {
-			continue
+	send := func(parcels []*parcel) {
+		for _, p := range parcels {
+			sending.Go(func() { r.deliver(p) })
 		}
-		sending.Go(func() {
-			if group.urgency == background {
-				sleep.For(ctx, hedgeDelay)
-			}
-			r.answer(group, t.rows)
-		})
 	}
+	send(slices.Clone(r.parcels))
+	send(r.pack(t, r.ending.Load()))
+	r.parcels = nil
 	answered := whenDone(&sending)
 
 	// A shard whose workers are down may keep its rows unanswered until the round is cold.
 	select {
 	case <-answered:
-	case <-time.After(lookupOverdue):
+	case <-time.After(max(lookupOverdue, g.Net.Period/2)):
 	}
-	if r.number+1 == g.Net.RoundAt(g.Relay.Now()) {
-		g.noteRound(r.number, t)
+	if r.number+2 >= g.Net.RoundAt(g.Relay.Now()) {
+		g.noteRound(r.uploads, r.ending.Load().Status == wire.Replied, time.Duration(r.lastSent.Load()))
 	}
 	r.reportLeftOut(ctx)
 	close(r.done)
@@ -238,10 +201,24 @@ func (r *round) answerTable(ctx context.Context, prefetched []*group) {
 	r.mu.Lock()
 	r.answering = nil
 	r.mu.Unlock()
-	if len(t.rows) > cap(t.rows)/2 { // the memory that a flood needed is not kept for long
-		g.spareTable.Store(t.emptied())
-	}
+	g.memory.release(t)
 	r.reportLeftOut(ctx)
+}
+
+// releaseIntake erases the onions of a round that has ended, once no call can be reading them.
+func (r *round) releaseIntake(ctx context.Context) {
+	g := r.gateway
+	r.submitting.Wait()
+	if g.Relay.SleepUntil(ctx, g.Net.SubmitEnds(r.number).Add(time.Second)) != nil {
+		return
+	}
+
+	for shard := range r.intakes {
+		r.intakes[shard].onions.release()
+	}
+	r.admission.entrants.release()
+	r.intakes = nil
+	r.admission = nil
 }
 
 // whenDone returns a channel that is closed when a group has finished.
@@ -262,38 +239,29 @@ func (r *round) reportLeftOut(ctx context.Context) {
 	}
 }
 
-// answer fetches a group's outcomes, and sends each shard's as they arrive. It keeps trying until
-// the round is cold. A fetch may be slow because this gateway is, and a fresh attempt
-// would then only be as slow again.
-func (r *round) answer(group *group, rows []row) {
+// deliver sends a parcel's outcomes. It keeps trying until the round is cold. A fetch may be
+// slow because this gateway is, and a fresh attempt would then only be as slow again.
+func (r *round) deliver(p *parcel) {
 	g := r.gateway
+	if p.urgency == background {
+		sleep.For(r.kept, hedgeDelay)
+	}
 	fetching, cancel := context.WithCancel(r.kept)
 	defer cancel()
 	watch := time.AfterFunc(lookupOverdue, func() { r.countOverdue(fetching) })
 	defer watch.Stop()
 
-	g.Relay.Answer(fetching, *r.ending.Load(), group.ids, group.early, func(answers relay.Answers) {
-		rowOf := func(k int) *row { return &rows[group.rows[answers.Indexes[k]]] }
-		to := func(k int) *requester { return &rowOf(k).requester }
-		g.sendMany(group.urgency, len(answers.Indexes), to, func(out *outbox, k int) {
-			outcome := answers.Outcome(k)
-			if outcome.Status == wire.NotIncluded {
-				r.noteNotIncluded(rowOf(k).progress)
-			}
-			if group.late && to(k).peer.stream != 0 {
-				g.found.add(rowOf(k).id, outcome)
-			}
-			atomic.StoreUint32(&rowOf(k).sent, 1)
-			respond(out, to(k), outcome)
-		})
-	})
+	if g.deliver(fetching, *r.ending.Load(), p, r.noteNotIncluded) && !p.late {
+		r.lastSent.Store(int64(g.Relay.Now().Sub(g.Net.Deadline(r.number))))
+	}
 }
 
-func (r *round) noteNotIncluded(p progress) {
-	if p != claimed {
-		r.leftOut.Add(1)
+func (r *round) noteNotIncluded(left *row) {
+	if left.progress == claimed || !left.uploaded {
+		return
 	}
-	if p == accepted {
+	r.leftOut.Add(1)
+	if left.progress == accepted {
 		r.lostWarning.Do(func() {
 			r.gateway.Log.Error("a round committed without onions that were accepted; were several workers' disks rolled back?", "round", r.number)
 		})
@@ -304,10 +272,7 @@ func (r *round) noteNotIncluded(p progress) {
 func (r *round) countOverdue(ctx context.Context) {
 	r.overdue.Add(1)
 	defer r.overdue.Add(-1)
-	select {
-	case r.nowOverdue <- struct{}{}:
-	default:
-	}
+	signal(r.nowOverdue)
 	<-ctx.Done()
 }
 
@@ -331,43 +296,3 @@ func (r *round) watchExpiry() {
 		}
 	}
 }
-
-// noteRound takes figures from a round whose outcomes have just been sent. One of them is
-// the time after which clients should ask for a missing outcome. If that were too soon, every
-// client would ask in every round; so it follows the slowest of the last few, with a margin.
-// It passes a fifth of the period only if all of them were that slow, since a client that loses
-// its outcome in a quick round should not pay for one slow round before it.
-func (g *Gateway) noteRound(round uint64, t *table) {
-	uploads := countUploads(t)
-	g.lastRows.Store(int64(len(t.rows)))
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.lastUploads = uploads
-	if len(t.rows) == 0 {
-		return // a round with nobody to answer is quick, and says nothing about the next one
-	}
-
-	const margin = 400 * time.Millisecond
-	g.latencies[round%uint64(len(g.latencies))] = g.Relay.Now().Sub(g.Net.Deadline(round))
-	withMargin := func(latency time.Duration) time.Duration { return latency + latency/4 + margin }
-	limit := min(max(withMargin(slices.Min(g.latencies[:])), g.usualAskLimit()), g.Net.Period/2)
-	g.expectedLatency.Store(int64(min(withMargin(slices.Max(g.latencies[:])), limit)))
-}
-
-// askAfter is how long after a round's deadline clients should wait before they claim. They all
-// do so in a slow round, within a further quarter of that time. It must be long enough for those
-// claims and their answers to fit the pace, or they would make the round slower still.
-func (g *Gateway) askAfter(round uint64) time.Duration {
-	if g.overload.isBusy() {
-		return g.Net.Period / 2
-	}
-	wait := time.Duration(g.expectedLatency.Load())
-	if g.Datagrams > 0 {
-		packets := 2 * g.Net.At(round).GatewayQuota()
-		wait = max(wait, 4*time.Second*time.Duration(packets)/time.Duration(g.Datagrams))
-	}
-	return min(wait, g.Net.Period/2)
-}
-
-func (g *Gateway) usualAskLimit() time.Duration { return g.Net.Overdue(0).Sub(g.Net.Deadline(0)) }

@@ -11,18 +11,18 @@ func (g *Gateway) report(r *health.Report) {
 	_, r.Majority = g.Relay.Contact()
 	switch {
 	case !r.Majority:
-	case g.announcement(r.Open) == nil:
+	case g.keysOf(r.Open) == nil:
 		r.Waiting = "the open round's keys"
-	case g.keys.sealing.Load() == nil:
+	case g.keys.Newest() == nil:
 		r.Waiting = "a key for tickets"
 	case !g.Relay.HeardWorker() || g.Relay.CutOffFromWorkers():
 		r.Waiting = "an answer from a worker"
-	case g.mirror != nil && g.mirror.diskFails(g.Net.Period):
+	case g.mirror != nil && g.mirror.DiskFails():
 		r.Waiting = "a data folder that takes writes"
 	case r.Open <= r.First:
 		// Its clients are still finding other gateways, and must not be moved twice in a round.
 		r.Waiting = "a round that opened after its start"
-	case g.mirror != nil && g.mirror.failing.Load():
+	case g.mirror != nil && g.mirror.Failing():
 		r.Waiting = "the newest board; check its links to the workers, and its disk"
 	}
 
@@ -35,27 +35,10 @@ func (g *Gateway) report(r *health.Report) {
 		}
 	}
 
-	r.Clients = g.countStreams()
+	r.Clients = g.streams.Len()
 	r.Slots = g.MaxConns
 
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	r.DatagramUploads = g.lastUploads.datagram
-	r.TLSUploads = g.lastUploads.tls
-}
-
-type uploadCounts struct{ datagram, tls int }
-
-// countUploads counts a table's uploads, by the transport of each client's first request.
-func countUploads(t *table) (counts uploadCounts) {
-	for k := range t.rows {
-		switch r := &t.rows[k]; {
-		case r.progress == claimed:
-		case r.requester.peer.stream == 0:
-			counts.datagram++
-		default:
-			counts.tls++
-		}
-	}
-	return counts
+	last := g.timing.last()
+	r.DatagramUploads = last.datagram
+	r.TLSUploads = last.tls
 }

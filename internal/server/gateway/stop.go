@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 )
 
 // awaitQuietMoment returns when clients can best change gateways: early in a round, once
@@ -17,13 +18,13 @@ func (g *Gateway) awaitQuietMoment() {
 
 	busy := func() bool {
 		if g.Relay.Now().Before(opens) {
-			return g.countStreams() > 0 || g.lastRows.Load() > 0 || g.hasWaiters(next-1)
+			return g.streams.Len() > 0 || g.timing.last().rows > 0 || g.hasWaiters(next-1)
 		}
 		return g.hasWaiters(next - 1)
 	}
 	for g.Relay.Now().Before(opens.Add(early)) && busy() && sleep.For(g.ctx, g.Net.Period/100) {
 	}
-	if g.countStreams() > 0 {
+	if g.streams.Len() > 0 {
 		sleep.For(g.ctx, g.Net.Period/30) // closing a connection discards the outcome that is still on its way
 	}
 }
@@ -38,5 +39,23 @@ func (g *Gateway) hasWaiters(number uint64) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.table == nil || len(r.table.rows) > 0
+	return r.table == nil || r.table.rows.len > 0
+}
+
+// followedRounds tells the mirror about the rounds that a gateway follows.
+type followedRounds struct{ gateway *Gateway }
+
+func (f followedRounds) Follow(round uint64) { f.gateway.round(round) }
+
+func (f followedRounds) HasWaiters(round uint64) bool { return f.gateway.hasWaiters(round) }
+
+func (f followedRounds) Followed(round uint64) (end relay.Ending, waiting bool) {
+	r := f.gateway.knownRound(round)
+	if r == nil {
+		return end, false
+	}
+	if seen := r.ending.Load(); seen != nil {
+		return *seen, false
+	}
+	return end, true
 }

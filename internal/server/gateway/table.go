@@ -7,50 +7,54 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
-// A table holds the clients that wait for one round's outcome. It is all that a gateway keeps
-// about a datagram client, and it is erased when the outcomes have been sent.
+// A table holds the clients that wait for one round's outcome. It is all that a gateway keeps about a datagram
+// client, and it is erased when the outcomes have been sent. Its rows and maps hold no pointers.
 //
-// A client has one row for each peer that its requests came from. The gateway cannot tell
-// a client that has moved from a replay with a forged address, so it answers both. That is no
-// amplification, because each request is padded to the size of its answers.
+// A chain of tickets has one row for each peer that its requests came from. The gateway cannot tell
+// a client that has moved from a replay with a forged address, so it responds to both. That is no
+// amplification, because each request is padded to the size of its responses.
 type table struct {
-	rows  []row
-	first map[ticket.Serial]int32 // each client's first row
-	later map[rowKey]int32        // the other rows of the few clients that have several
+	rows  pile[row]
+	first map[ticket.Serial]int32 // each chain's first row
+	later map[rowKey]int32        // the other rows of the few chains that have several
 	// room is how many more rows of each class may be added. Admission limits the rows
 	// of admitted uploads instead.
 	room [classes]int
+
+	places map[onion.ID]place // scratch space for round.pack
+}
+
+type row struct {
+	requester
+	id    onion.ID
+	shard uint16 // as the request named it
+	// uploaded says that the onion came this way, and not only a claim for it. owed says that it has had no Answer yet.
+	uploaded, owed bool
+	next           int32  // the chain's next row, or zero
+	sent           uint32 // 1 once the outcome has been sent; atomic, since claims look at it meanwhile
+
+	// These are in a chain's first row only.
+	progress progress
+	upload   int32 // unless progress is claimed: the row whose onion was admitted
 }
 
 type rowKey struct {
 	serial ticket.Serial
 	peer   peer
+	id     onion.ID
+	shard  uint16
 }
 
-type row struct {
-	requester requester
-	id        onion.ID
-	next      int32    // the client's next row, or zero
-	uploaded  bool     // the onion came this way, and not only a claim for it
-	progress  progress // in the client's first row only
-	// stranded says that the client has claimed again after its hedged Claim, which it does when
-	// its first gateway is silent. It then gets an urgent copy of the outcome as well. Only a claim
-	// of the class participant counts.
-	stranded bool
-	sent     uint32 // 1 once the outcome has been sent; atomic, since claims look at it meanwhile
-}
+func (r *row) key() rowKey { return rowKey{r.ticket.Serial, r.peer, r.id, r.shard} }
 
-// hedged reports whether the row is a datagram client's that has only claimed here.
-func (r *row) hedged() bool { return !r.uploaded && r.requester.peer.stream == 0 }
-
-// progress is how far a client's onion has come through this gateway.
+// progress is how far a chain's onion has come through this gateway.
 type progress uint8
 
 const (
 	claimed   progress = iota // not admitted here
-	held                      // admitted, but no intake log is taking it yet
 	submitted                 // on its way to an intake log
-	accepted                  // synced on two machines
+	held                      // the logs answer, but none takes it yet
+	accepted                  // synced in two zones
 )
 
 // A class says which limited space a claim competes for. Anyone can invent claims, so the classes
@@ -65,10 +69,10 @@ const (
 	classes
 )
 
-// classOf allows a round either way, because a hedged Claim shows the previous round's
+// classOf allows a round either way, because a hedged claim shows the previous round's
 // ticket, and a slow client may already have the next one's.
 func classOf(req *request) class {
-	accepted := req.requester.ticket.Accepted
+	accepted := req.ticket.Accepted
 	switch {
 	case accepted != 0 && accepted+1 >= req.Round && accepted <= req.Round+1:
 		return participant
@@ -79,74 +83,86 @@ func classOf(req *request) class {
 	}
 }
 
-// newTable has room for a hedged Claim from everyone whom a flooded gateway admits.
-func newTable(quota int) *table {
-	return &table{
-		first: map[ticket.Serial]int32{},
-		later: map[rowKey]int32{},
-		room:  [classes]int{participant: 3 * quota, sparse: quota + 1024, other: quota + 1024},
+// newTable has room for a hedged claim from everyone whom a flooded gateway admits.
+func (m *memory) newTable(quota int) *table {
+	t, _ := m.tables.Get().(*table)
+	if t == nil {
+		t = &table{rows: pile[row]{from: &m.rows}, first: map[ticket.Serial]int32{}, later: map[rowKey]int32{}, places: map[onion.ID]place{}}
 	}
+	t.room = [classes]int{participant: 3 * quota, sparse: quota + 1024, other: quota + 1024}
+	return t
 }
 
-// emptied erases the table, and returns its memory for another round to use.
-func (t *table) emptied() *table {
-	clear(t.rows)
+// release erases a table, and keeps its memory for another round.
+func (m *memory) release(t *table) {
+	t.rows.release()
 	clear(t.first)
-	return &table{rows: t.rows[:0], first: t.first}
+	clear(t.later)
+	m.tables.Put(t)
 }
 
-// client returns the first row of a serial, or nil. It is valid until a row is added.
-func (t *table) client(serial ticket.Serial) *row {
+// chain returns the first row of a serial, or nil.
+func (t *table) chain(serial ticket.Serial) *row {
 	if first, ok := t.first[serial]; ok {
-		return &t.rows[first]
+		return t.rows.at(first)
 	}
 	return nil
 }
 
-// find returns the index of the row for a requester's client and peer.
-func (t *table) find(r *requester) (int32, bool) {
-	index, ok := t.first[r.ticket.Serial]
-	if ok && t.rows[index].requester.peer != r.peer {
-		index, ok = t.later[rowKey{r.ticket.Serial, r.peer}]
+// index finds the row that an earlier request like r has made, in the chain with the given first row.
+func (t *table) index(first int32, r *row) (int32, bool) {
+	key := r.key()
+	if t.rows.at(first).key() == key {
+		return first, true
 	}
+	index, ok := t.later[key]
 	return index, ok
 }
 
-// refresh gives a peer's row the key and ID of its latest request. It reports false if
-// there is no such row.
-func (t *table) refresh(latest *row) bool {
-	index, ok := t.find(&latest.requester)
-	if ok {
-		t.rows[index].requester = latest.requester
-		t.rows[index].uploaded = t.rows[index].uploaded || latest.uploaded
+// find returns the row that an earlier request like r has made, or nil.
+func (t *table) find(r *row) *row {
+	if first, ok := t.first[r.ticket.Serial]; ok {
+		if index, ok := t.index(first, r); ok {
+			return t.rows.at(index)
+		}
 	}
-	return ok
+	return nil
 }
 
-// add adds or refreshes a row, whatever the room, and returns the index of the client's first.
-func (t *table) add(r *row) int32 {
-	serial := r.requester.ticket.Serial
-	index := int32(len(t.rows))
-	first, known := t.first[serial]
+// add adds or refreshes a row, whatever the room. It returns the indexes of the chain's first row and of this one.
+func (t *table) add(r *row) (first, index int32) {
+	first, known := t.first[r.ticket.Serial]
 	if !known {
-		t.rows = append(t.rows, *r)
-		t.first[serial] = index
-		return index
+		first = t.rows.add(r)
+		t.first[r.ticket.Serial] = first
+		return first, first
 	}
 
-	if !t.refresh(r) {
-		t.rows = append(t.rows, *r)
-		t.rows[index].next = t.rows[first].next
-		t.rows[first].next = index
-		t.later[rowKey{serial, r.requester.peer}] = index
+	if index, known = t.index(first, r); known {
+		t.rows.at(index).refresh(r)
+		return first, index
 	}
-	return first
+	index = t.rows.add(r)
+	t.rows.at(index).next = t.rows.at(first).next
+	t.rows.at(first).next = index
+	t.later[r.key()] = index
+	return first, index
+}
+
+// refresh makes a row respond to a later request, unless that would take an Answer from the earlier one.
+func (r *row) refresh(latest *row) {
+	if latest.uploaded || !r.owed {
+		r.requester = latest.requester
+		r.owed = latest.owed
+	}
+	r.uploaded = r.uploaded || latest.uploaded
 }
 
 // addIfRoom is add for a claim or a repeated upload. If there is no room, its sender has to ask again.
 func (t *table) addIfRoom(r *row, c class) {
-	if t.client(r.requester.ticket.Serial) != nil {
-		if t.refresh(r) {
+	if first, known := t.first[r.ticket.Serial]; known {
+		if index, ok := t.index(first, r); ok {
+			t.rows.at(index).refresh(r)
 			return
 		}
 		c = other
@@ -157,11 +173,11 @@ func (t *table) addIfRoom(r *row, c class) {
 	}
 }
 
-// rowsOf yields each row of the client whose first row has the given index.
+// rowsOf yields each row of the chain whose first row has the given index.
 func (t *table) rowsOf(first int32) iter.Seq[*row] {
 	return func(yield func(*row) bool) {
-		for r := &t.rows[first]; yield(r) && r.next != 0; {
-			r = &t.rows[r.next]
+		for r := t.rows.at(first); yield(r) && r.next != 0; {
+			r = t.rows.at(r.next)
 		}
 	}
 }

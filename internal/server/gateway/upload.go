@@ -12,175 +12,266 @@ import (
 )
 
 const (
-	// maxUnconfirmed bounds the uploads that wait for an intake log, at about 70 MB.
+	// maxUnconfirmed bounds the uploads that wait for an intake log.
 	maxUnconfirmed = 1 << 17
-	// The winners of a draw are submitted only while fewer uploads than this wait. All gateways
-	// draw at once, and together must stay within an intake log's backlog.
+	// The winners of a draw are submitted only while fewer uploads than this wait, so that they stay within an intake log's backlog.
 	winnersUnconfirmed = 4 * relay.MaxBatch
 
 	// minLinger limits the rate of calls to the shards in the last moments before the deadline.
 	minLinger = 25 * time.Millisecond
+
+	// answerLater is the status of an upload whose Answer waits for an intake log.
+	answerLater wire.Status = 0
 )
 
-// A batch is uploads for one round that are submitted together.
-type batch struct {
-	onions  []onion.Onion
-	clients []int32       // for each onion, the index of its client's first row in the table
-	full    chan struct{} // closed when it has relay.MaxBatch onions
+// An intake is the onions that a round has admitted for one shard. They stay until the round has ended.
+type intake struct {
+	onions  pile[onion.Onion]
+	filling *batch // its onions are the last of the pile; nil if all are on their way
 }
 
-// upload takes an onion, or answers a repeat of one. refusal says why a new onion
-// cannot be taken now, if it cannot.
+// A batch is uploads that are submitted together.
+type batch struct {
+	onions []onion.Onion // set when it is closed
+	chains []int32       // for each onion, the index of its chain's first row in the table
+	full   chan struct{} // closed if it has reached the end of a chunk
+}
+
+func (in *inbox) handleUpload(req *request) {
+	g := in.gateway
+	if req.conn != nil && req.Round < in.open {
+		req.age = min(g.streams.Age(req.peer.conn), maxAge) // a system call
+	}
+
+	var refusal wire.Status
+	switch deadline := g.Net.Deadline(req.Round).Add(req.age); {
+	case req.Round > in.open || !in.now.Before(deadline):
+		refusal = wire.OtherRound
+	case !in.latest.Before(deadline):
+		refusal = wire.Elsewhere // this machine was suspended, and may be past the deadline
+	case !g.load.letsIn(req.ticket.Serial, req.Round):
+		refusal = wire.Busy
+	}
+
+	// A repeated upload must not be refused as late, because its first copy may be in the round.
+	status := refusal
+	if req.Round == in.open || req.Round+1 == in.open {
+		established := req.conn != nil && req.Round > req.conn.lastRound
+		if established {
+			req.conn.lastRound = req.Round
+		}
+		status = in.round(req.Round).upload(req, refusal, established)
+	}
+
+	switch status {
+	case answerLater:
+	case wire.OtherRound:
+		in.out.answer(&req.requester, req.key, status, in.open)
+	case wire.Accepted:
+		req.ticket.Accepted = req.Round
+		fallthrough
+	default:
+		in.out.answer(&req.requester, req.key, status, req.Round+1)
+	}
+}
+
+// upload takes an onion, or a repeat of one, and returns the status of its Answer. refusal says why a new onion
+// cannot be taken, if it cannot. established says that this is the round's first upload on a connection that was open before it.
 //
 // Even full disks leave room for each round's first onion. The latest commits with onions are kept however many
 // empty ones follow (netconf.SparedCommits), so disks that were filled by those alone would otherwise stay full.
-func (r *round) upload(req *request, refusal wire.Reason) answer {
+func (r *round) upload(req *request, refusal wire.Status, established bool) wire.Status {
 	g := r.gateway
-	latest := row{requester: req.requester, id: req.Onion.ID(), uploaded: true}
+	latest := req.row(req.Onion.ID(req.Shard))
+	latest.uploaded = true
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.table == nil && g.Relay.Now().Before(g.Net.Deadline(r.number)) {
-		return answer{refusal: wire.Closed} // a new ledger that begins later has ended the round early
+		return wire.Elsewhere // a new ledger that begins later has ended the round early
 	}
 	if r.table == nil {
-		return answer{refusal: wire.Late}
+		return wire.OtherRound
 	}
-	if a, repeated := r.answerRepeat(&latest); repeated {
-		return a
+	if status, repeated := r.repeat(&latest); repeated {
+		return status
 	}
 
 	switch {
 	case refusal != 0:
-		return answer{refusal: refusal}
+		return refusal
 	case g.unconfirmed.Load() >= maxUnconfirmed:
-		return answer{refusal: wire.Closed}
-	case r.admitted && g.Relay.DisksAreFull(r.number):
-		g.refusedFull.Add(1)
-		return answer{refusal: wire.Full}
+		return wire.Elsewhere
 	case r.admitted && g.diskIsFull():
-		return answer{refusal: wire.Closed} // another gateway may have room
-	case r.admission.admitNow(req.established):
-		r.admitted = true
-		g.admitted.Store(r.number)
-		r.enqueue(r.writableTable().add(&latest), req.Onion)
-		return answer{waiting: !g.Relay.IsOpen(r.number) || g.turnsAway()}
-	case r.admission.drawn:
-		g.refusedFull.Add(1)
-		return answer{refusal: wire.Full}
-	default:
+		return wire.Elsewhere // another gateway may have room
+	case r.admitted && g.Relay.DisksAreFull(r.number), !r.admission.hasShard(req.Shard):
+	case r.admission.admitNow(req.Shard, established):
+		if !r.admitted {
+			r.admitted = true
+			g.admitted.Store(r.number)
+		}
+		status := r.whileSubmitted()
+		latest.owed = status == answerLater
+		r.enqueue(&latest, req.Onion)
+		return status
+	case r.admission.enter(&latest, req.Onion):
 		g.flooded.Store(r.number)
-		r.refuse(r.admission.enter(&latest, req.Onion))
-		return answer{waiting: true}
+		if r.admission.isCrowded() {
+			signal(r.crowded)
+		}
+		return wire.Entered
 	}
+	g.refusedFull.Add(1)
+	return wire.Full
 }
 
-// answerRepeat answers an upload if its ticket's serial has already uploaded in this round. While the
-// onion is on its way to an intake log, the answer is empty. So if this gateway cannot reach the
-// logs, the client times out and leaves it. The caller holds r.mu.
-func (r *round) answerRepeat(latest *row) (a answer, repeated bool) {
-	serial := latest.requester.ticket.Serial
-	c := r.table.client(serial)
-	e := r.admission.entrant(serial)
-	switch {
-	case (c != nil && c.id != latest.id) || (e != nil && e.row.id != latest.id):
-		return answer{refusal: wire.Second}, true
-	case e != nil && e.row.requester.peer == latest.requester.peer:
-		e.row = *latest
-		return answer{waiting: true}, true
-	case e != nil:
-		a.waiting = true
-	case c == nil || c.progress == claimed:
-		return answer{}, false
-	default:
-		a.accepted = c.progress == accepted
-		a.waiting = c.progress == held || !r.gateway.Relay.IsOpen(r.number) || r.gateway.turnsAway()
-	}
-	r.table.addIfRoom(latest, other)
-	return a, true
-}
-
-// draw admits the best entrants, submits them as fast as the logs confirm them, and refuses
-// those who can no longer win.
-func (r *round) draw(ctx context.Context, last bool) {
+// whileSubmitted is the status of an upload that is on its way to an intake log. An upload pays for only one
+// Answer, so that waits, unless the wait is known to be long. If this gateway cannot reach the logs,
+// the client therefore hears nothing, and tries another.
+func (r *round) whileSubmitted() wire.Status {
 	g := r.gateway
-	r.mu.Lock()
-	if r.table == nil {
-		r.mu.Unlock()
-		return
+	if status := g.status(); status != wire.Ready && (!g.Relay.IsOpen(r.number) || g.Relay.CutOffFromWorkers()) {
+		return status
 	}
-	winners, losers := r.admission.draw(last)
-	r.refuse(losers)
-	clients := make([]int32, len(winners))
-	for k := range winners {
-		clients[k] = r.table.add(&winners[k].row)
-		r.table.rows[clients[k]].progress = held
+	return answerLater
+}
+
+// repeat deals with an upload if its chain has already uploaded in this round. The caller holds r.mu.
+func (r *round) repeat(latest *row) (status wire.Status, repeated bool) {
+	first := r.table.chain(latest.ticket.Serial)
+	e := r.admission.entrant(latest.ticket.Serial)
+	switch {
+	case e != nil && e.row.id != latest.id:
+		return wire.Second, true
+	case e != nil && e.row.peer == latest.peer:
+		e.row = *latest
+		return wire.Entered, true
+	case e != nil:
+		status = wire.Entered
+	case first == nil || first.progress == claimed:
+		return 0, false
+	case r.table.rows.at(first.upload).id != latest.id:
+		return wire.Second, true
+	case first.progress == accepted:
+		status = wire.Accepted
+	case first.progress == held:
+		status = wire.Entered
+	default:
+		status = r.whileSubmitted()
+	}
+
+	latest.owed = status == answerLater
+	r.table.addIfRoom(latest, other)
+	return status, true
+}
+
+// draw orders the entrants, removes those that can no longer win, and starts to submit the winners.
+// It holds the lock only for short steps, so that requests go on meanwhile.
+func (r *round) draw(ctx context.Context, s stage) {
+	g := r.gateway
+	a := r.admission
+	r.mu.Lock()
+	ballots := a.ballots
+	a.ballots = nil
+	r.mu.Unlock()
+
+	now, later := a.divide(s)
+	winners, kept, losers := a.choose(ballots, now, later)
+
+	r.mu.Lock()
+	for _, b := range winners {
+		a.forDraw.take(b.shard)
+	}
+	a.ballots = append(kept, a.ballots...)
+	if s == lastDraw { // those who came during it get what is left, as those who come after it do
+		for _, b := range a.ballots {
+			if a.forDraw.take(b.shard) {
+				winners = append(winners, b)
+			} else {
+				losers = append(losers, b)
+			}
+		}
+		a.ballots = nil
+		a.drawn = true
 	}
 	r.mu.Unlock()
 
-	g.tasks.Go(func() {
-		for k := range winners {
-			for g.unconfirmed.Load() >= winnersUnconfirmed && sleep.For(ctx, paceInterval) {
-			}
-			r.mu.Lock()
-			if r.table != nil {
-				r.enqueue(clients[k], &winners[k].onion)
-			}
-			r.mu.Unlock()
+	if len(winners) > 0 {
+		r.submitting.Go(func() { r.submitWinners(ctx, winners) })
+	}
+	g.refusedFull.Add(uint64(len(losers)))
+	for some := range slices.Chunk(losers, chunkLen) {
+		r.mu.Lock()
+		for _, b := range some {
+			a.leave(b.entrant)
 		}
-	})
+		r.mu.Unlock()
+	}
 }
 
-// refuse tells the losers of a draw, unless too many others are still waiting to be told.
-// A client that is not told learns the same from its Claim.
-func (r *round) refuse(losers []requester) {
+// submitWinners goes as fast as the logs confirm them. A winner counts as an entrant until its turn.
+func (r *round) submitWinners(ctx context.Context, winners []ballot) {
 	g := r.gateway
-	g.refusedFull.Add(uint64(len(losers)))
-	if len(losers) == 0 || g.unsentRefusals.Load() > int64(2*r.quota) {
-		return
+	for some := range slices.Chunk(winners, batchSize) {
+		for g.unconfirmed.Load() >= winnersUnconfirmed && sleep.For(ctx, paceInterval) {
+		}
+
+		r.mu.Lock()
+		for _, b := range some {
+			if r.table != nil {
+				e := r.admission.entrants.at(b.entrant)
+				r.enqueue(&e.row, &e.onion)
+				r.admission.leave(b.entrant)
+			}
+		}
+		r.mu.Unlock()
+	}
+}
+
+// enqueue gives an admitted upload its row, and adds its onion to the batch that is filling. The caller holds r.mu.
+func (r *round) enqueue(upload *row, o *onion.Onion) {
+	g := r.gateway
+	first, index := r.table.add(upload)
+	r.table.rows.at(first).progress = submitted
+	r.table.rows.at(first).upload = index
+	if upload.peer.conn == 0 {
+		r.uploads.datagram++
+	} else {
+		r.uploads.tls++
 	}
 
-	g.unsentRefusals.Add(int64(len(losers)))
-	g.tasks.Go(func() {
-		defer g.unsentRefusals.Add(-int64(len(losers)))
-		refusal := wire.Refused{Round: r.number, Reason: wire.Full, Open: r.number}
-		to := func(k int) *requester { return &losers[k] }
-		g.sendMany(background, len(losers), to, func(out *outbox, k int) { respond(out, to(k), refusal) })
-	})
-}
-
-// enqueue adds a client's onion to the batch that is filling. The caller holds r.mu.
-func (r *round) enqueue(client int32, o *onion.Onion) {
-	g := r.gateway
-	if r.batch == nil {
-		b := g.batches.Get().(*batch)
-		b.full = make(chan struct{})
-		r.batch = b
-		g.tasks.Go(func() { r.submit(b) })
+	in := &r.intakes[upload.shard]
+	if in.filling == nil {
+		b := &batch{full: make(chan struct{})}
+		shard := int(upload.shard)
+		in.filling = b
+		r.submitting.Go(func() { r.submit(shard, b) })
 	}
 	g.unconfirmed.Add(1)
-	r.table.rows[client].progress = submitted
-	r.batch.onions = append(r.batch.onions, *o)
-	r.batch.clients = append(r.batch.clients, client)
-
-	if len(r.batch.onions) == relay.MaxBatch {
-		close(r.batch.full)
-		r.batch = nil
+	in.onions.add(o)
+	in.filling.chains = append(in.filling.chains, first)
+	if in.onions.len%chunkLen == 0 {
+		close(in.filling.full)
+		in.closeBatch()
 	}
 }
 
-// linger is how long a batch waits to fill. Each batch costs a call and two syncs for
-// each shard, so the wait is long, but it shrinks as the deadline nears. A client sends its
-// upload again after a third of the time that is left. Accepted must come well before
-// that, or the repeats would double a burst.
+func (in *intake) closeBatch() {
+	in.filling.onions = in.onions.last(len(in.filling.chains))
+	in.filling = nil
+}
+
+// linger is how long a batch waits to fill. Each batch costs a call and two syncs, so the wait is long, but
+// it shrinks as the deadline nears. A client sends its upload again after a quarter of the time that is left.
+// Its Answer must come well before that, or the repeats would double a burst.
 func (r *round) linger() time.Duration {
 	g := r.gateway
 	longest := max(100*time.Millisecond, g.Net.Period/60)
 	left := g.Net.Deadline(r.number).Sub(g.Relay.Now())
-	return min(longest, max(left/8, minLinger))
+	return min(longest, max(left/10, minLinger))
 }
 
-func (r *round) submit(b *batch) {
+func (r *round) submit(shard int, b *batch) {
 	g := r.gateway
 	select {
 	case <-b.full:
@@ -189,62 +280,60 @@ func (r *round) submit(b *batch) {
 	}
 
 	r.mu.Lock()
-	if r.batch == b {
-		r.batch = nil
+	if in := &r.intakes[shard]; in.filling == b {
+		in.closeBatch()
 	}
 	r.mu.Unlock()
 
 	// After an error the onions may still be in the round, so their clients are not refused.
 	// They learn the result from the round's outcome.
-	g.Relay.Submit(g.ctx, r.number, b.onions, relay.Progress{
-		Accepted: func(onions []int) { r.advance(b, onions, accepted) },
-		Held:     func(onions []int) { r.advance(b, onions, held) },
-	})
-
+	if g.Relay.Submit(g.ctx, r.number, shard, b.onions, func() { r.advance(b, held, wire.Entered) }) == nil {
+		r.advance(b, accepted, wire.Accepted)
+	}
 	g.unconfirmed.Add(-int64(len(b.onions)))
-	b.onions = b.onions[:0]
-	b.clients = b.clients[:0]
-	g.batches.Put(b)
 }
 
-// advance records the progress of some of a batch's onions, and tells their clients
-// if they are accepted. The encryption and the sending happen outside the lock.
-func (r *round) advance(b *batch, onions []int, to progress) {
+// advance records the progress of a batch's onions, and sends the Answers that are owed for them. Those use the
+// datagrams' pace on both transports. The pace of TLS is for outcomes, and would delay a burst until its clients gave up.
+func (r *round) advance(b *batch, to progress, status wire.Status) {
 	g := r.gateway
-	out := g.newOutbox()
+	out := g.outbox()
 	defer out.release()
 
-	for some := range slices.Chunk(onions, batchSize) {
-		uploaders := out.requesters[:0]
-
-		r.mu.Lock()
-		for _, k := range some {
-			if r.table == nil {
-				break // the round has ended
+	for some := range slices.Chunk(b.chains, batchSize) {
+		for owed := range slices.Chunk(r.takeOwed(out.requesters[:0], some, to), batchSize) {
+			if g.datagramPace.limiter.WaitN(g.ctx, len(owed)) != nil {
+				return
 			}
-			r.table.rows[b.clients[k]].progress = to
-			for row := range r.table.rowsOf(b.clients[k]) {
-				if to == accepted && row.uploaded {
-					uploaders = append(uploaders, row.requester)
+			for k := range owed {
+				if to == accepted {
+					owed[k].ticket.Accepted = r.number
+				}
+				if key := g.keys.Find(owed[k].epoch); key != nil {
+					out.answer(&owed[k], key, status, r.number+1)
 				}
 			}
+			out.flush()
 		}
-		r.mu.Unlock()
-
-		g.sendAcceptedToAll(out, uploaders, r.number)
 	}
 }
 
-// sendAcceptedToAll uses the datagrams' pace for both transports. The pace of TLS is for outcomes,
-// and would delay Accepted in a burst until their clients gave up.
-func (g *Gateway) sendAcceptedToAll(out *outbox, uploaders []requester, round uint64) {
-	for some := range slices.Chunk(uploaders, batchSize) {
-		if g.datagramPace.limiter.WaitN(g.ctx, len(some)) != nil {
-			return
-		}
-		for k := range some {
-			g.sendAccepted(out, &some[k], round)
-		}
-		out.flush()
+// takeOwed sets the progress of some chains, and appends to dst those of their requesters that are owed an Answer.
+func (r *round) takeOwed(dst []requester, chains []int32, to progress) []requester {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.table == nil {
+		return dst
 	}
+
+	for _, first := range chains {
+		r.table.rows.at(first).progress = to
+		for row := range r.table.rowsOf(first) {
+			if row.owed {
+				row.owed = false
+				dst = append(dst, row.requester)
+			}
+		}
+	}
+	return dst
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 	"github.com/harborline/deaddrop/internal/server/gateway/udp"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
@@ -223,7 +224,7 @@ func (s server) runGateway(stop context.Context) error {
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	cfg := gateway.Config{
-		Net: s.cfg.Net, Relay: position, TLS: gateway.WithholdExpired(s.cfg.Present(gateway.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
+		Net: s.cfg.Net, Relay: position, TLS: streams.WithholdExpired(s.cfg.Present(streams.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
 		Sync:           s.follower.Sync,
 		Sockets:        sockets,
 		Writes:         int(s.cfg.PaceWrites),
@@ -233,7 +234,7 @@ func (s server) runGateway(stop context.Context) error {
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
 		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
 		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,
-		ProcessorTime:  processorTime,
+		Processors:     processors{},
 		Stop:           stop.Done(),
 		MaxConns:       files - reserve,
 		Handshakes:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds

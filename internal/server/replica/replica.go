@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -82,9 +83,10 @@ type Replica struct {
 	monitor *monitor
 
 	// These are at position 1 only.
-	epochs *epochStore
-	intake intakeState
-	reach  reachState
+	epochs   *epochStore
+	intake   intakeState
+	reach    reachState
+	throttle throttle
 
 	reported reportedLengths // at position 1
 }
@@ -117,6 +119,7 @@ func New(cfg Config) *Replica {
 		api.Expiry.Serve(r.Mux, r.serveExpiry)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
+		api.Load.Serve(r.Mux, r.throttle.serveLoad)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
 		r.epochs = newEpochStore(r)
 		r.serve(api.EpochShare, r.epochs.serveShare)
@@ -138,6 +141,9 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.expireRounds(ctx) })
 	if r.epochs != nil {
 		wg.Go(func() { r.epochs.run(ctx) })
+	}
+	if r.Self.Position == 1 {
+		wg.Go(func() { r.clock.EachRound(ctx, r.Net.Deadline, r.timeRound) })
 	}
 	if r.Recorder != nil {
 		wg.Go(func() { r.observe(ctx) })
@@ -246,6 +252,7 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 	}
 	if req.From.Role == netconf.Gateway {
 		r.reach.notePoll(req.From)
+		answer.Shed = wire.Everybody - r.throttle.share(r.Net.Period)
 		if news := r.monitor.news(); slices.Contains(news, api.CannotWork) {
 			answer.Bulletin = news
 		}

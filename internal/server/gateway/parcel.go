@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
+)
+
+// parcelSize is small enough that a round's outcomes are sent on all processors, and large enough that the calls cost little.
+const parcelSize = 8192
+
+// A parcel is the outcomes that are fetched with one call, and the rows that wait for them.
+type parcel struct {
+	shard   int
+	urgency urgency
+	late    bool // the rows are claims that came after the round had ended
+	early   *relay.Prefetched
+
+	ids    []onion.ID // all different
+	rows   []*row
+	places []int32 // where each row's ID is in ids
+}
+
+func (p *parcel) addID(id onion.ID) (place int32) {
+	p.ids = append(p.ids, id)
+	return int32(len(p.ids) - 1)
+}
+
+func (p *parcel) addRow(r *row, place int32) {
+	p.rows = append(p.rows, r)
+	p.places = append(p.places, place)
+}
+
+// A place is where a packer has put an ID.
+type place struct{ parcel, id int32 }
+
+// A packer divides rows into parcels. It asks for each ID once, and puts the rows of its copies last.
+// Whoever sent the copies could otherwise aim a whole table's lookups at one worker, and delay others' outcomes.
+type packer struct {
+	parcels []*parcel
+	filling map[parcelKind]int32
+	places  map[onion.ID]place
+	copies  []*row
+}
+
+type parcelKind struct {
+	shard   int
+	urgency urgency
+}
+
+func (p *packer) add(r *row, kind parcelKind) {
+	if at, seen := p.places[r.id]; seen {
+		first := p.parcels[at.parcel]
+		if first.shard == kind.shard && (first.urgency == urgent || kind.urgency == background) {
+			p.copies = append(p.copies, r)
+			return
+		}
+	}
+
+	k, ok := p.filling[kind]
+	if !ok || len(p.parcels[k].ids) == parcelSize {
+		k = int32(len(p.parcels))
+		p.parcels = append(p.parcels, &parcel{shard: kind.shard, urgency: kind.urgency})
+		p.filling[kind] = k
+	}
+	at := place{k, p.parcels[k].addID(r.id)}
+	p.parcels[k].addRow(r, at.id)
+	p.places[r.id] = at
+}
+
+// pack puts a table's new rows into parcels, and returns those. end is nil if the round has not ended.
+//
+// A datagram client that only claimed here has nearly always had its outcome from another gateway, so it can wait.
+// So can all but one row of each connection: a client needs no more, and one stranger could fill the table with them.
+func (r *round) pack(t *table, end *relay.Ending) []*parcel {
+	p := packer{filling: map[parcelKind]int32{}, places: t.places}
+	defer clear(t.places)
+	shards := r.gateway.Net.At(r.number).Positions[0].Shards
+	served := map[streams.ID]bool{}
+
+	r.mu.Lock()
+	for last := t.rows.len; r.packed < last; r.packed++ {
+		row := t.rows.at(r.packed)
+		kind := parcelKind{int(row.shard) % shards, urgency(row.uploaded)}
+		if end != nil {
+			kind.shard = end.ShardOf(row.shard, row.id)
+		}
+		if conn := row.peer.conn; conn != 0 {
+			kind.urgency = urgency(!served[conn])
+			served[conn] = true
+		}
+		p.add(row, kind)
+
+		if r.packed%chunkLen == 0 { // requests must not wait for the whole table
+			r.mu.Unlock()
+			r.mu.Lock()
+		}
+	}
+	r.mu.Unlock()
+
+	for _, row := range p.copies {
+		at := p.places[row.id]
+		p.parcels[at.parcel].addRow(row, at.id)
+	}
+	r.parcels = append(r.parcels, p.parcels...)
+	return p.parcels
+}
+
+// deliver fetches a parcel's outcomes, sends them, and reports whether it could. It calls
+// notIncluded, unless that is nil, for each row whose onion a committed round lacks.
+func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notIncluded func(*row)) bool {
+	answers, err := g.Relay.Lookup(ctx, end, p.shard, p.ids, p.early)
+	if err != nil {
+		return false
+	}
+
+	g.sendMany(p.urgency, p.rows, func(out *outbox, k int) {
+		r := p.rows[k]
+		var outcome wire.Outcome
+		answers.Outcome(int(p.places[k]), &outcome)
+		if outcome.Status == wire.NotIncluded && notIncluded != nil {
+			notIncluded(r)
+		}
+		if p.late && r.peer.conn != 0 {
+			g.found.add(r.id, outcome)
+		}
+		atomic.StoreUint32(&r.sent, 1)
+		out.outcome(&r.requester, &outcome)
+	})
+	return true
+}

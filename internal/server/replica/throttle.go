@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// An overloaded network lets only a share of its clients into each round (gateway/load.go). Each replica of position 1
+// works that share out, and a gateway follows the majority. It is a hint, so it is not logged. It is the lower of two:
+//
+//   - the median of what the gateways say that they can carry. One slow or stolen gateway does not count,
+//     and its clients go to the others;
+//   - what the workers of all positions can mix in time, judged by when rounds commit.
+//
+// Faults make rounds late too, and so do floods, and neither may silence the clients. So the second falls only after
+// several late rounds in a row, each with enough uploads to be the cause. And it never falls below the part of the
+// network's capacity that would have been in time. If the workers are fast enough for the capacity, that is all of it.
+
+const (
+	// These are parts of the period after the deadline. A round that has not committed by 5/6 counts as 1.
+	wantedLatency = 0.6
+	lateLatency   = 0.7
+
+	// lateRounds must be late before the share first falls. A new share takes two rounds to act.
+	lateRounds = 3
+	// fewUploads is the uploads for each shard and second of the period that any worker mixes with ease.
+	fewUploads = 2000
+)
+
+// A throttle is safe for concurrent use. Its zero value lets everybody in.
+type throttle struct {
+	mu       sync.Mutex
+	gateways map[netconf.ID]reportedLoad
+	shed     float64                     // the part of the clients that the workers cannot take
+	recent   [ticket.BlockRounds]float64 // the part that was shed for any reason in each of the last rounds, the latest first
+	late     int                         // rounds in a row
+}
+
+type reportedLoad struct {
+	share    uint8
+	received time.Time
+}
+
+func (t *throttle) serveLoad(_ context.Context, req rpc.Request, _ api.None) ([]byte, error) {
+	if len(req.Body) != 1 {
+		return nil, rpc.ErrBadRequest
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.gateways == nil {
+		t.gateways = map[netconf.ID]reportedLoad{}
+	}
+	t.gateways[req.From] = reportedLoad{req.Body[0], time.Now()}
+	return nil, nil
+}
+
+// share is as in wire.Answer.
+func (t *throttle) share(period time.Duration) uint8 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	share := uint8((1 - t.shed) * wire.Everybody)
+
+	var reported []uint8
+	for _, load := range t.gateways {
+		if time.Since(load.received) < api.LoadPeriods*period {
+			reported = append(reported, load.share)
+		}
+	}
+	if len(reported) > 0 {
+		slices.Sort(reported)
+		share = min(share, reported[len(reported)/2])
+	}
+	return share
+}
+
+// noteRound takes a round's uploads and its latency, as a part of the period.
+func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
+	share := t.share(e.Period)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	present := 1 - slices.Max(t.recent[:]) // a silent client hears of a higher share only within so many rounds
+	copy(t.recent[1:], t.recent[:])
+	t.recent[0] = 1 - float64(share)/wire.Everybody
+
+	inTime := wantedLatency / max(latency, 0.01) // the part of these uploads that would have been
+	floor := float64(uploads) * inTime / float64(e.Capacity)
+	few := float64(uploads) < fewUploads*e.Period.Seconds()*float64(e.Positions[0].Shards)
+	carried := 1 - t.shed
+
+	switch {
+	case latency <= lateLatency:
+		t.late = 0
+		carried = max(carried, max(present, 1.0/wire.Everybody)*inTime, floor)
+	case few:
+		t.late = 0
+	case t.late+1 < lateRounds:
+		t.late++
+	default:
+		t.late = lateRounds - 2
+		carried = max(min(carried, present*inTime), floor)
+	}
+	t.shed = 1 - min(carried, 1)
+}
+
+// timeRound tells the throttle how long a round took. It runs from the round's deadline to its cutoff.
+func (r *Replica) timeRound(ctx context.Context, round uint64) {
+	latency := func() float64 { return r.clock.Now().Sub(r.Net.Deadline(round)).Seconds() / r.Net.Period.Seconds() }
+	if latency() > wantedLatency/2 {
+		return // this replica has only just started, or was paused
+	}
+	input, err := wait(ctx, r, record.Input, round)
+	if err != nil {
+		return
+	}
+	uploads := 0
+	for shard := range input.Shards {
+		uploads += input.Source(shard).Len
+	}
+
+	if ended, err := wait(ctx, r, record.Outcome, round); err == nil && ended.Committed {
+		r.throttle.noteRound(r.Net.At(round), uploads, latency())
+	} else if latency() > lateLatency {
+		r.throttle.noteRound(r.Net.At(round), uploads, 1)
+	}
+}
