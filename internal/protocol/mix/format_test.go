@@ -27,7 +27,7 @@ func TestTheBytesOfThisFormat(t *testing.T) {
 	}
 	inputs := make([][]byte, 2)
 	for k := range 300 {
-		o, _, _ := c.route.Wrap(new(core(k/2, k)), random)
+		o, _, _ := c.route.Wrap(new(core(k/2, k)), uint16(k%2), random)
 		if k%11 == 0 {
 			o[k%onion.Size] ^= 1
 		} else if k%13 == 0 {

@@ -34,7 +34,7 @@ func stages() (all [onion.Positions]stage) {
 	var input, replies []byte
 	var key ShuffleKey
 	for body := range 2 {
-		o, _, _ := must(onion.NewRoute(set)).Wrap(new(core(1, body)), random)
+		o, _, _ := must(onion.NewRoute(set)).Wrap(new(core(1, body)), 0, random)
 		input = append(input, o[:]...)
 	}
 	for i := range all {

@@ -105,7 +105,7 @@ func core(mailbox, body int) (c onion.Core) {
 }
 
 // Promise: exactly two distinct bodies swap, every other mailbox gets empty
-// replies, and every copy of an onion gets the reply, wherever it came in.
+// replies, and every copy of an onion in its own shard gets the reply. One in another shard changes nothing.
 func TestMailboxRule(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var shards [onion.Positions]int
@@ -117,12 +117,14 @@ func TestMailboxRule(t *testing.T) {
 			core   onion.Core
 			keys   onion.ReplyKeys
 			broken bool
+			shard  int
 		}
 		inputs, uploads := make([][]byte, shards[0]), make([][]upload, shards[0])
 		bodies := map[byte]map[onion.Body]bool{}
 		for range rapid.IntRange(0, 20).Draw(t, "onions") {
 			u := upload{core: core(rapid.IntRange(0, 5).Draw(t, "mailbox"), rapid.IntRange(0, 3).Draw(t, "body"))}
-			o, keys, _ := c.route.Wrap(&u.core, rand.Reader)
+			u.shard = rapid.IntRange(0, shards[0]-1).Draw(t, "shard")
+			o, keys, _ := c.route.Wrap(&u.core, uint16(u.shard), rand.Reader)
 			u.keys, u.broken = keys, rapid.IntRange(0, 9).Draw(t, "broken") == 0
 			if u.broken {
 				o[rapid.IntRange(0, onion.Size-1).Draw(t, "byte")] ^= 0x80
@@ -132,7 +134,7 @@ func TestMailboxRule(t *testing.T) {
 				}
 				bodies[u.core[0]][onion.Body(u.core[onion.MailboxSize:])] = true
 			}
-			for _, i := range rapid.SliceOfN(rapid.IntRange(0, shards[0]-1), 1, 3).Draw(t, "copies") {
+			for _, i := range append(rapid.SliceOfN(rapid.IntRange(0, shards[0]-1), 0, 3).Draw(t, "copies"), u.shard) {
 				inputs[i], uploads[i] = append(inputs[i], o[:]...), append(uploads[i], u)
 			}
 		}
@@ -148,7 +150,7 @@ func TestMailboxRule(t *testing.T) {
 					}
 				}
 				got, ok := u.keys.Open(onion.Reply(item(replies, onion.ReplySize, k)))
-				if ok == u.broken || ok && got != want {
+				if ok == (u.broken || i != u.shard) || ok && got != want {
 					t.Fatalf("shard %d, onion %d: opened %v, body %x, want %x", i, k, ok, got, want)
 				}
 			}
@@ -186,8 +188,7 @@ func TestMatchDeduplicatesAcrossShards(t *testing.T) {
 					}
 				}
 				want := make([]byte, onion.ReplySizeAt(3))
-				key := keys[string(o)]
-				key.Seal(want, body[:])
+				onion.SealReplies(want, 3, []onion.ReplyKey{keys[string(o)]}, func(int) []byte { return body[:] })
 				if !bytes.Equal(item(replies, len(want), k), want) {
 					t.Fatalf("shard %d, onion %d: wrong reply", i, k)
 				}
@@ -205,11 +206,13 @@ func (c *chain) wrapAt(position int, content onion.Core) ([]byte, onion.ReplyKey
 	return o, keys[position-1]
 }
 
-func (c *chain) idle(n int) (onions []byte) {
+func (c *chain) idle(n int) []byte { return c.idleIn(0, n) }
+
+func (c *chain) idleIn(shard uint16, n int) (onions []byte) {
 	for range n {
 		var content onion.Core
 		rand.Read(content[:])
-		o, _, _ := c.route.Wrap(&content, rand.Reader)
+		o, _, _ := c.route.Wrap(&content, shard, rand.Reader)
 		onions = append(onions, o[:]...)
 	}
 	return onions
@@ -270,7 +273,7 @@ func TestEveryNoiseOnionLeavesWithNoClients(t *testing.T) {
 
 func TestNothingLeavesForOtherBytesThanTheLoggedOnes(t *testing.T) {
 	c := newChain([3]int{2, 2, 2})
-	r, inputs := c.rounds[0], [][]byte{c.idle(5), c.idle(5)}
+	r, inputs := c.rounds[0], [][]byte{c.idle(5), c.idleIn(1, 5)}
 	peeled, cells, input := scatter(r, ShuffleKey{}, inputs)
 	_, otherCells, _ := scatter(r, ShuffleKey{}, [][]byte{inputs[0][onion.Size:], inputs[1]})
 	if _, err := r.Gather(column(otherCells, 0), input); !errors.Is(err, ErrChanged) {

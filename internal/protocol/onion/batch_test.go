@@ -49,9 +49,27 @@ func FuzzWrapBatch(f *testing.F) {
 	})
 }
 
+func TestOnionsForDifferentShardsAreWrappedTogether(t *testing.T) {
+	const n = Batch + 5
+	c := fixedChain()
+	w := c.crowd(1, n, nil)
+	shards := make([]uint16, n)
+	for k := range shards {
+		shards[k] = uint16(k * k / 3 % c.route.Shards())
+	}
+	c.route.WrapEach(w.sealed, w.cores, shards, w.ephemeral, w.keys)
+
+	for k, shard := range shards {
+		want, keys, _ := c.route.Wrap(&w.cores[k], shard, bytes.NewReader(w.ephemeral[k*Positions*KeySize:]))
+		if !bytes.Equal(item(w.sealed, Size, k), want[:]) || keys != w.keys[k] {
+			t.Fatalf("onion %d differs", k)
+		}
+	}
+}
+
 // sealUnderZeros makes a layer whose only fault is that its key has small order.
 func (c *chain) sealUnderZeros(buf []byte, position int, enc [32]byte) {
-	messages, _ := new(schedule).derive(&c.route.layers[position-1], [][32]byte{{}}, [][32]byte{enc})
+	messages, _ := new(schedule).derive([][32]byte{{}}, [][32]byte{enc}, &c.route.layers[position-1])
 	frame(&messages[0], buf, &enc)
 	aead16.Seal(messages)
 }
@@ -82,7 +100,7 @@ func FuzzOpenBatch(f *testing.F) {
 		private := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(c.keys[p-1][:]))))
 		for k, fate := range fates[:n] {
 			sealed, want, wantKey, opens := item(w.sealed, SizeAt(p), k), make([]byte, SizeAt(p+1)), ReplyKey{}, false
-			r, err := hpke.NewRecipient(sealed[:KeySize], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(p))
+			r, err := hpke.NewRecipient(sealed[:KeySize], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(p, 0))
 			if err == nil && fate%8 != 4 {
 				if plain, err := r.Open(nil, sealed[KeySize:]); err == nil {
 					want, wantKey, opens = plain, ReplyKey(must(r.Export(replyExport, KeySize))), true
@@ -102,14 +120,15 @@ func TestRepliesInBatches(t *testing.T) {
 		sealed = append(sealed, core[MailboxSize:]...)
 	}
 	for p := Positions; p >= 1; p-- {
-		keys, outer, want := make([]ReplyKey, n), make([]byte, n*ReplySizeAt(p)), make([]byte, ReplySizeAt(p))
+		keys, outer := make([]ReplyKey, n), make([]byte, n*ReplySizeAt(p))
 		for k := range keys {
 			keys[k] = w.keys[k][p-1]
 		}
 		inner := func(k int) []byte { return item(sealed, ReplySizeAt(p+1), k) }
-		SealReplies(outer, keys, inner)
+		SealReplies(outer, p, keys, inner)
 		for k := range keys {
-			if keys[k].Seal(want, inner(k)); !bytes.Equal(item(outer, len(want), k), want) {
+			want := replyLayer(p, keys[k], inner(k))
+			if !bytes.Equal(item(outer, len(want), k), want) {
 				t.Fatalf("position %d: reply %d differs", p, k)
 			}
 			if k%4 == p {
@@ -143,5 +162,5 @@ func BenchmarkOnion(b *testing.B) {
 	run("WrapFrom", 1, func() { c.route.WrapFrom(w.sealed[:Size], 1, &w.cores[0], w.ephemeral) })
 	run("OpenBatch", Batch, func() { opener.OpenBatch(inner, w.sealed, keys, ok) })
 	run("WrapBatch", Batch, func() { c.route.WrapBatch(w.sealed, 1, w.cores, w.ephemeral, w.keys) })
-	run("SealReplies", Batch, func() { SealReplies(inner, keys, func(int) []byte { return w.sealed[:ReplySizeAt(2)] }) })
+	run("SealReplies", Batch, func() { SealReplies(inner, 1, keys, func(int) []byte { return w.sealed[:ReplySizeAt(2)] }) })
 }

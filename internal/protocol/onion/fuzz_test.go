@@ -35,7 +35,7 @@ func FuzzLayer(f *testing.F) {
 		var want []byte
 		if len(sealed) == SizeAt(p) {
 			private := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(c.keys[p-1][:]))))
-			r, err := hpke.NewRecipient(sealed[:KeySize], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(p))
+			r, err := hpke.NewRecipient(sealed[:KeySize], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(p, 0))
 			if err == nil {
 				want, _ = r.Open(nil, sealed[KeySize:])
 			}
@@ -53,14 +53,10 @@ func FuzzReply(f *testing.F) {
 	route := fixedChain().route
 	first, second := route.Drop(&[32]byte{1}, true), route.Drop(&[32]byte{1}, false)
 	core := second.Seal(&Payload{7})
-	_, keys, _ := route.Wrap(&core, rand.NewChaCha8([32]byte{}))
+	_, keys, _ := route.Wrap(&core, 0, rand.NewChaCha8([32]byte{}))
 	seal := func(body []byte) []byte {
-		for _, key := range slices.Backward(keys[:]) {
-			sealed := make([]byte, len(body)+TagSize)
-			key.Seal(sealed, body)
-			body = sealed
-		}
-		return body
+		reply := keys.Seal(Body(body))
+		return reply[:]
 	}
 	genuine := seal(core[MailboxSize:])
 	f.Add(genuine, core[MailboxSize:])

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"testing/iotest"
 
 	"filippo.io/edwards25519"
+	"golang.org/x/crypto/chacha20poly1305"
 )
 
 type chain struct {
@@ -40,7 +42,7 @@ func (c *chain) open(position int, sealed []byte) ([]byte, ReplyKey, bool) {
 
 func (c *chain) wrap() (core Core, o Onion, keys ReplyKeys) {
 	rand.Read(core[:])
-	o, keys, _ = c.route.Wrap(&core, rand.Reader)
+	o, keys, _ = c.route.Wrap(&core, 0, rand.Reader)
 	return core, o, keys
 }
 
@@ -51,7 +53,7 @@ func TestTheStandardLibraryOpensOurOnions(t *testing.T) {
 		sealed := o[:]
 		for i := range Positions {
 			private := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(c.keys[i][:]))))
-			r := must(hpke.NewRecipient(sealed[:KeySize], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(i+1)))
+			r := must(hpke.NewRecipient(sealed[:KeySize], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(i+1, 0)))
 			var err error
 			if sealed, err = r.Open(nil, sealed[KeySize:]); err != nil {
 				t.Fatalf("position %d: %v", i+1, err)
@@ -75,7 +77,7 @@ func TestWeOpenTheStandardLibrarysOnions(t *testing.T) {
 		sealed, keys := core[:], ReplyKeys{}
 		for i, offer := range slices.Backward(c.set.Offers[:]) {
 			public := must(hpke.NewDHKEMPublicKey(must(ecdh.X25519().NewPublicKey(offer.Key[:]))))
-			enc, s, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(i+1))
+			enc, s, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), c.set.Info(i+1, 0))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -99,31 +101,94 @@ func TestWeOpenTheStandardLibrarysOnions(t *testing.T) {
 	}
 }
 
+// replyLayer adds one position's layer to a reply, with x/crypto alone.
+func replyLayer(position int, key ReplyKey, inner []byte) []byte {
+	sealed := must(chacha20poly1305.New(key[:])).Seal(nil, make([]byte, 12), inner, nil)
+	if position == 2 {
+		return sealed[:len(inner)]
+	}
+	return sealed
+}
+
 func TestReplies(t *testing.T) {
 	c := newChain()
 	_, _, keys := c.wrap()
 	body := Body{1, 2, 3}
 	sealed := body[:]
-	for i, key := range slices.Backward(keys[:]) {
-		outer := make([]byte, len(sealed)+TagSize)
-		key.Seal(outer, sealed)
-		if sealed = outer; len(sealed) != ReplySizeAt(i+1) {
+	for i, size := range slices.Backward([]int{128, 112, 112}) {
+		sealed = replyLayer(i+1, keys[i], sealed)
+		if len(sealed) != size || ReplySizeAt(i+1) != size {
 			t.Fatalf("%d bytes leave position %d", len(sealed), i+1)
 		}
 	}
-	if got, ok := keys.Open(Reply(sealed)); !ok || got != body || len(sealed) != 144 {
-		t.Fatalf("a reply of %d bytes opened: %v", len(sealed), ok)
+	reply := Reply(sealed)
+	if got, ok := keys.Open(reply); !ok || got != body || !keys[0].Sealed(&reply) || keys.Seal(body) != reply {
+		t.Fatalf("the reply opened: %v", ok)
 	}
 	for i := range sealed {
-		changed := Reply(sealed)
+		changed := reply
 		changed[i] ^= 1
-		if got, ok := keys.Open(changed); ok || got != (Body{}) {
+		if got, ok := keys.Open(changed); ok || got != (Body{}) || keys[0].Sealed(&changed) {
 			t.Fatalf("opened with byte %d changed", i)
 		}
 	}
 	_, _, others := c.wrap()
-	if _, ok := others.Open(Reply(sealed)); ok {
+	if _, ok := others.Open(reply); ok || others[0].Sealed(&reply) {
 		t.Fatal("another onion's keys opened it")
+	}
+}
+
+// Position 1 seals whatever it is sent. The client must then stop asking, and must not use the reply.
+func TestAReplyThatIsChangedBeforePosition1IsSealedAndDoesNotOpen(t *testing.T) {
+	_, _, keys := newChain().wrap()
+	for i := range ReplySizeAt(2) {
+		inner := replyLayer(2, keys[1], replyLayer(3, keys[2], make([]byte, BodySize)))
+		inner[i] ^= 1
+		reply := Reply(replyLayer(1, keys[0], inner))
+		if _, opens := keys.Open(reply); opens || !keys[0].Sealed(&reply) {
+			t.Fatalf("with byte %d changed, it opened: %v", i, opens)
+		}
+	}
+}
+
+func TestAStoredReplyOfVersion5StillOpens(t *testing.T) {
+	_, o, keys := newChain().wrap()
+	body := Body{1, 2, 3}
+	old := body[:]
+	for _, key := range slices.Backward(keys[:]) {
+		old = replyLayer(1, key, old) // each position added a tag
+	}
+
+	short := ShortenVersion5(old)
+	if reply, ok := keys.Convert(&short); !ok || reply != keys.Seal(body) || len(old) != Version5ReplySize {
+		t.Fatalf("converted: %v", ok)
+	}
+	for i := range short {
+		changed := short
+		changed[i] ^= 1
+		if _, ok := keys.Convert(&changed); ok {
+			t.Fatalf("converted with byte %d changed", i)
+		}
+	}
+	if sum := sha256.Sum256(o[:]); o.ID(ShardByID) != ID(sum[:]) {
+		t.Error("its ID has changed")
+	}
+}
+
+func TestAnOnionOpensOnlyInTheShardThatItNames(t *testing.T) {
+	c := newChain()
+	opener := must(c.route.Opener(1, &c.keys[0]))
+	for named := range uint16(c.route.Shards()) {
+		o, _, _ := c.route.Wrap(new(Core), named, rand.Reader)
+		for shard := range uint16(c.route.Shards()) {
+			_, opens := opener.In(int(shard)).Open(make([]byte, SizeAt(2)), o[:])
+			if sameID := o.ID(shard) == o.ID(named); opens != (shard == named) || sameID != opens {
+				t.Errorf("an onion for shard %d in shard %d: opened %v, same ID %v", named, shard, opens, sameID)
+			}
+		}
+	}
+	if _, _, err := c.route.Wrap(new(Core), uint16(c.route.Shards()), rand.Reader); err == nil {
+		t.Error("wrapped for a shard that does not exist")
 	}
 }
 
@@ -147,7 +212,7 @@ func TestOnlyTheOnionItselfOpens(t *testing.T) {
 	} {
 		set := c.set
 		change(&set)
-		other, _, _ := must(NewRoute(set)).Wrap(new(Core), rand.Reader)
+		other, _, _ := must(NewRoute(set)).Wrap(new(Core), 0, rand.Reader)
 		bad[name] = other[:]
 	}
 	for name, sealed := range bad {
@@ -163,7 +228,7 @@ func TestOnlyTheOnionItselfOpens(t *testing.T) {
 func TestNoiseIsAClientsOnionWithoutItsOuterLayers(t *testing.T) {
 	c, core, ephemeral := newChain(), Core{1}, make([]byte, Positions*KeySize)
 	mathrand.NewChaCha8([32]byte{}).Read(ephemeral)
-	o, keys, _ := c.route.Wrap(&core, bytes.NewReader(ephemeral))
+	o, keys, _ := c.route.Wrap(&core, 0, bytes.NewReader(ephemeral))
 	sealed := o[:]
 	for p := 1; p <= Positions+1; p++ {
 		noise := make([]byte, SizeAt(p))
@@ -175,7 +240,7 @@ func TestNoiseIsAClientsOnionWithoutItsOuterLayers(t *testing.T) {
 			sealed, _, _ = c.open(p, sealed)
 		}
 	}
-	if _, _, err := c.route.Wrap(&core, iotest.ErrReader(iotest.ErrTimeout)); err == nil {
+	if _, _, err := c.route.Wrap(&core, 0, iotest.ErrReader(iotest.ErrTimeout)); err == nil {
 		t.Fatal("wrapped without randomness")
 	}
 }

@@ -1,7 +1,6 @@
 package record_test
 
 import (
-	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
@@ -24,7 +23,7 @@ func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 		}
 		e := nt.Zoned(strings.Repeat(".", n), n*n)
 		orders := e.Orders(1, nil)
-		a, err := record.NewAssignment(e, workers, rand.Reader)
+		a, err := record.NewAssignment(e, workers)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +64,7 @@ func TestLogsAreInTwoZonesAndOneOutlastsAnyZone(t *testing.T) {
 			}
 		}
 
-		a, err := record.NewAssignment(e, live, rand.Reader)
+		a, err := record.NewAssignment(e, live)
 		reserve, reserveErr := record.NewReserve(e, live)
 		for _, err := range []error{err, reserveErr} {
 			if errors.Is(err, record.ErrOneZone) != (len(zones) < 2) {

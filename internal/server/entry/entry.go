@@ -61,7 +61,7 @@ func CheckFormat(folder durable.Folder) error {
 		_, log := durable.RoundOf(name, "intake")
 		_, table := durable.RoundOf(name, "replies")
 		if log || table {
-			return fmt.Errorf("%s is in format 1, but this program reads only format 2; delete the files whose names begin with intake-, replies-, and start the node again", name)
+			return fmt.Errorf("%s is in format 1, but this program reads only later ones; delete the files whose names begin with intake-, replies-, and start the node again", name)
 		}
 	}
 	return err
@@ -165,6 +165,7 @@ func (s *store) Sweep() {
 	err := errors.Join(
 		durable.Sweep(s.Disk, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
 		durable.Sweep(s.Disk, RepliesFile, s.lapsed, s.Disk.Remove),
+		durable.Sweep(s.Disk, version5RepliesFile, s.lapsed, s.Disk.Remove), // those that ConvertTables could not read
 	)
 	if err != nil {
 		s.Log.Warn("could not remove old files", "err", err)

@@ -21,7 +21,7 @@ import (
 // RepliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
 // decrypted without a client's keys. It is a checked file (durable.WithSums), and the name includes
 // the format's version.
-const RepliesFile = "replies2"
+const RepliesFile = "replies3"
 
 // maxOldTable bounds a table whose edition is no longer known. It is room for several million replies.
 const maxOldTable = 1 << 30

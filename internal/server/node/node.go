@@ -194,6 +194,10 @@ func (s server) runWorker(ctx context.Context) error {
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
+	if err := entry.ConvertTables(ctx, durable.Dir(s.cfg.Data), s.log); err != nil {
+		return err
+	}
+
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{

@@ -30,7 +30,7 @@ func FuzzOffer(f *testing.F) {
 		if again, err := parseOffer(nt.Must(json.Marshal(o))); err != nil || again != o {
 			t.Fatalf("%v came back as %v, %v", o, again, err)
 		}
-		nt.Must(onion.NewRoute(onion.KeySet{Offers: [...]onion.Offer{o.Offer, o.Offer, o.Offer}})).Wrap(new(onion.Core), bytes.NewReader(make([]byte, 96)))
+		nt.Must(onion.NewRoute(onion.KeySet{Offers: [...]onion.Offer{o.Offer, o.Offer, o.Offer}})).Wrap(new(onion.Core), 0, bytes.NewReader(make([]byte, 96)))
 	})
 }
 
@@ -38,12 +38,12 @@ func FuzzOffer(f *testing.F) {
 func FuzzShare(f *testing.F) {
 	secret := &mix.Secret{1, 2, 3}
 	const three = sharing(netconf.MinReplicas)
-	f.Add(uint8(0), uint8(1), three.share(secret, 0))
+	f.Add(uint8(0), uint8(1), three.share(secret[:], 0))
 	f.Fuzz(func(t *testing.T, spoilt, missing uint8, b []byte) {
-		shares := [][]byte{three.share(secret, 0), three.share(secret, 1), three.share(secret, 2)}
+		shares := [][]byte{three.share(secret[:], 0), three.share(secret[:], 1), three.share(secret[:], 2)}
 		shares[missing%3] = nil
 		shares[spoilt%3] = b
-		if got, ok := three.combine(shares, secret.Hash()); ok && *got != *secret || !ok && spoilt%3 == missing%3 {
+		if got, ok := combine(three, shares, secret); ok && *got != *secret || !ok && spoilt%3 == missing%3 {
 			t.Fatalf("combined: %v", ok)
 		}
 	})
@@ -79,7 +79,7 @@ func FuzzEndpoints(f *testing.F) {
 		f.Add("worker0.p2", path, []byte{})
 	}
 	f.Add("worker0.p2", "/replies/1", record.Replies.Encode(make(mix.Manifest, 2)))
-	f.Add("replica1.p2", "/share/1", make([]byte, len(mix.Digest{})+sharing(netconf.MinReplicas).shareSize()))
+	f.Add("replica1.p2", "/share/1", make([]byte, len(mix.Digest{})+sharing(netconf.MinReplicas).shareSize(len(secret))))
 	f.Add("replica1.p2", "/share/1", plan.Secret[:])
 	folder := durable.Dir(f.TempDir())
 	f.Fuzz(func(t *testing.T, caller, path string, body []byte) {

@@ -37,7 +37,7 @@ func TestASecretIsRecoveredFromAPeersMemory(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				defer time.Sleep(time.Second) // the losers of races linger
 				disks := [2]durable.Dir{durable.Dir(t.TempDir()), durable.Dir(t.TempDir())}
-				if err := disks[0].Write(durable.Name(shareFile, 1, secret.Hash()), sharing(netconf.MinReplicas).share(&secret, 0)); err != nil {
+				if err := disks[0].Write(durable.Name(shareFile, 1, secret.Hash()), sharing(netconf.MinReplicas).share(secret[:], 0)); err != nil {
 					t.Fatal(err)
 				}
 				pair := bootPair(n, disks)

@@ -12,21 +12,29 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 )
 
+// combine tries to make a secret from shares, given its hash.
+func combine(n sharing, shares [][]byte, want *mix.Secret) (*mix.Secret, bool) {
+	if got := n.combine(shares, len(want), want.Hash()); got != nil {
+		return (*mix.Secret)(got), true
+	}
+	return nil, false
+}
+
 func TestAMajorityOfSharesAndNoFewerMakeTheSecret(t *testing.T) {
 	secret := new(mix.Secret)
 	rand.Read(secret[:])
 	for _, n := range []sharing{netconf.MinReplicas, netconf.MaxReplicas} {
-		if n.shareSize() > api.MaxSecretShare {
-			t.Errorf("a share of %d bytes does not fit in a call", n.shareSize())
+		if n.shareSize(len(secret)) > api.MaxSecretShare {
+			t.Errorf("a share of %d bytes does not fit in a call", n.shareSize(len(secret)))
 		}
 		for set := range uint(1) << n {
 			shares := make([][]byte, n)
 			parts := map[mix.Secret]bool{}
 			for k := range shares {
 				if set>>k&1 == 1 {
-					shares[k] = n.share(secret, k)
+					shares[k] = n.share(secret[:], k)
 				}
-				for part := range slices.Chunk(shares[k], partSize) {
+				for part := range slices.Chunk(shares[k], len(secret)) {
 					parts[mix.Secret(part)] = true
 				}
 				if bytes.Contains(shares[k], secret[:8]) {
@@ -35,7 +43,7 @@ func TestAMajorityOfSharesAndNoFewerMakeTheSecret(t *testing.T) {
 			}
 
 			majority := bits.OnesCount(set) >= netconf.Majority(int(n))
-			if got, ok := n.combine(shares, secret.Hash()); ok != majority || (ok && *got != *secret) {
+			if got, ok := combine(n, shares, secret); ok != majority || (ok && *got != *secret) {
 				t.Errorf("shares %05b of %d: combined is %v", set, n, ok)
 			}
 			if (len(parts) == n.parts()) != majority {
@@ -52,11 +60,11 @@ func TestWrongSharesAreLeftOut(t *testing.T) {
 		for second := range first {
 			shares := make([][]byte, n)
 			for k := range shares {
-				shares[k] = n.share(secret, k)
+				shares[k] = n.share(secret[:], k)
 			}
 			rand.Read(shares[first])
 			rand.Read(shares[second])
-			if got, ok := n.combine(shares, secret.Hash()); !ok || *got != *secret {
+			if got, ok := combine(n, shares, secret); !ok || *got != *secret {
 				t.Errorf("no secret when shares %d and %d are wrong", first, second)
 			}
 		}

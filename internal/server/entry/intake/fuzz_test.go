@@ -38,7 +38,7 @@ func FuzzLog(f *testing.F) {
 
 // Whatever a table holds, a reply is given only for the ID that it is stored under.
 func FuzzLookup(f *testing.F) {
-	table := NewIndex(slices.Concat(make([]byte, onion.Size), bytes.Repeat([]byte{1}, onion.Size))).Table(bytes.Repeat([]byte{7}, 2*onion.ReplySize))
+	table := NewIndex(slices.Concat(make([]byte, onion.Size), bytes.Repeat([]byte{1}, onion.Size)), 0).Table(bytes.Repeat([]byte{7}, 2*onion.ReplySize))
 	f.Add(table, slices.Concat(table[RowSize:][:IDSize], make([]byte, IDSize)))
 	f.Fuzz(func(t *testing.T, table, ids []byte) {
 		answers, err := Lookup(bytes.NewReader(table), int64(len(table)), ids)

@@ -103,9 +103,9 @@ func TestTwoLostFilesAreNotAnEmptyShard(t *testing.T) {
 func TestLookup(t *testing.T) {
 	in := onions(100)
 	replies := onions(100)[:100*onion.ReplySize]
-	table := NewIndex(in).Table(replies)
+	table := NewIndex(in, 0).Table(replies)
 	for k := range 100 {
-		id := (*onion.Onion)(in[k*onion.Size:]).ID()
+		id := (*onion.Onion)(in[k*onion.Size:]).ID(0)
 		got, err := Lookup(bytes.NewReader(table), int64(len(table)), slices.Concat(id[:], onions(1)[:IDSize]))
 		want := slices.Concat([]byte{1}, replies[k*onion.ReplySize:][:onion.ReplySize], make([]byte, AnswerSize))
 		if err != nil || !bytes.Equal(got, want) {
@@ -149,12 +149,12 @@ func BenchmarkLookup(b *testing.B) {
 	in := onions(rows)
 	var ids []byte
 	for o := range slices.Chunk(in[:asked*onion.Size], onion.Size) {
-		id := (*onion.Onion)(o).ID()
+		id := (*onion.Onion)(o).ID(0)
 		ids = append(ids, id[:]...)
 	}
 	var all [tables]*Table
 	for k := range all {
-		all[k], _ = NewTable(NewIndex(in).Table(in))
+		all[k], _ = NewTable(NewIndex(in, 0).Table(in))
 	}
 
 	for name, lookup := range map[string]func(*Table){

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"crypto/rand"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -33,15 +32,15 @@ func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 	for _, silent := range []string{"", "worker0.p1"} {
 		bubble.Test(t, func(t *testing.T) {
 			n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
-			r := New(n, rpc.NewClient(refusing{silent}))
+			r := New(n, netconf.ID{Position: 1, Role: netconf.Gateway}, rpc.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1
-			assignment := netconftest.Must(record.NewAssignment(n.Newest(), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.Reader))
-			r.intakes[round%2] = openIntake{round, assignment, new(lazyReserve)}
+			assignment := netconftest.Must(record.NewAssignment(n.Newest(), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}))
+			r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: new(lazyReserve)}
 			time.Sleep(time.Until(n.Opens(round)))
 			ctx, cancel := context.WithTimeout(t.Context(), n.Period*9/10)
 			defer cancel()
 			var held atomic.Int64
-			if err := r.Submit(ctx, round, make([]onion.Onion, 1), Progress{Held: func([]int) { held.Add(1) }}); err == nil {
+			if err := r.Submit(ctx, round, 0, make([]onion.Onion, 1), func() { held.Add(1) }); err == nil {
 				t.Error("the onion was accepted")
 			}
 			if got := held.Load(); silent == "" && (got < 5 || got > 6) || silent != "" && got > 0 {

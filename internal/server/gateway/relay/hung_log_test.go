@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"net"
 	"slices"
@@ -33,7 +32,7 @@ func TestAHungIntakeLogDoesNotCostAConnectionForEachBatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	workers := []record.IntakeReplica{{Worker: 0}, {Worker: 1}, {Worker: 2}}
-	assignment := nt.Must(record.NewAssignment(nt.Zoned("...", 1), workers, rand.Reader))
+	assignment := nt.Must(record.NewAssignment(nt.Zoned("...", 1), workers))
 	hung := assignment.Logs[0][0].Worker
 
 	routes := map[string]string{}
@@ -63,11 +62,11 @@ func TestAHungIntakeLogDoesNotCostAConnectionForEachBatch(t *testing.T) {
 	r := Connect(node(netconf.ID{Position: 1, Role: netconf.Gateway}))
 	go r.Run(t.Context())
 	round := n.RoundAt(time.Now())
-	r.intakes[round%2] = openIntake{round, assignment, new(lazyReserve)}
+	r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: new(lazyReserve)}
 
 	batches := effort.Pick(4, 30)
 	for range batches {
-		if err := r.Submit(t.Context(), round, make([]onion.Onion, 1), Progress{}); err != nil {
+		if err := r.Submit(t.Context(), round, 0, make([]onion.Onion, 1), nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -19,7 +19,7 @@ func TestAStarvedGatewayPingsNoWorker(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := netconftest.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 		var calls atomic.Int64
-		r := New(n, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
+		r := New(n, netconf.ID{Position: 1, Role: netconf.Gateway}, rpc.NewClient(rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte {
 			calls.Add(1)
 			return []byte{}
 		})))
