@@ -30,7 +30,7 @@ func TestKeyScheduleOnWycheproofSecrets(t *testing.T) {
 			}
 			secrets[lane] = [32]byte(v.Shared)
 			encs[lane] = [32]byte(v.Public)
-			messages, replyKeys := new(schedule).derive(&l, secrets[:], encs[:])
+			messages, replyKeys := new(schedule).derive(secrets[:], encs[:], &l)
 
 			// Opening a message checks the key and the nonce.
 			recipient := must(hpke.NewRecipient(v.Public, private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info))

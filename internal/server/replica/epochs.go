@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"maps"
@@ -192,7 +191,7 @@ func (s *epochStore) begin(ctx context.Context) error {
 	earlier := s.epochs
 	replace := !s.follows(enforced)
 	s.mu.Unlock()
-	next := earlier.Next(s.Net.Schedule, s.openRound(), sha256.Sum256(secret[:]), enforced, replace)
+	next := earlier.Next(s.Net.Schedule, s.openRound(), hashOf(&secret), enforced, replace)
 
 	if err := s.distribute(ctx, next.Newest(), earlier.Newest().Number, &secret); err != nil {
 		return err

@@ -24,6 +24,8 @@ const (
 
 const ticketKeySize = len(ticket.Secret{})
 
+func hashOf(secret *ticket.Secret) mix.Digest { return sha256.Sum256(secret[:]) }
+
 func ticketKeyName(firstRound uint64, hash mix.Digest) string {
 	return durable.Name(ticketKeyFile, firstRound, hash)
 }

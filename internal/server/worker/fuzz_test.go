@@ -45,7 +45,7 @@ func newLone(n *netconf.Network, position int, folder durable.Folder, piece []by
 		"/roster/1":       record.Roster.Encode(nil),
 		"/secret/1":       secret[:],
 		"/reassignment/1": record.Reassignment.Encode(record.Reserve{}),
-		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(n.At(1), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, rand.NewChaCha8([32]byte{})))),
+		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(n.At(1), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}))),
 	}}
 	// Each shard of position 1 is empty. Elsewhere the shards are what the neighbour answers.
 	var input mix.Input

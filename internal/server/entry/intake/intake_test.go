@@ -116,7 +116,7 @@ func TestLookup(t *testing.T) {
 
 func TestATableInMemoryAnswersAsOneOnDiskDoes(t *testing.T) {
 	for _, n := range []int{0, 1, 2, 1000} {
-		spread := NewIndex(onions(n)).Table(onions(n))
+		spread := NewIndex(onions(n), 0).Table(onions(n))
 		clustered := bytes.Clone(spread)
 		for k := range n {
 			binary.BigEndian.PutUint64(clustered[k*RowSize:], uint64(k))
