@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -34,30 +35,58 @@ type client struct {
 	library libraryOutcomes
 }
 
-// libraryOutcomes is what the wire shows of the outcomes that the client library received. It lets the
+// libraryOutcomes is what the wire shows of the responses that the client library received. It lets the
 // checker judge what the library tells its application, without believing the library.
 type libraryOutcomes struct {
-	deniedBy [wire.Expired - wire.Replied]uint16 // for each denial, one more than the latest gateway that sent it
-	final    uint8                               // a bit for each status that the library must believe
+	// These are one more than a gateway's number.
+	deniedBy  [wire.Expired - wire.Replied]uint16 // for each denial, the latest that sent it
+	sentTo    uint16                              // the one that was sent the upload, or severalGateways
+	refusedBy uint16
+
+	denials uint8
+	final   uint8 // a bit for each status that the library must believe
 }
 
-// note takes an outcome. One without a reply needs a proof, or must come from two gateways.
+const severalGateways = math.MaxUint16
+
+// lonelyDenials is how many denials from one gateway are enough if the network has only two. Two
+// cannot allow for both a theft and a failure.
+const lonelyDenials = 3
+
 func (l *libraryOutcomes) note(e Event) {
-	if e.Marks&Raw != 0 || !e.Status.Ends() {
-		return
-	}
-	final := e.Status == wire.Replied || e.Marks&Proved != 0
-	if !final {
-		by := &l.deniedBy[e.Status-wire.Aborted]
-		final = *by != 0 && *by != e.Gateway+1
-		*by = e.Gateway + 1
-	}
-	if final {
+	from := e.Gateway + 1
+	switch {
+	case e.Marks&Raw != 0:
+	case e.Kind == Restarted:
+		l.sentTo = 0
+	case e.Kind == Uploaded && cmp.Or(l.sentTo, from) == from:
+		l.sentTo = from
+	case e.Kind == Uploaded:
+		l.sentTo = severalGateways
+	case e.Kind == Refused && e.Status != wire.Elsewhere && e.Status != wire.Renew:
+		l.refusedBy = from
+	case e.Kind == Outcome && e.Status.Ends() && l.isFinal(e):
 		l.final |= 1 << e.Status
 	}
 }
 
-func (l *libraryOutcomes) denied() bool { return slices.Max(l.deniedBy[:]) != 0 }
+// isFinal takes an outcome. One without a reply needs a proof, or must come from two gateways. A refusal counts
+// as "not included", if no other gateway was sent the onion.
+func (l *libraryOutcomes) isFinal(e Event) bool {
+	if e.Status == wire.Replied || e.Marks&Proved != 0 {
+		return true
+	}
+	another := func(gateway uint16) bool { return gateway != 0 && gateway != e.Gateway+1 }
+	by := &l.deniedBy[e.Status-wire.Aborted]
+	final := another(*by) || (e.Status == wire.NotIncluded && l.refusedBy == l.sentTo && another(l.refusedBy))
+	*by = e.Gateway + 1
+	l.denials = plus(l.denials, 1)
+	return final
+}
+
+func (l *libraryOutcomes) mayBelieve(status wire.Status, gateways int) bool {
+	return status == wire.Replied || l.final&(1<<status) != 0 || (gateways == 2 && l.denials >= lonelyDenials)
+}
 
 // mustBeRefused reports whether the onion was sent in a way that no gateway may take.
 func (s *client) mustBeRefused() bool { return s.demanded != 0 || s.marks&Malformed != 0 }
@@ -95,6 +124,7 @@ func (c *checker) read(round uint64, record Record) error {
 		}
 		s := &c.clients[e.Client]
 		c.requests.add(e)
+		s.library.note(e)
 		switch s.id = e.Client; e.Kind {
 		case Built:
 			if s.built {
@@ -128,7 +158,7 @@ func (c *checker) read(round uint64, record Record) error {
 			c.outcome(round, s, e)
 		case Delivered:
 			s.deliveries++
-			if s.handed != 0 && e.Status != wire.Replied && s.library.final&(1<<e.Status) == 0 {
+			if s.handed != 0 && !s.library.mayBelieve(e.Status, c.gateways) {
 				c.add(HastyDenial, round, s.id)
 			}
 			c.compare(round, s, e)
@@ -164,7 +194,6 @@ func (c *checker) outcome(round uint64, s *client, e Event) {
 		c.add(Stray, round, s.id)
 	}
 	s.outcomes++
-	s.library.note(e)
 	c.compare(round, s, e)
 }
 
@@ -241,7 +270,7 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return Doubled
 	case waiting && s.library.final != 0:
 		return Undelivered
-	case waiting && s.library.denied():
+	case waiting && s.library.denials > 0 && (s.marks&Hostile == 0 || s.streams[1] != 0): // a hostile one may keep to one gateway
 		return Unconfirmed
 	}
 	return ""

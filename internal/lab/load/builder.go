@@ -41,12 +41,21 @@ func newBuilder(g *generator) *builder {
 type parcel struct {
 	onion onion.Onion
 	shard uint16
+	fixed bool // it must not be built again for another shard
+	junk  bool // it does not open at position 1, which therefore cannot seal its reply
+}
+
+func (p *parcel) take(f *builtOnion) {
+	p.onion = f.onion
+	p.shard = f.shard
+	p.junk = f.badAt == 1
 }
 
 // build wraps the clients' onions, saves their reply keys, and records them.
 func (b *builder) build(p *plan, clients []int, due time.Time) []parcel {
 	g := b.g
 	all := b.all[:len(clients)]
+	parcels := make([]parcel, len(clients))
 	for i, c := range clients {
 		if p.parts[c].Quote {
 			p.heard[c] = g.recorder.quote(c)
@@ -55,13 +64,13 @@ func (b *builder) build(p *plan, clients []int, due time.Time) []parcel {
 		if !fixed {
 			shard = g.backend.shard(p, c)
 		}
+		parcels[i].fixed = fixed
 		b.begin(i, p, c, shard)
 	}
 	b.finish(p.route, all)
 
-	parcels := make([]parcel, len(clients))
 	for i, c := range clients {
-		parcels[i] = parcel{all[i].onion, all[i].shard}
+		parcels[i].take(&all[i])
 		p.keys[c] = all[i].keys
 		event := all[i].event(p, p.parts[c], due, g.net.Period)
 		if !p.parts[c].TLS && !g.Workload.Direct {
@@ -73,11 +82,11 @@ func (b *builder) build(p *plan, clients []int, due time.Time) []parcel {
 }
 
 // redirect wraps a client's onion anew, for another shard. What the record says about it still holds.
-func (b *builder) redirect(p *plan, client int, shard uint16) parcel {
+func (b *builder) redirect(p *plan, client int, shard uint16, into *parcel) {
 	b.begin(0, p, client, shard)
 	b.finish(p.route, b.all[:1])
 	p.keys[client] = b.all[0].keys
-	return parcel{b.all[0].onion, shard}
+	into.take(&b.all[0])
 }
 
 // begin prepares a client's onion in the i'th place.

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -28,10 +27,10 @@ type client struct {
 	parked   int32    // its latest parked outcome, from 1
 	moves    uint16   // how often it has changed its address
 	pin      uint16   // the only gateway that it uses, from 1; 0 for any
-	told     roundSet // the rounds whose announcement it has
+	told     roundSet // the rounds whose keys it has
 	answered roundSet // the rounds whose outcome it has
 	started  bool
-	dialed   bool // ever, with any machine
+	launched bool // it has had a machine
 	tls      bool // it sends no datagrams
 	away     bool
 	slow     bool // it reads outcomes slowly
@@ -39,14 +38,12 @@ type client struct {
 
 // A pendingOnion is one that the client has been handed, and whose outcome it lacks.
 type pendingOnion struct {
-	plan  *plan
-	onion *onion.Onion
-	batch *batch
-	// waitUntil ends the wait for datagrams to be known to work; see startPending.
-	waitUntil time.Time
-	started   bool // the machine has a request for it
-	uploaded  bool
-	accepted  bool
+	*parcel
+	plan     *plan
+	batch    *batch
+	started  bool // the machine has a request for it
+	uploaded bool
+	accepted bool
 }
 
 func (p pendingOnion) part(c *client) *workload.Part { return &p.plan.parts[c.number] }
@@ -99,15 +96,41 @@ func (l *loop) socketOf(c *client) int { return (int(c.index) + int(c.moves)) % 
 // anyGateway has a new machine draw its first gateway.
 const anyGateway = -1
 
-// start gives a client a new machine, whose first action is to dial. The machine knows nothing
-// of an earlier one's but the onions.
-func (l *loop) start(c *client, gateway int) {
+// launch starts a client that has no machine, with a ticket from the issuer if it is to have one.
+func (l *loop) launch(c *client) {
+	// The first client is always real, so that the issuer has a Welcome to copy.
+	sampled := c.number == 0 || workload.InSample(l.g.numbers.inRecord(int(c.number)), l.g.Workload.RealShare())
+	switch {
+	case c.started:
+	case sampled || c.tls || c.launched:
+		l.start(c, l.firstGateway(c), nil)
+	default:
+		l.joining = append(l.joining, c)
+	}
+}
+
+// start gives a client a new machine, which begins with a handshake unless it is given a Welcome. The machine
+// knows nothing of an earlier one's but the onions.
+func (l *loop) start(c *client, gateway int, issued *wire.Welcome) {
+	now := time.Now()
+	if c.launched {
+		l.g.recorder.mark(l.g.net.RoundAt(now), int(c.number), check.Restarted)
+	}
 	l.hangUpAll(c)
-	c.machine = core.New(core.Config{Net: l.g.net, Gateway: gateway, TLSOnly: c.tls, Seed: rand.Uint64()}, time.Now())
+	c.machine = core.New(core.Config{Net: l.g.net, Verifier: &l.verifier, Gateway: gateway, TLSOnly: c.tls, Seed: rand.Uint64()}, now)
 	c.told = roundSet{}
 	c.started = true
+	c.launched = true
 	for k := range c.pending {
 		c.pending[k].started = false
+	}
+
+	if issued != nil {
+		c.machine.Join(now, issued)
+		l.noteShard(c)
+		if issued.HasKeys {
+			c.told.add(l.g.net.RoundAt(now) + 1)
+		}
 	}
 	l.step(c)
 }
@@ -126,12 +149,6 @@ func (l *loop) step(c *client) {
 
 	for {
 		a := c.machine.Next(now)
-		if c.pin != 0 {
-			a.Gateway = int(c.pin - 1)
-		}
-		if a.Kind == core.Write {
-			a.Gateway = c.conns[a.Link].gateway // a pin may have overridden the dial
-		}
 		switch a.Kind {
 		case core.Wait:
 			if !retry.IsZero() && retry.Before(a.Until) {
@@ -140,15 +157,14 @@ func (l *loop) step(c *client) {
 			l.setTimer(c, a.Until)
 			return
 		case core.Dial:
-			l.dial(c, a.Link, a.Gateway, a.Until.Sub(now))
+			l.dial(c, a, now)
+		case core.Fetch:
+			l.queueDial(&connection{fetch: true, gateway: a.Gateway, timeout: a.Until.Sub(now), client: c})
 		case core.HangUp:
 			l.hangUp(c, a.Link)
 		case core.Write, core.Send:
 			l.sendRequest(c, a, now)
 		case core.Fail:
-			if a.Err != core.ErrMissed {
-				l.g.recorder.mark(a.Round, int(c.number), check.Rejected)
-			}
 			l.failed(c, a.Round, now)
 		}
 	}
@@ -165,9 +181,6 @@ func (l *loop) goOffline(c *client, now time.Time) bool {
 	return c.conns == [core.Links]*connection{} && c.machine.Status(now).Datagrams
 }
 
-// firstProbe is how long a new client is given to find out whether datagrams work.
-const firstProbe = 3 * time.Second
-
 // startPending gives the machine the onions that are ready. It returns when to look again
 // if one is not.
 func (l *loop) startPending(c *client, now time.Time) (retry time.Time) {
@@ -180,26 +193,24 @@ func (l *loop) startPending(c *client, now time.Time) (retry time.Time) {
 		deadline := l.g.net.Deadline(round)
 		// A real client could not have built its onion without being told the keys. The
 		// clients of a flood belong to one attacker, who needs to be told only once.
-		hasKeys := c.told.has(round) || int(c.number) >= l.g.numbers.regular
+		flooding := int(c.number) >= l.g.numbers.regular
+		hasKeys := c.told.has(round) || flooding
 
 		switch {
-		case p.uploaded && now.Before(deadline):
-			c.machine.Deliver(now, round, p.onion)
+		case p.uploaded && !now.Before(deadline):
+			c.machine.Claim(now, round, p.shard, p.onion.ID(p.shard), &l.opener)
 			p.started = true
-		case p.uploaded:
-			c.machine.Claim(now, round, p.onion.ID())
-			p.started = true
-		case !hasKeys && !now.Before(deadline):
+		case !p.uploaded && !flooding && !c.machine.TakesPart(round):
 			c.finish(round)
-		case !hasKeys:
-			c.machine.Want(now, round)
-			retry = deadline
-		case !c.tls && now.Before(p.waitUntil) && !c.machine.Status(now).Datagrams:
-			// An upload during the first handshake would keep that connection open all round.
-			retry = p.waitUntil
-		default:
-			c.machine.Deliver(now, round, p.onion)
+		case p.uploaded, hasKeys:
+			l.redirect(c, p)
+			c.machine.Deliver(now, round, p.shard, &p.onion, &l.opener)
 			p.started = true
+		case now.Before(deadline):
+			c.machine.Want(now, round, deadline)
+			retry = deadline
+		default:
+			c.finish(round)
 		}
 	}
 	return retry
@@ -210,67 +221,15 @@ func (l *loop) startPending(c *client, now time.Time) (retry time.Time) {
 func (l *loop) failed(c *client, round uint64, now time.Time) {
 	p := c.pendingFor(round)
 	if p != nil && p.uploaded {
-		c.machine.Claim(now, round, p.onion.ID())
+		c.machine.Claim(now, round, p.shard, p.onion.ID(p.shard), &l.opener)
 		return
 	}
 	c.finish(round)
 }
 
-// sendRequest records and sends a request of the machine's, on either transport.
-func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
-	var sent sentRequest
-	if a.Request() != wire.PollRequest {
-		l.g.recorder.sent(int(c.number), a.Gateway, a.Request(), a.Round, now, 0)
-		sent = sentRequest{key: c.machine.Key(a), gateway: uint16(a.Gateway), stream: uint16(a.Gateway), round: uint32(a.Round)}
-	}
-	id := l.requests.add(c.index, sent)
-	data := c.machine.AppendRequest(l.buffer(), a, id)
-	if a.Request() == wire.UploadRequest {
-		p := c.pendingFor(a.Round)
-		if !p.uploaded {
-			l.scheduleRetries(c, *p, a, data)
-		}
-		p.uploaded = true
-	}
-
-	if a.Kind == core.Write {
-		l.write(c.conns[a.Link], data)
-	} else {
-		l.transmit(c, l.socketOf(c), a.Gateway, data)
-	}
-}
-
-// receiveFrame records a frame from either transport, and passes it to the machine.
-func (l *loop) receiveFrame(c *client, from *core.Source, gateway int, f wire.Frame, at time.Time) {
-	if announce, ok := f.(wire.Announce); ok {
-		if !l.verified(&announce.Announcement) {
-			return
-		}
-		c.told.add(announce.Keys.Round)
-	}
-	var marks check.Marks
-	if !from.Stream {
-		marks = check.Datagram
-	}
-	event := l.record(c, gateway, f, at, marks)
-
-	done := c.machine.Receive(at, from, f)
-	switch f := f.(type) {
-	case wire.Accepted:
-		l.accepted(c, gateway, f.Round)
-	case wire.Outcome:
-		if done {
-			l.g.recorder.milestones.delivered(f)
-			l.g.recorder.delivered(f.Round, int(c.number), event)
-			c.answered.add(f.Round)
-			c.finish(f.Round)
-		}
-	}
-}
-
 const (
 	// keysLead is how many periods before its upload a client that lacks the keys asks for them.
-	keysLead = 0.25
+	keysLead = 0.3
 	// maxScouts is how many of a loop's clients ask for a round's keys as soon as it is planned,
 	// since the generator needs them to build any onion.
 	maxScouts = 4
@@ -281,17 +240,30 @@ func (l *loop) arrange(p *plan) {
 	l.slowRate = p.Readers.Rate
 	pin := l.pool.nth(p.Hostile.Gateway)
 	scouts := 0
+	launch := l.launch
+	churn := func(c *client) { l.churn(c, p.round, &p.parts[c.number]) }
+	askForKeys := func(c *client) {
+		if c.started && !c.told.has(p.round) {
+			l.unpark(c)
+			c.machine.Want(time.Now(), p.round, l.g.net.Deadline(p.round))
+			l.step(c)
+		}
+	}
+
 	for k := range l.clients {
 		c := &l.clients[k]
 		part := &p.parts[c.number]
 		c.charge(l.accountFor(p.round, part))
 		l.assign(c, part, pin)
+		if !c.started {
+			l.at(l.startTime(c), c, launch)
+		}
 		if c.away || part.Act == workload.Flood {
 			continue
 		}
 
 		if part.Churn != workload.Stay {
-			l.at(l.g.at(p.round, part.ChurnAt), func() { l.churn(c, p.round, part) })
+			l.at(l.g.at(p.round, part.ChurnAt), c, churn)
 		}
 		if c.told.has(p.round) {
 			continue
@@ -301,17 +273,11 @@ func (l *loop) arrange(p *plan) {
 			scouts++
 			ask = l.startTime(c).Add(slot)
 		}
-		l.at(ask, func() {
-			if c.started && !c.told.has(p.round) {
-				l.unpark(c)
-				c.machine.Want(time.Now(), p.round)
-				l.step(c)
-			}
-		})
+		l.at(ask, c, askForKeys)
 	}
 }
 
-// assign gives a client its transport and its gateway for a round, and starts it if necessary.
+// assign gives a client its transport and its gateway for a round, and a new machine if those need one.
 func (l *loop) assign(c *client, part *workload.Part, pin int) {
 	l.unpark(c)
 	changed := c.tls != part.TLS
@@ -330,26 +296,21 @@ func (l *loop) assign(c *client, part *workload.Part, pin int) {
 	elsewhere := func(t *connection) bool { return t != nil && t.gateway != pin }
 	switch {
 	case !c.started:
-		l.at(l.startTime(c), func() {
-			if !c.started {
-				l.start(c, l.firstGateway(c))
-			}
-		})
 	case changed, part.Pinned && slices.ContainsFunc(c.conns[:], elsewhere):
-		l.start(c, l.firstGateway(c))
+		l.start(c, l.firstGateway(c), nil)
 	case c.away && c.tls:
 		l.step(c)
 	}
 }
 
-// firstGateway spreads the workload's clients evenly. Flood clients choose at random, or each of
+// firstGateway spreads the workload's clients evenly. Flood clients are scattered by a hash, or each of
 // their prefixes, which are also dealt out in turn, might reach only one gateway.
 func (l *loop) firstGateway(c *client) int {
 	switch {
 	case c.pin != 0:
 		return int(c.pin - 1)
 	case int(c.number) >= l.g.numbers.regular:
-		return anyGateway
+		return l.pool.nth(int(scatter(l.g.numbers.inRecord(int(c.number)), 1) >> 40))
 	}
 	return l.pool.nth(l.g.numbers.inRecord(int(c.number)))
 }
@@ -376,11 +337,19 @@ func (l *loop) churn(c *client, round uint64, part *workload.Part) {
 		}
 	}
 	if part.Churn == workload.Replace {
-		l.start(c, anyGateway)
+		l.start(c, anyGateway, nil)
 		return
 	}
 	c.machine.Drop(time.Now())
 	l.step(c)
+}
+
+// rejoined ends the time for which churn has kept a client away.
+func (l *loop) rejoined(c *client) {
+	for _, round := range l.dropped[c.index] {
+		l.g.recorder.mark(round, int(c.number), check.Rejoined)
+	}
+	delete(l.dropped, c.index)
 }
 
 // hand gives a client its onion.
@@ -388,16 +357,21 @@ func (l *loop) hand(c *client, p pendingOnion) {
 	part := p.part(c)
 	l.g.recorder.mark(p.plan.round, int(c.number), check.Handed)
 	group := p.plan.group(*part)
+	raw := c.tls && needsRawConn(part, group)
+	if raw || part.BadRequest() || part.Reader == workload.Never || group.RetryElsewhere {
+		l.redirect(c, &p)
+		p.fixed = true // it can be sent without the machine
+	}
 	if c.tls && group.RetryElsewhere {
 		l.retryOnNewConnections(c, p)
 	}
 
 	switch {
-	case c.tls && needsRawConn(part, group):
+	case raw:
 		l.uploadOnRawConn(c, p, 0)
 	case group.Withhold > 0:
 		// A datagram cannot be sent in parts, so all of it is withheld.
-		l.at(l.g.at(p.plan.round, part.Due+group.Withhold), func() { l.upload(c, p) })
+		l.at(l.g.at(p.plan.round, part.Due+group.Withhold), c, func(c *client) { l.upload(c, p) })
 	default:
 		l.upload(c, p)
 	}
@@ -407,14 +381,12 @@ func (l *loop) hand(c *client, p pendingOnion) {
 func (l *loop) upload(c *client, p pendingOnion) {
 	l.unpark(c)
 	switch part := p.part(c); {
-	case part.Act == workload.WrongLength || part.Act == workload.WrongRound:
-		l.sendBad(c, p.plan, p.onion)
+	case part.BadRequest():
+		l.sendBad(c, p)
 		p.batch.finishOne()
 	case part.Reader == workload.Never:
 		l.sendUnread(c, p)
 	default:
-		now := time.Now()
-		p.waitUntil = now.Add(min(firstProbe, l.g.net.Deadline(p.plan.round).Sub(now)/2))
 		c.pending = append(c.pending, p)
 		l.step(c)
 	}
@@ -438,6 +410,6 @@ func (l *loop) claim(c *client, p pendingOnion) {
 	if c.started {
 		l.step(c)
 	} else {
-		l.start(c, anyGateway)
+		l.start(c, anyGateway, nil)
 	}
 }

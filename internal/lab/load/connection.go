@@ -1,19 +1,15 @@
 package load
 
 import (
-	"bufio"
 	"context"
 	"net"
 	"runtime/metrics"
-	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/connlimit"
-	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -33,8 +29,8 @@ func runnable() int {
 	return int(sample[0].Value.Uint64())
 }
 
-// A connection is a client's TLS connection. A datagram client's usually lasts only until it
-// has a ticket. One goroutine dials, and another reads; everything else belongs to the client's loop.
+// A connection is a client's TLS connection, or one on which it fetches the edition.
+// One goroutine dials, and another reads; everything else belongs to the client's loop.
 type connection struct {
 	gateway int
 	link    uint8
@@ -42,34 +38,26 @@ type connection struct {
 	client  *client
 	cancel  context.CancelFunc // nil while it is in the queue
 	conn    net.Conn           // nil until the handshake has finished
-
-	// issued says that the issuer answers the dial. The handshake then waits for the first write.
-	issued  bool
-	backlog [][]byte // the writes so far
+	fetch   bool
 }
 
 // current reports whether the client still has the connection.
-func (t *connection) current() bool { return t.client.conns[t.link] == t }
+func (t *connection) current() bool { return t.fetch || t.client.conns[t.link] == t }
 
-// dial begins a connection.
-func (l *loop) dial(c *client, link uint8, gateway int, timeout time.Duration) {
-	t := &connection{gateway: gateway, link: link, timeout: timeout, client: c}
-	c.conns[link] = t
-
-	// The first client is always real, so that the issuer has a greeting to copy.
-	sampled := c.number == 0 || workload.InSample(l.g.numbers.inRecord(int(c.number)), l.g.Workload.RealShare())
-	t.issued = !sampled && !c.tls && !c.dialed
-	c.dialed = true
-	if t.issued {
-		l.greetings = append(l.greetings, t)
-	} else {
-		l.queueHandshake(t)
+// dial begins a connection. For a client that is pinned to a gateway, no other can be reached.
+func (l *loop) dial(c *client, a core.Action, now time.Time) {
+	if c.pin != 0 && a.Gateway != int(c.pin-1) {
+		c.machine.Disconnected(now, a.Link)
+		return
 	}
+	t := &connection{gateway: a.Gateway, link: a.Link, timeout: a.Until.Sub(now), client: c}
+	c.conns[a.Link] = t
+	l.queueDial(t)
 }
 
-// queueHandshake gives a flood's handshakes a queue of their own, because a real client waits for
+// queueDial gives a flood's dials a queue of their own, because a real client waits for
 // an attacker's handshakes only at the gateway.
-func (l *loop) queueHandshake(t *connection) {
+func (l *loop) queueDial(t *connection) {
 	if int(t.client.number) < l.g.numbers.regular {
 		l.dials = append(l.dials, t)
 	} else {
@@ -100,13 +88,37 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 
 		room--
 		l.connections++
-		dial := session.TLS(l.g.net, l.g.dialFrom(l.source(c), c.account))
+		if t.fetch {
+			l.fetchEdition(t)
+			continue
+		}
+		dial := l.g.dialTLS(l.source(c), c.account, wire.ALPN)
 		brief := !c.tls
 		var open context.Context
 		open, t.cancel = context.WithCancel(l.ctx)
 		l.pool.tasks.Go(func() { l.connect(open, t, dial, brief) })
 	}
 	return queue, room
+}
+
+// fetchEdition carries out a Fetch, but for the list of revoked gateways. A client fetches the first edition
+// once in its run, so like its first handshake that is in no round's bytes.
+func (l *loop) fetchEdition(t *connection) {
+	to := t.client.account
+	if l.g.net.Newest().Edition == 1 {
+		to = nil
+	}
+	dial := fetch.Plain(l.g.net, l.g.dialFrom(l.source(t.client), to))
+	l.pool.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, t.timeout)
+		defer cancel()
+		edition, err := fetch.Edition(ctx, l.g.net, dial, t.gateway)
+		if err != nil {
+			edition = 0
+		}
+		l.report(t, func(c *client, at time.Time) { c.machine.Fetched(at, edition, false) })
+		l.post(func() { l.connections-- })
+	})
 }
 
 // hangUp closes a link's connection, or cancels its dial.
@@ -124,17 +136,9 @@ func (l *loop) hangUpAll(c *client) {
 }
 
 // write does not wait in practice, since a client sends far less than its socket's buffer holds.
-func (l *loop) write(t *connection, frame []byte) {
-	if t.conn == nil {
-		if len(t.backlog) == 0 {
-			l.queueHandshake(t)
-		}
-		t.backlog = append(t.backlog, slices.Clone(frame))
-		return
-	}
-
+func (l *loop) write(t *connection, framed []byte) {
 	t.conn.SetWriteDeadline(time.Now().Add(time.Second))
-	if _, err := t.conn.Write(frame); err != nil {
+	if _, err := t.conn.Write(framed); err != nil {
 		t.cancel() // serve then reports that the connection has ended
 	}
 }
@@ -165,7 +169,7 @@ func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 
 // connect makes a connection, and leaves it to a new goroutine. The handshake has grown this one's
 // stack to several times what reading needs.
-func (l *loop) connect(ctx context.Context, t *connection, dial func(context.Context, int) (net.Conn, error), brief bool) {
+func (l *loop) connect(ctx context.Context, t *connection, dial fetch.Dial, brief bool) {
 	dialing, cancel := context.WithTimeout(ctx, t.timeout)
 	conn, err := dial(dialing, t.gateway)
 	cancel()
@@ -196,71 +200,20 @@ func (l *loop) serve(ctx context.Context, t *connection, conn net.Conn, brief bo
 	l.report(t, func(c *client, at time.Time) {
 		t.conn = conn
 		raw.charge(c.account) // another round may have begun since the dial
-		for _, frame := range t.backlog {
-			l.write(t, frame)
-		}
-		t.backlog = nil
-		if !t.issued {
-			c.machine.Connected(at)
-		}
-		for _, round := range l.dropped[c.index] {
-			l.g.recorder.mark(round, int(c.number), check.Rejoined)
-		}
-		delete(l.dropped, c.index)
+		c.machine.Connected(at, t.link)
+		l.rejoined(c)
 	})
-	l.readFrames(t, conn)
+	l.readMessages(t, conn)
 }
 
-// readFrames stamps each frame, and leaves the rest of the work to the loop.
-func (l *loop) readFrames(t *connection, conn net.Conn) {
-	var edition []byte
-	for in := bufio.NewReaderSize(conn, 512); ; {
-		f, err := wire.Read(in)
+// readMessages stamps each message, and leaves the rest of the work to the loop.
+func (l *loop) readMessages(t *connection, conn net.Conn) {
+	for {
+		message, err := wire.ToClient().Read(conn)
 		if err != nil {
 			return
 		}
-
-		if response, ok := f.(wire.Sealed); ok {
-			at := time.Now()
-			l.post(func() {
-				if t.current() {
-					l.takeResponse(t.client, response, at)
-				}
-			})
-		} else {
-			edition = l.readUnsealed(t, f, edition)
-		}
+		at := time.Now()
+		l.post(func() { l.receiveOn(t, message, at) })
 	}
-}
-
-// readUnsealed is apart from readFrames, so that an edition's slice is not on every idle connection's stack.
-// It returns the slices so far.
-func (l *loop) readUnsealed(t *connection, f wire.Frame, edition []byte) []byte {
-	switch f := f.(type) {
-	case wire.Ticket:
-		l.pool.issuer.observe(f)
-	case wire.Edition:
-		edition = collectEdition(l.g.net, edition, &f)
-	}
-	l.report(t, func(c *client, at time.Time) {
-		from := core.Source{Gateway: t.gateway, Stream: true, Link: t.link}
-		l.receiveFrame(c, &from, t.gateway, f, at)
-	})
-	return edition
-}
-
-// collectEdition adds a slice to those so far, and adopts a newer edition once it is whole.
-func collectEdition(n *netconf.Network, packed []byte, f *wire.Edition) []byte {
-	if f.Number <= uint64(n.Newest().Edition) {
-		return nil
-	}
-	packed = append(packed, f.Slice[:]...)
-	if f.Left > 0 {
-		return packed
-	}
-
-	if text, err := wire.Unpack(packed); err == nil {
-		n.Adopt(text) // a bad one changes nothing
-	}
-	return nil
 }

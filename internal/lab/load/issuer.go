@@ -7,15 +7,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/netip"
+	"iter"
+	mathrand "math/rand/v2"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -23,13 +22,10 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// A handshake costs as much as twenty rounds, and leaves nothing behind at the gateway. So in a large
-// run the generator answers most datagram clients' first dial itself, with a copy of a real greeting
-// that has a new ticket in it. It gets the key for that from the replicas, as any gateway does.
-//
-// Such a client's state machine is the real one, and sees an ordinary handshake. It sends its probe
-// to a real gateway, and hangs up. If it writes on the connection first, for example because datagrams
-// are being lost, the connection is then really made. Every later dial is real too.
+// A handshake costs as much as ten rounds, and leaves nothing behind at the gateway. So in a large run the
+// generator gives most datagram clients their first Welcome itself, as a copy of a real one that has a new
+// ticket in it. It gets the key for that from the replicas, as any gateway does. Such a client's state
+// machine is the real one, and every later handshake is real too.
 
 // IssuerFile must lie beside the network's file if the workload issues tickets. It holds a
 // certificate for IssuerID, and its key.
@@ -45,15 +41,16 @@ const keyTimeout = time.Minute
 type issuer struct {
 	net     *netconf.Network
 	client  *rpc.Client
-	samples chan wire.Ticket // from real greetings
-	model   atomic.Pointer[modelTicket]
+	samples chan wire.Welcome // from real handshakes
+	model   atomic.Pointer[model]
 }
 
-// A modelTicket is the ticket of a real greeting, with what it holds.
-type modelTicket struct {
-	frame    wire.Ticket
-	contents ticket.Contents
-	key      ticket.SealingKey
+// A model is a real Welcome, with what its ticket holds.
+type model struct {
+	welcome wire.Welcome
+	state   ticket.State
+	epoch   *ticket.Epoch
+	homes   shardHomes
 }
 
 func newIssuer(n *netconf.Network, dir string) (*issuer, error) {
@@ -63,23 +60,23 @@ func newIssuer(n *netconf.Network, dir string) (*issuer, error) {
 		return nil, fmt.Errorf("load the identity with which to issue tickets: %w", err)
 	}
 	client := rpc.Connect(&config.Node{ID: IssuerID, Net: n, TLS: cert})
-	return &issuer{net: n, client: client, samples: make(chan wire.Ticket, 1)}, nil
+	return &issuer{net: n, client: client, samples: make(chan wire.Welcome, 1)}, nil
 }
 
-// observe takes the ticket of a real greeting. A nil issuer ignores it.
-func (i *issuer) observe(f wire.Ticket) {
-	if i == nil {
+// observe takes a real Welcome. A nil issuer ignores it.
+func (i *issuer) observe(w *wire.Welcome) {
+	if i == nil || i.ready() {
 		return
 	}
 	select {
-	case i.samples <- f:
+	case i.samples <- *w:
 	default:
 	}
 }
 
-// prepare waits for a real greeting, and then makes the issuer ready. It returns nil if ctx ends first.
+// prepare waits for a real Welcome, and then makes the issuer ready. It returns nil if ctx ends first.
 func (i *issuer) prepare(ctx context.Context) error {
-	var sample wire.Ticket
+	var sample wire.Welcome
 	select {
 	case sample = <-i.samples:
 	case <-ctx.Done():
@@ -102,7 +99,7 @@ func (i *issuer) prepare(ctx context.Context) error {
 }
 
 // open opens a ticket with one replica's keys.
-func (i *issuer) open(ctx context.Context, sample wire.Ticket, replica netconf.ID) (*modelTicket, error) {
+func (i *issuer) open(ctx context.Context, sample wire.Welcome, replica netconf.ID) (*model, error) {
 	ctx, cancel := context.WithTimeout(ctx, keyTimeout/10)
 	defer cancel()
 	body, err := i.client.Do(ctx, api.Poll.Call(api.None{}, nil).At(replica))
@@ -113,15 +110,18 @@ func (i *issuer) open(ctx context.Context, sample wire.Ticket, replica netconf.I
 	if err := json.Unmarshal(body, &answer); err != nil {
 		return nil, err
 	}
-	keys, err := record.DecodeTicketKeys(answer.TicketKeys)
+	keys, err := api.DecodeTicketKeys(answer.TicketKeys)
 	if err != nil {
 		return nil, err
 	}
 
 	for _, listed := range keys {
-		key := ticket.SealingKey{ID: listed.ID, Secret: listed.Secret}
-		if contents, err := key.Open(&sample.Ticket); err == nil {
-			return &modelTicket{frame: sample, contents: contents, key: key}, nil
+		if listed.Statement.KeyHash == sample.Statement.KeyHash {
+			m := &model{welcome: sample, epoch: ticket.NewEpoch(listed.Statement.Epoch, &listed.Secret), homes: newShardHomes(i.net.Current())}
+			var state [1]ticket.State
+			m.epoch.Issuer(rand.Reader).Read(state[:], []ticket.Ticket{sample.Credential.Ticket}, i.net.RoundAt(time.Now()))
+			m.state = state[0]
+			return m, nil
 		}
 	}
 	return nil, errors.New("the replica lists no key that opens a gateway's ticket")
@@ -129,66 +129,53 @@ func (i *issuer) open(ctx context.Context, sample wire.Ticket, replica netconf.I
 
 func (i *issuer) ready() bool { return i.model.Load() != nil }
 
-// issue returns the ticket that a handshake from an address would bring now. If the address is not
-// valid, the client has the same one as the model's.
-func (i *issuer) issue(source netip.Addr, now time.Time) wire.Ticket {
-	model := i.model.Load()
-	contents := model.contents
-	rand.Read(contents.Key[:])
-	rand.Read(contents.Serial[:])
-	contents.Handshake = i.net.RoundAt(now)
-	contents.Issued = contents.Handshake
-	if source.IsValid() {
-		contents.Prefix = ticket.PrefixOf(source)
-	}
+// joinsPerPass keeps a pass short, however many clients have waited for the issuer.
+const joinsPerPass = 1024
 
-	f := model.frame
-	f.Key = contents.Key
-	f.Ticket = model.key.Seal(&contents)
-	return f
-}
-
-// greetingsPerPass spreads the greetings that have waited for the issuer, so that their probes are no burst.
-const greetingsPerPass = 128
-
-// startGreetings answers the dials that are not to be real, as late as the clients' link would.
-func (l *loop) startGreetings() {
-	if len(l.greetings) == 0 || !l.pool.issuer.ready() {
+// startJoining starts the clients whose first handshake is not to be real.
+func (l *loop) startJoining() {
+	if len(l.joining) == 0 || !l.pool.issuer.ready() {
 		return
 	}
+	clients := l.joining[:min(len(l.joining), joinsPerPass)]
+	l.joining = l.joining[len(clients):]
 
-	n := min(len(l.greetings), greetingsPerPass)
-	for _, t := range l.greetings[:n] {
-		roundTrip := oneWay(l.link) + oneWay(l.link)
-		connected := time.Now().Add(2 * roundTrip) // one for TCP, and one for TLS
-		l.at(connected, func() {
-			l.tell(t, time.Now(), func(c *client, at time.Time) { c.machine.Connected(at) })
-		})
-		l.at(connected.Add(roundTrip), func() {
-			l.tell(t, time.Now(), func(c *client, at time.Time) { l.greet(c, t, at) })
-		})
-	}
-	clear(l.greetings[:n])
-	l.greetings = l.greetings[n:]
-}
-
-// greet gives a client the frames of a gateway's greeting.
-func (l *loop) greet(c *client, t *connection, at time.Time) {
-	l.issued++
-	from := core.Source{Gateway: t.gateway, Stream: true, Link: t.link}
-	for _, f := range l.pool.greeting(l.source(c), at) {
-		l.receiveFrame(c, &from, t.gateway, f, at)
-	}
-}
-
-// greeting returns a new ticket, and the announcements of the rounds that have not closed.
-func (c *clientPool) greeting(source netip.Addr, now time.Time) []wire.Frame {
-	frames := []wire.Frame{c.issuer.issue(source, now)}
-	open := c.g.net.RoundAt(now)
-	for round := open; round <= open+core.Lookahead; round++ {
-		if a, route := c.announcement(round); route != nil {
-			frames = append(frames, wire.Announce{Announcement: a})
+	for k, welcome := range l.issue(clients, time.Now()) {
+		if c := clients[k]; !c.started {
+			l.issued++
+			l.start(c, l.firstGateway(c), welcome)
 		}
 	}
-	return frames
+}
+
+// issue yields the Welcome that a handshake would bring each client now. That would ask for the next round's keys,
+// which clients share, so the Welcome says only whether they are to be had.
+func (l *loop) issue(clients []*client, now time.Time) iter.Seq2[int, *wire.Welcome] {
+	m := l.pool.issuer.model.Load()
+	if l.tickets == nil {
+		l.tickets = m.epoch.Issuer(l.sealer.Random)
+	}
+	open := l.g.net.RoundAt(now)
+	states := make([]ticket.State, len(clients))
+	for k, c := range clients {
+		states[k] = ticket.State{Serial: ticket.Serial(mathrand.Uint64()), Prefix: m.state.Prefix, Handshake: open}
+		if source := l.source(c); source.IsValid() {
+			states[k].Prefix = ticket.PrefixOf(source)
+		}
+	}
+	credentials := make([]ticket.Credential, len(clients))
+	l.tickets.Issue(credentials, states)
+
+	w := m.welcome
+	w.HasKeys = l.pool.knownRoute(open+1) != nil
+	return func(yield func(int, *wire.Welcome) bool) {
+		for k, c := range clients {
+			w.Credential = credentials[k]
+			w.Serial = states[k].Serial
+			w.Shard = m.homes.pick(l.firstGateway(c), l.g.numbers.inRecord(int(c.number)))
+			if !yield(k, &w) {
+				return
+			}
+		}
+	}
 }

@@ -60,7 +60,7 @@ func longestDelay(w workload.Workload) time.Duration {
 
 // HandshakeDelay is the most that the link adds to a new client's wait for its ticket.
 func HandshakeDelay(w workload.Workload) time.Duration {
-	const crossings = 8 // TCP, TLS and the greeting take six, and a first datagram and its answer two
+	const crossings = 8 // TCP, TLS and the Greeting take six, and a question for keys two
 	return crossings * longestDelay(w)
 }
 

@@ -65,6 +65,7 @@ func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 
 func (s Spec) Covers(n *netconf.Network) check.Run {
 	return check.Run{
 		Clients:    s.Workload.Clients + s.floodClients(n),
+		Gateways:   len(n.At(s.First).Nodes(1, netconf.Gateway)),
 		First:      s.First,
 		Last:       s.Last(),
 		Deadline:   n.Deadline,

@@ -1,13 +1,16 @@
 package load
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -19,10 +22,10 @@ import (
 // clients, one schedule of timers, and a few UDP sockets. Other goroutines never wait for it:
 // they post work to its inbox. On each pass it:
 //
-//  1. reads every waiting datagram, and finds its client by the request ID;
-//  2. does the work in its inbox, which has new onions and the frames of TLS connections;
+//  1. reads every waiting datagram, and finds its request (requests.go);
+//  2. does the work in its inbox, which has new onions and the messages of TLS connections;
 //  3. fires the timers that are due, which is therefore never for lack of reading;
-//  4. starts queued handshakes, and sends the datagrams that it has gathered.
+//  4. starts queued dials, and seals and sends the requests that it has gathered.
 //
 // On one machine the generator competes with the servers for processors, most of all while
 // the replies go out, which is when the servers are timed. So an outcome is at first only
@@ -37,8 +40,6 @@ const (
 	// maxFiles is the most open files that a generator plans for. It is below a limit of
 	// 20,000, which leaves room for the record and the readers of boards.
 	maxFiles = 19_500
-	// maxRequest is the room for a request, on either transport.
-	maxRequest = wire.HeaderSize + ticket.MaxSize
 	// readEvery is how many tasks or timers a pass handles before it reads the sockets again,
 	// so that the answers to a long burst of requests do not overflow them.
 	readEvery = 1024
@@ -48,9 +49,6 @@ const (
 	outcomesOver = 500 * time.Millisecond
 	unparkBatch  = 4096
 )
-
-// outcomeSize is the length of a response that holds an Outcome. No other has it.
-var outcomeSize = ticket.ResponseOverhead + wire.Size(wire.Outcome{})
 
 type loop struct {
 	g    *generator
@@ -70,42 +68,50 @@ type loop struct {
 	tasks  int   // handled since the sockets were last read
 
 	sockets  []*udpSocket
+	sealer   wire.Sealer
+	unsealed []outgoing
+	arena    []byte     // holds their data
 	outbox   [][]packet // by socket
-	arena    []byte     // holds the outbox's data
 	link     workload.ClientsLink
 	slowRate int // in bytes a period
 	accounts accounts
 
 	gateways    []gatewayAddress
+	gatewayAt   map[netip.AddrPort]uint16
 	refreshedAt time.Time
-	announced   [4]netconf.Announcement // those last verified, by round modulo the length
 
-	requests requestLog
-	repeats  repeats
+	requests requestTable
+	sweptAt  time.Time
+	verifier verifier
+	opener   outcomeOpener
+	event    core.Event
+	builder  *builder
 
-	parked     []parkedOutcome
-	parkedData []byte
-	unparked   int // the parked outcomes before this one have been handled
-	parkedAt   time.Time
+	parked   []parkedOutcome
+	unparked int // the parked outcomes before this one have been handled
+	parkedAt time.Time
 
-	greetings []*connection // dials that wait for the issuer
-	issued    int64
+	joining []*client // they wait for the issuer
+	tickets *ticket.Issuer
+	issued  int64
 
 	dials, floodDials           []*connection
 	connections, maxConnections int
 	dropped                     map[int32][]uint64 // by client, the rounds since whose churn it has not connected
 }
 
-// A timer calls do, or if that is nil wakes a client's machine.
+// A timer calls do, or if that is nil wakes the client's machine.
 type timer struct {
 	client int32
-	do     func()
+	do     func(*client)
 }
 
 type parkedOutcome struct {
 	at       int64 // Unix nanoseconds
-	client   int32
-	previous int32 // the same client's, from 1
+	request  requestID
+	previous int32 // the same client's, from 1; -1 once this one has been handled
+	link     uint8
+	data     [wire.OutcomeSize]byte
 }
 
 type gatewayAddress struct {
@@ -118,14 +124,21 @@ type gatewayAddress struct {
 func newLoop(pool *clientPool, n, loops int) *loop {
 	g := pool.g
 	l := &loop{
-		g:        g,
-		pool:     pool,
-		clients:  make([]client, (g.numbers.count()-n+loops-1)/loops),
-		schedule: map[int64][]timer{},
-		fired:    slotOf(time.Now()),
-		arena:    make([]byte, 0, 4*udpBatch*maxRequest),
-		dropped:  map[int32][]uint64{},
+		g:         g,
+		pool:      pool,
+		clients:   make([]client, (g.numbers.count()-n+loops-1)/loops),
+		schedule:  map[int64][]timer{},
+		fired:     slotOf(time.Now()),
+		arena:     make([]byte, 0, 4*udpBatch*wire.LongDatagram6),
+		sealer:    wire.Sealer{Random: bufio.NewReaderSize(rand.Reader, 4<<10)},
+		gatewayAt: map[netip.AddrPort]uint16{},
+		sweptAt:   time.Now(),
+		verifier:  verifier{pool: pool},
+		opener:    outcomeOpener{recorder: g.recorder},
+		builder:   newBuilder(g),
+		dropped:   map[int32][]uint64{},
 	}
+	l.requests = newRequestTable(len(l.clients))
 	l.wakeAt = make([]int64, len(l.clients))
 	for k := range l.clients {
 		l.clients[k].index = int32(k)
@@ -133,8 +146,7 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 	}
 
 	// These are touched now, or their page faults would be counted in the servers' latency.
-	l.parked = slices.Repeat([]parkedOutcome{{client: -1}}, 2*len(l.clients))[:0]
-	l.parkedData = slices.Repeat([]byte{1}, 2*len(l.clients)*outcomeSize)[:0]
+	l.parked = slices.Repeat([]parkedOutcome{{previous: -1}}, 2*len(l.clients))[:0]
 
 	_, tls := g.Workload.TLSShares()
 	otherSockets := float64(g.Workload.Sockets())/float64(g.Workload.Clients) - tls
@@ -150,7 +162,7 @@ func (l *loop) openSockets() error {
 
 	scratch := new(udpScratch)
 	for room := 0; len(l.sockets) < 2 || (room < 2*len(l.clients) && len(l.sockets) < maxSockets); {
-		s, err := openUDP(ipv6, scratch)
+		s, err := openUDP(ipv6, l.g.Sources.IsValid(), scratch)
 		if err != nil {
 			return err
 		}
@@ -201,9 +213,12 @@ func (l *loop) pass() {
 	now := time.Now()
 	l.link = l.g.linkAt(now)
 	l.refreshGateways(now)
-	l.requests.forget(now.Add(-l.g.requestsKept()))
 
 	l.readSockets()
+	if now.Sub(l.sweptAt) > l.g.net.Period {
+		l.sweptAt = now
+		l.requests.sweep()
+	}
 	l.emptyInbox()
 	if now.Sub(l.parkedAt) > outcomesOver {
 		l.unparkSome(unparkBatch)
@@ -218,7 +233,7 @@ func (l *loop) pass() {
 			l.countTask()
 		}
 	}
-	l.startGreetings()
+	l.startJoining()
 	l.startDials()
 	l.flush()
 }
@@ -245,12 +260,10 @@ func (l *loop) countTask() {
 }
 
 func (l *loop) fire(t timer) {
+	c := &l.clients[t.client]
 	if t.do != nil {
-		t.do()
-		return
-	}
-	if l.wakeAt[t.client] == l.fired {
-		c := &l.clients[t.client]
+		t.do(c)
+	} else if l.wakeAt[t.client] == l.fired {
 		l.unpark(c)
 		l.step(c)
 	}
@@ -261,10 +274,10 @@ func slotOf(t time.Time) int64 { return t.UnixNano() / int64(slot) }
 // slotAfter is the first slot that is handled no earlier than t.
 func (l *loop) slotAfter(t time.Time) int64 { return max(slotOf(t), l.fired) + 1 }
 
-// at has the loop call f at a time.
-func (l *loop) at(t time.Time, f func()) {
+// at has the loop call f for a client at a time.
+func (l *loop) at(t time.Time, c *client, f func(*client)) {
 	s := l.slotAfter(t)
-	l.schedule[s] = append(l.schedule[s], timer{do: f})
+	l.schedule[s] = append(l.schedule[s], timer{c.index, f})
 }
 
 func (l *loop) setTimer(c *client, t time.Time) {
@@ -313,221 +326,6 @@ func (l *loop) resolve(gateway int, address string) {
 	if err == nil {
 		resolved := netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), uint16(found.Port))
 		l.gateways[gateway] = gatewayAddress{listed: address, resolved: resolved}
+		l.gatewayAt[resolved] = uint16(gateway)
 	}
-}
-
-// verified checks an announcement. Nearly all have been seen before.
-func (l *loop) verified(a *netconf.Announcement) bool {
-	known := &l.announced[a.Keys.Round%uint64(len(l.announced))]
-	if *a == *known {
-		return true
-	}
-	if _, err := l.pool.verify(*a); err != nil {
-		return false
-	}
-	*known = *a
-	return true
-}
-
-// buffer returns room for one request, which must be sent or passed to transmit before the next call.
-func (l *loop) buffer() []byte {
-	if cap(l.arena)-len(l.arena) < maxRequest+ticket.MaxSize { // the machine uses the rest as scratch space
-		l.flush()
-	}
-	start := len(l.arena)
-	l.arena = l.arena[:start+maxRequest]
-	return l.arena[start:start]
-}
-
-// transmit puts a datagram on the emulated link.
-func (l *loop) transmit(c *client, socket, gateway int, data []byte) {
-	c.account.addDatagram(data)
-	source := l.source(c)
-	if l.link == (workload.ClientsLink{}) {
-		l.enqueue(socket, gateway, source, data)
-		return
-	}
-
-	now := time.Now()
-	kept := slices.Clone(data)
-	for _, delay := range transit(l.link, new([2]time.Duration)) {
-		// A timer is half a slot late on average.
-		l.at(now.Add(max(delay-slot/2, 0)), func() { l.enqueue(socket, gateway, source, kept) })
-	}
-}
-
-func (l *loop) enqueue(socket, gateway int, source netip.Addr, data []byte) {
-	if gateway >= len(l.gateways) || l.gateways[gateway].cutTo || !l.gateways[gateway].resolved.IsValid() {
-		return
-	}
-	l.outbox[socket] = append(l.outbox[socket], packet{data: data, peer: l.gateways[gateway].resolved, source: source})
-}
-
-func (l *loop) flush() {
-	for k, packets := range l.outbox {
-		l.sockets[k].send(packets)
-		l.outbox[k] = packets[:0]
-	}
-	l.arena = l.arena[:0]
-}
-
-func (l *loop) readSockets() {
-	l.tasks = 0
-	for k, s := range l.sockets {
-		s.receive(func(p packet) { l.receive(k, p) })
-	}
-}
-
-// receive takes a packet off the emulated link.
-func (l *loop) receive(socket int, p packet) {
-	id, err := ticket.RequestIDOf(p.data)
-	index := clientOf(id)
-	if err != nil || index >= len(l.clients) || l.cutFrom(p.peer) {
-		return
-	}
-	c := &l.clients[index]
-
-	var reading time.Duration
-	if c.slow && len(p.data) == outcomeSize {
-		reading = l.g.net.Period * time.Duration(len(p.data)) / time.Duration(l.slowRate)
-	}
-	if l.link == (workload.ClientsLink{}) && reading == 0 {
-		l.arrive(c, socket, p.data, p.at)
-		return
-	}
-
-	for _, delay := range transit(l.link, new([2]time.Duration)) {
-		data := slices.Clone(p.data)
-		at := p.at.Add(delay + reading)
-		l.at(at, func() { l.arrive(c, socket, data, at) })
-	}
-}
-
-func (l *loop) cutFrom(peer netip.AddrPort) bool {
-	return l.g.gate != nil && slices.ContainsFunc(l.gateways, func(g gatewayAddress) bool { return g.cutFrom && g.resolved == peer })
-}
-
-// arrive handles a datagram that has reached one of a client's ports.
-func (l *loop) arrive(c *client, socket int, data []byte, at time.Time) {
-	c.account.addDatagram(data)
-	if socket != l.socketOf(c) {
-		// It is for a port that the client has left, unless it answers a raw request.
-		l.openForRecord(c, data, at, true)
-		return
-	}
-	l.takeResponse(c, data, at)
-}
-
-// takeResponse parks a response if it is an outcome, and otherwise handles it.
-func (l *loop) takeResponse(c *client, data []byte, at time.Time) {
-	// A fault may be waiting for the moment at which half of the replies have come.
-	if len(data) != outcomeSize || l.g.Halves {
-		l.unpark(c)
-		l.open(c, data, at)
-		l.step(c)
-		return
-	}
-
-	l.parked = append(l.parked, parkedOutcome{at: at.UnixNano(), client: c.index, previous: c.parked})
-	l.parkedData = append(l.parkedData, data...)
-	l.parkedAt = later(l.parkedAt, at)
-	c.parked = int32(len(l.parked))
-}
-
-// unpark handles a client's parked outcomes, in order. The caller must then call step, or
-// leave the client's timer as it is.
-func (l *loop) unpark(c *client) {
-	var handle func(k int32)
-	handle = func(k int32) {
-		if k == 0 {
-			return
-		}
-		p := l.parked[k-1]
-		handle(p.previous)
-		l.open(c, l.parkedData[int(k-1)*outcomeSize:][:outcomeSize], time.Unix(0, p.at))
-	}
-	handle(c.parked)
-	c.parked = 0
-}
-
-func (l *loop) unparkSome(most int) {
-	for ; l.unparked < len(l.parked) && most > 0; most-- {
-		c := &l.clients[l.parked[l.unparked].client]
-		l.unparked++
-		if c.parked != 0 {
-			l.unpark(c)
-			l.step(c)
-		}
-	}
-
-	if l.unparked == len(l.parked) {
-		l.parked = l.parked[:0]
-		l.parkedData = l.parkedData[:0]
-		l.unparked = 0
-	}
-}
-
-// open decrypts a response, and passes its frames to the machine.
-func (l *loop) open(c *client, data []byte, at time.Time) {
-	if !c.started {
-		l.openForRecord(c, data, at, false)
-		return
-	}
-	frames, from, ok := c.machine.Open(at, data)
-	if !ok {
-		l.openForRecord(c, data, at, false)
-		return
-	}
-
-	for len(frames) > 0 {
-		f, rest, err := l.parse(frames)
-		if err != nil {
-			return
-		}
-		l.receiveFrame(c, &from, from.Gateway, f, at)
-		frames = rest
-	}
-}
-
-// openForRecord records the first frame of an answer that the machine does not read.
-func (l *loop) openForRecord(c *client, data []byte, at time.Time, onlyRaw bool) {
-	id, err := ticket.RequestIDOf(data)
-	request := l.requests.find(id)
-	if err != nil || request == nil || request.round == 0 {
-		return
-	}
-	raw := request.stream >= rawStream
-	if onlyRaw && !raw {
-		return
-	}
-	frames, err := ticket.OpenResponse(data, &request.key, int(request.gateway))
-	if err != nil {
-		return
-	}
-	f, _, err := l.parse(frames)
-	if err != nil {
-		return
-	}
-
-	if raw {
-		f = aboutRound(f, uint64(request.round))
-	}
-	l.record(c, int(request.stream), f, at, 0)
-}
-
-// aboutRound files the answer to a raw request under the round of its onion, whatever
-// round the request named.
-func aboutRound(f wire.Frame, round uint64) wire.Frame {
-	switch f := f.(type) {
-	case wire.Accepted:
-		f.Round = round
-		return f
-	case wire.Refused:
-		f.Round = round
-		return f
-	case wire.Outcome:
-		f.Round = round
-		return f
-	}
-	return f
 }

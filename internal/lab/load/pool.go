@@ -8,10 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A clientPool is the backend that simulates real clients. They share one Network, so an edition that
@@ -21,10 +22,11 @@ type clientPool struct {
 	// loops has the clients. A client's number is its index times len(loops), plus its loop's.
 	loops   []*loop
 	tasks   sync.WaitGroup // goroutines that outlive the call that started them
-	readers []*session.Reader
+	readers []*fetch.Reader
 	issuer  *issuer // nil if every handshake is real
 	start   time.Time
 	latest  atomic.Pointer[plan]
+	shards  []atomic.Uint32 // by client: one more than the shard that it was last told
 	// idlers cancels the idle sockets of each kind. Only arrange uses it.
 	idlers [idlerKinds][]context.CancelFunc
 
@@ -38,6 +40,7 @@ const perLoop = 5000
 
 func newClientPool(g *generator) (*clientPool, error) {
 	c := &clientPool{g: g, start: time.Now(), routes: map[netconf.Announcement]*onion.Route{}}
+	c.shards = make([]atomic.Uint32, g.numbers.count())
 	if g.Workload.IssuesTickets() {
 		var err error
 		if c.issuer, err = newIssuer(g.net, filepath.Dir(g.Network)); err != nil {
@@ -45,7 +48,8 @@ func newClientPool(g *generator) (*clientPool, error) {
 		}
 	}
 	for range g.Workload.BoardReaders() {
-		c.readers = append(c.readers, session.NewReader(g.net, session.TLS(g.net, g.dialFrom(g.source(0, 0), nil))))
+		plain := fetch.Plain(g.net, g.dialFrom(g.source(0, 0), nil))
+		c.readers = append(c.readers, fetch.NewReader(g.net, plain, fetch.TLS(g.net, plain, wire.FilesALPN)))
 	}
 
 	loops := min(max(g.Builders, 1), g.numbers.count()/perLoop+1)
@@ -115,22 +119,22 @@ func (c *clientPool) verify(a netconf.Announcement) (*onion.Route, error) {
 	return route, nil
 }
 
-// announcement returns a round's keys, or a nil route if no client has been told them.
-func (c *clientPool) announcement(round uint64) (netconf.Announcement, *onion.Route) {
+// knownRoute returns nil if no client has been told a round's keys.
+func (c *clientPool) knownRoute(round uint64) *onion.Route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for a, route := range c.routes {
+	for _, route := range c.routes {
 		if route.Round() == round {
-			return a, route
+			return route
 		}
 	}
-	return netconf.Announcement{}, nil
+	return nil
 }
 
 // route returns the keys as soon as any client has been told them.
 func (c *clientPool) route(ctx context.Context, round uint64) (*onion.Route, error) {
 	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
-		if _, route := c.announcement(round); route != nil {
+		if route := c.knownRoute(round); route != nil {
 			return route, nil
 		}
 	}
@@ -138,14 +142,14 @@ func (c *clientPool) route(ctx context.Context, round uint64) (*onion.Route, err
 }
 
 // send returns when all of the onions' outcomes are known, or can no longer be learnt.
-func (c *clientPool) send(ctx context.Context, p *plan, clients []int, onions []onion.Onion) {
+func (c *clientPool) send(ctx context.Context, p *plan, clients []int, onions []parcel) {
 	b := &batch{done: make(chan struct{})}
 	b.left.Store(int32(len(clients)))
 	for n, l := range c.loops {
 		l.post(func() {
 			for k, number := range clients {
 				if number%len(c.loops) == n {
-					l.hand(&l.clients[number/len(c.loops)], pendingOnion{plan: p, onion: &onions[k], batch: b})
+					l.hand(&l.clients[number/len(c.loops)], pendingOnion{plan: p, parcel: &onions[k], batch: b})
 				}
 			}
 		})

@@ -87,7 +87,7 @@ func (l *loop) retryOnNewConnections(c *client, p pendingOnion) {
 	}
 	for k := 1; k <= p.plan.group(part).Retries; k++ {
 		p.batch.left.Add(1)
-		l.at(l.g.retryTime(p.plan, part, k), func() { l.uploadOnRawConn(c, p, k) })
+		l.at(l.g.retryTime(p.plan, part, k), c, func(c *client) { l.uploadOnRawConn(c, p, k) })
 	}
 }
 
@@ -218,11 +218,12 @@ func (u *rawUpload) readResponses(ctx context.Context, conn *rawConn, x *wire.Ex
 				conn.Write(extra)
 			}
 		} else if len(response) == wire.OutcomeSize && x.MayAnswer(response) {
-			o, e, authentic := g.recorder.openOutcome(x, response, round, u.client)
+			opener := outcomeOpener{recorder: g.recorder}
+			o, e, authentic := opener.open(x, response, round, u.client)
 			if !authentic && u.part.Act == workload.Many {
 				continue // it may be for one of the further onions
 			}
-			if e.Kind != 0 {
+			if e.Kind != 0 && (u.part.Act != workload.WrongRound || o.Status == wire.Replied) {
 				g.recorder.addOn(round, u.client, u.stream, e, time.Now())
 			}
 			return o.Status != wire.Replied

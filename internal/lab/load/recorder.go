@@ -176,33 +176,6 @@ func (r *recorder) finishRound(round uint64) Progress {
 	return t.Progress
 }
 
-// openOutcome opens a response of an Outcome's length. One that is not authentic is returned as a reply that
-// position 1 did not seal, which is what an onion gets that did not open there. The event has no stream or time
-// yet, and is zero if the checker does not need it.
-func (r *recorder) openOutcome(x *wire.Exchange, response []byte, round uint64, client int) (o wire.Outcome, e check.Event, authentic bool) {
-	unsealed := wire.Outcome{Round: round, Status: wire.Replied}
-	o, err := x.OpenOutcome(response, round, func(reply *onion.Reply) (sealed bool) {
-		unsealed.Reply = *reply
-		e, sealed = r.replyEvent(round, client, reply)
-		return sealed
-	})
-
-	switch {
-	case err != nil:
-		return unsealed, e, false
-	case o.Status == wire.Replied:
-	case o.Status == wire.Stalled:
-		e = check.Event{Kind: check.Stalled}
-	case !o.Status.Ends():
-		e = check.Event{}
-	case r.proved(&o):
-		e = check.Event{Kind: check.Outcome, Status: o.Status, Marks: check.Proved}
-	default:
-		e = check.Event{Kind: check.Outcome, Status: o.Status}
-	}
-	return o, e, true
-}
-
 // proved is Outcome.Proved. All of a round's clients get the same proof, so it remembers the good ones.
 func (r *recorder) proved(o *wire.Outcome) bool {
 	if o.Proof == (netconf.Signature{}) {

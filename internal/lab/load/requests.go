@@ -65,6 +65,12 @@ func kindOfResponse(length int) (responseKind, bool) {
 // owed counts responses of each kind.
 type owed [responseKinds]uint8
 
+func (o *owed) add(more owed) {
+	for k := range o {
+		o[k] += more[k]
+	}
+}
+
 // paidBy returns the responses that one copy of a request pays for.
 func paidBy(kind wire.Kind) (o owed) {
 	if kind != wire.Claim {
@@ -87,6 +93,7 @@ type sentRequest struct {
 	use      requestUse
 	owed     owed
 
+	moves uint8 // the client's, when it was sent
 	holds uint8 // how many of its copies and responses are under way, or parked
 	age   uint8 // in sweeps
 	next  requestID
@@ -149,6 +156,17 @@ func (t *requestTable) add(r sentRequest) requestID {
 	*t.at(id) = r
 	*bucket = id
 	return id
+}
+
+// addAgain is add, for a request that the table may still have.
+func (t *requestTable) addAgain(r sentRequest) requestID {
+	for id := *t.bucket(r.path); id != 0; id = t.at(id).next {
+		if known := t.at(id); known.path == r.path && known.exchange == r.exchange {
+			t.hold(id)
+			return id
+		}
+	}
+	return t.add(r)
 }
 
 // owing yields the requests that may have caused a response, newest first.

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -22,8 +23,11 @@ func newShardHomes(e *netconf.Edition) shardHomes {
 }
 
 func (h shardHomes) pick(gateway, client int) uint16 {
-	return h.homes.Pick(gateway, nil, rand.NewPCG(uint64(client), 0).Uint64())
+	return h.homes.Pick(gateway, nil, scatter(client, 0))
 }
+
+// scatter hashes a client's number.
+func scatter(client int, salt uint64) uint64 { return rand.NewPCG(uint64(client), salt).Uint64() }
 
 // usual is the shard of a client, by its number in the record, that is at its first gateway.
 func (h shardHomes) usual(client int) uint16 {
@@ -40,4 +44,26 @@ func (p *plan) fixedShard(client int) (shard uint16, fixed bool) {
 		return p.homes.usual(int(part.Victim)), true
 	}
 	return 0, false
+}
+
+func (c *clientPool) shard(p *plan, client int) uint16 {
+	if told := c.shards[client].Load(); told != 0 {
+		return uint16(told-1) % uint16(p.route.Shards())
+	}
+	return p.homes.usual(c.g.numbers.inRecord(client))
+}
+
+// noteShard tells the builders which shard a client's machine holds.
+func (l *loop) noteShard(c *client) {
+	l.pool.shards[c.number].Store(1 + uint32(c.machine.Shard(math.MaxUint16)))
+}
+
+// redirect builds an onion again, if it has not been sent and the machine holds another shard.
+func (l *loop) redirect(c *client, p *pendingOnion) {
+	if p.fixed || p.uploaded || !c.started {
+		return
+	}
+	if shard := c.machine.Shard(uint16(p.plan.route.Shards())); shard != p.shard {
+		l.builder.redirect(p.plan, int(c.number), shard, p.parcel)
+	}
 }
