@@ -26,8 +26,11 @@ var importRules = []struct {
 
 	// The client's side never imports the servers' side, nor the reverse.
 	{"app", "messenger client device protocol host", ""},
-	{"messenger", "client device/quiet device/spool device/store protocol", ""},
+	{"messenger", "client device protocol host/sleep", ""},
 	{"client", "device/quiet device/session device/fetch protocol host/durable host/lockfile", ""},
+	{"device/contact", "client device/clock device/history device/records protocol", "net os"},
+	{"device/desk", "client device/clock device/quiet device/records device/spool protocol host/sleep", ""},
+	{"device/history", "device/clock protocol", "net os"},
 	{"device", "protocol host", ""},
 	{"ops", "server protocol host", ""},
 	{"server", "protocol host", ""},
@@ -54,7 +57,7 @@ var layers = map[string][]string{
 		"wire",
 	},
 	"server": {
-		"config health boardstore entry/intake gateway/tcp",
+		"config rpc/multiplex health boardstore entry/intake gateway/tcp",
 		"rpc health/metrics gateway/streams gateway/files",
 		"api ledger",
 		"replicaclient",
