@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/node"
 )
@@ -122,6 +123,7 @@ func (r *Report) machine(root fs.FS, n *config.Node) {
 	r.coreDumps(root)
 	if n.ID.Role == netconf.Gateway {
 		r.udpBuffer(root)
+		r.tlsMemory(root, n.Net.Current())
 	}
 	if n.PaceMbit > 0 {
 		r.longLinks(root, int(n.PaceMbit))
@@ -148,11 +150,31 @@ func (r *Report) files(limit int, n *config.Node) {
 	}
 	advice := "raise the hard limit (LimitNOFILE in the unit)"
 	if n.ID.Role == netconf.Gateway {
-		e := n.Net.Current()
-		need += e.Capacity / len(e.Serving(1, netconf.Gateway)) / 4
-		advice += ", or add gateways: each TLS client takes a file, and this allows for a quarter of all clients"
+		clients := tlsClients(n.Net.Current())
+		need += clients + files.Share(clients)
+		advice += ", or add gateways: each TLS client takes a file, and half of all clients may need TLS at once if a country blocks UDP"
 	}
 	r.add("files", grade(limit < need, limit < least), advice, "the limit is %d open files; with the network full it wants %d", limit, need)
+}
+
+// tlsClients is how many TLS clients each gateway should have room for.
+func tlsClients(e *netconf.Edition) int { return e.Capacity / len(e.Serving(1, netconf.Gateway)) / 2 }
+
+// tlsMemory checks that a gateway's TLS clients would leave half of the machine's memory to everything else.
+func (r *Report) tlsMemory(root fs.FS, e *netconf.Edition) {
+	const kilobytesEach = 16 // in the process and in the kernel; see journal/tcp-port.md
+	const advice = "add memory or gateways: half of all clients may need TLS at once if a country blocks UDP"
+	var total int
+	text, err := read(root, "proc/meminfo")
+	if err == nil {
+		_, err = fmt.Sscanf(text, "MemTotal: %d kB", &total)
+	}
+	if err != nil {
+		r.add("memory", Warn, advice, "not checked: %v", err)
+		return
+	}
+	need := tlsClients(e) * kilobytesEach
+	r.add("memory", grade(need > total/2, false), advice, "the machine has %d MiB; with the network full, TLS clients may take %d", total>>10, need>>10)
 }
 
 func read(root fs.FS, name string) (string, error) {

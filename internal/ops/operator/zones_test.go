@@ -151,7 +151,7 @@ func TestThreeEditionsOfAThousandMachinesFitOneFile(tt *testing.T) {
 	t.agree(t.draft(operator.Terms{From: 100}))
 	t.agree(t.draft(operator.Terms{From: 200}))
 	n := nt.Must(t.ops[0].Network())
-	frames, err := wire.Pack(3, n.Text())
+	packed, err := wire.PackEdition(n.Text())
 	t.check(err)
-	t.Logf("an edition takes %d bytes, and the file %d, or %d in frames", len(n.Newest().Canonical()), len(n.Text()), len(frames))
+	t.Logf("an edition takes %d bytes, and the file %d, or %d compressed", len(n.Newest().Canonical()), len(n.Text()), len(packed))
 }

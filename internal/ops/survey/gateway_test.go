@@ -1,24 +1,34 @@
 package survey
 
 import (
+	"cmp"
+	"crypto/rand"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
-	"slices"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
 
-// In a stall, a gateway may still announce a round that is not the open one.
-func TestAGatewayHasKeysOnlyIfItAnnouncesTheOpenRound(t *testing.T) {
-	listener := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
+// A scripted gateway gives every Greeting one Welcome, and every request for a board one status.
+type scripted struct {
+	protocol    string
+	welcome     wire.Answer
+	boards      int
+	noDatagrams bool
+}
+
+// try runs the gateway in the middle of round 2, and tries it.
+func (g scripted) try(t *testing.T) (Gateway, error) {
+	listener, socket := listenOnBoth(t)
 	n, founders := nt.Found(func(d *netconf.Configuration) {
 		d.Period = time.Hour
 		d.Genesis = time.Now().Add(-90 * time.Minute).UTC()
@@ -26,63 +36,72 @@ func TestAGatewayHasKeysOnlyIfItAnnouncesTheOpenRound(t *testing.T) {
 	})
 	id := netconf.ID{Position: 1, Role: netconf.Gateway}
 	issuer := nt.Must(founders.Authorities[0].Delegate(time.Now(), time.Hour))
-	secure := &tls.Config{Certificates: []tls.Certificate{nt.Must(issuer.Issue(id, time.Now(), time.Hour))}, NextProtos: []string{wire.ALPN}}
+	secure := &tls.Config{
+		Certificates: []tls.Certificate{nt.Must(issuer.Issue(id, time.Now(), time.Hour))},
+		NextProtos:   []string{cmp.Or(g.protocol, wire.ALPN), wire.FilesALPN},
+	}
 
-	for round, want := range map[uint64]bool{1: false, 2: true, 3: false} {
-		go func() {
-			conn := tls.Server(nt.Must(listener.Accept()), secure)
-			defer conn.Close()
-			var f wire.Announce
-			f.Keys.Round = round
-			conn.Write(wire.Append(nil, f))
-		}()
-		if got, err := tryGateway(t.Context(), &config.Node{Net: n}, id); err != nil || got.Keys != want {
-			t.Errorf("it announces round %d in round 2: got %+v, %v", round, got, err)
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			go g.serve(t, tls.Server(raw, secure))
+		}
+	}()
+	if g.noDatagrams {
+		socket.Close()
+	}
+	go func() {
+		request := make([]byte, wire.MaxDatagram)
+		if _, from, err := socket.ReadFrom(request); err == nil {
+			sealer := wire.Sealer{Random: rand.Reader}
+			answer := sealer.Answer(make([]byte, wire.AnswerSize), &wire.Exchange{Nonce: wire.NonceOf(request)}, &g.welcome)
+			sealer.Flush()
+			socket.WriteTo(answer, from)
+		}
+	}()
+	return tryGateway(t.Context(), &config.Node{Net: n}, id)
+}
+
+func (g scripted) serve(t *testing.T, conn *tls.Conn) {
+	defer conn.Close()
+	if conn.Handshake() != nil {
+		return
+	}
+	if conn.ConnectionState().NegotiatedProtocol == wire.FilesALPN {
+		fmt.Fprintf(conn, "HTTP/1.1 %d X\r\nContent-Length: 0\r\n\r\n", g.boards)
+	} else if greeting, err := wire.ToGateway().Read(conn); err != nil || wire.ParseGreeting(greeting) != 2 {
+		t.Errorf("the greeting is %v, with the error %v; want one for the open round", greeting, err)
+	} else if g.welcome.Status == 0 {
+		return
+	} else {
+		conn.Write(wire.AppendFramed(nil, (&wire.Welcome{Answer: g.welcome}).Plain()))
+	}
+	io.Copy(io.Discard, conn)
+}
+
+func TestAGatewayIsReadyOnlyIfItShowsThatItWorks(t *testing.T) {
+	ready := wire.Answer{Status: wire.Ready, HasKeys: true}
+	const fine, failing = http.StatusTooEarly, http.StatusServiceUnavailable
+	for _, c := range []struct {
+		gateway scripted
+		want    string
+	}{
+		{scripted{welcome: ready, boards: fine}, ""},
+		{scripted{welcome: wire.Answer{Status: wire.Busy}, boards: fine}, ""},
+		{scripted{}, "a key for tickets"},
+		{scripted{welcome: wire.Answer{Status: wire.Stalled}, boards: fine}, "the open round's keys"},
+		{scripted{welcome: ready, boards: fine, noDatagrams: true}, "datagrams: it answers by TLS, but not by UDP"},
+		{scripted{welcome: wire.Answer{Status: wire.Elsewhere, HasKeys: true}, boards: fine}, "an answer from a worker"},
+		{scripted{welcome: ready, boards: failing}, "a data folder that takes writes"},
+	} {
+		if got, err := c.gateway.try(t); err != nil || got.report().Waiting != c.want {
+			t.Errorf("got %+v and %v, want it to wait for %q", got, err, c.want)
 		}
 	}
 }
 
-func TestAGatewayThatSaysThatItCannotWorkIsNotReady(t *testing.T) {
-	fine := wire.Refused{Reason: wire.Early}
-	cutOff := wire.Waiting{State: wire.CutOff}
-	for _, c := range []struct {
-		poll, fetch wire.Frame
-		want        string
-	}{
-		{wire.Announce{}, fine, ""},
-		{wire.Waiting{State: wire.Busy}, fine, ""},
-		{cutOff, fine, "an answer from a worker"},
-		{wire.Announce{}, cutOff, "a data folder that takes writes"},
-	} {
-		listener, socket := listenOnBoth(t)
-		n, founders := nt.Found(func(d *netconf.Configuration) {
-			d.Period = time.Hour
-			d.Genesis = time.Now().Add(-30 * time.Minute).UTC()
-			d.Positions[0].Gateways[0].Address = listener.Addr().String()
-		})
-		id := netconf.ID{Position: 1, Role: netconf.Gateway}
-		issuer := nt.Must(founders.Authorities[0].Delegate(time.Now(), time.Hour))
-		secure := &tls.Config{Certificates: []tls.Certificate{nt.Must(issuer.Issue(id, time.Now(), time.Hour))}, NextProtos: []string{wire.ALPN}}
-
-		// All the answers are ready in advance, so that none can be late.
-		var given wire.Ticket
-		go func() {
-			conn := tls.Server(nt.Must(listener.Accept()), secure)
-			defer conn.Close()
-			var keys wire.Announce
-			keys.Keys.Round = 1
-			conn.Write(slices.Concat(wire.Append(nil, given), wire.Append(nil, keys), wire.Append(nil, c.fetch)))
-			io.Copy(io.Discard, conn)
-		}()
-		go func() {
-			if _, from, err := socket.ReadFrom(make([]byte, ticket.MaxSize)); err == nil {
-				socket.WriteTo(ticket.AppendResponse(nil, &given.Key, 0, ticket.RequestID{}, wire.Append(nil, c.poll)), from)
-			}
-		}()
-
-		if got, err := tryGateway(t.Context(), &config.Node{Net: n}, id); err != nil || got.report().Waiting != c.want {
-			t.Errorf("got %+v and %v, want it to wait for %q", got, err, c.want)
-		}
+func TestAGatewayOfVersion5GivesAClearError(t *testing.T) {
+	if _, err := (scripted{protocol: "deaddrop/5"}).try(t); err == nil || !strings.Contains(err.Error(), "does not speak deaddrop/6") {
+		t.Errorf("the error is %v", err)
 	}
 }
 

@@ -103,7 +103,7 @@ func TestACutOffGatewayTakesNoOutcomeFromARevokedReplica(t *testing.T) {
 	time.Sleep(11 * time.Second)
 	close(lie)
 	ask("a new call")
-	if state := position.State(t.Context()); state != wire.CutOff {
+	if state := position.State(t.Context()); state != wire.Elsewhere {
 		t.Errorf("the gateway tells its clients %v, so they stay", state)
 	}
 	earlier, cancel := context.WithTimeout(t.Context(), 10*time.Second)

@@ -3,9 +3,9 @@ package configsync
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"log/slog"
-	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -15,12 +15,23 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
+// serveEdition returns the address of a gateway that has a file for its edition.
+func serveEdition(t *testing.T, file []byte) string {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != wire.EditionPath || len(r.Header) > 0 {
+			t.Errorf("the node asked for %v with the header %v", r.URL, r.Header)
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
+	}))
+	t.Cleanup(gateway.Close)
+	return gateway.Listener.Addr().String()
+}
+
 // A stale node takes nothing from a gateway but a signed edition, and stays stale even then.
-// It shows the gateway no certificate, so it does not matter that its own has expired.
+// It makes no handshake, so it does not matter that its own certificate has expired.
 func TestAStaleNodeTakesOnlyASignedEditionFromAGateway(t *testing.T) {
 	w := newWorld(t)
 	id := netconf.ID{Position: 1, Role: netconf.Gateway}
-	cert := nt.Must(nt.Issue(w.founders.Authorities[0], id, time.Now(), time.Hour))
 
 	next := w.net.Newest().Next(w.net.RoundAt(time.Now())+100, time.Now())
 	next.Positions[1].Replicas[0].Address = "127.0.0.1:1"
@@ -28,31 +39,16 @@ func TestAStaleNodeTakesOnlyASignedEditionFromAGateway(t *testing.T) {
 	forged := genuine
 	forged.Capacity++
 	foreign, _ := nt.Found()
-	pack := func(text []byte) []byte { return nt.Must(wire.Pack(uint64(next.Edition), text)) }
+	pack := func(text []byte) []byte { return nt.Must(wire.PackEdition(text)) }
 
-	for name, greeting := range map[string][]byte{
+	for name, file := range map[string][]byte{
 		"genuine":         pack(nt.Must(genuine.Marshal())),
 		"forged":          pack(nt.Must(forged.Marshal())),
 		"another network": pack(foreign.Text()),
-		"endless":         bytes.Repeat(wire.Append(nil, wire.Edition{Number: 9, Left: 1}), wire.MaxSlices+1),
+		"too long":        append(pack(nt.Must(genuine.Marshal())), make([]byte, wire.MaxFile)...),
 	} {
-		l := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
-		defer l.Close()
-		go func() {
-			raw, err := l.Accept()
-			if err != nil {
-				return
-			}
-			defer raw.Close()
-			conn := tls.Server(raw, &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{wire.ALPN}, ClientAuth: tls.RequestClientCert})
-			conn.Write(greeting)
-			if n, _ := conn.Read(make([]byte, 1)); n > 0 || len(conn.ConnectionState().PeerCertificates) > 0 {
-				panic("the node sent the gateway something")
-			}
-		}()
-
 		node := w.enrol("worker0.p2")
-		node.Routes = map[string]string{id.String(): l.Addr().String()}
+		node.Routes = map[string]string{id.String(): serveEdition(t, file)}
 		err := Follow(node, slog.New(slog.DiscardHandler)).askGateway(t.Context(), id)
 		adopted := node.Net.Newest().Edition == next.Edition
 		if want := name == "genuine"; adopted != want || !node.Stale() {
@@ -78,16 +74,7 @@ func TestARunningNodeThatHasLostItsReplicasAsksAGateway(t *testing.T) {
 
 	node.Routes = map[string]string{}
 	for _, id := range w.net.All(1, netconf.Gateway) {
-		cert := nt.Must(nt.Issue(w.founders.Authorities[0], id, time.Now(), time.Hour))
-		l := nt.Must(tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{wire.ALPN}}))
-		defer l.Close()
-		node.Routes[id.String()] = l.Addr().String()
-		go func() {
-			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-				conn.Write(nt.Must(wire.Pack(uint64(next.Edition), nt.Must(signed.Marshal()))))
-				conn.Close()
-			}
-		}()
+		node.Routes[id.String()] = serveEdition(t, nt.Must(wire.PackEdition(nt.Must(signed.Marshal()))))
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), 6*gatewayInterval)

@@ -21,6 +21,9 @@ const (
 	// A client has this long for its first byte. Its handshake may wait in the queue for a period,
 	// and then has this long too.
 	handshakeTimeout = 10 * time.Second
+	// maxOpening is the most connections that have not got that far. Each can take five times
+	// the memory of one that has, so they must not have all of a large gateway's slots.
+	maxOpening = 16384
 	// behindAfter is how long messages may wait to be read before handshakes give way to them.
 	behindAfter = 100 * time.Millisecond
 )
@@ -70,11 +73,13 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 	ctx, cancel := context.WithCancel(ctx)
 	l := &link{Conn: raw, onClose: cancel}
 	slot := s.slots.AddToGroup(l, uint64(prefix))
+	opening := s.opening.AddToGroup(slot, uint64(prefix))
 	tasks.Go(func() {
 		defer cancel()
-		defer context.AfterFunc(ctx, func() { slot.Close() })()
+		defer opening.Release()
+		defer context.AfterFunc(ctx, func() { opening.Close() })()
 
-		stream, forFiles, err := s.open(l, slot)
+		stream, forFiles, err := s.open(l, opening)
 		switch {
 		case err != nil, forFiles && s.cfg.Files == nil:
 			slot.Close()
@@ -83,6 +88,7 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 			s.cfg.Files(ctx, fileConn{stream, raw})
 			slot.Release()
 		default:
+			slot.Progressed()
 			s.add(&conn[S]{prefix: prefix, slot: slot, stream: stream}, l)
 		}
 	})
@@ -90,7 +96,7 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 
 // open reads a connection's first byte, and makes the handshake if there is to be one. A request for a
 // file begins with a capital letter, which neither a TLS record nor a message's length does.
-func (s *Server[S]) open(l *link, slot *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
+func (s *Server[S]) open(l *link, opening *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
 	first := make([]byte, 1)
 	l.SetReadDeadline(time.Now().Add(handshakeTimeout))
 	if _, err := io.ReadFull(l, first); err != nil {
@@ -103,7 +109,7 @@ func (s *Server[S]) open(l *link, slot *connlimit.Pending) (stream net.Conn, for
 	if forFiles || s.secure == nil {
 		return l, forFiles, nil
 	}
-	secure, err := s.secure.HandshakeInSlot(slot, s.cfg.Period+handshakeTimeout)
+	secure, err := s.secure.HandshakeInSlot(opening, s.cfg.Period+handshakeTimeout)
 	if err != nil {
 		return nil, false, err
 	}

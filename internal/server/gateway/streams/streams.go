@@ -54,11 +54,12 @@ type ID uint64
 // A Server holds clients' connections, and a value of type S for each, which belongs to the caller of Read.
 // All methods but Read are safe for concurrent use. Those that take an ID ignore one that has been closed.
 type Server[S any] struct {
-	cfg    Config
-	slots  *connlimit.Queue
-	secure *connlimit.Server // nil without Config.TLS
-	poller tcp.Poller
-	period atomic.Uint32 // counts those that have passed
+	cfg     Config
+	slots   *connlimit.Queue
+	opening *connlimit.Queue  // those connections that have a goroutine, and their turns
+	secure  *connlimit.Server // nil without Config.TLS
+	poller  tcp.Poller
+	period  atomic.Uint32 // counts those that have passed
 
 	mu     sync.RWMutex
 	conns  map[ID]*conn[S] // those whose handshake has ended; nil once Serve has
@@ -93,9 +94,14 @@ type conn[S any] struct {
 
 // New returns a Server that has no connections until Serve.
 func New[S any](cfg Config) *Server[S] {
-	s := &Server[S]{cfg: cfg, slots: connlimit.NewQueue(cfg.MaxConns, cfg.Handshakes), conns: map[ID]*conn[S]{}}
+	s := &Server[S]{
+		cfg:     cfg,
+		slots:   connlimit.NewQueue(cfg.MaxConns, 0),
+		opening: connlimit.NewQueue(maxOpening, cfg.Handshakes),
+		conns:   map[ID]*conn[S]{},
+	}
 	s.ready.wake = make(chan struct{}, 1)
-	s.slots.YieldWhile(s.behind)
+	s.opening.YieldWhile(s.behind)
 	if cfg.TLS != nil {
 		s.secure = connlimit.NewPublicServer(cfg.TLS)
 	}

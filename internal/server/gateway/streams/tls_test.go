@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 )
 
 func TestAGatewayShowsClientsNoExpiredCertificate(t *testing.T) {
@@ -25,10 +25,10 @@ func TestAGatewayShowsClientsNoExpiredCertificate(t *testing.T) {
 		}
 		id := netconf.ID{Position: 1, Role: netconf.Gateway}
 		cert := nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))
-		server := gateway.TLS(cert)
+		server := streams.TLS(cert)
 		server.Certificates = nil
 		server.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &cert, nil }
-		server = gateway.WithholdExpired(server)
+		server = streams.WithholdExpired(server)
 
 		handshake := func(protocols ...string) (blamesClock bool, err error) {
 			near, far := net.Pipe()

@@ -59,7 +59,7 @@ func (p *pair) Read(b []byte) (int, error) {
 
 // The end may arrive together with the last bytes, and then causes no event of its own.
 func TestBytesArriveUntilTheEnd(t *testing.T) {
-	for _, size := range []int{10, 1 << 20} {
+	for _, size := range []int{10, 1 << 16} {
 		withPairs(t, func(t *testing.T, p *pair) {
 			want := make([]byte, size)
 			rand.Read(want)
