@@ -101,7 +101,7 @@ func TestEveryClientSendsTheSameBytes(t *testing.T) {
 			s.mustRead(t, newReader(nt.Must(netconf.Parse(text)), s.dial), 1)
 
 			own := nt.Must(netconf.Parse(text))
-			if number, err := fetch.Edition(t.Context(), own, s.dial, 0); number != 2 || err != nil || !bytes.Equal(own.Text(), s.net.Text()) {
+			if number, err := fetch.Edition(t.Context(), own, s.dial, 0); number != s.net.Newest().Edition || err != nil || !bytes.Equal(own.Text(), s.net.Text()) {
 				t.Errorf("got edition %d and the error %v, and have edition %d", number, err, own.Newest().Edition)
 			}
 			if sent := s.takeSent(); !slices.Equal(sent, want) {

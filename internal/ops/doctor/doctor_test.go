@@ -170,6 +170,11 @@ func TestLevels(t *testing.T) {
 		{func(r *Report) { r.files(20000, gateway) }, "files", OK, "20000"},
 		{func(r *Report) { r.files(4096, gateway) }, "files", Warn, "add gateways"},
 		{func(r *Report) { r.files(256, gateway) }, "files", Fail, "LimitNOFILE"},
+		{func(r *Report) {
+			r.tlsMemory(root("proc/meminfo", "MemTotal:  16777216 kB\nMemFree: 1 kB"), gateway.Net.Current())
+		}, "memory", OK, "16384 MiB"},
+		{func(r *Report) { r.tlsMemory(root("proc/meminfo", "MemTotal:  65536 kB"), gateway.Net.Current()) }, "memory", Warn, "blocks UDP"},
+		{func(r *Report) { r.tlsMemory(root(), gateway.Net.Current()) }, "memory", Warn, "not checked"},
 		{func(r *Report) { r.processor(true, true) }, "processor", OK, "IFMA"},
 		{func(r *Report) { r.processor(true, false) }, "processor", Warn, "AVX2 but"},
 		{func(r *Report) { r.processor(false, false) }, "processor", Warn, "slowest"},

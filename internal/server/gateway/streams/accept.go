@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A client has this long for its first byte. Its handshake may wait in the queue for a period,
-	// and then has this long too.
+	// A client has a period and this long for its first byte, and as much again for its handshake,
+	// which may wait in the queue.
 	handshakeTimeout = 10 * time.Second
 	// maxOpening is the most connections that have not got that far. Each can take five times
 	// the memory of one that has, so they must not have all of a large gateway's slots.
@@ -98,7 +98,7 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 // file begins with a capital letter, which neither a TLS record nor a message's length does.
 func (s *Server[S]) open(l *link, opening *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
 	first := make([]byte, 1)
-	l.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	l.SetReadDeadline(time.Now().Add(s.cfg.Period + handshakeTimeout))
 	if _, err := io.ReadFull(l, first); err != nil {
 		return nil, false, err
 	}

@@ -47,6 +47,7 @@ func withFixture(t *testing.T, change func(*Config), test func(*fixture)) {
 		f.ctx, f.stop = context.WithCancel(t.Context())
 		var serving sync.WaitGroup
 		serving.Go(func() { f.Serve(f.ctx, listener{f}) })
+		defer time.Sleep(period) // for the peers to end
 		defer serving.Wait()
 		defer f.stop()
 		test(f)
@@ -184,7 +185,6 @@ func TestAConnectionThatBreaksALimitIsClosed(t *testing.T) {
 			if count := len(got) / (wire.PrefixSize + wire.OutcomeSize); count != c.answered || time.Since(began) > time.Second || f.Len() > 0 {
 				f.Errorf("%s: it was closed after %d answers and %v", name, count, time.Since(began))
 			}
-			time.Sleep(period)
 		})
 	}
 }
@@ -192,7 +192,7 @@ func TestAConnectionThatBreaksALimitIsClosed(t *testing.T) {
 func TestTheLimitOfMessagesIsForEachPeriod(t *testing.T) {
 	withFixture(t, nil, func(f *fixture) {
 		f.echo()
-		c := f.dial(1)
+		c := f.client(1)
 		time.Sleep(time.Second)
 		for k := range 3 * maxMessages {
 			if k%maxMessages == 0 {
@@ -219,7 +219,7 @@ func TestAnIdleConnectionLosesItsSlot(t *testing.T) {
 		}
 
 		began = time.Now()
-		if io.ReadAll(f.dial(1)); time.Since(began) != handshakeTimeout {
+		if io.ReadAll(f.dial(1)); time.Since(began) != period+handshakeTimeout {
 			f.Errorf("one that sent nothing was closed after %v", time.Since(began))
 		}
 	})
@@ -250,7 +250,6 @@ func TestOnlyAClientThatStopsReadingIsClosed(t *testing.T) {
 		if time.Since(began) > each*time.Millisecond || isServed(deaf) || !isServed(hearing) {
 			f.Errorf("after %v, %d connections are open", time.Since(began), f.Len())
 		}
-		time.Sleep(time.Second)
 	})
 }
 
@@ -463,6 +462,7 @@ func TestHandshakesGiveWayButNeverStop(t *testing.T) {
 		cfg.Behind = behind.Load
 		cfg.Files = func(_ context.Context, conn net.Conn) { go io.Copy(conn, conn) }
 	}, func(f *fixture) {
+		f.echo()
 		for k := range storm {
 			go connlimit.Client(f.ctx, f.dial(k), client)
 			synctest.Wait()
