@@ -35,8 +35,9 @@ const perPlayed, maxPlayed = 250_000, 8
 
 // What one client costs a processor, with room to spare. They only decide how long a run waits for its first round.
 const (
-	connectCost = 3 * time.Millisecond   // a handshake, at both ends
-	issueCost   = 60 * time.Microsecond  // a ticket from the generator, and its probe
+	connectCost = 3 * time.Millisecond   // a TLS handshake, at both ends
+	helloCost   = time.Millisecond       // one by datagram
+	issueCost   = 60 * time.Microsecond  // a ticket from the generator, and a question for keys
 	buildCost   = 250 * time.Microsecond // an onion
 )
 
@@ -105,13 +106,16 @@ func (b *Bench) connecting() time.Duration {
 	if b.workload.Direct {
 		return 0
 	}
+	if b.workload.Launch > 0 {
+		return b.workload.Launch
+	}
 	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Uploads()))
-	tls := b.workload.At(1-b.workload.Warmup).TLSShare * float64(b.workload.Clients)
-	issued := int((float64(clients) - tls) * (1 - b.workload.RealShare()))
-	handshakes := clients - issued
+	tls := int(b.workload.At(1-b.workload.Warmup).TLSShare * float64(b.workload.Clients))
+	issued := int(float64(clients-tls) * (1 - b.workload.RealShare()))
+	hellos := clients - tls - issued
 
-	computing := connectCost*time.Duration(handshakes) + issueCost*time.Duration(issued)
-	return max(computing/time.Duration(runtime.GOMAXPROCS(0)), load.ConnectTime(b.workload, handshakes, b.generators))
+	computing := connectCost*time.Duration(tls) + helloCost*time.Duration(hellos) + issueCost*time.Duration(issued)
+	return max(computing/time.Duration(runtime.GOMAXPROCS(0)), load.ConnectTime(b.workload, tls, b.generators))
 }
 
 // preparation is the time from the start of the load to its first upload.
@@ -125,7 +129,7 @@ func (b *Bench) preparation() time.Duration {
 // nodes were slow to start, a large run gives up a quarter of that time before it waits for another period.
 func (b *Bench) firstRound() (round uint64, connect time.Duration) {
 	var spare time.Duration
-	if b.workload.IsLarge() {
+	if b.workload.IsLarge() && b.workload.Launch == 0 {
 		spare = b.connecting() / 4
 	}
 	for round = 1; ; round++ {

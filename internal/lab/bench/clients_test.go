@@ -15,7 +15,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -57,7 +56,7 @@ func TestClientsWithIssuedTicketsBehaveAsTheOthers(t *testing.T) {
 // traits returns figures of what each client sent and got in a round, and when.
 func traits(t *testing.T, record string, clients int, round uint64, deadline time.Time) map[string][]float64 {
 	all := map[string][]float64{}
-	names := map[check.Kind]string{check.Uploaded: "uploads", check.Claimed: "claims", check.Accepted: "receipts", check.Outcome: "outcomes"}
+	names := map[check.Kind]string{check.Asked: "questions for keys", check.Uploaded: "uploads", check.Claimed: "claims", check.Accepted: "receipts", check.Outcome: "outcomes"}
 	due := make([]int64, clients)
 	for e, err := range check.Dir(record)(round) {
 		if err != nil {
@@ -115,7 +114,7 @@ func shortRun() workload.Workload {
 	return w
 }
 
-// A client whose probes are lost stays on the connection of its greeting, which must then really exist.
+// A client that made no handshake has no evidence that its datagrams arrive.
 func TestClientsWithIssuedTicketsFallBackToTLS(t *testing.T) {
 	w := shortRun()
 	w.TLSShare = 0
@@ -129,17 +128,15 @@ func TestClientsWithIssuedTicketsFallBackToTLS(t *testing.T) {
 
 func TestClientBytesAreThoseOfTheProtocol(t *testing.T) {
 	const udpHeaders, tcpHeaders = 28, 52
-	receipt := ticket.ResponseOverhead + wire.Size(wire.Accepted{}) + wire.Size(wire.Ticket{}) + wire.Size(wire.Announce{})
-	outcome := ticket.ResponseOverhead + wire.Size(wire.Outcome{})
-	datagram := wire.UploadDatagram + receipt + wire.HedgeDatagram + 2*outcome + 5*udpHeaders
-	tls := ticket.RequestOverhead + wire.Size(wire.Upload{}) + receipt + outcome + 3*tcpHeaders
+	datagram := wire.LongDatagram4 + wire.AnswerSize + wire.ShortDatagram + 2*wire.OutcomeSize + 5*udpHeaders
+	tls := wire.LongSize + wire.AnswerSize + wire.OutcomeSize + 3*(wire.PrefixSize+tcpHeaders)
 
 	w := shortRun()
 	w.Period = 10 * time.Second
 	w.Rounds = 1 // so that counting the warm-up or the handshakes too would at least double a figure
 	got := play(t, w).Bytes
 
-	// A slow round adds claims. Over TLS there are always some, and acknowledgements.
+	// A slow round adds claims. Over TLS there are also records' headers, and acknowledgements.
 	if int(got.Datagram) < datagram || int(got.Datagram) >= 2*datagram {
 		t.Errorf("a datagram client used %d bytes, and a calm round takes %d", got.Datagram, datagram)
 	}

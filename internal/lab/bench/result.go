@@ -115,6 +115,9 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		Handshakes:     float64(cost.Traffic.Handshakes) / float64(w.Rounds),
 		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
+	if spec.Covers(n).MayDuplicate && report.Unpaid > 0 {
+		r.NotRun = append(r.NotRun, fmt.Sprintf("amplified: %d datagrams came that no request had paid for, but the network may have copied them", report.Unpaid))
+	}
 	r.addClientFigures(spec, n, report.Counters)
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {

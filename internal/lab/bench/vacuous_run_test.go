@@ -27,17 +27,14 @@ func TestBenchFailsWhenCommittedRoundsAreCalledStalled(t *testing.T) {
 		return path
 	}
 
-	const send = "func (o *outbox) send(to *requester, frames []byte) {\n"
+	const send = "func (o *outbox) outcome(to *requester, outcome *wire.Outcome) {\n"
 	source := nt.Must(filepath.Abs("../../server/gateway/outbox.go"))
 	text := string(nt.Must(os.ReadFile(source)))
 	if !strings.Contains(text, send) {
-		t.Fatal("outbox.send has changed; find another way to withhold the outcomes")
+		t.Fatal("outbox.outcome has changed; find another way to withhold the outcomes")
 	}
 	broken := write("outbox.go", []byte(strings.Replace(text, send, send+`
-	switch f, _, _ := wire.Parse(frames); f := f.(type) {
-	case wire.Outcome:
-		frames = wire.Append(nil, wire.Waiting{Round: f.Round, State: wire.Stalled})
-	}
+	outcome = &wire.Outcome{Status: wire.Stalled}
 `, 1)))
 	overlay := write("overlay.json", nt.Must(json.Marshal(map[string]any{"Replace": map[string]string{source: broken}})))
 	binary := testnet.Build(t, testnet.Lab, "-overlay", overlay)

@@ -32,14 +32,7 @@ func TestADenialIsFinalOnlyWithAProofOrFromTwoGateways(t *testing.T) {
 		s.drop(alone, Outcome)
 		s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)}, Event{Kind: Claimed, Client: alone, Gateway: 1})
 		s.add(2, tc.wire...)
-
-		withheld, delivered := map[ViolationKind]int{Unconfirmed: 1}, map[ViolationKind]int{HastyDenial: 1}
-		if tc.final {
-			withheld, delivered = map[ViolationKind]int{Undelivered: 1}, nil
-		}
-		expect(t, tc.name+", and the application is not told", run, s, withheld)
-		s.add(2, Event{Kind: Delivered, Client: alone, Status: wire.Aborted})
-		expect(t, tc.name+", and the application is told", run, s, delivered)
+		expectFinal(t, tc.name, run, s, wire.Aborted, tc.final)
 	}
 }
 
@@ -58,4 +51,57 @@ func TestTheSecondGatewayMustDenyFirst(t *testing.T) {
 		s.add(2, events...)
 		expect(t, name, run, s, map[ViolationKind]int{HastyDenial: 1})
 	}
+}
+
+func TestARefusalCountsAsTheDenialOfTheOnlyGatewayThatHadTheOnion(t *testing.T) {
+	refusal := func(status wire.Status) Event { return Event{Kind: Refused, Client: alone, Status: status} }
+	elsewhere := Event{Kind: Uploaded, Client: alone, Gateway: 2}
+	for _, tc := range []struct {
+		name   string
+		wire   []Event
+		denier uint16
+		final  bool
+	}{
+		{"another gateway denies", []Event{refusal(wire.Busy)}, 1, true},
+		{"the same gateway denies", []Event{refusal(wire.Busy)}, 0, false},
+		{"the client was only sent on", []Event{refusal(wire.Elsewhere)}, 1, false},
+		{"a third had the onion too", []Event{elsewhere, refusal(wire.Busy)}, 1, false},
+	} {
+		s := correctRun()
+		s.drop(alone, Accepted, Outcome)
+		s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)}, Event{Kind: Claimed, Client: alone, Gateway: 1})
+		s.add(2, tc.wire...)
+		s.add(2, Event{Kind: Outcome, Client: alone, Gateway: tc.denier, Status: wire.NotIncluded})
+		expectFinal(t, tc.name, run, s, wire.NotIncluded, tc.final)
+	}
+}
+
+func TestOneGatewayOfTwoIsBelievedInTheEnd(t *testing.T) {
+	for _, tc := range []struct{ gateways, denials, hasty int }{{2, lonelyDenials, 0}, {2, lonelyDenials - 1, 1}, {3, lonelyDenials, 1}} {
+		s := correctRun()
+		s.drop(alone, Accepted, Outcome)
+		s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)})
+		for range tc.denials {
+			s.add(2, Event{Kind: Outcome, Client: alone, Status: wire.NotIncluded})
+		}
+		s.add(2, Event{Kind: Delivered, Client: alone, Status: wire.NotIncluded})
+
+		sized := run
+		sized.Gateways = tc.gateways
+		if report, err := Check(sized, s.record); err != nil || report.Violations() != tc.hasty || report.ByKind[HastyDenial] != tc.hasty {
+			t.Errorf("%+v: got %v, %v", tc, report.Examples, err)
+		}
+	}
+}
+
+// expectFinal checks a script as it is, and again with the denial given to the application.
+func expectFinal(t *testing.T, name string, run Run, s script, denial wire.Status, final bool) {
+	t.Helper()
+	withheld, delivered := map[ViolationKind]int{Unconfirmed: 1}, map[ViolationKind]int{HastyDenial: 1}
+	if final {
+		withheld, delivered = map[ViolationKind]int{Undelivered: 1}, nil
+	}
+	expect(t, name+", and the application is not told", run, s, withheld)
+	s.add(2, Event{Kind: Delivered, Client: alone, Status: denial})
+	expect(t, name+", and the application is told", run, s, delivered)
 }

@@ -142,7 +142,7 @@ func TestLoadHostsIssueTicketsAndCountBytes(t *testing.T) {
 	if r.Violations > 0 || r.RepliesChecked != w.Clients || r.RealShare < 0.15 || r.RealShare > 0.25 {
 		t.Errorf("every client must get its reply, and about a fifth must make a handshake:\n%v", r)
 	}
-	if r.Bytes.Datagram < wire.UploadDatagram || r.Bytes.Datagram > 5*wire.UploadDatagram || r.Bytes.TLS == 0 {
+	if int(r.Bytes.Datagram) < wire.LongDatagram4 || int(r.Bytes.Datagram) > 5*wire.LongDatagram4 || r.Bytes.TLS == 0 {
 		t.Errorf("the clients' bytes are %+v", r.Bytes)
 	}
 }

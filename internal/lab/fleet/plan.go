@@ -6,6 +6,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -136,6 +137,7 @@ type Timetable struct {
 func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Timetable, error) {
 	w.Machines = min(len(h.Positions[0]), len(h.Positions[1]), len(h.Positions[2]))
 	w.Cores = 0
+	h.Connect = cmp.Or(w.Launch, h.Connect)
 	if err := h.validate(w); err != nil {
 		return nil, err
 	}

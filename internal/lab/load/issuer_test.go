@@ -3,18 +3,16 @@
 package load
 
 import (
-	"errors"
-	"os"
+	"crypto/rand"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -22,9 +20,9 @@ import (
 
 func TestMain(m *testing.M) { testnet.Main(m) }
 
-// A client's actions follow from its seed, the clock and the frames that it gets. So if the generator's
-// greeting has the frames of a real one, the client behaves as if it had made the handshake.
-func TestAnIssuedGreetingEqualsARealOne(t *testing.T) {
+// A client's actions follow from its seed, the clock and the messages that it gets. So if the generator's
+// Welcome is like a real one, the client behaves as if it had made the handshake.
+func TestAnIssuedWelcomeEqualsARealOne(t *testing.T) {
 	c := testnet.Start(t, cluster.Config{Period: 10 * time.Minute, Noise: 60, Clients: 100})
 	if err := c.WriteIdentity(IssuerID, filepath.Join(filepath.Dir(c.NetworkFile), IssuerFile)); err != nil {
 		t.Fatal(err)
@@ -35,70 +33,78 @@ func TestAnIssuedGreetingEqualsARealOne(t *testing.T) {
 	pool := nt.Must(newClientPool(g))
 	defer pool.closeSockets()
 
-	pool.issuer.observe(realGreeting(t, pool, 0)[0].(wire.Ticket))
+	pool.issuer.observe(new(realWelcome(t, pool, 0)))
 	if err := pool.issuer.prepare(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 
-	// open leaves out of a greeting's ticket what is drawn at random, and requires that to be new.
+	// open leaves out of a Welcome what is drawn at random, and requires that to be new and consistent.
+	tickets := pool.issuer.model.Load().epoch.Issuer(rand.Reader)
 	drawn := map[any]bool{}
-	open := func(greeting []wire.Frame) (wire.Ticket, ticket.Contents) {
-		f := greeting[0].(wire.Ticket)
-		contents := openWithListedKey(t, pool.issuer, f)
-		if contents.Key != f.Key || drawn[f.Key] || drawn[contents.Serial] {
-			t.Error("a ticket has the wrong key, or shares its key or its serial with another")
+	open := func(w wire.Welcome, gateway int) (wire.Welcome, ticket.State) {
+		var key [1]ticket.ClientKey
+		var state [1]ticket.State
+		tickets.Keys(key[:], []ticket.Ticket{w.Credential.Ticket})
+		tickets.Read(state[:], []ticket.Ticket{w.Credential.Ticket}, c.Net.RoundAt(time.Now()))
+		if key[0] != w.Credential.Key || state[0].Serial != w.Serial || drawn[key[0]] || drawn[w.Serial] {
+			t.Error("a ticket has the wrong key or serial, or shares one with another")
 		}
-		drawn[f.Key] = true
-		drawn[contents.Serial] = true
+		drawn[key[0]] = true
+		drawn[w.Serial] = true
+		if !slices.Contains(c.Net.Current().Homes().Of(gateway), w.Shard) && w.HasKeys {
+			t.Errorf("gateway %d names shard %d", gateway, w.Shard)
+		}
 
-		f.Key = ticket.ClientKey{}
-		f.Ticket = ticket.Ticket{}
-		contents.Key = ticket.ClientKey{}
-		contents.Serial = ticket.Serial{}
-		return f, contents
+		// Clients share the keys, and gateways each have their own estimates.
+		state[0].Serial = 0
+		return wire.Welcome{Answer: wire.Answer{Status: w.Status, Share: w.Share, Edition: w.Edition, HasKeys: w.HasKeys}, Statement: w.Statement}, state[0]
 	}
+	l := pool.loops[0]
 	for client := 1; client <= 2; client++ {
-		genuine := realGreeting(t, pool, client)
-		issued := pool.greeting(g.source(client, 0), time.Now())
-		wantFrame, wantContents := open(genuine)
-		if frame, contents := open(issued); frame != wantFrame || contents != wantContents {
-			t.Errorf("client %d was issued %+v, and a gateway gives it %+v", client, contents, wantContents)
+		gateway := l.firstGateway(&l.clients[client])
+		want, wantState := open(realWelcome(t, pool, client), gateway)
+		for _, issued := range l.issue(clientsOf(l, client), time.Now()) {
+			if got, state := open(*issued, gateway); got != want || state != wantState {
+				t.Errorf("client %d was issued %+v and %+v, and a gateway gives it %+v and %+v", client, got, state, want, wantState)
+			}
 		}
-		if len(genuine) < 2 || !slices.Equal(issued[1:], genuine[1:]) {
-			t.Errorf("the greetings differ after the ticket: one has %d frames, and the real one %d", len(issued), len(genuine))
-		}
+	}
+	if len(drawn) != 8 {
+		t.Errorf("%d tickets were compared", len(drawn)/2)
 	}
 }
 
-// openWithListedKey opens a ticket with any replica's keys. Several replicas of a new network may each make
-// a key, and a gateway seals with the one that it heard of last.
-func openWithListedKey(t *testing.T, i *issuer, f wire.Ticket) ticket.Contents {
-	for _, replica := range i.net.All(1, netconf.Replica) {
-		if model, err := i.open(t.Context(), f, replica); err == nil {
-			return model.contents
-		}
-	}
-	t.Fatal("no replica lists the key to a ticket")
-	return ticket.Contents{}
-}
+func clientsOf(l *loop, index int) []*client { return []*client{&l.clients[index]} }
 
-// realGreeting returns what a handshake brings a client, without the edition, which all clients of a generator share.
-func realGreeting(t *testing.T, pool *clientPool, client int) (frames []wire.Frame) {
+// realWelcome returns what a handshake brings a client that asks for the next round's keys.
+func realWelcome(t *testing.T, pool *clientPool, client int) wire.Welcome {
 	g := pool.g
-	conn := nt.Must(session.TLS(g.net, g.dialFrom(g.source(client, 0), nil))(t.Context(), 0))
+	conn := nt.Must(g.dialTLS(g.source(client, 0), nil, wire.ALPN)(t.Context(), pool.nth(client)))
 	defer conn.Close()
-	for {
-		f, err := wire.Read(conn)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return frames
-		}
-		switch f := nt.Must(f, err).(type) {
-		case wire.Edition:
-			continue
-		case wire.Announce:
-			nt.Must(pool.verify(f.Announcement))
-		}
-		frames = append(frames, f)
-		conn.SetReadDeadline(time.Now().Add(time.Second))
+	round := g.net.RoundAt(time.Now()) + 1
+	w := nt.Must(wire.Greet(conn, round))
+	if w.HasKeys {
+		nt.Must(pool.verify(w.Keys.Announcement(g.net.ID, round)))
+	}
+	return w
+}
+
+// On a fleet's host, hundreds of requests wait at one port, so most responses fit several of them.
+func TestClientsThatShareAnAddressGetTheirOwnReplies(t *testing.T) {
+	w := workload.Default()
+	w.Clients = 3000
+	w.Rounds = 1
+	w.TLSShare = 0
+	w.Period = 10 * time.Second
+	c := testnet.Start(t, cluster.Config{Period: w.Period, Noise: 60, Clients: w.Clients, Connectionless: w.Clients})
+	spec := Spec{Workload: w, Network: c.NetworkFile, Records: t.TempDir(), To: w.Clients, Connect: w.Period / 2, Builders: 1}
+	spec.First = c.Net.RoundAt(time.Now().Add(w.Period))
+	if err := Run(t.Context(), spec, func(Progress) {}); err != nil {
+		t.Fatal(err)
+	}
+
+	report := nt.Must(check.Check(spec.Covers(c.Net), check.Dir(spec.Records)))
+	if replies := report.Rounds[w.Warmup].Replies; report.Violations() > 0 || report.Unpaid > 0 || replies != w.Clients {
+		t.Errorf("%d replies, %d datagrams that nobody paid for, and the violations %v", replies, report.Unpaid, report.Examples)
 	}
 }

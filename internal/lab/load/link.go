@@ -64,7 +64,7 @@ func HandshakeDelay(w workload.Workload) time.Duration {
 	return crossings * longestDelay(w)
 }
 
-// ConnectTime is the least time over which the generators can start so many clients. Each
+// ConnectTime is the least time over which the generators can start so many TLS clients. Each
 // handshake holds an open file for as long as the link delays it.
 func ConnectTime(w workload.Workload, clients, generators int) time.Duration {
 	spareFiles := max(maxFiles*generators-w.Sockets(), 1)

@@ -32,6 +32,8 @@ type Workload struct {
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
 	// RealHandshakes is a share of the datagram clients. If it is zero, RealShare chooses one.
 	RealHandshakes float64 `toml:"real_handshakes"`
+	// Launch is the time over which the clients start. If it is zero, the test bed allows what they need.
+	Launch time.Duration `toml:"launch"`
 	// Direct saves the gateways' and the clients' share of one machine. It is off by default, because it
 	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
 	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
@@ -108,6 +110,8 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("replicas must be %d or %d", netconf.MinReplicas, netconf.MaxReplicas)
 	case !(w.RealHandshakes >= 0 && w.RealHandshakes <= 1):
 		return errors.New("real_handshakes must be between 0 and 1")
+	case w.Launch < 0 || lacksUnit(w.Launch):
+		return errors.New(`launch must not be negative, and needs a unit, as in "30s"`)
 	case w.Cores < 0:
 		return errors.New("cores must not be negative")
 	}
