@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
+	mrand "math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -58,29 +59,33 @@ func (b *fixture) sparseClients(first, n int) (clients []*datagramClient) {
 func uploadAll(round uint64, gateway int, clients []*datagramClient) {
 	for burst := range slices.Chunk(clients, 25) {
 		for _, c := range burst {
-			c.send(gateway, randomUpload(round))
+			c.send(gateway, c.randomUpload(round))
 		}
 		time.Sleep(time.Millisecond)
 	}
 }
 
-// requireReplies waits until the round's cutoff for each client to have so many replies.
+// requireReplies waits until the round's cutoff for each client to have so many replies. Its upload
+// must have been accepted at once, unless the round is flooded and it was kept for the draw.
 func (b *fixture) requireReplies(who string, round uint64, clients []*datagramClient, want int) {
 	b.t.Helper()
-	served := func(c *datagramClient) bool { return c.accepted[round] && c.replies[round] >= want }
+	served := func(c *datagramClient) bool {
+		taken := c.answered[round] == wire.Accepted || (b.flooded && c.answered[round] == wire.Entered)
+		return taken && c.replies[round] >= want
+	}
 	for count(clients, served) < len(clients) && time.Now().Before(b.Net.Cutoff(round)) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if got := count(clients, served); got < len(clients) {
-		b.t.Errorf("round %d: %d of %d %s had Accepted and %d replies by the cutoff", round, got, len(clients), who, want)
+		b.t.Errorf("round %d: %d of %d %s had an Answer and %d replies by the cutoff", round, got, len(clients), who, want)
 	}
 }
 
-// polls returns as many Polls as a connection may send in a round. Each names another
-// round, so that none is a repeat.
+// polls returns as many requests for keys as a connection may send in a period, after its Greeting. Each names
+// another round, so that none is a repeat.
 func (r *raw) polls() (frames []byte) {
-	for round := range uint64(64) {
-		frames = append(frames, r.seal(wire.Poll{Round: round})...)
+	for round := range uint64(63) {
+		frames = append(frames, r.frame(wire.Request{Kind: wire.Keys, Round: round})...)
 	}
 	return frames
 }
@@ -109,21 +114,19 @@ func TestPollsOnManyConnectionsCostNoClientItsRound(t *testing.T) {
 	b.sleepTo(round, 85)
 	for _, r := range victims {
 		r.SetDeadline(b.Net.Cutoff(round))
-		r.send(randomUpload(round))
+		r.send(r.randomUpload(round))
 	}
 	for _, r := range victims {
-		expect[wire.Accepted](r)
-		if got := expect[wire.Outcome](r); got.Status != wire.Replied {
-			t.Errorf("a client's outcome is %v", got.Status)
-		}
+		r.expect(wire.Accepted)
+		r.expect(wire.Replied)
 	}
 }
 
 // Promise: claims cannot overload position 1. The invented ones are spread over the past
 // rounds and the shards, so that few can share a call to a worker.
 func TestInventedClaimsDelayNoOutcome(t *testing.T) {
-	const history = 10
-	b := startAttacked(t, cluster.Config{Period: 4 * time.Second, Clients: 1000, Pages: 15})
+	const history, shards = 10, 15
+	b := startAttacked(t, cluster.Config{Period: 4 * time.Second, Clients: 1000, Pages: shards})
 	honest := b.sparseClients(0, 40)
 	hostile := b.newHost(200).newClients(60)
 	first := b.Net.RoundAt(time.Now()) + history + 1
@@ -135,7 +138,7 @@ func TestInventedClaimsDelayNoOutcome(t *testing.T) {
 	defer stop()
 	attack.Go(func() {
 		paced(ctx, *claimRate, 1, func(sent int) {
-			claim := wire.Claim{Round: first - 1 - uint64(sent%history)}
+			claim := wire.Request{Kind: wire.Claim, Round: first - 1 - uint64(sent%history), Shard: uint16(mrand.N(shards))}
 			rand.Read(claim.ID[:])
 			for gateway := range 2 {
 				hostile[sent/history%len(hostile)].send(gateway, claim)
@@ -145,11 +148,11 @@ func TestInventedClaimsDelayNoOutcome(t *testing.T) {
 
 	for round := first; round < first+2; round++ {
 		b.sleepTo(round, 85)
-		var claims []wire.Claim
+		var claims []wire.Request
 		for k, c := range honest {
-			upload := randomUpload(round)
+			upload := c.randomUpload(round)
 			c.send(k%2, upload)
-			claims = append(claims, wire.Claim{Round: round, ID: upload.Onion.ID()})
+			claims = append(claims, claimOf(upload))
 		}
 		b.requireReplies("uploaders", round, honest, 1)
 
@@ -224,10 +227,10 @@ func TestAReplayedDatagramCostsNoClientItsRound(t *testing.T) {
 	honest := b.sparseClients(0, 200)
 	attacker := b.newHost(200).newClients(1)[0]
 
-	for _, kind := range []string{"Upload", "Claim", "Poll"} {
+	for _, kind := range []string{"Upload", "Claim", "Keys"} {
 		round := b.Net.RoundAt(time.Now().Add(b.Net.Period * 7 / 10))
 		b.sleepTo(round, 30)
-		requests := map[string]wire.Frame{"Upload": randomUpload(round), "Claim": wire.Claim{Round: round - 1}, "Poll": wire.Poll{Round: round}}
+		requests := map[string]wire.Request{"Upload": attacker.randomUpload(round), "Claim": {Kind: wire.Claim, Round: round - 1}, "Keys": {Kind: wire.Keys, Round: round}}
 		datagram := attacker.send(0, requests[kind])
 		sockets := b.segmentingSockets(attacker.host, len(datagram))
 		burst := bytes.Repeat(datagram, batch)
@@ -241,7 +244,7 @@ func TestAReplayedDatagramCostsNoClientItsRound(t *testing.T) {
 
 		for k, c := range honest {
 			b.sleepTo(round, 50+35*k/len(honest))
-			c.send(0, randomUpload(round))
+			c.send(0, c.randomUpload(round))
 		}
 		b.requireReplies("clients", round, honest, 1)
 		stop()
@@ -252,7 +255,7 @@ func TestAReplayedDatagramCostsNoClientItsRound(t *testing.T) {
 // segmentingSockets returns enough sockets to reach each of gateway 0's. The kernel cuts
 // what is written to them into datagrams of the given size.
 func (b *fixture) segmentingSockets(from *host, size int) (sockets []*net.UDPConn) {
-	local := &net.UDPAddr{IP: from.LocalAddr().(*net.UDPAddr).IP}
+	local := &net.UDPAddr{IP: from.address}
 	for range 32 {
 		conn, err := net.DialUDP("udp", local, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(b.gateway(0).Address)))
 		b.must(err)
@@ -280,15 +283,15 @@ func TestAReplayDoesNotFindAClientsPreviousAddress(t *testing.T) {
 
 	round++
 	b.sleepTo(round, 60)
-	victim := b.newHost(100).clientWith(clients[2].ticket)
-	recorded := victim.send(0, randomUpload(round))
+	victim := b.newHost(100).clientWith(clients[2].ticket, clients[2].shard)
+	recorded := victim.send(0, victim.randomUpload(round))
 	b.sleepTo(round, 80)
 
 	sizes := make([][]int, len(clients))
 	var observers sync.WaitGroup
 	for k, c := range clients {
-		c.host.Close()
-		conn, err := net.DialUDP("udp", c.host.LocalAddr().(*net.UDPAddr), net.UDPAddrFromAddrPort(netip.MustParseAddrPort(b.gateway(0).Address)))
+		c.Close()
+		conn, err := net.DialUDP("udp", c.LocalAddr().(*net.UDPAddr), net.UDPAddrFromAddrPort(netip.MustParseAddrPort(b.gateway(0).Address)))
 		b.must(err)
 		defer conn.Close()
 		conn.SetDeadline(b.Net.Cutoff(round))
@@ -317,6 +320,7 @@ func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 	for _, prefixes := range []int{1, 9} {
 		t.Run(fmt.Sprint(prefixes, " prefixes"), func(t *testing.T) {
 			b := startAttacked(t, cluster.Config{Period: 4 * time.Second, Clients: 100})
+			b.flooded = true
 			quota := b.Net.Newest().GatewayQuota()
 			var hostile []*datagramClient
 			for k := range prefixes {
@@ -324,10 +328,7 @@ func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 			}
 			regulars := b.sparseClients(0, 30)
 			absentees := b.sparseClients(30, 30)
-			var greetings []wire.Ticket
-			for _, c := range b.sparseClients(60, 10) {
-				greetings = append(greetings, c.ticket)
-			}
+			greetings := b.sparseClients(60, 10)
 
 			first := b.Net.RoundAt(time.Now()) + 1
 			for age := range rounds {
@@ -341,7 +342,7 @@ func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 				}
 				for _, greeting := range greetings {
 					const who = "clients that never take a new ticket"
-					groups[who] = append(groups[who], regulars[0].host.clientWith(greeting))
+					groups[who] = append(groups[who], regulars[0].host.clientWith(greeting.ticket, greeting.shard))
 				}
 				b.sleepTo(round, 85)
 				for _, clients := range groups {
@@ -351,8 +352,15 @@ func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 				for who, clients := range groups {
 					b.requireReplies(who, round, clients, 1)
 				}
-				admitted := count(hostile, func(c *datagramClient) bool { return c.accepted[round] })
-				refused := count(hostile, func(c *datagramClient) bool { return c.refused[round] == wire.Full })
+			}
+
+			// A loser of the draw is told only if it asks again.
+			time.Sleep(time.Until(b.Net.Cutoff(first + rounds - 1)))
+			for round := first; round < first+rounds; round++ {
+				admitted := count(hostile, func(c *datagramClient) bool { return c.replies[round] > 0 })
+				refused := count(hostile, func(c *datagramClient) bool {
+					return c.replies[round] == 0 && (c.answered[round] == wire.Full || c.answered[round] == wire.Entered)
+				})
 				if admitted > 2*quota || refused < quota {
 					t.Errorf("round %d: with a quota of %d, the flood had %d uploads admitted and %d refused", round, quota, admitted, refused)
 				}
@@ -377,19 +385,17 @@ func TestAFloodDoesNotDisplaceAnOpenConnection(t *testing.T) {
 	for k, r := range hostile {
 		for _, c := range tickets[k*perConnection:][:perConnection] {
 			r.ticket = c.ticket
-			r.send(randomUpload(round))
+			r.send(r.randomUpload(round))
 		}
 	}
 
 	b.sleepTo(round, 85)
 	for _, r := range victims {
 		r.SetDeadline(b.Net.Cutoff(round))
-		r.send(randomUpload(round))
+		r.send(r.randomUpload(round))
 	}
 	for _, r := range victims {
-		expect[wire.Accepted](r)
-		if got := expect[wire.Outcome](r); got.Status != wire.Replied {
-			t.Errorf("a client's outcome is %v", got.Status)
-		}
+		r.expect(wire.Accepted)
+		r.expect(wire.Replied)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -40,20 +42,41 @@ func (b *fixture) knock(ctx context.Context, desk onion.PublicKey, note onion.No
 	if err != nil {
 		return 0, err
 	}
-	o, keys := b.wrapKnock(route, desk, note)
-	outcome, err := c.Deliver(ctx, b.round, &o)
-	if body, genuine := keys.Open(outcome.Reply); outcome.Status == wire.Replied && (!genuine || body != onion.Body{}) {
+	k := wrapKnock(c, route, desk, note)
+	outcome, err := k.deliver(ctx, c)
+	if body, genuine := k.keys.Open(outcome.Reply); outcome.Status == wire.Replied && (!genuine || body != onion.Body{}) {
 		b.t.Error("a knock did not get the empty reply")
 	}
 	return outcome.Status, err
 }
 
-func (b *fixture) wrapKnock(route *onion.Route, desk onion.PublicKey, note onion.Note) (onion.Onion, onion.ReplyKeys) {
+// A wrapped onion comes with all that is needed to deliver or claim it.
+type wrapped struct {
+	round uint64
+	shard uint16
+	onion onion.Onion
+	keys  onion.ReplyKeys
+}
+
+func wrap(s *session.Session, route *onion.Route, core onion.Core) *wrapped {
+	w := &wrapped{round: route.Round(), shard: s.Shard(route)}
+	w.onion, w.keys, _ = route.Wrap(&core, w.shard, rand.Reader)
+	return w
+}
+
+func (w *wrapped) deliver(ctx context.Context, s *session.Session) (wire.Outcome, error) {
+	return s.Deliver(ctx, w.round, w.shard, &w.onion, &w.keys[0])
+}
+
+func (w *wrapped) claim(ctx context.Context, s *session.Session) (wire.Outcome, error) {
+	return s.Claim(ctx, w.round, w.shard, w.onion.ID(w.shard), &w.keys[0])
+}
+
+func wrapKnock(s *session.Session, route *onion.Route, desk onion.PublicKey, note onion.Note) *wrapped {
 	var ephemeral [onion.KeySize]byte
 	rand.Read(ephemeral[:])
 	core, _ := route.SealKnock(desk, &note, ephemeral[:])
-	o, keys, _ := route.Wrap(&core, rand.Reader)
-	return o, keys
+	return wrap(s, route, core)
 }
 
 // knocks has sources knock at a desk. The function that it returns waits until each
@@ -161,10 +184,10 @@ func TestAFloodOfKnocksThenALostDisk(t *testing.T) {
 	talked, knocked := b.talk(3), b.knocks(3, desk, wire.Replied)
 	notes := b.flood(desk.Public(), flood)
 	for range 1100 {
-		conn, err := session.TLS(b.Net, new(net.Dialer).DialContext)(t.Context(), 0)
+		conn, err := net.Dial("tcp", b.gateway(0).Address)
 		b.must(err)
 		defer conn.Close()
-		conn.Write(bytes.Repeat(wire.Append(nil, wire.Fetch{Round: b.round}), 100))
+		conn.Write(fetches(b.round, 100))
 	}
 	talked()
 	notes = append(notes, knocked()...)
@@ -204,7 +227,7 @@ func (b *fixture) flood(desk onion.PublicKey, n int) []onion.Note {
 	self := netconf.ID{Position: 1, Role: netconf.Gateway}
 	link, err := b.Connect(self)
 	b.must(err)
-	r := relay.New(b.Net, link)
+	r := relay.New(b.Net, self, link)
 	go r.Run(ctx)
 	announced, err := r.Announcement(ctx, b.round)
 	b.must(err)
@@ -215,6 +238,7 @@ func (b *fixture) flood(desk onion.PublicKey, n int) []onion.Note {
 	// On one core, under the race detector, this would outlast the intake.
 	flat := make([]byte, n*onion.Size)
 	var sealing sync.WaitGroup
+	shardOf := func(i int) int { return i / onion.Batch % route.Shards() }
 	for from := 0; from < n; from += onion.Batch {
 		sealing.Go(func() {
 			to := min(n, from+onion.Batch)
@@ -222,16 +246,20 @@ func (b *fixture) flood(desk onion.PublicKey, n int) []onion.Note {
 				rand.Read(notes[i][:])
 				cores[i], _ = route.SealKnock(desk, &notes[i], ephemeral[(3*n+i)*onion.KeySize:][:onion.KeySize])
 			}
-			route.WrapBatch(flat[from*onion.Size:], 1, cores[from:to], ephemeral[3*from*onion.KeySize:], nil)
+			route.To(uint16(shardOf(from))).WrapBatch(flat[from*onion.Size:], 1, cores[from:to], ephemeral[3*from*onion.KeySize:], nil)
 		})
 	}
 	sealing.Wait()
-	var onions []onion.Onion
-	for o := range slices.Chunk(flat, onion.Size) {
-		onions = append(onions, onion.Onion(o))
+	byShard := make([][]onion.Onion, route.Shards())
+	for i := range n {
+		byShard[shardOf(i)] = append(byShard[shardOf(i)], onion.Onion(flat[i*onion.Size:]))
 	}
-	for some := range slices.Chunk(onions, min(relay.MaxBatch, 1024)) {
-		b.must(r.Submit(ctx, b.round, some, relay.Progress{}))
+	var submitting errgroup.Group
+	for shard, onions := range byShard {
+		for some := range slices.Chunk(onions, min(relay.MaxBatch, 1024)) {
+			submitting.Go(func() error { return r.Submit(ctx, b.round, shard, some, func() {}) })
+		}
 	}
+	b.must(submitting.Wait())
 	return notes
 }

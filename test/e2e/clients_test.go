@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -26,16 +27,78 @@ func (b *fixture) gateway(index int) *cluster.Node {
 	return b.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: index})
 }
 
+// An asker seals requests, and opens the responses to the last 256.
+type asker struct {
+	ticket ticket.Credential
+	shard  uint16 // the one that its Welcome named
+	count  uint8
+	sent   map[uint8]sentRequest // by the first byte of the nonce
+}
+
+type sentRequest struct {
+	wire.Exchange
+	round uint64
+}
+
+func newAsker(held ticket.Credential, shard uint16) asker {
+	return asker{ticket: held, shard: shard, sent: map[uint8]sentRequest{}}
+}
+
+func (a *asker) seal(gateway int, r wire.Request) []byte {
+	sealer := wire.Sealer{Random: rand.Reader}
+	x := wire.Exchange{Key: a.ticket.Key, Nonce: sealer.NewNonce(), Gateway: uint16(gateway)}
+	a.count++
+	x.Nonce[0] = a.count
+	a.sent[a.count] = sentRequest{x, r.Round}
+
+	request := sealer.Request(make([]byte, wire.LongSize), &x, &a.ticket.Ticket, &r)
+	sealer.Flush()
+	return request
+}
+
+// A response is an Answer or an Outcome. Round and Status are set for both.
+type response struct {
+	wire.Outcome
+	answer *wire.Answer
+}
+
+// open takes any Outcome that is no denial for a reply, since the onions are random and have no reply key.
+func (a *asker) open(message []byte) (response, error) {
+	request, ok := a.sent[message[0]]
+	if !ok {
+		return response{}, wire.ErrInvalid
+	}
+	if len(message) != wire.OutcomeSize {
+		answer, err := request.OpenAnswer(message)
+		return response{wire.Outcome{Round: request.round, Status: answer.Status}, &answer}, err
+	}
+
+	outcome, err := request.OpenOutcome(message, request.round, func(*onion.Reply) bool { return false })
+	if err != nil {
+		outcome, err = request.OpenOutcome(message, request.round, func(*onion.Reply) bool { return true })
+	}
+	return response{Outcome: outcome}, err
+}
+
+func (a *asker) randomUpload(round uint64) wire.Request {
+	upload := wire.Request{Kind: wire.Upload, Round: round, Shard: a.shard, Onion: new(onion.Onion)}
+	rand.Read(upload.Onion[:])
+	return upload
+}
+
+func claimOf(upload wire.Request) wire.Request {
+	return wire.Request{Kind: wire.Claim, Round: upload.Round, Shard: upload.Shard, ID: upload.Onion.ID(upload.Shard)}
+}
+
 // A raw is a TLS client that can send arbitrary bytes.
 type raw struct {
 	net.Conn
+	asker
 	b       *fixture
 	gateway int
-	ticket  wire.Ticket // from the greeting
-	unread  []byte      // the rest of the last response
 }
 
-// connect makes a handshake, and reads the greeting as far as its Ticket.
+// connect makes a handshake, and gets a ticket.
 func (b *fixture) connect(gateway int, dialer *net.Dialer) (*raw, error) {
 	conn, err := session.TLS(b.Net, dialer.DialContext)(b.t.Context(), gateway)
 	if err != nil {
@@ -44,12 +107,13 @@ func (b *fixture) connect(gateway int, dialer *net.Dialer) (*raw, error) {
 	conn.SetDeadline(time.Now().Add(3 * time.Minute))
 	b.t.Cleanup(func() { conn.Close() })
 
-	f, err := wire.Read(conn)
-	greeting, ok := f.(wire.Ticket)
-	if !ok {
-		return nil, fmt.Errorf("the greeting begins with %T: %v", f, err)
+	conn.Write(wire.AppendFramed(nil, wire.Greeting(b.Net.RoundAt(time.Now()))))
+	message, err := wire.ToClient().Read(conn)
+	if err != nil {
+		return nil, fmt.Errorf("read the Welcome: %w", err)
 	}
-	return &raw{Conn: conn, b: b, gateway: gateway, ticket: greeting}, nil
+	welcome, err := wire.ParsePlainWelcome(message)
+	return &raw{Conn: conn, asker: newAsker(welcome.Credential, welcome.Shard), b: b, gateway: gateway}, err
 }
 
 func (b *fixture) dial(gateway int) *raw {
@@ -76,75 +140,42 @@ func (b *fixture) dialMany(gateway, n int, dialer *net.Dialer) []*raw {
 	return all
 }
 
-// seal returns the Sealed frame that carries a request.
-func (r *raw) seal(f wire.Frame) []byte {
-	request := ticket.AppendRequest(nil, &r.ticket.Ticket, &r.ticket.Key, r.gateway, ticket.RequestID{}, wire.Append(nil, f), 0)
-	return wire.Append(nil, wire.Sealed(request))
+// frame returns the bytes that carry a request.
+func (r *raw) frame(request wire.Request) []byte {
+	return wire.AppendFramed(nil, r.seal(r.gateway, request))
 }
 
-func (r *raw) send(f wire.Frame) *raw {
-	r.Write(r.seal(f))
+func (r *raw) send(request wire.Request) *raw {
+	r.Write(r.frame(request))
 	return r
 }
 
-// read returns the next frame, whether or not it came in a response.
-func (r *raw) read() (f wire.Frame, err error) {
-	if len(r.unread) == 0 {
-		f, err = wire.Read(r)
-		response, ok := f.(wire.Sealed)
-		if !ok {
-			return f, err
-		}
-		r.unread, err = ticket.OpenResponse(response, &r.ticket.Key, r.gateway)
-		if err != nil {
-			return nil, err
-		}
+func (r *raw) next() (response, error) {
+	message, err := wire.ToClient().Read(r)
+	if err != nil {
+		return response{}, err
 	}
-	f, r.unread, err = wire.Parse(r.unread)
-	return f, err
+	return r.open(message)
 }
 
-// next returns the next frame that is an answer.
-func (r *raw) next() (wire.Frame, error) {
-	for {
-		switch f, err := r.read(); f.(type) {
-		case wire.Announce, wire.Waiting, wire.Ticket:
-		default:
-			return f, err
-		}
-	}
-}
-
-func expect[T wire.Frame](r *raw) T {
+// expect requires a status of the next response. Pending counts only if it is what is expected.
+func (r *raw) expect(want wire.Status) wire.Outcome {
 	r.b.t.Helper()
-	f, err := r.next()
-	got, ok := f.(T)
-	if !ok {
-		r.b.t.Fatalf("got %T %+v, %v; want %T", f, f, err, got)
+	got, err := r.next()
+	for err == nil && got.Status == wire.Pending && want != wire.Pending {
+		got, err = r.next()
 	}
-	return got
+	if err != nil || got.Status != want {
+		r.b.t.Fatalf("got %v, %v; want %v", got.Status, err, want)
+	}
+	return got.Outcome
 }
 
-func (r *raw) refused(why wire.Reason) {
-	r.b.t.Helper()
-	if got := expect[wire.Refused](r); got.Reason != why {
-		r.b.t.Errorf("refused as %v, want %v", got.Reason, why)
-	}
-}
-
-// A host is one IP address in a prefix of its own, with a UDP socket that any number of
-// clients share.
+// A host is one IP address in a prefix of its own.
 type host struct {
-	*net.UDPConn
-	b      *fixture
-	dialer *net.Dialer
-	sent   sync.Map // from ticket.RequestID to sentRequest
-}
-
-type sentRequest struct {
-	by      *datagramClient
-	key     ticket.ClientKey
-	gateway int
+	b       *fixture
+	address net.IP
+	dialer  *net.Dialer
 }
 
 // newHost takes an address in the given /24 of 127.64.0.0/16.
@@ -154,31 +185,18 @@ func (b *fixture) newHost(prefix int) *host {
 	if err != nil {
 		b.t.Skip("this system has only one loopback address:", err)
 	}
-	conn.SetReadBuffer(4 << 20)
-	b.t.Cleanup(func() { conn.Close() })
-
-	h := &host{UDPConn: conn, b: b, dialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: address}}}
-	go func() {
-		buffer := make([]byte, ticket.MaxSize)
-		for n, err := conn.Read(buffer); err == nil; n, err = conn.Read(buffer) {
-			id, _ := ticket.RequestIDOf(buffer[:n])
-			if request, ok := h.sent.Load(id); ok {
-				request.(sentRequest).receive(buffer[:n])
-			}
-		}
-	}()
-	return h
+	conn.Close()
+	return &host{b: b, address: address, dialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: address}}}
 }
 
-// A datagramClient is one handshake's serial. It takes up each new ticket.
+// A datagramClient is one handshake's serial, on a socket of its own. It takes up each new ticket.
 type datagramClient struct {
+	*net.UDPConn
 	host *host
 
-	mu       sync.Mutex
-	ticket   wire.Ticket
-	tickets  int // how many it has received in datagrams
-	accepted map[uint64]bool
-	refused  map[uint64]wire.Reason
+	mu sync.Mutex
+	asker
+	answered map[uint64]wire.Status
 	replies  map[uint64]int // how many Outcomes said "replied"
 }
 
@@ -186,59 +204,48 @@ type datagramClient struct {
 func (h *host) newClients(n int) (clients []*datagramClient) {
 	for _, r := range h.b.dialMany(0, n, h.dialer) {
 		r.Close()
-		clients = append(clients, h.clientWith(r.ticket))
+		clients = append(clients, h.clientWith(r.ticket, r.shard))
 	}
 	return clients
 }
 
-func (h *host) clientWith(t wire.Ticket) *datagramClient {
-	return &datagramClient{host: h, ticket: t, accepted: map[uint64]bool{}, refused: map[uint64]wire.Reason{}, replies: map[uint64]int{}}
+func (h *host) clientWith(held ticket.Credential, shard uint16) *datagramClient {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: h.address})
+	h.b.must(err)
+	h.b.t.Cleanup(func() { conn.Close() })
+
+	c := &datagramClient{UDPConn: conn, host: h, asker: newAsker(held, shard), answered: map[uint64]wire.Status{}, replies: map[uint64]int{}}
+	go func() {
+		buffer := make([]byte, wire.MaxDatagram)
+		for n, err := conn.Read(buffer); err == nil; n, err = conn.Read(buffer) {
+			c.receive(buffer[:n])
+		}
+	}()
+	return c
 }
 
-func (s sentRequest) receive(datagram []byte) {
-	c := s.by
+func (c *datagramClient) receive(datagram []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-
-	rest, err := ticket.OpenResponse(datagram, &s.key, s.gateway)
-	for err == nil {
-		var f wire.Frame
-		f, rest, err = wire.Parse(rest)
-		switch f := f.(type) {
-		case wire.Ticket:
-			c.ticket = f
-			c.tickets++
-		case wire.Accepted:
-			c.accepted[f.Round] = true
-		case wire.Refused:
-			c.refused[f.Round] = f.Reason
-		case wire.Outcome:
-			if f.Status == wire.Replied {
-				c.replies[f.Round]++
-			}
+	switch got, err := c.open(datagram); {
+	case err != nil:
+	case got.Status == wire.Replied:
+		c.replies[got.Round]++
+	case got.answer != nil:
+		c.answered[got.Round] = got.Status
+		if got.Status.BringsTicket() {
+			c.ticket = got.answer.Credential
 		}
 	}
 }
 
 // send returns the datagram, so that a test can replay it.
-func (c *datagramClient) send(gateway int, f wire.Frame) []byte {
+func (c *datagramClient) send(gateway int, request wire.Request) []byte {
 	c.mu.Lock()
-	held := c.ticket
-	c.mu.Unlock()
-
-	size := wire.PollDatagram
-	switch f.(type) {
-	case wire.Upload:
-		size = wire.UploadDatagram
-	case wire.Claim:
-		size = wire.ClaimDatagram
-	}
-	var id ticket.RequestID
-	rand.Read(id[:])
-	c.host.sent.Store(id, sentRequest{c, held.Key, gateway})
-
-	datagram := ticket.AppendRequest(nil, &held.Ticket, &held.Key, gateway, id, wire.Append(nil, f), size)
-	c.host.WriteToUDPAddrPort(datagram, netip.MustParseAddrPort(c.host.b.gateway(gateway).Address))
+	defer c.mu.Unlock()
+	to := netip.MustParseAddrPort(c.host.b.gateway(gateway).Address)
+	datagram := wire.Pad(c.seal(gateway, request), to.Addr())
+	c.WriteToUDPAddrPort(datagram, to)
 	return datagram
 }
 
@@ -252,10 +259,4 @@ func count(clients []*datagramClient, holds func(*datagramClient) bool) (n int) 
 		c.mu.Unlock()
 	}
 	return n
-}
-
-func randomUpload(round uint64) wire.Upload {
-	f := wire.Upload{Round: round}
-	rand.Read(f.Onion[:])
-	return f
 }

@@ -29,6 +29,8 @@ type fixture struct {
 	*cluster.Cluster
 	t     *testing.T
 	round uint64
+	// flooded says that honest uploads may have to win a draw.
+	flooded bool
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureOf(t, 90*time.Second, 100) }
@@ -120,11 +122,12 @@ func (b *fixture) exchange(ctx context.Context, secret *[32]byte, first bool, se
 	}
 	drop := route.Drop(secret, first)
 	core := drop.Seal(send)
-	o, keys, err := route.Wrap(&core, rand.Reader)
+	shard := c.Shard(route)
+	o, keys, err := route.Wrap(&core, shard, rand.Reader)
 	if err != nil {
 		return got, err
 	}
-	outcome, err := c.Deliver(ctx, b.round, &o)
+	outcome, err := c.Deliver(ctx, b.round, shard, &o, &keys[0])
 	if err != nil || outcome.Status != wire.Replied {
 		return got, fmt.Errorf("outcome %v, error %v", outcome.Status, err)
 	}

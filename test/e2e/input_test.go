@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -21,72 +20,65 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Bad uploads get a clear refusal, and cost neither the round nor an honest message.
+// A bad upload gets a clear refusal, or else loses its connection. It costs neither the round nor an honest message.
 func TestBadUploads(t *testing.T) {
 	t.Parallel()
 	b := newFixture(t)
 	b.start()
 	delivered := b.talk(5)
-	junk := wire.Upload{Round: b.round}
-	rand.Read(junk.Onion[:])
-	sealed := wire.Append(nil, wire.Sealed{0})
+	first := b.dial(0)
+	junk := first.randomUpload(b.round)
+	framed := func(size int) []byte { return wire.AppendFramed(nil, make([]byte, size)) }
+	forged := first.frame(junk)
+	forged[len(forged)-1] ^= 1
 
-	for _, bad := range [][]byte{
-		append([]byte{sealed[0], 0xff, 0xff}, make([]byte, 100)...), // oversized
-		sealed,                                   // too short
-		{0x7f, 0, 0},                             // no such type
-		wire.Append(nil, wire.Accepted{}),        // not a client's frame
-		wire.Append(nil, junk),                   // not sealed
-		wire.Append(nil, make(wire.Sealed, 431)), // not authentic
-		b.dial(0).seal(wire.Accepted{}),          // authentic, but not a request
-		b.dial(1).seal(junk),                     // for another gateway
+	for name, bad := range map[string][]byte{
+		"oversized":                    append([]byte{0xff, 0xff}, make([]byte, 100)...),
+		"too short":                    framed(1),
+		"not a client's message":       framed(wire.AnswerSize),
+		"not authentic":                forged,
+		"authentic, but not a request": first.frame(wire.Request{Kind: wire.Claim + 1}),
+		"for another gateway":          b.dial(1).frame(junk),
+		"a flood":                      bytes.Repeat(first.frame(first.randomUpload(0)), 2*64+1),
 	} {
 		r := b.dial(0)
 		r.Write(bad)
-		r.refused(wire.Malformed)
-		if _, err := r.next(); err == nil {
-			t.Error("the gateway did not hang up")
+		if read, err := io.Copy(io.Discard, r); errors.Is(err, os.ErrDeadlineExceeded) || (read > 0 && name != "a flood") {
+			t.Errorf("%s: the gateway sent %d bytes, and then came the error %v", name, read, err)
 		}
 	}
-	b.dial(0).send(wire.Upload{Round: b.round - 1}).refused(wire.Late)
-	b.dial(0).send(wire.Upload{Round: b.round + 1}).refused(wire.Early)
-	b.dial(0).send(wire.Claim{Round: 1 << 63}).refused(wire.Early)
+	b.dial(0).send(first.randomUpload(b.round - 1)).expect(wire.OtherRound)
+	b.dial(0).send(first.randomUpload(b.round + 1)).expect(wire.OtherRound)
+	b.dial(0).send(wire.Request{Kind: wire.Claim, Round: 1 << 31}).expect(wire.Pending)
+	b.dial(0).send(wire.Request{Kind: wire.Upload, Round: b.round, Shard: 500, Onion: junk.Onion}).expect(wire.Full)
 
-	flood := b.dial(0)
-	flood.Write(bytes.Repeat(flood.seal(wire.Upload{}), 65))
-	for last := wire.Late; last != wire.Flooding; {
-		last = expect[wire.Refused](flood).Reason
+	zeros := wire.Request{Kind: wire.Upload, Round: b.round, Onion: new(onion.Onion)}
+	replay := b.dial(1).send(junk)
+	for _, r := range []*raw{first.send(junk), replay, b.dial(1).send(zeros)} {
+		r.expect(wire.Accepted)
 	}
-
-	first, replay, zeros := b.dial(0).send(junk), b.dial(1).send(junk), b.dial(1).send(wire.Upload{Round: b.round})
-	for _, r := range []*raw{first, replay, zeros} {
-		expect[wire.Accepted](r)
-	}
-	first.send(wire.Upload{Round: b.round}).refused(wire.Second)
+	first.send(zeros).expect(wire.Second)
 
 	// The last byte comes after the deadline.
-	late, slow := wire.Upload{Round: b.round, Onion: onion.Onion{1}}, b.dial(0)
-	request := slow.seal(late)
+	slow := b.dial(0)
+	late := slow.randomUpload(b.round)
+	request := slow.frame(late)
 	slow.Write(request[:len(request)-1])
 	time.Sleep(time.Until(b.Net.Deadline(b.round).Add(time.Millisecond)))
 	slow.Write(request[len(request)-1:])
-	slow.refused(wire.Late)
+	slow.expect(wire.OtherRound)
 
 	delivered()
-	want := expect[wire.Outcome](first)
-	if got := expect[wire.Outcome](replay); want.Status != wire.Replied || got != want {
-		t.Errorf("a copy got %v, and the first %v", got.Status, want.Status)
+	want := first.expect(wire.Replied)
+	if replay.expect(wire.Replied) != want {
+		t.Error("a copy got another reply than the first")
 	}
 	for gateway := range 2 {
-		claim := wire.Claim{Round: b.round, ID: junk.Onion.ID()}
-		if got := expect[wire.Outcome](b.dial(gateway).send(claim)); got != want {
-			t.Errorf("a claim at gateway %d got %v", gateway, got.Status)
+		if b.dial(gateway).send(claimOf(junk)).expect(wire.Replied) != want {
+			t.Errorf("a claim at gateway %d got another reply", gateway)
 		}
 	}
-	claim := wire.Claim{Round: b.round, ID: late.Onion.ID()}
-	if got := expect[wire.Outcome](slow.send(claim)); got.Status != wire.NotIncluded {
-		t.Errorf("the late onion: %v", got.Status)
-	}
+	slow.send(claimOf(late)).expect(wire.NotIncluded)
 }
 
 func TestNodeSaysWhyItCannotStart(t *testing.T) {

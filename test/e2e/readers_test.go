@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"io"
@@ -13,10 +14,10 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
+	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -41,31 +42,19 @@ type readerAttack struct {
 	run  func(conn net.Conn, round uint64)
 }
 
-func fetches(round uint64, count int) (frames []byte) {
-	for range count {
-		frames = wire.Append(frames, wire.Fetch{Round: round})
-	}
-	return frames
-}
-
-// awaitLeaf reads up to the next Leaf frame.
-func awaitLeaf(conn net.Conn) bool {
-	for {
-		f, err := wire.Read(conn)
-		if summary, ok := f.(wire.Summary); ok {
-			_, err = io.CopyN(io.Discard, conn, int64(summary.Pages)*board.EntrySize)
-		}
-		if _, ok := f.(wire.Leaf); ok || err != nil {
-			return ok
-		}
-	}
+func fetches(round uint64, count int) []byte {
+	return bytes.Repeat(plainhttp.Request(wire.BoardPath(round), 0), count)
 }
 
 var readerAttacks = []readerAttack{
-	{"empty leaves", func(conn net.Conn, round uint64) {
-		empty := wire.Append(nil, wire.Fetch{Round: round, Page: attackedPages - 1, Box: board.LeafBoxes})
-		for conn.Write(empty); awaitLeaf(conn); {
-			conn.Write(empty)
+	{"empty ranges", func(conn net.Conn, round uint64) {
+		for c := plainhttp.New(conn); ; {
+			c.Write(plainhttp.Request(wire.BoardPath(round), 1<<40))
+			r, err := c.Response()
+			if err != nil {
+				return
+			}
+			io.Copy(io.Discard, r.Body)
 		}
 	}},
 	{"never reading", func(conn net.Conn, round uint64) {
@@ -81,7 +70,7 @@ var readerAttacks = []readerAttack{
 	}},
 	{"reconnecting", func(conn net.Conn, round uint64) {
 		conn.Write(fetches(round, 1))
-		awaitLeaf(conn)
+		plainhttp.New(conn).Response()
 		time.Sleep(time.Second)
 	}},
 	{"taking all bandwidth", func(conn net.Conn, round uint64) {
@@ -180,18 +169,18 @@ func (b *fixture) roundWithDesks(name string) time.Duration {
 // function that it returns stops the attack, and says how many connections it made.
 func (b *fixture) attackReaders(attack readerAttack, round uint64) (stop func() int64) {
 	ctx, cancel := context.WithCancel(b.t.Context())
-	dial := session.TLS(b.Net, new(net.Dialer).DialContext)
+	dial := fetch.Plain(b.Net, new(net.Dialer).DialContext)
 	gateways := len(b.Net.All(1, netconf.Gateway))
-	handshakes := make(chan struct{}, 64) // or the attacker would starve the desks of this process's processors
+	dialing := make(chan struct{}, 64) // or the attacker would starve the desks of this process's processors
 
 	var sockets sync.WaitGroup
 	var connections atomic.Int64
 	for i := range *hostileReaders {
 		sockets.Go(func() {
 			for ctx.Err() == nil {
-				handshakes <- struct{}{}
+				dialing <- struct{}{}
 				conn, err := dial(ctx, i%gateways)
-				<-handshakes
+				<-dialing
 				if err != nil {
 					continue
 				}

@@ -43,8 +43,8 @@ func TestReplacingTheLedgerKeepsBoardsAndReplies(t *testing.T) {
 	b.round = b.Net.RoundAt(time.Now()) + 3
 	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
 	source := connect()
-	knock, _ := b.wrapKnock(nt.Must(source.Route(t.Context(), b.round)), desk.Public(), note)
-	posted := nt.Must(source.Deliver(t.Context(), b.round, &knock))
+	knock := wrapKnock(source, nt.Must(source.Route(t.Context(), b.round)), desk.Public(), note)
+	posted := nt.Must(knock.deliver(t.Context(), source))
 	if posted.Status != wire.Replied {
 		t.Fatalf("the knock ended %v", posted.Status)
 	}
@@ -71,7 +71,7 @@ func TestReplacingTheLedgerKeepsBoardsAndReplies(t *testing.T) {
 	time.Sleep(time.Until(b.Net.Opens(first)))
 
 	b.checkNotes(b.read(), desk, []onion.Note{note})
-	if again := nt.Must(connect().Claim(t.Context(), b.round, knock.ID())); again != posted {
+	if again := nt.Must(knock.claim(t.Context(), connect())); again != posted {
 		t.Errorf("a second claim ended %v, or has another reply", again.Status)
 	}
 }
@@ -83,28 +83,28 @@ func TestANewLedgerKeepsRepliesWhoseWorkersAreDown(t *testing.T) {
 	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 2 * time.Second, Noise: 100, Clients: 10, Machines: 4}), t: t}
 	source := session.New(session.Config{Net: b.Net, Dial: session.TLS(b.Net, new(net.Dialer).DialContext), Gateway: -1})
 	go source.Run(t.Context())
-	send := func(round uint64) (onion.ID, wire.Outcome) {
+	send := func(round uint64) (*wrapped, wire.Outcome) {
 		ctx, cancel := context.WithDeadline(t.Context(), b.Net.Deadline(round+2))
 		defer cancel()
 		time.Sleep(time.Until(b.Net.Opens(round).Add(100 * time.Millisecond)))
 		route, err := source.Route(ctx, round)
 		if err != nil {
-			return onion.ID{}, wire.Outcome{}
+			return nil, wire.Outcome{}
 		}
-		knock, _ := b.wrapKnock(route, (&onion.PrivateKey{1: 1}).Public(), onion.Note{1})
-		outcome, _ := source.Deliver(ctx, round, &knock)
-		return knock.ID(), outcome
+		knock := wrapKnock(source, route, (&onion.PrivateKey{1: 1}).Public(), onion.Note{1})
+		outcome, _ := knock.deliver(ctx, source)
+		return knock, outcome
 	}
 
 	b.round = b.Net.RoundAt(time.Now()) + 3
-	id, posted := send(b.round)
+	knock, posted := send(b.round)
 	if posted.Status != wire.Replied {
 		t.Fatalf("the knock ended %v", posted.Status)
 	}
 	operator := nt.Must(config.Load(filepath.Join(b.Operators[0].Dir, "node.toml")))
 	ended := nt.Must(replicaclient.Get(t.Context(), replicaclient.New(b.Net, 1, rpc.Connect(operator)), record.Outcome, b.round))
 	var keepers, replicas []*cluster.Node
-	for _, id := range record.Workers(ended.ReplyReplicas[ended.ShardKey.Chooser(len(ended.ReplyReplicas))(id)][:]...) {
+	for _, id := range record.Workers(ended.ReplyReplicas[knock.shard][:]...) {
 		keepers = append(keepers, b.Node(id))
 	}
 	for _, id := range b.Net.All(1, netconf.Replica) {
@@ -135,7 +135,7 @@ func TestANewLedgerKeepsRepliesWhoseWorkersAreDown(t *testing.T) {
 	b.restart(keepers)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if again, err := source.Claim(ctx, b.round, id); again != posted {
+	if again, err := knock.claim(ctx, source); again != posted {
 		t.Errorf("a second claim ended %v, %v, or has another reply", again.Status, err)
 	}
 }

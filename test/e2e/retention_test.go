@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -42,8 +43,8 @@ func TestAReplyIsKeptForADay(t *testing.T) {
 		b.Node(id).File.Profile = nt.Must(b.SpareAddress())
 	}
 	b.must(b.Start(t.Context()))
-	id, isPartners := b.leaveOnceAccepted()
-	keepers := b.keepersOf(id)
+	left, isPartners := b.leaveOnceAccepted()
+	keepers := b.keepersOf(left.shard)
 
 	var tasks sync.WaitGroup
 	ctx, stop := context.WithTimeout(t.Context(), 8*time.Minute)
@@ -88,7 +89,7 @@ func TestAReplyIsKeptForADay(t *testing.T) {
 	keepers[1].Kill()
 	claiming, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	outcome, err := b.sessionUntil(claiming, session.Config{}).Claim(claiming, b.round, id)
+	outcome, err := left.claim(claiming, b.sessionUntil(claiming, session.Config{}))
 	if err != nil || outcome.Status != wire.Replied || !isPartners(outcome.Reply) {
 		t.Errorf("the Claim ended %v with the error %v, or its reply is not the partner's payload", outcome.Status, err)
 	}
@@ -125,8 +126,8 @@ func (b *fixture) sessionUntil(ctx context.Context, cfg session.Config) *session
 }
 
 // leaveOnceAccepted has two partners upload in the round under test, and the second leaves before it has an outcome.
-// It returns the ID of that one's onion, and a function that reports whether a reply holds its partner's payload.
-func (b *fixture) leaveOnceAccepted() (id onion.ID, isPartners func(onion.Reply) bool) {
+// It returns that one's onion, and a function that reports whether a reply holds its partner's payload.
+func (b *fixture) leaveOnceAccepted() (left *wrapped, isPartners func(onion.Reply) bool) {
 	b.round = b.Net.RoundAt(time.Now()) + 5
 	time.Sleep(time.Until(b.Net.Opens(b.round).Add(-b.Net.Period / 2)))
 	ctx, leave := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round))
@@ -139,42 +140,39 @@ func (b *fixture) leaveOnceAccepted() (id onion.ID, isPartners func(onion.Reply)
 		rand.Read(payloads[side][:])
 		accepted := make(chan struct{})
 		noteAccepted := sync.OnceFunc(func() { close(accepted) })
-		s := b.sessionUntil(ctx, session.Config{Observe: func(_ bool, _ int, f wire.Frame) {
-			if _, ok := f.(wire.Accepted); ok {
+		s := b.sessionUntil(ctx, session.Config{Received: func(e *core.Event) {
+			if !e.IsOutcome && e.Welcome.Status == wire.Accepted {
 				noteAccepted()
 			}
 		}})
 
 		route := nt.Must(s.Route(ctx, b.round))
 		drop := route.Drop(&secret, side == 0)
-		o, keys, err := route.Wrap(new(drop.Seal(&payloads[side])), rand.Reader)
-		b.must(err)
+		left = wrap(s, route, drop.Seal(&payloads[side]))
 		time.Sleep(time.Until(b.Net.Opens(b.round).Add(b.Net.Period / 10)))
-		go s.Deliver(ctx, b.round, &o)
+		go left.deliver(ctx, s)
 		select {
 		case <-accepted:
 		case <-ctx.Done():
 			b.t.Fatal("an onion was not accepted by its deadline")
 		}
 
-		id = o.ID()
 		isPartners = func(reply onion.Reply) bool {
-			body, _ := keys.Open(reply)
+			body, _ := left.keys.Open(reply)
 			got, _ := drop.Open(body)
 			return got == payloads[1-side]
 		}
 	}
-	return id, isPartners
+	return left, isPartners
 }
 
-// keepersOf returns the two workers that stored an onion's reply in the round under test.
-func (b *fixture) keepersOf(id onion.ID) (keepers []*cluster.Node) {
+// keepersOf returns the two workers that stored a shard's replies in the round under test.
+func (b *fixture) keepersOf(shard uint16) (keepers []*cluster.Node) {
 	client := nt.Must(b.Connect(netconf.ID{Position: 1, Role: netconf.Worker}))
 	ended := nt.Must(replicaclient.Get(b.t.Context(), replicaclient.New(b.Net, 1, client), record.Outcome, b.round))
 	if !ended.Committed {
 		b.t.Fatal("the round under test aborted")
 	}
-	shard := ended.ShardKey.Chooser(len(ended.ReplyReplicas))(id)
 	for _, worker := range record.Workers(ended.ReplyReplicas[shard][:]...) {
 		keepers = append(keepers, b.Node(worker))
 	}
@@ -194,10 +192,9 @@ func (b *fixture) uploadInEveryRound(ctx context.Context, commits *atomic.Int64)
 			if err != nil {
 				return
 			}
-			var core onion.Core
-			rand.Read(core[:])
-			o, _, _ := route.Wrap(&core, rand.Reader)
-			if outcome, _ := s.Deliver(ctx, round, &o); outcome.Status == wire.Replied {
+			var random onion.Core
+			rand.Read(random[:])
+			if outcome, _ := wrap(s, route, random).deliver(ctx, s); outcome.Status == wire.Replied {
 				commits.Add(1)
 			}
 		})
@@ -213,7 +210,7 @@ func (b *fixture) inventClaims(ctx context.Context, answered *atomic.Int64) {
 		round := b.round + mrand.Uint64N(b.Net.RoundAt(time.Now())-b.round)
 
 		claiming, cancel := context.WithTimeout(ctx, 5*b.Net.Period)
-		outcome, err := s.Claim(claiming, round, id)
+		outcome, err := s.Claim(claiming, round, uint16(mrand.N(b.Net.At(round).Positions[0].Shards)), id, new(onion.ReplyKey))
 		cancel()
 		if err != nil {
 			continue
@@ -235,7 +232,7 @@ func (b *fixture) overloadGateways(d time.Duration) {
 		conn := nt.Must(net.Dial("udp", gateway.Address))
 		tasks.Go(func() {
 			defer conn.Close()
-			junk := make([]byte, wire.ClaimDatagram)
+			junk := make([]byte, wire.ShortDatagram)
 			for ctx.Err() == nil {
 				conn.Write(junk)
 			}

@@ -4,26 +4,31 @@ package e2e
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
-	"fmt"
+	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 )
 
-// A client that uses an honest gateway after a revocation should refuse the stolen one from then on.
-func TestBugAClientLearnsThatAGatewayIsRevoked(t *testing.T) {
+// Promise: a client that uses an honest gateway after a revocation refuses the stolen one from then on.
+func TestAClientLearnsThatAGatewayIsRevoked(t *testing.T) {
 	b := &fixture{Cluster: testnet.Start(t, cluster.Config{Period: 2 * time.Second, Noise: 60}), t: t}
 	stolen := netconf.ID{Position: 1, Role: netconf.Gateway, Index: 1}
-	chain := nt.Must(netconf.Chain(nt.Must(config.Load(b.Node(stolen).Config())).TLS))
+	certificate := nt.Must(config.Load(b.Node(stolen).Config())).TLS
+	chain := nt.Must(netconf.Chain(certificate))
 	b.Node(stolen).Kill()
 	b.must(b.Operators[0].Revoke(t.Context(), []netconf.ID{stolen}, time.Now()))
 
@@ -33,19 +38,44 @@ func TestBugAClientLearnsThatAGatewayIsRevoked(t *testing.T) {
 		return errors.Is(err, netconf.ErrRevoked)
 	})
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	own := nt.Must(netconf.Load(b.NetworkFile))
-	c := session.New(session.Config{Net: own, Dial: session.TLS(own, new(net.Dialer).DialContext)})
+	dial := new(net.Dialer).DialContext
+	c := session.New(session.Config{Net: own, Dial: session.TLS(own, dial), Files: fetch.Plain(own, dial)})
 	go c.Run(ctx)
-	b.within(time.Minute, "the client has a round's keys", func() bool {
-		_, err := c.Route(ctx, own.RoundAt(time.Now())+1)
-		return err == nil
-	})
+	go func() {
+		for ctx.Err() == nil {
+			round := own.RoundAt(time.Now()) + 1
+			c.Route(ctx, round)
+			sleep.For(ctx, time.Until(own.Opens(round)))
+		}
+	}()
+	b.within(time.Minute, "the client has a round's keys", func() bool { return c.Status().Signed > 0 })
 
-	var failure error
-	if _, err := own.Identify(chain...); !errors.Is(err, netconf.ErrRevoked) {
-		failure = fmt.Errorf("the client's check of the revoked certificate gives %v", err)
+	// From some time on, the thief is the only gateway in reach.
+	time.Sleep(10 * own.Period)
+	var handshakes, bytes atomic.Int64
+	thief := nt.Must(tls.Listen("tcp", b.Node(stolen).Address, streams.TLS(certificate)))
+	defer thief.Close()
+	go func() {
+		for conn, err := thief.Accept(); err == nil; conn, err = thief.Accept() {
+			go func() {
+				defer conn.Close()
+				n, _ := io.Copy(io.Discard, conn)
+				bytes.Add(n)
+				handshakes.Add(1)
+			}()
+		}
+	}()
+	for _, id := range b.Net.All(1, netconf.Gateway) {
+		if id != stolen {
+			b.Node(id).Kill()
+		}
 	}
-	knownbug.FailsWith(t, failure)
+
+	b.within(time.Minute, "the client has tried the thief twice", func() bool { return handshakes.Load() >= 2 })
+	if bytes.Load() > 0 {
+		t.Errorf("the client sent the thief %d bytes", bytes.Load())
+	}
 }

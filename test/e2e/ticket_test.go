@@ -3,41 +3,34 @@
 package e2e
 
 import (
-	"crypto/rand"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// byDatagram repeats a request until it is answered with a frame of type T.
-func byDatagram[T wire.Frame](b *fixture, gateway int, held wire.Ticket, request wire.Frame) T {
+// byDatagram repeats a request until it gets a response that is wanted.
+func (b *fixture) byDatagram(gateway int, a *asker, request wire.Request, wanted func(wire.Status) bool) response {
 	b.t.Helper()
-	conn, err := net.Dial("udp", b.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}).Address)
+	conn, err := net.Dial("udp", b.gateway(gateway).Address)
 	b.must(err)
 	defer conn.Close()
 
-	buffer := make([]byte, ticket.MaxSize)
+	buffer := make([]byte, wire.MaxDatagram)
 	for time.Now().Before(b.Net.Cutoff(b.round)) {
-		conn.Write(ticket.AppendRequest(nil, &held.Ticket, &held.Key, gateway, ticket.RequestID{}, wire.Append(nil, request), wire.UploadDatagram))
+		conn.Write(wire.Pad(a.seal(gateway, request), netip.IPv6Loopback()))
 		time.Sleep(300 * time.Millisecond)
 		conn.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
-		n, _ := conn.Read(buffer)
-
-		frames, err := ticket.OpenResponse(buffer[:n], &held.Key, gateway)
-		for err == nil {
-			var f wire.Frame
-			f, frames, err = wire.Parse(frames)
-			if answer, ok := f.(T); ok {
-				return answer
+		if n, _ := conn.Read(buffer); n > 0 {
+			if got, err := a.open(buffer[:n]); err == nil && wanted(got.Status) {
+				return got
 			}
 		}
 	}
-	b.t.Fatalf("gateway %d did not answer a %T with a %T", gateway, request, *new(T))
+	b.t.Fatalf("gateway %d did not answer a request of kind %d as it should", gateway, request.Kind)
 	panic("unreachable")
 }
 
@@ -50,14 +43,11 @@ func TestATicketWorksAtAnotherGatewayAndAfterThePositionRestarts(t *testing.T) {
 
 	// This is the test's only handshake.
 	r := b.dial(0)
-	held := r.ticket
 	r.Close()
 
-	upload := wire.Upload{Round: b.round}
-	rand.Read(upload.Onion[:])
-	claim := wire.Claim{Round: b.round, ID: upload.Onion.ID()}
-	held = byDatagram[wire.Ticket](b, 1, held, upload)
-	want := byDatagram[wire.Outcome](b, 0, held, claim)
+	upload := r.randomUpload(b.round)
+	r.ticket = b.byDatagram(1, &r.asker, upload, wire.Status.BringsTicket).answer.Credential
+	want := b.byDatagram(0, &r.asker, claimOf(upload), wire.Status.Ends)
 	if want.Status != wire.Replied {
 		t.Fatalf("the upload's outcome is %v", want.Status)
 	}
@@ -65,9 +55,9 @@ func TestATicketWorksAtAnotherGatewayAndAfterThePositionRestarts(t *testing.T) {
 	cluster.Kill(b.Position(1)...)
 	b.restart(b.Position(1))
 	for gateway := range 2 {
-		if got := byDatagram[wire.Outcome](b, gateway, held, claim); got != want {
+		if got := b.byDatagram(gateway, &r.asker, claimOf(upload), wire.Status.Ends); got != want {
 			t.Errorf("after the restart, gateway %d gave another outcome: %v", gateway, got.Status)
 		}
-		byDatagram[wire.Ticket](b, gateway, held, wire.Poll{Round: b.round + 1})
+		b.byDatagram(gateway, &r.asker, wire.Request{Kind: wire.Keys, Round: b.round + 1}, wire.Status.BringsTicket)
 	}
 }
