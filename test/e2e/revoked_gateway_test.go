@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,9 +20,31 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 )
+
+// A watchedFetch notes when a connection has brought a list of revoked gateways that is not empty.
+type watchedFetch struct {
+	net.Conn
+	listed  *atomic.Bool
+	traffic strings.Builder
+}
+
+func (c *watchedFetch) Write(b []byte) (int, error) {
+	c.traffic.Write(b)
+	return c.Conn.Write(b)
+}
+
+func (c *watchedFetch) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.traffic.Write(b[:n])
+	if parts := strings.SplitN(c.traffic.String(), "\r\n\r\n", 3); strings.Contains(parts[0], wire.RevokedPath) && len(parts) == 3 && parts[2] != "" {
+		c.listed.Store(true)
+	}
+	return n, err
+}
 
 // Promise: a client that uses an honest gateway after a revocation refuses the stolen one from then on.
 func TestAClientLearnsThatAGatewayIsRevoked(t *testing.T) {
@@ -42,7 +65,12 @@ func TestAClientLearnsThatAGatewayIsRevoked(t *testing.T) {
 	defer cancel()
 	own := nt.Must(netconf.Load(b.NetworkFile))
 	dial := new(net.Dialer).DialContext
-	c := session.New(session.Config{Net: own, Dial: session.TLS(own, dial), Files: fetch.Plain(own, dial)})
+	var listed atomic.Bool
+	files := func(ctx context.Context, gateway int) (net.Conn, error) {
+		conn, err := fetch.Plain(own, dial)(ctx, gateway)
+		return &watchedFetch{Conn: conn, listed: &listed}, err
+	}
+	c := session.New(session.Config{Net: own, Dial: session.TLS(own, dial), Files: files})
 	go c.Run(ctx)
 	go func() {
 		for ctx.Err() == nil {
@@ -51,10 +79,9 @@ func TestAClientLearnsThatAGatewayIsRevoked(t *testing.T) {
 			sleep.For(ctx, time.Until(own.Opens(round)))
 		}
 	}()
-	b.within(time.Minute, "the client has a round's keys", func() bool { return c.Status().Signed > 0 })
+	b.within(time.Minute, "the client has fetched a list of revoked gateways", listed.Load)
 
-	// From some time on, the thief is the only gateway in reach.
-	time.Sleep(10 * own.Period)
+	// From now on, the thief is the only gateway in reach.
 	var handshakes, bytes atomic.Int64
 	thief := nt.Must(tls.Listen("tcp", b.Node(stolen).Address, streams.TLS(certificate)))
 	defer thief.Close()

@@ -175,6 +175,10 @@ func (m *Mirror) whole(round uint64) (board.Summary, bool) {
 
 // Run keeps the store complete until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.cfg.Relay.EachRound(ctx, m.cfg.Net.CheckLinks, m.renewExpiry) })
+
 	for listed := uint64(0); m.cfg.Relay.Agreed(ctx) == nil && ctx.Err() == nil; {
 		if open := m.openRound(); open != listed {
 			m.listMissing(open)
@@ -190,6 +194,14 @@ func (m *Mirror) Run(ctx context.Context) {
 		} else {
 			sleep.For(ctx, min(m.cfg.Net.Period/30, m.cfg.Net.Deadline(listed).Sub(m.cfg.Relay.Now())))
 		}
+	}
+}
+
+// renewExpiry has the relay fetch a later signed Expiry, with which a reader needs only one gateway's
+// answer for a board that has lapsed.
+func (m *Mirror) renewExpiry(ctx context.Context, _ uint64) {
+	if next := max(m.cfg.Relay.KnownDenial(0, wire.Expired).Before, 1); m.lapsed(next) {
+		m.cfg.Relay.Denial(ctx, next, wire.Expired)
 	}
 }
 
