@@ -139,6 +139,13 @@ groups:
         annotations:
           summary: "Clients are being refused as full, or over 90% of the capacity is in use."
           runbook: docs/alerts.md#deaddropnetworkfull
+      - alert: DeaddropClientsShed
+        expr: max by (position) (deaddrop_shed_ratio) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The position is overloaded, and tells some clients to sit out each round."
+          runbook: docs/alerts.md#deaddropclientsshed
       - alert: DeaddropUploadsLeftOut
         expr: max by (position) (increase(deaddrop_left_out_total[10m])) > 0
         labels: {severity: ticket}

@@ -308,6 +308,18 @@ tests:
             exp_annotations: {summary: "A round committed without some uploads that reached a gateway in time.", runbook: "docs/alerts.md#deaddropuploadsleftout"}
       - {alertname: DeaddropUploadsLeftOut, eval_time: 25m}
 
+  - name: "DeaddropClientsShed: a short overload does not fire it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_shed_ratio{node="gateway0.p1",role="gateway",position="1"}', values: 0.5+0x10 0+0x18 0.1+0x30}
+    alert_rule_test:
+      - {alertname: DeaddropClientsShed, eval_time: 12m}
+      - alertname: DeaddropClientsShed
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "ticket"}
+            exp_annotations: {summary: "The position is overloaded, and tells some clients to sit out each round.", runbook: "docs/alerts.md#deaddropclientsshed"}
+
   - name: "DeaddropDatagramsDropped: one burst does not fire it"
     interval: 30s
     input_series:

@@ -228,11 +228,11 @@ func oldNetwork(ts *testscript.TestScript, args []string) {
 // skewed DIR runs a chat whose gateway's clock is an hour ahead of this machine's.
 func skewed(t *testing.T, ts *testscript.TestScript, dir string) {
 	w := gatewaytest.New(t, 1)
-	w.Greet = func(c *gatewaytest.Conn) bool {
-		c.Send(w.Announce(w.Net.RoundAt(time.Now().Add(time.Hour))))
+	w.Announced = func(round uint64) bool { return round > w.Net.RoundAt(time.Now().Add(time.Hour/2)) } // the client's rounds are long past
+	w.Script = func(c *gatewaytest.Conn) bool {
+		c.SayOpen(w.Net.RoundAt(time.Now().Add(time.Hour)))
 		return true
 	}
-	w.Announced = func(uint64) bool { return false } // to this gateway, the client's rounds are long past
 	ctx, stop := context.WithCancel(context.Background())
 	server := checked(web.Start(ctx, web.Config{
 		Dir: ts.MkAbs(dir), Dial: w.Dial, Network: checked(w.Net.Newest().Configuration.Marshal()), Passphrase: []byte(ts.Getenv("DEADDROP_PASSPHRASE")),

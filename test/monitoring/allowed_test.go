@@ -9,7 +9,7 @@ var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		configuration_expiry_timestamp_seconds clock_skew_seconds period_seconds first_round open_round last_good_round disk_headroom_ratio moment_seconds
 		ledger_leader ledger_replicas rounds_total backup_requests_total clients connection_slots spare
-		capacity uploads refused_full_total left_out_total datagrams_dropped_total disk_full lost_files`)
+		capacity uploads shed_ratio refused_full_total left_out_total datagrams_dropped_total disk_full lost_files`)
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{

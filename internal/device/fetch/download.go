@@ -24,6 +24,8 @@ type download struct {
 
 	// progress counts the bytes that have arrived, and have not proved wrong.
 	progress int64
+	// fruitless counts the visits since that last grew. Some firewalls pass only TLS, so every third of them uses it.
+	fruitless int
 
 	limit int64  // the most boxes in a section
 	boxes []byte // the section so far

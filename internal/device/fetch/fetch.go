@@ -9,6 +9,7 @@
 //   - A request has a path and perhaps an offset, and nothing else. The client reads every board in full, and
 //     every edition too, whichever it has. A reader asks for the edition first on each connection, and
 //     makes a new connection when a response names a later edition than that connection has brought.
+//   - After attempts that brought nothing it also tries TLS, which is all that some firewalls pass.
 //   - Every length and every wait has a limit.
 //   - It connects only through the Dial that it is given, and follows no redirect.
 package fetch

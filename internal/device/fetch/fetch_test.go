@@ -180,6 +180,27 @@ func TestAForgedExpirySkipsNoBoard(t *testing.T) {
 	}
 }
 
+// A firewall resets or swallows every connection that is not TLS. The reader then keeps the one that works.
+func TestADeskReadsBehindAFirewallThatPassesOnlyTLS(t *testing.T) {
+	resetting := func(context.Context, int) (net.Conn, error) {
+		return connectTo(func(ask, io.Writer) error { return io.EOF }), nil
+	}
+	for _, plain := range []fetch.Dial{resetting, forging(nil)} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSite(t)
+			r := fetch.NewReader(s.net, plain, s.dial)
+			for round := uint64(1); round <= 5; round++ {
+				s.put(round)
+				s.mustRead(t, r, round)
+			}
+			if late := time.Since(s.net.Deadline(5)); late > 0 || len(s.sent) != 1 {
+				t.Errorf("the desk is %v behind, after %d handshakes", late, len(s.sent))
+			}
+			time.Sleep(3 * gw.Period)
+		})
+	}
+}
+
 func TestASignedExpiryNeedsOneGatewayAndNoHandshake(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := &site{theft: newTheft(3)}

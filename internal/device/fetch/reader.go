@@ -24,6 +24,7 @@ var ErrExpired = errors.New("the board of that round is no longer kept")
 const (
 	maxSleep    = 5 * time.Second
 	maxFailures = 4 // in a row, with nothing gained
+	secureEvery = 3 // see download.fruitless
 	turnPeriods = 5 // see turn
 
 	// A connection that brings fewer bytes a second than this counts as having gained nothing. It
@@ -131,6 +132,10 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 		gateway, err := r.visit(ctx, r.debts.least(choices, in.owed), in)
 		took := time.Since(began)
 		in.owed[gateway] += took
+		in.fruitless++
+		if in.progress > most {
+			in.fruitless = 0
+		}
 
 		switch {
 		case err == nil && in.summary.Size() == 0:
@@ -262,7 +267,7 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 	}
 	if l == nil {
 		gateway = choices[rand.N(len(choices))]
-		if l, err = r.connect(ctx, gateway, false); err != nil {
+		if l, err = r.connect(ctx, gateway, in.fruitless%secureEvery == secureEvery-1); err != nil {
 			return gateway, err
 		}
 	}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
@@ -36,7 +38,8 @@ func (g *Gateway) report(r *health.Report) {
 	}
 
 	r.Clients = g.streams.Len()
-	r.Slots = g.MaxConns
+	r.Slots = g.MaxConns - files.Share(g.MaxConns)
+	r.Shed = float64(wire.Everybody-g.load.announced()) / (wire.Everybody + 1)
 
 	last := g.timing.last()
 	r.DatagramUploads = last.datagram

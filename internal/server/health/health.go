@@ -111,11 +111,13 @@ type Report struct {
 	BrokenLinks [][2]netconf.ID `json:"broken_links,omitempty"`
 
 	// A gateway's admission. An observer can count these from the sizes of its answers.
-	Capacity        int    `json:"capacity,omitempty"`         // the whole network's
-	DatagramUploads int    `json:"datagram_uploads,omitempty"` // these two are of the last round that ended
-	TLSUploads      int    `json:"tls_uploads,omitempty"`
-	RefusedFull     uint64 `json:"refused_full,omitempty"` // these two count from its start
-	Dropped         uint64 `json:"dropped,omitempty"`      // datagrams that the kernel had no room for
+	Capacity        int `json:"capacity,omitempty"`         // the whole network's
+	DatagramUploads int `json:"datagram_uploads,omitempty"` // these two are of the last round that ended
+	TLSUploads      int `json:"tls_uploads,omitempty"`
+	// Shed is the fraction of clients that overload leaves out of the open round. Every Answer tells it.
+	Shed        float64 `json:"shed,omitempty"`
+	RefusedFull uint64  `json:"refused_full,omitempty"` // these two count from its start
+	Dropped     uint64  `json:"dropped,omitempty"`      // datagrams that the kernel had no room for
 
 	Period float64 `json:"period_s"`
 	First  uint64  `json:"first_round"` // open when it started

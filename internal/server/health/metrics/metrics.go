@@ -94,6 +94,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		const help = "Uploads that the gateway took in the last round that ended."
 		send(gauge, "uploads", float64(r.DatagramUploads), help, "transport", "datagram")
 		send(gauge, "uploads", float64(r.TLSUploads), help, "transport", "tls")
+		send(gauge, "shed_ratio", r.Shed, "The fraction of clients that are told to sit out each round, because position 1 is overloaded.")
 		send(counter, "refused_full_total", float64(r.RefusedFull), "Uploads that were refused because they lost the draw in a flooded round.")
 		send(counter, "datagrams_dropped_total", float64(r.Dropped), "Datagrams that the kernel dropped before the gateway could read them.")
 	}
