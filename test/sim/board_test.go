@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
@@ -25,7 +26,7 @@ import (
 // desk reads each round's board while the faults are active, and again after the
 // repair.
 func (w *world) desk(round uint64) {
-	reader := session.NewReader(w.net, w.dial)
+	reader := w.newReader()
 	for w.ctx.Err() == nil && w.read(w.ctx, reader, round) != nil {
 		sleep.For(w.ctx, time.Second)
 	}
@@ -39,7 +40,7 @@ func (w *world) desk(round uint64) {
 
 // read compares a board with the parts that position 3 emitted, and with the round's
 // outcome.
-func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) error {
+func (w *world) read(ctx context.Context, reader *fetch.Reader, round uint64) error {
 	boxes, err := reader.Read(ctx, round)
 	w.do(func() {
 		var want []byte
@@ -48,7 +49,7 @@ func (w *world) read(ctx context.Context, reader *session.Reader, round uint64) 
 			want = append(want, w.pieces[fmt.Sprintf("3/board/%d/%d", round, j)]...)
 		}
 		switch {
-		case errors.Is(err, session.ErrExpired) && time.Since(w.net.Deadline(round)) < netconf.BoardsKept:
+		case errors.Is(err, fetch.ErrExpired) && time.Since(w.net.Deadline(round)) < netconf.BoardsKept:
 			w.violate("round %d: the board expired early", round)
 		case err != nil:
 		case !ended || !bytes.Equal(boxes, want):
@@ -85,7 +86,7 @@ func TestABoardLastsADay(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
-		workers, reader := w.net.All(1, netconf.Worker), session.NewReader(w.net, w.dial)
+		workers, reader := w.net.All(1, netconf.Worker), w.newReader()
 		check := func(when string, round uint64, want error) {
 			if err := w.read(ctx, reader, round); err != want {
 				t.Errorf("%s, round %d: got %v, want %v", when, round, err, want)
@@ -166,7 +167,7 @@ func TestABoardOutlastsTheLedger(t *testing.T) {
 
 			// Each reader starts at a random gateway.
 			for range 20 {
-				boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1)
+				boxes, err := w.newReader().Read(ctx, 1)
 				if err != nil || len(boxes) < 40*onion.BoxSize {
 					t.Errorf("with gateway %d wiped, a reader got %d bytes and the error %v", lost, len(boxes), err)
 				}
@@ -228,8 +229,8 @@ func (w *world) knockInBulk(round uint64, n int) {
 			if route, err := c.Route(ctx, round); err == nil {
 				var core onion.Core
 				rand.Read(core[copy(core[:], new(route.Board())[:]):])
-				o, _, _ := route.Wrap(&core, rand.Reader)
-				c.Deliver(ctx, round, &o)
+				o := w.wrap(c, route, &core, rand.Reader)
+				o.deliver(ctx, c, round)
 			}
 		})
 	}
@@ -255,7 +256,7 @@ func TestABoardOutlastsAnOutageThatBeginsAtItsCommit(t *testing.T) {
 				})
 			}
 			read := func(when string) {
-				if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+				if err := w.read(ctx, w.newReader(), 1); err != nil {
 					t.Errorf("%s, %s: %v", outage, when, err)
 				}
 			}
@@ -293,7 +294,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 4}})
 		workers, last := w.net.All(1, netconf.Worker), w.nodes[netconf.ID{Position: 1, Role: netconf.Replica, Index: 2}]
 		w.knockInBulk(1, 40)
-		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+		if err := w.read(ctx, w.newReader(), 1); err != nil {
 			t.Error(err)
 		}
 		time.Sleep(time.Second)
@@ -322,7 +323,7 @@ func TestAWipedWorkerGetsBackABoardThatOnlyTheLedgerKnewOf(t *testing.T) {
 		w.wipeGateways()
 		reading, stop := context.WithTimeout(ctx, period)
 		defer stop()
-		if err := w.read(reading, session.NewReader(w.net, w.dial), 1); err != nil {
+		if err := w.read(reading, w.newReader(), 1); err != nil {
 			t.Errorf("with a machine down: %v", err)
 		}
 		w.finish(t, cancel)

@@ -47,14 +47,12 @@ func withFlood(timesCapacity int) func(seed uint64) schedule {
 // floods reports whether a client is one of a flood's.
 func (w *world) floods(client int) bool { return w.flooded && client >= len(mailboxes) }
 
-func (w *world) noteAdmission(client, gateway int, f wire.Frame) {
-	if accepted, ok := f.(wire.Accepted); ok {
-		at := [2]int{int(accepted.Round), gateway}
-		if w.admitted[at] == nil {
-			w.admitted[at] = map[int]bool{}
-		}
-		w.admitted[at][client] = true
+func (w *world) noteAdmission(client, gateway int, round uint64) {
+	at := [2]int{int(round), gateway}
+	if w.admitted[at] == nil {
+		w.admitted[at] = map[int]bool{}
 	}
+	w.admitted[at][client] = true
 }
 
 // checkCapacity holds each gateway to two quotas, and a third for uploads on streams. It allows
@@ -92,10 +90,10 @@ func (w *world) checkCapacity(round uint64) {
 // checkRefusal checks a refusal when a client receives it. Only a flood's own clients lose a
 // draw. Another can be refused as full only if it comes after the last one, which
 // checkUpload covers.
-func (w *world) checkRefusal(client int, f wire.Refused) {
-	beforeLastDraw := time.Now().Before(w.net.LastDraw(f.Round))
-	if f.Reason == wire.Full && !w.floods(client) && (beforeLastDraw || !w.flooded) {
-		w.violate("round %d: client %d was refused as full", f.Round, client)
+func (w *world) checkRefusal(client int, round uint64, status wire.Status) {
+	beforeLastDraw := time.Now().Before(w.net.LastDraw(round))
+	if status == wire.Full && !w.floods(client) && (beforeLastDraw || !w.flooded) {
+		w.violate("round %d: client %d was refused as full", round, client)
 	}
 }
 
@@ -200,15 +198,8 @@ func testNobodyIsRefused(t *testing.T, seed uint64, event func(*world, *mrand.Ra
 // startSteadyClient starts a client that asks for keys and uploads when a line would. Half of
 // these use datagrams. Like real clients, they learn of editions only from the gateways.
 func (w *world) startSteadyClient(client int, r *mrand.Rand) {
-	c := w.newSession(session.Config{
-		Net: nt.Must(netconf.Parse(w.net.Text())), Gateway: -1, Seed: r.Uint64(),
-		Observe: func(sent bool, gateway int, f wire.Frame) {
-			w.do(func() {
-				w.noteFrame(client, sent, gateway, f)
-				w.heard(client, f)
-			})
-		},
-	}, client%2 == 0)
+	cfg := session.Config{Net: nt.Must(netconf.Parse(w.net.Text())), Gateway: -1, Seed: r.Uint64()}
+	c := w.newSession(w.observed(cfg, client), client%2 == 0)
 	w.running.Go(func() { c.Run(w.ctx) })
 
 	early := between(r, period*15/100, period/2)
@@ -224,10 +215,9 @@ func (w *world) startSteadyClient(client int, r *mrand.Rand) {
 			w.sleepUntil(sendAt)
 			var core onion.Core
 			rand.Read(core[:])
-			u := new(upload)
-			u.onion, u.keys, _ = route.Wrap(&core, rand.Reader)
+			u := &upload{parcel: w.wrap(c, route, &core, rand.Reader)}
 			w.do(func() { w.uploads[[2]int{int(round), client}] = u })
-			if outcome, err := c.Deliver(w.ctx, round, &u.onion); err == nil {
+			if outcome, err := u.deliver(w.ctx, c, round); err == nil {
 				w.do(func() { w.delivered(round, u, outcome) })
 			}
 		})

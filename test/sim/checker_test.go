@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -39,15 +40,15 @@ type checker struct {
 
 // An upload is what one client sent in one round, and was told.
 type upload struct {
-	onion   onion.Onion
-	keys    onion.ReplyKeys
+	*parcel
 	body    onion.Body
 	mailbox int
 	sent    time.Time
 
-	accepted, refused bool
-	outcome           *wire.Outcome // as first heard; it may come any number of times
-	told              time.Time     // when Deliver returned it
+	accepted bool
+	missed   bool          // its session sent nothing
+	outcome  *wire.Outcome // as first heard; it may come any number of times
+	told     time.Time     // when Deliver returned it
 }
 
 func newChecker() checker {
@@ -141,6 +142,20 @@ func (w *world) logged(position int, k key, value []byte) {
 	}
 }
 
+// loggedEpochs checks that a ticket key is logged only once a majority has synced its shares, and that the numbers rise.
+func (w *world) loggedEpochs(old, value []byte) {
+	before, _ := record.TicketEpochs.Decode(old)
+	epochs, _ := record.TicketEpochs.Decode(value)
+	newest := epochs.Newest()
+	w.tell("position 1 logged epoch %d", newest.Number)
+	if len(w.holders[durable.Name("ticketkey", newest.FirstRound, newest.Secret)]) < w.net.Majority(1) {
+		w.violate("epoch %d was logged before a majority of its shares was synced", newest.Number)
+	}
+	if newest.Number <= before.Newest().Number {
+		w.violate("epoch %d follows epoch %d", newest.Number, before.Newest().Number)
+	}
+}
+
 // closed checks that position 1 closes a round, and so aborts it, no sooner than its cutoff.
 func (w *world) closed(round uint64) {
 	w.tell("position 1 closed %d", round)
@@ -154,59 +169,67 @@ func (w *world) committed(round uint64) (committed, ended bool) {
 	return outcome.Committed, err == nil || round < w.ledgers[0].closed
 }
 
-func (w *world) noteFrame(client int, sent bool, gateway int, f wire.Frame) {
-	var detail any
-	switch f := f.(type) {
-	case wire.Upload:
-		detail = f.Round
-	case wire.Claim:
-		detail = f.Round
-	case wire.Announce:
-		detail = f.Keys.Round
-	case wire.Outcome:
-		detail = fmt.Sprint(f.Round, f.Status)
-	case wire.Ticket:
-		detail = fmt.Sprint("edition ", f.Edition)
-	default:
-		detail = f
-	}
-
-	direction := "from"
-	if sent {
-		direction = "to"
-	}
-	line := fmt.Sprintf("%8.3f %s gateway %d: %T %v", time.Since(w.net.Genesis).Seconds(), direction, gateway, f, detail)
-	w.frames[client] = append(w.frames[client], line)
+func (w *world) note(client int, format string, args ...any) {
+	w.frames[client] = append(w.frames[client], fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
 }
 
-// heard checks a frame when a client receives it.
-func (w *world) heard(client int, f wire.Frame) {
-	switch f := f.(type) {
-	case wire.Accepted:
-		u := w.uploads[[2]int{int(f.Round), client}]
+func (w *world) noteSent(client int, a core.Action) {
+	w.note(client, "to gateway %d: %v %d (datagram %v, hedged %v)", a.Gateway, a.Message, a.Round, a.Kind == core.Send, a.Hedged)
+}
+
+// heard checks a message when a client receives it.
+func (w *world) heard(client int, e *core.Event) {
+	if e.IsOutcome {
+		w.note(client, "from gateway %d: outcome of %v %d: %v", e.Gateway, e.To, e.Round, e.Outcome.Status)
+		w.heardOutcome(client, e.Outcome)
+		return
+	}
+	a, ok := answerIn(e)
+	if !ok {
+		w.note(client, "from gateway %d: half a key", e.Gateway)
+		return
+	}
+
+	w.note(client, "from gateway %d: answer to %v %d: %v (keys %v, shard %d)", e.Gateway, e.To, e.Round, a.Status, a.HasKeys, a.Shard)
+	if a.RenewSoon {
+		w.note(client, "and: renew soon")
+	}
+	w.checkRefusal(client, e.Round, a.Status)
+	if a.Status == wire.Accepted {
+		u := w.uploads[[2]int{int(e.Round), client}]
 		u.accepted = true
-		if !w.net.At(f.Round).SpansZones(slices.Collect(maps.Keys(w.holders[string(u.onion[:])]))) {
-			w.violate("round %d: client %d was accepted before two zones had synced", f.Round, client)
-		}
-	case wire.Refused:
-		w.checkRefusal(client, f)
-	case wire.Outcome:
-		u := w.uploads[[2]int{int(f.Round), client}]
-		if committed, ended := w.committed(f.Round); !ended || committed == (f.Status == wire.Aborted) || f.Status == wire.Expired {
-			w.violate("round %d: client %d was told %v, which is not what is logged", f.Round, client, f.Status)
-		}
-		if u.outcome == nil {
-			u.outcome = &f
-		} else if *u.outcome != f {
-			w.violate("round %d: client %d was told two things", f.Round, client)
+		w.noteAdmission(client, e.Gateway, e.Round)
+		if !w.net.At(e.Round).SpansZones(slices.Collect(maps.Keys(w.holders[string(u.onion[:])]))) {
+			w.violate("round %d: client %d was accepted before two zones had synced", e.Round, client)
 		}
 	}
+}
+
+func (w *world) heardOutcome(client int, o wire.Outcome) {
+	if !o.Status.Ends() {
+		return
+	}
+	if committed, ended := w.committed(o.Round); !ended || committed == (o.Status == wire.Aborted) || o.Status == wire.Expired {
+		w.violate("round %d: client %d was told %v, which is not what is logged", o.Round, client, o.Status)
+	}
+
+	u := w.uploads[[2]int{int(o.Round), client}]
+	if u.outcome == nil {
+		u.outcome = &o
+	} else if !sameOutcome(*u.outcome, o) {
+		w.violate("round %d: client %d was told two things", o.Round, client)
+	}
+}
+
+// sameOutcome ignores proofs, which a gateway may lack.
+func sameOutcome(a, b wire.Outcome) bool {
+	return a.Round == b.Round && a.Status == b.Status && a.Reply == b.Reply
 }
 
 // delivered checks the one outcome that a session hands to its application. A session
 // that tried to hand over a repeat would block, and its client would then fail other checks.
 func (w *world) delivered(round uint64, u *upload, outcome wire.Outcome) {
-	if u.outcome == nil || *u.outcome != outcome {
+	if u.outcome == nil || !sameOutcome(*u.outcome, outcome) {
 		w.violate("round %d: a session delivered an outcome that no gateway sent for that round", round)
 	}
 	u.told = time.Now()
@@ -283,17 +306,27 @@ func (w *world) beyondRepair(share string, majority int) bool {
 func (w *world) reclaim() {
 	id := netconf.ID{Position: 1, Role: netconf.Gateway}
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
-	r := relay.New(w.net, rpc.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
-	claims, clients := map[uint64][]onion.ID{}, map[uint64][]int{}
+	r := relay.New(w.net, id, rpc.NewClient(&process{node: w.nodes[id], w: w, ctx: ctx}))
+	type lane struct{ round, shard int }
+	claims, clients := map[lane][]onion.ID{}, map[lane][]int{}
 	for at, u := range w.uploads {
-		if round := uint64(at[0]); u.outcome != nil {
-			claims[round] = append(claims[round], u.onion.ID())
-			clients[round] = append(clients[round], at[1])
+		if l := (lane{at[0], int(u.shard)}); u.outcome != nil {
+			claims[l] = append(claims[l], u.id())
+			clients[l] = append(clients[l], at[1])
 		}
 	}
-	for round := range claims {
+	for l, ids := range claims {
 		w.running.Go(func() {
-			r.Outcomes(ctx, round, claims[round], func(i int, o wire.Outcome) { w.do(func() { w.heard(clients[round][i], o) }) })
+			end, err := r.End(ctx, uint64(l.round))
+			if err != nil {
+				return
+			}
+			answers, err := r.Lookup(ctx, end, l.shard, ids, nil)
+			for k := 0; k < len(ids) && err == nil; k++ {
+				var outcome wire.Outcome
+				answers.Outcome(k, &outcome)
+				w.do(func() { w.heardOutcome(clients[l][k], outcome) })
+			}
 		})
 	}
 	context.AfterFunc(ctx, cancel)
@@ -361,14 +394,14 @@ func (w *world) checkUpload(s schedule, round, client int, u *upload) {
 	}
 	deadline, replied := w.net.Deadline(uint64(round)), u.outcome != nil && u.outcome.Status == wire.Replied
 	switch {
-	case u.outcome == nil && (u.accepted || !u.refused):
+	case u.outcome == nil && (u.accepted || !u.missed):
 		violate("never learnt its outcome")
-	case u.told.IsZero() && !u.refused:
+	case u.told.IsZero() && !u.missed:
 		violate("heard its outcome, but its session never delivered it")
 	case u.accepted && u.outcome.Status == wire.NotIncluded:
 		violate("was accepted, and left out")
-	case u.refused && replied:
-		violate("was refused, and included")
+	case u.missed && replied:
+		violate("was told that nothing was sent, and included")
 	case u.sent.After(deadline) && (u.accepted || replied):
 		violate("was late, and taken")
 	case round == lastRound && u.sent.Before(deadline.Add(-time.Second)) && !replied && !w.floods(client):

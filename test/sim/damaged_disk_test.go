@@ -44,23 +44,19 @@ func serversFlip(w *world, n *node, kind string, in []byte) (changed int) {
 }
 
 // serversClaim claims as a restarted client does. The outcome is zero if none comes within a period.
-func serversClaim(w *world, round uint64, id onion.ID) wire.Outcome {
+func serversClaim(w *world, round uint64, p *parcel) wire.Outcome {
 	ctx, cancel := context.WithTimeout(w.ctx, period)
 	defer cancel()
 	c := session.New(session.Config{Net: w.net, Dial: w.dial})
 	w.running.Go(func() { c.Run(ctx) })
-	out, _ := c.Claim(ctx, round, id)
+	out, _ := p.claim(ctx, c, round)
 	return out
 }
 
 // serversUpload returns once an onion has been accepted into round 1. Its outcome comes on the channel.
-func serversUpload(w *world, knock bool) (onion.Onion, onion.Body, <-chan wire.Outcome) {
+func serversUpload(w *world, knock bool) (*parcel, onion.Body, <-chan wire.Outcome) {
 	accepted, outcome := make(chan struct{}, 8), make(chan wire.Outcome, 1)
-	c := w.newSession(session.Config{Observe: func(_ bool, _ int, f wire.Frame) {
-		if _, ok := f.(wire.Accepted); ok {
-			accepted <- struct{}{}
-		}
-	}}, true)
+	c := w.newSession(signalAccepted(accepted), true)
 	w.sleepUntil(period / 3)
 	w.running.Go(func() { c.Run(w.ctx) })
 
@@ -70,9 +66,9 @@ func serversUpload(w *world, knock bool) (onion.Onion, onion.Body, <-chan wire.O
 	if knock {
 		copy(core[:], new(route.Board())[:])
 	}
-	o, _, _ := route.Wrap(&core, rand.Reader)
+	o := w.wrap(c, route, &core, rand.Reader)
 	w.running.Go(func() {
-		out, _ := c.Deliver(w.ctx, 1, &o)
+		out, _ := o.deliver(w.ctx, c, 1)
 		outcome <- out
 	})
 	<-accepted
@@ -94,15 +90,14 @@ func serversHolders(w *world, kind string, in []byte) (holders []*node) {
 
 // serversKeepers returns the two workers that round 1's records name for an onion: those of its first
 // intake log, and those of its reply table if the round has committed.
-func serversKeepers(w *world, id onion.ID) (log, table [2]*node) {
+func serversKeepers(w *world, p *parcel) (log, table [2]*node) {
 	w.do(func() {
 		assignment := nt.Must(record.Intake.Decode(w.value(1, 1, string(record.Intake))))
-		shard := assignment.ShardKey.Chooser(assignment.Shards())(id)
 		ended, _ := record.Outcome.Decode(w.value(1, 1, string(record.Outcome)))
 		for k := range 2 {
-			log[k] = w.nodes[record.Workers(assignment.Logs[shard][k].Worker)[0]]
+			log[k] = w.nodes[record.Workers(assignment.Logs[p.shard][k].Worker)[0]]
 			if ended.Committed {
-				table[k] = w.nodes[record.Workers(ended.ReplyReplicas[shard][k])[0]]
+				table[k] = w.nodes[record.Workers(ended.ReplyReplicas[p.shard][k])[0]]
 			}
 		}
 	})
@@ -120,14 +115,14 @@ func TestOneDamagedReplyTableGivesNoWrongAnswer(t *testing.T) {
 				w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
 				defer w.finish(t, cancel)
 				o, _, outcome := serversUpload(w, false)
-				id, want := o.ID(), <-outcome
+				id, want := o.id(), <-outcome
 				w.sleepUntil(2 * period) // the table has left the workers' memory
 
 				damaged := map[string][]byte{"ID": id[:], "reply": want.Reply[:]}[field]
-				if _, table := serversKeepers(w, id); serversFlip(w, table[copy], "replies", damaged) != 1 {
+				if _, table := serversKeepers(w, o); serversFlip(w, table[copy], "replies", damaged) != 1 {
 					t.Fatal("the table was not found")
 				}
-				if got := serversClaim(w, 1, id); got != want {
+				if got := serversClaim(w, 1, o); got != want {
 					t.Errorf("with one bit of the %s changed in copy %d: told %v; the reply is right: %v", field, copy, got.Status, got.Reply == want.Reply)
 				}
 			})
@@ -152,7 +147,7 @@ func TestOneDamagedGatewayGivesNoWrongBoard(t *testing.T) {
 		wrong := 0
 		const desks = 40 // each starts at a random gateway
 		for range desks {
-			if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1); err == nil && !bytes.Contains(boxes, knock[:]) {
+			if boxes, err := w.newReader().Read(ctx, 1); err == nil && !bytes.Contains(boxes, knock[:]) {
 				wrong++
 			}
 		}
@@ -191,7 +186,7 @@ func TestADamagedPageIsRepairedBeforeTheOtherCopyIsLost(t *testing.T) {
 			t.Error("the worker with the empty disk does not become ready")
 		}
 		w.wipeGateways()
-		if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1); !bytes.Contains(boxes, knock[:]) {
+		if boxes, err := w.newReader().Read(ctx, 1); !bytes.Contains(boxes, knock[:]) {
 			t.Errorf("the knock is lost: %v", err)
 		}
 	})
@@ -208,7 +203,7 @@ func TestOneDamagedIntakeLogLosesNoAcceptedOnion(t *testing.T) {
 			o, _, outcome := serversUpload(w, false)
 
 			w.position1(netconf.Worker, w.stop)
-			if log, _ := serversKeepers(w, o.ID()); serversFlip(w, log[copy], "intake", o[:]) != 1 {
+			if log, _ := serversKeepers(w, o); serversFlip(w, log[copy], "intake", o.onion[:]) != 1 {
 				t.Fatal("the onion was not found")
 			}
 			w.position1(netconf.Worker, w.start)
@@ -231,7 +226,7 @@ func TestTwoOldDisksNeverCommitWithoutAnAcceptedOnion(t *testing.T) {
 		w.position1(netconf.Worker, func(n *node) { old[n] = maps.Clone(n.files) })
 		o, _, outcome := serversUpload(w, false)
 
-		holders := serversHolders(w, "intake", o[:])
+		holders := serversHolders(w, "intake", o.onion[:])
 		roles := []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway}
 		for _, role := range roles {
 			w.position1(role, w.stop)
@@ -317,7 +312,7 @@ func TestABoardOutlastsARemovedWorkerAndOneEmptyDisk(t *testing.T) {
 		var last error
 		const desks = 40 // each starts at a random gateway
 		for range desks {
-			if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1); !bytes.Contains(boxes, knock[:]) {
+			if boxes, err := w.newReader().Read(ctx, 1); !bytes.Contains(boxes, knock[:]) {
 				failed++
 				last = err
 			}

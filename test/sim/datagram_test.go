@@ -2,16 +2,18 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -43,9 +45,9 @@ type datagramNetwork struct {
 	addresses int
 	sockets   map[netip.AddrPort]*clientSocket
 
-	ticketKeys  map[ticket.Ticket]ticket.ClientKey
-	requestKeys map[ticket.RequestID]ticket.ClientKey
-	flows       map[flowKey]*flow
+	ticketKeys map[ticket.Ticket]ticket.ClientKey
+	parcels    map[onion.ID]*parcel
+	flows      map[flowKey]*flow
 }
 
 type flowKey struct {
@@ -54,14 +56,17 @@ type flowKey struct {
 }
 
 // A flow is the traffic between one gateway and one address, with its headers.
-type flow struct{ received, sent int }
+type flow struct {
+	received, sent int
+	requests       [][]byte
+}
 
-const headerSize = 48
+const headerSize = 28 // IPv4 and UDP
 
 func newDatagramNetwork(faults datagramFaults) datagramNetwork {
 	return datagramNetwork{
 		faults: faults, sockets: map[netip.AddrPort]*clientSocket{}, flows: map[flowKey]*flow{},
-		ticketKeys: map[ticket.Ticket]ticket.ClientKey{}, requestKeys: map[ticket.RequestID]ticket.ClientKey{},
+		ticketKeys: map[ticket.Ticket]ticket.ClientKey{}, parcels: map[onion.ID]*parcel{},
 	}
 }
 
@@ -77,28 +82,6 @@ func (d *datagramNetwork) flow(gateway int, peer netip.AddrPort) *flow {
 		d.flows[key] = new(flow)
 	}
 	return d.flows[key]
-}
-
-// newSession completes a session's configuration. Without datagrams it uses only streams.
-func (w *world) newSession(cfg session.Config, datagrams bool) *session.Session {
-	cfg.Net = cmp.Or(cfg.Net, w.net)
-	if cfg.Dial == nil {
-		cfg.Dial = w.dial
-	}
-	if datagrams {
-		cfg.Listen = w.listen
-	}
-
-	observe := cfg.Observe
-	cfg.Observe = func(sent bool, gateway int, f wire.Frame) {
-		if t, ok := f.(wire.Ticket); ok {
-			w.do(func() { w.udp.ticketKeys[t.Ticket] = t.Key })
-		}
-		if observe != nil {
-			observe(sent, gateway, f)
-		}
-	}
-	return session.New(cfg)
 }
 
 func (w *world) chance(percent int) bool { return w.random.IntN(100) < percent }
@@ -173,6 +156,7 @@ func (s *clientSocket) Send(address string, datagram []byte) {
 	}
 
 	from := s.address
+	datagram = bytes.Clone(datagram)
 	for _, id := range w.net.All(1, netconf.Gateway) {
 		if node, _ := w.net.Node(id); node.Address != address {
 			continue
@@ -214,10 +198,9 @@ func (w *world) receiveRequest(id netconf.ID, from netip.AddrPort, datagram []by
 		return
 	}
 
-	shown := ticket.Ticket(datagram)
-	w.udp.requestKeys[ticket.RequestID(datagram[ticket.Size:])] = w.udp.ticketKeys[shown]
 	f := w.udp.flow(id.Index, from)
 	f.received += len(datagram) + headerSize
+	f.requests = append(f.requests, datagram)
 
 	select {
 	case n.process.datagrams <- arrival{from, datagram, time.Now()}:
@@ -284,12 +267,45 @@ func (w *world) checkResponse(from netconf.ID, to netip.AddrPort, datagram []byt
 		w.violate("%v sent %d bytes to %v, which has sent %d", from, f.sent, to, f.received)
 	}
 
-	key := w.udp.requestKeys[ticket.RequestID(datagram)]
-	frames, err := ticket.OpenResponse(bytes.Clone(datagram), &key, from.Index)
-	for err == nil && len(frames) > 0 {
-		_, frames, err = wire.Parse(frames)
+	for _, request := range slices.Backward(f.requests) {
+		if w.udp.answers(datagram, request, from.Index, to.Addr()) {
+			return
+		}
 	}
+	w.violate("%v sent a datagram of %d bytes that answers no request", from, len(datagram))
+}
+
+// answers reports whether a datagram is a response to a request. Only its client can open a Welcome.
+func (d *datagramNetwork) answers(response, datagram []byte, gateway int, client netip.Addr) bool {
+	switch len(datagram) {
+	case wire.KeyQuerySize:
+		half, err := wire.ParseKeyHalf(response)
+		return err == nil && half.KeyQuery == nt.Must(wire.ParseKeyQuery(datagram))
+	case wire.HelloSize:
+		return len(response) == wire.WelcomeSize
+	}
+
+	sealed := wire.Unpad(datagram, client)
+	x := wire.Exchange{Key: d.ticketKeys[wire.TicketOf(sealed)], Nonce: wire.NonceOf(sealed), Gateway: uint16(gateway)}
+	if !x.MayAnswer(response) {
+		return false
+	}
+	opened := bytes.Clone(sealed)
+	new(wire.Sealer).OpenRequests(make([]bool, 1), [][]byte{opened}, []ticket.ClientKey{x.Key}, x.Gateway)
+	request, err := wire.ParseRequest(opened)
 	if err != nil {
-		w.violate("%v sent a datagram that answers no request: %v", from, err)
+		return false
 	}
+
+	if _, err := x.OpenAnswer(response); err == nil {
+		return request.Kind != wire.Claim
+	}
+	if request.Kind == wire.Upload {
+		request.ID = request.Onion.ID(request.Shard)
+	}
+	sealedByEntry := func(r *onion.Reply) bool {
+		return d.parcels[request.ID] != nil && d.parcels[request.ID].keys[0].Sealed(r)
+	}
+	_, err = x.OpenOutcome(response, request.Round, sealedByEntry)
+	return err == nil && request.Kind != wire.Keys
 }

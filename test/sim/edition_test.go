@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -160,7 +160,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		read := func(when string, rounds ...uint64) {
 			w.wipeGateways()
 			for _, round := range rounds {
-				if err := w.read(ctx, session.NewReader(w.net, w.dial), round); err != nil || len(w.boards[round]) < 10*onion.BoxSize {
+				if err := w.read(ctx, w.newReader(), round); err != nil || len(w.boards[round]) < 10*onion.BoxSize {
 					t.Errorf("%s, round %d: %d bytes, %v", when, round, len(w.boards[round]), err)
 				}
 			}
@@ -190,7 +190,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 			}
 		})
 		w.wipeGateways()
-		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != session.ErrExpired {
+		if _, err := w.newReader().Read(ctx, 2); err != fetch.ErrExpired {
 			t.Errorf("a board with a page that nobody has: %v", err)
 		}
 

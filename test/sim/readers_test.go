@@ -1,20 +1,22 @@
 package sim
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -22,7 +24,7 @@ import (
 )
 
 // Promise: readers cause no call to a worker, and cannot keep a desk from its board.
-// The hostile ones ask again and again for the empty leaf behind the last page.
+// The hostile ones ask again and again for the last byte of the last page.
 // e2e has a test of this name with real processes, and with other attacks.
 func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	effort.SkipUnlessFull(t)
@@ -38,14 +40,14 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 		attack, stopAttack := context.WithCancel(ctx)
 		for i := range gateways * readersEach {
 			w.running.Go(func() {
-				w.fetchForever(attack, i%gateways, wire.Fetch{Round: 1, Page: pages - 1, Box: board.LeafBoxes})
+				w.fetchForever(attack, i%gateways, "GET "+wire.BoardPath(1)+" HTTP/1.1\r\nHost: gateway\r\nRange: bytes=-1\r\n\r\n")
 			})
 		}
 		time.Sleep(time.Second)
 
 		reading, stop := context.WithTimeout(ctx, period/3)
 		defer stop()
-		if err := w.read(reading, session.NewReader(w.net, w.dial), 1); err != nil {
+		if err := w.read(reading, w.newReader(), 1); err != nil {
 			t.Errorf("a desk did not get its board: %v", err)
 		}
 		stopAttack()
@@ -59,7 +61,7 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	})
 }
 
-func (w *world) fetchForever(ctx context.Context, gateway int, f wire.Fetch) {
+func (w *world) fetchForever(ctx context.Context, gateway int, request string) {
 	for sleep.For(ctx, 100*time.Millisecond) {
 		conn, err := w.dial(ctx, gateway)
 		if err != nil {
@@ -67,11 +69,11 @@ func (w *world) fetchForever(ctx context.Context, gateway int, f wire.Fetch) {
 		}
 
 		release := context.AfterFunc(ctx, func() { conn.Close() })
-		for _, err = conn.Write(wire.Append(nil, f)); err == nil; {
-			var answer wire.Frame
-			answer, err = wire.Read(conn)
-			if _, ok := answer.(wire.Leaf); ok {
-				_, err = conn.Write(wire.Append(nil, f))
+		for responses := bufio.NewReader(conn); err == nil; {
+			io.WriteString(conn, request)
+			var response *http.Response
+			if response, err = http.ReadResponse(responses, nil); err == nil {
+				_, err = io.Copy(io.Discard, response.Body)
 			}
 		}
 		release()
@@ -106,14 +108,14 @@ func TestAGatewayCatchesUpOnBoards(t *testing.T) {
 				w.start(g)
 			})
 			cutOff, stop := context.WithTimeout(ctx, period/4)
-			if err := w.read(cutOff, session.NewReader(w.net, onlyThere), 2); err == nil || errors.Is(err, session.ErrExpired) {
+			if err := w.read(cutOff, w.readerThrough(onlyThere), 2); err == nil || errors.Is(err, fetch.ErrExpired) {
 				t.Errorf("a gateway that cannot have the board answered: %v", err)
 			}
 			stop()
 
 			w.change(func() { clear(w.cuts) })
 			for round := uint64(1); round <= rounds; round++ {
-				if err := w.read(ctx, session.NewReader(w.net, onlyThere), round); err != nil {
+				if err := w.read(ctx, w.readerThrough(onlyThere), round); err != nil {
 					t.Errorf("round %d: %v", round, err)
 				}
 			}
@@ -152,7 +154,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 				t.Errorf("the oldest board has %d copies on gateways; want 2", len(copies))
 			}
 		})
-		reader := session.NewReader(w.net, w.dial)
+		reader := w.newReader()
 		for round := uint64(1); round <= rounds; round++ {
 			if err := w.read(ctx, reader, round); err != nil {
 				t.Errorf("round %d: %v", round, err)
@@ -186,7 +188,7 @@ func TestADamagedPageIsNotCopied(t *testing.T) {
 			w.do(func() { damaged.files[page] = bad })
 			for range 8 { // each gateway chooses at random which worker to ask first
 				w.wipeGateways()
-				if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+				if err := w.read(ctx, w.newReader(), 1); err != nil {
 					t.Errorf("with one bad copy, of %d bytes: %v", len(bad), err)
 				}
 			}
@@ -199,7 +201,7 @@ func TestADamagedPageIsNotCopied(t *testing.T) {
 			w.start(intact)
 		})
 		w.wipeGateways()
-		if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 1); boxes != nil || err != session.ErrExpired {
+		if boxes, err := w.newReader().Read(ctx, 1); boxes != nil || err != fetch.ErrExpired {
 			t.Errorf("a board whose only copy is damaged must count as lost, but gave %d bytes and %v", len(boxes), err)
 		}
 		w.do(func() {

@@ -3,12 +3,12 @@ package sim
 import (
 	"context"
 	"crypto/rand"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -72,10 +72,11 @@ func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
-		var dials atomic.Int32
-		c := w.newSession(session.Config{Dial: func(ctx context.Context, gateway int) (net.Conn, error) {
-			dials.Add(1)
-			return w.dial(ctx, gateway)
+		var handshakes atomic.Int32
+		c := w.newSession(session.Config{Sent: func(a core.Action) {
+			if a.Message == core.Hello || a.Kind == core.Write {
+				handshakes.Add(1)
+			}
 		}}, true)
 		w.sleepUntil(period / 3)
 		w.running.Go(func() { c.Run(ctx) })
@@ -87,9 +88,9 @@ func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
 		w.position1(netconf.Gateway, w.start)
 		w.sleepUntil(period + period/2)
 
-		o, _, _ := nt.Must(c.Route(ctx, 2)).Wrap(new(onion.Core), rand.Reader)
-		if out, err := c.Deliver(ctx, 2, &o); out.Status != wire.Replied || dials.Load() != 1 {
-			t.Errorf("got %v, %v, after %d dials", out.Status, err, dials.Load())
+		o := w.wrap(c, nt.Must(c.Route(ctx, 2)), new(onion.Core), rand.Reader)
+		if out, err := o.deliver(ctx, c, 2); out.Status != wire.Replied || handshakes.Load() != 1 {
+			t.Errorf("got %v, %v, after %d handshakes", out.Status, err, handshakes.Load())
 		}
 		w.finish(t, cancel)
 	})

@@ -18,6 +18,7 @@ func (w *world) replaceLedgerKeepingCommits() {
 	w.do(func() {
 		w.ledgers[0].floor = from
 		w.ledgers[0].epoch = from
+		w.ledgers[0].ticketEpochs = nil
 	})
 	w.position1(netconf.Replica, w.start)
 	time.Sleep(time.Until(w.net.Opens(from - 1)))
@@ -58,11 +59,11 @@ func TestAnEarlierLedgersReplyLapsesAfterTheUsualCommits(t *testing.T) {
 
 		w.commitOnions(ctx, fewCommits-1)
 		time.Sleep(2 * period)
-		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.parcel), wire.Replied)
 
 		w.commitOnions(ctx, 3)
 		time.Sleep(period)
-		wantStatus(t, "after the usual number of commits", w.claimAnew(1, client.id), wire.Expired)
+		wantStatus(t, "after the usual number of commits", w.claimAnew(1, client.parcel), wire.Expired)
 		w.wantNoTables(t, "-1-")
 	})
 }

@@ -10,7 +10,12 @@ import (
 
 // Zone a is down when round 3's intake logs are assigned, so each log needs both other zones. It returns,
 // and then another zone falls silent, 6 s before the deadline. Only reserve logs can take the last uploads.
-func TestReserveLogsReplaceASilentZoneInTime(t *testing.T) {
+func TestReserveLogsReplaceASilentZoneInTime(t *testing.T) { testSilentZone(t, period*85/100) }
+
+// No gateway has had an upload by the last moment at which reserve logs can be chosen, so none has asked for them.
+func TestReserveLogsAreReadyBeforeAnyGatewayNeedsThem(t *testing.T) { testSilentZone(t, period*93/100) }
+
+func testSilentZone(t *testing.T, uploadAt time.Duration) {
 	effort.SkipUnlessFull(t)
 	for _, silent := range []string{"b", "c"} {
 		serversCase(t, silent, func(t *testing.T) {
@@ -24,7 +29,7 @@ func TestReserveLogsReplaceASilentZoneInTime(t *testing.T) {
 				w.running.Go(func() { w.inject(f) })
 			}
 
-			if count := w.unreplied(3); count > 0 {
+			if count := w.unrepliedAt(3, uploadAt); count > 0 {
 				t.Errorf("%d punctual uploads got no reply", count)
 			}
 			cancel()

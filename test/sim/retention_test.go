@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -48,7 +48,7 @@ func TestALostReplyIsReportedAndEndsItsClientsWait(t *testing.T) {
 			maps.Copy(keepers[0].files, disk)
 		})
 
-		wantStatus(t, "with one disk back", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "with one disk back", w.claimAnew(1, client.parcel), wire.Replied)
 		time.Sleep(9 * period)
 		for _, n := range keepers {
 			if lost := n.recorder.Report().LostFiles; lost > 0 {
@@ -84,14 +84,14 @@ func TestABoardLapsesOnlyWithItsCommitRecord(t *testing.T) {
 		w.commitOnions(ctx, fewCommits-1)
 		time.Sleep(2 * period)
 		wantCopies("one commit before it lapses", 4, 2)
-		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != nil {
+		if err := w.read(ctx, w.newReader(), 1); err != nil {
 			t.Errorf("one commit before it lapses, a reader got %v", err)
 		}
 
 		w.commitOnions(ctx, 1)
 		time.Sleep(3 * period)
 		wantCopies("afterwards", 0, 0)
-		if err := w.read(ctx, session.NewReader(w.net, w.dial), 1); err != session.ErrExpired {
+		if err := w.read(ctx, w.newReader(), 1); err != fetch.ErrExpired {
 			t.Errorf("afterwards, a reader got %v", err)
 		}
 	})
@@ -153,7 +153,7 @@ func TestFullDisksRefuseUploadsUntilOldRoundsHaveLapsed(t *testing.T) {
 				t.Fatalf("with full disks, round %d committed with %d uploads, want at most one for each gateway", round, got)
 			}
 		}
-		wantStatus(t, "the oldest reply, while the disks are full", w.claimAnew(1, first.id), wire.Replied)
+		wantStatus(t, "the oldest reply, while the disks are full", w.claimAnew(1, first.parcel), wire.Replied)
 
 		for round := uint64(fewCommits + 1); round < fewCommits+8; round++ {
 			w.knockAndCount(round, gateways)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 )
 
@@ -17,8 +17,8 @@ func TestTheBoardBeforeTheFirstRoundIsExpired(t *testing.T) {
 		defer w.finish(t, cancel)
 
 		time.Sleep(period)
-		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 0); err != session.ErrExpired {
-			t.Errorf("got %v, want %v", err, session.ErrExpired)
+		if _, err := w.newReader().Read(ctx, 0); err != fetch.ErrExpired {
+			t.Errorf("got %v, want %v", err, fetch.ErrExpired)
 		}
 	})
 }

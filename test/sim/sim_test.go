@@ -125,18 +125,11 @@ func run(ctx context.Context, s schedule) *world {
 
 // play runs one client. Two in three use datagrams. Some of its uploads are at the last moment, or just late.
 func (w *world) play(client int, r *mrand.Rand) {
-	c := w.newSession(session.Config{
+	c := w.newSession(w.observed(session.Config{
 		Seed:    mrand.NewPCG(w.seed, 1<<34+uint64(client)).Uint64(),
 		Gateway: client % len(w.net.Newest().Positions[0].Gateways),
 		Dial:    w.dialer(client),
-		Observe: func(sent bool, gateway int, f wire.Frame) {
-			w.do(func() {
-				w.noteFrame(client, sent, gateway, f)
-				w.noteAdmission(client, gateway, f)
-				w.heard(client, f)
-			})
-		},
-	}, client%3 != 1)
+	}, client), client%3 != 1)
 	w.running.Go(func() { c.Run(w.ctx) })
 
 	random := newLockedReader(w.seed, "client", client)
@@ -164,19 +157,19 @@ func (w *world) play(client int, r *mrand.Rand) {
 		}
 		random.Read(core[onion.MailboxSize:])
 		u := &upload{body: onion.Body(core[onion.MailboxSize:]), mailbox: mailbox, sent: time.Now()}
-		u.onion, u.keys, _ = route.Wrap(&core, random)
+		u.parcel = w.wrap(c, route, &core, random)
 		w.do(func() { w.uploads[[2]int{round, client}] = u })
 		w.running.Go(func() { w.deliver(c, client, route.Round(), u) })
 	}
 }
 
-// deliver uploads an onion and claims its outcome. It claims even a refused onion, to
+// deliver uploads an onion and claims its outcome. It claims even one that was never sent, to
 // check that it is in no round. At the end it claims everything again, to check that
 // no reply was lost or changed.
 func (w *world) deliver(c *session.Session, client int, round uint64, u *upload) {
-	outcome, err := c.Deliver(w.ctx, round, &u.onion)
-	if _, refused := errors.AsType[*session.RefusedError](err); refused || errors.Is(err, session.ErrMissed) {
-		w.do(func() { u.refused = true })
+	outcome, err := u.deliver(w.ctx, c, round)
+	if errors.Is(err, session.ErrMissed) {
+		w.do(func() { u.missed = true })
 	} else if err == nil {
 		w.do(func() { w.delivered(round, u, outcome) })
 	}
@@ -185,7 +178,7 @@ func (w *world) deliver(c *session.Session, client int, round uint64, u *upload)
 	sleep.For(w.ctx, time.Second)
 	ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
 	defer cancel()
-	if _, err := c.Claim(ctx, round, u.onion.ID()); err != nil && w.ctx.Err() == nil {
+	if _, err := u.claim(ctx, c, round); err != nil && w.ctx.Err() == nil {
 		w.do(func() {
 			w.violate("round %d: a claim long after the repair got no answer: %v\n%s", round, err, strings.Join(w.frames[client], "\n"))
 		})

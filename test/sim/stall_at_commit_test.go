@@ -56,7 +56,7 @@ func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 			w.do(func() { names = w.filesOf(netconf.Worker, entry.RepliesFile+"-1-") })
 			return names
 		}
-		_, keepers := serversKeepers(w, client.id)
+		_, keepers := serversKeepers(w, client.parcel)
 		w.each(w.stop)
 		w.do(func() { clear(keepers[0].files) })
 		w.skip(72 * time.Hour)
@@ -69,10 +69,10 @@ func TestAReplyLapsesOnlyByCommits(t *testing.T) {
 
 		w.commitOnions(ctx, fewCommits-2)
 		time.Sleep(period)
-		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.parcel), wire.Replied)
 		w.commitOnions(ctx, 1)
 		time.Sleep(2 * period) // the record goes at the cutoff, and the gateways hear of that with the next commit
-		wantStatus(t, "at the expiry", w.claimAnew(1, client.id), wire.Expired)
+		wantStatus(t, "at the expiry", w.claimAnew(1, client.parcel), wire.Expired)
 		w.commitOnions(ctx, 2)
 		time.Sleep(period)
 		if got := tables(); len(got) != 0 {
@@ -97,7 +97,7 @@ func TestAReplyOutlastsAnOutageOfAllGateways(t *testing.T) {
 		w.position1(netconf.Gateway, w.start)
 		time.Sleep(4 * period)
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
-		wantStatus(t, "an onion that reached no gateway", w.claimAnew(2, client.id), wire.NotIncluded)
+		wantStatus(t, "an onion that reached no gateway", w.claimAnew(2, client.parcel), wire.NotIncluded)
 	})
 }
 
@@ -114,7 +114,7 @@ func TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds(t *testing.T) {
 		w.position1(netconf.Gateway, w.stop)
 
 		w.sleepUntil(33*period + period/3)
-		_, keepers := serversKeepers(w, client.id)
+		_, keepers := serversKeepers(w, client.parcel)
 		w.each(w.stop)
 		w.do(func() { clear(keepers[0].files) })
 		w.skip(25 * time.Hour)
@@ -146,7 +146,7 @@ func TestAnEmptyRoundIsAnsweredWithoutTheWorkers(t *testing.T) {
 		})
 
 		w.sleepUntil(2*period + period/3)
-		wantStatus(t, "the empty round", w.claimAnew(2, client.id), wire.NotIncluded)
+		wantStatus(t, "the empty round", w.claimAnew(2, client.parcel), wire.NotIncluded)
 		wantStatus(t, "while the gateways are cut off", client.told(), 0)
 		w.change(func() { clear(w.cuts) })
 		time.Sleep(period)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -17,7 +16,7 @@ import (
 
 // A sender is a client that uploads one onion, and waits indefinitely for its outcome.
 type sender struct {
-	id       onion.ID
+	*parcel
 	accepted chan struct{}
 	outcome  chan wire.Status
 }
@@ -25,20 +24,15 @@ type sender struct {
 // sendOne returns once an onion has been accepted into the round. The client stops with ctx.
 func (w *world) sendOne(ctx context.Context, round uint64, datagrams bool) *sender {
 	s := &sender{accepted: make(chan struct{}, 8), outcome: make(chan wire.Status, 1)}
-	c := w.newSession(session.Config{Observe: func(_ bool, _ int, f wire.Frame) {
-		if _, ok := f.(wire.Accepted); ok {
-			s.accepted <- struct{}{}
-		}
-	}}, datagrams)
+	c := w.newSession(signalAccepted(s.accepted), datagrams)
 	time.Sleep(time.Until(w.net.Opens(round).Add(period / 3)))
 	w.running.Go(func() { c.Run(ctx) })
 
 	var core onion.Core
 	rand.Read(core[:])
-	o, _, _ := nt.Must(c.Route(ctx, round)).Wrap(&core, rand.Reader)
-	s.id = o.ID()
+	s.parcel = w.wrap(c, nt.Must(c.Route(ctx, round)), &core, rand.Reader)
 	w.running.Go(func() {
-		out, _ := c.Deliver(ctx, round, &o)
+		out, _ := s.deliver(ctx, c, round)
 		s.outcome <- out.Status
 	})
 	<-s.accepted
@@ -57,13 +51,8 @@ func (s *sender) told() wire.Status {
 
 // claimAnew claims over a new connection, as a restarted client does. It returns 0 if
 // no outcome comes within a period.
-func (w *world) claimAnew(round uint64, id onion.ID) wire.Status {
-	ctx, cancel := context.WithTimeout(w.ctx, period)
-	defer cancel()
-	c := session.New(session.Config{Net: w.net, Dial: w.dial})
-	w.running.Go(func() { c.Run(ctx) })
-	out, _ := c.Claim(ctx, round, id)
-	return out.Status
+func (w *world) claimAnew(round uint64, p *parcel) wire.Status {
+	return serversClaim(w, round, p).Status
 }
 
 // position1 applies f to position 1's nodes of one role.
@@ -121,7 +110,7 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 
 				w.sleepUntil(stallEnds)
 				wantStatus(t, "during the stall", stalled.told(), 0)
-				wantStatus(t, "a new claim during the stall", w.claimAnew(2, stalled.id), 0)
+				wantStatus(t, "a new claim during the stall", w.claimAnew(2, stalled.parcel), 0)
 				play(t, w, committed, stalled)
 				w.finish(t, cancel)
 			})
@@ -137,7 +126,7 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 		time.Sleep(period)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*period)
 		defer cancel()
-		if boxes, err := session.NewReader(w.net, w.dial).Read(ctx, 2); err != nil || len(boxes) > 0 {
+		if boxes, err := w.newReader().Read(ctx, 2); err != nil || len(boxes) > 0 {
 			t.Errorf("it got %d bytes and the error %v, want the empty board of an aborted round", len(boxes), err)
 		}
 	})
@@ -153,17 +142,17 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 				t.Error("the ledger has not forgotten the stalled round, so the rest tests nothing")
 			}
 		})
-		wantStatus(t, "the committed round, after a few more commits", w.claimAnew(1, committed.id), wire.Replied)
+		wantStatus(t, "the committed round, after a few more commits", w.claimAnew(1, committed.parcel), wire.Replied)
 
 		w.commitOnions(w.ctx, netconf.RecentRounds)
 		time.Sleep(period)
-		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Replied)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.parcel), wire.Replied)
 		w.position1(netconf.Worker, w.stop) // a claim for an aborted round must not need them
-		wantStatus(t, "after later commits", w.claimAnew(2, stalled.id), wire.Aborted)
+		wantStatus(t, "after later commits", w.claimAnew(2, stalled.parcel), wire.Aborted)
 
 		w.skip(24 * time.Hour)
-		wantStatus(t, "a day later", w.claimAnew(2, stalled.id), wire.Aborted)
-		wantStatus(t, "the committed round, a day later", w.claimAnew(1, committed.id), wire.Replied)
+		wantStatus(t, "a day later", w.claimAnew(2, stalled.parcel), wire.Aborted)
+		wantStatus(t, "the committed round, a day later", w.claimAnew(1, committed.parcel), wire.Replied)
 	})
 
 	scenario("the stall lasts for three days", func(t *testing.T, w *world, committed, stalled *sender) {
@@ -174,8 +163,8 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 		wantStatus(t, "the waiting client", stalled.told(), wire.Aborted)
 
 		w.skip(23 * time.Hour)
-		wantStatus(t, "almost a day later", w.claimAnew(2, stalled.id), wire.Aborted)
-		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Replied)
+		wantStatus(t, "almost a day later", w.claimAnew(2, stalled.parcel), wire.Aborted)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.parcel), wire.Replied)
 	})
 
 	// Nobody can then know what the lost ledger held.
@@ -189,7 +178,7 @@ func TestLongStallIsReportedAsAborted(t *testing.T) {
 		time.Sleep(8 * period)
 		w.position1(netconf.Gateway, w.stop)
 		w.position1(netconf.Gateway, w.start)
-		wantStatus(t, "the committed round", w.claimAnew(1, committed.id), wire.Expired)
-		wantStatus(t, "the stalled round", w.claimAnew(2, stalled.id), wire.Expired)
+		wantStatus(t, "the committed round", w.claimAnew(1, committed.parcel), wire.Expired)
+		wantStatus(t, "the stalled round", w.claimAnew(2, stalled.parcel), wire.Expired)
 	})
 }

@@ -45,7 +45,10 @@ func (w *world) starve(worker int, from time.Time, pause time.Duration) {
 }
 
 // unreplied has four clients upload in a round, as late as a punctual client does. It counts those that get no reply.
-func (w *world) unreplied(round uint64) (count int) {
+func (w *world) unreplied(round uint64) int { return w.unrepliedAt(round, w.net.Period*85/100) }
+
+// unrepliedAt is unreplied for uploads at a given time in the round.
+func (w *world) unrepliedAt(round uint64, at time.Duration) (count int) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	time.Sleep(time.Until(w.net.Opens(round)))
@@ -57,9 +60,9 @@ func (w *world) unreplied(round uint64) (count int) {
 		w.running.Go(func() {
 			var core onion.Core
 			rand.Read(core[:])
-			o, _, _ := nt.Must(c.Route(ctx, round)).Wrap(&core, rand.Reader)
-			time.Sleep(time.Until(w.net.Opens(round).Add(w.net.Period * 85 / 100)))
-			outcome, _ := c.Deliver(ctx, round, &o)
+			o := w.wrap(c, nt.Must(c.Route(ctx, round)), &core, rand.Reader)
+			time.Sleep(time.Until(w.net.Opens(round).Add(at)))
+			outcome, _ := o.deliver(ctx, c, round)
 			outcomes <- outcome.Status
 		})
 	}

@@ -129,6 +129,8 @@ type records struct {
 	keptFrom uint64
 	spared   uint64 // see record.Commits.Forget
 	epoch    uint64 // if not zero, the commits before this round are an earlier ledger's
+
+	ticketEpochs []byte
 }
 
 func (r *records) firstOpen() uint64 { return max(r.floor, r.closed) }
@@ -214,19 +216,7 @@ func (l ledgerOf) Put(ctx context.Context, round uint64, kind string, value []by
 			l.w.wake()
 		}
 	}
-	err := l.durably(func(halves int) error {
-		if halves == 1 { // the write succeeds long after the caller has given up
-			delay := l.w.upTo(period)
-			l.w.running.Go(func() {
-				time.Sleep(delay)
-				l.w.do(put)
-			})
-		} else if halves == 2 {
-			put()
-		}
-		return nil
-	})
-	if err != nil {
+	if err := l.propose(put); err != nil {
 		return nil, err
 	}
 	return l.Wait(ctx, round, kind)
@@ -242,6 +232,42 @@ func (l ledgerOf) Wait(ctx context.Context, round uint64, kind string) (value []
 		return nil, ledger.ErrGone
 	}
 	return value, err
+}
+
+func (l ledgerOf) Epochs(ctx context.Context) (value []byte, err error) {
+	err = l.w.await(ctx, func() bool {
+		value = l.records().ticketEpochs
+		return l.healthy()
+	})
+	return value, err
+}
+
+func (l ledgerOf) SwapEpochs(ctx context.Context, old, value []byte) error {
+	if err := l.w.await(ctx, l.healthy); err != nil {
+		return err
+	}
+	return l.propose(func() {
+		if r := l.records(); bytes.Equal(r.ticketEpochs, old) {
+			r.ticketEpochs = bytes.Clone(value)
+			l.w.loggedEpochs(old, value)
+		}
+	})
+}
+
+// propose makes one write to the ledger, which may be lost or late.
+func (l ledgerOf) propose(write func()) error {
+	return l.durably(func(halves int) error {
+		if halves == 1 { // the write succeeds long after the caller has given up
+			delay := l.w.upTo(period)
+			l.w.running.Go(func() {
+				time.Sleep(delay)
+				l.w.do(write)
+			})
+		} else if halves == 2 {
+			write()
+		}
+		return nil
+	})
 }
 
 func (l ledgerOf) Forget(ctx context.Context, below uint64) error {

@@ -61,10 +61,10 @@ func gatewayRunClient(ctx context.Context, w *world, gateway int, datagrams bool
 
 			var core onion.Core
 			rand.Read(core[:])
-			o, _, _ := route.Wrap(&core, rand.Reader)
+			o := w.wrap(c, route, &core, rand.Reader)
 			log.set(round, "no outcome")
 			w.running.Go(func() {
-				if out, err := c.Deliver(ctx, round, &o); err == nil {
+				if out, err := o.deliver(ctx, c, round); err == nil {
 					log.set(round, out.Status.String())
 				} else if ctx.Err() == nil {
 					log.set(round, err.Error())

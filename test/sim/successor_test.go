@@ -52,12 +52,12 @@ func TestARemovedWorkersCopiesAreMadeAgain(t *testing.T) {
 
 				asking, stop := context.WithTimeout(ctx, 2*period)
 				defer stop()
-				if boxes, err := session.NewReader(w.net, w.dial).Read(asking, 1); !bytes.Contains(boxes, knock[:]) {
+				if boxes, err := w.newReader().Read(asking, 1); !bytes.Contains(boxes, knock[:]) {
 					t.Errorf("the board lacks the knock: %v", err)
 				}
 				c := w.newSession(session.Config{}, true)
 				w.running.Go(func() { c.Run(ctx) })
-				if again, err := c.Claim(asking, 1, o.ID()); again != told {
+				if again, err := o.claim(asking, c, 1); again != told {
 					t.Errorf("a second claim ended %v, %v", again.Status, err)
 				}
 			})
@@ -79,11 +79,11 @@ func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 		var client *sender
 		for first := -1; first != 0; {
 			client = w.sendOne(ctx, 1, false)
-			log, _ := serversKeepers(w, client.id)
+			log, _ := serversKeepers(w, client.parcel)
 			first = log[0].id.Index
 		}
 		w.sleepUntil(period + period/3)
-		_, keepers := serversKeepers(w, client.id)
+		_, keepers := serversKeepers(w, client.parcel)
 		change := func(edit func(*netconf.Configuration)) {
 			w.publish(w.net.RoundAt(time.Now())+netconf.Notice, edit)
 			w.each(w.inform)
@@ -104,7 +104,7 @@ func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 		if w.net.At(1).From == 1 || slices.Equal(holders(), before) {
 			t.Fatal("the round's holders have not changed with its edition, so this tests little")
 		}
-		wantStatus(t, "once the editions are gone", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "once the editions are gone", w.claimAnew(1, client.parcel), wire.Replied)
 
 		// The new holders must have made their own copies.
 		w.position1(netconf.Worker, func(n *node) {
@@ -115,7 +115,7 @@ func TestAReplyOutlastsTheEditionsThatListedItsWorkers(t *testing.T) {
 		w.position1(netconf.Gateway, w.stop)
 		w.position1(netconf.Gateway, w.start)
 		time.Sleep(2 * period)
-		wantStatus(t, "without the earlier successors", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "without the earlier successors", w.claimAnew(1, client.parcel), wire.Replied)
 	})
 }
 

@@ -97,7 +97,7 @@ func TestAReplyOutlastsACutThatAReplicaDoesNotHearOf(t *testing.T) {
 		time.Sleep(4 * period)
 		w.commitOnions(ctx, netconf.RecentRounds-1)
 		time.Sleep(period)
-		wantStatus(t, "long after the cut", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "long after the cut", w.claimAnew(1, client.parcel), wire.Replied)
 	})
 }
 
@@ -113,7 +113,7 @@ func TestAClientFindsTheOneGatewayThatReachesItsReply(t *testing.T) {
 				c := w.newSession(session.Config{}, false)
 				w.running.Go(func() { c.Run(ctx) })
 				w.running.Go(func() {
-					outcome, _ := c.Claim(ctx, 1, client.id)
+					outcome, _ := client.claim(ctx, c, 1)
 					overTLS <- outcome.Status
 				})
 

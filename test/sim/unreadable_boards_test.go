@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -25,8 +25,8 @@ func withAKnockOnEveryGateway(t *testing.T, name string, test func(w *world, wan
 		test(w, func(within time.Duration) {
 			reading, stop := context.WithTimeout(ctx, within)
 			defer stop()
-			desk := session.NewReader(w.net, w.dial)
-			boxes, err := sleep.Retry(reading, time.Second, func() ([]byte, error) { return desk.Read(reading, 1) }, session.ErrExpired)
+			desk := w.newReader()
+			boxes, err := sleep.Retry(reading, time.Second, func() ([]byte, error) { return desk.Read(reading, 1) }, fetch.ErrExpired)
 			if !bytes.Contains(boxes, knock[:]) {
 				t.Errorf("a desk did not get the knock: %v", err)
 			}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -47,11 +46,11 @@ func TestOneUnreadableDiskCostsNoReplyAndNoBoard(t *testing.T) {
 				}
 
 				for range 6 { // each chooses a gateway at random
-					if got := serversClaim(w, 1, o.ID()); got != want {
+					if got := serversClaim(w, 1, o); got != want {
 						t.Errorf("the client was told %v, and the reply is right: %v", got.Status, got.Reply == want.Reply)
 					}
 					reading, stop := context.WithTimeout(ctx, period)
-					boxes, err := session.NewReader(w.net, w.dial).Read(reading, 1)
+					boxes, err := w.newReader().Read(reading, 1)
 					stop()
 					if !bytes.Contains(boxes, knock[:]) {
 						t.Errorf("a desk did not get the knock: %v", err)
@@ -107,12 +106,12 @@ func TestAnUnreadablePageIsCopiedAgainBeforeTheOtherCopyIsLost(t *testing.T) {
 					}
 				}
 				w.wipeGateways()
-				if got := serversClaim(w, 1, o.ID()); got.Status != wire.Replied {
+				if got := serversClaim(w, 1, o); got.Status != wire.Replied {
 					t.Errorf("the client was told %v", got.Status)
 				}
 				reading, stop := context.WithTimeout(ctx, 2*period)
 				defer stop()
-				if boxes, err := session.NewReader(w.net, w.dial).Read(reading, 1); !bytes.Contains(boxes, knock[:]) {
+				if boxes, err := w.newReader().Read(reading, 1); !bytes.Contains(boxes, knock[:]) {
 					t.Errorf("the knock is lost: %v", err)
 				}
 			})

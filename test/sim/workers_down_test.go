@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry"
 )
@@ -27,7 +26,7 @@ func afterUnfetchedCommit(t *testing.T, commitsKept int, fail func(w *world, kee
 		w.position1(netconf.Gateway, w.stop)
 
 		time.Sleep(time.Until(w.net.Deadline(1).Add(period / 2)))
-		_, keepers := serversKeepers(w, client.id)
+		_, keepers := serversKeepers(w, client.parcel)
 		w.change(func() { fail(w, keepers) })
 		w.position1(netconf.Gateway, w.start)
 		time.Sleep(period)
@@ -63,9 +62,9 @@ func TestAReplyOutlastsAnOutageOfBothItsWorkers(t *testing.T) {
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 
 		w.sleepUntil(kept * period)
-		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.parcel), wire.Replied)
 		w.sleepUntil((kept + 4) * period)
-		wantStatus(t, "after the expiry", w.claimAnew(1, client.id), wire.Expired)
+		wantStatus(t, "after the expiry", w.claimAnew(1, client.parcel), wire.Expired)
 		w.wantNoTables(t, "-1-")
 	})
 }
@@ -179,7 +178,7 @@ func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
 	afterUnfetchedCommit(t, fewCommits, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
 		w.commitOnions(ctx, fewCommits)
 		time.Sleep(2 * period)
-		wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
+		wantStatus(t, "at the usual time", w.claimAnew(1, client.parcel), wire.Expired)
 	})
 }
 
@@ -188,9 +187,9 @@ func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
 func TestTheZeroClaimNeedsNoWorker(t *testing.T) {
 	noFault := func(w *world, _ [2]*node) {}
 	afterUnfetchedCommit(t, 0, noFault, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, _ *sender) {
-		_, keepers := serversKeepers(w, onion.ID{})
+		_, keepers := serversKeepers(w, new(parcel))
 		w.change(func() { stopBoth(w, [2]*node{keepers[0], keepers[1]}) })
 		w.commitOnions(ctx, 27)
-		wantStatus(t, "the zero ID", w.claimAnew(1, onion.ID{}), wire.NotIncluded)
+		wantStatus(t, "the zero ID", w.claimAnew(1, new(parcel)), wire.NotIncluded)
 	})
 }

@@ -258,7 +258,7 @@ func (w *world) start(n *node) {
 		if time.Now().After(w.net.Genesis) {
 			w.gatewayStarts[[2]int{int(w.net.RoundAt(time.Now())), n.id.Index}]++
 		}
-		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, client), MaxConns: 100, Handshakes: 100, Log: log}
+		cfg := gateway.Config{Net: n.net, Relay: relay.New(n.net, n.id, client), MaxConns: 100, Handshakes: 100, Log: log}
 		cfg.MaxConns = max(cfg.MaxConns, w.gateways.connections)
 		cfg.ExtraBoardRoom = w.gateways.boardRoom
 		cfg.Self = n.id

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -49,7 +48,7 @@ func TestTwoClocksThatAreWrongInTurnHaveNoEffect(t *testing.T) {
 			}
 			w.violations = nil
 		})
-		if _, err := session.NewReader(w.net, w.dial).Read(ctx, 1); err != nil {
+		if _, err := w.newReader().Read(ctx, 1); err != nil {
 			t.Errorf("a board that is six minutes old: %v", err)
 		}
 		w.finish(t, cancel)
@@ -150,7 +149,7 @@ func TestOneSlowClockHasNoEffectOnNodesThatStartInAStall(t *testing.T) {
 		}
 		reading, stop := context.WithTimeout(ctx, period)
 		defer stop()
-		if _, err := session.NewReader(w.net, w.dial).Read(reading, 1); err != nil {
+		if _, err := w.newReader().Read(reading, 1); err != nil {
 			t.Errorf("a board that the gateways have stored: %v", err)
 		}
 

@@ -128,8 +128,8 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	return assignment, err
 }
 
-// reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
-// restart it waits for most of the workers, so that the first two do not get the whole round.
+// reassign chooses reserve logs if a gateway asks for them in time, or if a shard has lost all its logs, and otherwise
+// none. After a restart it waits for most of the workers, so that the first two do not get the whole round.
 // The reserve is the last resort, so ejected workers are not left out of it.
 func (r round) reassign(ctx context.Context, assignment record.Assignment) (record.Reserve, error) {
 	assigned := map[int]bool{}
@@ -140,7 +140,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 	waiting, cancel := r.clock.Until(ctx, r.Net.LastReassign(r.number))
 	defer cancel()
 	for sleep.For(waiting, r.Net.HedgeDelay()) {
-		if !r.intake.isStuck(r.number) {
+		if !r.intake.isStuck(r.number) && !r.hasDeadShard(assignment) {
 			continue
 		}
 
@@ -151,6 +151,23 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 		}
 	}
 	return record.Reserve{}, ctx.Err()
+}
+
+// hasDeadShard reports whether each log of some shard has a silent worker, near the deadline. A gateway finds that
+// out only over a second after its first batch for the shard, which may be too late. Earlier there is
+// time for that, and the one reserve is not spent on workers that may return.
+func (r round) hasDeadShard(assignment record.Assignment) bool {
+	if r.clock.Now().Before(r.Net.Assign(r.number + 1)) {
+		return false
+	}
+	isSilent := func(id netconf.ID) bool { return r.Client.Finding(id).Suspected }
+	isAlive := func(log record.Log) bool { return !slices.ContainsFunc(record.IDs(log.IntakeReplicas[:]), isSilent) }
+	for shard := range assignment.Shards() {
+		if !slices.ContainsFunc(assignment.AllLogsOf(shard, nil), isAlive) {
+			return true
+		}
+	}
+	return false
 }
 
 // closeIntake logs the reassignment, and then the input. So no log can accept an onion
