@@ -173,6 +173,17 @@ func (w *world) note(client int, format string, args ...any) {
 	w.frames[client] = append(w.frames[client], fmt.Sprintf("%8.3f ", time.Since(w.net.Genesis).Seconds())+fmt.Sprintf(format, args...))
 }
 
+// history returns the trace, and then what each observed client sent and received.
+func (w *world) history() (text string) {
+	w.do(func() {
+		text = strings.Join(w.trace, "\n")
+		for _, client := range slices.Sorted(maps.Keys(w.frames)) {
+			text += fmt.Sprintf("\nclient %d:\n%s", client, strings.Join(w.frames[client], "\n"))
+		}
+	})
+	return text
+}
+
 func (w *world) noteSent(client int, a core.Action) {
 	w.note(client, "to gateway %d: %v %d (datagram %v, hedged %v)", a.Gateway, a.Message, a.Round, a.Kind == core.Send, a.Hedged)
 }

@@ -30,7 +30,7 @@ func testSilentZone(t *testing.T, uploadAt time.Duration) {
 			}
 
 			if count := w.unrepliedAt(3, uploadAt); count > 0 {
-				t.Errorf("%d punctual uploads got no reply", count)
+				t.Errorf("%d punctual uploads got no reply\n%s", count, w.history())
 			}
 			cancel()
 			w.running.Wait()

@@ -54,13 +54,14 @@ func (w *world) unrepliedAt(round uint64, at time.Duration) (count int) {
 	time.Sleep(time.Until(w.net.Opens(round)))
 
 	outcomes := make(chan wire.Status, 4)
-	for range cap(outcomes) {
-		c := w.newSession(session.Config{}, true)
+	for client := range cap(outcomes) {
+		c := w.newSession(w.observed(session.Config{}, client), true)
 		w.running.Go(func() { c.Run(ctx) })
 		w.running.Go(func() {
 			var core onion.Core
 			rand.Read(core[:])
 			o := w.wrap(c, nt.Must(c.Route(ctx, round)), &core, rand.Reader)
+			w.do(func() { w.uploads[[2]int{int(round), client}] = &upload{parcel: o} })
 			time.Sleep(time.Until(w.net.Opens(round).Add(at)))
 			outcome, _ := o.deliver(ctx, c, round)
 			outcomes <- outcome.Status

@@ -47,7 +47,6 @@ const (
 // An epochStore is safe for concurrent use.
 type epochStore struct {
 	*Replica
-	storing sync.Mutex // held while a share is written
 
 	// Only run uses these.
 	logged       []byte    // the ledger's value, as last read

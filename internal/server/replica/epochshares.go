@@ -59,7 +59,7 @@ func (s *epochStore) serveShare(_ context.Context, req rpc.Request, firstRound u
 		if binary.BigEndian.Uint64(req.Body[hashSize:]) < s.list().Newest().Number {
 			return nil, rpc.ErrConflict
 		}
-		return nil, s.store(ticketKeyName(firstRound, mix.Digest(req.Body)), req.Body[hashSize+8:])
+		return nil, s.secrets.store(ticketKeyName(firstRound, mix.Digest(req.Body)), req.Body[hashSize+8:])
 	}
 	return nil, rpc.ErrBadRequest
 }
@@ -72,12 +72,6 @@ func (s *epochStore) keyOrShare(firstRound uint64, hash mix.Digest) ([]byte, err
 	}
 	s.mu.Unlock()
 	return durable.Read(s.Disk, ticketKeyName(firstRound, hash))
-}
-
-func (s *epochStore) store(name string, content []byte) error {
-	s.storing.Lock()
-	defer s.storing.Unlock()
-	return writeSecret(s.Disk, name, content)
 }
 
 // fetch gets an epoch's key unless this replica has it, and stores this replica's share if that is missing or damaged.
@@ -111,6 +105,6 @@ func (s *epochStore) fetch(ctx context.Context, epoch record.Epoch) {
 	if !key.stored {
 		share := s.secrets.sharing().share(key.secret[:], s.Self.Index)
 		defer clear(share)
-		key.stored = s.store(name, share) == nil && durable.WriteChecked(s.Disk, name+knownSuffix, key.known) == nil
+		key.stored = s.secrets.store(name, share) == nil && durable.WriteChecked(s.Disk, name+knownSuffix, key.known) == nil
 	}
 }
