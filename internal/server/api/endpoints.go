@@ -180,6 +180,9 @@ type PollAnswer struct {
 	// Shed is only for gateways. It is wire.Everybody less the position's share.
 	Shed uint8 `json:",omitempty"`
 
+	// Reserved is only for gateways. It is the open round, if that has reserve logs.
+	Reserved uint64 `json:",omitempty"`
+
 	// TicketKeys is secret, and only for gateways; see EncodeTicketKeys. A stale replica sends none.
 	TicketKeys []byte `json:",omitempty"`
 }

@@ -20,6 +20,7 @@ import (
 type intakeState struct {
 	mu           sync.Mutex
 	stuck        uint64 // the latest round in which a gateway found a shard that accepts nothing
+	reserved     uint64 // the latest round that has reserve logs
 	uploads      int    // how many onions the last input record counted
 	leftOut      uint64 // uploads that gateways admitted in time, but that missed their rounds
 	leftOutRound uint64 // the latest such round
@@ -42,6 +43,16 @@ func (s *intakeState) serveLeftOut(_ context.Context, req rpc.Request, round uin
 	s.leftOut += uint64(binary.BigEndian.Uint32(req.Body))
 	s.leftOutRound = max(s.leftOutRound, round)
 	return nil, nil
+}
+
+// reservedIn returns the open round if it has reserve logs, and otherwise zero.
+func (s *intakeState) reservedIn(open uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reserved != open {
+		return 0
+	}
+	return open
 }
 
 func (s *intakeState) isStuck(round uint64) bool {
@@ -177,6 +188,12 @@ func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
 	if err != nil {
 		return
 	}
+	if len(reserve) > 0 {
+		r.intake.mu.Lock()
+		r.intake.reserved = r.number
+		r.intake.mu.Unlock()
+	}
+
 	input, err := decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.freeze(ctx, assignment, reserve) })
 	if err != nil {
 		return

@@ -252,6 +252,7 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 	}
 	if req.From.Role == netconf.Gateway {
 		r.reach.notePoll(req.From)
+		answer.Reserved = r.intake.reservedIn(r.Net.RoundAt(r.clock.Now()))
 		answer.Shed = wire.Everybody - r.throttle.share(r.Net.Period)
 		if news := r.monitor.news(); slices.Contains(news, api.CannotWork) {
 			answer.Bulletin = news

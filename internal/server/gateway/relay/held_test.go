@@ -35,7 +35,7 @@ func TestClientsAreHeldOnlyIfEveryShardRefuses(t *testing.T) {
 			r := New(n, netconf.ID{Position: 1, Role: netconf.Gateway}, rpc.NewClient(refusing{silent}))
 			round := n.RoundAt(time.Now()) + 1
 			assignment := netconftest.Must(record.NewAssignment(n.Newest(), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}))
-			r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: new(lazyReserve)}
+			r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: newReserve()}
 			time.Sleep(time.Until(n.Opens(round)))
 			ctx, cancel := context.WithTimeout(t.Context(), n.Period*9/10)
 			defer cancel()

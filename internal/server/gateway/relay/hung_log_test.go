@@ -62,7 +62,7 @@ func TestAHungIntakeLogDoesNotCostAConnectionForEachBatch(t *testing.T) {
 	r := Connect(node(netconf.ID{Position: 1, Role: netconf.Gateway}))
 	go r.Run(t.Context())
 	round := n.RoundAt(time.Now())
-	r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: new(lazyReserve)}
+	r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: newReserve()}
 
 	batches := effort.Pick(4, 30)
 	for range batches {

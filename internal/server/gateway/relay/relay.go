@@ -6,7 +6,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -58,14 +56,8 @@ type Relay struct {
 type openIntake struct {
 	round uint64
 	record.Assignment
-	reserve   *lazyReserve
+	reserve   *reserve
 	uncovered []int // see Relay.uncovered
-}
-
-// A lazyReserve is fetched only if it is needed, since asking for it makes the replicas choose it.
-type lazyReserve struct {
-	asked bool
-	logs  record.Reserve
 }
 
 // Connect returns the relay of a gateway.
@@ -84,7 +76,7 @@ func (r *Relay) SetStarved(starved func() bool) { r.client.SetStarved(starved) }
 
 // Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
 func (r *Relay) Run(ctx context.Context, others ...replicaclient.Subscriber) {
-	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read, r.followBulletins()}, others...)...)
+	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read, r.followBulletins(), r.followReserves}, others...)...)
 }
 
 // followBulletins has the gateway avoid the workers that the replicas say cannot work. It takes no
@@ -118,7 +110,7 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 	if err != nil {
 		return err
 	}
-	intake := openIntake{round: round, Assignment: assignment, reserve: new(lazyReserve)}
+	intake := openIntake{round: round, Assignment: assignment, reserve: newReserve()}
 	intake.uncovered = r.uncovered(intake)
 
 	r.mu.Lock()
@@ -187,13 +179,13 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 	round := intake.round
 	var lastHeld time.Time
 	for {
-		logs := r.logsOf(intake, shard)
+		logs, more := intake.logsOf(shard)
 		calls := make([]rpc.Call, len(logs))
 		for k, log := range logs {
 			head := record.Workers(log.IntakeReplicas[0].Worker)[0]
 			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log.Number}, body).At(head)
 		}
-		attempt, stop := r.untilReserve(ctx, intake, shard, calls)
+		attempt, stop := r.untilReserve(ctx, intake, calls, more)
 		answers, err := r.client.Hedge(attempt, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
 		stop()
 		if err == nil {
@@ -213,57 +205,16 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 			lastHeld = time.Now()
 			held()
 		}
-		if !r.Now().Before(r.net.Freeze(round)) || !sleep.For(ctx, retryInterval) {
+		if !r.Now().Before(r.net.Freeze(round)) {
+			return err
+		}
+		select {
+		case <-more:
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
 			return err
 		}
 	}
-}
-
-// untilReserve returns the context for one attempt to append a batch. A call to a silent worker takes seconds
-// to fail, and the deadline may not wait for that. So once there has been time to try every log, a suspected worker is
-// reason enough to ask for reserve logs. The context ends when they come, so that the next attempt can use them.
-func (r *Relay) untilReserve(ctx context.Context, intake openIntake, shard int, calls []rpc.Call) (attempt context.Context, stop func()) {
-	attempt, cancel := context.WithCancel(ctx)
-	isSuspected := func(call rpc.Call) bool { return r.client.Suspects(call.To) }
-	stuck := time.AfterFunc(netconf.LogsPerShard*max(r.net.HedgeDelay(), rpc.MinHedgeDelay), func() {
-		for len(r.logsOf(intake, shard)) == len(calls) && attempt.Err() == nil {
-			if slices.ContainsFunc(calls, isSuspected) {
-				r.askForReserve(ctx, intake)
-			}
-			sleep.For(attempt, retryInterval)
-		}
-		cancel()
-	})
-
-	return attempt, func() {
-		stuck.Stop()
-		cancel()
-	}
-}
-
-// askForReserve has the replicas give the shards reserve logs, and returns at once. The
-// request lasts as long as ctx. If it fails, the next batch that is stuck asks again.
-func (r *Relay) askForReserve(ctx context.Context, intake openIntake) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if intake.reserve.asked {
-		return
-	}
-	intake.reserve.asked = true
-
-	go func() {
-		logs, err := replicaclient.Get(ctx, r.Client, record.Reassignment, intake.round)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		*intake.reserve = lazyReserve{asked: err == nil, logs: logs}
-	}()
-}
-
-// logsOf lists a shard's logs, in the order in which they are tried.
-func (r *Relay) logsOf(intake openIntake, shard int) []record.Log {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return intake.AllLogsOf(shard, intake.reserve.logs)
 }
 
 // State is wire.Ready, wire.Stalled or wire.Elsewhere. It distinguishes a position that has lost its ledger
