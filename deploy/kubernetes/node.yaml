@@ -53,7 +53,8 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           # No limit on CPU: a round's work comes all at once. A container that
-          # requests all the memory of its limit is given no swap.
+          # requests all the memory of its limit is given no swap. A gateway takes as many TLS
+          # clients as the runtime allows it open files, at about 16 KB each, so raise its memory to match.
           resources:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}
