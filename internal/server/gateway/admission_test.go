@@ -2,40 +2,41 @@ package gateway_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A crowd is some clients, and what they upload in one round.
-type crowd map[*client]wire.Upload
+type crowd map[*client]wire.Request
 
 func uploadAll(s *server, round uint64, clients []*client) crowd {
 	uploads := crowd{}
+	homes := s.net.At(round).Homes()
 	for _, c := range clients {
-		uploads[c] = upload(round)
+		uploads[c] = inShard(homes.Pick(s.index, nil, uint64(c.serial)), upload(round))
 		c.send(s, uploads[c])
 	}
 	return uploads
 }
 
-// replied counts the clients that were sent both Accepted and their reply. Any other must
-// have been sent neither.
+// replied counts the clients that were sent their reply. Each must have had one Answer, and only an entrant may be left in doubt by it.
 func (uploads crowd) replied(s *server) (n int) {
 	s.Helper()
 	for c, u := range uploads {
 		got := c.receive(s)
-		accepted := len(all[wire.Accepted](got)) > 0
-		if replies := s.replies(got, u); replies > 1 || accepted != (replies == 1) {
+		replies := s.replies(got, u)
+		if replies > 1 || len(got) != 1+replies || (got[0].Status != wire.Entered && (got[0].Status == wire.Accepted) != (replies == 1)) {
 			s.Fatalf("an upload got %v", got)
 		}
-		if accepted {
-			n++
-		}
+		n += replies
 	}
 	return n
 }
@@ -114,8 +115,8 @@ func TestTheLastDrawHasRoomForLatecomers(t *testing.T) {
 	})
 }
 
-// In a crowded prefix only some get in. They differ from round to round, the losers are told,
-// and neither coming first nor repeating an upload helps.
+// In a crowded prefix only some get in. They differ from round to round, the losers learn of it by
+// repeating their uploads, and neither coming first nor repeating an upload helps.
 func TestTheDrawWithinAPrefixIsFair(t *testing.T) {
 	const capacity, rounds = 40, 20
 	withFixture(t, 1, capacity, func(f *fixture) {
@@ -128,17 +129,22 @@ func TestTheDrawWithinAPrefixIsFair(t *testing.T) {
 		for round := uint64(1); round <= rounds; round++ {
 			f.sleepUntil(round, -period/2)
 			uploadAll(s, round, fillers)
-			for c, u := range uploadAll(s, round, eager) {
+			uploads := uploadAll(s, round, eager)
+			for c, u := range uploads {
 				c.send(s, u)
 				c.send(s, u)
 			}
-			uploadAll(s, round, patient)
+			maps.Copy(uploads, uploadAll(s, round, patient))
+			f.sleepUntil(round, -100*time.Millisecond)
+			for c, u := range uploads {
+				c.send(s, u)
+			}
 			f.sleepUntil(round, commitTime+time.Second)
 
 			for _, c := range append(eager, patient...) {
 				got := c.receive(s)
-				won := len(all[wire.Accepted](got)) > 0
-				if won == (refusal(got) == wire.Full) {
+				won := got.count(wire.Accepted) > 0
+				if won == (got.count(wire.Full) > 0) || won != (got.count(wire.Replied) == 1) {
 					f.Fatalf("an entrant got %v", got)
 				}
 				if won {
@@ -165,7 +171,7 @@ func TestAnOpenConnectionNeedsNoDraw(t *testing.T) {
 		s := f.start(0)
 		var conns []*connection
 		for range capacity + 5 {
-			conns = append(conns, s.connectFrom(7))
+			conns = append(conns, s.connectFrom(7).welcomed())
 		}
 		f.sleepUntil(2, -period/2)
 		uploadAll(s, 2, s.newClients(10*capacity, 7, 1))
@@ -174,7 +180,7 @@ func TestAnOpenConnectionNeedsNoDraw(t *testing.T) {
 
 		for k, c := range conns {
 			c.request(upload(2))
-			admitted := len(all[wire.Accepted](listen(c, period/60+100*time.Millisecond))) == 1
+			admitted := listen(c, period/60+100*time.Millisecond).count(wire.Accepted) == 1
 			if want := 1 <= k && k <= capacity; admitted != want && time.Now().Before(f.net.Draw(2)) {
 				f.Errorf("connection %d was admitted at once: %v", k, admitted)
 			}
@@ -196,11 +202,11 @@ func TestManyNewGatewaysGetNoOpenConnectionRefused(t *testing.T) {
 		s := f.start(0)
 		var conns []*connection
 		for k := range capacity / 2 {
-			conns = append(conns, s.connectFrom(k))
+			conns = append(conns, s.connectFrom(k).welcomed())
 		}
 		f.sleepUntil(from, -period/2)
 		for _, c := range conns {
-			c.request(upload(from))
+			c.request(inShard(c.welcomes[0].Shard, upload(from)))
 			f.tasks.Go(func() { listen(c, period) })
 		}
 		f.sleepUntil(from, commitTime)
@@ -215,15 +221,15 @@ func TestAnOpenConnectionSkipsTheDrawOnce(t *testing.T) {
 	const capacity = 20
 	withFixture(t, 1, capacity, func(f *fixture) {
 		s := f.start(0)
-		conn := s.connectFrom(7)
+		conn := s.connectFrom(7).welcomed()
 		f.sleepUntil(2, -period/2)
 		uploadAll(s, 2, s.newClients(capacity, 0, 1))
 		time.Sleep(time.Second) // they have taken the first quota
 		for _, c := range s.newClients(10, 7, 1) {
-			conn.ticket = c.ticket
+			conn.Credential = c.Credential
 			conn.request(upload(2))
 		}
-		if n := len(all[wire.Accepted](listen(conn, time.Second))); n != 1 {
+		if n := listen(conn, time.Second).count(wire.Accepted); n != 1 {
 			f.Errorf("%d uploads skipped the draw", n)
 		}
 	})
@@ -234,15 +240,15 @@ func TestAnEntrantCannotChangeItsOnion(t *testing.T) {
 		s := f.start(0)
 		uploadAll(s, 1, s.newClients(4, 0, 1))
 		c, u := s.newClient(9), upload(1)
-		if got := c.ask(s, u); len(all[wire.Waiting](got)) != 1 {
+		if got := c.ask(s, u); got.only() != wire.Entered {
 			f.Fatalf("an entrant got %v", got)
 		}
-		if got := append(c.ask(s, claimOf(upload(1))), c.ask(s, upload(1))...); len(all[wire.Refused](got)) != 2 {
+		if got := c.ask(s, upload(1)); got.only() != wire.Second {
 			f.Errorf("another onion got %v", got)
 		}
 
 		f.sleepUntil(1, commitTime+time.Second)
-		if (crowd{c: u}).replied(s) != 1 {
+		if f.replies(c.receive(s), u) != 1 {
 			f.Error("the first onion did not stand")
 		}
 	})
@@ -293,6 +299,96 @@ func TestAStallDoesNotFillTheGateway(t *testing.T) {
 		time.Sleep(time.Second)
 		if in := f.inRound(4); in != capacity {
 			f.Errorf("after a stall, %d of %d uploads were admitted at once", in, capacity)
+		}
+	})
+}
+
+// A flood names one shard at every gateway, and must leave room in its logs. It has few prefixes, so
+// it also displaces none of the clients that come late from that shard's failed gateway.
+func TestAFloodThatNamesOneShardFitsItsLogsAndDisplacesNobody(t *testing.T) {
+	const gateways, capacity = 4, 600
+	withFixture(t, gateways, capacity, func(f *fixture) {
+		flood := f.newClients(3*capacity, 1000, 5)
+		crowds := map[*server]crowd{}
+		allowed := 0
+		for k := range gateways {
+			s := f.start(k)
+			for _, c := range flood {
+				c.send(s, upload(1))
+			}
+			time.Sleep(time.Second)
+			crowds[s] = crowd{}
+			for _, c := range f.newClients(50, 0, 50) {
+				crowds[s][c] = upload(1)
+				c.send(s, crowds[s][c])
+			}
+			allowed += f.net.ShardQuotas(1, k)[0] * 2 / 3 // no connection uploads
+		}
+
+		f.sleepUntil(1, commitTime+time.Second)
+		for s, uploads := range crowds {
+			if in := uploads.replied(s); in != len(uploads) {
+				f.Errorf("gateway %d took %d of %d honest uploads", s.index, in, len(uploads))
+			}
+		}
+		if in := f.inRound(1); in > allowed || in >= 2*gateways*f.net.Newest().GatewayQuota() || in > 2*f.net.Newest().LogLimit() {
+			f.Errorf("the shard got %d onions, where its quotas allow %d", in, allowed)
+		}
+	})
+}
+
+// The entrants are thinned out many times before the draw. That must lose nobody who would have won.
+func TestAFloodOfManyQuotasDisplacesNobody(t *testing.T) {
+	const capacity = 100
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		uploadAll(s, 1, f.newClients(capacity, 1000, 1))
+		uploads := crowd{}
+		for wave := range 5 {
+			time.Sleep(time.Second)
+			maps.Copy(uploads, uploadAll(s, 1, f.newClients(10, 10*wave, 10)))
+			uploadAll(s, 1, f.newClients(1500, 1000, 10))
+		}
+		f.sleepUntil(1, commitTime+time.Second)
+		if in := uploads.replied(s); in != len(uploads) || f.inRound(1) != 2*capacity {
+			f.Errorf("%d of %d honest uploads are among the round's %d", in, len(uploads), f.inRound(1))
+		}
+	})
+}
+
+// Half of ten gateways fall silent, and their clients go to the others at random, with onions that name the old shards.
+func TestTheClientsOfHalfTheGatewaysFitInTheOthers(t *testing.T) {
+	const gateways, clients = 10, 2000
+	withFixture(t, gateways, clients*5/4, func(f *fixture) {
+		live := []*server{f.start(0), f.start(1), f.start(2), f.start(8), f.start(9)}
+		homes := f.net.Newest().Homes()
+		for k, c := range f.newClients(clients, 0, 1) {
+			s := live[k/gateways%len(live)]
+			if at := slices.IndexFunc(live, func(s *server) bool { return s.index == k%gateways }); at >= 0 {
+				s = live[at]
+			}
+			c.send(s, inShard(homes.Pick(k%gateways, nil, uint64(c.serial)), upload(1)))
+		}
+		f.sleepUntil(1, commitTime)
+		if in := f.inRound(1); in != clients {
+			f.Errorf("%d of %d uploads got in", in, clients)
+		}
+	})
+}
+
+func TestAnUploadForAShardThatDoesNotExistIsRefused(t *testing.T) {
+	withFixture(t, 1, 100, func(f *fixture) {
+		s := f.start(0)
+		for k, shard := range []uint16{2, 511, onion.ShardByID} {
+			c, u := f.newClient(k), inShard(shard, upload(uint64(1+k)))
+			if got := c.ask(s, u); got.only() != wire.Full {
+				f.Errorf("an upload for shard %d got %v", shard, got)
+			}
+			c.send(s, claimOf(u))
+			f.sleepUntil(u.Round, commitTime+time.Second)
+			if got := c.receive(s); got.only() != wire.NotIncluded || f.inRound(u.Round) > 0 {
+				f.Errorf("its claim got %v", got)
+			}
 		}
 	})
 }

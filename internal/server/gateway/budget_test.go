@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
@@ -11,19 +10,30 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
+func budgetOnly() *Gateway {
+	g := &Gateway{budget: newBudget()}
+	g.Net, _ = nt.Found()
+	return g
+}
+
+func (g *Gateway) charge(req *request) bool {
+	m := &moment{open: 1}
+	g.budget.findBuckets([]*request{req}, m)
+	return g.withinBudget(req, m, 0)
+}
+
 // A prefix may spend far more than one sender. If the two shared buckets, a few clients of one
 // prefix would empty the bucket of some other client, whose only upload would then be dropped.
 func TestOtherPrefixesDoNotSpendAClientsBudget(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		g := &Gateway{budget: newBudget()}
-		g.Net, _ = nt.Found()
+		g := budgetOnly()
 		var serial uint64
 		firstUploadPasses := func(prefix ticket.Prefix) bool {
 			serial++
-			req := request{Request: wire.Request{Kind: wire.UploadRequest}}
-			req.requester.ticket.Prefix = prefix
-			binary.BigEndian.PutUint64(req.requester.ticket.Serial[:], serial)
-			return g.withinBudget(&req, time.Now(), 1)
+			req := request{Request: wire.Request{Kind: wire.Upload}}
+			req.ticket.Prefix = prefix
+			req.ticket.Serial = ticket.Serial(serial)
+			return g.charge(&req)
 		}
 
 		const prefixes, clientsEach = 1000, 10
@@ -43,22 +53,21 @@ func TestOtherPrefixesDoNotSpendAClientsBudget(t *testing.T) {
 // tokens, it could keep any part of the array empty, and other clients would be ignored.
 func TestOneTicketDoesNotSpendAClientsBudget(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		g := &Gateway{budget: newBudget()}
-		g.Net, _ = nt.Found()
+		g := budgetOnly()
 		for port := range uint16(50_000) {
 			for range requestBurst {
-				req := request{Request: wire.Request{Kind: wire.ClaimRequest}}
-				req.requester.peer.port = port
-				g.withinBudget(&req, time.Now(), 1)
+				req := request{Request: wire.Request{Kind: wire.Claim}}
+				req.peer.port = port
+				g.charge(&req)
 			}
 		}
 
 		const clients = 1000
 		dropped := 0
 		for k := range uint64(clients) {
-			req := request{Request: wire.Request{Kind: wire.UploadRequest}}
-			binary.BigEndian.PutUint64(req.requester.ticket.Serial[:], 1+k)
-			if !g.withinBudget(&req, time.Now(), 1) {
+			req := request{Request: wire.Request{Kind: wire.Upload}}
+			req.ticket.Serial = ticket.Serial(1 + k)
+			if !g.charge(&req) {
 				dropped++
 			}
 		}
@@ -73,14 +82,14 @@ func TestASenderWithManyPortsCannotRefillItsPrefixsBucket(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b := newBudget()
 		const prefixes = 100
-		take := func(a account) bool { return b.take(a, time.Second, 1) }
-		var emptied []account
+		take := func(a bucket) bool { return a.take(0, time.Second, 1) }
+		var emptied []bucket
 		for k := range prefixes {
-			emptied = append(emptied, account{prefix: ticket.Prefix(1 + k)})
+			emptied = append(emptied, b.ofPrefix(ticket.Prefix(1+k)))
 			take(emptied[k])
 		}
 		for round := range uint64(budgetBuckets / 4) {
-			take(account{serial: ticket.Serial{1}, kind: wire.ClaimRequest, round: round})
+			take(b.ofSender(sender{serial: 1, round: round}))
 		}
 
 		refilled := 0

@@ -14,11 +14,8 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
@@ -27,12 +24,9 @@ import (
 // a second for each gateway, or 0.25 Mbit/s.
 func gatewayInventClaims(ctx context.Context, servers []*server, round uint64) {
 	const prefixes = 64
-	var tickets []*client
+	tickets := servers[0].newClients(prefixes, 100, prefixes)
 	port := uint16(0)
 	for tick := 0; tick == 0 || sleep.For(ctx, time.Second); tick++ {
-		if tick%300 == 0 { // before the tickets lapse
-			tickets = servers[0].newClients(prefixes, 100, prefixes)
-		}
 		claims := 2
 		if tick == 0 {
 			claims = 60
@@ -40,11 +34,11 @@ func gatewayInventClaims(ctx context.Context, servers []*server, round uint64) {
 		for range claims {
 			port = (port + 1) % 100
 			for _, c := range tickets {
-				clear(c.keys)
+				c.asked = nil
 				for _, s := range servers {
-					claim := wire.Claim{Round: round}
+					claim := wire.Request{Kind: wire.Claim, Round: round, Shard: port % 2}
 					rand.Read(claim.ID[:])
-					s.in <- gateway.Datagram{Peer: netip.AddrPortFrom(c.address.Addr(), 2000+port), Data: c.sealPadded(s, claim, wire.HedgeDatagram)}
+					s.in <- gateway.Datagram{Peer: netip.AddrPortFrom(c.address.Addr(), 2000+port), Data: c.seal(s, claim)}
 				}
 			}
 		}
@@ -58,7 +52,7 @@ func gatewayInventClaims(ctx context.Context, servers []*server, round uint64) {
 
 // Round 1 has committed, and the two workers that store the replies of shard 1 have since gone down.
 // A TLS client, alone in its prefix, comes back after a minute and claims its reply. That reply is in
-// shard 0, whose workers answer at once. The client must get it before it expires, whatever Claims
+// shard 0, whose workers answer at once. The client must get it before it expires, whatever claims
 // a stranger invents.
 func TestInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
 	const round, home, gateways = 1, 7, 3
@@ -81,14 +75,10 @@ func TestInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
 				})
 				var servers []*server
 				for k := range gateways {
-					servers = append(servers, f.start(k, func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) }))
+					servers = append(servers, f.start(k, through(peers)))
 				}
 
-				shardOf := record.ShardKey{}.Chooser(2)
 				sent := upload(round)
-				for shardOf(sent.Onion.ID()) != 0 {
-					sent = upload(round)
-				}
 				servers[0].newClient(home).ask(servers[0], sent)
 				time.Sleep(time.Until(failsAt))
 
@@ -119,7 +109,7 @@ func TestInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
 					victim.Run(ctx)
 				}()
 				asked := time.Now()
-				outcome, _ := victim.Claim(ctx, round, sent.Onion.ID())
+				outcome, _ := victim.Claim(ctx, round, 0, sent.Onion.ID(0), scriptedReplies{})
 				waited := time.Since(asked)
 				stopAttack()
 				stop()
@@ -136,7 +126,7 @@ func TestInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
 }
 
 // A stranger claims in a shard whose workers are down, for every round that is kept. That must neither
-// delay a Claim in another shard, nor pile up lookups for the workers' return.
+// delay a claim in another shard, nor pile up lookups for the workers' return.
 func TestClaimsForADeadShardOfManyRoundsDelayNoOther(t *testing.T) {
 	const rounds = 12
 	withFixture(t, 1, 1000, func(f *fixture) {
@@ -148,12 +138,8 @@ func TestClaimsForADeadShardOfManyRoundsDelayNoOther(t *testing.T) {
 			}
 			return f.answer(ctx, at, body)
 		})
-		s := f.start(0, func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) })
-		shardOf := record.ShardKey{}.Chooser(2)
+		s := f.start(0, through(peers))
 		sent := upload(1)
-		for shardOf(sent.Onion.ID()) != 0 {
-			sent = upload(1)
-		}
 		s.newClient(0).ask(s, sent)
 
 		f.sleepUntil(rounds, period/3)
@@ -162,7 +148,7 @@ func TestClaimsForADeadShardOfManyRoundsDelayNoOther(t *testing.T) {
 			calls.Store(0)
 			for _, c := range strangers {
 				for round := range uint64(rounds) {
-					c.send(s, claimOf(upload(1+round)))
+					c.send(s, claimOf(inShard(1, upload(1+round))))
 				}
 			}
 			if second < 19 {
@@ -173,7 +159,7 @@ func TestClaimsForADeadShardOfManyRoundsDelayNoOther(t *testing.T) {
 		time.Sleep(time.Second)
 
 		if f.replies(victim.receive(s), sent) != 1 {
-			f.Error("a Claim for a healthy shard was not answered within a second")
+			f.Error("a claim for a healthy shard was not answered within a second")
 		}
 		const classes, workers = 2, 2
 		if n := calls.Load(); n == 0 || n > 2*rounds*classes*workers {

@@ -133,7 +133,7 @@ func TestReplaysAreNotAnsweredAndCostTheClientNothing(t *testing.T) {
 
 		f.sleepUntil(2, -period/2)
 		replay()
-		if got := c.ask(s, upload(2)); len(all[wire.Accepted](got)) != 1 {
+		if got := c.ask(s, upload(2)); got.count(wire.Accepted) != 1 {
 			f.Errorf("the client's next upload got %v", got)
 		}
 	})
@@ -145,7 +145,7 @@ func TestABusyPrefixIsShedOnlyWhenTheGatewayIsBehind(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
 		crowded, sparse := s.newClients(busy, 0, 1), s.newClients(20, 1, 10)
-		answered := func(clients []*client, frame func() wire.Frame, age time.Duration) (n int) {
+		answered := func(clients []*client, frame func() wire.Request, age time.Duration) (n int) {
 			for _, c := range clients {
 				s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, frame()), Age: age}
 			}
@@ -155,7 +155,7 @@ func TestABusyPrefixIsShedOnlyWhenTheGatewayIsBehind(t *testing.T) {
 			}
 			return n
 		}
-		poll := func() wire.Frame { return wire.Poll{Round: 1} }
+		poll := func() wire.Request { return keysOf(1) }
 
 		if n := answered(crowded, poll, 0); n != busy {
 			f.Errorf("a gateway that keeps up answered %d polls", n)
@@ -166,7 +166,7 @@ func TestABusyPrefixIsShedOnlyWhenTheGatewayIsBehind(t *testing.T) {
 		if n := answered(sparse, poll, time.Second); n != len(sparse) {
 			f.Errorf("it answered %d polls from other prefixes", n)
 		}
-		if n := answered(crowded, func() wire.Frame { return upload(1) }, time.Second); n != busy {
+		if n := answered(crowded, func() wire.Request { return upload(1) }, time.Second); n != busy {
 			f.Errorf("it answered %d uploads", n)
 		}
 	})
@@ -181,16 +181,16 @@ func TestAHedgedClaimBringsTheOutcomeFromASecondGateway(t *testing.T) {
 		c.ask(first, upload(1))
 		f.sleepUntil(2, -period/2)
 		for _, attacker := range first.newClients(2000, 1, 1) {
-			attacker.hedge(second, upload(2))
+			attacker.send(second, claimOf(upload(2)))
 		}
 
 		u := upload(2)
 		c.send(first, u)
-		c.hedge(second, u)
+		c.send(second, claimOf(u))
 		f.sleepUntil(2, time.Second)
 		first.kill()
 		if got := c.receive(second); len(got) > 0 {
-			f.Errorf("a hedged Claim got %v", got)
+			f.Errorf("a hedged claim got %v", got)
 		}
 
 		f.sleepUntil(2, commitTime+200*time.Millisecond)
@@ -228,7 +228,7 @@ func TestPrefetchedRepliesWaitForTheCommit(t *testing.T) {
 			switch {
 			case len(got) != 1 || lookups.Load() > 0:
 				f.Errorf("after the round's end and %d lookups, the client got %v", lookups.Load(), got)
-			case aborts && got[0] != (wire.Outcome{Round: 1, Status: wire.Aborted}):
+			case aborts && (got[0].Status != wire.Aborted || !got[0].outcome.Proved(f.net)):
 				f.Errorf("an aborted round gave %v", got[0])
 			case !aborts:
 				f.replies(got, u)
@@ -352,7 +352,7 @@ func TestAGatewayThatIsBehindStillAnswersACrowdedPrefixAtAnOrdinaryRate(t *testi
 		s := f.start(0)
 		crowd := s.newClients(quota, 0, 1)
 		for _, c := range crowd {
-			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, wire.Poll{Round: 1}), Age: time.Second}
+			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, keysOf(1)), Age: time.Second}
 			time.Sleep(period / quota)
 		}
 		time.Sleep(time.Second)
@@ -377,10 +377,10 @@ func TestOneTicketCannotAimLookupsAtOneWorker(t *testing.T) {
 		attacker.ask(s, copied)
 		for port := range uint16(ports) {
 			attacker.address = netip.AddrPortFrom(attacker.address.Addr(), 2000+port)
-			attacker.hedge(s, copied)
+			attacker.send(s, claimOf(copied))
 		}
 		honest := s.newClients(clients, 1, clients)
-		var uploads []wire.Upload
+		var uploads []wire.Request
 		for k, c := range honest {
 			uploads = append(uploads, upload(1))
 			c.send(s, uploads[k])
@@ -405,7 +405,7 @@ func TestEveryAddressOfAClientGetsItsReply(t *testing.T) {
 	const clients, addresses = 20, 3
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
-		sent := map[*client]wire.Upload{}
+		sent := map[*client]wire.Request{}
 		for _, c := range s.newClients(clients, 0, clients) {
 			u := upload(1)
 			for k := range uint16(addresses) {
@@ -436,7 +436,7 @@ func TestOneUploadFromManyPortsDelaysNoOutcome(t *testing.T) {
 			attacker.send(s, copied)
 		}
 		honest := s.newClients(clients, 1, clients)
-		var uploads []wire.Upload
+		var uploads []wire.Request
 		for k, c := range honest {
 			uploads = append(uploads, upload(1))
 			c.send(s, uploads[k])

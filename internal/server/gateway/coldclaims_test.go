@@ -15,8 +15,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
@@ -37,10 +35,7 @@ func TestClaimsForADayOfRoundsShareOneSetOfLimits(t *testing.T) {
 		}
 
 		sent := upload(list.From)
-		for (record.ShardKey{}).Chooser(2)(sent.Onion.ID()) != 0 {
-			sent = upload(list.From)
-		}
-		f.onions[sent.Round] = []onion.ID{sent.Onion.ID()}
+		f.onions[sent.Round] = []onion.ID{sent.Onion.ID(0)}
 
 		var deadCalls atomic.Int64
 		peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
@@ -51,13 +46,13 @@ func TestClaimsForADayOfRoundsShareOneSetOfLimits(t *testing.T) {
 			return f.answer(ctx, at, body)
 		})
 		f.sleepUntil(day+1, period/3)
-		f.keys[0].Round = day
-		s := f.start(0, func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) })
+		f.beginEpoch(2)
+		s := f.start(0, through(peers))
 		victim, strangers := s.newClient(0), s.newClients(200, 1, 200)
 
 		before := runtime.NumGoroutine()
 		for k, round := range list.Rounds {
-			strangers[k%len(strangers)].send(s, claimOf(upload(round)))
+			strangers[k%len(strangers)].send(s, claimOf(inShard(uint16(k%2), upload(round))))
 			time.Sleep(2 * time.Millisecond)
 		}
 		time.Sleep(5 * time.Second)
@@ -66,13 +61,13 @@ func TestClaimsForADayOfRoundsShareOneSetOfLimits(t *testing.T) {
 		time.Sleep(time.Second)
 
 		if f.replies(victim.receive(s), sent) != 1 {
-			f.Error("a Claim for the day's oldest round was not answered within a second")
+			f.Error("a claim for the day's oldest round was not answered within a second")
 		}
 		if more, calls := runtime.NumGoroutine()-before, deadCalls.Load(); more > 500 || calls > 200 {
-			f.Errorf("the Claims left %d goroutines, which called the dead workers %d times in a second", more, calls)
+			f.Errorf("the claims left %d goroutines, which called the dead workers %d times in a second", more, calls)
 		}
-		if got := victim.ask(s, claimOf(upload(1))); len(got) != 1 || got[0] != (wire.Outcome{Round: 1, Status: wire.Expired}) {
-			f.Errorf("a Claim for a round whose record is gone got %v", got)
+		if got := victim.ask(s, claimOf(upload(1))); len(got) != 1 || got[0].Status != wire.Expired {
+			f.Errorf("a claim for a round whose record is gone got %v", got)
 		}
 	})
 }
@@ -86,7 +81,7 @@ func TestAGatewayWithAFullDiskSendsUploadersElsewhere(t *testing.T) {
 
 		full.Store(true)
 		first.ask(s, upload(1))
-		if got := second.ask(s, upload(1)); refusal(got) != wire.Closed || f.inRound(1) != 1 {
+		if got := second.ask(s, upload(1)); got.only() != wire.Elsewhere || f.inRound(1) != 1 {
 			f.Errorf("the second upload got %v, and the round has %d", got, f.inRound(1))
 		}
 

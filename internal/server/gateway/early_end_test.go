@@ -7,7 +7,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A ledger that has been replaced says at once that a round has ended. "Late" would be false before the deadline.
+// A ledger that has been replaced says at once that a round has ended. "Other round open" would be false before the deadline.
 func TestARoundThatEndsEarlyRefusesNoUploadAsLate(t *testing.T) {
 	withFixture(t, 1, 100, func(f *fixture) {
 		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
@@ -19,11 +19,11 @@ func TestARoundThatEndsEarlyRefusesNoUploadAsLate(t *testing.T) {
 		first.ask(s, upload(2))
 
 		f.sleepUntil(2, -period/20)
-		if got := refusal(second.ask(s, upload(2))); got != wire.Closed {
+		if got := second.ask(s, upload(2)).only(); got != wire.Elsewhere {
 			t.Errorf("before the deadline, the refusal is %v", got)
 		}
 		f.sleepUntil(2, period/20)
-		if got := refusal(third.ask(s, upload(2))); got != wire.Late {
+		if got := third.ask(s, upload(2)).only(); got != wire.OtherRound {
 			t.Errorf("after the deadline, the refusal is %v", got)
 		}
 	})

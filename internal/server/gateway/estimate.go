@@ -24,7 +24,13 @@ const (
 	mostUsable  = 0.85
 	leastUsable = 0.1
 	// usableRise is its growth in each round without a queue.
-	usableRise = 1.02
+	usableRise = 1.03
+
+	// baseCost is the part of the time for all clients that it takes to have none: the gateway's own calls, and the silent clients' requests.
+	baseCost = 0.1
+
+	// costLife is for how many rounds a measurement of the cost is believed.
+	costLife = 4
 
 	// uploadWindow is the part of the period in which clients upload.
 	uploadWindow = 0.35
@@ -54,10 +60,12 @@ type estimate struct {
 	recent [ticket.BlockRounds]float64
 	// settled counts the rounds in a row whose share was no higher than the estimate.
 	settled int
+	// queued counts the rounds since cost was measured.
+	queued int
 }
 
 func newEstimate(period time.Duration) *estimate {
-	e := &estimate{period: period, usable: usualUsable}
+	e := &estimate{period: period, usable: usualUsable, queued: costLife}
 	for k := range e.recent {
 		e.recent[k] = 1
 	}
@@ -66,6 +74,9 @@ func newEstimate(period time.Duration) *estimate {
 
 // fraction is the part of all clients that a share lets in.
 func fraction(share uint8) float64 { return (float64(share) + 1) / (wire.Everybody + 1) }
+
+// work is the part of the time for all clients that a part of them takes.
+func work(part float64) float64 { return baseCost + (1-baseCost)*part }
 
 // update takes a round, and returns the share that the gateway can carry.
 func (e *estimate) update(m measurement) uint8 {
@@ -83,16 +94,26 @@ func (e *estimate) update(m measurement) uint8 {
 
 	// A round with queues is full of repeats, so it does not show what clients cost. Its queues
 	// count against the estimate only if it and the round before, whose backlog it had, kept to that.
+	// They then show that less of the time is usable, unless the cost is out of date.
 	tolerable := tolerableLag(e.period)
+	e.queued++
+	if m.lag <= tolerable {
+		e.queued = 0
+	}
 	if m.lag <= tolerable || e.cost == 0 {
-		e.cost = m.used.Seconds() / e.period.Seconds() / present
+		e.cost = m.used.Seconds() / e.period.Seconds() / work(present)
 	}
 	switch {
 	case m.lag <= tolerable/2:
 		e.usable = min(e.usable*usableRise, mostUsable)
 	case m.lag > tolerable && e.settled >= 2:
 		excess := (m.lag - tolerable/2).Seconds() / (uploadWindow * e.period.Seconds())
-		e.usable = max(e.usable/min(1+excess, 2), leastUsable)
+		cut := work(present/min(1+excess, 2)) / work(present)
+		if e.queued <= costLife {
+			e.usable = max(e.usable*cut, leastUsable)
+		} else {
+			e.cost /= cut
+		}
 		e.settled = 0
 	}
 
@@ -112,6 +133,6 @@ func (e *estimate) share(cores float64, quota int) uint8 {
 	if e.cost == 0 {
 		return wire.Everybody
 	}
-	part := max(e.usable*cores/e.cost, cores/enoughCores(quota, e.period))
+	part := max((e.usable*cores/e.cost-baseCost)/(1-baseCost), cores/enoughCores(quota, e.period))
 	return uint8(min(max(part*(wire.Everybody+1)-1, 0), wire.Everybody))
 }

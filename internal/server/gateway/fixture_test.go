@@ -1,12 +1,12 @@
 package gateway_test
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"log/slog"
 	"net"
 	"net/http"
@@ -28,8 +28,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/gateway/keyring/keyringtest"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
@@ -51,10 +52,14 @@ type fixture struct {
 	tasks    sync.WaitGroup
 	slower   time.Duration // added to commitTime; set it before a gateway starts
 
+	issuer   *ticket.Issuer // of the newest epoch
+	lastPort uint16
+
 	mu      sync.Mutex
 	onions  map[uint64][]onion.ID // by round
-	keys    []record.TicketKey
+	keys    []api.TicketKey
 	aborts  bool   // every round aborts instead
+	shed    uint8  // as in api.PollAnswer
 	leftOut uint32 // as last reported
 	sought  int    // counts the IDs that the workers have looked up
 	// override may answer a call in place of the position. It runs without the lock.
@@ -68,12 +73,13 @@ func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
 		f.net, f.founders = nt.Found(func(d *netconf.Configuration) {
 			d.Period = period
 			d.Capacity = capacity
+			d.Positions[0].Shards = 2
 			d.Positions[0].Gateways = nil
 			for k := range gateways {
 				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "gateway" + strconv.Itoa(k) + ".example.org:443"})
 			}
 		})
-		f.keys = []record.TicketKey{{ID: ticket.KeyID{1}, Secret: [32]byte{1}, Round: 1}}
+		f.beginEpoch(1)
 		defer func() {
 			stop()
 			f.tasks.Wait()
@@ -87,6 +93,23 @@ func (f *fixture) change(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	change()
+}
+
+// beginEpoch has the replicas list a new key.
+func (f *fixture) beginEpoch(number uint64) {
+	key := keyringtest.Key(f.net, f.founders, number, f.net.RoundAt(time.Now()))
+	f.issuer = ticket.NewEpoch(number, &key.Secret).Issuer(rand.Reader)
+	f.change(func() { f.keys = append(f.keys, key) })
+}
+
+// peers is the scripted position.
+func (f *fixture) peers() rpctest.Peers {
+	return func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte { return f.answer(ctx, at, body) }
+}
+
+// through is an option of start. It puts something else in the place of the position.
+func through(position http.RoundTripper) func(*gateway.Config) {
+	return func(cfg *gateway.Config) { cfg.Relay = relay.New(cfg.Net, cfg.Self, rpc.NewClient(position)) }
 }
 
 // sleepUntil takes a time from a round's deadline.
@@ -123,15 +146,19 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 	case "echo":
 		return []byte{}
 	case "poll":
-		return rpctest.Poll(f.keys...)
+		return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Healthy: true, Shed: f.shed, TicketKeys: api.EncodeTicketKeys(f.keys...)}))
 	case "announcement":
-		return record.Announcement.Encode(netconf.Announcement{Keys: onion.KeySet{Round: round}})
+		keys := onion.KeySet{Round: round, Noise: uint32(round)} // the round itself does not travel
+		for k := range keys.Offers {
+			keys.Offers[k].Shards = 2
+		}
+		return record.Announcement.Encode(netconf.Announcement{Keys: keys})
 	case "intake":
-		zeroKey := bytes.NewReader(make([]byte, len(record.ShardKey{})))
-		return record.Intake.Encode(nt.Must(record.NewAssignment(nt.Zoned("..", 2), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}, zeroKey)))
+		return record.Intake.Encode(nt.Must(record.NewAssignment(nt.Zoned("..", 2), []record.IntakeReplica{{Worker: 0}, {Worker: 1}})))
 	case "append":
+		log, _ := strconv.Atoi(path.Base(at))
 		for o := range slices.Chunk(body, onion.Size) {
-			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID())
+			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID(uint16(log%2)))
 		}
 		return make([]byte, 4)
 	case "leftout":
@@ -194,13 +221,11 @@ func (f *fixture) start(index int, configure ...func(*gateway.Config)) *server {
 		fixture: f, index: index, kill: kill,
 		conns: make(chan net.Conn, 100), in: make(chan gateway.Datagram, 10_000), out: map[netip.AddrPort][][]byte{},
 	}
-	peers := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
-		return f.answer(ctx, at, body)
-	})
 	cfg := gateway.Config{
-		Net: f.net, Relay: relay.New(f.net, rpc.NewClient(peers)), Self: netconf.ID{Position: 1, Role: netconf.Gateway, Index: index},
+		Net: f.net, Self: netconf.ID{Position: 1, Role: netconf.Gateway, Index: index},
 		Sockets: []gateway.Socket{socket{s}}, MaxConns: 100, Handshakes: 10, Log: slog.New(slog.DiscardHandler),
 	}
+	through(f.peers())(&cfg)
 	for _, change := range configure {
 		change(&cfg)
 	}
@@ -275,196 +300,4 @@ func (s *server) dial(number int) net.Conn {
 	s.conns <- addressedConn{far, addressOf(number)}
 	context.AfterFunc(s.ctx, func() { near.Close() })
 	return near
-}
-
-// A connection is a client that sends its requests over a stream.
-type connection struct {
-	*client
-	net.Conn
-	server *server
-	in     *bufio.Reader
-	unread []wire.Frame
-}
-
-// connectFrom opens a connection, and reads as far as the greeting's ticket.
-func (s *server) connectFrom(number int) *connection {
-	conn := s.dial(number)
-	c := &connection{Conn: conn, server: s, in: bufio.NewReader(conn)}
-	c.client = &client{address: addressOf(number), keys: map[ticket.RequestID]ticket.ClientKey{}}
-	for c.ticket == (wire.Ticket{}) {
-		f, err := wire.Read(c.in)
-		if err != nil {
-			s.Fatal(err)
-		}
-		c.ticket, _ = f.(wire.Ticket)
-		c.unread = append(c.unread, f)
-	}
-	return c
-}
-
-// connect opens a connection, and sends requests on it.
-func (s *server) connect(frames ...wire.Frame) *connection {
-	c := s.connectFrom(0)
-	c.request(frames...)
-	return c
-}
-
-// request writes in the background.
-func (c *connection) request(frames ...wire.Frame) {
-	var stream []byte
-	for _, f := range frames {
-		stream = wire.Append(stream, wire.Sealed(c.sealPadded(c.server, f, 0)))
-	}
-	if len(stream) > 0 {
-		c.server.tasks.Go(func() { c.Write(stream) })
-	}
-}
-
-// next returns the next frame, from inside a response or not.
-func (c *connection) next() (wire.Frame, error) {
-	for len(c.unread) == 0 {
-		f, err := wire.Read(c.in)
-		sealed, ok := f.(wire.Sealed)
-		if !ok {
-			return f, err
-		}
-		c.unread = c.open(c.server, sealed)
-	}
-	f := c.unread[0]
-	c.unread = c.unread[1:]
-	return f, nil
-}
-
-// listen returns the frames that arrive on a connection within a time.
-func listen(c *connection, d time.Duration) (frames []wire.Frame) {
-	c.SetReadDeadline(time.Now().Add(d))
-	for {
-		f, err := c.next()
-		if err != nil {
-			return frames
-		}
-		frames = append(frames, f)
-	}
-}
-
-// all picks out the frames of one type.
-func all[F wire.Frame](frames []wire.Frame) (found []F) {
-	for _, f := range frames {
-		if f, ok := f.(F); ok {
-			found = append(found, f)
-		}
-	}
-	return found
-}
-
-// A client sends datagrams by hand, and always takes up the newest ticket.
-type client struct {
-	address netip.AddrPort
-	ticket  wire.Ticket
-	keys    map[ticket.RequestID]ticket.ClientKey
-}
-
-// newClient gets a ticket on a connection from the address with the given number.
-func (s *server) newClient(number int) *client {
-	c := s.connectFrom(number)
-	c.Close()
-	return c.client
-}
-
-// newClients returns clients that are spread over some prefixes, numbered from first.
-func (s *server) newClients(n, first, prefixes int) (clients []*client) {
-	for k := range n {
-		c := s.newClient(first + k%prefixes)
-		c.address = netip.AddrPortFrom(c.address.Addr(), uint16(2000+k))
-		clients = append(clients, c)
-	}
-	return clients
-}
-
-// seal pads a request as an ordinary one of its kind.
-func (c *client) seal(s *server, f wire.Frame) []byte {
-	switch f.(type) {
-	case wire.Claim:
-		return c.sealPadded(s, f, wire.ClaimDatagram)
-	case wire.Poll:
-		return c.sealPadded(s, f, wire.PollDatagram)
-	default:
-		return c.sealPadded(s, f, wire.UploadDatagram)
-	}
-}
-
-func (c *client) sealPadded(s *server, f wire.Frame, size int) []byte {
-	var id ticket.RequestID
-	rand.Read(id[:])
-	c.keys[id] = c.ticket.Key
-	return ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, s.index, id, wire.Append(nil, f), size)
-}
-
-// hedge sends a hedged Claim.
-func (c *client) hedge(s *server, u wire.Upload) {
-	s.in <- gateway.Datagram{Peer: c.address, Data: c.sealPadded(s, claimOf(u), wire.HedgeDatagram)}
-}
-
-func (c *client) send(s *server, f wire.Frame) {
-	s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, f)}
-}
-
-// receive takes the frames that have been sent to the client.
-func (c *client) receive(s *server) (frames []wire.Frame) {
-	for _, datagram := range s.sentTo(c.address) {
-		frames = append(frames, c.open(s, datagram)...)
-	}
-	return frames
-}
-
-func (c *client) open(s *server, response []byte) (frames []wire.Frame) {
-	key := c.keys[nt.Must(ticket.RequestIDOf(response))]
-	for rest := nt.Must(ticket.OpenResponse(response, &key, s.index)); len(rest) > 0; {
-		f, after, err := wire.Parse(rest)
-		if err != nil {
-			s.Fatal(err)
-		}
-		if newer, ok := f.(wire.Ticket); ok {
-			c.ticket = newer
-		}
-		frames = append(frames, f)
-		rest = after
-	}
-	return frames
-}
-
-// ask sends a frame, and returns what comes within a second.
-func (c *client) ask(s *server, f wire.Frame) []wire.Frame {
-	c.send(s, f)
-	time.Sleep(time.Second)
-	return c.receive(s)
-}
-
-func upload(round uint64) wire.Upload {
-	f := wire.Upload{Round: round}
-	rand.Read(f.Onion[:])
-	return f
-}
-
-func claimOf(f wire.Upload) wire.Claim { return wire.Claim{Round: f.Round, ID: f.Onion.ID()} }
-
-// replies counts the right outcomes for an upload, and fails on any other.
-func (f *fixture) replies(frames []wire.Frame, u wire.Upload) int {
-	f.Helper()
-	id := u.Onion.ID()
-	outcomes := all[wire.Outcome](frames)
-	for _, o := range outcomes {
-		if o.Round != u.Round || o.Status != wire.Replied || !bytes.HasPrefix(o.Reply[:], id[:]) {
-			f.Errorf("a wrong outcome for round %d: %v", o.Round, o.Status)
-		}
-	}
-	return len(outcomes)
-}
-
-// refusal is the reason in the only Refused frame, or zero.
-func refusal(frames []wire.Frame) wire.Reason {
-	if refusals := all[wire.Refused](frames); len(refusals) == 1 {
-		return refusals[0].Reason
-	}
-	return 0
 }

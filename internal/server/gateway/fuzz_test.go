@@ -1,153 +1,81 @@
 package gateway_test
 
 import (
-	"bytes"
-	"io"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/durable"
-	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
-// The client seals each request in its stream, and writes the stream in pieces, with a pause
-// after each. Whatever it says, it gets whole frames, and no answer to what it did not ask.
-func FuzzClientStream(f *testing.F) {
-	var stream []byte
-	for _, fr := range []wire.Frame{
-		wire.Upload{Round: 1}, wire.Upload{Round: 1}, wire.Upload{Round: 1, Onion: onion.Onion{1}}, wire.Upload{Round: 2},
-		wire.Claim{Round: 1}, wire.Claim{}, wire.Claim{Round: 9}, wire.Poll{Round: 2}, wire.Ticket{}, wire.Waiting{},
-	} {
-		stream = wire.Append(stream, fr)
+// A script has five bytes for each request: its kind, round, shard and onion, and the pause after it.
+var seedScript = []byte{
+	1, 1, 0, 0, 0, 1, 1, 0, 0, 20, 1, 1, 0, 1, 0, 1, 2, 1, 0, 200, 3, 1, 0, 0, 0, 3, 1, 9, 0, 100,
+	3, 0, 0, 0, 0, 3, 9, 255, 0, 0, 2, 2, 0, 0, 0, 1, 2, 255, 0, 0, 0, 1, 0, 0, 0,
+}
+
+// play calls send for each request of a script, and waits for their outcomes. One chain may get one onion into a round.
+func play(f *fixture, script []byte, send func(wire.Request)) {
+	for step := range slices.Chunk(script[:min(len(script)/5, 16)*5], 5) {
+		r := wire.Request{Kind: wire.Kind(step[0] % 4), Round: uint64(step[1]), Shard: uint16(int8(step[2])), Onion: &onion.Onion{step[3]}}
+		r.ID = r.Onion.ID(r.Shard)
+		send(r)
+		time.Sleep(period * time.Duration(step[4]) / 512)
 	}
-	f.Add(stream, []byte{})
-	f.Add(stream, []byte{20, 200, 200, 20})
-	f.Add(bytes.Repeat(wire.Append(nil, wire.Claim{Round: 1}), 70), []byte{})
-	var fetches []byte
-	for _, fr := range []wire.Fetch{{Round: 1}, {Round: 1, Page: 1}, {}, {Round: 9}, {Round: 1, Box: 1 << 31}} {
-		fetches = wire.Append(fetches, fr)
-	}
-	f.Add(fetches, []byte{})
-	f.Add(append(stream[:wire.HeaderSize+8+onion.Size:wire.HeaderSize+8+onion.Size], fetches...), []byte{})
-	f.Fuzz(func(t *testing.T, stream, pauses []byte) {
-		asked := map[uint64]int{}
-		for r := bytes.NewReader(stream); r.Len() > 0; {
-			switch fr, _ := wire.Read(r); fr := fr.(type) {
-			case wire.Upload:
-				asked[fr.Round]++
-			case wire.Claim:
-				asked[fr.Round]++
-			case wire.Fetch:
-				asked[fr.Round]++
-			}
+	time.Sleep(period * 3 / 2)
+
+	for round := range uint64(256) {
+		if f.inRound(round) > 1 {
+			f.Errorf("one chain put %d onions into round %d", f.inRound(round), round)
 		}
+	}
+}
+
+// Whatever a client says on a connection, each message that it gets responds to one of its requests.
+func FuzzClientStream(f *testing.F) {
+	f.Add(seedScript, []byte{})
+	f.Add(seedScript[:15], []byte{0, 4, 0, 0, 0, 1, 0, 83})
+	f.Fuzz(func(t *testing.T, script, rest []byte) {
 		withFixture(t, 1, 1000, func(f *fixture) {
-			s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = durable.Dir(t.TempDir()) })
-			conn := s.connect()
-			stream := sealRequests(conn, stream)
-			f.tasks.Go(func() { checkAnswers(f.T, conn, asked) })
-			for i, piece := range slices.Collect(slices.Chunk(stream, onion.Size)) {
-				conn.Write(piece)
-				if i < min(len(pauses), 8) {
-					time.Sleep(period * time.Duration(pauses[i]) / 256)
-				}
-			}
-			time.Sleep(period * 3 / 2)
-			for round := range asked {
-				if f.inRound(round) > 1 {
-					f.Errorf("one connection put %d onions into round %d", f.inRound(round), round)
-				}
+			conn := f.start(0).connect()
+			var got responses
+			play(f, script, func(r wire.Request) {
+				conn.request(r)
+				got = append(got, listen(conn, time.Second)...)
+			})
+			f.tasks.Go(func() { conn.Write(rest) })
+			if got = append(got, listen(conn, period)...); len(got.outcomes()) > len(conn.asked) {
+				f.Errorf("%d requests got %v", len(conn.asked), got)
 			}
 		})
 	})
 }
 
-// sealRequests seals the requests in a stream, as far as it parses, and leaves the rest alone.
-func sealRequests(c *connection, stream []byte) (sealed []byte) {
-	for {
-		f, rest, err := wire.Parse(stream)
-		if err != nil {
-			return append(sealed, stream...)
-		}
-		if _, err := wire.ParseRequest(stream); err == nil {
-			f = wire.Sealed(c.sealPadded(c.server, f, 0))
-		}
-		sealed = wire.Append(sealed, f)
-		stream = rest
-	}
-}
-
-// The client has a real ticket, and sends each piece of its input as one request from a
-// victim's address, with as little padding as will be answered.
+// The client has a real ticket, and a victim's address.
 func FuzzDatagrams(f *testing.F) {
-	const pieceSize = 300
-	var requests []byte
-	for _, frame := range []wire.Frame{wire.Upload{Round: 1}, wire.Upload{Round: 1, Onion: onion.Onion{1}}, wire.Claim{Round: 1}, wire.Poll{Round: 1}, wire.Ticket{}} {
-		requests = append(requests, append(wire.Append(nil, frame), make([]byte, pieceSize)...)[:pieceSize]...)
-	}
-	f.Add(requests, []byte{})
-	f.Add(requests, []byte{20, 200, 50, 20})
-	f.Fuzz(func(t *testing.T, requests, pauses []byte) {
+	f.Add(seedScript, wire.KeyQuery{}.Append(nil))
+	f.Add(seedScript[:15], make([]byte, wire.HelloSize))
+	f.Fuzz(func(t *testing.T, script, raw []byte) {
 		withFixture(t, 1, 1000, func(f *fixture) {
+			const headers = 28
 			s := f.start(0)
 			c := s.newClient(0)
-			victim := netip.MustParseAddrPort("192.0.2.1:53")
 			balance := 0
-			for i, frame := range slices.Collect(slices.Chunk(requests, pieceSize)) {
-				size := wire.RequestKind(frame[0]).MinDatagram()
-				frame = bytes.TrimRight(frame, "\x00")
-				request := ticket.AppendRequest(nil, &c.ticket.Ticket, &c.ticket.Key, 0, ticket.RequestID{}, frame, size)
-				s.in <- gateway.Datagram{Peer: victim, Data: request}
-				balance += len(request)
-				if i < min(len(pauses), 8) {
-					time.Sleep(period * time.Duration(pauses[i]) / 256)
-				}
+			send := func(datagram []byte) {
+				s.in <- gateway.Datagram{Peer: c.address, Data: datagram}
+				balance += len(datagram) + headers
 			}
-			time.Sleep(period * 3 / 2)
+			send(raw)
+			play(f, script, func(r wire.Request) { send(c.seal(s, r)) })
 
-			for _, response := range s.sentTo(victim) {
-				balance -= len(response)
+			for _, response := range s.sentTo(c.address) {
+				balance -= len(response) + headers
 			}
-			if balance < 0 || f.inRound(1) > 1 {
-				f.Errorf("the victim got %d bytes more than were sent, and the round has %d onions", -balance, f.inRound(1))
+			if balance < 0 {
+				f.Errorf("the victim got %d bytes more than were sent", -balance)
 			}
 		})
 	})
-}
-
-func checkAnswers(t *testing.T, conn *connection, asked map[uint64]int) {
-	for {
-		fr, err := conn.next()
-		switch fr := fr.(type) {
-		case wire.Accepted:
-			if asked[fr.Round] == 0 {
-				t.Errorf("%+v, with nothing owed", fr)
-			}
-		case wire.Outcome:
-			if asked[fr.Round]--; asked[fr.Round] < 0 {
-				t.Errorf("an outcome too many for round %d", fr.Round)
-			}
-		case wire.Summary:
-			if io.CopyN(io.Discard, conn.in, int64(fr.Pages)*board.EntrySize); asked[fr.Round] == 0 {
-				t.Errorf("%+v, unasked", fr)
-			}
-		case wire.Leaf:
-			if io.CopyN(io.Discard, conn.in, int64(fr.Boxes)*onion.BoxSize); asked[fr.Round] == 0 {
-				t.Errorf("%+v, unasked", fr)
-			}
-		case wire.Upload, wire.Claim, wire.Fetch:
-			t.Errorf("the gateway sent a %T", fr)
-		case nil:
-			if err == wire.ErrMalformed {
-				t.Error(err)
-			}
-			return
-		}
-	}
 }

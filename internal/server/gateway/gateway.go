@@ -304,6 +304,7 @@ type moment struct {
 }
 
 func (g *Gateway) moment() moment {
+	latest := g.Relay.Latest() // first, so that a stop between the two does not look like a suspension
 	now := g.Relay.Now()
-	return moment{now: now, latest: g.Relay.Latest(), open: g.Net.RoundAt(now), oldest: g.Net.Oldest(now)}
+	return moment{now: now, latest: latest, open: g.Net.RoundAt(now), oldest: g.Net.Oldest(now)}
 }

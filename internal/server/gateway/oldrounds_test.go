@@ -33,7 +33,7 @@ func TestALieAboutFutureRoundsDoesNotOutliveTheLiar(t *testing.T) {
 		const committed = 5
 		f.sleepUntil(committed+netconf.RecentRounds+2, time.Second)
 		got := s.newClient(0).ask(s, claimOf(upload(committed)))
-		if len(got) != 1 || got[0] != (wire.Outcome{Round: committed, Status: wire.NotIncluded}) {
+		if len(got) != 1 || got[0].Status != wire.NotIncluded {
 			f.Errorf("a claim for a round that committed got %+v", got)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Lookups are overdue when the servers are overloaded. If each of them had the replicas asked
@@ -39,7 +38,7 @@ func TestOverdueLookupsShareOneQuestionToTheReplicas(t *testing.T) {
 		}
 
 		f.sleepUntil(7, 0)
-		if got := all[wire.Outcome](client.receive(s)); len(got) != 1 {
+		if got := client.receive(s).outcomes(); len(got) != 1 {
 			f.Errorf("the uploader had the outcomes %v", got)
 		}
 		before = asked.Load()

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"io"
 	"net/netip"
 	"sync"
 	"testing"
@@ -60,7 +59,7 @@ func (s *slowInterface) WriteBatch(datagrams []gateway.Datagram) {
 	}
 }
 
-// Half of the clients uploaded here, and half send hedged Claims. No outcome may be dropped,
+// Half of the clients uploaded here, and half send hedged claims. No outcome may be dropped,
 // and no hedged one may delay an uploader's.
 func TestDatagramOutcomesArePacedAndHedgesComeLast(t *testing.T) {
 	const count, perSecond = 400, 200
@@ -69,7 +68,7 @@ func TestDatagramOutcomesArePacedAndHedgesComeLast(t *testing.T) {
 		s := f.start(0, link.install)
 		other := f.start(1)
 
-		uploads := map[*client]wire.Upload{}
+		uploads := map[*client]wire.Request{}
 		uploadedHere := map[netip.AddrPort]bool{}
 		f.sleepUntil(2, -period/2)
 		for k := range 2 * count {
@@ -80,7 +79,7 @@ func TestDatagramOutcomesArePacedAndHedgesComeLast(t *testing.T) {
 				c.send(s, uploads[c])
 			} else {
 				c.send(other, uploads[c])
-				c.hedge(s, uploads[c])
+				c.send(s, claimOf(uploads[c]))
 			}
 		}
 
@@ -100,7 +99,7 @@ func TestDatagramOutcomesArePacedAndHedgesComeLast(t *testing.T) {
 		}
 		for _, peer := range link.peers[:count] {
 			if !uploadedHere[peer] {
-				f.Fatal("a hedged Claim was answered before an upload")
+				f.Fatal("a hedged claim was answered before an upload")
 			}
 		}
 	})
@@ -118,8 +117,7 @@ func TestOutcomesOverTLSCountAgainstThePaceOfDatagrams(t *testing.T) {
 		})
 		uploads := uploadAll(s, 1, s.newClients(count, 0, count))
 		for range connections {
-			conn := s.connect(upload(1))
-			f.tasks.Go(func() { io.Copy(io.Discard, conn.in) })
+			s.connect(upload(1)).keepReading()
 		}
 
 		f.sleepUntil(1, commitTime+2*time.Second)
@@ -154,7 +152,7 @@ func TestAFullBatchIsAcceptedAtOnceAndAtThePace(t *testing.T) {
 
 		receipts := 0
 		for _, c := range clients {
-			receipts += len(all[wire.Accepted](c.receive(s)))
+			receipts += c.receive(s).count(wire.Accepted)
 		}
 		if receipts != len(clients) {
 			f.Errorf("%d of %d uploads have a receipt", receipts, len(clients))
@@ -162,20 +160,20 @@ func TestAFullBatchIsAcceptedAtOnceAndAtThePace(t *testing.T) {
 	})
 }
 
-// A client repeats its upload after a third of the time that is left, and at least 250 ms.
+// A client repeats its upload after a quarter of the time that is left.
 // If receipts took that long, the repeats would double a burst at the deadline.
 func TestAReceiptComesBeforeItsClientRepeats(t *testing.T) {
-	const roundTrip = 100 * time.Millisecond
+	const roundTrip = 40 * time.Millisecond
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
 		c := s.newClient(0)
-		for k, left := range []time.Duration{3 * time.Second, 1500 * time.Millisecond, 750 * time.Millisecond, 300 * time.Millisecond} {
+		for k, left := range []time.Duration{3 * time.Second, 1500 * time.Millisecond, 750 * time.Millisecond, 400 * time.Millisecond} {
 			round := uint64(k + 1)
 			f.sleepUntil(round, -left)
 			c.send(s, upload(round))
-			time.Sleep(max(left/3, 250*time.Millisecond) - roundTrip)
+			time.Sleep(left/4 - roundTrip)
 
-			if len(all[wire.Accepted](c.receive(s))) != 1 {
+			if c.receive(s).count(wire.Accepted) != 1 {
 				f.Errorf("an upload with %v left would have been repeated", left)
 			}
 			time.Sleep(time.Second)
@@ -215,7 +213,7 @@ func TestAClaimForALostOutcomeIsAnsweredWhileOthersAreSent(t *testing.T) {
 		c, u := s.newClient(0), upload(1)
 		c.ask(s, u)
 		for _, other := range s.newClients(count, 1, count) {
-			other.hedge(s, upload(1))
+			other.send(s, claimOf(upload(1)))
 		}
 
 		f.sleepUntil(1, commitTime+200*time.Millisecond)
@@ -226,26 +224,21 @@ func TestAClaimForALostOutcomeIsAnsweredWhileOthersAreSent(t *testing.T) {
 	})
 }
 
-// The client's first gateway is dead, and the round is so slow that it claims at its second.
-// Its hedged copy comes last, and if that were lost it would not ask again for seconds.
-func TestAClientWhoseGatewayIsSilentGetsAnEarlyCopyToo(t *testing.T) {
-	const count, perSecond = 400, 200
+// The client's first gateway is dead, and the round is so slow that it claims again at its second. Everybody does that
+// in a slow round, so it must cost no further Outcome.
+func TestARepeatedClaimGetsOneOutcome(t *testing.T) {
 	withFixture(t, 2, 1000, func(f *fixture) {
-		first := f.start(0)
-		second := f.start(1, func(cfg *gateway.Config) { cfg.Datagrams = perSecond })
-		uploadAll(second, 1, second.newClients(count, 1, count))
+		first, second := f.start(0), f.start(1)
 		c, u := first.newClient(0), upload(1)
 		c.ask(first, u)
-		c.hedge(second, u)
+		c.send(second, claimOf(u))
 		first.kill()
 		f.sleepUntil(1, time.Second)
 		c.send(second, claimOf(u))
 
-		for _, after := range []time.Duration{time.Second, 3 * time.Second} {
-			f.sleepUntil(1, commitTime+after)
-			if n := f.replies(c.receive(second), u); n != 1 {
-				f.Errorf("%d copies came by %v after the commit", n, after)
-			}
+		f.sleepUntil(1, commitTime+time.Second)
+		if n := f.replies(c.receive(second), u); n != 1 {
+			f.Errorf("%d copies came", n)
 		}
 	})
 }

@@ -10,9 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
@@ -30,7 +28,7 @@ func (p failingPosition) RoundTrip(r *http.Request) (*http.Response, error) {
 		case to.Role == netconf.Worker && to.Index < p.workers:
 			return rpctest.Call(ctx, rpc.NewMux(1), netconf.ID{Position: 1, Role: netconf.Gateway}, path, body)
 		case time.Now().Before(p.failsAt):
-			return rpctest.Poll(record.TicketKey{Round: 1})
+			return rpctest.Poll()
 		}
 		return nil
 	}).RoundTrip(r)
@@ -45,44 +43,26 @@ func pollingGateway(ctx context.Context, position failingPosition) *Gateway {
 			p.Workers = append(p.Workers, netconf.Node{Address: fmt.Sprint("worker.example.org:", 1+len(p.Workers))})
 		}
 	})
-	g := newGateway(ctx, Config{Net: n, Relay: relay.New(n, rpc.NewClient(position))})
-	go g.Relay.Run(ctx, g.receiveKeys)
+	g := newGateway(ctx, Config{Net: n, Relay: relay.New(n, netconf.ID{Position: 1, Role: netconf.Gateway}, rpc.NewClient(position))})
+	go g.Relay.Run(ctx)
 	go g.watchPosition()
 	return g
 }
 
 // Clients leave a gateway that is cut off. If they left it in a stall, they would only add a storm.
 func TestAGatewaySoonTellsAStallFromBeingCutOff(t *testing.T) {
-	for workers, want := range map[int]wire.State{1: wire.CutOff, 2: wire.Stalled} {
+	for workers, want := range map[int]wire.Status{1: wire.Elsewhere, 2: wire.Stalled} {
 		bubble.Test(t, func(t *testing.T) {
 			failsAt := time.Now().Add(10 * time.Second)
 			g := pollingGateway(t.Context(), failingPosition{failsAt, workers})
 			time.Sleep(time.Until(failsAt))
-			if got := wire.State(g.state.Load()); got != wire.Slow {
+			if got := g.status(); got != wire.Ready {
 				t.Errorf("with the position working, the state is %v", got)
 			}
 			time.Sleep(4 * time.Second)
-			if got := wire.State(g.state.Load()); got != want {
+			if got := g.status(); got != want {
 				t.Errorf("with %d workers in reach, the state is %v, want %v", workers, got, want)
 			}
 		})
 	}
-}
-
-func TestKeysExpireWhileNoReplicaAnswers(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		ctx, stopPolling := context.WithCancel(t.Context())
-		g := pollingGateway(ctx, failingPosition{failsAt: time.Now().Add(time.Second)})
-		time.Sleep(10 * time.Second)
-		stopPolling() // hours of it would only cost time
-		if g.keys.sealing.Load() == nil {
-			t.Fatal("the gateway has no key")
-		}
-
-		time.Sleep(13 * time.Hour)
-		g.receiveKeys(t.Context(), netconf.ID{})(api.PollAnswer{}, rpc.ErrUnavailable)
-		if g.keys.sealing.Load() != nil {
-			t.Error("the gateway still has its key")
-		}
-	})
 }

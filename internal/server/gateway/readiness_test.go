@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,10 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/health"
-	"github.com/harborline/deaddrop/internal/server/rpc"
-	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
 // A faultyMachine is a gateway's links and disk. Either can be made to fail.
@@ -36,7 +32,7 @@ func (f *fixture) startOnFaultyMachine() (*server, *faultyMachine) {
 	s := f.start(0, func(cfg *gateway.Config) {
 		m.recorder = health.NewRecorder(cfg.Net, cfg.Self)
 		cfg.Recorder = m.recorder
-		cfg.Relay = relay.New(cfg.Net, rpc.NewClient(m))
+		through(m)(cfg)
 		cfg.Disk = m
 	})
 	return s, m
@@ -46,9 +42,7 @@ func (m *faultyMachine) RoundTrip(r *http.Request) (*http.Response, error) {
 	if to, _ := netconf.ParseID(r.Host); to.Role == netconf.Worker && m.noWorkers.Load() {
 		return nil, errors.New("connection refused")
 	}
-	return rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
-		return m.fixture.answer(ctx, at, body)
-	}).RoundTrip(r)
+	return m.fixture.peers().RoundTrip(r)
 }
 
 func (m *faultyMachine) Write(name string, data []byte) error {
@@ -69,10 +63,6 @@ func (m *faultyMachine) wantWaiting(want string) {
 	}
 }
 
-func saysCutOff(frames []wire.Frame) bool {
-	return slices.ContainsFunc(all[wire.Waiting](frames), func(f wire.Waiting) bool { return f.State == wire.CutOff })
-}
-
 func TestAGatewayThatReachesNoWorkerSendsItsClientsAway(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s, m := f.startOnFaultyMachine()
@@ -82,18 +72,18 @@ func TestAGatewayThatReachesNoWorkerSendsItsClientsAway(t *testing.T) {
 		m.noWorkers.Store(true)
 		f.sleepUntil(3, -period/2)
 		m.wantWaiting("a worker")
-		if frames := listen(s.connect(upload(3)), time.Second); !saysCutOff(frames) {
-			f.Errorf("an upload over TLS got %v", all[wire.Waiting](frames))
+		if got := listen(s.connect(upload(3)), time.Second); got.only() != wire.Elsewhere {
+			f.Errorf("an upload over TLS got %v", got)
 		}
-		if frames := s.newClient(1).ask(s, wire.Poll{Round: 3}); !saysCutOff(frames) {
-			f.Errorf("a Poll got %v", all[wire.Waiting](frames))
+		if got := s.newClient(1).ask(s, keysOf(3)); got.only() != wire.Elsewhere {
+			f.Errorf("a request for keys got %v", got)
 		}
 
 		m.noWorkers.Store(false)
 		time.Sleep(period / 10)
 		m.wantWaiting("")
-		if frames := listen(s.connect(upload(3)), time.Second); saysCutOff(frames) || len(all[wire.Accepted](frames)) != 1 {
-			f.Errorf("with the links back, an upload got %v and %v", all[wire.Waiting](frames), all[wire.Accepted](frames))
+		if got := listen(s.connect(upload(3)), time.Second); got.only() != wire.Accepted {
+			f.Errorf("with the links back, an upload got %v", got)
 		}
 	})
 }
@@ -108,41 +98,26 @@ func TestAGatewayKeepsItsClientsWhileAllWorkersAreDown(t *testing.T) {
 
 		for round := uint64(2); round <= 4; round++ {
 			f.sleepUntil(round, -period/10)
-			if saysCutOff(listen(s.connect(upload(round)), time.Second)) {
+			if listen(s.connect(upload(round), keysOf(round)), time.Second).count(wire.Elsewhere) > 0 {
 				f.Errorf("in round %d the gateway says that it is cut off", round)
 			}
 		}
 	})
 }
 
-func TestAGatewayThatCannotStoreBoardsSaysSo(t *testing.T) {
+func TestAGatewayThatCannotStoreBoardsIsNotReady(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
-		s, m := f.startOnFaultyMachine()
-		fetch := func(round uint64) []wire.Frame {
-			c := s.connectFrom(0)
-			defer c.Close()
-			f.tasks.Go(func() { c.Write(wire.Append(nil, wire.Fetch{Round: round})) })
-			return listen(c, time.Second)
-		}
+		_, m := f.startOnFaultyMachine()
 		f.sleepUntil(2, -period/2)
 		m.wantWaiting("")
 
 		m.readOnly.Store(true)
 		f.sleepUntil(3, -period/2)
 		m.wantWaiting("takes writes")
-		if !saysCutOff(fetch(100)) {
-			f.Error("a request for a future board does not show the fault")
-		}
-		if frames := fetch(1); saysCutOff(frames) || len(all[wire.Waiting](frames)) > 0 {
-			f.Error("a reader of a stored board is put off")
-		}
 
 		m.readOnly.Store(false)
 		f.sleepUntil(4, -period/2)
 		m.wantWaiting("")
-		if got := refusal(fetch(100)); got != wire.Early {
-			f.Errorf("after the fault, a request for a future board is refused as %v", got)
-		}
 	})
 }
 
@@ -184,7 +159,7 @@ func TestAGatewayWhoseDiskHangsInADeletionIsNotReady(t *testing.T) {
 			return fmt.Appendf(nil, `{"From": %d, "Below": %d}`, open, open), endpoint == "commits" // it has no record of round 3
 		}
 		f.sleepUntil(1, netconf.BoardsKept)
-		f.keys[0].Round = f.net.RoundAt(time.Now())
+		f.beginEpoch(2)
 		f.start(0, func(cfg *gateway.Config) {
 			m.recorder = health.NewRecorder(cfg.Net, cfg.Self)
 			cfg.Recorder = m.recorder

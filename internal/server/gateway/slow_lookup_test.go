@@ -11,8 +11,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/server/gateway/relay"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
@@ -31,7 +29,7 @@ func overloadSlowLookups(f *fixture, by time.Duration) func(*gateway.Config) {
 		}
 		return answer
 	})
-	return func(cfg *gateway.Config) { cfg.Relay = relay.New(f.net, rpc.NewClient(peers)) }
+	return through(peers)
 }
 
 // The brief: "Every client that submitted to a committed round gets exactly one reply". protocol.md:
@@ -41,17 +39,17 @@ func TestAnAcceptedOnionGetsItsReplyFromASlowGateway(t *testing.T) {
 	for _, c := range []struct {
 		name   string
 		lookup time.Duration
-		claims bool // an overloaded gateway reads few of a client's Claims, or none
+		claims bool // an overloaded gateway reads few of a client's claims, or none
 	}{
-		{"lookups of 4 s, and no Claim arrives", 4 * time.Second, false},
-		{"lookups of 7 s, and no Claim arrives", 7 * time.Second, false},
-		{"lookups of 7 s, and every Claim arrives", 7 * time.Second, true},
+		{"lookups of 4 s, and no claim arrives", 4 * time.Second, false},
+		{"lookups of 7 s, and no claim arrives", 7 * time.Second, false},
+		{"lookups of 7 s, and every claim arrives", 7 * time.Second, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			withFixture(t, 1, 1000, func(f *fixture) {
 				s := f.start(0, overloadSlowLookups(f, c.lookup))
 				client, u := s.newClient(0), upload(1)
-				if got := client.ask(s, u); len(all[wire.Accepted](got)) != 1 {
+				if got := client.ask(s, u); got.count(wire.Accepted) != 1 {
 					f.Fatalf("the upload was answered with %v", got)
 				}
 
@@ -61,12 +59,11 @@ func TestAnAcceptedOnionGetsItsReplyFromASlowGateway(t *testing.T) {
 						return
 					}
 					if c.claims {
-						client.send(s, wire.Poll{Round: f.net.RoundAt(time.Now())}) // it keeps the ticket fresh
 						client.send(s, claimOf(u))
 						claims++
 					}
 				}
-				f.Errorf("the onion was accepted and its round committed, but its reply expired unsent, after %d Claims", claims)
+				f.Errorf("the onion was accepted and its round committed, but its reply expired unsent, after %d claims", claims)
 			})
 		})
 	}
@@ -84,12 +81,12 @@ func TestASlowGatewayAnswersAClaim(t *testing.T) {
 		client.send(second, claimOf(u))
 		time.Sleep(45 * time.Second)
 		if f.replies(client.receive(second), u) != 1 {
-			f.Error("the Claim was not answered")
+			f.Error("the claim was not answered")
 		}
 	})
 }
 
-// Waiting keeps a client at its gateway. One that cannot reach a shard's workers must stop saying so,
+// Pending keeps a client at its gateway. One that cannot reach a shard's workers must stop saying so,
 // since another gateway may reach them, and must send the reply if it reaches them after all.
 func TestAGatewayThatCannotReachAShardHoldsNoClientAndKeepsTrying(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
@@ -102,8 +99,9 @@ func TestAGatewayThatCannotReachAShardHoldsNoClientAndKeepsTrying(t *testing.T) 
 		client.ask(s, u)
 
 		f.sleepUntil(1, commitTime+6*time.Second)
-		if got := client.ask(s, claimOf(u)); len(got) > 0 {
-			f.Errorf("the Claim was answered with %v", got)
+		conn := s.connect(claimOf(u))
+		if got := append(client.ask(s, claimOf(u)), listen(conn, time.Second)...); len(got) > 0 {
+			f.Errorf("the claim was answered with %v", got)
 		}
 		time.Sleep(time.Until(repaired) + 5*time.Second)
 		if f.replies(client.receive(s), u) != 1 {
@@ -112,18 +110,18 @@ func TestAGatewayThatCannotReachAShardHoldsNoClientAndKeepsTrying(t *testing.T) 
 	})
 }
 
-// Every lookup takes longer than this client's connections last, so no Claim can be answered by its own lookup.
+// Every lookup takes longer than this client's connections last, so no claim can be answered by its own lookup.
 func TestAClientWithShortConnectionsLearnsItsOutcomeFromASlowGateway(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0, overloadSlowLookups(f, 2*period))
 		included, absent := upload(1), upload(1)
 		s.newClient(0).ask(s, included)
-		claim := func(u wire.Upload) []wire.Frame {
+		claim := func(u wire.Request) responses {
 			for ; time.Now().Before(f.net.Deadline(netconf.RecentRounds)); time.Sleep(period / 2) {
 				c := s.connect(claimOf(u))
 				got := listen(c, period/2)
 				c.Close()
-				if len(all[wire.Outcome](got)) > 0 {
+				if len(got.outcomes()) > 0 {
 					return got
 				}
 			}
@@ -134,16 +132,16 @@ func TestAClientWithShortConnectionsLearnsItsOutcomeFromASlowGateway(t *testing.
 		if f.replies(claim(included), included) != 1 {
 			f.Error("an onion that was in the round had no reply while that was kept")
 		}
-		got := all[wire.Outcome](claim(absent))
-		if len(got) != 1 || got[0] != (wire.Outcome{Round: 1, Status: wire.NotIncluded}) {
+		got := claim(absent).outcomes()
+		if len(got) != 1 || got[0].Status != wire.NotIncluded {
 			f.Errorf("an onion that was not in the round had the outcomes %v", got)
 		}
 
 		// The same onion was not in the next round.
 		included.Round = 2
-		got = all[wire.Outcome](claim(included))
-		if len(got) != 1 || got[0] != (wire.Outcome{Round: 2, Status: wire.NotIncluded}) {
-			f.Errorf("a Claim for another round had the outcomes %v", got)
+		got = claim(included).outcomes()
+		if len(got) != 1 || got[0].Status != wire.NotIncluded {
+			f.Errorf("a claim for another round had the outcomes %v", got)
 		}
 	})
 }

@@ -1,9 +1,7 @@
 package gateway_test
 
 import (
-	"bytes"
 	"encoding/json"
-	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
-// Every other client never reads. The rest still get their outcomes at the set pace.
+// Every other client stops reading. The rest still get their outcomes at the set pace.
 func TestOutcomesArePaced(t *testing.T) {
 	const clients, perSecond = 40, 100
 	withFixture(t, 1, 1000, func(f *fixture) {
@@ -32,8 +30,8 @@ func TestOutcomesArePaced(t *testing.T) {
 			}
 			readers.Go(func() {
 				for {
-					frame, err := conn.next()
-					if _, ok := frame.(wire.Outcome); ok || err != nil {
+					r, err := conn.next()
+					if r.Ends() || err != nil {
 						heard[k/2] = time.Since(committed)
 						return
 					}
@@ -62,56 +60,63 @@ func TestAStallBringsNoOldKeys(t *testing.T) {
 		s := f.start(0)
 		for open := uint64(1); open < 9; open++ {
 			f.sleepUntil(open, -period*3/4)
-			for name, requests := range map[string][]wire.Frame{"is silent": nil, "polls": {wire.Poll{Round: open - 1}}} {
-				var heard []uint64
-				for _, a := range all[wire.Announce](listen(s.connect(requests...), 100*time.Millisecond)) {
-					heard = append(heard, a.Keys.Round)
-				}
-				if (len(heard) > 0 && slices.Min(heard) < open) || (open <= 2 && !slices.Contains(heard, open)) {
-					f.Errorf("in round %d a client that %s is given the keys of %v", open, name, heard)
-				}
+			conn := s.connect(keysOf(open - 1))
+			conn.write(wire.Greeting(open - 1))
+			got := listen(conn, time.Second)
+			heard := got[0].keysRound()
+			if got.only() != wire.OtherRound || got[0].answer.Open != open || (heard != open && (heard != 0 || open <= 2)) || conn.welcomes[1].HasKeys {
+				f.Errorf("in round %d a client whose clock is behind got %v, with the keys of round %d", open, got, heard)
 			}
 		}
 	})
 }
 
-// Each connection gets a new edition once, before the keys of its first round. It comes
-// with the answer to the client's own upload, so it is spread as the uploads are.
-func TestAnEditionComesBeforeItsRounds(t *testing.T) {
-	for _, from := range []uint64{1 + netconf.Notice, 4, 3} {
-		withFixture(t, 1, 1000, func(f *fixture) {
-			s := f.start(0)
-			early := s.connect()
-			heard := listen(early, period/4)
-			nt.Must(f.net.Adopt(nt.Must(nt.Sign(f.net.Newest().Next(from, time.Now()), f.founders).Marshal())))
-			for round := uint64(1); round <= from; round++ {
-				heard = append(heard, listen(early, time.Until(f.net.Deadline(round).Add(-period/2)))...)
-				early.request(upload(round))
-			}
-			heard = append(heard, listen(early, period*3/4)...)
+func TestAnAnswerNamesTheNewestEdition(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		nt.Must(f.net.Adopt(nt.Must(nt.Sign(f.net.Newest().Next(1+netconf.Notice, time.Now()), f.founders).Marshal())))
+		want := uint8(f.net.Newest().Edition)
+		if got := s.newClient(0).ask(s, keysOf(1)); got[0].answer.Edition != want || s.connect().welcomed().welcomes[0].Edition != want || want == 0 {
+			f.Errorf("a client is not told of edition %d", want)
+		}
+	})
+}
 
-			for name, frames := range map[string][]wire.Frame{"an old connection": heard, "a new one": listen(s.connect(), time.Second)} {
-				var packed []byte
-				for _, frame := range frames {
-					switch frame := frame.(type) {
-					case wire.Edition:
-						packed = append(packed, frame.Slice[:]...)
-					case wire.Announce:
-						if frame.Keys.Round >= from && packed == nil {
-							f.Errorf("on %s the keys of round %d came first", name, frame.Keys.Round)
-						}
-					}
-				}
-				text, err := wire.Unpack(packed)
-				if whole := nt.Must(wire.Pack(2, f.net.Text())); !bytes.Equal(text, f.net.Text()) || len(all[wire.Edition](frames)) != len(whole)/wire.Size(wire.Edition{}) {
-					f.Errorf("%s got no edition, a wrong one, or two: %v", name, err)
-				}
-			}
-			if got := s.newClient(0).ticket; int(got.Edition) != f.net.Newest().Edition || got.From != from {
-				f.Errorf("a datagram client is told of edition %d, from round %d", got.Edition, got.From)
-			}
-		})
-	}
+// Serials would otherwise be free, and each may upload.
+func TestAConnectionHasOneChain(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		conn := s.connect().welcomed()
+		conn.request(upload(1))
+		if got := listen(conn, time.Second); got.only() != wire.Accepted || conn.welcomes[0].Statement != f.keys[0].Statement {
+			f.Fatalf("a Welcome's ticket got %v", got)
+		}
+
+		f.beginEpoch(2)
+		time.Sleep(time.Second)
+		conn.write(wire.Greeting(1))
+		conn.welcomed().request(upload(1))
+		if got := listen(conn, time.Second); got.only() != wire.Second || conn.welcomes[1].Serial != conn.welcomes[0].Serial {
+			f.Errorf("after a second Greeting, another onion got %v", got)
+		}
+	})
+}
+
+// Silence would make every TLS client dial in a slow round.
+func TestAClaimOnAConnectionIsToldToWait(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		u := upload(1)
+		s.newClient(0).ask(s, u)
+		f.sleepUntil(1, 0)
+		conn := s.connect(claimOf(u))
+		if got := listen(conn, time.Second); got.only() != wire.Pending {
+			f.Errorf("before the commit, the claim got %v", got)
+		}
+		if got := listen(conn, commitTime); f.replies(got, u) != 1 {
+			f.Errorf("after the commit, it got %v", got)
+		}
+	})
 }
 
 // commitsExcept is the list in which every round under below committed, but for those in [from, to).
@@ -145,36 +150,33 @@ func TestClaimsForOldRoundsAreCheap(t *testing.T) {
 			}
 			return nil, endpoint != "poll"
 		}
-		f.keys[0].Round = 1000
 		time.Sleep(time.Until(f.net.Opens(1000)))
+		f.beginEpoch(2)
 		s := f.start(0)
 		time.Sleep(time.Until(claiming))
-		// Each claim comes at a pace that the budget allows, unless there are too many for that to matter.
-		claim := func(from, to uint64, pause time.Duration) (got []wire.Frame) {
+		// Each claim comes at a pace that the budget allows.
+		claim := func(from, to uint64, pause time.Duration) (got responses) {
 			conn := s.connect()
 			listen(conn, time.Millisecond)
 			for round := from; round < to; round++ {
-				conn.request(wire.Claim{Round: round})
+				conn.request(wire.Request{Kind: wire.Claim, Round: round})
 				got = append(got, listen(conn, pause)...)
 			}
 			return got
 		}
 
-		outcomes := all[wire.Outcome](claim(1, 61, period/60))
+		outcomes := claim(1, 61, period/30).outcomes()
 		for _, o := range outcomes {
-			aborted := 10 <= o.Round && o.Round < 20
+			aborted := 10 <= o.request.Round && o.request.Round < 20
 			if (aborted && o.Status != wire.Aborted) || (!aborted && o.Status != wire.NotIncluded) {
-				f.Errorf("round %d: told %v", o.Round, o.Status)
+				f.Errorf("round %d: told %v", o.request.Round, o.Status)
 			}
 		}
 		if len(outcomes) != 60 {
 			f.Errorf("60 claims got %d outcomes", len(outcomes))
 		}
-		if got := claim(990, 1022, period/60); len(got) != 32 || len(all[wire.Waiting](got)) != 32 {
+		if got := claim(990, 1022, period/60); len(got) != 32 || got.count(wire.Pending) != 32 {
 			f.Errorf("32 claims for rounds of the stall got %v", got)
-		}
-		if got := claim(990, 1060, time.Millisecond); len(all[wire.Outcome](got)) > 0 || refusal(got) != wire.Flooding {
-			f.Errorf("70 claims for rounds of the stall got %v", got)
 		}
 	})
 }
@@ -194,18 +196,18 @@ func TestAReceiptGoesOnlyWhereTheOnionCameFrom(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 
 		conn := s.connect()
-		conn.ticket = c.ticket
+		conn.client = c
 		conn.request(claimOf(u))
-		if got := listen(conn, 5*time.Second); len(all[wire.Accepted](got)) > 0 {
+		if got := listen(conn, 5*time.Second); got.count(wire.Accepted) > 0 {
 			f.Error("a claim was answered with Accepted")
 		}
-		if len(all[wire.Accepted](c.receive(s))) != 1 {
+		if c.receive(s).count(wire.Accepted) != 1 {
 			f.Error("the upload got no receipt")
 		}
 	})
 }
 
-// A connection can show another ticket in each frame. Twenty of them claim under sixty serials
+// A connection can show another ticket in each request. Twenty of them claim under sixty serials
 // each, and before the honest client uploads. The pace of TLS is set for one outcome a connection.
 func TestConnectionsWithManyTicketsDelayNoOutcome(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
@@ -213,17 +215,16 @@ func TestConnectionsWithManyTicketsDelayNoOutcome(t *testing.T) {
 		tickets := s.newClients(60, 9, 1)
 		invented := claimOf(upload(1))
 		for range 20 {
-			conn := s.connectFrom(9)
-			f.tasks.Go(func() { io.Copy(io.Discard, conn.in) })
+			conn := s.connectFrom(9).keepReading()
 			for _, c := range tickets {
-				conn.ticket = c.ticket
+				conn.Credential = c.Credential
 				conn.request(invented)
 			}
 		}
 		time.Sleep(time.Second)
 
 		var honest []*connection
-		var uploads []wire.Upload
+		var uploads []wire.Request
 		for k := range 10 {
 			uploads = append(uploads, upload(1))
 			honest = append(honest, s.connect(uploads[k]))
@@ -238,32 +239,14 @@ func TestConnectionsWithManyTicketsDelayNoOutcome(t *testing.T) {
 	})
 }
 
-func TestARequestMayArriveAByteAtATime(t *testing.T) {
-	withFixture(t, 1, 1000, func(f *fixture) {
-		s := f.start(0)
-		conn := s.connect()
-		listen(conn, time.Millisecond)
-		for _, b := range wire.Append(nil, wire.Sealed(conn.sealPadded(s, upload(1), 0))) {
-			conn.Write([]byte{b})
-			time.Sleep(10 * time.Millisecond)
-		}
-		if got := listen(conn, time.Second); len(all[wire.Accepted](got)) != 1 {
-			f.Errorf("the upload got %v", got)
-		}
-	})
-}
-
-// The reason comes after the answers to the requests before it.
 func TestAForgedRequestEndsItsConnection(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
-		conn := f.start(0).connect(wire.Poll{})
-		time.Sleep(time.Second)
-		conn.ticket.Key[0]++
+		conn := f.start(0).connect().welcomed()
+		conn.Key[0]++
 		conn.request(upload(1))
 
 		start := time.Now()
-		got := listen(conn, period)
-		if len(all[wire.Ticket](got)) != 2 || refusal(got[len(got)-1:]) != wire.Malformed || time.Since(start) > time.Second {
+		if got := listen(conn, period); len(got) > 0 || time.Since(start) > time.Second || f.inRound(1) > 0 {
 			f.Errorf("it got %v, and was closed after %v", got, time.Since(start))
 		}
 	})
@@ -276,33 +259,12 @@ func TestConcurrentResponsesStayWhole(t *testing.T) {
 		s := f.start(0)
 		conn := s.connect()
 		for _, c := range s.newClients(uploads, 0, 1) {
-			conn.ticket = c.ticket
+			conn.Credential = c.Credential
 			conn.request(upload(1))
 		}
 		got := listen(conn, period+commitTime+time.Second)
-		if len(all[wire.Accepted](got)) != uploads || len(all[wire.Outcome](got)) != uploads {
-			f.Errorf("%d receipts and %d outcomes came", len(all[wire.Accepted](got)), len(all[wire.Outcome](got)))
+		if got.count(wire.Accepted) != uploads || len(got.outcomes()) != uploads {
+			f.Errorf("%d receipts and %d outcomes came", got.count(wire.Accepted), len(got.outcomes()))
 		}
 	})
-}
-
-func TestOnlyAClientThatStopsReadingIsClosed(t *testing.T) {
-	const polls = 4
-	for pause, want := range map[time.Duration]int{9 * time.Second: polls, 11 * time.Second: 0} {
-		withFixture(t, 1, 1000, func(f *fixture) {
-			conn := f.start(0).connect(slices.Repeat([]wire.Frame{wire.Poll{}}, polls)...)
-			conn.in.Discard(conn.in.Buffered()) // the rest of the greeting
-			answers := 0
-			for answers < polls {
-				time.Sleep(pause)
-				if _, err := wire.Read(conn.in); err != nil {
-					break
-				}
-				answers++
-			}
-			if answers != want {
-				f.Errorf("a client that reads every %v got %d answers", pause, answers)
-			}
-		})
-	}
 }

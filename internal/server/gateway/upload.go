@@ -40,7 +40,8 @@ type batch struct {
 func (in *inbox) handleUpload(req *request) {
 	g := in.gateway
 	if req.conn != nil && req.Round < in.open {
-		req.age = min(g.streams.Age(req.peer.conn), maxAge) // a system call
+		age := g.streams.Age(req.peer.conn) // a system call
+		req.age = min(max(age-g.Relay.Now().Sub(in.now), 0), maxAge)
 	}
 
 	var refusal wire.Status
