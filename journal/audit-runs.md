@@ -261,7 +261,7 @@ All that is known of them is in the page of [bug 75](bug-75-revocation-confirmed
 - **Run 29** broke P14 and P24, as run 16 did. The cut began 0.37 s after the deadline. Each stage then replaced the faulty worker only when it was late, and the round reached its cutoff, at 4.17 s, with half of its reply tables stored.
   The three workers found themselves impaired 3.8 s after the cut: a worker tests itself once a second, and two tests must fail, after 1.5 s each. Every client was told *aborted*.
   The round had about 3.5 s to spare, where promises.md asks for about 5 s. But P24 has no such condition, and the other one-way cuts cost no round. Run 33 has the same cut at a period of 10 s.
-- **Run 30.** A line that sends two onions on purpose had its second one delayed past a power cut. The restarted gateway took that one, and then refused a Claim for the first as *second*. That is what [the protocol](../docs/protocol.md#refused) says, and the line had its outcome from another gateway.
+- **Run 30.** A line that sends two onions on purpose had its second one delayed past a power cut. The restarted gateway took that one, and then refused a Claim for the first as *second*. That is what the protocol says, and the line had its outcome from another gateway.
   The rule was [replaced](#changes-to-the-checks), and the new one finds no violation in the same record. The run was not repeated.
 - **Runs 36 to 40** were each made once, from a clean checkout of what was then the newest commit. Run 36 is run 29 again, after the fix of [bug 114](bug-114-slow-self-test.md), and the round in which the cut *no calls* began now committed.
   One run cannot show how much time that round has to spare. Run 37 has the seed that found bug 71. Run 38 is the first of `commands` on record since it was changed in 4fc4b614, and it takes no seed.
@@ -542,7 +542,7 @@ The messenger's audit checks [its own list](#the-messengers-and-the-operators-pr
 | A client sends no message under an expired configuration, and its traffic does not show that. | promises.md | No configuration expires during a run. | not checked |
 | An inventory sets up a position, and adds and drains its nodes. `part` refuses harmful changes. | operating.md | Both audits set up and change their networks that way; five refusals. | held |
 | With five replicas, one can restart while another is down. | promises.md | Both audits have three replicas in each position, although five are now recommended. | not checked |
-| A client slows down after a long silence, and a TLS client leaves a silent gateway. | protocol.md | The servers' audit has its own client, which has no [caution](../docs/protocol.md#the-retry-budget) and retries sooner. The messenger's audit uses the real one, with gateways killed, paused and cut off, but with no congestion. | checked only for single failed gateways |
+| A client slows down after a long silence, and a TLS client leaves a silent gateway. | protocol.md | The servers' audit has its own client, which has no caution and retries sooner. The messenger's audit uses the real one, with gateways killed, paused and cut off, but with no congestion. | checked only for single failed gateways |
 | A full gateway protects a connection that has carried a Claim. | protocol.md | No gateway was full. | not checked |
 
 ### Changes that others made to tests
