@@ -183,6 +183,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
 
 	var cost Costs
+	var launch time.Duration
 	var growth *Growth
 	var generator *GeneratorCost
 	var ledgers ledgerReadings
@@ -202,19 +203,22 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	}
 	group.Go(func() error { defer endFaults(); return b.drive(running, spec, progress) })
 	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
+	firstUpload := c.Net.Opens(spec.First).Add(b.windowLead())
+	group.Go(func() error { launch = measureLaunch(running, c, firstUpload); return nil })
 	group.Go(func() (err error) { growth, err = followGrowth(running, c, measured, spec.Last()); return err })
 	group.Go(func() error { generator = b.loads.measure(running, c.Net, spec); return nil })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	c.Stop()
+	cost.Launch = launch
 
 	stopped := time.Now()
 	result, err := b.evaluate(spec, cost, growth, ledgers, progress)
 	if err != nil {
 		return nil, err
 	}
-	generator.Start = Seconds((c.Net.Opens(spec.First).Sub(b.began) + b.windowLead()).Seconds())
+	generator.Start = Seconds(firstUpload.Sub(b.began).Seconds())
 	generator.Check = Seconds(time.Since(stopped).Seconds())
 	result.Generator = generator
 	return result, nil
@@ -224,6 +228,7 @@ func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers led
 	w := b.workload
 	run := spec.Covers(b.Cluster.Net)
 	run.Committed = Committed(ledgers.commits)
+	run.FaultFree = len(w.Faults)+len(w.Skews) == 0 && b.Meanwhile == nil
 	if b.injector != nil {
 		if err := b.injector.Close(); err != nil {
 			return nil, err

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/load"
@@ -46,6 +48,32 @@ func (f ClientFigures) lines() string {
 	}
 	if f.Bytes.TLS > 0 {
 		text += fmt.Sprintf("; %d bytes a round over TLS", f.Bytes.TLS)
+	}
+	return text + "\n"
+}
+
+// GatewayCosts is the gateways' processor time for one client, in microseconds. It includes what they would use
+// with no client at all, and is a mean over both transports. So it needs a large run with only one.
+type GatewayCosts struct {
+	Upload      float64 `json:"upload,omitzero"`
+	FirstTicket float64 `json:"first_ticket,omitzero"`
+}
+
+func (r *Result) addGatewayCosts(clients int, rounds, launch time.Duration) {
+	each := func(total time.Duration, n float64) float64 {
+		if n == 0 || r.Direct {
+			return 0
+		}
+		return math.Round(10*float64(total.Microseconds())/n) / 10
+	}
+	r.GatewayEach.Upload = each(rounds, float64(r.Honest.Uploaded+r.Hostile.Uploaded))
+	r.GatewayEach.FirstTicket = each(launch, r.RealShare*float64(clients))
+}
+
+func (c GatewayCosts) lines() string {
+	text := fmt.Sprintf("            %.1f µs for each upload", c.Upload)
+	if c.FirstTicket > 0 {
+		text += fmt.Sprintf(", and %.0f µs for each first ticket", c.FirstTicket)
 	}
 	return text + "\n"
 }

@@ -75,17 +75,18 @@ type Result struct {
 	Classes
 	ClientFigures
 
-	ServerCPU      Seconds `json:"server_cpu_s_per_round"`
-	ServerPeakRSS  int64   `json:"server_peak_rss_bytes"`
-	GatewayCPU     Seconds `json:"gateway_cpu_s_per_round"`
-	GatewayShare   float64 `json:"gateway_cpu_share"`
-	GatewayPeakRSS int64   `json:"gateway_peak_rss_bytes"`
-	OtherCPU       Seconds `json:"other_servers_cpu_s_per_round"`
-	OtherPeakRSS   int64   `json:"other_servers_peak_rss_bytes"`
-	WANBytes       int64   `json:"wan_bytes_per_round"`
-	Calls          int64   `json:"server_calls_per_round"`
-	Handshakes     float64 `json:"server_handshakes_per_round"`
-	Growth         *Growth `json:"growth,omitempty"`
+	ServerCPU      Seconds      `json:"server_cpu_s_per_round"`
+	ServerPeakRSS  int64        `json:"server_peak_rss_bytes"`
+	GatewayCPU     Seconds      `json:"gateway_cpu_s_per_round"`
+	GatewayShare   float64      `json:"gateway_cpu_share"`
+	GatewayPeakRSS int64        `json:"gateway_peak_rss_bytes"`
+	GatewayEach    GatewayCosts `json:"gateway_cpu_us,omitzero"`
+	OtherCPU       Seconds      `json:"other_servers_cpu_s_per_round"`
+	OtherPeakRSS   int64        `json:"other_servers_peak_rss_bytes"`
+	WANBytes       int64        `json:"wan_bytes_per_round"`
+	Calls          int64        `json:"server_calls_per_round"`
+	Handshakes     float64      `json:"server_handshakes_per_round"`
+	Growth         *Growth      `json:"growth,omitempty"`
 
 	FaultReport
 }
@@ -144,6 +145,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		r.Uninformed += round.Uninformed
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
 	}
+	r.addGatewayCosts(spec.Covers(n).Clients, cpu.Gateways, cost.Launch)
 	if never := Seconds(math.Inf(1)); r.Committed == 0 {
 		r.LatencyP50, r.LatencyP999, r.LatencyMax = never, never, never
 	}
@@ -179,6 +181,7 @@ func (r *Result) String() string {
 	if !r.Direct {
 		fmt.Fprintf(&s, "gateways    %d of the servers, with %.1f of those CPU-seconds and %.0f MB of that memory\n",
 			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
+		s.WriteString(r.GatewayEach.lines())
 	}
 	s.WriteString(r.Growth.lines())
 	s.WriteString(r.Generator.lines())
@@ -193,6 +196,8 @@ func (r *Result) String() string {
 // Costs is what the servers used over the measured rounds.
 type Costs struct {
 	CPU map[uint64]CPUTime // by round
+	// Launch is the gateways' processor time while the clients started, or zero if that was not measured.
+	Launch time.Duration
 
 	// These are in bytes.
 	PeakRSS, GatewayPeakRSS int64
@@ -217,6 +222,24 @@ func (c Costs) totalCPU() (total CPUTime) {
 	return total
 }
 
+func gatewayUsage(c *cluster.Cluster) (sum proc.Usage) {
+	for _, n := range c.Position(1) {
+		if n.ID.Role == netconf.Gateway {
+			u := n.Usage()
+			sum.CPU += u.CPU
+			sum.PeakRSS += u.PeakRSS
+		}
+	}
+	return sum
+}
+
+// measureLaunch returns the gateways' processor time from now until the first upload is due.
+func measureLaunch(ctx context.Context, c *cluster.Cluster, firstUpload time.Time) time.Duration {
+	before := gatewayUsage(c).CPU
+	sleep.For(ctx, time.Until(firstUpload))
+	return gatewayUsage(c).CPU - before
+}
+
 // measure covers whole periods, from just before the servers start on the first round's noise, so that
 // each step of a round is counted exactly once.
 func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs, error) {
@@ -229,14 +252,7 @@ func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs
 		}
 
 		all := c.Usage()
-		var gateways proc.Usage
-		for _, n := range c.Position(1) {
-			if n.ID.Role == netconf.Gateway {
-				u := n.Usage()
-				gateways.CPU += u.CPU
-				gateways.PeakRSS += u.PeakRSS
-			}
-		}
+		gateways := gatewayUsage(c)
 		cost.PeakRSS = all.PeakRSS
 		cost.GatewayPeakRSS = gateways.PeakRSS
 

@@ -43,7 +43,7 @@ const (
 	JunkOpened       ViolationKind = "junk opened"          // the reply to a bad onion did not fail at the bad layer
 	Undelivered      ViolationKind = "undelivered"          // an outcome reached the client library, and not the application
 	OverCapacity     ViolationKind = "over capacity"        // a round took more onions than the gateways may admit in a flood
-	FullWithoutFlood ViolationKind = "full without a flood" // an upload was refused as full in a round that had no flood
+	FullWithoutFlood ViolationKind = "full without a flood" // an upload was refused as full, or lost a draw, in a round that had no flood
 )
 
 // A Violation is one broken promise, as one client saw it.
@@ -144,6 +144,8 @@ type Run struct {
 	MaxUploads func(round uint64) int
 	// Flooded, if set, says in which rounds a gateway may refuse an upload as full.
 	Flooded func(round uint64) bool
+	// FaultFree says that the test bed disturbed no server.
+	FaultFree bool
 	// Committed, if set, says which rounds position 1's ledger is known to have committed. Their
 	// clients are owed replies, whatever the gateways told them.
 	Committed func(round uint64) bool
@@ -265,6 +267,7 @@ func newChecker(run Run) *checker {
 		Report:     Report{ByKind: map[ViolationKind]int{}, Counters: map[Counter]int64{}},
 		requests:   newRequestCounts(run),
 		gateways:   run.Gateways,
+		faultFree:  run.FaultFree,
 		grace:      int64(run.Grace),
 		wrong:      map[Digest][]Violation{},
 		maxFakes:   run.MaxFakes,
@@ -292,6 +295,7 @@ type checker struct {
 
 	maxUploads func(round uint64) int
 	flooded    func(round uint64) bool
+	faultFree  bool
 	committed  func(round uint64) bool
 	lastIn     []uint64 // by client, the last round that took its onion
 }

@@ -66,6 +66,24 @@ func TestOnlyAFloodExcusesARefusalAsFull(t *testing.T) {
 	}
 }
 
+func TestOnlyAFloodOrAFaultExcusesALostDraw(t *testing.T) {
+	s := correctRun()
+	s.event(alone, Accepted).Kind = Entered
+	s.tell(alone, wire.NotIncluded, Digest{})
+	s.event(alice, Accepted).Kind = Entered // and wins
+	if r := s.check(t).Rounds[1]; r.Refused != 1 || r.Accepted != 7 {
+		t.Errorf("got %+v", r)
+	}
+
+	calm := run
+	calm.FaultFree = true
+	flooded := calm
+	flooded.Flooded = func(uint64) bool { return true }
+	expect(t, "with a fault", run, s, nil)
+	expect(t, "with a flood", flooded, s, nil)
+	expect(t, "with neither", calm, s, map[ViolationKind]int{FullWithoutFlood: 1})
+}
+
 func TestTheSecondGatewaysOutcomeMustEqualTheFirst(t *testing.T) {
 	for _, tc := range []struct {
 		gateway uint16

@@ -30,7 +30,7 @@ type Event struct {
 	Sealed Digest
 }
 
-// A Kind is a sort of event. Those from Uploaded to Outcome, and Asked, stand for a message.
+// A Kind is a sort of event. Those from Uploaded to Outcome, Asked and Entered stand for a message.
 type Kind uint8
 
 // The kinds.
@@ -64,6 +64,8 @@ const (
 	Restarted
 	// Unpaid is in round 0. It is a datagram from a gateway that no request from its address has paid for.
 	Unpaid
+	// Entered is an Answer that keeps the upload for the draw.
+	Entered
 )
 
 // A Counter is a total that the generators keep. No promise depends on one.

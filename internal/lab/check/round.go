@@ -31,6 +31,7 @@ type client struct {
 
 	built, accepted, refused, wrongReason, stalled, expired bool
 	full                                                    bool // a gateway refused it as full
+	entered                                                 bool // a gateway kept it for a draw
 
 	library libraryOutcomes
 }
@@ -87,6 +88,9 @@ func (l *libraryOutcomes) isFinal(e Event) bool {
 func (l *libraryOutcomes) mayBelieve(status wire.Status, gateways int) bool {
 	return status == wire.Replied || l.final&(1<<status) != 0 || (gateways == 2 && l.denials >= lonelyDenials)
 }
+
+// keptToOneGateway reports whether a hostile client has given its library no second gateway to ask.
+func (s *client) keptToOneGateway() bool { return s.marks&Hostile != 0 && s.streams[1] == 0 }
 
 // mustBeRefused reports whether the onion was sent in a way that no gateway may take.
 func (s *client) mustBeRefused() bool { return s.demanded != 0 || s.marks&Malformed != 0 }
@@ -151,6 +155,8 @@ func (c *checker) read(round uint64, record Record) error {
 			s.refused = true
 			s.full = s.full || e.Status == wire.Full
 			s.wrongReason = s.wrongReason || (s.mustBeRefused() && e.Status != s.demanded && e.Status != wire.Renew)
+		case Entered:
+			s.entered = true
 		case Asked, Restarted:
 		case Stalled:
 			s.stalled = true
@@ -158,7 +164,7 @@ func (c *checker) read(round uint64, record Record) error {
 			c.outcome(round, s, e)
 		case Delivered:
 			s.deliveries++
-			if s.handed != 0 && !s.library.mayBelieve(e.Status, c.gateways) {
+			if s.handed != 0 && !s.library.mayBelieve(e.Status, c.gateways) && !s.keptToOneGateway() {
 				c.add(HastyDenial, round, s.id)
 			}
 			c.compare(round, s, e)
@@ -233,7 +239,9 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 		if b := s.violation(r.Verdict, deadline+c.grace); b != "" {
 			c.add(b, round, s.id)
 		}
-		if s.full && !flooded {
+		// A client need not hear that it has lost a draw. But it also hears "entered" while faults hold up the logs.
+		lostDraw := c.faultFree && s.entered && s.status == wire.NotIncluded
+		if (s.full || lostDraw) && !flooded {
 			c.add(FullWithoutFlood, round, s.id)
 		}
 	}
@@ -270,7 +278,7 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return Doubled
 	case waiting && s.library.final != 0:
 		return Undelivered
-	case waiting && s.library.denials > 0 && (s.marks&Hostile == 0 || s.streams[1] != 0): // a hostile one may keep to one gateway
+	case waiting && s.library.denials > 0 && !s.keptToOneGateway():
 		return Unconfirmed
 	}
 	return ""

@@ -74,7 +74,7 @@ type Tally struct {
 	Uploaded   int // clients that sent their onion
 	Missed     int // clients that had one, and no way to send it, or were kept silent by the share
 	Accepted   int // with a receipt, or with a reply although the receipt was lost
-	Refused    int // refused, and then found not to be in the round
+	Refused    int // refused or kept for a draw, and then found not to be in the round
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
 	Uninformed int // accepted, and given no outcome
@@ -181,7 +181,7 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		if t.Accepted++; !s.informed() {
 			t.Uninformed++
 		}
-	case s.refused && s.presence() == absent:
+	case (s.refused || s.entered) && s.presence() == absent:
 		t.Refused++
 	case s.status == wire.NotIncluded:
 		t.Excluded++

@@ -120,7 +120,7 @@ func (r *recorder) answered(round uint64, client, stream int, status wire.Status
 	e := check.Event{Kind: check.Refused, Status: status}
 	switch status {
 	case wire.Entered:
-		return
+		e = check.Event{Kind: check.Entered}
 	case wire.Stalled:
 		e = check.Event{Kind: check.Stalled}
 	case wire.Accepted:
