@@ -56,7 +56,7 @@ func TestClientsWithIssuedTicketsBehaveAsTheOthers(t *testing.T) {
 // traits returns figures of what each client sent and got in a round, and when.
 func traits(t *testing.T, record string, clients int, round uint64, deadline time.Time) map[string][]float64 {
 	all := map[string][]float64{}
-	names := map[check.Kind]string{check.Asked: "questions for keys", check.Uploaded: "uploads", check.Claimed: "claims", check.Accepted: "receipts", check.Outcome: "outcomes"}
+	names := map[check.Kind]string{check.Uploaded: "uploads", check.Claimed: "claims", check.Accepted: "receipts", check.Outcome: "outcomes"}
 	due := make([]int64, clients)
 	for e, err := range check.Dir(record)(round) {
 		if err != nil {
@@ -114,15 +114,15 @@ func shortRun() workload.Workload {
 	return w
 }
 
-// A client that made no handshake has no evidence that its datagrams arrive.
-func TestClientsWithIssuedTicketsFallBackToTLS(t *testing.T) {
+// An issued ticket would make a client wait for datagrams that a handshake would have shown to be lost.
+func TestClientsWhoseDatagramsAreLostUseTLS(t *testing.T) {
 	w := shortRun()
 	w.TLSShare = 0
 	w.RealHandshakes = 0.01
 	w.ClientsLink.Loss = 1
 	r := play(t, w)
-	if r.Violations > 0 || r.RepliesChecked != w.Clients*w.Rounds || r.RealShare > 0.02 {
-		t.Error("every client must get its replies over TLS, nearly all with an issued ticket")
+	if r.Violations > 0 || r.RepliesChecked != w.Clients*w.Rounds || r.RealShare < 1 {
+		t.Error("every client must get its replies over TLS, and none may have an issued ticket")
 	}
 }
 

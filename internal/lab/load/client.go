@@ -96,13 +96,14 @@ func (l *loop) socketOf(c *client) int { return (int(c.index) + int(c.moves)) % 
 // anyGateway has a new machine draw its first gateway.
 const anyGateway = -1
 
-// launch starts a client that has no machine, with a ticket from the issuer if it is to have one.
+// launch starts a client that has no machine, with a ticket from the issuer if it is to have one. An
+// issued ticket tells a machine that datagrams work, so the clients' link has its say.
 func (l *loop) launch(c *client) {
 	// The first client is always real, so that the issuer has a Welcome to copy.
 	sampled := c.number == 0 || workload.InSample(l.g.numbers.inRecord(int(c.number)), l.g.Workload.RealShare())
 	switch {
 	case c.started:
-	case sampled || c.tls || c.launched:
+	case sampled || c.tls || c.launched || losesRoundTrip(l.link):
 		l.start(c, l.firstGateway(c), nil)
 	default:
 		l.joining = append(l.joining, c)

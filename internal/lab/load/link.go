@@ -53,6 +53,11 @@ func transit(link workload.ClientsLink, buffer *[2]time.Duration) []time.Duratio
 	return delays
 }
 
+// losesRoundTrip draws whether a datagram or its response is lost.
+func losesRoundTrip(link workload.ClientsLink) bool {
+	return min(rand.Float64(), rand.Float64()) < link.Loss
+}
+
 // longestDelay is the most that the link adds to a write, in any round.
 func longestDelay(w workload.Workload) time.Duration {
 	return time.Duration(w.Most(func(t workload.Traffic) float64 { return float64(t.ClientsLink.Delay + t.ClientsLink.Jitter) }))
