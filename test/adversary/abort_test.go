@@ -122,10 +122,7 @@ func (r *round) playUntil(s stage) ([]inputOnion, error) {
 	r.tell("signature", r.sign(r.keys))
 	alice, bob := r.couple()
 	inputs := []inputOnion{r.wrap(r.route, alice, bob), r.wrap(r.route, bob, alice)}
-	batch, err := r.deal(inputs)
-	if err != nil {
-		return nil, err
-	}
+	batch := r.deal(inputs)
 	switch s {
 	case shardMissing:
 		return inputs, r.withhold(s, "output", outputs(batch), r.forward())

@@ -51,6 +51,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/publish": own(operator),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
+		"/epochshare/R": own(replica), "/expiry": own(gateway), "/load": own(gateway),
 		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 

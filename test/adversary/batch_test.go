@@ -42,8 +42,7 @@ func TestOneRoundUnderEveryAttack(t *testing.T) {
 		b.must(r.agree(r.anyKey))
 		r.signAnotherSetFirst()
 		inputs := r.copies()
-		batch, err := r.deal(inputs)
-		b.must(err)
+		batch := r.deal(inputs)
 		b.must(r.feed(batch))
 		r.checkOneSetSigned()
 		out, err := r.take(b.forward())
@@ -87,14 +86,14 @@ func (r *round) copies() []inputOnion {
 	}
 	// X25519 gives the same shared secret for each of these ephemeral keys.
 	for _, key := range reencodings(onion.PublicKey(original.sealed)) {
-		p := inputOnion{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys}
+		p := inputOnion{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), shard: original.shard, keys: original.keys}
 		inputs = append(inputs, slices.Repeat([]inputOnion{p}, shards)...)
 	}
 	for _, key := range smallOrder() {
-		inputs = append(inputs, inputOnion{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), keys: original.keys})
+		inputs = append(inputs, inputOnion{sealed: slices.Concat(key[:], original.sealed[onion.KeySize:]), shard: original.shard, keys: original.keys})
 	}
 	for k := range original.sealed {
-		p := inputOnion{sealed: bytes.Clone(original.sealed), keys: original.keys}
+		p := inputOnion{sealed: bytes.Clone(original.sealed), shard: original.shard, keys: original.keys}
 		p.sealed[k] ^= 1
 		inputs = append(inputs, p)
 	}
@@ -177,7 +176,7 @@ func (r *round) provoke(taken *atomic.Bool, e exit, workers []netconf.ID) {
 // appendLate is the only way to change position 1's batch from outside.
 func (r *round) appendLate(workers []netconf.ID) {
 	late, _ := r.couple()
-	sealed := r.wrap(r.route, late, nil).sealed // it is assigned to one of the shards
+	sealed := r.wrap(r.route, late, nil).sealed
 	for i := range shards * netconf.LogsPerShard {
 		for _, id := range workers {
 			call := rpc.Call{To: id, Path: r.path("append", i), Body: sealed, Limit: limit}
@@ -205,15 +204,18 @@ func (b *fixture) holdCommit() (commit func()) {
 
 // outcomes returns what position 1's gateways tell the onions' senders.
 func (r *round) outcomes(inputs []inputOnion) []wire.Outcome {
-	ids := make([]onion.ID, len(inputs))
-	got := make([]wire.Outcome, len(inputs))
-	for k, p := range inputs {
-		ids[k] = (*onion.Onion)(p.sealed).ID()
-	}
 	ctx, cancel := context.WithDeadline(r.t.Context(), r.Net.Cutoff(r.number).Add(time.Minute))
 	defer cancel()
-	gateway := relay.New(r.Net, r.as(1, netconf.Gateway))
-	if err := gateway.Outcomes(ctx, r.number, ids, func(k int, o wire.Outcome) { got[k] = o }); err != nil {
+	gateway := relay.New(r.Net, r.all(netconf.Gateway)[0], r.as(1, netconf.Gateway))
+	end, err := gateway.End(ctx, r.number)
+
+	got := make([]wire.Outcome, len(inputs))
+	for k := 0; k < len(inputs) && err == nil; k++ {
+		var answers relay.Answers
+		answers, err = gateway.Lookup(ctx, end, int(inputs[k].shard), []onion.ID{inputs[k].id()}, nil)
+		answers.Outcome(0, &got[k])
+	}
+	if err != nil {
 		r.t.Errorf("round %d has no outcome: %v", r.number, err)
 	}
 	return got

@@ -35,8 +35,7 @@ func TestTheBoardOfAnHonestLastPosition(t *testing.T) {
 	for range 300 {
 		inputs = append(inputs, r.wrap(r.route, source, nobody))
 	}
-	batch, err := r.deal(inputs)
-	b.must(err)
+	batch := r.deal(inputs)
 	board := exit{"board", b.as(1, netconf.Worker)}
 
 	// A part made from some of the shards would lack the others' fakes.

@@ -90,7 +90,7 @@ func (r *round) replies(v view) [][]byte {
 				reply = partner[:]
 			}
 			for p := onion.Positions; p > r.honest; p-- {
-				reply = seal(at.keys[p-1], reply)
+				reply = seal(p, at.keys, reply)
 			}
 			all[j] = append(all[j], reply...)
 		}
@@ -98,20 +98,21 @@ func (r *round) replies(v view) [][]byte {
 	return all
 }
 
-func seal(key onion.ReplyKey, inner []byte) []byte {
-	sealed := make([]byte, len(inner)+onion.TagSize)
-	key.Seal(sealed, inner)
+// seal adds one position's layer to a reply.
+func seal(position int, keys onion.ReplyKeys, inner []byte) []byte {
+	sealed := make([]byte, onion.ReplySizeAt(position))
+	onion.SealReplies(sealed, position, keys[position-1:position], func(int) []byte { return inner })
 	return sealed
 }
 
 // replyTo finds the reply to one of the onions that were submitted.
 func (r *round) replyTo(p inputOnion, back [][]byte) []byte {
+	if r.honest == 1 {
+		id, table := p.id(), back[p.shard]
+		return nt.Must(intake.Lookup(bytes.NewReader(table), int64(len(table)), id[:]))[1:]
+	}
 	i := slices.IndexFunc(r.batch, func(shard []byte) bool { return bytes.Contains(shard, p.sealed) })
 	shard, size := back[i], onion.ReplySizeAt(r.honest)
-	if r.honest == 1 {
-		id := (*onion.Onion)(p.sealed).ID()
-		return nt.Must(intake.Lookup(bytes.NewReader(shard), int64(len(shard)), id[:]))[1:]
-	}
 	k := bytes.Index(r.batch[i], p.sealed) / len(p.sealed)
 	return slices.Concat(shard[min(len(shard), k*size):min(len(shard), (k+1)*size)], make([]byte, size))[:size]
 }
@@ -128,7 +129,7 @@ func (r *round) checkReplies(inputs []inputOnion, back [][]byte) {
 		}
 		senders[string(reply)] = p.sealed
 		for before := r.honest - 1; before >= 1; before-- {
-			reply = seal(p.keys[before-1], reply)
+			reply = seal(before, p.keys, reply)
 		}
 		if body, ok := p.keys.Open(onion.Reply(reply)); ok != (p.want != nil) || ok && body != *p.want {
 			wrong++

@@ -18,9 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -46,17 +44,15 @@ func (b *fixture) workersLogged(text string) bool {
 func TestDuplicatesAcrossShardsAreRefused(t *testing.T) {
 	eachHonest(t, func(t *testing.T, honest int) {
 		b := newFixture(t, honest, 150*time.Second, 25*time.Second)
+		b.holdCommit()
 		r := b.openRound()
 		alice, bob := r.couple()
-		hers := r.wrap(r.route, alice, bob).sealed
-
 		if honest == 1 {
-			if accepting := r.shardsThatAccept(hers); len(accepting) != 1 {
-				t.Errorf("her onion was accepted into shards %v, want exactly one", accepting)
-			}
+			r.copyIntoOtherShards(alice, bob)
 			return
 		}
 
+		hers := r.wrap(r.route, alice, bob).sealed
 		b.must(r.feed(slices.Repeat([][]byte{hers}, shards)))
 		ctx, cancel := context.WithCancel(r.ctx)
 		var wg sync.WaitGroup
@@ -77,21 +73,28 @@ func TestDuplicatesAcrossShardsAreRefused(t *testing.T) {
 	})
 }
 
-// shardsThatAccept offers an onion to every intake log, as a gateway.
-func (r *round) shardsThatAccept(sealed []byte) (accepting []int) {
-	assignment := nt.Must(logged(r, record.Intake))
-	for log, holders := range assignment.Logs {
-		call := rpc.Call{To: record.Workers(holders[0].Worker)[0], Path: r.path("append", log), Body: sealed, Limit: 4}
-		var err error
-		poll(r.ctx, 100*time.Millisecond, func() bool {
-			_, err = r.as(1, netconf.Gateway).Do(r.ctx, call)
-			return err == nil || errors.Is(err, rpc.ErrBadRequest)
-		})
-		if err == nil && !slices.Contains(accepting, log%shards) {
-			accepting = append(accepting, log%shards)
+// copyIntoOtherShards plays a gateway, which can append any onion to any shard. Alice's is in all of them, and
+// Carol's in all but its own. No copy may open, so Carol must be missing from the output, and none may take Alice's reply.
+func (r *round) copyIntoOtherShards(alice, bob *user) {
+	carol, _ := r.couple()
+	inputs := []inputOnion{r.wrap(r.route, alice, bob), r.wrap(r.route, bob, alice)}
+	for _, original := range []inputOnion{inputs[0], r.wrap(r.route, carol, nil)} {
+		for step := uint16(1); step < shards; step++ {
+			inputs = append(inputs, inputOnion{sealed: original.sealed, shard: (original.shard + step) % shards, keys: original.keys})
 		}
 	}
-	return accepting
+
+	r.must(r.learnSecret())
+	r.must(r.feed(r.deal(inputs)))
+	output, err := r.take(r.forward())
+	r.must(err)
+	v := r.peel(output)
+	r.count(v)
+
+	r.tell("reply", pieces(r.replies(v)))
+	tables, err := r.take(r.back())
+	r.must(err)
+	r.checkReplies(inputs, tables)
 }
 
 // A corrupt position 1 reads position 2's output, and so knows which of its own
@@ -115,7 +118,7 @@ func TestAnUnloggedInputGivesNoSecondLookAtTheShuffle(t *testing.T) {
 	for range 2 * perShard * shards {
 		inputs = append(inputs, r.wrap(r.route, &user{inner: random(onion.SizeAt(honest + 1))}, nil))
 	}
-	b.must(r.feed(nt.Must(r.deal(inputs))))
+	b.must(r.feed(r.deal(inputs)))
 	output, err := r.take(b.forward())
 	b.must(err)
 

@@ -265,9 +265,12 @@ func (u *user) body() onion.Body { return onion.Body(u.core[onion.MailboxSize:])
 // An inputOnion is an onion as it enters the honest position.
 type inputOnion struct {
 	sealed []byte
+	shard  uint16 // the one that it is sent to, at position 1
 	keys   onion.ReplyKeys
 	want   *onion.Body // its reply; nil if it should not open
 }
+
+func (p inputOnion) id() onion.ID { return (*onion.Onion)(p.sealed).ID(p.shard) }
 
 func (r *round) couple() (alice, bob *user) {
 	var users [2]user
@@ -282,16 +285,17 @@ func (r *round) couple() (alice, bob *user) {
 // wrap adds the honest position's layer, with a new ephemeral key each time.
 func (r *round) wrap(route *onion.Route, u, partner *user) inputOnion {
 	p := inputOnion{sealed: slices.Concat(make([]byte, onion.KeySize), u.inner, make([]byte, onion.TagSize)), keys: u.keys}
-	p.keys[r.honest-1] = route.Seal(p.sealed, r.honest, random(onion.KeySize))
+	p.shard = uint16(random(1)[0] % shards)
+	p.keys[r.honest-1] = route.To(p.shard).Seal(p.sealed, r.honest, random(onion.KeySize))
 	if partner != nil {
 		p.want = new(partner.body())
 	}
 	return p
 }
 
-// deal puts each onion in the only shard that accepts it. Position 1 gets every
-// duplicate of an onion, while the other positions accept only one.
-func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
+// deal puts each onion in its shard. Position 1 gets every duplicate of an onion, while the
+// other positions accept only one.
+func (r *round) deal(inputs []inputOnion) [][]byte {
 	var onions [][]byte
 	for _, p := range inputs {
 		onions = append(onions, p.sealed)
@@ -301,17 +305,11 @@ func (r *round) deal(inputs []inputOnion) ([][]byte, error) {
 		for i, shard := range upstream.Arrange(onions, shards) {
 			r.batch[i] = append(r.batch[i], shard...)
 		}
-		return r.batch, nil
+		return r.batch
 	}
 
-	assignment, err := logged(r, record.Intake)
-	if err != nil {
-		return nil, err
+	for _, p := range inputs {
+		r.batch[p.shard] = append(r.batch[p.shard], p.sealed...)
 	}
-	shardOf := assignment.ShardKey.Chooser(assignment.Shards())
-	for _, o := range onions {
-		i := shardOf((*onion.Onion)(o).ID())
-		r.batch[i] = append(r.batch[i], o...)
-	}
-	return r.batch, nil
+	return r.batch
 }

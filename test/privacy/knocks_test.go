@@ -159,7 +159,7 @@ func (tr *trial) post(t *testing.T, boxes [][][]byte, name ...any) (found []sigh
 	for i, shard := range boxes {
 		var onions [][]byte
 		for _, box := range shard {
-			onions = append(onions, tr.draw(i, func() []byte { return tr.seal(slices.Concat(mailbox[:], box), random) }))
+			onions = append(onions, tr.draw(i, func() []byte { return tr.seal(i, slices.Concat(mailbox[:], box), random) }))
 		}
 		inputs[i] = slices.Concat(tr.sort(onions)...)
 	}
@@ -238,9 +238,9 @@ func TestACopiedKnockAppearsOnce(t *testing.T) {
 		fakes, _ := tr.knocks(make([][]byte, shards))
 		core, inner := knock(tr.route, random), make([]byte, onion.SizeAt(honest+1))
 		tr.route.WrapFrom(inner, honest+1, &core, randomBytes(random, onion.Positions*onion.KeySize))
-		original, inputs := tr.seal(inner, random), make([][]byte, shards)
+		original, inputs := tr.seal(0, inner, random), make([][]byte, shards)
 		for i := range inputs {
-			rewrap := func() []byte { return tr.seal(inner, random) }
+			rewrap := func() []byte { return tr.seal(i, inner, random) }
 			onions := [][]byte{tr.draw(i, rewrap), tr.draw(i, rewrap)}
 			if honest == 1 || upstream.ShardOf(original, shards) == i { // the others refuse it elsewhere
 				onions = append(onions, slices.Repeat([][]byte{original}, 250)...)
@@ -264,7 +264,7 @@ func TestNoMailboxOneBitFromTheBoardIsPublished(t *testing.T) {
 	for bit := range 8 * onion.MailboxSize {
 		core := knock(tr.route, random)
 		core[bit/8] ^= 1 << (bit % 8)
-		onions = append(onions, tr.seal(core[:], random))
+		onions = append(onions, tr.seal(0, core[:], random))
 	}
 	_, fakes := tr.knocks([][]byte{nil})
 	if _, got := tr.knocks(upstream.Arrange(onions, 1)); got != fakes {

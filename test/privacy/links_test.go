@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -124,8 +122,8 @@ func (w *wiretap) play(ctx context.Context, who crowd, last uint64) (played, err
 	return round, errors.New("it did not commit")
 }
 
-// visit runs client k's round. Its byte count excludes the frames that depend only on
-// timing: the greeting, waiting frames, and the receipt with its ticket, which may come too late.
+// visit runs client k's round. Its byte count excludes the messages that depend only on
+// timing: the Welcome, and Answers, which may come too late.
 func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secret *[32]byte, knocks bool) (met bool, err error) {
 	n, m := w.cluster.Net, new(meter)
 	gateway := k / 2 % len(n.Newest().Positions[0].Gateways)
@@ -138,85 +136,52 @@ func (w *wiretap) visit(ctx context.Context, v *visit, round uint64, k int, secr
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	messages := bufio.NewReaderSize(conn, 1<<15)
+	conn.Write(wire.AppendFramed(nil, wire.Greeting(round)))
+	message, err := wire.ToClient().Read(messages)
+	if err != nil {
+		return false, err
+	}
+	welcome, err := wire.ParsePlainWelcome(message)
+	if err != nil || !welcome.HasKeys || !welcome.Status.BringsTicket() {
+		return false, fmt.Errorf("a client was welcomed with %v: %v", welcome.Status, err)
+	}
 	m.take()
-	var route *onion.Route
-	var drop onion.Drop
-	var keys onion.ReplyKeys
-	var greeting wire.Ticket
-	frames := bufio.NewReaderSize(conn, 1<<15)
-	for done := false; !done || frames.Buffered() > 0; {
-		f, err := wire.Read(frames)
-		if err != nil {
+
+	route := nt.Must(n.Route(welcome.Keys.Announcement(n.ID, round)))
+	drop := route.Drop(secret, k%2 == 0)
+	core := drop.Seal(new(onion.Payload))
+	if knocks {
+		core = knock(route, rand.Reader)
+	}
+	o, keys, _ := route.Wrap(&core, welcome.Shard, rand.Reader)
+	sealer := wire.Sealer{Random: rand.Reader}
+	x := wire.Exchange{Key: welcome.Credential.Key, Nonce: sealer.NewNonce(), Gateway: uint16(gateway)}
+	request := sealer.Request(make([]byte, wire.LongSize), &x, &welcome.Credential.Ticket, &wire.Request{Kind: wire.Upload, Round: round, Shard: welcome.Shard, Onion: &o})
+	sealer.Flush()
+	v.up, _ = conn.Write(wire.AppendFramed(nil, request))
+
+	for done := false; !done || messages.Buffered() > 0; {
+		if message, err = wire.ToClient().Read(messages); err != nil {
 			return false, err
 		}
-		size := len(wire.Append(nil, f))
-
-		switch f := f.(type) {
-		case wire.Ticket:
-			if greeting != (wire.Ticket{}) {
-				return false, errors.New("a client got a second greeting")
+		if answer, err := x.OpenAnswer(message); err == nil {
+			if answer.Status != wire.Accepted && answer.Status != wire.Entered {
+				return false, fmt.Errorf("a client was told: %v", answer.Status)
 			}
-			greeting = f
-		case wire.Announce:
-			if f.Keys.Round == round {
-				route = nt.Must(n.Route(f.Announcement))
-			}
-		case wire.Sealed:
-			outcome, err := readResponse(f, &greeting.Key, gateway)
-			if err != nil {
-				return false, err
-			}
-			if outcome == nil {
-				break
-			}
-			body, genuine := keys.Open(outcome.Reply)
-			if _, met = drop.Open(body); !genuine {
-				return false, fmt.Errorf("a client was told: %v", outcome.Status)
-			}
-			done = true
+			v.down -= wire.PrefixSize + wire.AnswerSize
 			continue
-		default:
-			return false, fmt.Errorf("a client got %+v", f)
 		}
-		v.down -= size
 
-		if route != nil && v.up == 0 {
-			drop = route.Drop(secret, k%2 == 0)
-			core := drop.Seal(new(onion.Payload))
-			if knocks {
-				core = knock(route, rand.Reader)
-			}
-			upload := wire.Upload{Round: round}
-			upload.Onion, keys, _ = route.Wrap(&core, rand.Reader)
-			request := ticket.AppendRequest(nil, &greeting.Ticket, &greeting.Key, gateway, ticket.RequestID{}, wire.Append(nil, upload), 0)
-			v.up, _ = conn.Write(wire.Append(nil, wire.Sealed(request)))
+		outcome, err := x.OpenOutcome(message, round, keys[0].Sealed)
+		body, genuine := keys.Open(outcome.Reply)
+		if !genuine {
+			return false, fmt.Errorf("a client was told %v: %v", outcome.Status, err)
 		}
+		_, met = drop.Open(body)
+		done = true
 	}
 	v.down += m.take().plaintext()
 	return met, nil
-}
-
-// readResponse returns the Outcome in a response, or nil if the response is one of those
-// that depend only on timing.
-func readResponse(response wire.Sealed, key *ticket.ClientKey, gateway int) (*wire.Outcome, error) {
-	rest, err := ticket.OpenResponse(response, key, gateway)
-	var frames []wire.Frame
-	var shape string
-	for err == nil && len(rest) > 0 {
-		var f wire.Frame
-		f, rest, err = wire.Parse(rest)
-		frames = append(frames, f)
-		shape += strings.TrimPrefix(fmt.Sprintf("%T;", f), "wire.")
-	}
-	if err != nil {
-		return nil, err
-	}
-
-	switch shape {
-	case "Outcome;":
-		return new(frames[0].(wire.Outcome)), nil
-	case "Waiting;", "Accepted;Ticket;", "Accepted;Ticket;Announce;":
-		return nil, nil
-	}
-	return nil, fmt.Errorf("a client got %+v", frames)
 }

@@ -24,6 +24,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
 
@@ -32,13 +33,13 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment roster working freeze received input replies outcome commits")
+	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment roster working freeze received input replies outcome commits expiry")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
-		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds ShardKey PageDigests PageBoxes Kept Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds Absent Before Signature PageDigests PageBoxes Kept Logs UpstreamKey`)
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
 	syncFields = strings.Fields("Edition Digest Renewals Version")
-	// These have one length of request and of answer; a share has two.
-	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout rollcall linktest")
+	// These have one length of request and of answer; a share has two, and a share of a ticket key three.
+	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout rollcall linktest load epochshare")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.
@@ -159,7 +160,7 @@ func (v *view) checkBodies(t *testing.T) {
 			if lengths := [2]int{asked, got}; !slices.Contains(fixed[x.endpoint], lengths) {
 				fixed[x.endpoint] = append(fixed[x.endpoint], lengths)
 			}
-			ok = len(fixed[x.endpoint]) == 1 || x.endpoint == "share" && len(fixed[x.endpoint]) == 2
+			ok = len(fixed[x.endpoint]) <= max(1, map[string]int{"share": 2, "epochshare": 3}[x.endpoint])
 		}
 		if !ok {
 			failures = append(failures, fmt.Sprintf("no rule allows %v to ask %v for /%s/%d%v with %d bytes and get %d: %.200q",
@@ -169,13 +170,12 @@ func (v *view) checkBodies(t *testing.T) {
 	report(t, failures, len(v.exchanges))
 }
 
-// isPollAnswerFor checks that only position 1's gateways get ticket keys, and only its replicas
-// their salts. Each of those has a fixed length. A stale replica must send neither.
+// isPollAnswerFor checks that only position 1's gateways get ticket keys. Each has a fixed
+// length. A stale replica must send none.
 func isPollAnswerFor(caller netconf.ID, body []byte) bool {
-	const saltSize = 8 + 8 + 32
 	var answer struct {
-		Config, TicketKeys, Salts []byte
-		Stale                     bool
+		Config, TicketKeys []byte
+		Stale              bool
 	}
 	if json.Unmarshal(body, &answer) != nil {
 		return false
@@ -183,14 +183,12 @@ func isPollAnswerFor(caller netconf.ID, body []byte) bool {
 
 	allowed := strings.Fields("UnixNano Agreed Healthy Config Stale")
 	if caller.Role == netconf.Gateway {
-		allowed = append(allowed, "Bulletin") // while a worker cannot work
+		allowed = append(allowed, "Bulletin", "Reserved", "Shed") // while a worker cannot work, or the position is overloaded
 	}
-	secrets := map[netconf.Role]string{netconf.Gateway: "TicketKeys", netconf.Replica: "Salts"}
-	if field, ok := secrets[caller.Role]; ok && caller.Position == 1 && !answer.Stale {
-		allowed = append(allowed, field)
+	if caller.Role == netconf.Gateway && caller.Position == 1 && !answer.Stale {
+		allowed = append(allowed, "TicketKeys")
 	}
-	return onlyFields(body, allowed) && len(answer.Config) == sha256.Size &&
-		len(answer.TicketKeys)%record.TicketKeySize == 0 && len(answer.Salts)%saltSize == 0
+	return onlyFields(body, allowed) && len(answer.Config) == sha256.Size && len(answer.TicketKeys)%api.TicketKeySize == 0
 }
 
 var jsonField = regexp.MustCompile(`"([^"]*)":`)

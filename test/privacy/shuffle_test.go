@@ -31,7 +31,7 @@ func (tr *trial) trace(t *testing.T, marks [][][]byte, random *rand.ChaCha8) (fo
 	for i, shard := range marks {
 		var onions [][]byte
 		for _, mark := range shard {
-			o := tr.draw(i, func() []byte { return tr.seal(mark, random) })
+			o := tr.draw(i, func() []byte { return tr.seal(i, mark, random) })
 			number[string(o)] = len(number)
 			onions = append(onions, o)
 		}

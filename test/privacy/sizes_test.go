@@ -75,7 +75,7 @@ func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
 			copies := slices.Repeat([][]byte{slices.Repeat(one, n/shards)}, shards)
 			if honest > 1 { // there the bytes must differ, but what they open to need not
 				inner := randomBytes(random, onion.SizeAt(honest+1))
-				copies = tr.fill(n, func(int) []byte { return tr.seal(inner, random) })
+				copies = tr.fill(n, func(int) []byte { return tr.seal(0, inner, random) })
 			}
 			for name, inputs := range map[string][][]byte{
 				"nobody talks":            tr.deal(silent, random),

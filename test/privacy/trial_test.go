@@ -73,10 +73,10 @@ func newTrial(honest, shards int, distribution noise.Distribution, secret *mix.S
 	return tr
 }
 
-// seal puts the honest position's layer around any bytes of the right length.
-func (tr *trial) seal(inner []byte, random *rand.ChaCha8) []byte {
+// seal puts the honest position's layer around any bytes of the right length. Only position 1's names the shard.
+func (tr *trial) seal(shard int, inner []byte, random *rand.ChaCha8) []byte {
 	buf := slices.Concat(make([]byte, onion.KeySize), inner, make([]byte, onion.TagSize))
-	tr.route.Seal(buf, tr.honest, randomBytes(random, onion.KeySize))
+	tr.route.To(uint16(shard)).Seal(buf, tr.honest, randomBytes(random, onion.KeySize))
 	return buf
 }
 
@@ -116,7 +116,11 @@ var desk = sync.OnceValue(func() onion.PublicKey { return new(onion.PrivateKey{1
 // gives them to the shards in turn.
 func (tr *trial) deal(cores []onion.Core, random *rand.ChaCha8) [][]byte {
 	return tr.fill(len(cores), func(k int) []byte {
-		whole, _, _ := tr.route.Wrap(&cores[k], random)
+		var shard uint16
+		if tr.honest == 1 {
+			shard = uint16(k % tr.mixer.Shards)
+		}
+		whole, _, _ := tr.route.Wrap(&cores[k], shard, random)
 		o := whole[:]
 		for p := 1; p < tr.honest; p++ {
 			if tr.openers[p] == nil {

@@ -96,24 +96,16 @@ func TestAHostileFileCostsLittleMemory(t *testing.T) {
 		"the most IPv6 addresses": nt.Must(largest(netconf.Node{Address: "[::]:1"}, 400).Marshal()),
 	} {
 		n, _ := nt.Found()
-		frames := nt.Must(wire.Pack(1, text))
+		file := nt.Must(wire.PackEdition(text))
 		wantCheapRefusal(t, name, func() error {
 			_, err := n.Adopt(text)
 			return err
 		})
 		wantCheapRefusal(t, name+", compressed", func() error {
-			_, err := n.Adopt(nt.Must(wire.Unpack(joinSlices(frames))))
+			_, err := n.Adopt(nt.Must(wire.UnpackEdition(file)))
 			return err
 		})
 	}
-}
-
-func joinSlices(frames []byte) (joined []byte) {
-	size := len(wire.Append(nil, wire.Edition{}))
-	for f := range slices.Chunk(frames, size) {
-		joined = append(joined, f[size-wire.SliceSize:]...)
-	}
-	return joined
 }
 
 // A corrupt position can sign any revocations of its own, each under a costly issuer.

@@ -50,7 +50,7 @@ func FuzzAnnouncement(f *testing.F) {
 			t.Fatalf("genuine: %v; error: %v", a == genuine, err)
 		}
 		if route, err := n.Route(nt.Announce(a.Keys, founders)); err == nil {
-			route.Wrap(new(onion.Core), bytes.NewReader(b))
+			route.Wrap(new(onion.Core), 0, bytes.NewReader(b))
 		}
 	})
 }
