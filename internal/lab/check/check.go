@@ -188,7 +188,7 @@ func (c *checker) readOutside(run Run, record Record) error {
 		if err != nil {
 			return err
 		}
-		c.requests.add(e)
+		c.requests.add(0, e)
 		switch e.Kind {
 		case Accepted, Outcome:
 			c.add(Stray, 0, e.Client)

@@ -66,6 +66,8 @@ const (
 	Unpaid
 	// Entered is an Answer that keeps the upload for the draw.
 	Entered
+	// Resumed is a client that waits for the round getting a new connection, or a Welcome.
+	Resumed
 )
 
 // A Counter is a total that the generators keep. No promise depends on one.
@@ -101,8 +103,9 @@ const (
 
 // The marks of a message.
 const (
-	Raw    Marks = Malformed << (1 + iota) // the request, or the one that was answered, bypassed the client library
-	Proved                                 // position 1 has signed what the Outcome denies
+	Raw          Marks = Malformed << (1 + iota) // the request, or the one that was answered, bypassed the client library
+	Proved                                       // position 1 has signed what the Outcome denies
+	OnConnection                                 // the request is no datagram
 )
 
 // A Digest stands for a body.

@@ -127,7 +127,7 @@ func (c *checker) read(round uint64, record Record) error {
 			return fmt.Errorf("round %d of the record names client %d, of %d", round, e.Client, len(c.clients))
 		}
 		s := &c.clients[e.Client]
-		c.requests.add(e)
+		c.requests.add(round, e)
 		s.library.note(e)
 		switch s.id = e.Client; e.Kind {
 		case Built:
@@ -157,7 +157,7 @@ func (c *checker) read(round uint64, record Record) error {
 			s.wrongReason = s.wrongReason || (s.mustBeRefused() && e.Status != s.demanded && e.Status != wire.Renew)
 		case Entered:
 			s.entered = true
-		case Asked, Restarted:
+		case Asked, Restarted, Resumed:
 		case Stalled:
 			s.stalled = true
 		case Outcome:

@@ -4,13 +4,20 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// The most requests that the client library may send in a period, whatever happens. Gateways are provisioned
-// for these numbers, so they are stated here, and not taken from the code under test.
+// The moments that a client's timetable has in a period, whatever happens. Gateways are provisioned for these
+// numbers, so they are derived here from docs/protocol.md, and not taken from the code under test.
 const (
-	maxLong  = 6 // uploads, and questions for keys
-	maxShort = 9 // claims
+	// maxLong is two questions for keys, five uploads, and one try at home or of datagrams.
+	maxLong = 2 + 5 + 1
+	// maxShort is the hedged claim, the claims whose gaps double from 0.4 s to half of a period of up to a minute,
+	// and two for old rounds.
+	maxShort = 1 + 7 + 2
+	// At each moment a client sends at most one datagram, and one request on each of its connections.
+	maxConnections = 2
 )
 
 // keysAhead is the most periods before a round's own in which a request can name it.
@@ -29,12 +36,38 @@ type requestCounts struct {
 	counts []requestCount
 }
 
-type requestCount struct{ long, short, restarts uint8 }
+// A requestCount has the requests by datagram first, and then those on connections.
+type requestCount struct {
+	long, short [2]uint8
+	// A round's request is sent again at once on a new connection, or with a new chain. An outcome that
+	// ends a wait, or that needs a second gateway's word, brings one claim forward.
+	resumed, prompted uint8
+	restarts          uint8
+}
+
+func (n requestCount) withinBounds() bool {
+	for transport, paths := range [...]int{1, maxConnections} {
+		timetables := paths * (1 + int(n.restarts))
+		if int(n.long[transport]) > timetables*maxLong+int(n.resumed) {
+			return false
+		}
+		if int(n.short[transport]) > timetables*maxShort+int(n.resumed)+paths*int(n.prompted) {
+			return false
+		}
+	}
+	return true
+}
 
 func plus(a, b uint8) uint8 { return uint8(min(int(a)+int(b), math.MaxUint8)) }
 
 func (n *requestCount) add(m requestCount) {
-	*n = requestCount{plus(n.long, m.long), plus(n.short, m.short), plus(n.restarts, m.restarts)}
+	for k := range n.long {
+		n.long[k] = plus(n.long[k], m.long[k])
+		n.short[k] = plus(n.short[k], m.short[k])
+	}
+	n.resumed = plus(n.resumed, m.resumed)
+	n.prompted = plus(n.prompted, m.prompted)
+	n.restarts = plus(n.restarts, m.restarts)
 }
 
 func newRequestCounts(run Run) requestCounts {
@@ -64,15 +97,24 @@ func (r *requestCounts) in(period int64) []requestCount {
 	return r.counts
 }
 
-// add ignores an event that is not its concern.
-func (r *requestCounts) add(e Event) {
+// add takes an event of a round, and ignores one that is not its concern.
+func (r *requestCounts) add(round uint64, e Event) {
 	var n requestCount
-	switch e.Kind {
-	case Uploaded, Asked:
-		n.long = 1
-	case Claimed:
-		n.short = 1
-	case Restarted:
+	transport := 0
+	if e.Marks&OnConnection != 0 {
+		transport = 1
+	}
+
+	switch kind := e.Kind; {
+	case kind == Uploaded, kind == Asked:
+		n.long[transport] = 1
+	case kind == Claimed:
+		n.short[transport] = 1
+	case kind == Resumed:
+		n.resumed = 1
+	case kind == Delivered && r.periodOf(e.At) > int64(round)+1, kind == Outcome && e.Status != wire.Replied:
+		n.prompted = 1
+	case kind == Restarted:
 		n.restarts = 1
 	default:
 		return
@@ -98,8 +140,7 @@ func (r *requestCounts) judge(report *Report, before int64) {
 			break
 		}
 		for client, n := range r.byPeriod[period] {
-			lives := 1 + int(n.restarts)
-			if int(n.long) > lives*maxLong || int(n.short) > lives*maxShort {
+			if !n.withinBounds() {
 				report.add(OffTimetable, uint64(max(period, 0)), uint32(client))
 			}
 		}

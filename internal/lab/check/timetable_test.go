@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 func TestTheClientLibraryMustKeepToTheTimetable(t *testing.T) {
@@ -10,6 +12,7 @@ func TestTheClientLibraryMustKeepToTheTimetable(t *testing.T) {
 	times := func(n int, kind Kind, seconds float64, marks Marks) []Event {
 		return slices.Repeat([]Event{{Kind: kind, Client: alice, At: at(2, seconds), Marks: marks}}, n)
 	}
+	lateOutcome := Event{Kind: Delivered, Client: alice, At: at(2, 1), Status: wire.Replied, Body: message(1, bob)}
 	for _, tc := range []struct {
 		name   string
 		events script
@@ -24,6 +27,13 @@ func TestTheClientLibraryMustKeepToTheTimetable(t *testing.T) {
 		{"questions for a round outside the run", script{0: times(maxLong, Asked, -1, 0)}, 1},
 		{"requests that bypass the library", script{2: times(300, Claimed, -1, Raw)}, 0},
 		{"a count past a byte", script{2: times(256, Claimed, -1, 0)}, 1},
+		{"the most on connections too", script{2: slices.Concat(times(maxShort, Claimed, -1, 0), times(2*maxShort, Claimed, -1, OnConnection))}, 0},
+		{"a claim more on connections", script{2: times(2*maxShort+1, Claimed, -1, OnConnection)}, 1},
+		{"an upload more on connections", script{2: times(2*maxLong+1, Uploaded, -1, OnConnection)}, 1},
+		{"a new chain", script{2: slices.Concat(times(1, Resumed, -2, 0), times(maxLong, Uploaded, -1, 0))}, 0},
+		{"a new chain, and an upload more", script{2: slices.Concat(times(1, Resumed, -2, 0), times(maxLong+1, Uploaded, -1, 0))}, 1},
+		{"a late outcome", script{1: {lateOutcome}, 2: times(maxShort+1, Claimed, 1, 0)}, 0},
+		{"a late outcome, and a claim more", script{1: {lateOutcome}, 2: times(maxShort+2, Claimed, 1, 0)}, 1},
 		{"a new library", script{2: slices.Concat(times(1, Restarted, -2, 0), times(2*maxShort, Claimed, -1, 0))}, 0},
 		{"a new library, and a claim more", script{2: slices.Concat(times(1, Restarted, -2, 0), times(2*maxShort+1, Claimed, -1, 0))}, 1},
 	} {

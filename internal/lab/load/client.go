@@ -345,8 +345,11 @@ func (l *loop) churn(c *client, round uint64, part *workload.Part) {
 	l.step(c)
 }
 
-// rejoined ends the time for which churn has kept a client away.
+// rejoined follows a new connection, or a Welcome. It ends the time for which churn has kept a client away.
 func (l *loop) rejoined(c *client) {
+	for _, p := range c.pending {
+		l.g.recorder.mark(p.plan.round, int(c.number), check.Resumed)
+	}
 	for _, round := range l.dropped[c.index] {
 		l.g.recorder.mark(round, int(c.number), check.Rejoined)
 	}

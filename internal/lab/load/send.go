@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -52,7 +53,11 @@ func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
 		r.exchange = c.machine.Exchange()
 		r.kind = wire.Kind(a.Message)
 		out.pays = paidBy(r.kind)
-		l.g.recorder.sent(a.Round, int(c.number), a.Gateway, r.kind, now, 0)
+		var marks check.Marks
+		if a.Kind == core.Write {
+			marks = check.OnConnection
+		}
+		l.g.recorder.sent(a.Round, int(c.number), a.Gateway, r.kind, now, marks)
 	}
 
 	if a.Kind == core.Write {
