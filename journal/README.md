@@ -372,7 +372,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 182 | [A late edition with a new signing key took away a ticket key that was in use](bug-182-late-rekey-drops-a-ticket-key.md) | fixed |
 | 183 | [After a partition healed, handshakes between the servers kept them overloaded](bug-183-overload-after-a-partition.md) | fixed |
 | 184 | [Hung disks cost rounds on servers with little processor time to spare](bug-184-hung-disks-on-busy-processors.md) | **open in part** |
-| 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | **open in part** |
+| 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | fixed |
 | 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
 | 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | **open in part** |
 | 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | fixed |
