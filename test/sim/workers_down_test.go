@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry"
 )
@@ -190,6 +192,12 @@ func TestTheZeroClaimNeedsNoWorker(t *testing.T) {
 		_, keepers := serversKeepers(w, new(parcel))
 		w.change(func() { stopBoth(w, [2]*node{keepers[0], keepers[1]}) })
 		w.commitOnions(ctx, 27)
-		wantStatus(t, "the zero ID", w.claimAnew(1, new(parcel)), wire.NotIncluded)
+
+		asking, stop := context.WithTimeout(ctx, period)
+		defer stop()
+		c := w.newSession(session.Config{}, false)
+		w.running.Go(func() { c.Run(asking) })
+		outcome, _ := c.Claim(asking, 1, 0, onion.ID{}, nil)
+		wantStatus(t, "the zero ID", outcome.Status, wire.NotIncluded)
 	})
 }
