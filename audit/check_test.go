@@ -97,7 +97,11 @@ func TestPlantedViolations(t *testing.T) {
 		{"amplified", func(r record) { r["bytes"].N++ }},
 		{"over capacity", func(r record) { crowd(r, 2, 0) }},
 		{"over capacity", func(r record) { crowd(r, 7, 50) }},
-		{"false refusal", func(r record) { r["hang-up"] = &Event{Time: 1500, Kind: "dismissed", Status: 5} }},
+		{"false refusal", func(r record) {
+			r["early"] = &Event{Time: 1500, Kind: "built", Round: 2, Onion: "early"}
+			r["early upload"] = &Event{Time: 1600, Kind: "upload", Round: 2, Onion: "early"}
+			r["early refused"] = &Event{Time: 1700, Kind: "refused", Round: 2, Onion: "early", Status: busy}
+		}},
 		{"false refusal", func(r record) {
 			r["early"] = &Event{Time: 1500, Kind: "built", Round: 2, Onion: "early"}
 			r["early upload"] = &Event{Time: 1600, Kind: "upload", Round: 2, Onion: "early"}
@@ -112,7 +116,7 @@ func TestPlantedViolations(t *testing.T) {
 		{"ticket lost", func(r record) { r["ticket"].Status = 0 }},
 		{"ticket lost", func(r record) { r["ticket"].Status = renew }},
 		{"ticket lost", func(r record) { r["ticket"].Kind = "renew" }},
-		{"ticket kept", func(r record) { r["ticket"].N = -1; r["ticket"].Asked = -30000 }},
+		{"ticket lost", func(r record) { r["ticket"].N, r["ticket"].Status = -1, renew }},
 		{"repeat refused", func(r record) { r["replay answer"].Time = 3200 }},
 		{"second onion", func(r record) { r["extra refused"].Kind = "accepted" }},
 		{"false refusal", func(r record) { r["replay answer"].Status = second }},
@@ -137,7 +141,7 @@ func TestPlantedViolations(t *testing.T) {
 		}},
 		{"late accepted", func(r record) { r["accepted tardy"].Kind = "accepted" }},
 		{"late accepted", func(r record) { r["upload x"].Time = 3020; delete(r, "accepted x") }},
-		{"refused yet included", func(r record) { r["accepted x"].Kind, r["accepted x"].Status = "refused", closed }},
+		{"refused yet included", func(r record) { r["accepted x"].Kind, r["accepted x"].Status = "refused", full }},
 		{"false refusal", func(r record) { r["upload tardy"].Time, r["accepted tardy"].Time = 2800, 2900 }},
 		{"second key set", func(r record) { again(r, "keys 3").Hash = "another" }},
 		{"second version", func(r record) { r["replayed"].Hash = "another" }},

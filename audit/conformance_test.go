@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,8 +24,6 @@ import (
 // errMissed marks what the protocol allows to go wrong in a round. Any other
 // error means that docs/protocol.md and the network disagree.
 var errMissed = errors.New("missed the round")
-
-const malformed = 5 // a reason in Refused
 
 // TestConformance checks single rules of docs/protocol.md against the real programs, with no faults.
 // If a change breaks it, first fix the page, and then fix this client from the page, never from the code.
@@ -54,12 +53,12 @@ func TestConformance(t *testing.T) {
 }
 
 // failOnMisbehaviour takes the record, in which an endpoint notes every bad handshake,
-// frame or response, and how many bytes each address has sent and received.
+// signature or response, and how many bytes each address has sent and received.
 func failOnMisbehaviour(t *testing.T) writer {
 	return func(line []byte) (int, error) {
 		var e Event
 		must(0, json.Unmarshal(line, &e))
-		if e.Kind == "wrong" || e.Kind == "dismissed" || (e.Kind == "bytes" && e.N > e.Sent) {
+		if e.Kind == "wrong" || (e.Kind == "bytes" && e.N > e.Sent) {
 			t.Errorf("a gateway misbehaved: %s", line)
 		}
 		return len(line), nil
@@ -83,26 +82,20 @@ func (c *crowd) newCaller(datagrams bool, gateway int, t *ticket, until float64)
 	return &caller{endpoint: c.newEndpoint(), gateway: gateway, datagrams: datagrams, ticket: t, until: c.at(until)}
 }
 
-// handshake gets a new client its first ticket, from gateway 0.
-func (c *crowd) handshake() (*ticket, error) {
-	k := c.newCaller(false, 0, nil, c.now()+3)
-	defer k.close()
-	k.openStream(0)
-	a, err := k.expect(0, newTicket)
-	return a.ticket, err
-}
-
-// newClient is a caller with a ticket of its own. On TLS that is the greeting's.
-func (c *crowd) newClient(datagrams bool, gateway int, until float64) (k *caller, err error) {
-	k = c.newCaller(datagrams, gateway, nil, until)
+// newClient is a caller with a ticket of its own, from a handshake by its transport.
+func (c *crowd) newClient(datagrams bool, gateway int, until float64) (*caller, error) {
+	k := c.newCaller(datagrams, gateway, nil, until)
 	if datagrams {
-		k.ticket, err = c.handshake()
+		k.shakeHands(gateway)
+	} else {
+		k.openStream(gateway)
 	}
+	_, err := k.next()
 	return k, err
 }
 
-func (k *caller) send(f frame) {
-	r := &request{frame: f, gateway: k.gateway, ticket: k.ticket}
+func (k *caller) send(q question, o *onion) {
+	r := &request{question: q, onion: o, gateway: k.gateway, ticket: k.ticket}
 	if k.datagrams {
 		k.sendDatagram(r)
 	} else {
@@ -111,22 +104,16 @@ func (k *caller) send(f frame) {
 }
 
 // sendPadded sends a datagram of any size.
-func (k *caller) sendPadded(f frame, size int) {
-	if k.socket == nil {
-		k.socket = k.openSocket()
-	}
-	r := &request{frame: f, gateway: k.gateway, ticket: k.ticket}
-	k.write(k.socket, r, k.seal(r, size))
+func (k *caller) sendPadded(q question, size int) {
+	r := &request{question: q, gateway: k.gateway, ticket: k.ticket}
+	k.write(k.ownSocket(), r, padded(k.seal(r), size))
 }
 
 func (k *caller) next() (answer, error) {
 	select {
 	case a := <-k.inbox:
-		if a.kind == newTicket {
+		if a.ticket != nil {
 			k.ticket = a.ticket
-		}
-		if a.kind == refused && a.round == 0 {
-			return a, fmt.Errorf("the gateway refused round 0, for reason %d", a.fields[0])
 		}
 		return a, nil
 	case <-time.After(time.Until(k.until)):
@@ -134,11 +121,10 @@ func (k *caller) next() (answer, error) {
 	}
 }
 
-// expect skips to the round's next frame of one of these kinds. A Ticket names no round.
-func (k *caller) expect(round int, kinds ...byte) (answer, error) {
+// outcome skips to the next Outcome that ends a round.
+func (k *caller) outcome() (answer, error) {
 	for {
-		a, err := k.next()
-		if err != nil || (slices.Contains(kinds, a.kind) && (a.kind == newTicket || a.round == round)) {
+		if a, err := k.next(); err != nil || a.status <= expired {
 			return a, err
 		}
 	}
@@ -148,70 +134,57 @@ func (k *caller) expect(round int, kinds ...byte) (answer, error) {
 func (k *caller) expectSilence() error {
 	select {
 	case a := <-k.inbox:
-		return fmt.Errorf("the gateway sent a further frame, %x", a.bytes())
+		return fmt.Errorf("the gateway sent a further response, with status %d", a.status)
 	case <-time.After(time.Second):
 		return nil
 	}
 }
 
-// exchange sends a request, and waits for a frame of one of these kinds.
-func (k *caller) exchange(f frame, kinds ...byte) (answer, error) {
-	k.send(f)
-	return k.expect(f.round, kinds...)
-}
-
-// A result is the Outcome or Refused that ends an Upload or a Claim.
-type result struct {
-	answer
-	accepted bool // an Accepted came first
-}
-
-func (r result) is(kind, code byte) bool { return r.kind == kind && r.fields[0] == code }
-
-func (r result) String() string {
-	return fmt.Sprintf("type %d, code %d, accepted %v", r.kind, r.fields[0], r.accepted)
-}
-
-func (k *caller) ask(f frame) (r result, err error) {
-	r.answer, err = k.exchange(f, accepted, refused, outcome)
-	if err == nil && r.kind == accepted {
-		r.accepted = true
-		r.answer, err = k.expect(f.round, refused, outcome)
+// upload returns the Answer. A status that the protocol allows in a calm network, other than the wanted one, misses the round.
+func (k *caller) upload(o *onion, want int) (answer, error) {
+	k.send(o.upload(), o)
+	a, err := k.next()
+	switch {
+	case err != nil || a.status == want:
+		return a, err
+	case a.isOutcome || slices.Contains([]int{entered, elsewhere, stalled, otherRound}, a.status):
+		return a, fmt.Errorf("%w: an upload got status %d", errMissed, a.status)
 	}
-	return r, err
+	return a, fmt.Errorf("an upload got status %d, want %d", a.status, want)
 }
 
-// askAnew makes one request as a new client.
-func (c *crowd) askAnew(datagrams bool, gateway int, f frame) (result, error) {
+// claimAnew claims an onion as a new client.
+func (c *crowd) claimAnew(datagrams bool, gateway int, o *onion) (answer, error) {
 	k, err := c.newClient(datagrams, gateway, c.now()+3)
-	if err != nil {
-		return result{}, err
-	}
 	defer k.close()
-	return k.ask(f)
+	if err != nil {
+		return answer{}, err
+	}
+	k.send(o.claim(), o)
+	return k.outcome()
 }
 
-// announcement polls until the gateway has the round's keys.
-func (k *caller) announcement(round int) (*keySet, error) {
+// announcement asks until the gateway has the round's keys, and returns them with the shard that it names.
+func (k *caller) announcement(round int) (*keySet, int, error) {
 	for {
-		a, err := k.exchange(frame{poll, round, nil}, announce, waiting)
+		k.send(keysOf(round), nil)
+		a, err := k.next()
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		if a.kind == announce {
-			return k.known.Load().keySet(a.frame)
+		if a.keys != nil && a.status != otherRound {
+			set, err := k.known.Load().keySet(round, a.keys)
+			return set, a.shard, err
 		}
 		time.Sleep(300 * time.Millisecond)
 	}
 }
 
-func (s *keySet) build(secret []byte, first bool, payload []byte) *onion {
-	o := &onion{round: s.round}
-	o.bytes, o.keys = s.wrap(s.drop(secret, first, payload))
+func (s *keySet) build(shard int, secret []byte, first bool, payload []byte) *onion {
+	o := &onion{round: s.round, shard: shard}
+	o.bytes, o.keys = s.wrap(s.drop(secret, first, payload), shard)
 	return o
 }
-
-func (o *onion) upload() frame { return frame{upload, o.round, o.bytes} }
 
 // A visit is one client's part in one round.
 type visit struct {
@@ -220,11 +193,11 @@ type visit struct {
 	first           bool
 	secret, payload []byte
 	want            []byte // the partner's payload; nil when idle
-	repeats         bool   // uploads again after Accepted
+	repeats         bool   // uploads again once it is accepted
 
 	set    *keySet
 	onion  *onion
-	result result
+	result answer
 	err    error
 }
 
@@ -265,52 +238,47 @@ func (c *crowd) tryRound(round int) error {
 			return err
 		}
 	}
-	for _, check := range []func() error{c.checkTicket, c.checkPadding, c.checkUnsealed} {
+	for _, check := range []func() error{c.checkTicket, c.checkPadding, c.checkBadMessages} {
 		if err := check(); err != nil {
 			return err
 		}
 	}
-	return c.checkFetchRange(round)
+	return c.checkFiles(round)
 }
 
 // run returns nil only if the round committed with the onion in it.
 func (v *visit) run(c *crowd, round int) error {
 	k, err := c.newClient(v.datagrams, v.gateway, float64(round+2))
+	defer k.close()
 	if err != nil {
 		return err
 	}
-	defer k.close()
-	if v.set, err = k.announcement(round); err != nil {
+	set, shard, err := k.announcement(round)
+	if err != nil {
 		return err
 	}
-	v.onion = v.set.build(v.secret, v.first, v.payload)
+	v.set = set
+	v.onion = set.build(shard, v.secret, v.first, v.payload)
 
 	c.sleepUntil(float64(round) - 0.5)
-	if v.repeats {
-		first, err := k.exchange(v.onion.upload(), accepted, refused, outcome)
-		if err != nil || first.kind != accepted {
-			return fmt.Errorf("%w: the first upload got type %d, %v", errMissed, first.kind, err)
-		}
+	if _, err = k.upload(v.onion, accepted); err == nil && v.repeats {
+		_, err = k.upload(v.onion, accepted)
 	}
-	if v.result, err = k.ask(v.onion.upload()); err != nil {
-		return err
+	if err == nil {
+		v.result, err = k.outcome()
 	}
-
-	r := v.result
 	switch {
-	case v.repeats && !r.accepted: // as happens if the Outcome was sent before the repeat arrived
-		return fmt.Errorf("%w: a repeated upload got no second Accepted", errMissed)
-	case r.is(outcome, replied):
-		return nil
-	case r.is(refused, late), r.is(refused, closed), r.is(outcome, aborted), r.is(outcome, notIncluded) && !r.accepted:
-		return fmt.Errorf("%w: %v", errMissed, r)
+	case err != nil || v.result.status == replied:
+		return err
+	case v.result.status == aborted:
+		return fmt.Errorf("%w: it aborted", errMissed)
 	}
-	return fmt.Errorf("an upload got %v", r)
+	return fmt.Errorf("an accepted upload got status %d", v.result.status)
 }
 
 // check reads the reply, and claims it again on the other gateway, by each transport.
 func (v *visit) check(c *crowd) error {
-	body, err := replyBody(v.onion.keys, v.result.fields[1:])
+	body, err := replyBody(v.onion.keys, v.result.reply)
 	_, _, receiveKey := v.set.dropKeys(v.secret, v.first)
 	payload, _ := decrypt(receiveKey, body)
 	switch {
@@ -323,12 +291,12 @@ func (v *visit) check(c *crowd) error {
 	}
 
 	for _, datagrams := range []bool{false, true} {
-		claimed, err := c.askAnew(datagrams, 1-v.gateway, v.onion.claim())
+		claimed, err := c.claimAnew(datagrams, 1-v.gateway, v.onion)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(claimed.bytes(), v.result.bytes()) {
-			return fmt.Errorf("a claim got %x, the upload %x", claimed.bytes(), v.result.bytes())
+		if !bytes.Equal(claimed.reply, v.result.reply) {
+			return fmt.Errorf("a claim got status %d and %x, the upload %x", claimed.status, claimed.reply, v.result.reply)
 		}
 	}
 	return nil
@@ -336,55 +304,53 @@ func (v *visit) check(c *crowd) error {
 
 // checkLate uploads to a round that has committed.
 func (c *crowd) checkLate(datagrams bool, set *keySet) error {
-	o := set.build(random(32), true, make([]byte, 80))
-	r, err := c.askAnew(datagrams, 0, o.upload())
+	o := set.build(0, random(32), true, make([]byte, 80))
+	k, err := c.newClient(datagrams, 0, c.now()+3)
+	defer k.close()
 	if err != nil {
 		return err
 	}
-	if !r.is(refused, late) || r.accepted {
-		return fmt.Errorf("a late upload got %v", r)
-	}
-	if open := number(r.fields[1:9]); open <= set.round || open > c.openRound() {
-		return fmt.Errorf("the refusal says that round %d is open", open)
-	}
-
-	if r, err = c.askAnew(datagrams, 1, o.claim()); err != nil {
+	a, err := k.upload(o, otherRound)
+	if err != nil {
 		return err
 	}
-	if !r.is(outcome, notIncluded) || !bytes.Equal(r.fields[1:], make([]byte, 144)) {
-		return fmt.Errorf("a claim for a refused upload got %x", r.bytes())
+	if a.open <= set.round || a.open > c.openRound() {
+		return fmt.Errorf("the refusal says that round %d is open", a.open)
 	}
-	return nil
+
+	if a, err = c.claimAnew(datagrams, 1, o); err == nil && a.status != notIncluded {
+		return fmt.Errorf("a claim for a refused upload got status %d", a.status)
+	}
+	return err
 }
 
-// checkTicket uploads by datagram, and sends a hedged Claim to another gateway. Each must
-// send the Outcome exactly once. It also takes the ticket that came with Accepted to a TLS
-// connection, which must count as the same client.
+// checkTicket uploads by datagram, and sends a hedged claim to another gateway. Each must send the Outcome exactly once.
+// It also takes the Answer's ticket to a TLS connection, where it must count as the same client.
 func (c *crowd) checkTicket() error {
 	round := c.openRound() + 1
 	c.sleepUntil(float64(round) - 0.9)
 	uploader, err := c.newClient(true, 1, float64(round+2))
+	defer uploader.close()
 	if err != nil {
 		return err
 	}
-	defer uploader.close()
+	set, shard, err := uploader.announcement(round)
+	if err != nil {
+		return err
+	}
 	hedger := c.newCaller(true, 0, uploader.ticket, float64(round+2))
 	defer hedger.close()
 
-	o := &onion{round: round, bytes: random(256)}
-	a, err := uploader.exchange(o.upload(), newTicket, refused, outcome)
-	if err != nil {
+	o := set.build(shard, random(32), true, make([]byte, 80))
+	if _, err := uploader.upload(o, accepted); err != nil {
 		return err
 	}
-	if a.kind != newTicket {
-		return fmt.Errorf("%w: an upload got type %d", errMissed, a.kind)
-	}
-	hedger.sendPadded(o.claim(), hedgeSize)
-	if err := c.checkSecond(1, a.ticket, round); err != nil {
+	hedger.send(o.claim(), o)
+	if err := c.checkSecond(uploader.ticket, set.build(shard, random(32), true, make([]byte, 80))); err != nil {
 		return err
 	}
 
-	pushed, err := uploader.expect(round, outcome)
+	pushed, err := uploader.next()
 	if err != nil {
 		return err
 	}
@@ -392,96 +358,89 @@ func (c *crowd) checkTicket() error {
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(hedged.bytes(), pushed.bytes()) {
-		return fmt.Errorf("a hedged Claim got %x, and the upload %x", hedged.bytes(), pushed.bytes())
+	if !hedged.isOutcome || hedged.status != pushed.status || !bytes.Equal(hedged.reply, pushed.reply) {
+		return fmt.Errorf("a hedged claim got %+v, and the upload %+v", hedged.response, pushed.response)
 	}
 	return errors.Join(hedger.expectSilence(), uploader.expectSilence())
 }
 
-// checkSecond uploads another onion over TLS, with a ticket whose serial has uploaded to that gateway.
-func (c *crowd) checkSecond(gateway int, t *ticket, round int) error {
-	k := c.newCaller(false, gateway, t, float64(round+2))
+// checkSecond uploads another onion over TLS, with a ticket whose chain has uploaded to gateway 1.
+func (c *crowd) checkSecond(t *ticket, o *onion) error {
+	k, err := c.newClient(false, 1, float64(o.round+2))
 	defer k.close()
-	r, err := k.ask(frame{upload, round, random(256)})
-	switch {
-	case err != nil:
-		return err
-	case r.is(refused, late):
-		return fmt.Errorf("%w: %v", errMissed, r)
-	case !r.is(refused, second):
-		return fmt.Errorf("a second onion under the same serial got %v", r)
+	if err == nil {
+		k.ticket = t
+		_, err = k.upload(o, isSecond)
 	}
-	return nil
+	return err
 }
 
 // checkPadding sends authentic datagrams that are one byte too short, which must be ignored.
 func (c *crowd) checkPadding() error {
 	round := c.openRound()
 	k, err := c.newClient(true, 0, float64(round+2))
+	defer k.close()
 	if err != nil {
 		return err
 	}
-	defer k.close()
 
-	k.sendPadded(frame{poll, round, nil}, datagramSizes[poll]-1)
-	k.sendPadded(frame{upload, round - 1, random(256)}, datagramSizes[upload]-1)
-	k.sendPadded(frame{claim, round - 2, random(16)}, hedgeSize-1)
+	k.sendPadded(keysOf(round), longDatagram-1)
+	k.sendPadded(question{upload, round - 1, 0, random(256)}, longDatagram-1)
+	k.sendPadded(question{claim, round - 2, 0, random(16)}, shortDatagram-1)
+	k.write(k.socket, &request{}, keyQuery(random(12), 0)[:keyHalfSize])
 	return k.expectSilence()
 }
 
-// sendBare sends a frame as it is, on a new connection. It returns the first Leaf or Refused,
-// or else the error that ended the connection, which is not errMissed.
-func (c *crowd) sendBare(f frame) (frame, error) {
-	cn := c.connect(0, nil)
-	if cn == nil {
-		return frame{}, fmt.Errorf("%w: no connection", errMissed)
+// checkBadMessages sends a message of no known length, and a forged request, over TLS. Each must end its connection.
+func (c *crowd) checkBadMessages() error {
+	k, err := c.newClient(true, 0, c.now()+3)
+	defer k.close()
+	if err != nil {
+		return err
 	}
-	defer cn.Close()
-	_ = cn.SetDeadline(time.Now().Add(time.Minute))
-
-	_, err := cn.Write(f.bytes())
-	for err == nil {
-		if f, err = c.read(cn); f.kind == leaf || f.kind == refused {
-			break
+	for _, bad := range [][]byte{random(5), join(k.ticket.opaque, random(51))} {
+		cn := c.connect(0, nil)
+		if cn == nil {
+			return fmt.Errorf("%w: no connection", errMissed)
 		}
-	}
-	return f, err
-}
-
-// checkUnsealed sends a bare Poll and a forged request over TLS. Each must be refused as malformed.
-func (c *crowd) checkUnsealed() error {
-	for _, bad := range []frame{{poll, c.openRound(), nil}, {kind: sealed, fields: random(175)}} {
-		f, err := c.sendBare(bad)
-		if errors.Is(err, errMissed) {
-			return err
-		}
-		if err != nil || f.kind != refused || f.round != 0 || f.fields[0] != malformed {
-			return fmt.Errorf("a bad frame of type %d got the frame %x and the error %v", bad.kind, f.bytes(), err)
+		defer cn.Close()
+		_ = cn.SetDeadline(time.Now().Add(3 * c.Period))
+		_, _ = cn.Write(framed(bad))
+		if b, err := c.read(cn); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			return fmt.Errorf("a bad message of %d bytes got %x and the error %v, and not a hang-up", len(bad), b, err)
 		}
 	}
 	return nil
 }
 
-// checkFetchRange asks for a committed round's last page, at and beyond the edges of the range.
-func (c *crowd) checkFetchRange(round int) error {
-	pages := c.known.Load().of(round).Position[0].Shards
-
-	// This network's boards are small, so box 1,024 is in range and past the page's end.
-	f, err := c.sendBare(fetchFrame(round, pages-1, 1024))
-	if err != nil {
-		return fmt.Errorf("%w: %v", errMissed, err)
+// checkFiles reads a committed round's board, whole and from an offset, and asks for the other files.
+func (c *crowd) checkFiles(round int) error {
+	path := fmt.Sprint("/boards/", round)
+	status, file, err := c.get(0, path, 0)
+	if err != nil || status != http.StatusOK {
+		return fmt.Errorf("%w: the board got status %d: %v", errMissed, status, err)
 	}
-	if f.kind != leaf || f.round != round || f.fields[0] != replied || number(f.fields[1:]) != 0 {
-		return fmt.Errorf("a fetch past the page's end got %x", f.bytes())
+	signature, entries, boxes := splitBoard(file)
+	if len(entries) == 0 || !c.known.Load().signedBoard(round, signature, entries) || !matchesEntries(entries, boxes) {
+		return fmt.Errorf("the board %x does not verify", file)
 	}
 
-	for _, outside := range []frame{fetchFrame(round, pages, 0), fetchFrame(round, pages-1, 1<<31)} {
-		f, err := c.sendBare(outside)
-		if errors.Is(err, errMissed) {
-			return err
+	for _, want := range []struct {
+		path         string
+		from, status int
+		body         []byte
+	}{
+		{path, 70, http.StatusPartialContent, file[70:]},
+		{fmt.Sprint("/boards/", round+1000), 0, http.StatusTooEarly, nil},
+		{"/edition", 0, http.StatusNoContent, nil},
+		{"/revoked", 0, http.StatusOK, nil},
+	} {
+		status, body, err := c.get(0, want.path, want.from)
+		if err != nil {
+			return fmt.Errorf("%w: %v", errMissed, err)
 		}
-		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			return fmt.Errorf("the fetch %x got the frame %x and the error %v, and not a hang-up", outside.bytes(), f.bytes(), err)
+		if status != want.status || !bytes.Equal(body, want.body) {
+			return fmt.Errorf("%s from %d got status %d and %x", want.path, want.from, status, body)
 		}
 	}
 	return nil

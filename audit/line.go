@@ -8,9 +8,11 @@ import (
 
 type onion struct {
 	round int
+	shard int
 	name  string
 	bytes []byte
 	keys  [3][]byte
+	junk  bool // it opens nowhere, so its reply cannot be checked
 	extra bool // a second onion for its round, which must be refused
 }
 
@@ -19,8 +21,8 @@ type pending struct {
 	*onion
 	claimOnly, accepted bool
 	retry
-	hedgeAt float64 // when a line on datagrams sends its hedged Claim, or 0
-	ticket  *ticket // that of the latest Upload
+	hedgeAt float64 // when a line on datagrams sends its hedged claim, or 0
+	ticket  *ticket // that of the latest upload
 }
 
 // A retry says when and where a request is sent next.
@@ -42,10 +44,11 @@ type line struct {
 	secret []byte
 	first  bool
 
-	ticket     *ticket
-	handshake  float64 // when a line on datagrams next makes one
-	gateway    int     // the gateway that answered last
-	unanswered int     // requests since any answer
+	ticket       *ticket
+	handshake    float64 // when a line on datagrams next makes one
+	gateway      int     // the gateway that answered last
+	unanswered   int     // requests since any answer
+	share, shard int     // from the latest Answer
 
 	next    int     // the round to build for
 	offset  float64 // from that round's deadline
@@ -55,7 +58,7 @@ type line struct {
 }
 
 func (c *crowd) newLine(habit string, rng *rand.Rand) *line {
-	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, keys: map[int]*keySet{}, pending: map[*onion]*pending{}}
+	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, share: everybody, keys: map[int]*keySet{}, pending: map[*onion]*pending{}}
 	l.gateway = rng.IntN(gateways)
 	l.poll.gateway = l.gateway
 	l.useTLS = rng.IntN(5) == 0
@@ -127,7 +130,12 @@ func (l *line) step() float64 {
 
 	if !l.useTLS {
 		if now >= l.handshake {
-			l.openStream(l.gateway)
+			// Either kind of handshake gives a ticket for datagrams.
+			if l.rng.IntN(4) == 0 {
+				l.openStream(l.gateway)
+			} else {
+				l.shakeHands(l.gateway)
+			}
 			l.gateway = otherGateway(l.gateway)
 			l.handshake = now + 0.15 + 0.2*rand.Float64()
 		}
@@ -147,7 +155,7 @@ func (l *line) step() float64 {
 	return wake
 }
 
-// hedge sends the hedged Claim if it is due, and otherwise returns when it will be.
+// hedge sends the hedged claim if it is due, and otherwise returns when it will be.
 func (l *line) hedge(p *pending, now float64) float64 {
 	if p.hedgeAt == 0 {
 		return math.Inf(1)
@@ -156,16 +164,19 @@ func (l *line) hedge(p *pending, now float64) float64 {
 		return p.hedgeAt
 	}
 	p.hedgeAt = 0
-	l.sendDatagram(&request{frame: p.claim(), onion: p.onion, gateway: otherGateway(p.gateway), ticket: p.ticket, hedged: true, created: now})
+	l.sendDatagram(&request{question: p.claim(), onion: p.onion, gateway: otherGateway(p.gateway), ticket: p.ticket, hedged: true, created: now})
 	return math.Inf(1)
 }
 
-func (o *onion) claim() frame { return frame{claim, o.round, sum(o.bytes)[:16]} }
+func (o *onion) upload() question { return question{upload, o.round, o.shard, o.bytes} }
+func (o *onion) claim() question {
+	return question{claim, o.round, o.shard, sum(o.bytes, u16(o.shard))[:16]}
+}
 
-func (l *line) send(f frame, o *onion, gateway int) { l.sendWith(l.ticket, f, o, gateway) }
+func (l *line) send(q question, o *onion, gateway int) { l.sendWith(l.ticket, q, o, gateway) }
 
-func (l *line) sendWith(t *ticket, f frame, o *onion, gateway int) {
-	r := &request{frame: f, onion: o, gateway: gateway, ticket: t, created: l.now()}
+func (l *line) sendWith(t *ticket, q question, o *onion, gateway int) {
+	r := &request{question: q, onion: o, gateway: gateway, ticket: t, created: l.now()}
 	if l.useTLS {
 		l.sendTLS(r)
 		return
@@ -194,7 +205,8 @@ func (l *line) ask(p *pending, now float64) {
 		p.gateway = otherGateway(p.gateway)
 	}
 	p.misses++
-	p.due = now + 0.1 + 0.05*rand.Float64()
+	// A claim by datagram hears nothing until its round has ended, so its silence soon means little.
+	p.due = now + min(0.1+max(-left, 0)/10, 0.5)*(1+rand.Float64()/2)
 	l.send(p.claim(), p.onion, p.gateway)
 }
 
@@ -213,14 +225,15 @@ func (l *line) upload(p *pending, now float64) {
 	if p.due >= deadline {
 		p.due = max(deadline, now) + 0.2*(1+rand.Float64())
 	}
-	l.send(frame{upload, p.round, p.bytes}, p.onion, p.gateway)
+	l.send(p.upload(), p.onion, p.gateway)
 }
 
 func (l *line) makeOnion(s *keySet, habit string) *onion {
-	o := &onion{round: s.round, extra: habit == "extra"}
+	o := &onion{round: s.round, shard: l.shard % s.shards[0], extra: habit == "extra"}
 	var core []byte
 	switch habit {
 	case "junk", "flood":
+		o.junk = true
 		core = random(112)
 		o.bytes = random(256)
 		o.keys = [3][]byte{random(32), random(32), random(32)}
@@ -232,7 +245,7 @@ func (l *line) makeOnion(s *keySet, habit string) *onion {
 		core = s.drop(l.secret, l.first, random(80))
 	}
 	if o.bytes == nil {
-		o.bytes, o.keys = s.wrap(core)
+		o.bytes, o.keys = s.wrap(core, o.shard)
 	}
 
 	o.name = short(o.bytes)
@@ -255,8 +268,8 @@ func (l *line) build(now float64) float64 {
 		return now
 	}
 	s := l.keys[r]
-	if s == nil {
-		return l.pollFor(r, now)
+	if s == nil || l.isLeftOut(r) {
+		return min(l.pollFor(r, now), float64(r)+max(0, l.offset+0.1)+0.001)
 	}
 	if at := float64(r) + l.offset; now < at {
 		return at
@@ -277,7 +290,7 @@ func (l *line) build(now float64) float64 {
 		return now
 	}
 	p := l.begin(s, l.gateway, now)
-	if !l.useTLS {
+	if !l.useTLS && l.share == everybody {
 		p.hedgeAt = float64(r) - 0.1*l.rng.Float64()
 	}
 
@@ -304,6 +317,11 @@ func (l *line) begin(s *keySet, gateway int, now float64) *pending {
 	return p
 }
 
+// isLeftOut reports whether the share keeps the line silent in a round. The flood ignores it.
+func (l *line) isLeftOut(r int) bool {
+	return !l.flooding && l.ticket != nil && draw(l.ticket.serial, r) > l.share
+}
+
 func (l *line) pollFor(r int, now float64) float64 {
 	if due := max(l.poll.due, float64(r)-1.3+l.offset/2); now < due {
 		return due
@@ -313,41 +331,46 @@ func (l *line) pollFor(r int, now float64) float64 {
 	}
 	l.poll.misses++
 	l.poll.due = now + 0.15 + 0.1*rand.Float64()
-	l.send(frame{poll, r, nil}, nil, l.poll.gateway)
+	if l.isLeftOut(r) {
+		l.poll.due = now + 2 + rand.Float64()
+	}
+	l.send(keysOf(r), nil, l.poll.gateway)
 	return l.poll.due
 }
 
 func (l *line) receive(a answer) {
 	l.unanswered = 0
-	switch {
-	case a.kind == announce:
-		if s := l.keySet(a.frame); a.round >= l.next {
-			l.keys[a.round] = s
-		}
-	case a.kind == newTicket:
+	l.followEdition(a)
+	if !a.isOutcome {
+		l.share = a.share
+	}
+	if s := l.keySet(a); s != nil && s.round >= l.next {
+		l.keys[s.round] = s
+		l.shard = a.shard
+	}
+	if a.ticket != nil {
 		l.takeTicket(a)
-	case a.kind == refused && a.fields[0] == renew && l.useTLS:
-		l.hangUp(a.gateway)
+	}
+
+	switch p := l.pending[a.request.onion]; {
+	case a.status == renew && l.useTLS:
+		l.hangUp(a.request.gateway)
 		l.ticket = nil
-	case a.kind == refused && a.fields[0] == renew:
-		l.handshake = min(l.handshake, l.now()+l.periods(a.fields[9:]))
-	case a.kind == waiting && a.onion == nil && a.fields[0] != cutOff:
+	case a.status == renew:
+		l.handshake = min(l.handshake, l.now()+float64(a.renewIn)/float64(l.Period.Milliseconds()))
+	case p != nil:
+		l.advance(p, a)
+	case a.request.kind == keys && a.status == ready:
 		l.poll.misses = 0
-	default:
-		if p := l.pending[a.onion]; p != nil {
-			l.advance(p, a)
-		}
 	}
 }
 
 func (l *line) takeTicket(a answer) {
 	l.ticket = a.ticket
-	if a.round > l.known.Load().Edition {
-		l.handshake = min(l.handshake, l.now()+rand.Float64())
-	} else if a.stream != nil && !l.useTLS {
-		l.hangUp(a.gateway)
+	if a.statement != nil && !l.useTLS {
+		l.hangUp(a.request.gateway)
 		l.handshake = math.Inf(1)
-		l.gateway = a.gateway
+		l.gateway = a.request.gateway
 	}
 }
 
@@ -355,8 +378,9 @@ func (l *line) takeTicket(a answer) {
 func (l *line) advance(p *pending, a answer) {
 	now := l.now()
 	deadline := float64(p.round)
-	switch status := a.fields[0]; {
-	case a.kind == outcome:
+	gateway := a.request.gateway
+	switch {
+	case a.status <= expired:
 		delete(l.pending, p.onion)
 		delete(l.keys, p.round)
 		// One outcome in fifty is claimed again, up to 28 rounds later.
@@ -364,26 +388,26 @@ func (l *line) advance(p *pending, a answer) {
 			l.delegate(deadline+28*l.rng.Float64(), p.onion, true, l.ticket)
 		}
 
-	case a.kind == accepted:
-		l.gateway = a.gateway
+	case a.status == accepted:
+		l.gateway = gateway
 		p.accepted = true
-		p.retry = retry{due: deadline + l.periods(a.fields)*(1+rand.Float64()), gateway: a.gateway}
+		p.retry = retry{due: deadline + min(max(span(a.expected), 0.02), 0.5) + 0.1*rand.Float64(), gateway: gateway}
 		l.sendExtra(p, a)
 
-	case a.kind == waiting && status == cutOff, a.kind == refused && status == closed:
+	case a.status == elsewhere:
 		if !l.flooding && (!p.accepted || now > deadline) {
 			p.misses = max(p.misses, 2)
 			p.due = min(p.due, now+0.02*float64(p.misses))
 		}
 
-	case a.kind == waiting:
+	case a.status == entered, a.status == stalled, a.status == pendingStatus:
 		p.misses = 0
-		p.gateway = a.gateway
+		p.gateway = gateway
 		if p.claimOnly || now > deadline {
 			p.due = max(now, deadline) + min(0.1+max(now-deadline, 0)/10, 0.5)*(1+rand.Float64())
 		}
 
-	case a.kind == refused && status == full && !p.accepted:
+	case (a.status == isFull || a.status == isBusy) && !p.accepted:
 		p.claimOnly = true
 		p.due = deadline + 0.2*(1+rand.Float64())
 	}
@@ -392,11 +416,11 @@ func (l *line) advance(p *pending, a answer) {
 // sendExtra follows an accepted onion with a second one, which the gateway must refuse.
 func (l *line) sendExtra(p *pending, a answer) {
 	s := l.keys[p.round]
-	if l.habit != "second" || s == nil || (l.useTLS && (l.streams[a.gateway] != a.stream || a.stream.broken.Load())) {
+	if l.habit != "second" || s == nil || (l.useTLS && (l.streams[a.request.gateway] != a.stream || a.stream.broken.Load())) {
 		return
 	}
 	delete(l.keys, p.round)
 	extra := l.makeOnion(s, "extra")
-	l.sendWith(a.request.ticket, frame{upload, p.round, extra.bytes}, extra, a.gateway)
+	l.sendWith(a.request.ticket, extra.upload(), extra, a.request.gateway)
 	l.delegate(float64(p.round), extra, true, nil)
 }

@@ -10,7 +10,7 @@ import (
 const ticketPatience = 10
 
 // probeTickets takes a ticket from each gateway before each fault, and shows it to every
-// gateway afterwards. It also keeps some from the start, which must have lapsed by the end.
+// gateway afterwards. It also keeps some from the start, which must still work at the end.
 func (c *crowd) probeTickets() {
 	for issuer := range gateways {
 		for i, f := range c.Faults {
@@ -38,23 +38,23 @@ func (c *crowd) fetchTicket(gateway int) *ticket {
 	e := c.newEndpoint()
 	defer e.close()
 	for !c.over() {
-		e.openStream(gateway)
-		if a, ok := e.await(newTicket); ok && a.kind == newTicket {
+		e.shakeHands(gateway)
+		if a, ok := e.await(); ok {
 			return a.ticket
 		}
 	}
 	return nil
 }
 
-// showTicket polls by datagram until the gateway answers. It returns honoured, renew,
+// showTicket asks for keys by datagram until the gateway answers. It returns honoured, renew,
 // or 0 if there was no answer.
 func (c *crowd) showTicket(t *ticket, gateway int, until float64) int {
 	e := c.newEndpoint()
 	defer e.close()
 	for !c.over() && c.now() < until {
-		e.sendDatagram(&request{frame: frame{poll, int(c.now()) + 1, nil}, gateway: gateway, ticket: t})
-		if a, ok := e.await(newTicket); ok && a.kind == refused {
-			return int(a.fields[0])
+		e.sendDatagram(&request{question: keysOf(int(c.now()) + 1), gateway: gateway, ticket: t})
+		if a, ok := e.await(); ok && a.status == renew {
+			return renew
 		} else if ok {
 			return honoured
 		}
@@ -62,17 +62,12 @@ func (c *crowd) showTicket(t *ticket, gateway int, until float64) int {
 	return 0
 }
 
-// await waits a tenth of a period for a frame of this kind, or for a refusal.
-func (e *endpoint) await(kind byte) (answer, bool) {
-	timeout := time.After(e.Period / 10)
-	for {
-		select {
-		case a := <-e.inbox:
-			if a.kind == kind || a.kind == refused {
-				return a, true
-			}
-		case <-timeout:
-			return answer{}, false
-		}
+// await waits a tenth of a period for an answer.
+func (e *endpoint) await() (answer, bool) {
+	select {
+	case a := <-e.inbox:
+		return a, true
+	case <-time.After(e.Period / 10):
+		return answer{}, false
 	}
 }

@@ -1,33 +1,38 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// A request is one frame that a line sends to one gateway.
+// A request is one question that a line sends to one gateway.
 type request struct {
-	frame
-	onion   *onion // nil in a Poll
+	question
+	onion   *onion // nil in a request for keys
 	gateway int
-	ticket  *ticket // over TLS, nil stands for the ticket of the connection's greeting
-	hedged  bool    // a Claim that is too short to be answered with Waiting
+	ticket  *ticket // over TLS, nil stands for the ticket of the connection's Welcome
+	hedged  bool
 	created float64
 }
 
-// An answer is one frame from a gateway.
+// An attempt is a request that may still be answered. A Hello has no ticket.
+type attempt struct {
+	*request
+	sealing
+}
+
+// An answer is one response from a gateway.
 type answer struct {
-	frame
-	gateway int
-	request *request // nil in a greeting
-	onion   *onion   // the onion that the frame is about, if any
-	ticket  *ticket  // what a Ticket frame holds
-	stream  *stream  // nil if it came in a datagram
+	response
+	request *request
+	stream  *stream // nil if it came in a datagram
 }
 
 // An endpoint is a client's end of both transports. It records what really goes out and
@@ -35,17 +40,20 @@ type answer struct {
 // the record of an answer.
 type endpoint struct {
 	*crowd
-	lossy    bool // it loses, duplicates, delays and replays datagrams
-	obeysCut bool // it cannot reach a gateway that is cut off from its position
-	flooding bool // it takes its addresses from the flood's prefixes
-	inbox    chan answer
-	requests sync.Map // a request's id: its *request
-	socket   *socket
-	streams  [gateways]*stream
+	lossy      bool // it loses, duplicates, delays and replays datagrams
+	obeysCut   bool // it cannot reach a gateway that is cut off from its position
+	flooding   bool // it takes its addresses from the flood's prefixes
+	inbox      chan answer
+	handshakes sync.Map // a KeyQuery's nonce: its *handshake
+	socket     *socket
+	streams    [gateways]*stream
+
+	mu   sync.Mutex
+	sent map[byte][]*attempt // by the first byte of their nonces, oldest first
 }
 
 func (c *crowd) newEndpoint() *endpoint {
-	return &endpoint{crowd: c, inbox: make(chan answer, 24)}
+	return &endpoint{crowd: c, inbox: make(chan answer, 24), sent: map[byte][]*attempt{}}
 }
 
 func (e *endpoint) close() {
@@ -79,79 +87,137 @@ func (e *endpoint) recordRequest(r *request, conn int) {
 	if r.kind == upload {
 		kind = "upload"
 	}
-	e.rec.add(Event{Kind: kind, Round: r.round, Conn: conn, Gateway: r.gateway, Onion: r.onion.name, Chain: r.ticket.chain})
+	e.rec.add(Event{Kind: kind, Round: r.round, Conn: conn, Gateway: r.gateway, Onion: r.onion.name, Chain: r.ticket.chain()})
 }
 
-// seal returns a request's bytes, and remembers the request for as long as it may be answered.
-func (e *endpoint) seal(r *request, size int) []byte {
-	b := r.ticket.sealRequest(r.gateway, r.frame, size)
-	id := string(b[ticketSize:][:idSize])
-	e.requests.Store(id, r)
-	e.later(40, func() { e.requests.Delete(id) })
-	return b
+// seal returns a request's bytes. Its nonce begins with its round's low byte, unlike a real client's.
+// Nothing else could show which request a junk onion's reply answers, since that does not open.
+func (e *endpoint) seal(r *request) []byte {
+	s := sealing{r.ticket.key, join([]byte{byte(r.round)}, random(11)), r.gateway}
+	e.remember(&attempt{r, s})
+	return s.request(r.ticket.opaque, r.question)
 }
 
-// requestOf returns the request that a response names, or nil.
-func (e *endpoint) requestOf(response []byte) *request {
-	found, _ := e.requests.Load(string(response[:min(idSize, len(response))]))
-	r, _ := found.(*request)
-	return r
+// remember keeps a request for as long as it may be answered.
+func (e *endpoint) remember(s *attempt) {
+	first := s.nonce[0]
+	e.mu.Lock()
+	e.sent[first] = append(e.sent[first], s)
+	e.mu.Unlock()
+
+	e.later(40, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.sent[first] = slices.DeleteFunc(slices.Clone(e.sent[first]), func(other *attempt) bool { return other == s })
+	})
 }
 
-// open records the frames of a response to r, and returns them. conn is 0 for a datagram.
-func (e *endpoint) open(r *request, response []byte, conn int) (answers []answer) {
-	name := fmt.Sprintf("gateway%d.p1", r.gateway)
-	frames, err := r.ticket.openResponse(r.gateway, response)
-	if err != nil {
-		e.rec.wrong(name, "a bad response: %v", err)
-		return nil
-	}
+// open finds the request that a gateway's message answers, and records the answer. conn is 0 for a datagram.
+func (e *endpoint) open(gateway int, message []byte, conn int) (answer, bool) {
+	e.mu.Lock()
+	candidates := e.sent[message[0]]
+	e.mu.Unlock()
 
-	for _, f := range frames {
-		if f.kind == waiting && r.hedged {
-			e.rec.wrong(name, "Waiting in answer to a hedged Claim")
+	var junk *request
+	for _, s := range slices.Backward(candidates) {
+		if s.request.gateway != gateway {
+			continue
+		}
+		var replyKey []byte
+		if s.onion != nil {
+			replyKey = s.onion.keys[0]
+		}
+		if s.onion != nil && s.onion.junk && junk == nil {
+			junk = s.request
 		}
 
-		a := answer{frame: f, gateway: r.gateway, request: r, onion: e.recordAnswer(f, r, conn)}
-		if f.kind == newTicket {
-			a.ticket = parseTicket(f, r.ticket.chain, e.now())
+		r, err := s.read(message, replyKey)
+		if err == nil {
+			return e.take(answer{response: r, request: s.request}, conn)
+		} else if err != errForged {
+			e.rec.wrong(gatewayName(gateway), "%v", err)
+			return answer{}, false
 		}
-		answers = append(answers, a)
 	}
-	return answers
+
+	if junk != nil && len(message) == outcomeSize {
+		return e.take(answer{response: response{status: replied, isOutcome: true}, request: junk}, conn)
+	}
+	// On one machine no address is used twice, so it cannot be meant for an earlier socket.
+	if e.Loopback || conn != 0 {
+		e.rec.wrong(gatewayName(gateway), "%d bytes that answer no request", len(message))
+	}
+	return answer{}, false
 }
 
-// recordAnswer records a frame that answers r, and returns the onion that it is about.
-func (e *endpoint) recordAnswer(f frame, r *request, conn int) *onion {
-	event := Event{Round: f.round, Conn: conn, Gateway: r.gateway, Status: int(f.fields[0]), Chain: r.ticket.chain, Hedged: r.hedged}
-	var o *onion
-	if r.onion != nil && r.round == f.round {
-		o = r.onion
-		event.Onion = o.name
-		event.Asked = e.at(r.created).UnixMilli()
+func gatewayName(g int) string { return fmt.Sprintf("gateway%d.p1", g) }
+
+// take checks and records an authentic answer.
+func (e *endpoint) take(a answer, conn int) (answer, bool) {
+	r := a.request
+	isHello := r.ticket == nil
+	final := a.status <= expired
+	switch {
+	case isHello != (a.statement != nil), a.isOutcome && r.kind == keys, !a.isOutcome && r.kind == claim:
+		e.rec.wrong(gatewayName(r.gateway), "status %d in the wrong kind of response", a.status)
+		return a, false
+	case a.isOutcome && !final && a.status != renew && conn == 0:
+		e.rec.wrong(gatewayName(r.gateway), "status %d in a datagram, which pays for only one Outcome", a.status)
+	case isHello:
+		e.expectSigned(r.gateway, "a statement", func(d *description) bool { return d.signedStatement(a.statement) })
+	case a.isOutcome && !bytes.Equal(a.proof, make([]byte, len(a.proof))):
+		e.expectSigned(r.gateway, "a denial's proof", func(d *description) bool { return d.proves(a.response, r.round) })
+		e.rec.add(Event{Kind: "tally", Path: fmt.Sprint("denials with a proof, status ", a.status)})
 	}
 
-	switch f.kind {
-	case accepted:
+	if a.ticket != nil {
+		a.ticket.received = e.now()
+	}
+	if isHello {
+		return a, true
+	}
+	if a.ticket != nil {
+		a.ticket.serial = r.ticket.serial
+	}
+	e.recordAnswer(a, conn)
+	return a, true
+}
+
+// The record's reasons for a refusal.
+const late, early, second, busy, full = 1, 2, 3, 4, 7
+
+func (e *endpoint) recordAnswer(a answer, conn int) {
+	r := a.request
+	event := Event{Round: r.round, Conn: conn, Gateway: r.gateway, Chain: r.ticket.chain(), Hedged: r.hedged, Asked: e.at(r.created).UnixMilli()}
+	reason := map[int]int{isSecond: second, isBusy: busy, isFull: full, otherRound: late}[a.status]
+	if a.status == otherRound && a.open < r.round {
+		reason = early
+	}
+
+	switch {
+	case a.status == renew:
+		event.Kind = "renew"
+		e.rec.add(event)
+		return
+	case r.onion == nil:
+		return
+	case a.status == accepted:
 		event.Kind = "accepted"
-		event.Status = 0
-	case refused:
+	case reason != 0:
 		event.Kind = "refused"
-		if event.Status == renew {
-			event.Kind = "renew"
-			event.Asked = e.at(r.ticket.received).UnixMilli()
-		}
-	case outcome:
+		event.Status = reason
+	case a.status <= expired:
 		event.Kind = "outcome"
-		event.Hash = short(f.fields[1:])
-		if o != nil && event.Status == replied {
-			event.Body = openReply(o.keys, f.fields[1:])
+		event.Status = a.status
+		event.Hash = short(a.reply)
+		if a.status == replied {
+			event.Body = openReply(r.onion.keys, a.reply)
 		}
 	default:
-		return o
+		return
 	}
+	event.Onion = r.onion.name
 	e.rec.add(event)
-	return o
 }
 
 // A socket is one UDP address of a client.
@@ -167,7 +233,7 @@ type socket struct {
 func (e *endpoint) openSocket() *socket {
 	s := &socket{UDPConn: must(net.ListenUDP("udp4", &net.UDPAddr{IP: e.newAddress(e.flooding)}))}
 	go func() {
-		buffer := make([]byte, maxResponse+1)
+		buffer := make([]byte, 1500)
 		for {
 			n, from, err := s.ReadFromUDP(buffer)
 			if err != nil {
@@ -192,16 +258,60 @@ func (e *endpoint) changeAddress() {
 	}
 }
 
-func (e *endpoint) sendDatagram(r *request) {
+func (e *endpoint) ownSocket() *socket {
 	if e.socket == nil {
 		e.socket = e.openSocket()
 	}
-	s := e.socket
-	size := datagramSizes[r.kind]
-	if r.hedged {
-		size = hedgeSize
+	return e.socket
+}
+
+func padded(request []byte, size int) []byte { return join(request, make([]byte, size-len(request))) }
+
+// A handshake is one try by datagram. Only its socket's reader uses it.
+type handshake struct {
+	gateway, round int
+	halves         [2][]byte
+}
+
+// shakeHands makes one try. Its Welcome, if any, comes to the inbox.
+func (e *endpoint) shakeHands(gateway int) {
+	nonce := random(12)
+	e.handshakes.Store(string(nonce), &handshake{gateway: gateway, round: int(e.now()) + 2})
+	e.later(40, func() { e.handshakes.Delete(string(nonce)) })
+	for half := range 2 {
+		if !e.chance(0.15) {
+			e.write(e.ownSocket(), &request{gateway: gateway}, keyQuery(nonce, half))
+		}
 	}
-	datagram := e.seal(r, size)
+}
+
+// receiveHalf sends the Hello once both halves have come.
+func (e *endpoint) receiveHalf(s *socket, gateway int, half []byte) {
+	found, _ := e.handshakes.Load(string(half[:12]))
+	h, _ := found.(*handshake)
+	if h == nil || h.gateway != gateway || half[12] > 1 || h.halves[half[12]] != nil {
+		e.rec.wrong(gatewayName(gateway), "a KeyHalf that answers no query")
+		return
+	}
+	h.halves[half[12]] = bytes.Clone(half)
+	if h.halves[0] == nil || h.halves[1] == nil || h.halves[0][13] != h.halves[1][13] {
+		return
+	}
+
+	statement, key, err := handshakeKey(h.halves)
+	if err != nil {
+		e.rec.wrong(gatewayName(gateway), "%v", err)
+	} else if e.expectSigned(gateway, "a handshake key", func(d *description) bool { return d.signedStatement(statement) }) {
+		message, sealing := hello(e.known.Load().id(), statement, key, half[14:30], gateway, h.round)
+		r := &request{question: keysOf(h.round), gateway: gateway}
+		e.remember(&attempt{r, sealing})
+		e.write(s, r, message)
+	}
+}
+
+func (e *endpoint) sendDatagram(r *request) {
+	s := e.ownSocket()
+	datagram := padded(e.seal(r), r.datagramSize())
 	write := func() { e.write(s, r, datagram) }
 
 	switch {
@@ -243,39 +353,31 @@ func (e *endpoint) write(s *socket, r *request, datagram []byte) {
 }
 
 func (e *endpoint) receiveDatagram(s *socket, from *net.UDPAddr, datagram []byte) {
-	r := e.requestOf(datagram)
-	if r == nil {
-		// On one machine no address is used twice, so it cannot be meant for an earlier socket.
-		if e.Loopback {
-			e.rec.wrong("gateway", "a datagram that answers no request")
-		}
+	gateway := slices.IndexFunc(e.addresses, func(a *net.UDPAddr) bool { return a.IP.Equal(from.IP) && a.Port == from.Port })
+	if gateway < 0 || len(datagram) == 0 {
+		e.rec.wrong("gateway", "%d bytes from %v: that is none, or an address that no NAT would let through", len(datagram), from)
 		return
 	}
 
-	if want := e.addresses[r.gateway]; !from.IP.Equal(want.IP) || from.Port != want.Port {
-		e.rec.wrong("gateway", "%v answered a datagram to %v, which no NAT would let through", from, want)
-	}
-
 	s.mu.Lock()
-	s.received[r.gateway] += len(datagram) + headerSize
-	if ratio := float64(s.received[r.gateway]) / float64(s.sent[r.gateway]); ratio > s.worst[r.gateway] {
-		s.worst[r.gateway] = ratio
-		e.rec.add(Event{Kind: "bytes", Round: r.round, Gateway: r.gateway, N: s.received[r.gateway], Sent: s.sent[r.gateway]})
+	s.received[gateway] += len(datagram) + headerSize
+	if ratio := float64(s.received[gateway]) / float64(s.sent[gateway]); ratio > s.worst[gateway] && (e.Loopback || s.sent[gateway] > 0) {
+		s.worst[gateway] = ratio
+		e.rec.add(Event{Kind: "bytes", Round: int(e.now()), Gateway: gateway, N: s.received[gateway], Sent: s.sent[gateway]})
 	}
 	s.mu.Unlock()
 
-	answers := e.open(r, datagram, 0)
-	deliver := func() {
-		for _, a := range answers {
-			e.deliver(a)
-		}
+	if len(datagram) == keyHalfSize {
+		e.receiveHalf(s, gateway, datagram)
+		return
 	}
+	a, ok := e.open(gateway, datagram, 0)
 	switch {
-	case s.abandoned.Load() || e.blocked(r.gateway) || e.chance(0.15):
+	case !ok || s.abandoned.Load() || e.blocked(gateway) || e.chance(0.15):
 	case e.chance(0.2):
-		e.later(0.15*rand.Float64(), deliver)
+		e.later(0.15*rand.Float64(), func() { e.deliver(a) })
 	default:
-		deliver()
+		e.deliver(a)
 	}
 }
 
@@ -325,8 +427,8 @@ func (e *endpoint) writeStream(s *stream, gateway int) {
 		return
 	}
 	defer cn.Close()
-	greeting := e.readGreeting(s, cn)
-	if greeting == nil {
+	welcomed := e.greet(s, cn)
+	if welcomed == nil {
 		return
 	}
 	go e.readStream(s, cn)
@@ -336,59 +438,48 @@ func (e *endpoint) writeStream(s *stream, gateway int) {
 		if e.blocked(gateway) {
 			return
 		}
-		r.ticket = cmp.Or(r.ticket, greeting)
-		b := e.seal(r, 0)
+		r.ticket = cmp.Or(r.ticket, welcomed)
+		b := e.seal(r)
 		e.recordRequest(r, cn.id)
 		_ = cn.SetWriteDeadline(time.Now().Add(e.Period))
-		_, _ = cn.Write(frame{kind: sealed, fields: b}.bytes())
+		_, _ = cn.Write(framed(b))
 	}
 }
 
-// readGreeting returns the ticket that starts a connection, or nil if none comes.
-func (e *endpoint) readGreeting(s *stream, cn *conn) *ticket {
-	_ = cn.SetReadDeadline(time.Now().Add(e.Period))
-	f, err := e.read(cn)
+// greet returns the ticket that starts a connection, or nil if none comes.
+func (e *endpoint) greet(s *stream, cn *conn) *ticket {
+	r := &request{question: keysOf(int(e.now()) + 2), gateway: cn.gateway}
+	_ = cn.SetDeadline(time.Now().Add(e.Period))
+	_, _ = cn.Write(framed(u32(r.round)))
+	b, err := e.read(cn)
 	if err != nil {
 		return nil
 	}
-	if f.kind != newTicket {
-		e.rec.wrong("gateway", "a greeting that starts with type %d", f.kind)
+	_ = cn.SetDeadline(time.Time{})
+
+	var welcome response
+	if len(b) == plainWelcomeSize {
+		welcome, err = parseWelcome(b)
+	}
+	if welcome.statement == nil {
+		e.rec.wrong(gatewayName(cn.gateway), "a Greeting got %d bytes: %v", len(b), err)
 		return nil
 	}
-	_ = cn.SetReadDeadline(time.Time{})
-
-	t := parseTicket(f, cn.id, e.now())
-	e.deliver(answer{frame: f, gateway: cn.gateway, ticket: t, stream: s})
-	return t
+	a, _ := e.take(answer{welcome, r, s}, cn.id)
+	e.deliver(a)
+	return a.ticket
 }
 
 func (e *endpoint) readStream(s *stream, cn *conn) {
 	defer s.broken.Store(true)
 	for {
-		f, err := e.read(cn)
+		b, err := e.read(cn)
 		if err != nil {
 			return
 		}
-
-		var answers []answer
-		switch {
-		case f.kind == announce:
-			answers = []answer{{frame: f, gateway: cn.gateway}}
-		case f.kind == refused && f.round == 0:
-			e.rec.add(Event{Kind: "dismissed", Conn: cn.id, Gateway: cn.gateway, Status: int(f.fields[0])})
-		case f.kind != sealed:
-			e.rec.wrong("gateway", "a frame of type %d that is not sealed", f.kind)
-		case e.requestOf(f.fields) == nil:
-			e.rec.wrong("gateway", "a response over TLS that answers no request")
-		default:
-			answers = e.open(e.requestOf(f.fields), f.fields, cn.id)
-		}
-
-		for _, a := range answers {
+		if a, ok := e.open(cn.gateway, b, cn.id); ok && !e.blocked(cn.gateway) {
 			a.stream = s
-			if !e.blocked(cn.gateway) {
-				e.deliver(a)
-			}
+			e.deliver(a)
 		}
 	}
 }

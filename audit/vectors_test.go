@@ -1,12 +1,13 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/hpke"
 	"encoding/base32"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"regexp"
@@ -29,17 +30,18 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 
 // A vector has the fields of every file's cases.
 type vector struct {
-	Name, TOML, Result string
-	Fingerprint        string
-	Valid, First, TLS  bool
-	Time               time.Time
-	Open               int
-	Gateway            int
-	Fields             []string
+	Name, TOML, Result                       string
+	Fingerprint                              string
+	Valid, First                             bool
+	Over                                     string
+	Time                                     time.Time
+	Open                                     int
+	Gateway, Round, Shard, Byte, Nanoseconds int
+	Fields                                   map[string]string
+	Halves                                   []hexBytes
 
-	Canonical, Key, Frame, Secret, Payload, Core, Onion, Reply, Box, Ticket, Datagram, Padding hexBytes
+	Canonical, Key, Keys, Summary, Secret, Payload, Core, Onion, Reply, Box, Nonce, Message, Serial hexBytes
 
-	RequestID  hexBytes   `json:"request_id"`
 	NetworkID  hexBytes   `json:"network_id"`
 	SetHash    hexBytes   `json:"set_hash"`
 	OnionID    hexBytes   `json:"onion_id"`
@@ -83,7 +85,8 @@ func vectorNetwork() *description {
 
 // vectorKeys are those of the first announcement.
 func vectorKeys(t *testing.T) *keySet {
-	return must(vectorNetwork().keySet(must(readFrame(bytes.NewReader(readVectors(t, "announcements.json")[0].Frame)))))
+	v := readVectors(t, "announcements.json")[0]
+	return must(vectorNetwork().keySet(v.Round, v.Keys))
 }
 
 func TestImportsNothingOfTheProduct(t *testing.T) {
@@ -114,20 +117,6 @@ func TestDescriptionVectors(t *testing.T) {
 	})
 }
 
-func TestEditionVectors(t *testing.T) {
-	eachVector(t, "editions.json", func(t *testing.T, v vector) bool {
-		old := vectorNetwork()
-		c := &crowd{rec: new(recorder)}
-		c.known.Store(old)
-		_, _ = c.read(&conn{r: bufio.NewReader(bytes.NewReader(v.Frame))}) // it fails after the last slice
-		if c.known.Load() == old {
-			return false
-		}
-		same(t, "the encoding", c.known.Load().canonical(), v.Canonical)
-		return true
-	})
-}
-
 func TestScheduleVectors(t *testing.T) {
 	d := vectorNetwork()
 	eachVector(t, "schedule.json", func(_ *testing.T, v vector) bool { return d.open(v.Time) == v.Open })
@@ -136,99 +125,129 @@ func TestScheduleVectors(t *testing.T) {
 // open is the round that takes uploads at a time.
 func (d *description) open(t time.Time) int { return int(max(0, t.Sub(d.Genesis)/d.Period)) + 1 }
 
-func TestSummaryVectors(t *testing.T) {
-	eachVector(t, "summaries.json", func(_ *testing.T, v vector) bool {
-		f := must(readFrame(bytes.NewReader(v.Frame)))
-		entries := v.Frame[len(f.bytes()):]
-		return vectorNetwork().signedBoard(f, entries) && matchesEntries(entries, v.Box)
-	})
-}
-
 func TestRoundKeyVectors(t *testing.T) {
 	eachVector(t, "round_keys.json", func(_ *testing.T, v vector) bool { return primeOrder(v.Key) })
 }
 
-func TestFrameVectors(t *testing.T) {
-	eachVector(t, "frames.json", func(t *testing.T, v vector) bool {
-		integer := func(i int) int { return int(must(strconv.ParseUint(v.Fields[i], 10, 64))) }
-		raw := func(i int) []byte { return must(hex.DecodeString(v.Fields[i])) }
-		f, err := readFrame(bytes.NewReader(v.Frame))
-		if !v.Valid {
-			return err == nil
-		}
-
-		switch kind := v.Frame[0]; kind {
-		case upload, claim:
-			f = frame{kind, integer(0), raw(1)}
-		case poll:
-			f = frame{poll, integer(0), nil}
-		case fetch:
-			f = fetchFrame(integer(0), integer(1), integer(2))
-		default:
-			if err != nil {
-				return false
-			}
-		}
-		same(t, "the frame", f.bytes(), v.Frame)
-
-		switch f.kind {
-		case refused, outcome, waiting, leaf:
-			same(t, "the code", u64(int(f.fields[0])), u64(integer(1)))
-		case newTicket:
-			ticket := parseTicket(f, 0, 0)
-			same(t, "the first round", f.fields[:8], u64(integer(1)))
-			same(t, "the key", ticket.key, raw(2))
-			same(t, "the ticket", ticket.opaque, raw(3))
-		case sealed:
-			return bytes.Equal(f.fields, raw(0))
-		}
-		return f.round == integer(0)
-	})
-}
-
-// The test opens a request as a gateway would. Sealing a valid one again must give the same bytes.
-func TestRequestVectors(t *testing.T) {
-	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
-		nonce := v.Datagram[ticketSize:][:24]
-		associated := join([]byte("deaddrop/5 request"), u16(v.Gateway), v.Datagram[:ticketSize])
-		padded, err := must(chacha20poly1305.NewX(v.Key)).Open(nil, nonce, v.Datagram[ticketSize+24:], associated)
-		if err != nil || len(v.Datagram) > 1200 {
+func TestEditionVectors(t *testing.T) {
+	old := vectorNetwork()
+	eachVector(t, "editions.json", func(t *testing.T, v vector) bool {
+		d, err := parseDescription([]byte(v.TOML))
+		if err != nil || d.Edition <= old.Edition || !bytes.Equal(d.id(), old.id()) {
 			return false
 		}
-
-		frameSize, known := map[byte]int{upload: 3 + 264, claim: 3 + 24, poll: 3 + 8}[padded[0]]
-		least := datagramSizes[padded[0]]
-		if padded[0] == claim {
-			least = hedgeSize
-		}
-		if !known || len(padded) < frameSize || (!v.TLS && len(v.Datagram) < least) {
-			return false
-		}
-		if v.Valid {
-			ticket := &ticket{key: v.Key, opaque: v.Ticket}
-			same(t, "the id", nonce[:idSize], v.RequestID)
-			same(t, "the request", ticket.sealPadded(v.Gateway, nonce, join(v.Frame, v.Padding)), v.Datagram)
-		}
+		same(t, "the encoding", d.canonical(), v.Canonical)
 		return true
 	})
 }
 
+func TestSummaryVectors(t *testing.T) {
+	eachVector(t, "summaries.json", func(_ *testing.T, v vector) bool {
+		signature, entries, boxes := splitBoard(join(u16((len(v.Summary)-64)/36), v.Summary, v.Box))
+		return vectorNetwork().signedBoard(v.Round, signature, entries) && matchesEntries(entries, boxes)
+	})
+}
+
+func TestSpanAndDrawVectors(t *testing.T) {
+	period := float64(vectorNetwork().Period)
+	eachVector(t, "spans.json", func(_ *testing.T, v vector) bool { return int(span(byte(v.Byte))*period) == v.Nanoseconds })
+	eachVector(t, "draws.json", func(_ *testing.T, v vector) bool { return draw(v.Serial, v.Round) == v.Byte })
+}
+
+func (v vector) integer(name string) int { return must(strconv.Atoi(v.Fields[name])) }
+func (v vector) raw(name string) []byte  { return must(hex.DecodeString(v.Fields[name])) }
+
+// The test opens a request as a gateway would. Sealing a valid one's fields must give the same bytes.
+func TestRequestVectors(t *testing.T) {
+	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
+		size := map[string]map[int]int{"ipv4": {129: 83, 550: 323, 570: 323}, "ipv6": {129: 83, 570: 323}, "tls": {83: 83, 323: 323}}[v.Over][len(v.Message)]
+		if size == 0 {
+			return false
+		}
+		fields, err := must(chacha20poly1305.New(v.Key)).Open(nil, v.Message[32:44], v.Message[44:size], join([]byte("deaddrop/6 ask"), u16(v.Gateway)))
+		if err != nil || size != map[byte]int{upload: 323, keys: 323, claim: 83}[fields[0]] {
+			return false
+		}
+
+		q := keysOf(v.integer("round"))
+		if v.integer("kind") != keys {
+			q = question{v.integer("kind"), q.round, v.integer("shard"), join(v.raw("onion"), v.raw("id"))}
+		}
+		same(t, "the request", padded(sealing{v.Key, v.raw("nonce"), v.Gateway}.request(v.raw("ticket"), q), len(v.Message)), v.Message)
+		return true
+	})
+}
+
+// fieldsOf writes a response as the vectors do.
+func fieldsOf(r response, round int) map[string]string {
+	all := map[string]any{"status": r.status}
+	switch {
+	case r.reply != nil:
+		all["reply"] = r.reply
+	case r.isOutcome:
+		maps.Copy(all, map[string]any{"renew_in": r.renewIn, "proved": vectorNetwork().proves(r, round)})
+	case r.ticket != nil:
+		maps.Copy(all, map[string]any{"ticket": r.ticket.opaque, "key": r.ticket.key})
+	default:
+		maps.Copy(all, map[string]any{"open": r.open, "renew_in": r.renewIn})
+	}
+	if !r.isOutcome {
+		maps.Copy(all, map[string]any{"share": r.share, "expected": r.expected, "spread": r.spread, "edition": r.edition})
+	}
+	if r.keys != nil {
+		maps.Copy(all, map[string]any{"keys": r.keys, "shard": r.shard})
+	}
+
+	fields := map[string]string{}
+	for name, value := range all {
+		fields[name] = fmt.Sprint(value)
+		if b, ok := value.([]byte); ok {
+			fields[name] = hex.EncodeToString(b)
+		}
+	}
+	return fields
+}
+
 func TestResponseVectors(t *testing.T) {
 	eachVector(t, "responses.json", func(t *testing.T, v vector) bool {
-		frames, err := (&ticket{key: v.Key}).openResponse(v.Gateway, v.Datagram)
-		var joined []byte
-		for _, f := range frames {
-			joined = join(joined, f.bytes())
+		r, err := sealing{v.Key, v.Nonce, v.Gateway}.read(v.Message, v.ReplyKeys[0])
+		if got := fieldsOf(r, v.Round); err == nil && !maps.Equal(got, v.Fields) {
+			t.Errorf("got %v, want %v", got, v.Fields)
 		}
-		same(t, "the frames", joined, v.Frame)
 		return err == nil
+	})
+}
+
+// crypto/hpke takes no ephemeral key, so the vector's Hello and ours are both opened instead.
+func TestHandshakeVectors(t *testing.T) {
+	d := vectorNetwork()
+	eachVector(t, "handshakes.json", func(t *testing.T, v vector) bool {
+		statement, key, err := handshakeKey([2][]byte{v.Halves[0], v.Halves[1]})
+		if err != nil || !d.signedStatement(statement) {
+			return false
+		}
+
+		ours, ourSealing := hello(d.id(), statement, key, v.Halves[0][14:30], v.Gateway, v.integer("round"))
+		same(t, "the cookie and the epoch", ours[:17], v.Message[:17])
+		private := must(hpke.MLKEM768X25519().NewPrivateKey(v.raw("private_key")))
+		for exported, message := range map[string][]byte{string(join(ourSealing.key, ourSealing.nonce)): ours, string(join(v.Key, v.Nonce)): v.Message} {
+			context := must(hpke.NewRecipient(message[17:1137], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), helloInfo(d.id(), statement, v.Gateway)))
+			same(t, "the round", must(context.Open(nil, message[1137:])), u32(v.integer("round")))
+			same(t, "the exported secret", must(context.Export("deaddrop/6 welcome", 44)), []byte(exported))
+		}
+
+		welcome := must(sealing{v.Key, v.Nonce, v.Gateway}.read(v.Reply, nil))
+		same(t, "the serial", welcome.ticket.serial, v.raw("serial"))
+		same(t, "the statement", welcome.statement, statement)
+		same(t, "the ticket", welcome.ticket.opaque, v.raw("ticket"))
+		return true
 	})
 }
 
 func TestAnnouncementVectors(t *testing.T) {
 	d := vectorNetwork()
 	eachVector(t, "announcements.json", func(t *testing.T, v vector) bool {
-		set, err := d.keySet(must(readFrame(bytes.NewReader(v.Frame))))
+		set, err := d.keySet(v.Round, v.Keys)
 		if err == nil {
 			same(t, "the hash", set.hash, v.SetHash)
 		}
@@ -243,9 +262,9 @@ func TestOnionVectors(t *testing.T) {
 	eachVector(t, "onions.json", func(t *testing.T, v vector) bool {
 		_, _, receiveKey := set.dropKeys(v.Secret, v.First)
 		same(t, "the receive key", receiveKey, v.ReceiveKey)
-		same(t, "the id", (&onion{bytes: v.Onion}).claim().fields, v.OnionID)
+		same(t, "the id", (&onion{bytes: v.Onion, shard: v.Shard}).claim().body, v.OnionID)
 
-		ours, replyKeys := set.wrap(set.drop(v.Secret, v.First, v.Payload))
+		ours, replyKeys := set.wrap(set.drop(v.Secret, v.First, v.Payload), v.Shard)
 		theirs := []byte(v.Onion)
 		for i, layer := range v.Layers {
 			peel := func(x, replyKey []byte) []byte {
@@ -268,7 +287,8 @@ func TestReplyVectors(t *testing.T) {
 		body, err := replyBody([3][]byte{v.ReplyKeys[0], v.ReplyKeys[1], v.ReplyKeys[2]}, v.Reply)
 		payload, _ := decrypt(v.ReceiveKey, body)
 		same(t, "the payload", payload, v.Payload)
-		if (err != nil) != (v.Result == "garbled") || (payload != nil) != (v.Result == "delivered") {
+		_, forged := decrypt(v.ReplyKeys[0], v.Reply)
+		if (forged != nil) != (v.Result == "ignored") || (err != nil && forged == nil) != (v.Result == "garbled") || (payload != nil) != (v.Result == "delivered") {
 			t.Errorf("got %x and the error %v, want %s", payload, err, v.Result)
 		}
 		return err == nil
