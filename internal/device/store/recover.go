@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // Contents is what Open found.
@@ -62,17 +65,38 @@ func (v *Store) scan() (s scan, err error) {
 		lengths[m] = int(min(info.Size()/pageSize, maxPages))
 	}
 
-	sealed := make([]byte, pageSize)
 	for m, f := range v.mirrors {
 		s[m] = make([]*page, max(lengths[0], lengths[1]))
-		for at := range lengths[m] {
-			if n, err := f.ReadAt(sealed, int64(at)*pageSize); n < pageSize {
-				return s, readError(err)
-			}
-			s[m][at] = openPage(v.keys, sealed, at)
+		if err := v.scanMirror(f, s[m][:lengths[m]]); err != nil {
+			return s, readError(err)
 		}
 	}
 	return s, nil
+}
+
+// scanMirror reads and decrypts a mirror's pages. A large one is shared among the processors.
+func (v *Store) scanMirror(f File, pages []*page) error {
+	const leastShare = 4096 // pages
+	shares := min(runtime.GOMAXPROCS(0), 1+len(pages)/leastShare)
+	errs := make([]error, shares)
+	read := func(share int) {
+		sealed, scratch := make([]byte, pageSize), make([]byte, plainSize)
+		for at := share * len(pages) / shares; at < (share+1)*len(pages)/shares; at++ {
+			if n, err := f.ReadAt(sealed, int64(at)*pageSize); n < pageSize {
+				errs[share] = cmp.Or(err, io.ErrUnexpectedEOF)
+				return
+			}
+			pages[at] = openPageIn(scratch, v.keys, sealed, at)
+		}
+	}
+
+	var others sync.WaitGroup
+	for share := 1; share < shares; share++ {
+		others.Go(func() { read(share) })
+	}
+	read(0)
+	others.Wait()
+	return cmp.Or(errs...)
 }
 
 // newest returns the later of the two pages at a place, or nil if neither can be read.
