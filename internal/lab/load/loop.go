@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +59,7 @@ type loop struct {
 	spare []func() // the next inbox
 
 	clients  []client
-	schedule map[int64][]timer // by slot
+	schedule map[int64]*timers // by slot
 	// wakeAt has the slot of each client's timer; its earlier entries in the schedule are stale. Most are,
 	// so this is kept apart from the clients, where it stays in the cache.
 	wakeAt []int64
@@ -87,8 +86,8 @@ type loop struct {
 	event    core.Event
 	builder  *builder
 
-	parked   []parkedOutcome
-	unparked int // the parked outcomes before this one have been handled
+	parked   pages[parkedOutcome]
+	unparked int32 // the parked outcomes before this one have been handled
 	parkedAt time.Time
 
 	joining []*client // they wait for the issuer
@@ -100,8 +99,13 @@ type loop struct {
 	dropped                     map[int32][]uint64 // by client, the rounds since whose churn it has not connected
 }
 
-// A timer calls do, or if that is nil wakes the client's machine.
-type timer struct {
+// timers is what is due in one slot.
+type timers struct {
+	calls []call
+	wakes []int32 // the clients whose machines have asked for it
+}
+
+type call struct {
 	client int32
 	do     func(*client)
 }
@@ -127,7 +131,7 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 		g:         g,
 		pool:      pool,
 		clients:   make([]client, (g.numbers.count()-n+loops-1)/loops),
-		schedule:  map[int64][]timer{},
+		schedule:  map[int64]*timers{},
 		fired:     slotOf(time.Now()),
 		arena:     make([]byte, 0, 4*udpBatch*wire.LongDatagram6),
 		sealer:    wire.Sealer{Random: bufio.NewReaderSize(rand.Reader, 4<<10)},
@@ -146,7 +150,10 @@ func newLoop(pool *clientPool, n, loops int) *loop {
 	}
 
 	// These are touched now, or their page faults would be counted in the servers' latency.
-	l.parked = slices.Repeat([]parkedOutcome{{previous: -1}}, 2*len(l.clients))[:0]
+	for range 2 * len(l.clients) {
+		l.parked.add().previous = -1
+	}
+	l.parked.len = 0
 
 	_, tls := g.Workload.TLSShares()
 	otherSockets := float64(g.Workload.Sockets())/float64(g.Workload.Clients) - tls
@@ -193,7 +200,7 @@ func (l *loop) run(ctx context.Context) {
 		<-passes.C
 	}
 
-	l.unparkSome(len(l.parked))
+	l.unparkSome(int(l.parked.len))
 	l.g.recorder.add(0, 0, check.Count(check.IssuedTickets, l.issued))
 	for k := range l.clients {
 		if unread := l.clients[k].unread; unread != nil {
@@ -226,11 +233,9 @@ func (l *loop) pass() {
 
 	for last := slotOf(now); l.fired < last; {
 		l.fired++
-		timers := l.schedule[l.fired]
-		delete(l.schedule, l.fired)
-		for _, t := range timers {
-			l.fire(t)
-			l.countTask()
+		if due := l.schedule[l.fired]; due != nil {
+			delete(l.schedule, l.fired)
+			l.fire(due)
 		}
 	}
 	l.startJoining()
@@ -259,14 +264,28 @@ func (l *loop) countTask() {
 	}
 }
 
-func (l *loop) fire(t timer) {
-	c := &l.clients[t.client]
-	if t.do != nil {
-		t.do(c)
-	} else if l.wakeAt[t.client] == l.fired {
-		l.unpark(c)
-		l.step(c)
+func (l *loop) fire(due *timers) {
+	for _, t := range due.calls {
+		t.do(&l.clients[t.client])
+		l.countTask()
 	}
+	for _, index := range due.wakes {
+		if l.wakeAt[index] == l.fired {
+			c := &l.clients[index]
+			l.unpark(c)
+			l.step(c)
+			l.countTask()
+		}
+	}
+}
+
+func (l *loop) timersOf(slot int64) *timers {
+	due := l.schedule[slot]
+	if due == nil {
+		due = new(timers)
+		l.schedule[slot] = due
+	}
+	return due
 }
 
 func slotOf(t time.Time) int64 { return t.UnixNano() / int64(slot) }
@@ -276,15 +295,16 @@ func (l *loop) slotAfter(t time.Time) int64 { return max(slotOf(t), l.fired) + 1
 
 // at has the loop call f for a client at a time.
 func (l *loop) at(t time.Time, c *client, f func(*client)) {
-	s := l.slotAfter(t)
-	l.schedule[s] = append(l.schedule[s], timer{c.index, f})
+	due := l.timersOf(l.slotAfter(t))
+	due.calls = append(due.calls, call{c.index, f})
 }
 
 func (l *loop) setTimer(c *client, t time.Time) {
 	s := l.slotAfter(t)
 	if s != l.wakeAt[c.index] {
 		l.wakeAt[c.index] = s
-		l.schedule[s] = append(l.schedule[s], timer{client: c.index})
+		due := l.timersOf(s)
+		due.wakes = append(due.wakes, c.index)
 	}
 }
 

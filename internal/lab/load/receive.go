@@ -151,9 +151,9 @@ func (l *loop) takeResponse(c *client, id requestID, link uint8, data []byte, at
 	}
 
 	l.requests.hold(id)
-	l.parked = append(l.parked, parkedOutcome{at: at.UnixNano(), request: id, previous: c.parked, link: link, data: [wire.OutcomeSize]byte(data)})
+	*l.parked.add() = parkedOutcome{at: at.UnixNano(), request: id, previous: c.parked, link: link, data: [wire.OutcomeSize]byte(data)}
 	l.parkedAt = later(l.parkedAt, at)
-	c.parked = int32(len(l.parked))
+	c.parked = l.parked.len
 }
 
 // unpark handles a client's parked outcomes, in order. The caller must then call step, or
@@ -166,7 +166,7 @@ func (l *loop) unpark(c *client) {
 }
 
 func (l *loop) openParked(c *client, k int32) {
-	p := &l.parked[k-1]
+	p := l.parked.at(k)
 	if p.previous != 0 {
 		l.openParked(c, p.previous)
 	}
@@ -176,9 +176,9 @@ func (l *loop) openParked(c *client, k int32) {
 }
 
 func (l *loop) unparkSome(most int) {
-	for ; l.unparked < len(l.parked) && most > 0; most-- {
-		p := &l.parked[l.unparked]
+	for ; l.unparked < l.parked.len && most > 0; most-- {
 		l.unparked++
+		p := l.parked.at(l.unparked)
 		if p.previous != -1 {
 			c := &l.clients[l.requests.at(p.request).client]
 			l.unpark(c)
@@ -186,8 +186,8 @@ func (l *loop) unparkSome(most int) {
 		}
 	}
 
-	if l.unparked == len(l.parked) {
-		l.parked = l.parked[:0]
+	if l.unparked == l.parked.len {
+		l.parked.len = 0
 		l.unparked = 0
 	}
 }

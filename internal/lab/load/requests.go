@@ -112,23 +112,18 @@ const (
 // A requestID is a place in a requestTable, from 1.
 type requestID int32
 
-// A requestTable is a hash table with chaining, in pages that are never moved or freed.
+// A requestTable is a hash table with chaining.
 type requestTable struct {
 	buckets []requestID
-	pages   []*[requestsPerPage]sentRequest
-	used    requestID
+	all     pages[sentRequest]
 	free    requestID // the first of a list
 }
-
-const requestsPerPage = 1024
 
 func newRequestTable(clients int) requestTable {
 	return requestTable{buckets: make([]requestID, 2<<bits.Len(uint(clients)))}
 }
 
-func (t *requestTable) at(id requestID) *sentRequest {
-	return &t.pages[(id-1)/requestsPerPage][(id-1)%requestsPerPage]
-}
+func (t *requestTable) at(id requestID) *sentRequest { return t.all.at(int32(id)) }
 
 func (t *requestTable) bucket(p returnPath) *requestID {
 	const golden = 0x9e3779b97f4a7c15
@@ -143,11 +138,8 @@ func (t *requestTable) add(r sentRequest) requestID {
 	if id != 0 {
 		t.free = t.at(id).next
 	} else {
-		if t.used%requestsPerPage == 0 {
-			t.pages = append(t.pages, new([requestsPerPage]sentRequest))
-		}
-		t.used++
-		id = t.used
+		t.all.add()
+		id = requestID(t.all.len)
 	}
 
 	bucket := t.bucket(r.path)
@@ -205,7 +197,7 @@ const maxAge = netconf.RecentRounds + 8
 
 // sweep is called once a period, and gives up on the oldest requests.
 func (t *requestTable) sweep() {
-	for id := requestID(1); id <= t.used; id++ {
+	for id := requestID(1); id <= requestID(t.all.len); id++ {
 		r := t.at(id)
 		if r.owed == (owed{}) {
 			continue

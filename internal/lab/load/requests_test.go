@@ -16,7 +16,7 @@ func TestARequestIsKeptWhileItIsOwedAResponseOrHeld(t *testing.T) {
 	table := newRequestTable(1) // so that many paths share a bucket
 	pathOf := func(k int) returnPath { return returnPath{address: uint32(k / 2)} }
 	var ids []requestID
-	for k := range 2*requestsPerPage + 2 {
+	for k := range 2*pageLen + 2 {
 		ids = append(ids, table.add(sentRequest{path: pathOf(k), owed: paidBy(wire.Claim), round: uint32(k)}))
 	}
 	owing := func(k int) []requestID { return slices.Collect(table.owing(pathOf(k), anOutcome)) }
@@ -43,7 +43,7 @@ func TestARequestIsKeptWhileItIsOwedAResponseOrHeld(t *testing.T) {
 	for range ids[1:] {
 		table.add(sentRequest{round: 1})
 	}
-	if len(owing(2)) != 0 || int(table.used) != len(ids) || table.at(ids[0]).round != 0 {
+	if len(owing(2)) != 0 || int(table.all.len) != len(ids) || table.at(ids[0]).round != 0 {
 		t.Error("the places of old requests were not used again, or that of the one that is held was")
 	}
 }
