@@ -175,6 +175,14 @@ func (m *Machine) receiveHalf(message []byte) bool {
 	if !m.hasTicket && !m.usesTLS() {
 		m.fallbackAt = never
 	}
+	if !m.needsChain() && half.Epoch == m.credential.Ticket.Epoch() {
+		// The ticket is good, so an outage has just ended. Every client is in that state, and needs no handshake.
+		h.state = tryOver
+		m.gateway = h.gateway
+		m.misses = 0
+		m.want.pending |= 1 << Datagram
+		return true
+	}
 
 	// A gateway of another epoch, or a forger, must not leave a half behind that spoils the later tries.
 	if h.have != 0 && (half.Epoch != h.epoch || (h.have.has(half.Half) && h.signed[half.Half] != *half.Bytes)) {

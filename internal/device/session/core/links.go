@@ -76,6 +76,7 @@ type connections struct {
 	slowDials  uint8 // those of them that timed out
 	alarms     uint8 // responses that came after their timeouts, lately
 	dialFailed bool
+	probed     bool // since the last dial
 }
 
 func (m *Machine) good(l *link) bool { return l.state == open && m.now < min(l.silentAt, l.leaveAt) }
@@ -295,6 +296,17 @@ func (m *Machine) dial(path uint8) Action {
 	if !m.reached(m.dialAt) {
 		return Action{}
 	}
+
+	// After an outage every client is dialing. So each first sends one datagram: if that is answered, it needs no handshake.
+	if m.dialFailed && !m.probed && m.possible() == 1<<Datagram {
+		m.probed = true
+		m.probeAt = m.now
+		m.probes = 0
+		m.dialAt = m.now + 2*minGap
+		m.reached(m.dialAt)
+		return Action{}
+	}
+	m.probed = false
 
 	gateway := m.nextDial
 	if other := &m.links[1-path]; other.state != closed && other.gateway == gateway {

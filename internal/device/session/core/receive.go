@@ -124,7 +124,7 @@ func (m *Machine) receiveWelcome(a *attempt, e *Event) {
 	}
 
 	// Requests that were sent with a ticket from before this Welcome may have been ignored or refused.
-	lacked := m.needsChain() || a.path == Datagram
+	lacked := m.needsChain() || e.Welcome.Credential.Ticket.Epoch() != m.credential.Ticket.Epoch()
 	m.join(&e.Welcome)
 	if lacked {
 		m.askAgain(a.path)
