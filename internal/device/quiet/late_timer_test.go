@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -29,17 +30,17 @@ func (p privacyOneProcessor) Err() error {
 }
 
 // privacyUploadTimes runs a session behind the slots' gate, as a messenger does, and returns when
-// its uploads left. The gateway answers none of them. The first is placed so that its timeout, which
-// near the deadline is a third of the time left, ends 10 µs into a slot's work.
+// its uploads left. The gateway answers none of them. The first is placed so that its first repeat,
+// a quarter of the way to the deadline, is due 10 µs into a slot's work.
 func privacyUploadTimes(t *testing.T, work time.Duration) (times []time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
-		w.Script = func(_ *gw.Conn, f wire.Frame) bool { _, upload := f.(wire.Upload); return upload }
+		w.Script = func(c *gw.Conn) bool { return c.Kind == wire.Upload }
 		slots := NewSlots(gw.Period)
 		deadline := w.Net.Deadline(1)
 		workStarts := deadline.Add(-2500*time.Millisecond + 380*time.Millisecond)
 		timerFires := workStarts.Add(10 * time.Microsecond)
-		firstUpload := deadline.Add(-deadline.Sub(timerFires) * 3 / 2)
+		firstUpload := deadline.Add(-deadline.Sub(timerFires) * 4 / 3)
 
 		ctx, stop := context.WithDeadline(t.Context(), deadline)
 		defer stop()
@@ -49,9 +50,9 @@ func privacyUploadTimes(t *testing.T, work time.Duration) (times []time.Duration
 		running.Go(func() { s.Run(privacyOneProcessor{ctx, workStarts, workStarts.Add(work)}) })
 
 		time.Sleep(time.Until(firstUpload))
-		s.Deliver(ctx, 1, new(onion.Onion))
+		s.Deliver(ctx, 1, 0, new(onion.Onion), nil)
 		running.Wait()
-		for _, e := range gw.Seen[wire.Upload](w) {
+		for _, e := range w.Uploads() {
 			times = append(times, e.At.Sub(w.Net.Genesis))
 		}
 	})
@@ -78,25 +79,25 @@ func TestACallThatIsLateDoesNotMoveWhatFollowsIt(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
 			w.Announced = func(uint64) bool { return upload }
-			w.Script = func(_ *gw.Conn, f wire.Frame) bool { _, upload := f.(wire.Upload); return upload }
+			w.Script = func(c *gw.Conn) bool { return c.Kind == wire.Upload }
 			ctx, stop := context.WithDeadline(t.Context(), w.Net.Deadline(1))
 			defer stop()
-			s := session.New(session.Config{Net: w.Net, Dial: session.TLS(w.Net, w.Dial), Seed: 1})
+			s := session.New(session.Config{Net: w.Net, Dial: session.TLS(w.Net, w.Dial), Listen: w.Listen, Seed: 1})
 			var running sync.WaitGroup
 			running.Go(func() { s.Run(ctx) })
 
 			due := w.Net.Opens(1).Add(26 * time.Second)
 			time.Sleep(time.Until(due) + late)
 			if upload {
-				s.DeliverFrom(ctx, due, 1, new(onion.Onion))
+				s.DeliverFrom(ctx, due, 1, 0, new(onion.Onion), nil)
 			} else {
 				s.RouteFrom(ctx, due, 1)
 			}
 			running.Wait()
 
-			requests := gw.Seen[wire.Poll](w)
+			requests := w.Seen(core.Keys)
 			if upload {
-				requests = gw.Seen[wire.Upload](w)
+				requests = w.Uploads()
 			}
 			for _, e := range requests {
 				if e.At.After(due.Add(late)) {

@@ -13,15 +13,17 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // uploadsOf lists where each upload of a round arrived.
 func uploadsOf(s *scenario, round uint64) (gateways []int) {
-	for _, e := range gw.Seen[wire.Upload](s.World) {
-		if e.Frame.(wire.Upload).Round == round {
+	for _, e := range s.Uploads() {
+		if e.Round == round {
 			gateways = append(gateways, e.Gateway)
 		}
 	}
@@ -50,9 +52,9 @@ func TestARoundIsTwoDatagramsAndNoConnection(t *testing.T) {
 		everyRound(s.T, s.Net, s.c, 1, 10)
 		time.Sleep(time.Second)
 
-		// One poll shows that datagrams work. Each round takes an upload and a hedged claim, and
+		// The handshake takes three each way. Each round takes an upload and a hedged claim, and
 		// brings Accepted and two copies of the outcome.
-		if up.Load() != 1+2*10 || down.Load() != 1+3*10 || len(s.Dials()) != 1 || s.Connections() != 0 {
+		if up.Load() != 3+2*10 || down.Load() != 3+3*10 || len(s.Dials()) != 0 || s.Connections() != 0 {
 			s.Errorf("%d datagrams up, %d down, %d dials, %d connections", up.Load(), down.Load(), len(s.Dials()), s.Connections())
 		}
 	})
@@ -71,8 +73,8 @@ func TestDatagramsThroughFaults(t *testing.T) {
 	playDatagrams(t, "both copies of the outcome are lost", func(s *scenario) {
 		lose := s.loseWhile()
 		s.after(3, func() { lose.Store(true) })
-		s.after(5, func() { lose.Store(false) })
-		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4)
+		s.after(4.001, func() { lose.Store(false) })
+		s.wantOutcome(-10, wire.Replied, firstClaim)
 		s.wantSeen(1, 1, 1)
 	})
 	playDatagrams(t, "the gateway dies before the upload", func(s *scenario) {
@@ -88,23 +90,22 @@ func TestDatagramsThroughFaults(t *testing.T) {
 	playDatagrams(t, "the gateway dies, and the hedged claim is lost", func(s *scenario) {
 		lose := s.loseWhile()
 		s.after(-8, func() { s.Set(0, gw.Down); lose.Store(true) })
-		s.after(1, func() { lose.Store(false) })
-		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4+time.Second/4)
+		s.after(3, func() { lose.Store(false) })
+		s.wantOutcome(-10, wire.Replied, firstClaim)
 		s.wantSeen(1, 1, 1)
 	})
-	playDatagrams(t, "closed and cut off mean go on now", func(s *scenario) {
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			_, upload := f.(wire.Upload)
-			tries := len(gw.Seen[wire.Upload](s.World))
-			if upload && tries == 1 {
-				c.Send(wire.Refused{Round: 1, Reason: wire.Closed})
-			} else if upload && tries == 2 {
-				c.Send(wire.Waiting{Round: 1, State: wire.CutOff})
+	playDatagrams(t, "two gateways send it elsewhere", func(s *scenario) {
+		s.Script = func(c *gw.Conn) bool {
+			refused := c.Kind == wire.Upload && len(s.Uploads()) <= 2
+			if refused {
+				c.Answer(wire.Elsewhere)
 			}
-			return upload && tries <= 2
+			return refused
 		}
-		s.wantOutcome(-0.01, wire.Replied, gw.Latency)
-		s.wantSeen(1, 3, 0)
+		s.wantOutcome(-1, wire.Replied, gw.Latency)
+		if s.wantSeen(1, 3, 0); len(slices.Compact(slices.Sorted(slices.Values(uploadsOf(s, 1))))) != 3 {
+			s.Errorf("uploads reached %v", uploadsOf(s, 1))
+		}
 	})
 	playDatagrams(t, "the address changes after the receipt", func(s *scenario) {
 		s.after(-5, s.c.Drop)
@@ -112,37 +113,33 @@ func TestDatagramsThroughFaults(t *testing.T) {
 		s.wantSeen(1, 1, 0)
 	})
 	playDatagrams(t, "the address changes after the deadline", func(s *scenario) {
-		s.after(1, s.c.Drop)
-		s.wantOutcome(-10, wire.Replied, gw.AskAfter*5/4)
+		s.after(3, s.c.Drop)
+		s.wantOutcome(-10, wire.Replied, firstClaim)
 		s.wantSeen(1, 1, 1)
 	})
 	playDatagrams(t, "slow intake causes no handshake", func(s *scenario) {
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
-			if ok {
-				s.Take(u)
-				c.Owe(1, u.Onion.ID())
+		s.Script = func(c *gw.Conn) bool {
+			if c.Kind == wire.Upload {
+				s.Take(c.Request)
+				c.Answer(wire.Entered)
+				c.Owe()
 			}
-			return ok
+			return c.Kind == wire.Upload
 		}
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
-		if uploads := len(gw.Seen[wire.Upload](s.World)); len(s.Dials()) != 1 || uploads > 12 {
-			s.Errorf("%d dials and %d uploads", len(s.Dials()), uploads)
-		}
+		s.wantSeen(1, 5, 0)
 	})
-	playDatagrams(t, "an outage of every gateway ends without a handshake", func(s *scenario) {
+	playDatagrams(t, "an outage of every gateway ends without a connection", func(s *scenario) {
 		for g := range 3 {
 			s.after(-1, func() { s.Set(g, gw.Down) })
 			s.after(150, func() { s.Set(g, gw.Up) })
 		}
-		var handshakes atomic.Int32
-		s.Greet = func(*gw.Conn) bool { handshakes.Add(1); return false }
-		s.wantOutcome(-10, wire.Replied, 150*time.Second+gw.Period/5)
-		time.Sleep(gw.Period)
+		s.wantOutcome(-10, wire.Replied, 150*time.Second+gw.Period/2)
+		time.Sleep(2 * gw.Period)
 
-		// A dial can still slip in, if the gateways return just after the poll before it.
-		if handshakes.Load() > 2 || s.Connections() > 0 || !s.c.Status().Datagrams {
-			s.Errorf("%d handshakes, %d connections, status %+v", handshakes.Load(), s.Connections(), s.c.Status())
+		// A dial can still slip in, if the gateways return just after the datagram before it.
+		if handshakes := len(s.Seen(core.Hello)) + len(s.Seen(core.Greeting)); handshakes > 2 || s.Connections() > 0 || !s.c.Status().Datagrams {
+			s.Errorf("%d handshakes, %d connections, status %+v", handshakes, s.Connections(), s.c.Status())
 		}
 	})
 }
@@ -166,28 +163,8 @@ func TestEveryRoundSurvivesLossDuplicatesAndReordering(t *testing.T) {
 	})
 }
 
-func TestARefusalByDatagramIsNeverFinal(t *testing.T) {
-	for _, reason := range []wire.Reason{wire.Late, wire.Early, wire.Second, wire.Closed, wire.Full} {
-		playDatagrams(t, reason.String(), func(s *scenario) {
-			// The onion is in the round, and a replay of the upload is what gets refused.
-			s.Script = func(c *gw.Conn, f wire.Frame) bool {
-				u, ok := f.(wire.Upload)
-				if ok {
-					s.Take(u)
-					c.Send(wire.Refused{Round: 1, Reason: reason, Open: 1, RetryMillis: 10_000})
-				}
-				return ok
-			}
-			s.wantOutcome(-10, wire.Replied, gw.Period/4)
-			if uploads := len(gw.Seen[wire.Upload](s.World)); uploads > 14 || (reason == wire.Full && uploads > 1) {
-				s.Errorf("%d uploads", uploads)
-			}
-		})
-	}
-}
-
 func TestAReplayCannotKeepAClientAtADeadGateway(t *testing.T) {
-	playDatagrams(t, "replayed Waiting", func(s *scenario) {
+	playDatagrams(t, "replayed Answer", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return 12 * time.Second, false }
 		s.Carry = func(toGateway bool, deliver func()) {
 			deliver()
@@ -223,7 +200,7 @@ func TestFallingBackToTLSAndReturning(t *testing.T) {
 		s.after(50, func() { lose.Store(true) })
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, 6)
-		s.wantDials(2)
+		s.wantDials(1)
 		if got := s.c.Status(); got.Datagrams || got.State != session.Connected {
 			s.Errorf("status %+v", got)
 		}
@@ -232,7 +209,7 @@ func TestFallingBackToTLSAndReturning(t *testing.T) {
 		s.after(50, s.EraseTicketKey)
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, 6)
-		s.wantDials(2)
+		s.wantDials(1)
 		if !s.c.Status().Datagrams || s.Connections() != 0 {
 			s.Errorf("status %+v, with %d connections", s.c.Status(), s.Connections())
 		}
@@ -251,7 +228,7 @@ type narrowSocket struct {
 }
 
 func (n narrowSocket) Send(address string, datagram []byte) {
-	if !n.narrow.Load() || len(datagram) < wire.UploadDatagram {
+	if !n.narrow.Load() || len(datagram) < wire.LongDatagram4 {
 		n.Socket.Send(address, datagram)
 	}
 }
@@ -283,49 +260,51 @@ func (s *scenario) wantDials(want int) {
 	}
 }
 
+func (s *scenario) handshakes() []gw.Event {
+	return append(s.Seen(core.Hello), s.Seen(core.Greeting)...)
+}
+
 func TestRenewingATicket(t *testing.T) {
 	playBoth(t, "when told to, and not before", func(s *scenario) {
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			_, upload := f.(wire.Upload)
-			refused := upload && len(s.Dials()) == 1
+		s.Script = func(c *gw.Conn) bool {
+			refused := c.Kind == wire.Upload && len(s.handshakes()) == 1
 			if refused {
-				c.Send(wire.Refused{Round: 1, Reason: wire.Renew, RetryMillis: 7000})
+				a := c.NewAnswer(wire.Renew, 1)
+				a.RenewIn = 7 * time.Second
+				c.SendAnswer(a)
 			}
 			return refused
 		}
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
-		if dials := s.Dials(); len(dials) != 2 || s.Net.Deadline(1).Sub(dials[1].At) != 3*time.Second {
-			s.Errorf("dials: %v", dials)
+		if got := s.handshakes(); len(got) != 2 || s.Net.Deadline(1).Sub(got[1].At) != 3*time.Second {
+			s.Errorf("handshakes: %v", got)
 		}
 	})
 	playBoth(t, "every few hours", func(s *scenario) {
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, uint64(4*time.Hour/gw.Period)+1)
-		dials := s.Dials()
-		if len(dials) < 2 || dials[1].At.Sub(dials[0].At) < 2*time.Hour || len(dials) > 3 {
-			s.Errorf("dials: %v", dials)
+		if got := s.handshakes(); len(got) < 2 || got[1].At.Sub(got[0].At) < 2*time.Hour || len(s.Dials()) > 3 {
+			s.Errorf("handshakes: %v", got)
 		}
 	})
 }
 
 // flood makes every upload an entrant, which wins the first draw that its gateway lives to hold.
 func (s *scenario) flood() {
-	s.Script = func(c *gw.Conn, f wire.Frame) bool {
-		u, ok := f.(wire.Upload)
-		if !ok || !time.Now().Before(s.Net.LastDraw(u.Round)) {
+	s.Script = func(c *gw.Conn) bool {
+		if c.Kind != wire.Upload || !time.Now().Before(s.Net.LastDraw(c.Round)) {
 			return false
 		}
 
-		c.Send(wire.Waiting{Round: u.Round, State: wire.Slow})
-		draw := s.Net.Draw(u.Round)
+		c.Answer(wire.Entered)
+		draw := s.Net.Draw(c.Round)
 		if time.Now().After(draw) {
-			draw = s.Net.LastDraw(u.Round)
+			draw = s.Net.LastDraw(c.Round)
 		}
 		time.AfterFunc(time.Until(draw), func() {
 			if s.Mode(c.Gateway) == gw.Up {
-				s.Take(u)
-				c.Accept(u.Round)
-				c.Owe(u.Round, u.Onion.ID())
+				s.Take(c.Request)
+				c.Owe()
 			}
 		})
 		return true
@@ -336,7 +315,7 @@ func TestAnEntrantInAFlood(t *testing.T) {
 	playBoth(t, "stays at its gateway", func(s *scenario) {
 		s.flood()
 		s.wantOutcome(-15, wire.Replied, gw.Latency)
-		if got := uploadsOf(s, 1); len(got) > 11 || slices.Max(got) != 0 || len(s.Dials()) != 1 {
+		if got := uploadsOf(s, 1); len(got) > 11 || slices.Max(got) != 0 || len(s.handshakes()) != 1 {
 			s.Errorf("uploads went to %v, with %d dials", got, len(s.Dials()))
 		}
 	})
@@ -348,19 +327,14 @@ func TestAnEntrantInAFlood(t *testing.T) {
 		})
 	}
 	playBoth(t, "that loses is told, and tries again in the next round", func(s *scenario) {
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
-			if ok && u.Round == 1 {
-				c.Send(wire.Refused{Round: 1, Reason: wire.Full, Open: 1})
+		s.Script = func(c *gw.Conn) bool {
+			loses := c.Kind == wire.Upload && c.Round == 1
+			if loses {
+				c.Answer(wire.Full)
 			}
-			return ok && u.Round == 1
+			return loses
 		}
-		out, err := s.deliver(-10)
-		_, refused := errors.AsType[*session.RefusedError](err)
-		if refused == s.datagrams || (s.datagrams && out.Status != wire.NotIncluded) {
-			s.Errorf("got %v, %v", out.Status, err)
-		}
-		s.wantSeen(1, 1, 0)
+		s.wantOutcome(-10, wire.NotIncluded, firstClaim+time.Second)
 		everyRound(s.T, s.Net, s.c, 2, 3)
 	})
 }
@@ -375,11 +349,11 @@ func TestAStallCausesNoFlood(t *testing.T) {
 		for round := uint64(1); round <= periods; round++ {
 			s.at(float64(round)*30 - 43)
 			if _, err := s.c.Route(s.Context(), round); err == nil {
-				go s.c.Deliver(s.Context(), round, &anOnion)
+				go deliver(s.Context(), s.c, round)
 			}
 		}
 
-		frames := len(gw.Seen[wire.Claim](s.World)) + len(gw.Seen[wire.Poll](s.World))
+		frames := len(s.Claims()) + len(s.Seen(core.Keys))
 		s.Logf("%.1f frames a period, and %d dials in all", float64(frames)/periods, len(s.Dials()))
 		if frames > 12*periods || len(s.Dials()) > periods/4 || (s.datagrams && len(s.Dials()) > 1) {
 			s.Fail()
@@ -388,32 +362,21 @@ func TestAStallCausesNoFlood(t *testing.T) {
 }
 
 func TestNoTightLoopOfDatagrams(t *testing.T) {
-	for name, answer := range map[string]wire.Frame{
-		"closed":  wire.Refused{Round: 1, Reason: wire.Closed},
-		"full":    wire.Refused{Round: 1, Reason: wire.Full},
-		"early":   wire.Refused{Round: 1, Reason: wire.Early},
-		"late":    wire.Refused{Round: 1, Reason: wire.Late},
-		"renew":   wire.Refused{Round: 1, Reason: wire.Renew},
-		"cut off": wire.Waiting{Round: 1, State: wire.CutOff},
-		"slow":    wire.Waiting{Round: 1, State: wire.Slow},
-		"ticket":  wire.Ticket{Edition: 99},
-		"junk":    wire.Upload{},
-	} {
-		playDatagrams(t, name, func(s *scenario) {
+	for status := wire.Ready; status <= wire.Renew+1; status++ {
+		playDatagrams(t, status.String(), func(s *scenario) {
 			var sent atomic.Int32
-			s.Script = func(c *gw.Conn, f wire.Frame) bool {
+			s.Script = func(c *gw.Conn) bool {
 				sent.Add(1)
-				_, poll := f.(wire.Poll)
-				if !poll {
-					c.Send(answer)
+				if c.Kind != wire.Keys {
+					respond(c, status)
 				}
-				return !poll
+				return c.Kind != wire.Keys
 			}
 			s.start()
 			s.at(-10)
 			ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
 			defer cancel()
-			s.c.Deliver(ctx, 1, &anOnion)
+			deliver(ctx, s.c, 1)
 
 			if sent.Load() > 160 || len(s.Dials()) > 46 {
 				s.Errorf("%d frames and %d dials in ten rounds", sent.Load(), len(s.Dials()))
@@ -422,49 +385,37 @@ func TestNoTightLoopOfDatagrams(t *testing.T) {
 	}
 }
 
+// Round 1 ends just before round 2's first claim can be due.
 func TestAnOutcomeSetsOffNothingAtOnce(t *testing.T) {
-	const hold = gw.Period / 20
-	playDatagrams(t, "another round's claim waits by datagram", func(s *scenario) {
-		if got := s.claimAfterOutcome(gw.AskAfter); got != hold {
+	playBoth(t, "another round's claim waits", func(s *scenario) {
+		ends := s.Net.Deadline(2).Add(gw.Latency - time.Millisecond)
+		s.Takes = func(round uint64) (time.Duration, bool) {
+			return ends.Sub(s.Net.Deadline(round)) + time.Duration(round-1)*10*time.Second, false
+		}
+		s.after(20, func() { deliver(s.Context(), s.c, 2) })
+		s.wantOutcome(-10, wire.Replied, 2*gw.Period)
+		time.Sleep(gw.Period / 10)
+
+		claims := s.Claims()
+		next := slices.IndexFunc(claims, func(e gw.Event) bool { return !e.At.Before(ends) })
+		if got := claims[next].At.Sub(ends); got != gw.Period/20 {
 			s.Errorf("a claim left %v after an outcome", got)
 		}
 	})
-
-	// Over TLS the claim's time is random, and falls within the hold in seven cases out of ten.
-	var delays []time.Duration
-	for range 20 {
-		play(t, "another round's claim waits over TLS", func(s *scenario) {
-			delays = append(delays, s.claimAfterOutcome(gw.AskAfter/8))
-		})
-	}
-	if len(delays) > 0 && (slices.Min(delays) != hold || slices.Max(delays) > gw.AskAfter/2-gw.AskAfter/8+time.Millisecond) {
-		t.Errorf("claims left %v after an outcome", delays)
-	}
-}
-
-// claimAfterOutcome ends round 1 just before round 2's first claim can be due, which is at
-// earliest after that round's deadline. It returns how long after the outcome the next claim left.
-func (s *scenario) claimAfterOutcome(earliest time.Duration) time.Duration {
-	ends := s.Net.Deadline(2).Add(earliest - time.Millisecond)
-	s.Takes = func(round uint64) (time.Duration, bool) {
-		return ends.Sub(s.Net.Deadline(round)) + time.Duration(round-1)*10*time.Second, false
-	}
-	s.after(20, func() { s.c.Deliver(s.Context(), 2, &anOnion) })
-	s.wantOutcome(-10, wire.Replied, 2*gw.Period)
-	time.Sleep(gw.Period / 10)
-
-	claims := gw.Seen[wire.Claim](s.World)
-	next := slices.IndexFunc(claims, func(e gw.Event) bool { return !e.At.Before(ends) })
-	return claims[next].At.Sub(ends)
 }
 
 // A clock may have been set since a gateway disputed it, and no upload shows that during a stall.
 func TestADisputeAboutTheClockLapsesUnlessItIsRepeated(t *testing.T) {
 	playDatagrams(t, "stalled", func(s *scenario) {
 		s.Announced = func(uint64) bool { return false }
-		s.Greet = func(c *gw.Conn) bool { c.Send(s.Announce(100)); return true }
+		s.Script = func(c *gw.Conn) bool {
+			if c.Round == 1 {
+				c.SayOpen(100)
+			}
+			return c.Round == 1
+		}
 		s.start()
-		if s.at(10); !s.c.Status().ClockWrong {
+		if s.c.Route(s.Context(), 1); !s.c.Status().ClockWrong {
 			s.Error("the clock was not suspected")
 		}
 		if s.at(100); s.c.Status().ClockWrong {
@@ -473,19 +424,33 @@ func TestADisputeAboutTheClockLapsesUnlessItIsRepeated(t *testing.T) {
 	})
 }
 
-func TestAWrongClockIsNoticedByDatagram(t *testing.T) {
-	playDatagrams(t, "ahead", func(s *scenario) {
+func TestAWrongClockIsNoticed(t *testing.T) {
+	playBoth(t, "ahead", func(s *scenario) {
 		s.Announced = func(round uint64) bool { return round == 1 }
-		s.Script = func(c *gw.Conn, _ wire.Frame) bool {
-			if c.Datagram {
-				c.Send(s.Announce(1))
-			}
-			return c.Datagram
-		}
+		s.Script = func(c *gw.Conn) bool { c.SayOpen(1); return true }
 		s.start()
 		s.at(100)
-		if _, err := s.c.Route(s.Context(), 5); err != session.ErrMissed || !s.c.Status().ClockWrong {
+		if _, err := s.c.Route(s.Context(), 5); err != session.ErrMissed || !s.c.Status().ClockWrong || s.c.Status().Signed != 1 {
 			s.Errorf("got %v, %+v", err, s.c.Status())
+		}
+	})
+}
+
+func TestAClientThatTheShareLeavesOutGetsNoRoute(t *testing.T) {
+	playBoth(t, "a share of a half", func(s *scenario) {
+		const rounds = 200
+		var serial atomic.Uint64
+		s.Amend = func(c *gw.Conn, a *wire.Answer) {
+			serial.Store(uint64(c.Serial()))
+			a.Share = 127
+		}
+		s.start()
+		for round := uint64(1); round <= rounds; round++ {
+			s.at(float64(round)*30 - 45)
+			_, err := s.c.Route(s.Context(), round)
+			if draw := ticket.Serial(serial.Load()).Draw(round); (err == nil) != (draw <= 127) && len(s.handshakes()) == 1 {
+				s.Fatalf("round %d: with a draw of %d it got %v", round, draw, err)
+			}
 		}
 	})
 }
@@ -517,27 +482,4 @@ func TestAUDPSocketUsesOnePortForAddressesAndNames(t *testing.T) {
 	if _, err := socket.Receive(buffer); !errors.Is(err, net.ErrClosed) || len(ports) != 1 {
 		t.Errorf("it used ports %v, and after Close got %v", ports, err)
 	}
-}
-
-// After a revocation old tickets work for four more rounds. A TLS client would rather not renew
-// while an outcome is owed, and once waited so long in slow rounds that it was refused.
-func TestARevokedTicketIsRenewedInTimeAlthoughRoundsAreSlow(t *testing.T) {
-	playBoth(t, "revoked in round 1", func(s *scenario) {
-		s.Takes = func(uint64) (time.Duration, bool) { return gw.Period / 2, false }
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
-			if !ok || u.Round == 1 || len(s.Dials()) > 1 {
-				return false
-			}
-			if u.Round > 1+4 {
-				s.Errorf("the ticket was still in use in round %d", u.Round)
-			}
-			s.Take(u)
-			c.Send(wire.Accepted{Round: u.Round}, wire.Refused{Reason: wire.Renew, RetryMillis: 59_000}, s.Announce(u.Round+1))
-			c.Owe(u.Round, u.Onion.ID())
-			return true
-		}
-		s.start()
-		everyRound(s.T, s.Net, s.c, 1, 8)
-	})
 }

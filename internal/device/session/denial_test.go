@@ -6,23 +6,22 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // steal makes the chosen gateways put an onion in its round, and answer every request about it with
 // several copies of a denial.
 func (s *scenario) steal(stolen func(*gw.Conn) bool, status wire.Status) {
-	s.Script = func(c *gw.Conn, f wire.Frame) bool {
-		if _, poll := f.(wire.Poll); poll || !stolen(c) {
+	s.Script = func(c *gw.Conn) bool {
+		if c.Kind == wire.Keys || !stolen(c) {
 			return false
 		}
-		if u, ok := f.(wire.Upload); ok {
-			s.Take(u)
-			c.Accept(u.Round)
+		if c.Kind == wire.Upload {
+			s.Take(c.Request)
+			c.Answer(wire.Accepted)
 		}
 		for range 4 {
-			c.Send(wire.Outcome{Round: 1, Status: status})
+			c.Tell(status)
 		}
 		return true
 	}
@@ -33,60 +32,66 @@ func firstGateway(c *gw.Conn) bool { return c.Gateway == 0 }
 // Promise: one stolen gateway cannot end a client's wait for a reply that the others have.
 func TestOneGatewaysDenialEndsNoWait(t *testing.T) {
 	for _, status := range []wire.Status{wire.Aborted, wire.NotIncluded, wire.Expired} {
-		play := playBoth
-		if status == wire.Aborted {
-			play = playDatagrams // see TestBugAFalseAbortOverTLSEndsNoWait
-		}
-		play(t, status.String(), func(s *scenario) {
+		playBoth(t, status.String(), func(s *scenario) {
 			s.steal(firstGateway, status)
 			s.wantOutcome(-10, wire.Replied, gw.Latency)
 		})
 		playDatagrams(t, status.String()+" in answer to the hedged claim", func(s *scenario) {
-			s.steal(func(c *gw.Conn) bool { return c.Hedged }, status)
+			s.steal(func(c *gw.Conn) bool { return c.Gateway == s.Net.Newest().BackupGateway(0, 0) }, status)
 			s.wantOutcome(-10, wire.Replied, gw.Latency)
 		})
-		play(t, status.String()+" while the others are down", func(s *scenario) {
+		playBoth(t, status.String()+" while the others are down", func(s *scenario) {
 			const periods = 100
 			s.steal(firstGateway, status)
 			s.after(-20, func() { s.Set(1, gw.Down); s.Set(2, gw.Down) })
 			s.after(periods*30, func() { s.Set(2, gw.Up) })
 			s.wantOutcome(-10, wire.Replied, (periods+10)*gw.Period)
-			if dials, claims := len(s.Dials()), len(gw.Seen[wire.Claim](s.World)); dials > periods || claims > 12*periods {
+			if dials, claims := len(s.Dials()), len(s.Claims()); dials > periods || claims > 12*periods {
 				s.Errorf("%d dials and %d claims in %d periods", dials, claims, periods)
 			}
 		})
 	}
 }
 
-func TestBugAFalseAbortOverTLSEndsNoWait(t *testing.T) {
-	if knownbug.Fails(t, "got aborted") {
-		return
-	}
-	play(t, "over TLS", func(s *scenario) {
-		s.steal(firstGateway, wire.Aborted)
-		s.wantOutcome(-10, wire.Replied, gw.Period)
-	})
-}
-
-func TestBugAFalseRefusalOverTLSEndsNoWait(t *testing.T) {
-	if knownbug.Fails(t, "the gateway refused") {
-		return
-	}
-	play(t, "over TLS", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, u wire.Upload) {
-			s.Take(u)
-			c.Send(wire.Refused{Round: 1, Reason: wire.Full, Open: 1})
+func TestAFalseAbortEndsNoWait(t *testing.T) {
+	playBoth(t, "with another round's proof", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn) {
+			s.Take(c.Request)
+			c.Send(s.Proved(2, wire.Aborted))
+			c.Send(s.Proved(0, wire.Expired))
 		})
 		s.wantOutcome(-10, wire.Replied, gw.Period)
 	})
 }
 
-func TestATrueAbortCostsADatagramClientNoTime(t *testing.T) {
-	playDatagrams(t, "abort", func(s *scenario) {
-		s.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, true }
-		s.wantOutcome(-10, wire.Aborted, gw.Latency)
-		s.wantSeen(1, 1, 0)
+func TestAFalseRefusalEndsNoWait(t *testing.T) {
+	playBoth(t, "full", func(s *scenario) {
+		s.Script = func(c *gw.Conn) bool {
+			if c.Gateway == 0 && c.Kind == wire.Upload {
+				s.Take(c.Request)
+				c.Answer(wire.Full)
+			} else if c.Gateway == 0 {
+				c.Tell(wire.NotIncluded)
+			}
+			return c.Gateway == 0
+		}
+		s.wantOutcome(-10, wire.Replied, gw.Period)
 	})
+}
+
+func TestAProvedDenialCostsNoTimeAndNoHandshake(t *testing.T) {
+	for _, status := range []wire.Status{wire.Aborted, wire.Expired} {
+		playBoth(t, status.String(), func(s *scenario) {
+			s.Set(1, gw.Down)
+			s.Set(2, gw.Down)
+			s.onUpload(func(c *gw.Conn) {
+				c.Answer(wire.Accepted)
+				s.after(1, func() { c.Send(s.Proved(1, status)) })
+			})
+			s.wantOutcome(-10, status, time.Second)
+			s.wantSeen(1, 1, 0)
+		})
+	}
 }
 
 // With two gateways, a client waits for the other while it answers, and not for ever if it is down.
@@ -109,26 +114,24 @@ func TestDenialsInANetworkOfTwoGateways(t *testing.T) {
 // Promise P77. Two of three gateways are on the small side of a partition, so nobody can confirm that round 1 left the client out.
 func TestAnUnconfirmedDenialCostsNoLaterRound(t *testing.T) {
 	playBoth(t, "partition", func(s *scenario) {
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			var round uint64
-			switch f := f.(type) {
-			case wire.Upload:
-				round = f.Round
-			case wire.Claim:
-				round = f.Round
-			}
+		s.Amend = func(c *gw.Conn, a *wire.Answer) {
 			if c.Gateway != 0 {
-				c.Send(wire.Waiting{Round: round, State: wire.Stalled})
+				a.Status = wire.Stalled
+			}
+		}
+		s.Script = func(c *gw.Conn) bool {
+			if c.Gateway != 0 {
+				respond(c, wire.Stalled)
 			}
 			return c.Gateway != 0
 		}
 		s.start()
 		s.at(5)
-		go s.c.Claim(s.Context(), 1, anOnion.ID())
+		go s.c.Claim(s.Context(), 1, 0, anOnion.ID(0), nil)
 
 		for round := uint64(2); round <= 30; round++ {
 			s.at(float64(round-1)*30 - 5)
-			go s.c.Deliver(s.Context(), round, &anOnion)
+			go deliver(s.Context(), s.c, round)
 			s.at(float64(round-1) * 30)
 			if got := uploadsOf(s, round); len(got) != 1 || got[0] != 0 {
 				s.Errorf("round %d was uploaded to the gateways %v", round, got)

@@ -56,15 +56,19 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 	defer cancel()
 	s.mu.Lock()
 	wanted := s.revoked
+	dial := s.cfg.Files
+	if s.fetchesInTLS {
+		dial = fetch.TLS(s.cfg.Net, dial, wire.FilesALPN)
+	}
 	s.mu.Unlock()
 
 	// The edition comes last, because adopting it takes longer if it is new to this client.
 	var list netconf.RevokedKeys
 	if wanted.lacking {
-		text, _ := fetch.Revoked(ctx, s.cfg.Files, a.Gateway, wanted.hash)
+		text, _ := fetch.Revoked(ctx, dial, a.Gateway, wanted.hash)
 		list, _ = netconf.ParseRevokedKeys(text)
 	}
-	edition, err := fetch.Edition(ctx, s.cfg.Net, s.cfg.Files, a.Gateway)
+	edition, err := fetch.Edition(ctx, s.cfg.Net, dial, a.Gateway)
 	if err != nil {
 		edition = 0
 	}
@@ -75,6 +79,9 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 		}
 		for _, c := range s.conns {
 			s.leaveIfRevoked(now, c)
+		}
+		if err != nil || s.revoked.lacking {
+			s.fetchesInTLS = !s.fetchesInTLS // some firewalls pass only TLS
 		}
 		s.machine.Fetched(now, edition, s.revoked.lacking)
 	})

@@ -1,7 +1,6 @@
 package session_test
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -21,13 +21,12 @@ import (
 func FuzzGatewayStream(f *testing.F) {
 	n, founders := nt.Found()
 	keys := nt.Keys(n, 1)
-	greeting := wire.Append(wire.Append(nil, wire.Ticket{}), wire.Announce{Announcement: nt.Announce(keys, founders)})
-	for _, fr := range []wire.Frame{
-		wire.Ticket{Edition: 9}, wire.Sealed(make([]byte, 100)), wire.Refused{Round: 1, Reason: wire.Full, RetryMillis: 1},
-		wire.Accepted{Round: 1}, wire.Waiting{Round: 1, State: wire.CutOff}, wire.Waiting{Round: 1, State: wire.Stalled},
-		wire.Refused{Round: 1, Reason: wire.Late, Open: 2}, wire.Refused{Round: 1, Reason: wire.Closed},
-	} {
-		f.Add(wire.Append(wire.Append(slices.Clone(greeting), fr), wire.Outcome{Round: 1, Status: wire.Replied}), []byte{1, 1, 1, 1, 1, 200})
+	welcome := wire.Welcome{Answer: wire.Answer{Share: wire.Everybody, HasKeys: true, Keys: wire.PackKeys(new(nt.Announce(keys, founders)))}}
+	for status := wire.Ready; status <= wire.Renew; status++ {
+		welcome.Status = status
+		for _, size := range wire.ToClient() {
+			f.Add(wire.AppendFramed(wire.AppendFramed(nil, welcome.Plain()), make([]byte, size)), []byte{1, 1, 1, 1, 1, 200})
+		}
 	}
 	f.Fuzz(func(t *testing.T, stream, pauses []byte) {
 		bubble.Test(t, func(t *testing.T) {
@@ -48,26 +47,14 @@ func FuzzGatewayStream(f *testing.F) {
 				return near, nil
 			}
 			sent := 0
-			others := 0
-			c := session.New(session.Config{Net: n, Dial: dial, Observe: func(out bool, _ int, fr wire.Frame) {
-				claim, _ := fr.(wire.Claim)
-				_, poll := fr.(wire.Poll)
-				if out && poll {
-					others++
-				}
-				if out && others > 128 {
-					t.Errorf("%d polls", others)
-				}
-				if !out || poll {
-					return
-				}
-				if sent++; sent > 64 || fr != (wire.Upload{Round: 1, Onion: anOnion}) && (claim.Round != 1 || claim.ID != anOnion.ID()) {
-					t.Errorf("frame %d was %+v", sent, fr)
+			c := session.New(session.Config{Net: n, Dial: dial, Sent: func(a core.Action) {
+				if sent++; sent > 192 || (a.Message == core.Upload || a.Message == core.Claim) && a.Round != 1 {
+					t.Errorf("message %d was %+v", sent, a)
 				}
 			}})
 			go c.Run(ctx)
-			if out, err := c.Deliver(ctx, 1, &anOnion); err == nil && (out.Round != 1 || !bytes.Contains(stream, wire.Append(nil, out))) {
-				t.Errorf("no gateway said %+v", out)
+			if out, err := deliver(ctx, c, 1); err == nil {
+				t.Errorf("no gateway can have sealed %+v", out)
 			}
 			if route, err := c.Route(ctx, 1); err == nil && route.Drop(new([32]byte), true) != nt.Must(onion.NewRoute(keys)).Drop(new([32]byte), true) {
 				t.Error("it took keys that nobody signed")

@@ -2,7 +2,6 @@ package session_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -11,7 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -29,7 +30,7 @@ type scenario struct {
 }
 
 func newSession(w *gw.World, n *netconf.Network, gateway int, datagrams bool) *session.Session {
-	cfg := session.Config{Net: n, Dial: session.TLS(n, w.Dial), Gateway: gateway}
+	cfg := session.Config{Net: n, Dial: session.TLS(n, w.Dial), Files: fetch.Plain(n, w.Dial), Gateway: gateway}
 	if datagrams {
 		cfg.Listen = w.Listen
 	}
@@ -67,13 +68,18 @@ func (s *scenario) after(seconds float64, f func()) {
 	time.AfterFunc(time.Until(s.Net.Deadline(1).Add(time.Duration(seconds*float64(time.Second)))), f)
 }
 
+// anOnion opens at no position, so the gateways seal its reply under keys that are all zeros.
 var anOnion = onion.Onion{1, 2, 3}
+
+func deliver(ctx context.Context, c *session.Session, round uint64) (wire.Outcome, error) {
+	return c.Deliver(ctx, round, 0, &anOnion, new(onion.ReplyKey))
+}
 
 // deliver starts the session, and uploads for round 1 at the time given.
 func (s *scenario) deliver(seconds float64) (wire.Outcome, error) {
 	s.start()
 	s.at(seconds)
-	return s.c.Deliver(s.Context(), 1, &anOnion)
+	return deliver(s.Context(), s.c, 1)
 }
 
 func (s *scenario) wantOutcome(seconds float64, want wire.Status, within time.Duration) {
@@ -84,44 +90,25 @@ func (s *scenario) wantOutcome(seconds float64, want wire.Status, within time.Du
 	}
 }
 
-func (s *scenario) wantRefusal(seconds float64, want wire.Reason) {
-	s.Helper()
-	_, err := s.deliver(seconds)
-	if r, ok := errors.AsType[*session.RefusedError](err); !ok || r.Reason != want {
-		s.Fatalf("got %v, want a refusal: %v", err, want)
-	}
-}
-
-// claims lists the claims that a fault or a slow round has caused. It leaves out those that every
-// round has, and checks their number: one hedged claim, or one check that a TLS gateway is alive.
+// claims lists the claims that a fault or a slow round has caused. It leaves out each round's hedged claim.
 func (s *scenario) claims() []gw.Event {
-	s.Helper()
-	dials := s.Dials()
-	routine := map[uint64]int{}
-	return slices.DeleteFunc(gw.Seen[wire.Claim](s.World), func(e gw.Event) bool {
-		round := e.Frame.(wire.Claim).Round
-		since := e.At.Sub(s.Net.Deadline(round))
-		followsDial := slices.ContainsFunc(dials, func(d gw.Event) bool { return d.At.Equal(e.At) })
-		liveness := !e.Datagram && !followsDial && since >= gw.AskAfter/8 && since <= gw.Period/10
-		if !e.Hedged && !liveness {
-			return false
-		}
-		routine[round]++
-		if routine[round] > 1 {
-			s.Errorf("round %d had %d routine claims", round, routine[round])
-		}
-		return true
+	hedged := map[uint64]bool{}
+	return slices.DeleteFunc(s.Claims(), func(e gw.Event) bool {
+		hedge := e.Datagram && !hedged[e.Round] && e.At.Sub(s.Net.Deadline(e.Round)) < gw.Latency
+		hedged[e.Round] = hedged[e.Round] || hedge
+		return hedge
 	})
 }
 
+// wantSeen counts a handshake by datagram as a dial.
 func (s *scenario) wantSeen(dials, uploads, claims int) {
 	s.Helper()
-	got := [...]int{len(s.Dials()), len(gw.Seen[wire.Upload](s.World)), len(s.claims())}
+	got := [...]int{len(s.Dials()) + len(s.Seen(core.Hello)), len(s.Uploads()), len(s.claims())}
 	if want := [...]int{dials, uploads, claims}; got != want {
 		s.Errorf("dials, uploads and claims: got %v, want %v", got, want)
 	}
-	for _, e := range gw.Seen[wire.Upload](s.World) {
-		if e.Frame.(wire.Upload).Onion != anOnion {
+	for _, e := range s.Uploads() {
+		if *e.Onion != anOnion {
 			s.Error("an upload had other bytes")
 		}
 	}
@@ -134,15 +121,18 @@ func (s *scenario) wantSeenAtMost(dials, uploads, claims int) {
 }
 
 // onUpload scripts gateway 0's handling of uploads.
-func (s *scenario) onUpload(f func(*gw.Conn, wire.Upload)) {
-	s.Script = func(c *gw.Conn, fr wire.Frame) bool {
-		u, ok := fr.(wire.Upload)
-		if ok = ok && c.Gateway == 0; ok {
-			f(c, u)
+func (s *scenario) onUpload(f func(*gw.Conn)) {
+	s.Script = func(c *gw.Conn) bool {
+		scripted := c.Kind == wire.Upload && c.Gateway == 0
+		if scripted {
+			f(c)
 		}
-		return ok
+		return scripted
 	}
 }
+
+// firstClaim is the latest time of a client's first claim, after the deadline. The gateways round their latency up.
+const firstClaim = gw.Latency*5/4 + gw.Latency/16
 
 func TestAnOutcomeThroughFaults(t *testing.T) {
 	playBoth(t, "fault-free", func(s *scenario) {
@@ -153,12 +143,12 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 		s.after(-8, func() { s.Set(0, gw.Down) })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 1, 1)
-		if got := gw.Seen[wire.Claim](s.World)[0].Frame; got != (wire.Claim{Round: 1, ID: anOnion.ID()}) {
+		if got := s.Claims()[0].Request; got != (wire.Request{Kind: wire.Claim, Round: 1, ID: anOnion.ID(0)}) {
 			s.Errorf("claimed %v", got)
 		}
 	})
 	play(t, "killed before the receipt", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
+		s.onUpload(func(c *gw.Conn) { c.Close() })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 2, 0)
 	})
@@ -181,31 +171,31 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 			s.wantOutcome(-10, wire.Replied, 15*time.Second)
 		})
 	}
-	play(t, "paused after a waiting frame", func(s *scenario) {
+	play(t, "paused after saying that the round has not ended", func(s *scenario) {
 		s.Takes = func(uint64) (time.Duration, bool) { return 10 * time.Second, false }
 		s.after(7, func() { s.Set(0, gw.Paused) })
 		s.wantOutcome(-10, wire.Replied, 13*time.Second)
 	})
 	play(t, "passed on but unconfirmed, just before the deadline", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, u wire.Upload) { s.Take(u); c.Owe(1, u.Onion.ID()) })
+		s.onUpload(func(c *gw.Conn) { s.Take(c.Request); c.Answer(wire.Entered); c.Owe() })
 		s.wantOutcome(-1, wire.Replied, gw.Latency)
-		s.wantSeen(1, 1, 0)
+		s.wantSeen(1, 3, 0)
 	})
 	play(t, "lost just before the deadline", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Close() })
+		s.onUpload(func(c *gw.Conn) { c.Close() })
 		s.wantOutcome(-0.1, wire.NotIncluded, gw.Latency+gw.Period/30+gw.Period/75) // a second gateway must confirm it
 		s.wantSeen(3, 1, 2)
 	})
-	play(t, "closed", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })
+	play(t, "sent elsewhere", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn) { c.Answer(wire.Elsewhere) })
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 		s.wantSeen(2, 2, 0)
 	})
 	play(t, "cut off", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, u wire.Upload) {
-			s.Take(u)
-			c.Send(wire.Accepted{Round: 1})
-			s.after(6, func() { c.Send(wire.Waiting{Round: 1, State: wire.CutOff}) })
+		s.onUpload(func(c *gw.Conn) {
+			s.Take(c.Request)
+			c.Answer(wire.Accepted)
+			s.after(6, func() { c.Tell(wire.Elsewhere) })
 		})
 		s.wantOutcome(-10, wire.Replied, 7*time.Second)
 	})
@@ -246,56 +236,64 @@ func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
 		for r := uint64(1); r <= 3; r++ {
 			s.at(float64(r)*30 - 40)
 			wg.Go(func() {
-				if out, err := s.c.Deliver(s.Context(), r, &anOnion); err != nil || out.Round != r {
+				if out, err := deliver(s.Context(), s.c, r); err != nil || out.Round != r {
 					s.Errorf("round %d: got round %d, %v", r, out.Round, err)
 				}
 			})
 		}
 		synctest.Wait()
-		if _, err := s.c.Deliver(s.Context(), 3, &onion.Onion{9}); err == nil {
+		if _, err := s.c.Deliver(s.Context(), 3, 0, &onion.Onion{9}, nil); err == nil {
 			s.Error("a second onion was taken for round 3")
 		}
 		wg.Wait()
-		s.wantSeenAtMost(1, 3, 20) // at most 7 claims a period, however many rounds
+		s.wantSeenAtMost(min(max(len(s.Dials()), 1), 2), 3, 24) // after two periods, a TLS client also asks a second gateway
 	})
 }
 
-func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
-	play(t, "late", func(s *scenario) {
-		s.wantRefusal(0.1, wire.Late)
-		if s.wantSeen(1, 1, 0); s.c.Status().ClockWrong {
-			s.Error("a slightly late upload was blamed on the clock")
+// No refusal is final, but the user soon learns that the round went by without the onion.
+func TestARefusedOnionIsSoonReportedAsNotIncluded(t *testing.T) {
+	const soon = firstClaim + time.Second
+	playBoth(t, "late", func(s *scenario) {
+		if s.wantOutcome(0.1, wire.NotIncluded, soon); s.c.Status().ClockWrong || len(s.Uploads()) != 1 {
+			s.Error("a slightly late upload was repeated, or blamed on the clock")
 		}
 	})
-	play(t, "late by a wrong clock", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 2}) })
-		if s.wantRefusal(-10, wire.Late); !s.c.Status().ClockWrong {
+	playBoth(t, "late by a wrong clock", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn) { c.SayOpen(2) })
+		if s.wantOutcome(-10, wire.NotIncluded, soon); !s.c.Status().ClockWrong {
 			s.Error("the clock was not suspected")
 		}
 	})
-	play(t, "late, and read long after", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 0}) })
-		if s.wantRefusal(-10, wire.Late); s.c.Status().ClockWrong {
-			s.Error("an old refusal was blamed on the clock")
-		}
-	})
-	play(t, "closed, with no time for another", func(s *scenario) {
-		s.onUpload(func(c *gw.Conn, _ wire.Upload) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) })
-		s.wantRefusal(-0.1, wire.Closed)
-	})
-	play(t, "late at the second gateway", func(s *scenario) {
-		s.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
-			if ok && c.Gateway == 0 {
-				s.Take(u)
-				c.Close()
-			} else if ok {
-				c.Send(wire.Refused{Round: 1, Reason: wire.Late, Open: 2})
+	playBoth(t, "late, and read long after", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn) { time.AfterFunc(gw.Period*2, func() { c.SayOpen(2) }) })
+		s.Takes = func(uint64) (time.Duration, bool) { return 3 * gw.Period, false }
+		s.after(61, func() {
+			if s.c.Status().ClockWrong {
+				s.Error("an old refusal was blamed on the clock")
 			}
-			return ok
+		})
+		s.wantOutcome(-0.01, wire.NotIncluded, 5*gw.Period)
+	})
+	for _, status := range []wire.Status{wire.Full, wire.Busy, wire.Second} {
+		playBoth(t, status.String(), func(s *scenario) {
+			s.onUpload(func(c *gw.Conn) { c.Answer(status) })
+			if s.wantOutcome(-10, wire.NotIncluded, soon); len(s.Uploads()) != 1 {
+				s.Errorf("%d uploads", len(s.Uploads()))
+			}
+		})
+	}
+	play(t, "late at the second gateway", func(s *scenario) {
+		s.Script = func(c *gw.Conn) bool {
+			if c.Kind == wire.Upload && c.Gateway == 0 {
+				s.Take(c.Request)
+				c.Close()
+			} else if c.Kind == wire.Upload {
+				c.SayOpen(2)
+			}
+			return c.Kind == wire.Upload
 		}
-		s.wantOutcome(-2, wire.Replied, gw.Latency)
-		s.wantSeen(2, 2, 0)
+		s.wantOutcome(-2, wire.Replied, firstClaim)
+		s.wantSeen(2, 2, 1)
 	})
 	play(t, "offline", func(s *scenario) {
 		for g := range 3 {
@@ -310,13 +308,22 @@ func TestARefusalIsFinalOnlyForAnOnionSentNowhereElse(t *testing.T) {
 	})
 }
 
+// respond sends a status in an Outcome to a claim, and otherwise in an Answer.
+func respond(c *gw.Conn, status wire.Status) {
+	if c.Kind == wire.Claim {
+		c.Tell(status)
+	} else {
+		c.Answer(status)
+	}
+}
+
 func TestNoTightLoop(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	answers := map[string]func(*gw.Conn){
-		"closed":  func(c *gw.Conn) { c.Send(wire.Refused{Round: 1, Reason: wire.Closed}) },
-		"cut off": func(c *gw.Conn) { c.Send(wire.Waiting{Round: 1, State: wire.CutOff}) },
-		"hang up": func(c *gw.Conn) { c.Close() },
-		"silence": func(*gw.Conn) {},
+		"elsewhere": func(c *gw.Conn) { respond(c, wire.Elsewhere) },
+		"renew":     func(c *gw.Conn) { respond(c, wire.Renew) },
+		"hang up":   func(c *gw.Conn) { c.Close() },
+		"silence":   func(*gw.Conn) {},
 	}
 	// The pauses are random. One run makes up to 43 dials on average, with a standard
 	// deviation of 2.1, so a limit on one run must be loose or fail by chance. A limit on
@@ -326,24 +333,23 @@ func TestNoTightLoop(t *testing.T) {
 		total := 0
 		for range runs {
 			play(t, name, func(s *scenario) {
-				s.Script = func(c *gw.Conn, f wire.Frame) bool {
-					_, poll := f.(wire.Poll)
-					if !poll {
+				s.Script = func(c *gw.Conn) bool {
+					if c.Kind != wire.Keys {
 						answer(c)
 					}
-					return !poll
+					return c.Kind != wire.Keys
 				}
 				s.start()
 				s.at(-10)
 				ctx, cancel := context.WithTimeout(s.Context(), 10*gw.Period)
 				defer cancel()
-				if _, err := s.c.Deliver(ctx, 1, &anOnion); err != context.DeadlineExceeded {
+				if _, err := deliver(ctx, s.c, 1); err != context.DeadlineExceeded {
 					s.Errorf("got %v", err)
 				}
 
 				total += len(s.Dials())
-				if n := len(s.Dials()); n < 10 {
-					s.Errorf("%d dials in ten rounds", n)
+				if n := len(s.Seen(core.Greeting)); n < 5 {
+					s.Errorf("%d handshakes in ten rounds", n)
 				}
 			})
 		}
@@ -354,53 +360,52 @@ func TestNoTightLoop(t *testing.T) {
 }
 
 func TestAHostileGatewayIsLeft(t *testing.T) {
-	greetings := map[string]func(*scenario) []wire.Frame{
-		"forged keys": func(s *scenario) []wire.Frame {
-			a := s.Announce(2)
-			a.Keys.Offers[1].Shards++
-			return []wire.Frame{a}
-		},
-		"flood": func(s *scenario) []wire.Frame {
-			return slices.Repeat([]wire.Frame{s.Announce(900)}, 2*session.MaxFrames)
-		},
-		"a client's type": func(*scenario) []wire.Frame { return []wire.Frame{wire.Upload{}} },
-		"unknown status":  func(*scenario) []wire.Frame { return []wire.Frame{wire.Outcome{Round: 1, Status: 99}} },
-		"nothing":         func(*scenario) []wire.Frame { return nil },
-	}
-	for name, greeting := range greetings {
-		play(t, name, func(s *scenario) {
-			s.Greet = func(c *gw.Conn) bool {
-				if c.Gateway == 0 {
-					c.Send(greeting(s)...)
-				}
-				return c.Gateway == 0
+	for name, greet := range map[string]func(*gw.Conn, *wire.Welcome) bool{
+		"flood": func(c *gw.Conn, _ *wire.Welcome) bool {
+			for range 2 * session.MaxMessages {
+				c.SendBytes(make([]byte, wire.OutcomeSize))
 			}
-			s.Script = func(c *gw.Conn, _ wire.Frame) bool { return c.Gateway == 0 }
+			return true
+		},
+		"a client's length": func(c *gw.Conn, _ *wire.Welcome) bool { c.SendBytes(make([]byte, wire.LongSize)); return true },
+		"unknown status":    func(_ *gw.Conn, w *wire.Welcome) bool { w.Status = 55; return true },
+		"nothing":           func(*gw.Conn, *wire.Welcome) bool { return false },
+	} {
+		play(t, name, func(s *scenario) {
+			s.Greet = func(c *gw.Conn, w *wire.Welcome) bool { return c.Gateway != 0 || greet(c, w) }
+			s.Script = func(c *gw.Conn) bool { return c.Gateway == 0 }
 			s.start()
 			if route, err := s.c.Route(s.Context(), 2); err != nil || route.Round() != 2 || s.c.Status().Gateway == 0 {
 				s.Errorf("got %v at %+v", err, s.c.Status())
 			}
 		})
 	}
-	play(t, "answers, but announces nothing", func(s *scenario) {
-		s.Greet = func(c *gw.Conn) bool { return c.Gateway == 0 }
-		s.Script = func(c *gw.Conn, _ wire.Frame) bool {
-			if c.Gateway == 0 {
-				c.Send(wire.Waiting{Round: 1, State: wire.Slow})
+	for name, spoil := range map[string]func(*wire.Answer){
+		"no keys":     func(a *wire.Answer) { a.HasKeys = false },
+		"forged keys": func(a *wire.Answer) { a.Keys[0]++ },
+	} {
+		playBoth(t, name, func(s *scenario) {
+			s.Amend = func(c *gw.Conn, a *wire.Answer) {
+				if c.Gateway == 0 {
+					spoil(a)
+				}
 			}
-			return c.Gateway == 0
+			s.start()
+			for round := uint64(1); round <= 6; round++ {
+				if _, err := s.c.Route(s.Context(), round); (err == nil && s.c.Status().Gateway == 0) || (err != nil && round == 6) {
+					s.Errorf("round %d: got %v at %+v", round, err, s.c.Status())
+				}
+			}
+		})
+	}
+	playBoth(t, "a reply that position 1 did not seal", func(s *scenario) {
+		s.onUpload(func(c *gw.Conn) {
+			c.Serve()
+			c.Tell(wire.Replied)
+		})
+		if s.wantOutcome(-10, wire.Replied, gw.Latency); time.Since(s.Net.Deadline(1)) < gw.Latency {
+			s.Error("it took the false reply")
 		}
-		s.start()
-		for round := uint64(1); round <= 5; round++ {
-			s.c.Route(s.Context(), round)
-		}
-		if _, err := s.c.Route(s.Context(), 6); err != nil {
-			s.Errorf("got %v at %+v", err, s.c.Status())
-		}
-	})
-	play(t, "outcomes nobody asked for", func(s *scenario) {
-		s.Greet = func(c *gw.Conn) bool { c.Send(wire.Outcome{Round: 1, Status: wire.Aborted}); return false }
-		s.wantOutcome(-10, wire.Replied, gw.Latency)
 	})
 	play(t, "another gateway's certificate", func(s *scenario) {
 		dial := session.TLS(s.Net, func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -419,7 +424,7 @@ func TestAnIdleSessionStaysInTouch(t *testing.T) {
 		s.start()
 		s.at(600)
 		s.wantSeen(1, 0, 0)
-		polls := len(gw.Seen[wire.Poll](s.World))
+		polls := len(s.Seen(core.Keys))
 		if got := s.c.Status(); got.State != session.Connected || got.Datagrams != s.datagrams || polls > 12 {
 			s.Errorf("status %+v after %d polls", got, polls)
 		}
@@ -470,17 +475,15 @@ func TestATLSClientGoesBackToItsGateway(t *testing.T) {
 
 // overload makes the gateways answer every Upload and Claim late.
 func (s *scenario) overload(uploadDelay, claimDelay time.Duration) {
-	s.Script = func(c *gw.Conn, f wire.Frame) bool {
-		switch f := f.(type) {
+	s.Script = func(c *gw.Conn) bool {
+		switch c.Kind {
 		case wire.Upload:
-			s.Take(f)
-			time.AfterFunc(uploadDelay, func() { c.Accept(f.Round); c.Owe(f.Round, f.Onion.ID()) })
+			s.Take(c.Request)
+			time.AfterFunc(uploadDelay, func() { c.Answer(wire.Accepted); c.Owe() })
 		case wire.Claim:
-			time.AfterFunc(claimDelay, func() { c.Send(wire.Waiting{Round: f.Round, State: wire.Slow}) })
-		default:
-			return false
+			time.AfterFunc(claimDelay, func() { c.Tell(wire.Pending) })
 		}
-		return true
+		return c.Kind != wire.Keys
 	}
 }
 
@@ -517,7 +520,7 @@ func TestABusyGatewayIsKeptWhileNoHandshakeSucceeds(t *testing.T) {
 			for round := uint64(1); round <= rounds; round++ {
 				s.at(float64(round)*30 - 40)
 				ctx, cancel := context.WithDeadline(s.Context(), s.Net.Deadline(round).Add(13*time.Second))
-				out, err := s.c.Deliver(ctx, round, &anOnion)
+				out, err := deliver(ctx, s.c, round)
 				cancel()
 				if err != nil || out.Status != wire.Replied {
 					s.Fatalf("round %d: got %v, %v", round, out.Status, err)
@@ -533,7 +536,7 @@ func TestABusyGatewayIsKeptWhileNoHandshakeSucceeds(t *testing.T) {
 	}
 }
 
-func TestAHandoverLeavesNoConnectionBehind(t *testing.T) {
+func TestASpareConnectionIsNotLeftBehind(t *testing.T) {
 	wantOnly := func(s *scenario, gateway func(int) bool) {
 		s.Helper()
 		s.at(10)
@@ -542,10 +545,7 @@ func TestAHandoverLeavesNoConnectionBehind(t *testing.T) {
 			s.Errorf("status %+v with %d connections", got, s.Connections())
 		}
 	}
-	ignoreClaims := func(c *gw.Conn, f wire.Frame) bool {
-		_, claim := f.(wire.Claim)
-		return claim && c.Gateway == 0
-	}
+	ignoreClaims := func(c *gw.Conn) bool { return c.Kind == wire.Claim && c.Gateway == 0 }
 
 	play(t, "the new gateway greets first", func(s *scenario) {
 		s.after(-1, func() { s.Set(0, gw.Paused) })
@@ -558,31 +558,5 @@ func TestAHandoverLeavesNoConnectionBehind(t *testing.T) {
 		s.hangRedials()
 		s.wantOutcome(-10, wire.Replied, 5*time.Second)
 		wantOnly(s, func(g int) bool { return g == 0 })
-	})
-	neither := func(s *scenario, ctx context.Context) {
-		s.after(-1, func() { s.Set(0, gw.Paused) })
-		s.hangRedials()
-		s.after(-10, func() { s.c.Deliver(ctx, 1, &anOnion) })
-		s.start()
-		s.at(10)
-		if got := s.c.Status(); got.State != session.Offline || s.Connections() != 1 {
-			s.Errorf("status %+v with %d connections", got, s.Connections())
-		}
-	}
-	play(t, "neither does, and no outcome is wanted any more", func(s *scenario) {
-		ctx, cancel := context.WithCancel(s.Context())
-		neither(s, ctx)
-		cancel()
-		s.at(130)
-		if s.Connections() != 0 {
-			s.Error("a silent connection was kept for over four periods")
-		}
-	})
-	play(t, "neither does, and an outcome is owed", func(s *scenario) {
-		neither(s, s.Context())
-		s.at(130 + 44*30)
-		if s.Connections() != 0 {
-			s.Error("a silent connection was kept for over 48 periods")
-		}
 	})
 }

@@ -24,7 +24,7 @@ const (
 	// firstContact is how long a client that has just started waits for any datagram. It covers three tries.
 	firstContact = 5 * minGap
 	// deadTicketMisses is how many long datagrams in a row go unanswered before the ticket is suspected.
-	deadTicketMisses = 10
+	deadTicketMisses = 20
 )
 
 type chain struct {
@@ -34,6 +34,7 @@ type chain struct {
 	renewAt    instant
 	joinedAt   instant // of the latest Welcome
 	askedAt    instant // of the latest long request
+	keyed      uint32  // the latest round whose keys have come
 	epoch      uint32  // the newest that position 1 is known to have signed
 	number     uint8   // counts the chains
 	hasTicket  bool
@@ -146,6 +147,9 @@ func (m *Machine) stepHandshake() Action {
 		h.unasked = max(bothHalves&^h.have, 1) // it needs a cookie in any case
 		h.due = m.now + m.backoff(minGap*4/3, max(m.net.Period/2, minGap), h.tries)
 		increment(&h.tries)
+		if !m.needsChain() {
+			h.due = m.after(m.net.Period) // an outage is more likely than a lost key
+		}
 	}
 
 	a := Action{Kind: Send, Link: Datagram, Gateway: int(h.gateway)}

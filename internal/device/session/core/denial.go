@@ -23,13 +23,20 @@ type denials struct {
 	by       [wire.Expired - wire.Replied]witness // for each status
 	last     witness
 	sentTo   witness
-	inRow    uint8 // since another gateway last said that the round had not ended
+	inRow    uint8 // since another gateway last showed that it was alive
 	refused  bool
 	accepted bool
 }
 
 // lastDenier returns the gateway that sent the latest denial, or -1.
 func (d *denials) lastDenier() int { return int(d.last) - 1 }
+
+// heardFrom notes that a gateway is alive, and may still give an outcome.
+func (d *denials) heardFrom(gateway uint16) {
+	if d.lastDenier() != int(gateway) {
+		d.inRow = 0
+	}
+}
 
 func (d *denials) noteUpload(gateway uint16) {
 	if d.sentTo != 0 && d.sentTo != witness(gateway+1) {
@@ -40,7 +47,8 @@ func (d *denials) noteUpload(gateway uint16) {
 }
 
 // believes takes a denial, and reports whether it ends the wait.
-func (m *Machine) believes(o *owed, gateway uint16, denial *wire.Outcome) bool {
+func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
+	gateway := a.exchange.Gateway
 	from := witness(gateway + 1)
 	another := func(w witness) bool { return w != 0 && w != several && w != from }
 	by := &o.by[denial.Status-wire.Aborted]
@@ -51,11 +59,20 @@ func (m *Machine) believes(o *owed, gateway uint16, denial *wire.Outcome) bool {
 
 	if *by == 0 {
 		// An old round need not wait for its turn to ask a second gateway.
-		o.due = min(o.due, m.now+minGap)
+		if !m.givesWay(o) {
+			o.due = min(o.due, m.now+minGap)
+		}
 		o.doubtAt = min(o.doubtAt, m.now+m.handshakeWait())
 	}
 	*by = from
 	o.last = from
+	if main := &m.links[m.main]; a.answered || (main.state == open && main.gateway != gateway && m.now < main.silentAt) {
+		return false
+	}
+
 	increment(&o.inRow)
-	return len(m.order) == 2 && o.inRow >= believedAfter && m.now > m.instant(m.net.Overdue(o.round))
+	if len(m.order) == 2 && o.inRow < believedAfter && !m.usesTLS() {
+		m.check = witness(m.next(gateway) + 1) // it is silent about a claim until the round ends, but answers a long request
+	}
+	return len(m.order) == 2 && o.inRow >= believedAfter && m.check == 0 && m.now > m.instant(m.net.Overdue(o.round))
 }

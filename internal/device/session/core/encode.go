@@ -40,7 +40,7 @@ func (a *attempt) forOnion() bool { return a.message == Upload || a.message == C
 
 // attemptsPerRound is how many are remembered for each outstanding round. An overloaded gateway drops most
 // requests and reads the rest late, so any may be answered. The timetable has about this many in a period.
-const attemptsPerRound = 12
+const attemptsPerRound = 16
 
 // Encode returns the message of a Write or Send action, at the start of a buffer of at least wire.MaxDatagram bytes,
 // or wire.LongDatagram6 unless it is a KeyQuery or a Hello. Call it exactly once for each such action, before

@@ -154,10 +154,18 @@ func (m *Machine) gatewayInUse() uint16 {
 	return m.gateway
 }
 
+// distrust puts off going back to a gateway that answers but does not serve, since finding that out costs rounds.
+func (m *Machine) distrust(gateway uint16) {
+	if gateway == m.home() {
+		m.departures = max(m.departures, 5)
+		m.returnAt = never
+	}
+}
+
 // returnDue reports, once each time, whether to try home now.
 func (m *Machine) returnDue(away bool) bool {
 	switch {
-	case !away || m.overloaded() || m.stalled:
+	case !away || ((m.wary() || m.stalled) && m.serves(m.gatewayInUse())):
 		m.returnAt = never
 	case m.returnAt == never:
 		m.returnAt = m.after(doubled(m.net.Period, maxReturnPeriods*m.net.Period, m.departures))

@@ -46,11 +46,15 @@ func (p *paths) take() uint8 {
 // datagrams is the state of that transport.
 type datagrams struct {
 	fallbackAt instant // from when to use TLS; never while datagrams are answered
+	checkedAt  instant
 	probeAt    instant // when to try a datagram beside a good connection
 	gateway    uint16  // the present one
+	check      witness // a gateway that is to be asked whether it is alive
 	shard      uint16  // the one that it has named
 	misses     uint8   // long requests since the last Answer
 	probes     uint8
+	lossy      bool  // a datagram has come since the client became wary, so they are not simply blocked
+	blocked    bool  // a connection has worked since the last Answer
 	leftOut    uint8 // rounds in a row that committed without the client's onion
 }
 
@@ -123,6 +127,9 @@ func (m *Machine) neededRound() uint64 {
 	if m.want.round != 0 && m.now < m.want.until {
 		return m.want.round
 	}
+	if uint64(m.keyed) < m.round && m.now < m.deadline(m.round)-m.net.Period/2 {
+		return m.round
+	}
 	return m.round + 1
 }
 
@@ -137,7 +144,10 @@ func (m *Machine) stepKeys() Action {
 	}
 	if w.round != 0 && m.TakesPart(w.round) && m.paths() != 0 && m.reached(w.due) {
 		w.pending |= m.paths() &^ m.awaited()
-		w.due = m.now + doubled(m.net.Period/10, m.net.Period/2, w.tries)
+		w.due = m.now + doubled(m.net.Period/18, m.net.Period/2, max(w.tries, 1)-1)
+		if m.stalled {
+			w.due = m.now + doubled(m.net.Period/9, m.net.Period/2, w.tries)
+		}
 		increment(&w.tries)
 	}
 
@@ -149,6 +159,11 @@ func (m *Machine) stepKeys() Action {
 	switch {
 	case w.pending != 0:
 		return m.sendLong(w.pending.take(), Keys, m.neededRound())
+	case m.check != 0 && m.reached(m.checkedAt+m.net.Period/10):
+		a := Action{Kind: Send, Link: Datagram, Message: Keys, Gateway: int(m.check - 1), Round: m.neededRound()}
+		m.check = 0
+		m.checkedAt = m.now
+		return a
 	case !m.usesTLS() && m.returnDue(m.gateway != m.home()):
 		return Action{Kind: Send, Link: Datagram, Message: Keys, Gateway: int(m.home()), Round: m.neededRound()}
 	case m.usesTLS() && !m.tlsOnly && m.reached(m.probeAt):
@@ -170,7 +185,8 @@ func (m *Machine) idleTime() time.Duration {
 	case m.overloaded():
 		return 2*period + m.draw(m.askedAt, 4*period, saltDelay)
 	case m.misses > 0 && m.paths().has(Datagram):
-		return period
+		// That is early in the next round, which spreads the requests of a crowd that has lost its keys.
+		return max(m.deadline(m.roundAt(m.askedAt))+m.draw(m.askedAt, period/4, saltDelay)-m.askedAt, period/4)
 	}
 	return idlePeriods * period
 }
@@ -183,7 +199,7 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 	}
 
 	// A datagram is lost more often than a gateway fails, so an upload's first repeat stays with its shard.
-	if m.misses > 1 || (m.misses == 1 && what == Keys) {
+	if m.misses > 1 || (m.misses == 1 && (what == Keys || m.owed(round).entered)) {
 		m.gateway = m.next(m.gateway)
 	}
 	increment(&m.misses)
@@ -192,6 +208,8 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 		m.fallbackAt = m.now + 2*minGap + m.handshakeWait()
 		if m.overloaded() {
 			m.fallbackAt += overloadPeriods * m.net.Period
+		} else if m.congested() {
+			m.fallbackAt = m.after(m.net.Period)
 		}
 	}
 	return Action{Kind: Send, Link: Datagram, Message: what, Gateway: int(m.gateway), Round: round}
@@ -199,6 +217,11 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 
 // datagramsWork is called for each new Answer by datagram.
 func (m *Machine) datagramsWork() {
+	if m.misses >= fallbackMisses-1 {
+		m.beWary()
+	}
+	m.lossy = m.wary()
+	m.blocked = false
 	m.misses = 0
 	m.probes = 0
 	m.fallbackAt = never

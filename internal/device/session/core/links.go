@@ -62,7 +62,9 @@ type link struct {
 	shard      uint16
 	state      linkState
 	greeting   greetingState
+	hasServed  bool // it has sent keys, or accepted an onion
 	unserved   bool // it has been sent an upload since it last accepted one
+	distrusted bool // if it is left for putting the client off, that is not because it said "go elsewhere"
 	preferred  bool // it is to replace the main connection, even a good one
 }
 
@@ -101,6 +103,7 @@ func (m *Machine) write(path uint8, what Message, round uint64) Action {
 	}
 	if what == Upload {
 		l.unserved = true
+		l.distrusted = true
 		m.putOff(l, 4)
 	}
 	return Action{Kind: Write, Link: path, Message: what, Gateway: int(l.gateway), Round: round}
@@ -127,7 +130,7 @@ func (m *Machine) answerTimeout(what Message) time.Duration {
 // putOff gives a gateway so many periods, and up to one more, to serve the client. The cause may be the same at every
 // gateway, as in a stall, and then all clients dial. So the time doubles with every third dial, up to fourfold.
 func (m *Machine) putOff(l *link, periods time.Duration) {
-	wait := periods * m.net.Period << min(m.dials/3, 2)
+	wait := periods * m.net.Period << min((max(m.dials, 1)-1)/3, 2)
 	l.leaveAt = min(l.leaveAt, m.now+wait+m.draw(m.now, min(wait, m.net.Period), saltDelay))
 }
 
@@ -165,14 +168,22 @@ func (m *Machine) Disconnected(now time.Time, path uint8) {
 		return
 	}
 
-	if l.state == dialing {
-		m.dialFailed = true
-		if m.now-l.since >= m.dialTimeout() {
-			increment(&m.slowDials)
-		}
+	timedOut := l.state == dialing && m.now-l.since >= m.dialTimeout()
+	if timedOut {
+		increment(&m.slowDials)
 	}
+	if path == m.main && l.state == open && m.now-l.since >= m.net.Period && m.links[1-path].state == closed {
+		m.dials = 0
+		m.slowDials = 0
+	}
+	m.dialFailed = m.dialFailed || l.state == dialing
 	l.state = failed
 	m.pause()
+
+	// If TCP fares no better than datagrams, the cause is an outage or congestion. A handshake would cure neither.
+	if timedOut && m.hasTicket && !m.tlsOnly && !m.blocked {
+		m.dialAt = m.after(2 * m.net.Period)
+	}
 }
 
 // Drop gives up every connection, without blaming a gateway.
@@ -269,7 +280,7 @@ func (m *Machine) grievance(l *link) error {
 func (m *Machine) promote() {
 	main, spare := &m.links[m.main], &m.links[1-m.main]
 	answers := spare.state == open && spare.greeting == welcomed && m.now < spare.silentAt
-	serves := answers && spare.leaveAt == never
+	serves := answers && spare.leaveAt == never && (spare.hasServed || spare.preferred)
 	switch {
 	case main.state == closed && spare.state != closed:
 	case main.state == open && m.now >= main.silentAt && answers:
@@ -278,6 +289,9 @@ func (m *Machine) promote() {
 		return
 	}
 
+	if main.distrusted && m.now >= main.leaveAt {
+		m.distrust(main.gateway)
+	}
 	spare.preferred = false
 	m.main = 1 - m.main
 }
@@ -290,7 +304,7 @@ func (m *Machine) hangUp(path uint8, why error) Action {
 
 // dial tries the next gateway, once the pause is over. An onion that is waiting shortens that.
 func (m *Machine) dial(path uint8) Action {
-	if m.any(func(o *owed) bool { return o.onion != nil }) {
+	if m.any(func(o *owed) bool { return o.onion != nil }) && m.slowDials == 0 {
 		m.dialAt = min(m.dialAt, m.now+m.net.Period/30)
 	}
 	if !m.reached(m.dialAt) {
@@ -298,7 +312,7 @@ func (m *Machine) dial(path uint8) Action {
 	}
 
 	// After an outage every client is dialing. So each first sends one datagram: if that is answered, it needs no handshake.
-	if m.dialFailed && !m.probed && m.possible() == 1<<Datagram {
+	if m.dialFailed && !m.probed && m.possible() == 1<<Datagram && (m.slowDials > 0 || m.dials > m.quickDials()+2) {
 		m.probed = true
 		m.probeAt = m.now
 		m.probes = 0
@@ -340,18 +354,25 @@ func (m *Machine) dialTimeout() time.Duration {
 
 func (m *Machine) longestDial() time.Duration { return max(2*m.net.Period, time.Minute) }
 
+func (m *Machine) quickDials() uint8 {
+	if m.slowDials > 1 {
+		return 0
+	}
+	return uint8(min(8, len(m.order)))
+}
+
 // pause starts the wait before the next dial. The first few are short, so that one failed gateway's clients get
 // their replies in time, even if the next gateway has failed with it. Later ones grow, since by then every client
 // is likely to be dialing. One dial that timed out suggests a paused gateway, and a second suggests such a storm.
 func (m *Machine) pause() {
 	period := m.net.Period
-	quick := uint8(min(8, len(m.order)))
-	if m.slowDials > 1 {
-		quick = 0
-	}
 	pause := period / 75
-	if m.dials > quick {
-		pause = doubled(period/15, period/2, m.dials-quick-1)
+	if quick := m.quickDials(); m.dials > quick {
+		limit := period / 2
+		if main := &m.links[m.main]; m.dialFailed && main.state == open && m.now < main.silentAt {
+			limit = 3 * period // the client is not cut off
+		}
+		pause = doubled(period/15, limit, m.dials-quick-1)
 	}
 
 	// During a hold, the moment at which a failure was noticed may depend on secret work.

@@ -5,19 +5,29 @@
 //
 // A client follows a fixed timetable. It sends only at these moments, and only if it lacks something.
 // T is its upload time, D the deadline and P the period. E and S are the expected delivery time and
-// the spread of the latest Answer, and W is the greater of 0.4 s and S.
+// the spread of the latest Answer, and W is the greatest of 0.4 s, S and E/4.
 //
 //	moment                                   request        by datagram, to
-//	T − 0.3 P, and T − 0.2 P                 keys           the present gateway, then the next
+//	T − 0.3 P, and P/18 and P/9 later        keys           the present gateway, then the next each time
 //	T                                        upload         the present gateway
 //	1/4, 1/2, 2/3 and 5/6 of the way to D    upload again   the same, then the next each time
+//	  or 1/2, 3/4, D − P/20 and D − P/40     if entered     the same while it answers
 //	in the max(E/4, 4 S) before D + E/2      hedged claim   a gateway in another zone
 //	in the W after D + E                     claim          the same
 //	in the next 2 W, the next 4 W, ...       claim          the next each time
 //	from then on, twice a period             claim          the next; the old rounds take turns
 //	3 P after the last long request          keys           the present gateway
+//	after silence, early in the next round   keys           the next
 //
 // Over TLS the same requests go on the connection at the same moments, except for the hedged claim, which overload also stops.
+// So in a period a line sends at most twelve long requests and twelve short ones, by datagram and on each of two
+// connections. A restart, a new connection or a new chain adds one request for each outstanding round, and a first
+// denial or a late outcome adds one claim.
+//
+// A client is wary for four periods after signs of congestion: three long datagrams in a row were lost, or a round
+// needed a third claim. It then skips every second repeat of an upload, stays where it is, is slow to dial, and
+// claims an onion that was never accepted only once a period, while its datagrams are answered.
+//
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
 // choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go
 // for outcomes without a reply.
@@ -149,6 +159,7 @@ type Machine struct {
 	now        instant // of the latest call
 	wake       instant // the earliest timer that Next has come across
 	holdUntil  instant // see Hold
+	waryUntil  instant
 	disputedAt instant // when a gateway last disputed the clock, or never
 
 	rounds []owed    // in the order in which they were started
@@ -179,6 +190,7 @@ func New(cfg Config, now time.Time) Machine {
 	m.chooseHome(cfg.Gateway)
 
 	m.holdUntil = m.now
+	m.waryUntil = m.now
 	m.dialAt = m.now
 	m.askedAt = m.now
 	m.fallbackAt = m.now + firstContact
@@ -298,7 +310,7 @@ func (m *Machine) shiftTimers(by time.Duration) {
 		}
 	}
 
-	shift(&m.holdUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
+	shift(&m.holdUntil, &m.checkedAt, &m.waryUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
 	for k := range m.links {
 		l := &m.links[k]
 		shift(&l.since, &l.usedAt, &l.silentAt, &l.leaveAt)

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -83,10 +84,7 @@ func (m *Machine) open(a *attempt, message []byte, e *Event) bool {
 		e.Welcome, err = a.exchange.OpenWelcome(message)
 	case e.IsOutcome && a.forOnion():
 		key := m.owed(uint64(a.round)).key
-		e.Outcome, err = a.exchange.OpenOutcome(message, uint64(a.round), func(r *onion.Reply) bool {
-			e.Outcome.Reply = *r // so that r does not escape to the heap
-			return key != nil && key.Sealed(&e.Outcome.Reply)
-		})
+		e.Outcome, err = a.exchange.OpenOutcome(message, uint64(a.round), func(r *onion.Reply) bool { return key != nil && key.Sealed(r) })
 	case a.message == Claim:
 		return false
 	default:
@@ -105,6 +103,7 @@ func (m *Machine) receivePlainWelcome(path uint8, message []byte, e *Event) bool
 	}
 
 	l.greeting = welcomed
+	m.blocked = true
 	e.To, e.Round, e.Gateway = Greeting, uint64(l.greetedFor), int(l.gateway)
 	m.receiveWelcome(&attempt{at: l.usedAt, exchange: wire.Exchange{Gateway: l.gateway}, message: Greeting, path: path, round: l.greetedFor}, e)
 	if m.probeAt == never {
@@ -143,6 +142,9 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 	request := wire.Request{Kind: wire.Kind(a.message), Round: uint64(a.round)}
 	round := answer.KeysRound(&request)
 	hasKeys := answer.HasKeys && m.verifier.Keys(round, &answer.Keys)
+	if hasKeys {
+		m.keyed = uint32(round)
+	}
 	if hasKeys && m.want.round == round {
 		m.want = query{}
 	}
@@ -160,6 +162,9 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 	m.takeNumbers(answer)
 	m.stalled = answer.Status == wire.Stalled
 	m.judgeClock(a, answer)
+	for k := range m.rounds {
+		m.rounds[k].heardFrom(a.exchange.Gateway)
+	}
 	if answer.Status == wire.Renew && a.chain == m.number {
 		m.renewIn(answer.RenewIn)
 	}
@@ -179,6 +184,7 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 func (m *Machine) answerUpload(a *attempt, answer *wire.Answer) bool {
 	o := m.owed(uint64(a.round))
 	late := answer.Status == wire.OtherRound && answer.Open > o.round
+	o.entered = o.entered || answer.Status == wire.Entered
 	switch {
 	case o.accepted:
 	case answer.Status == wire.Accepted:
@@ -221,6 +227,9 @@ func (m *Machine) patience(a *attempt, answer *wire.Answer, hasKeys bool, round 
 func (m *Machine) steerDatagrams(a *attempt, answer *wire.Answer, good, hasKeys bool) {
 	m.datagramsWork()
 	gateway := a.exchange.Gateway
+	if !good && m.overloaded() {
+		m.distrust(gateway)
+	}
 	switch {
 	case good && hasKeys:
 		m.gateway = gateway
@@ -241,15 +250,18 @@ func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Durat
 	if hasKeys {
 		l.shard = answer.Shard
 	}
+	l.hasServed = l.hasServed || hasKeys || answer.Status == wire.Accepted
 
 	if answer.Status == wire.Accepted {
 		l.unserved = false
+		l.distrusted = false
 		l.leaveAt = never
 		m.served(a)
 	}
 	switch {
 	case patience != pleased:
 		m.putOff(l, patience)
+		l.distrusted = patience > 0
 	case hasKeys && !l.unserved && answer.Status.BringsTicket():
 		l.leaveAt = never
 	}
@@ -288,14 +300,16 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	if status == wire.Renew && a.chain == m.number {
 		m.renewIn(e.Outcome.RenewIn)
 	}
-	if (status == wire.Pending || status == wire.Stalled) && o.lastDenier() != int(gateway) {
-		o.inRow = 0
+	if status == wire.Pending || status == wire.Stalled {
+		o.heardFrom(gateway)
 	}
 
-	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, gateway, &e.Outcome))
+	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, a, &e.Outcome))
 	betrayed := status == wire.NotIncluded && o.accepted
 	if a.path != Datagram {
 		m.judgeLink(a, o, e, betrayed)
+	} else {
+		m.lossy = m.wary()
 	}
 	if !e.Done {
 		return
@@ -310,11 +324,15 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	}
 	if betrayed || m.leftOut == 4 {
 		m.leftOut = 0
+		m.distrust(m.gatewayInUse())
 		m.gateway = m.next(m.gateway)
 	}
 	m.stalled = false
 	m.finish(o)
 }
+
+// searchPeriods is how long a client that is owed a reply takes to try every gateway over TLS.
+const searchPeriods = netconf.RecentRounds * 2 / 3
 
 // judgeLink takes what an Outcome says about the gateway of its connection.
 func (m *Machine) judgeLink(a *attempt, o *owed, e *Event, betrayed bool) {
@@ -328,7 +346,14 @@ func (m *Machine) judgeLink(a *attempt, o *owed, e *Event, betrayed bool) {
 	switch {
 	case status == wire.Elsewhere, betrayed && o.sentTo == witness(l.gateway+1):
 		m.putOff(l, 0)
+		l.distrusted = l.distrusted || betrayed
 	case !e.Done && (status != wire.Pending || m.now >= o.doubtAt):
 		m.putOff(l, 2)
+	}
+
+	// A reply must not expire before the client has tried every gateway.
+	if !e.Done && status != wire.Pending && o.accepted && m.now >= o.doubtAt {
+		share := searchPeriods * m.net.Period / time.Duration(len(m.order))
+		l.leaveAt = min(l.leaveAt, m.now+share-m.draw(m.now, share/4, saltDelay))
 	}
 }

@@ -36,6 +36,7 @@ type owed struct {
 	claims  uint8
 	pending paths // on which the present moment's request has yet to go
 	hedged  bool
+	entered bool // a gateway has kept the onion for a draw
 }
 
 func (m *Machine) owed(round uint64) *owed {
@@ -129,10 +130,14 @@ func (m *Machine) stepRounds() Action {
 		}
 		for o.onion != nil && m.reached(m.repeatAt(o)) {
 			o.uploads++
-			o.pending |= m.paths() &^ m.awaited()
+			if !m.congested() || o.uploads%2 == 1 {
+				o.pending |= m.paths() &^ m.awaited()
+			}
 		}
 		if o.onion == nil && m.reached(m.claimAt(o)) {
-			o.pending |= m.claimPaths(o) &^ m.awaited()
+			if !m.givesWay(o) || m.misses == 0 {
+				o.pending |= m.claimPaths(o) &^ m.awaited()
+			}
 			m.scheduleClaim(o)
 		}
 		if o.pending &= m.possible(); o.pending != 0 {
@@ -192,7 +197,13 @@ func (m *Machine) repeatAt(o *owed) instant {
 		return never
 	}
 	span := m.deadline(o.round) - o.sentAt
-	return o.sentAt + max(span*repeats[o.uploads-1]/12, min(minGap, m.net.Period/20)*time.Duration(o.uploads))
+	offset := span * repeats[o.uploads-1] / 12
+	if o.entered {
+		// The last two follow the last draw. If the gateway died before that, there is time for another.
+		period := m.net.Period
+		offset = [...]time.Duration{span / 2, min(span*3/4, span-period/12), span - period/20, span - period/40}[o.uploads-1]
+	}
+	return o.sentAt + max(offset, min(minGap, m.net.Period/20)*time.Duration(o.uploads))
 }
 
 // hedgeAt is as late as it can be while the claim still arrives before the round ends, so that few
@@ -205,7 +216,7 @@ func (m *Machine) hedgeAt(o *owed) instant {
 
 // claimWindow returns W, and the client's place in it.
 func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
-	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime())
+	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime(), m.expectedTime()/4)
 	if m.overloaded() {
 		window = m.net.Period / 4
 	}
@@ -221,7 +232,7 @@ func (m *Machine) claimAt(o *owed) instant {
 }
 
 // scheduleClaim doubles the gap between claims. At half a period, the round queues behind the other old
-// ones, so that a stall or an outage does not multiply the client's rate.
+// ones, so that a stall or an outage does not multiply the client's rate. An accepted onion waits only for its like.
 func (m *Machine) scheduleClaim(o *owed) {
 	window, place := m.claimWindow(o)
 	gap := doubled(window+place, m.net.Period/2, o.claims)
@@ -229,14 +240,30 @@ func (m *Machine) scheduleClaim(o *owed) {
 		gap = m.net.Period / 2
 	}
 	increment(&o.claims)
+	if o.claims == 3 {
+		m.beWary()
+	}
 
 	from := m.now
 	for k := range m.rounds {
-		if other := &m.rounds[k]; gap == m.net.Period/2 && other.claims > 0 {
+		if other := &m.rounds[k]; gap == m.net.Period/2 && other.claims > 0 && (other.accepted || !o.accepted) {
 			from = max(from, other.due)
 		}
 	}
 	o.due = from + gap
+	if m.givesWay(o) {
+		o.due = max(o.due, m.quietMoment())
+	}
+}
+
+// givesWay reports whether a round's claims should leave the link to uploads. Its onion is probably in no round.
+func (m *Machine) givesWay(o *owed) bool {
+	return o.uploads > 0 && !o.accepted && m.now < m.waryUntil && !m.overloaded() && !m.blocked
+}
+
+// quietMoment returns a random time in the first fifth of the next round, before any line asks for keys.
+func (m *Machine) quietMoment() instant {
+	return m.deadline(m.round) + m.draw(m.now, m.net.Period/5, saltClaim)
 }
 
 // finish ends a round with its outcome. If that was an old round, the others have probably ended too,

@@ -233,7 +233,7 @@ func TestWithHalfTheGatewaysSilentFewMissEvenOneRound(t *testing.T) {
 
 // The gateways' spread says how many clients they have. Handshakes must not come faster than a core can make them.
 func TestUDPIsBlockedForHalfTheClientsAtOnce(t *testing.T) {
-	for spread, whole := range map[time.Duration]uint64{0: 3, 200 * time.Millisecond: 4, 2 * time.Second: 5} {
+	for spread, whole := range map[time.Duration]uint64{0: 3, 200 * time.Millisecond: 5, 2 * time.Second: 5} {
 		w := newCrowd(network(period, 6, 3))
 		w.spread = spread
 		w.add(500, core.Config{Gateway: -1}, true, 0)
@@ -247,17 +247,17 @@ func TestUDPIsBlockedForHalfTheClientsAtOnce(t *testing.T) {
 
 		bySecond := make([]int, 300)
 		for _, m := range w.members {
-			dials := m.did(core.Dial, 0)
+			dials := m.did(core.Dial, 0) // each after the first is to confirm that a round went by without the client
 			for _, a := range dials {
 				bySecond[a.at.Sub(w.net.Genesis)/time.Second]++
 			}
-			if m.Status(w.now).Datagrams != (m.index%2 == 1) || len(dials) != 1-m.index%2 || m.results[3] == 0 {
+			if m.Status(w.now).Datagrams != (m.index%2 == 1) || len(dials) > 1-m.index%2+m.lost(2, 8) || m.results[3] == 0 {
 				t.Fatalf("client %d has %+v after %d dials", m.index, m.Status(w.now), len(dials))
 			}
 		}
 		t.Logf("S = %v: %d, %d and %d of 500 got into the first three rounds; at most %d dials in a second",
 			spread, len(w.round(3).included), len(w.round(4).included), len(w.round(5).included), slices.Max(bySecond))
-		if included, _ := w.worst(whole, 8); included < 1 || (spread > 0 && slices.Max(bySecond) > 25) {
+		if included, _ := w.worst(whole, 8); included < 1 || (spread > 0 && slices.Max(bySecond) > 40) {
 			t.Fail()
 		}
 	}

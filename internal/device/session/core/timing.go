@@ -50,6 +50,17 @@ const overloadPeriods = 4
 // overloaded reports whether the gateways are leaving clients out.
 func (m *Machine) overloaded() bool { return m.share != wire.Everybody }
 
+// wary reports whether silence is likely to be congestion, which more requests and handshakes would prolong.
+func (m *Machine) wary() bool { return m.overloaded() || m.now < m.waryUntil }
+
+// congested is like wary, but false while datagrams may simply be blocked.
+func (m *Machine) congested() bool { return m.overloaded() || (m.lossy && m.wary()) }
+
+func (m *Machine) beWary() {
+	m.lossy = m.lossy && m.wary()
+	m.waryUntil = m.now + overloadPeriods*m.net.Period
+}
+
 // reached reports whether a timer has fired. If not, it makes Next wake up in time for it.
 func (m *Machine) reached(timer instant) bool {
 	if m.now < timer {

@@ -97,7 +97,7 @@ type World struct {
 
 // Describe returns an unsigned description with each gateway on its own host.
 func Describe(gateways int, genesis time.Time) netconf.Configuration {
-	d := netconf.Configuration{Name: "test", Genesis: genesis, Period: Period, Noise: 3000, Capacity: 1000}
+	d := netconf.Configuration{Name: "test", Edition: 1, Genesis: genesis, Period: Period, Noise: 3000, Capacity: 1000}
 	for range onion.Positions {
 		nodes := slices.Repeat([]netconf.Node{{Address: "node:1", Ledger: "node:2"}}, netconf.MinReplicas)
 		d.Positions = append(d.Positions, netconf.Position{Shards: 2, Replicas: nodes, Workers: slices.Repeat([]netconf.Node{{Address: "node:3"}}, 3)})
