@@ -209,15 +209,15 @@ func (u *user) want(first uint64, outcomes ...Outcome) {
 }
 
 // onions fails the test if a round has two.
-func onions(t *testing.T, w *gw.World) map[uint64]onion.Onion {
+func onions(t *testing.T, w *gw.World) map[uint64]wire.Request {
 	t.Helper()
-	byRound := map[uint64]onion.Onion{}
-	for _, e := range gw.Seen[wire.Upload](w) {
-		u := e.Frame.(wire.Upload)
-		if before, ok := byRound[u.Round]; ok && before != u.Onion {
+	byRound := map[uint64]wire.Request{}
+	for _, e := range w.Uploads() {
+		u := e.Request
+		if before, ok := byRound[u.Round]; ok && *before.Onion != *u.Onion {
 			t.Errorf("two onions in round %d", u.Round)
 		}
-		byRound[u.Round] = u.Onion
+		byRound[u.Round] = u
 	}
 	return byRound
 }
@@ -226,18 +226,21 @@ func TestEveryOutcome(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 2)
 		w.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round == 3 }
-		w.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, _ := f.(wire.Upload)
-			answer, ok := map[uint64]wire.Frame{
-				6: wire.Outcome{Round: 6, Status: wire.NotIncluded},
-				7: wire.Refused{Round: 7, Reason: wire.Late, Open: 8},
-				8: wire.Outcome{Round: 8, Status: wire.Expired},
-				9: wire.Outcome{Round: 9, Status: wire.Replied},
-			}[u.Round]
-			if ok {
-				c.Send(answer, w.Announce(u.Round+2))
+		w.Announced = func(round uint64) bool { return round != 7 }
+		w.Script = func(c *gw.Conn) bool {
+			switch {
+			case c.Kind != wire.Upload || c.Round < 6:
+				return false
+			case c.Round == 6:
+				c.Answer(wire.Full)
+			case c.Round == 8:
+				c.Send(w.Proved(8, wire.Expired))
+			default: // position 2 has damaged the reply
+				_, keys := w.Peel(c.Request)
+				keys[1][0]++
+				c.Send(wire.Outcome{Status: wire.Replied, Reply: keys.Seal(onion.Body{})})
 			}
-			return ok
+			return true
 		}
 		alice := newUser(t, w, func(round uint64) *Message {
 			if round == 5 {
@@ -302,9 +305,9 @@ func testTheWireIsTheSame(t *testing.T, datagrams bool) {
 				t.Errorf("%s wrote\n%v, and an idle line\n%v", name, u.wire, idle)
 			}
 		}
-		uploads := gw.Seen[wire.Upload](w)
+		uploads := w.Uploads()
 		for _, e := range uploads {
-			round := e.Frame.(wire.Upload).Round
+			round := e.Round
 			if got := e.At.Sub(w.Net.Opens(round)); got != 20250*time.Millisecond || e.Datagram != datagrams {
 				t.Errorf("an upload came %v into round %d; by datagram: %v", got, round, e.Datagram)
 			}
@@ -334,8 +337,8 @@ func TestAKnockIsPostedThroughACrash(t *testing.T) {
 		u.must(u.run(4, 5))
 		u.want(2, Posted, Aborted, Posted)
 		for round, o := range onions(t, w) {
-			core, _ := w.Peel(wire.Upload{Round: round, Onion: o})
-			route, _ := w.Net.Route(w.Announce(round).Announcement)
+			core, _ := w.Peel(o)
+			route, _ := w.Net.Route(w.Announce(round))
 			notes := Board{network: w.Net.ID, round: round, boxes: core[onion.MailboxSize:]}.Open(desk)
 			if [onion.MailboxSize]byte(core[:]) != route.Board() || !slices.Equal(notes, [][NoteSize]byte{{7}}) {
 				t.Errorf("round %d's onion is no knock to the desk", round)
@@ -378,8 +381,8 @@ func TestIdleOnionsHoldFreshCores(t *testing.T) {
 		}
 		wg.Wait()
 		blocks := map[[16]byte]bool{}
-		for _, e := range gw.Seen[wire.Upload](w) {
-			core, _ := w.Peel(e.Frame.(wire.Upload))
+		for _, e := range w.Uploads() {
+			core, _ := w.Peel(e.Request)
 			for block := range slices.Chunk(core[:], 16) {
 				blocks[[16]byte(block)] = true
 			}
@@ -559,10 +562,10 @@ func TestEachRunHasItsOwnOffsetAndNoSecondOnion(t *testing.T) {
 				}
 			}
 		}
-		onions, offsets := map[uint64]wire.Upload{}, map[time.Duration]bool{}
-		for _, e := range gw.Seen[wire.Upload](w) {
-			u := e.Frame.(wire.Upload)
-			if first, again := onions[u.Round]; again && first != u {
+		onions, offsets := map[uint64]wire.Request{}, map[time.Duration]bool{}
+		for _, e := range w.Uploads() {
+			u := e.Request
+			if first, again := onions[u.Round]; again && *first.Onion != *u.Onion {
 				t.Errorf("round %d has two onions", u.Round)
 			} else if !again && !e.At.Equal(built[u.Round]) {
 				t.Errorf("round %d left %v from its moment", u.Round, e.At.Sub(built[u.Round]))

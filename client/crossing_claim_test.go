@@ -39,8 +39,8 @@ func knownRun(t *testing.T, line *Line, until time.Time) {
 
 // knownLateClaims returns how long after its Outcome each late Claim reached a gateway.
 func knownLateClaims(w *gw.World, outcomeAt func(round uint64) time.Time) (late []time.Duration) {
-	for _, e := range gw.Seen[wire.Claim](w) {
-		if at := outcomeAt(e.Frame.(wire.Claim).Round); !at.IsZero() && e.At.Sub(at) > knownSlack {
+	for _, e := range w.Claims() {
+		if at := outcomeAt(e.Round); !at.IsZero() && e.At.Sub(at) > knownSlack {
 			late = append(late, e.At.Sub(at))
 		}
 	}
@@ -64,16 +64,17 @@ func knownCrossing(t *testing.T, compose func(uint64) *Message) (late []time.Dur
 	const round = 2
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)
+		w.Takes = func(uint64) (time.Duration, bool) { return gw.Period, false }
 		var sendOutcome atomic.Pointer[func()]
 		var outcomeAt atomic.Pointer[time.Time]
 		var reported atomic.Bool
-		w.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if u, ok := f.(wire.Upload); ok && u.Round == round {
-				w.Take(u)
-				c.Accept(round)
+		w.Script = func(c *gw.Conn) bool {
+			if c.Kind == wire.Upload && c.Round == round {
+				w.Take(c.Request)
+				c.Answer(wire.Accepted)
 				sendOutcome.Store(new(sync.OnceFunc(func() {
 					outcomeAt.Store(new(time.Now()))
-					c.Send(w.Outcome(round, u.Onion.ID()))
+					c.Send(w.Outcome(round, c.ID))
 				})))
 				return true
 			}

@@ -59,7 +59,7 @@ func gatewayFirstResults(u *user) map[uint64]Outcome {
 	return kept
 }
 
-// A flooded gateway refuses the onion as full, and the line reports Missed. The program crashes, and
+// A flooded gateway refuses the onion as full. The program crashes, and
 // is restarted before the deadline. Either the onion stays out of the round, or the application must
 // not have been told that no gateway took it.
 func TestAnOnionThatWasReportedMissedStaysOutOfItsRound(t *testing.T) {
@@ -69,11 +69,11 @@ func TestAnOnionThatWasReportedMissedStaysOutOfItsRound(t *testing.T) {
 		alice := newUser(t, w, says("from Alice", true))
 		bob := newUser(t, w, says("from Bob", false))
 		bob.datagrams = true
-		w.Script = func(c *gw.Conn, f wire.Frame) (refused bool) {
-			if _, ok := f.(wire.Upload); ok && !c.Datagram {
+		w.Script = func(c *gw.Conn) (refused bool) {
+			if c.Kind == wire.Upload && !c.Datagram {
 				refuse.Do(func() {
 					refused = true
-					c.Send(wire.Refused{Round: 2, Reason: wire.Full, Open: 2})
+					c.Answer(wire.Full)
 				})
 			}
 			return refused
@@ -240,14 +240,6 @@ func TestACrashNeverResumesAnOnionThatWasReportedMissed(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				time.Sleep(24 * time.Hour)
 				w := gw.New(t, 1)
-				w.Script = func(c *gw.Conn, f wire.Frame) bool {
-					upload, ok := f.(wire.Upload)
-					open := w.Net.RoundAt(time.Now())
-					if ok && upload.Round > open {
-						c.Send(wire.Refused{Round: upload.Round, Reason: wire.Early, Open: open})
-					}
-					return ok && upload.Round > open
-				}
 				u := newUser(t, w, nil)
 				crash := w.Net.Deadline(4).Add(after)
 				var dead atomic.Bool // a program does not run on after the write that its crash has lost

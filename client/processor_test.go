@@ -166,27 +166,10 @@ func TestALineWhoseKeysAreLateMissesTheRound(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rounds = 6
 		w := gw.New(t, 1)
-		at := func(c *gw.Conn, when time.Time, f func() wire.Frame) {
-			if when.Before(w.Net.Opens(rounds)) {
-				time.AfterFunc(time.Until(when), func() { c.Send(f()) })
-			}
-		}
-		w.Greet = func(c *gw.Conn) bool {
-			for r := uint64(1); r < rounds; r++ {
-				at(c, w.Net.Opens(r).Add(16*time.Second), func() wire.Frame { return w.Announce(r) })
-			}
-			return true
-		}
-		w.Script = func(c *gw.Conn, f wire.Frame) bool {
-			switch f := f.(type) {
-			case wire.Upload:
-				w.Take(f)
-				c.Send(wire.Accepted{Round: f.Round, AskAfterMillis: 6000})
-				at(c, w.Net.Deadline(f.Round).Add(17400*time.Millisecond), func() wire.Frame { return w.Outcome(f.Round, f.Onion.ID()) })
-			case wire.Claim:
-				c.Send(wire.Waiting{Round: f.Round, State: wire.Slow})
-			case wire.Poll:
-				c.Send(wire.Waiting{Round: f.Round, State: wire.Slow})
+		w.Greet = func(_ *gw.Conn, welcome *wire.Welcome) bool { welcome.HasKeys = false; return true }
+		w.Script = func(c *gw.Conn) bool {
+			if when := w.Net.Opens(c.Round).Add(16 * time.Second); when.Before(w.Net.Opens(rounds)) {
+				time.AfterFunc(time.Until(when), c.Serve)
 			}
 			return true
 		}
@@ -194,7 +177,7 @@ func TestALineWhoseKeysAreLateMissesTheRound(t *testing.T) {
 		if reports := p.run(0, rounds, false); reports != rounds-2 {
 			t.Errorf("%d results before round %d", reports, rounds)
 		}
-		for _, e := range gw.Seen[wire.Upload](w) {
+		for _, e := range w.Uploads() {
 			t.Errorf("an upload left at %v", e.At.Sub(w.Net.Genesis))
 		}
 	})
@@ -205,7 +188,7 @@ func TestAProbeIsNotAnsweredDuringAReport(t *testing.T) {
 	for name, probe := range map[string]func(*processor, *gw.Conn){
 		"a bad record": func(p *processor, c *gw.Conn) {
 			p.garble.Store(true)
-			c.Send(wire.Waiting{Round: 1, State: wire.Slow})
+			c.Tell(wire.Pending)
 		},
 		"the end of the connection": func(_ *processor, c *gw.Conn) { c.Close() },
 	} {
@@ -214,9 +197,9 @@ func TestAProbeIsNotAnsweredDuringAReport(t *testing.T) {
 				const rounds = 7
 				w := gw.New(t, 1)
 				p := &processor{t: t, w: w}
-				w.Script = func(c *gw.Conn, f wire.Frame) bool {
-					if u, ok := f.(wire.Upload); ok && u.Round < rounds-1 {
-						time.AfterFunc(time.Until(w.Net.Deadline(u.Round).Add(gw.Latency+time.Millisecond)), func() { probe(p, c) })
+				w.Script = func(c *gw.Conn) bool {
+					if c.Kind == wire.Upload && c.Round < rounds-1 {
+						time.AfterFunc(time.Until(w.Net.Deadline(c.Round).Add(gw.Latency+time.Millisecond)), func() { probe(p, c) })
 					}
 					return false
 				}
@@ -251,17 +234,17 @@ func wireWithSavesOf(t *testing.T, takes time.Duration) (times []time.Duration) 
 				time.AfterFunc(time.Millisecond, deliver)
 			}
 		}
-		w.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if u, ok := f.(wire.Upload); ok && u.Round == withheld {
-				sentByTLS.Store(true)
-				c.Accept(withheld)
-				return true
+		w.Script = func(c *gw.Conn) bool {
+			if c.Round != withheld || c.Kind == wire.Keys {
+				return false
 			}
-			if claim, ok := f.(wire.Claim); ok && claim.Round == withheld {
-				c.Send(wire.Waiting{Round: withheld, State: wire.Slow})
-				return true
+			sentByTLS.Store(true)
+			if c.Kind == wire.Upload {
+				c.Answer(wire.Accepted)
+			} else {
+				c.Tell(wire.Pending)
 			}
-			return false
+			return true
 		}
 
 		p := &processor{t: t, w: w}
@@ -285,7 +268,7 @@ func wireWithSavesOf(t *testing.T, takes time.Duration) (times []time.Duration) 
 				times = append(times, a.at.Sub(w.Net.Genesis))
 			}
 		}
-		for _, e := range gw.Seen[wire.Upload](w) {
+		for _, e := range w.Uploads() {
 			times = append(times, e.At.Sub(w.Net.Genesis))
 		}
 	})

@@ -24,17 +24,12 @@ func TestAReplacedSigningKeyIsNotTrustedOnceItsEditionIsKnown(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		w.Announced = func(uint64) bool { return false }
-		var forged []wire.Frame
+		forged := map[uint64]wire.PackedKeys{}
 		for round := uint64(replacedFrom); round <= lastForged; round++ {
-			forged = append(forged, w.Announce(round))
+			forged[round] = wire.PackKeys(new(w.Announce(round)))
 		}
-		w.Greet = func(c *gw.Conn) bool {
-			if len(w.Dials()) == 1 {
-				c.Send(forged...)
-			}
-			return true
-		}
+		w.Amend = func(c *gw.Conn, a *wire.Answer) { a.Keys, a.HasKeys = forged[a.KeysRound(&c.Request)] }
+		time.Sleep(gw.Period * 3 / 4) // so that the Welcome brings the first of them
 
 		line, err := New(Config{Network: network, Store: new(memoryStore), Dial: w.Dial, Compose: says("hello", true)})
 		if err != nil {
@@ -50,8 +45,8 @@ func TestAReplacedSigningKeyIsNotTrustedOnceItsEditionIsKnown(t *testing.T) {
 		defer cancel()
 		line.Run(ctx)
 
-		for _, e := range gw.Seen[wire.Upload](w) {
-			t.Errorf("round %d got an onion, under keys that only the replaced signing key had signed", e.Frame.(wire.Upload).Round)
+		for _, e := range w.Uploads() {
+			t.Errorf("round %d got an onion, under keys that only the replaced signing key had signed", e.Round)
 		}
 	})
 }
@@ -86,7 +81,7 @@ func TestAnEditionThatComesJustBeforeComposeIsHeeded(t *testing.T) {
 			defer cancel()
 			line.Run(ctx)
 
-			if uploaded := len(gw.Seen[wire.Upload](w)) > 0; uploaded == replaced {
+			if uploaded := len(w.Uploads()) > 0; uploaded == replaced {
 				t.Errorf("the key is replaced: %v; the round got an onion: %v", replaced, uploaded)
 			}
 		})

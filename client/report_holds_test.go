@@ -7,7 +7,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Promise: "A client sends nothing while it handles a reply, even if it is provoked"
@@ -49,7 +48,7 @@ func TestABacklogOfReportsKeepsClearOfTraffic(t *testing.T) {
 			defer cancel()
 			line.Run(ctx)
 
-			if uploads := len(gw.Seen[wire.Upload](w)); uploads < released || reports < released {
+			if uploads := len(w.Uploads()); uploads < released || reports < released {
 				t.Fatalf("only %d uploads and %d results", uploads, reports)
 			}
 			p.check()

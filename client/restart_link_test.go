@@ -6,7 +6,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A line with Resends stops while round 2's outcome is pending. The gateways still have its reply.
@@ -25,9 +24,9 @@ func TestALineWithResendsNamesNothingOfARunFromLongAgo(t *testing.T) {
 				if r := u.results[0]; r.Round != 2 || r.Outcome != want {
 					t.Errorf("after a restart in round %d, the first result is %+v", restart, r)
 				}
-				for _, e := range gw.Seen[wire.Claim](w) {
-					if want == Expired && e.At.After(w.Net.Deadline(3)) && e.Frame.(wire.Claim).Round < restart {
-						t.Errorf("after a restart in round %d, %+v links the two runs", restart, e.Frame)
+				for _, e := range w.Claims() {
+					if want == Expired && e.At.After(w.Net.Deadline(3)) && e.Round < restart {
+						t.Errorf("after a restart in round %d, %+v links the two runs", restart, e.Request)
 					}
 				}
 			})

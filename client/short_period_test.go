@@ -75,14 +75,11 @@ func TestAnUploadThatWasDelayedDoesNotBlameTheClock(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			time.Sleep(24 * time.Hour)
 			w := gw.NewWithPeriod(t, 2, 2*time.Second)
-			w.Script = func(c *gw.Conn, f wire.Frame) bool {
-				u, upload := f.(wire.Upload)
-				if upload {
-					time.AfterFunc(time.Until(w.Net.Deadline(u.Round)), func() {
-						c.Send(wire.Refused{Round: u.Round, Reason: wire.Late, Open: u.Round + 1})
-					})
+			w.Script = func(c *gw.Conn) bool {
+				if c.Kind == wire.Upload {
+					time.AfterFunc(time.Until(w.Net.Deadline(c.Round)), func() { c.SayOpen(c.Round + 1) })
 				}
-				return upload
+				return c.Kind == wire.Upload
 			}
 			if _, blamed := watchClock(w, -w.Net.Period*9/100, math.MaxUint16, datagrams); blamed > 0 {
 				t.Errorf("the clock was blamed %d times of 50", blamed)

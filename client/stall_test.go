@@ -106,10 +106,7 @@ func TestALineWaitsForAReplyWhileLaterRoundsAreEmpty(t *testing.T) {
 			}
 			return gw.Latency, false
 		}
-		w.Script = func(_ *gw.Conn, f wire.Frame) bool {
-			_, upload := f.(wire.Upload)
-			return upload && time.Now().After(w.Net.Deadline(2))
-		}
+		w.Script = func(c *gw.Conn) bool { return c.Kind == wire.Upload && c.Round > 2 }
 		u := newUser(t, w, nil)
 		u.must(u.run(last, 10))
 		if first := u.results[0]; first.Round != 2 || first.Outcome != Idle {
@@ -124,14 +121,13 @@ func TestALineWaitsForAReplyWhileLaterRoundsAreEmpty(t *testing.T) {
 // A line that restarts long after its last round must ask how that round ended. It has no need to
 // say which onion was its own, unless the answer shows that the round's replies are still kept.
 func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
-	for status, want := range map[wire.Status]Outcome{wire.Aborted: Aborted, wire.Expired: Expired, wire.Replied: Expired} {
+	for status, want := range map[wire.Status]Outcome{wire.Aborted: Aborted, wire.Expired: Expired} {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 1)
-			w.Script = func(c *gw.Conn, f wire.Frame) bool {
-				claim, ok := f.(wire.Claim)
-				ok = ok && time.Now().After(w.Net.Deadline(3)) // the first run claims as any does
+			w.Script = func(c *gw.Conn) bool {
+				ok := c.Kind == wire.Claim && time.Now().After(w.Net.Deadline(3)) // the first run claims as any does
 				if ok {
-					c.Send(wire.Outcome{Round: claim.Round, Status: status})
+					c.Tell(status)
 				}
 				return ok
 			}
@@ -141,9 +137,9 @@ func TestAnOnionFromLongAgoIsNotNamed(t *testing.T) {
 			u.must(u.run(102, 5))
 
 			u.want(2, want)
-			for _, e := range gw.Seen[wire.Claim](w) {
-				if e.At.After(w.Net.Deadline(3)) && e.Frame != (wire.Claim{Round: 2}) {
-					t.Errorf("%+v links the new connection to the old", e.Frame)
+			for _, e := range w.Claims() {
+				if e.At.After(w.Net.Deadline(3)) && e.Request != (wire.Request{Kind: wire.Claim, Round: 2}) {
+					t.Errorf("%+v links the new connection to the old", e.Request)
 				}
 			}
 		})
@@ -162,8 +158,8 @@ func TestAnOnionFromLongAgoIsNamedIfItsReplyIsKept(t *testing.T) {
 			u.must(u.run(102, 10))
 			u.want(2, Idle)
 
-			claims := slices.DeleteFunc(gw.Seen[wire.Claim](w), func(e gw.Event) bool { return e.At.Before(w.Net.Deadline(3)) })
-			if len(claims) != 3 || claims[0].Frame != (wire.Claim{Round: 2}) || claims[1].Frame != claims[0].Frame {
+			claims := slices.DeleteFunc(w.Claims(), func(e gw.Event) bool { return e.At.Before(w.Net.Deadline(3)) })
+			if len(claims) != 3 || claims[0].Request != (wire.Request{Kind: wire.Claim, Round: 2}) || claims[1].Request != claims[0].Request {
 				t.Errorf("it did not first ask both gateways whether the replies are kept: %+v", claims)
 			}
 		})

@@ -9,7 +9,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A busyMachine notices what arrives only once its processor is free.
@@ -87,7 +86,7 @@ func testAnOutcomeCannotTimeCompose(t *testing.T, datagrams bool) {
 		defer cancel()
 		line.Run(ctx)
 
-		if uploads := len(gw.Seen[wire.Upload](w)); uploads < 18 {
+		if uploads := len(w.Uploads()); uploads < 18 {
 			t.Errorf("only %d uploads", uploads)
 		}
 		for _, a := range m.wire {

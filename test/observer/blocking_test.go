@@ -163,11 +163,11 @@ func (s *spy) mailboxes() (visits []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var first time.Duration
-	for _, e := range gw.Seen[wire.Upload](s.b.World) {
-		if core, _ := s.b.Peel(e.Frame.(wire.Upload)); s.theirs[[onion.MailboxSize]byte(core[:])] {
+	for _, e := range s.b.Uploads() {
+		if core, _ := s.b.Peel(e.Request); s.theirs[[onion.MailboxSize]byte(core[:])] {
 			// Which of the reporter's offsets Mallory's line has is random, so it is
 			// taken from the first visit. Any later move shows.
-			round := e.Frame.(wire.Upload).Round
+			round := e.Round
 			offset := e.At.Sub(s.b.Net.Opens(round))
 			if e.Datagram {
 				offset -= datagramDelay

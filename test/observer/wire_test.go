@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -92,8 +91,8 @@ func testClientsLookTheSame(t *testing.T, p path) {
 		for name, u := range users {
 			sameList(t, name+" beside an idle client", u.seen(), idle)
 		}
-		byDatagram := slices.ContainsFunc(gw.Seen[wire.Upload](b.World), func(e gw.Event) bool { return e.Datagram })
-		overTLS := slices.ContainsFunc(gw.Seen[wire.Upload](b.World), func(e gw.Event) bool { return !e.Datagram })
+		byDatagram := slices.ContainsFunc(b.Uploads(), func(e gw.Event) bool { return e.Datagram })
+		overTLS := slices.ContainsFunc(b.Uploads(), func(e gw.Event) bool { return !e.Datagram })
 		if byDatagram != p.datagrams || (!overTLS && p.blockedUntil > 0) {
 			t.Errorf("uploads went by datagram: %v; over TLS: %v", byDatagram, overTLS)
 		}
