@@ -70,7 +70,7 @@ func TestCertificatesCannotRestartATimerAgainAndAgain(t *testing.T) {
 	for i := range 6 {
 		m.run(func(b fixture, _, bob *user) {
 			b.CertificatesAhead = time.Duration(i%2) * 5 * day
-			b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, poll := f.(wire.Poll); return !poll }
+			b.Script = func(c *gw.Conn) bool { return c.Kind != wire.Keys }
 			time.Sleep(49*time.Hour + time.Duration(i)*20*time.Minute)
 			check(bob.MarkRead(m.ids[1]))
 			bob.start()

@@ -12,7 +12,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The source's clock is nine hours ahead, as with a wrong time zone, and so already in the card's
@@ -104,9 +103,10 @@ func TestAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 func TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
 	withFixtureOver(t, true, func(b fixture) {
 		var stale atomic.Bool
-		b.Greet = func(c *gw.Conn) bool {
+		b.Announced = func(round uint64) bool { return round == 1 || !stale.Load() }
+		b.Script = func(c *gw.Conn) bool {
 			if stale.Load() {
-				c.Send(b.Announce(1))
+				c.SayOpen(1)
 			}
 			return stale.Load()
 		}
@@ -149,8 +149,7 @@ func TestReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly(t *testing.T
 
 	m.run(func(b fixture, _, bob *user) {
 		open := b.Net.RoundAt(time.Now().Add(8 * time.Hour))
-		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(open), b.Announce(open+1)); return true }
-		b.Script = func(c *gw.Conn, f wire.Frame) bool { c.Send(b.Announce(open)); return true }
+		b.stopAt(open)
 		time.Sleep(3 * time.Hour)
 		bob.start()
 		if b.rounds(4); !bob.Status().ClockWrong {

@@ -9,7 +9,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Bug 41. The desk's machine is off for three days, and then gets no round's keys.
@@ -40,7 +39,7 @@ func TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards(t *testing.T) {
 	}
 	withFixtureOver(t, false, func(b fixture) {
 		last := uint64(convo.KeyLife/gw.Period) - 1
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool { fetch, ok := f.(wire.Fetch); return ok && fetch.Round == last }
+		b.ScriptBoards = func(d *gw.Download) bool { return d.Round == last }
 		time.Sleep(convo.KeyLife - 10*gw.Period)
 		desk := b.create(Options{Desk: "Desk"}).start()
 		b.rounds(40)

@@ -21,24 +21,21 @@ import (
 func (b fixture) blackout() *atomic.Bool {
 	on := new(atomic.Bool)
 	b.Announced = func(uint64) bool { return !on.Load() }
-	b.Script = func(_ *gw.Conn, f wire.Frame) bool {
-		_, fetch := f.(wire.Fetch)
-		return fetch && on.Load()
-	}
+	b.ScriptBoards = func(*gw.Download) bool { return on.Load() }
 	return on
 }
 
 // stopAt makes the gateways answer everything with one round's keys, as if that round were open.
 func (b fixture) stopAt(open uint64) {
-	b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(open)); return true }
-	b.Script = func(c *gw.Conn, _ wire.Frame) bool { c.Send(b.Announce(open)); return true }
+	b.Greet = func(_ *gw.Conn, w *wire.Welcome) bool { w.HasKeys = false; return true }
+	b.Script = func(c *gw.Conn) bool { c.SayOpen(open); return true }
 }
 
 func TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		var withheld atomic.Bool
 		b.Announced = func(uint64) bool { return !withheld.Load() }
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
+		b.ScriptBoards = func(*gw.Download) bool { return true }
 		desk := b.create(Options{Desk: "Desk"})
 		time.Sleep(convo.KeyLife + client.BoardsKept - 20*gw.Period)
 		desk.start()
@@ -59,7 +56,7 @@ func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		var withheld atomic.Bool
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch && withheld.Load() }
+		b.ScriptBoards = func(*gw.Download) bool { return withheld.Load() }
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		must(source.KnockWithTip("", must(desk.Card()), shortTip))
 		b.until("the tip begins", func() bool { return len(desk.desk.Knocks.Arriving()) == 1 })
@@ -110,8 +107,8 @@ func TestBoardsThatAWrongClockSkippedKeepTheirKey(t *testing.T) {
 
 		// The first of the skipped boards takes a moment to come.
 		var delayed atomic.Bool
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool {
-			if fetch, ok := f.(wire.Fetch); ok && b.Net.Deadline(fetch.Round).Sub(b.Net.Genesis) < day && !delayed.Swap(true) {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if b.Net.Deadline(d.Round).Sub(b.Net.Genesis) < day && !delayed.Swap(true) {
 				time.Sleep(time.Second)
 			}
 			return false
@@ -242,7 +239,7 @@ func TestATipWrittenWithTheClockWeeksAheadIsReportedAsNotSent(t *testing.T) {
 // The reader skips boards while the clock is ahead, and its progress is saved only after the clock is set.
 func TestProgressMadeWithAWrongClockErasesNoKeyOnceTheClockIsSet(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
+		b.ScriptBoards = func(*gw.Download) bool { return true }
 		desk := b.create(Options{Desk: "Desk"})
 		time.Sleep(43 * time.Hour)
 		desk.start()

@@ -27,10 +27,10 @@ type knownSleeper struct {
 }
 
 func (s *knownSleeper) start(b fixture, u *user) {
-	b.Script = func(_ *gw.Conn, f wire.Frame) bool {
+	b.Script = func(c *gw.Conn) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if _, upload := f.(wire.Upload); upload && s.armed {
+		if c.Kind == wire.Upload && s.armed {
 			s.armed, s.asleep = false, true
 		}
 		return false
@@ -145,14 +145,13 @@ func TestASlowClockThatStopsSomeLinesIsReported(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		const slow, lines, rounds = 7 * time.Second, 60, 10
 		var refusals atomic.Int64
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
+		b.Script = func(c *gw.Conn) bool {
 			open := b.Net.RoundAt(time.Now().Add(slow))
-			if !ok || u.Round >= open {
+			if c.Kind != wire.Upload || c.Round >= open {
 				return false
 			}
 			refusals.Add(1)
-			c.Send(wire.Refused{Round: u.Round, Reason: wire.Late, Open: open})
+			c.SayOpen(open)
 			return true
 		}
 		alice := b.create(Options{Lines: lines}).start()
@@ -179,9 +178,9 @@ func knownDisappearing(b fixture, lifetime time.Duration) (alice *user, toBob ID
 func TestAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore(t *testing.T) {
 	withFixtureOver(t, false, func(b fixture) {
 		var lying atomic.Bool
-		b.Script = func(c *gw.Conn, _ wire.Frame) bool {
+		b.Script = func(c *gw.Conn) bool {
 			if lying.Load() {
-				c.Send(b.Announce(1))
+				c.SayOpen(1)
 			}
 			return lying.Load()
 		}

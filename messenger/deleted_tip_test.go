@@ -6,7 +6,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The desk is behind with the boards, so the source hears a hello from before the tip was whole.
@@ -15,11 +14,11 @@ func TestADeletedTipDoesNotComeBack(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		var caughtUp atomic.Bool
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if fetch, _ := f.(wire.Fetch); fetch.Round < 10 || caughtUp.Load() {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round < 10 || caughtUp.Load() {
 				return false
 			}
-			c.Close()
+			d.Close()
 			return true
 		}
 		desk := b.create(Options{Desk: "Desk"}).start()

@@ -20,14 +20,14 @@ import (
 // online again and reads all the boards that are kept. Then it is seized.
 func TestAGatewayCannotMakeADeskKeepItsOldKeys(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	lies := map[string]func(*gw.Conn, wire.Upload){
+	lies := map[string]func(*gw.Conn){
 		"honest": nil,
-		"every outcome has expired": func(c *gw.Conn, u wire.Upload) {
-			c.Accept(u.Round)
-			c.Send(wire.Outcome{Round: u.Round, Status: wire.Expired})
+		"every outcome has expired": func(c *gw.Conn) {
+			c.Answer(wire.Accepted)
+			c.Tell(wire.Expired)
 		},
-		"every upload is late": func(c *gw.Conn, u wire.Upload) {
-			c.Send(wire.Refused{Round: u.Round, Reason: wire.Late, Open: u.Round})
+		"every upload is late": func(c *gw.Conn) {
+			c.SayOpen(c.Round + 1)
 		},
 	}
 	for name, lie := range lies {
@@ -37,12 +37,11 @@ func TestAGatewayCannotMakeADeskKeepItsOldKeys(t *testing.T) {
 				const knockRound = 2
 
 				// Only the desk uses TLS, which is how this gateway tells it from the source.
-				b.Script = func(c *gw.Conn, f wire.Frame) bool {
-					u, isUpload := f.(wire.Upload)
-					if !isUpload || c.Datagram || lie == nil {
+				b.Script = func(c *gw.Conn) bool {
+					if c.Kind != wire.Upload || c.Datagram || lie == nil {
 						return false
 					}
-					lie(c, u)
+					lie(c)
 					return true
 				}
 				desk := b.create(Options{Desk: "Desk"})

@@ -19,14 +19,14 @@ import (
 // knock puts valid knocks into the open round.
 func (b fixture) knock(desk *user, notes ...convo.Note) {
 	round := desk.round()
-	route := must(b.Net.Route(b.Announce(round).Announcement))
+	route := must(b.Net.Route(b.Announce(round)))
 	private, _ := desk.desk.Keys().Key(round)
 	to := (*onion.PrivateKey)(&private).Public()
 	for _, note := range notes {
 		core := must(route.SealKnock(to, &note, []byte(rand.Text() + rand.Text())[:32]))
-		o, _, err := route.Wrap(&core, rand.Reader)
+		o, _, err := route.Wrap(&core, 0, rand.Reader)
 		check(err)
-		b.Take(wire.Upload{Round: round, Onion: o})
+		b.Take(wire.Request{Round: round, Onion: &o})
 	}
 }
 
@@ -42,7 +42,7 @@ func randomNotes(n int) []convo.Note {
 func (b fixture) knocksSent() (count int) {
 	for round, uploads := range b.onions() {
 		for _, u := range uploads {
-			if core, _ := b.Peel(u); [onion.MailboxSize]byte(core[:]) == must(b.Net.Route(b.Announce(round).Announcement)).Board() {
+			if core, _ := b.Peel(u); [onion.MailboxSize]byte(core[:]) == must(b.Net.Route(b.Announce(round))).Board() {
 				count++
 			}
 		}
@@ -198,10 +198,9 @@ func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
 func TestAnUnreadableBoardHoldsUpNoOtherAndIsNotForgotten(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, _ := f.(wire.Fetch)
-			if fetch.Round == 1 && !fixed.Load() {
-				c.Close()
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round == 1 && !fixed.Load() {
+				d.Close()
 				return true
 			}
 			return false

@@ -97,11 +97,11 @@ func (b fixture) want(got, want error) {
 }
 
 // onions lists each round's different onions.
-func (b fixture) onions() map[uint64][]wire.Upload {
-	all := map[uint64][]wire.Upload{}
-	for _, e := range gw.Seen[wire.Upload](b.World) {
-		if u := e.Frame.(wire.Upload); !slices.Contains(all[u.Round], u) {
-			all[u.Round] = append(all[u.Round], u)
+func (b fixture) onions() map[uint64][]wire.Request {
+	all := map[uint64][]wire.Request{}
+	for _, e := range b.Uploads() {
+		if !slices.ContainsFunc(all[e.Round], func(u wire.Request) bool { return u.ID == e.ID }) {
+			all[e.Round] = append(all[e.Round], e.Request)
 		}
 	}
 	return all

@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -20,12 +22,11 @@ func TestOneGatewayCannotSilentlyHideEveryBoard(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const gateways, stolen = 4, 0
 		b := fixture{World: gw.New(t, gateways), T: t}
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if !isFetch || c.Gateway != stolen {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Gateway != stolen {
 				return false
 			}
-			c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Aborted})
+			d.Respond(http.StatusOK, wire.BoardHead(board.Summary{Round: d.Round})) // an abort, with no signature
 			return true
 		}
 
@@ -56,9 +57,8 @@ func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		const stalled = 20
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			return isFetch && fetch.Round <= stalled
+		b.ScriptBoards = func(d *gw.Download) bool {
+			return d.Round <= stalled
 		}
 		desk := b.create(Options{Desk: "Desk"}).start()
 		b.rounds(5 * stalled) // by now each has failed once
@@ -74,17 +74,16 @@ func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
 // silent. The board of the round that is then stored in the result cannot be had for its first six periods.
 func (b fixture) slowlyLost(last uint64) (crowded *atomic.Uint64) {
 	crowded = new(atomic.Uint64)
-	b.Script = func(c *gw.Conn, f wire.Frame) bool {
-		fetch, isFetch := f.(wire.Fetch)
-		if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+6)) {
-			c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
+	b.ScriptBoards = func(d *gw.Download) bool {
+		if d.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(d.Round+6)) {
+			d.Refuse()
 			return true
 		}
-		if !isFetch || fetch.Round > last {
+		if d.Round > last {
 			return false
 		}
-		if c.Gateway == 1 {
-			c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+		if d.Gateway == 1 {
+			d.Expire()
 		}
 		return true
 	}
@@ -146,11 +145,8 @@ func TestADeskSearchesPastBoardsThatFailSlowly(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b := fixture{World: gw.New(t, 2), T: t}
 		crowded := b.slowlyLost(680)
-		lose := b.Script
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, _ := f.(wire.Fetch)
-			return (fetch.Round < 400 || fetch.Round > 460) && lose(c, f)
-		}
+		lose := b.ScriptBoards
+		b.ScriptBoards = func(d *gw.Download) bool { return (d.Round < 400 || d.Round > 460) && lose(d) }
 		desk := b.create(Options{Desk: "Desk"})
 		want := func(requests, rounds int, which string) {
 			if b.rounds(rounds); len(desk.requests()) < requests {

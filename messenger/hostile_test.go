@@ -50,7 +50,7 @@ func testFetchesDoNotShowAKnock(t *testing.T, tlsOnly bool) {
 			if b.rounds(1); len(desk.requests()) != 60+alice {
 				t.Fatalf("%d requests", len(desk.requests()))
 			}
-			for _, e := range gw.Seen[wire.Fetch](b.World) {
+			for _, e := range b.Downloads() {
 				times[alice] = append(times[alice], e.At.Sub(b.Net.Genesis))
 			}
 		})
@@ -64,18 +64,16 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 	for _, signed := range []bool{false, true} {
 		withFixture(t, func(b fixture) {
 			var lying atomic.Bool
-			b.Script = func(c *gw.Conn, f wire.Frame) bool {
-				u, ok := f.(wire.Upload)
-				if !ok || !lying.Load() {
+			b.Script = func(c *gw.Conn) bool {
+				if c.Kind != wire.Upload || !lying.Load() {
 					return false
 				}
-				var stray wire.Announce
-				if signed {
-					stray = b.Announce(1)
+				stray := c.NewAnswer(wire.OtherRound, 1)
+				if !signed {
+					stray.Keys = wire.PackedKeys{}
 				}
-				b.Take(u)
-				c.Send(wire.Accepted{Round: u.Round, AskAfterMillis: 6000}, stray)
-				c.Owe(u.Round, u.Onion.ID())
+				c.Serve()
+				c.SendAnswer(stray)
 				return true
 			}
 			alice, _, toBob, _ := b.pair()
@@ -94,7 +92,7 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 
 func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		b.Script = func(_ *gw.Conn, f wire.Frame) bool { _, fetch := f.(wire.Fetch); return fetch }
+		b.ScriptBoards = func(*gw.Download) bool { return true }
 		desk := b.create(Options{Desk: "Desk"})
 		time.Sleep(convo.KeyLife + client.BoardsKept - 10*gw.Period)
 		desk.start()
@@ -213,8 +211,8 @@ func TestABacklogOfResultsMovesNoUpload(t *testing.T) {
 		b.rounds(7)
 		u.disk.set(nil)
 		at := map[uint64][]time.Duration{}
-		for _, e := range gw.Seen[wire.Upload](b.World) {
-			round := e.Frame.(wire.Upload).Round
+		for _, e := range b.Uploads() {
+			round := e.Round
 			at[round] = append(at[round], e.At.Sub(b.Net.Opens(round)))
 		}
 		moved := slices.DeleteFunc(slices.Clone(at[7]), func(d time.Duration) bool { return slices.Contains(at[3], d) })
@@ -268,14 +266,12 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		var woke atomic.Bool
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			u, ok := f.(wire.Upload)
-			if !ok || !woke.Swap(false) {
+		b.Script = func(c *gw.Conn) bool {
+			if c.Kind != wire.Upload || !woke.Swap(false) {
 				return false
 			}
-			b.Take(u)
-			c.Send(wire.Accepted{Round: u.Round, AskAfterMillis: 6000}, b.Announce(1))
-			c.Owe(u.Round, u.Onion.ID())
+			c.Serve()
+			c.SayOpen(1)
 			return true
 		}
 		alice, bob, _, _ := b.pair()

@@ -192,7 +192,7 @@ func testAWrongClockLosesNothing(t *testing.T, tlsOnly bool) {
 		b.rounds(12)
 	})
 	withSameFixture(func(b fixture, desk, _ *user) { // the desk's clock is a month ahead
-		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(15), b.Announce(16)); return true }
+		b.stopAt(15)
 		b.Announced = func(round uint64) bool { return round <= 16 }
 		time.Sleep(30 * 24 * time.Hour)
 		desk.start()

@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // allowLargeBoards raises the network's capacity.
@@ -21,16 +20,15 @@ func (b fixture) allowLargeBoards() {
 
 // sendLargeBoard answers with a board of three sections, and the round's real boxes in the first. While
 // withhold is set, it refuses the last section.
-func (b fixture) sendLargeBoard(c *gw.Conn, f wire.Fetch, withhold bool) {
-	time.Sleep(time.Until(b.Net.Deadline(f.Round).Add(gw.Latency)))
-	if f.Page == 2 && withhold {
-		c.Send(wire.Waiting{Round: f.Round, State: wire.CutOff})
+func (b fixture) sendLargeBoard(d *gw.Download, withhold bool) {
+	time.Sleep(time.Until(b.Net.Deadline(d.Round).Add(gw.Latency)))
+	filler := make([]byte, 180_000*onion.BoxSize) // two of these do not fit in a section
+	page := min(d.From/len(filler), 2)
+	if page == 2 && withhold {
+		d.Refuse()
 		return
 	}
-
-	filler := make([]byte, 180_000*onion.BoxSize) // two of these do not fit in a section
-	pages := [][]byte{append(b.Board(f.Round), filler...), filler, filler}
-	c.SendBytes(gw.Answer(b.Summary(f.Round, pages), pages[:f.Page+1], f))
+	d.SendPages([][]byte{append(b.Board(d.Round), filler...), filler, filler}, page+1)
 }
 
 // A tip's knock, and so many of its pieces that it cannot do without them, are each on a board of
@@ -42,19 +40,15 @@ func TestATipOnVeryLargeBoardsIsRead(t *testing.T) {
 		const largeTipBoards = 1 + 2 + 1 // the knock, and more pieces than are spare
 		var withBoxes atomic.Int32
 		var last atomic.Uint64
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if !isFetch {
-				return false
-			}
-			time.Sleep(time.Until(b.Net.Deadline(fetch.Round).Add(gw.Latency)))
-			if len(b.Board(fetch.Round)) > 0 && last.Swap(fetch.Round) != fetch.Round {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			time.Sleep(time.Until(b.Net.Deadline(d.Round).Add(gw.Latency)))
+			if len(b.Board(d.Round)) > 0 && last.Swap(d.Round) != d.Round {
 				withBoxes.Add(1)
 			}
-			if last.Load() != fetch.Round || withBoxes.Load() > largeTipBoards {
+			if last.Load() != d.Round || withBoxes.Load() > largeTipBoards {
 				return false
 			}
-			b.sendLargeBoard(c, fetch, false)
+			b.sendLargeBoard(d, false)
 			return true
 		}
 
@@ -79,15 +73,14 @@ func TestARetriedBoardHasNoSectionOpenedTwice(t *testing.T) {
 		const round = 2
 		b.allowLargeBoards()
 		var attempts atomic.Int32
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if !isFetch || fetch.Round != round {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round != round {
 				return false
 			}
-			if fetch.IsFirst() {
+			if d.From == 0 {
 				attempts.Add(1)
 			}
-			b.sendLargeBoard(c, fetch, attempts.Load() < 3)
+			b.sendLargeBoard(d, attempts.Load() < 3)
 			return true
 		}
 

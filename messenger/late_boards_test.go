@@ -8,7 +8,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // A desk comes back, and the first boards fail slowly. Wherever a tip lies among the rest, the desk must get all of it.
@@ -18,13 +17,12 @@ func TestATipIsWholeAlthoughEarlierBoardsFail(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			const lost = 20
 			b := fixture{World: gw.New(t, 2), T: t}
-			b.Script = func(c *gw.Conn, f wire.Frame) bool {
-				fetch, isFetch := f.(wire.Fetch)
-				if !isFetch || fetch.Round > lost {
+			b.ScriptBoards = func(d *gw.Download) bool {
+				if d.Round > lost {
 					return false
 				}
-				if c.Gateway == 1 {
-					c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+				if d.Gateway == 1 {
+					d.Expire()
 				}
 				return true
 			}
@@ -49,12 +47,11 @@ func TestBoardsThatCameEarlyAreSearchedForALateKnock(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		withFixture(t, func(b fixture) {
 			var first, last atomic.Uint64 // of the boards that fail
-			b.Script = func(c *gw.Conn, f wire.Frame) bool {
-				fetch, isFetch := f.(wire.Fetch)
-				if !isFetch || fetch.Round < first.Load() || fetch.Round > last.Load() {
+			b.ScriptBoards = func(d *gw.Download) bool {
+				if d.Round < first.Load() || d.Round > last.Load() {
 					return false
 				}
-				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
+				d.Refuse()
 				return true
 			}
 			desk := b.create(Options{Desk: "Desk"})

@@ -114,19 +114,19 @@ func forward(near, far net.Conn, reacted chan<- time.Time) {
 }
 
 // answer is the gateway's script. It sends the outcomes of a round 30 ms apart, so that each
-// victim has the processor to itself, and answers every claim with Waiting until then.
-func (p *prober) answer(c *gw.Conn, f wire.Frame) bool {
-	switch f := f.(type) {
+// victim has the processor to itself, and answers every claim with Pending until then.
+func (p *prober) answer(c *gw.Conn) bool {
+	switch c.Kind {
 	case wire.Upload:
-		p.Take(f)
-		c.Accept(f.Round)
-		turn := time.Duration(p.uploads[f.Round].Add(1)) * 30 * time.Millisecond
-		time.AfterFunc(time.Until(p.Net.Deadline(f.Round))+time.Second+turn, func() { c.Send(p.Outcome(f.Round, f.Onion.ID())) })
+		p.Take(c.Request)
+		c.Answer(wire.Accepted)
+		turn := time.Duration(p.uploads[c.Round].Add(1)) * 30 * time.Millisecond
+		time.AfterFunc(time.Until(p.Net.Deadline(c.Round))+time.Second+turn, func() { c.Send(p.Outcome(c.Round, c.ID)) })
 	case wire.Claim:
-		if time.Since(p.Net.Deadline(f.Round)) > 10*time.Second {
+		if time.Since(p.Net.Deadline(c.Round)) > 10*time.Second {
 			return false
 		}
-		c.Send(wire.Waiting{Round: f.Round, State: wire.Slow})
+		c.Tell(wire.Pending)
 	default:
 		return false
 	}

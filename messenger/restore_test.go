@@ -18,7 +18,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // copyStore copies a store's folder as it is now, whether or not it is running.
@@ -301,8 +300,8 @@ func TestTwoRunningCopiesAreToldAndSendAsBefore(t *testing.T) {
 		}
 		moments := map[time.Duration]bool{}
 		count := uint64(0)
-		for _, e := range gw.Seen[wire.Upload](b.World) {
-			if round := e.Frame.(wire.Upload).Round; round >= first {
+		for _, e := range b.Uploads() {
+			if round := e.Round; round >= first {
 				moments[e.At.Sub(b.Net.Opens(round))] = true
 				count++
 			}

@@ -8,7 +8,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // keepingBoardsFor returns a network of two gateways whose retention is so many rounds.
@@ -27,17 +26,16 @@ func TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest(t *testing.T) {
 		const kept, absence = 120, 720
 		b := keepingBoardsFor(t, kept)
 		var crowded atomic.Uint64 // a round whose board cannot be had for its first four periods
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+4)) {
-				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(d.Round+4)) {
+				d.Refuse()
 				return true
 			}
-			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
+			if d.Round+kept >= b.Net.RoundAt(time.Now()) {
 				return false
 			}
-			if c.Gateway == 1 {
-				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+			if d.Gateway == 1 {
+				d.Expire()
 			}
 			return true
 		}
@@ -72,17 +70,16 @@ func TestAFailedBoardIsRetriedBeforeItExpires(t *testing.T) {
 		const kept, absence = 30, 90
 		b := keepingBoardsFor(t, kept)
 		var crowded atomic.Uint64 // a round whose board cannot be had for its first six periods
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if isFetch && fetch.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(fetch.Round+6)) {
-				c.Send(wire.Waiting{Round: fetch.Round, State: wire.CutOff})
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round == crowded.Load() && time.Now().Before(b.Net.Deadline(d.Round+6)) {
+				d.Refuse()
 				return true
 			}
-			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
+			if d.Round+kept >= b.Net.RoundAt(time.Now()) {
 				return false
 			}
-			if c.Gateway == 1 {
-				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+			if d.Gateway == 1 {
+				d.Expire()
 			}
 			return true
 		}
@@ -107,13 +104,12 @@ func TestTheBoardsThatAreLeftAfterALongOutageAreRead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const kept, outage = 60, 150
 		b := keepingBoardsFor(t, kept)
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			fetch, isFetch := f.(wire.Fetch)
-			if !isFetch || fetch.Round+kept >= b.Net.RoundAt(time.Now()) {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round+kept >= b.Net.RoundAt(time.Now()) {
 				return false
 			}
-			if c.Gateway == 1 {
-				c.Send(wire.Leaf{Round: fetch.Round, Status: wire.Expired})
+			if d.Gateway == 1 {
+				d.Expire()
 			}
 			return true
 		}

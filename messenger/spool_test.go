@@ -29,7 +29,7 @@ const (
 // knockAndPay is like knock, and pays for each note.
 func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
 	round := desk.round()
-	route := must(b.Net.Route(b.Announce(round).Announcement))
+	route := must(b.Net.Route(b.Announce(round)))
 	private, _ := desk.desk.Keys().Key(round)
 	to := (*onion.PrivateKey)(&private).Public()
 	for _, note := range notes {
@@ -39,9 +39,9 @@ func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
 			key, found = bill.Try(to)
 		}
 		core := must(route.SealKnock(to, &note, key[:]))
-		o, _, err := route.Wrap(&core, rand.Reader)
+		o, _, err := route.Wrap(&core, 0, rand.Reader)
 		check(err)
-		b.Take(wire.Upload{Round: round, Onion: o})
+		b.Take(wire.Request{Round: round, Onion: &o})
 	}
 }
 
@@ -69,11 +69,11 @@ func (u *user) declineUntilEmpty() (requests int, texts []string) {
 // withholdBoard makes one board fail until the result is set.
 func (b fixture) withholdBoard(round uint64) (released *atomic.Bool) {
 	released = new(atomic.Bool)
-	b.Script = func(c *gw.Conn, f wire.Frame) bool {
-		if fetch, _ := f.(wire.Fetch); fetch.Round != round || released.Load() {
+	b.ScriptBoards = func(d *gw.Download) bool {
+		if d.Round != round || released.Load() {
 			return false
 		}
-		c.Close()
+		d.Close()
 		return true
 	}
 	return released

@@ -44,14 +44,22 @@ func lastUploadAfterLateKeys(t *testing.T, knocked bool) (last time.Duration) {
 		// saves the board. The rest get them all at once.
 		var polled sync.Map
 		var polls atomic.Int64
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if poll, ok := f.(wire.Poll); ok && poll.Round == round {
+		b.Script = func(c *gw.Conn) bool {
+			if c.Kind == wire.Keys && c.Round == round {
 				if _, again := polled.LoadOrStore(c, true); !again {
 					delay := min(time.Duration(polls.Add(1)-1)*eachSync*19/10, time.Second+10*eachSync)
-					time.AfterFunc(time.Until(release)+delay, func() { c.Send(b.Announce(round)) })
+					time.AfterFunc(time.Until(release)+delay, func() {
+						a := c.NewAnswer(wire.Ready, round)
+						a.HasKeys = true
+						a.Keys = wire.PackKeys(new(b.Announce(round)))
+						c.SendAnswer(a)
+					})
 				}
 			}
-			if fetch, ok := f.(wire.Fetch); ok && fetch.Round == round-1 {
+			return false
+		}
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round == round-1 {
 				if time.Until(release) > 20*time.Second {
 					return true // the reader gives up after 23 s, and asks again
 				}
@@ -77,8 +85,8 @@ func lastUploadAfterLateKeys(t *testing.T, knocked bool) (last time.Duration) {
 		if got := len(desk.requests()); (got == 1) != knocked || len(b.onions()[round-1]) < lines {
 			t.Fatalf("knocked: %v; %d requests, and %d onions in the round before", knocked, got, len(b.onions()[round-1]))
 		}
-		for _, e := range gw.Seen[wire.Upload](b.World) {
-			if e.Frame.(wire.Upload).Round == round {
+		for _, e := range b.Uploads() {
+			if e.Round == round {
 				last = max(last, e.At.Sub(release))
 			}
 		}
@@ -179,11 +187,11 @@ func TestOneLineCannotBeUsedToTimeAnother(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		const round = 3
 		var uploads atomic.Int32
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if u, ok := f.(wire.Upload); !ok || u.Round != round || uploads.Add(1) == 1 {
+		b.Script = func(c *gw.Conn) bool {
+			if c.Kind != wire.Upload || c.Round != round || uploads.Add(1) == 1 {
 				return false
 			}
-			c.Accept(round)
+			c.Answer(wire.Accepted)
 			return true
 		}
 

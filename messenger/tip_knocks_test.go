@@ -42,38 +42,38 @@ func (p *privacyKnockPump) announced(round uint64) bool {
 	return p.place(round) < 3 || p.place(round) >= privacyPumpCycle-2
 }
 
-func (p *privacyKnockPump) script(c *gw.Conn, f wire.Frame) bool {
+func (p *privacyKnockPump) script(c *gw.Conn) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	release := func(round uint64, status wire.Status) {
 		if c := p.latest[round]; c != nil {
-			c.Send(wire.Outcome{Round: round, Status: status})
+			c.Send(wire.Outcome{Status: status})
 		}
 	}
 
-	switch f := f.(type) {
+	switch c.Kind {
 	case wire.Claim:
-		p.latest[f.Round] = c
-		c.Send(wire.Waiting{Round: f.Round, State: wire.Stalled})
+		p.latest[c.Round] = c
+		c.Tell(wire.Stalled)
 		return true
 	case wire.Upload:
-		if f.Round < p.first-4 {
+		if c.Round < p.first-4 {
 			return false // the knock itself
 		}
-		p.Take(f)
-		p.latest[f.Round] = c
-		if place := p.place(f.Round); place >= 0 && place < 3 {
-			c.Send(wire.Refused{Round: f.Round, Reason: wire.Late, Open: f.Round + 1})
+		p.Take(c.Request)
+		p.latest[c.Round] = c
+		if place := p.place(c.Round); place >= 0 && place < 3 {
+			c.SayOpen(c.Round + 1)
 			return true
 		}
-		c.Accept(f.Round)
-		if f.Round == p.first-1 { // three boxes are outstanding, so this round is idle
-			for round := p.first - 4; round < f.Round; round++ {
+		c.Answer(wire.Accepted)
+		if c.Round == p.first-1 { // three boxes are outstanding, so this round is idle
+			for round := p.first - 4; round < c.Round; round++ {
 				release(round, wire.NotIncluded)
 			}
-		} else if p.place(f.Round) == privacyPumpCycle-1 {
-			release(f.Round-privacyPumpCycle, wire.Expired)
-			release(f.Round-1, wire.Aborted)
+		} else if p.place(c.Round) == privacyPumpCycle-1 {
+			release(c.Round-privacyPumpCycle, wire.Expired)
+			release(c.Round-1, wire.Aborted)
 		}
 		return true
 	}

@@ -23,7 +23,6 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const shortTip = "The harbour's accounts for March were signed twice."
@@ -134,12 +133,11 @@ func TestATipResumesAfterRestartsAndAborts(t *testing.T) {
 
 func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
 	withFixture(t, func(b fixture) {
-		b.Script = func(c *gw.Conn, f wire.Frame) bool { // three boards are withheld
-			fetch, _ := f.(wire.Fetch)
-			if fetch.Round < 10 || fetch.Round > 12 {
+		b.ScriptBoards = func(d *gw.Download) bool { // three boards are withheld
+			if d.Round < 10 || d.Round > 12 {
 				return false
 			}
-			c.SendAbort(fetch.Round)
+			d.SendAbort()
 			return true
 		}
 		desk := b.create(Options{Desk: "Desk"}).start()
@@ -210,11 +208,11 @@ func TestATipThatCannotBePostedIsReportedAndSentLater(t *testing.T) {
 func TestATipOutlastsALateBoard(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if fetch, _ := f.(wire.Fetch); fetch.Round != 2 || fixed.Load() {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round != 2 || fixed.Load() {
 				return false
 			}
-			c.Close()
+			d.Close()
 			return true
 		}
 		desk := b.create(Options{Desk: "Desk"}).start()
@@ -237,11 +235,11 @@ func TestATipOutlastsALateBoard(t *testing.T) {
 func TestATipThatArrivesBothWaysIsShownOnce(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
-		b.Script = func(c *gw.Conn, f wire.Frame) bool {
-			if fetch, _ := f.(wire.Fetch); fetch.Round < 10 || fixed.Load() {
+		b.ScriptBoards = func(d *gw.Download) bool {
+			if d.Round < 10 || fixed.Load() {
 				return false
 			}
-			c.Close()
+			d.Close()
 			return true
 		}
 		desk := b.create(Options{Desk: "Desk"}).start()

@@ -6,6 +6,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Two corrupt operators release an edition with less noise to the servers, and keep it from a
@@ -40,7 +41,13 @@ func TestReplayedKeysCannotLowerTheNoiseShown(t *testing.T) {
 		b.Publish(1+netconf.Notice, func(d *netconf.Configuration) { d.Noise = more })
 		time.Sleep(2 * day)
 		b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(*netconf.Configuration) {}) // it no longer lists the first edition
-		b.Greet = func(c *gw.Conn) bool { c.Send(old); return false }
+		b.Script = func(c *gw.Conn) bool {
+			c.Serve()
+			stray := c.NewAnswer(wire.OtherRound, 1)
+			stray.Keys = wire.PackKeys(&old)
+			c.SendAnswer(stray)
+			return true
+		}
 
 		alice := b.create(Options{}).start()
 		b.rounds(3)
@@ -55,12 +62,12 @@ func TestReplayedKeysCannotLowerTheNoiseShown(t *testing.T) {
 func TestBriefConnectionsCannotHideLessNoise(t *testing.T) {
 	withFixtureOver(t, true, func(b fixture) {
 		b.WithholdEditions = true
-		b.Greet = func(*gw.Conn) bool {
+		b.Greet = func(*gw.Conn, *wire.Welcome) bool {
 			time.AfterFunc(time.Millisecond, func() {
 				b.Set(0, gw.Down)
 				b.Set(0, gw.Up)
 			})
-			return false
+			return true
 		}
 		alice := b.create(Options{Lines: 5})
 		less := alice.Status().Noise / 2
