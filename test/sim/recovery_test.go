@@ -65,6 +65,41 @@ func TestALostLedgerWriteIsRepeated(t *testing.T) {
 	})
 }
 
+// sessionThatCountsHandshakes returns a datagram client. Each message that it writes to a connection counts too.
+func (w *world) sessionThatCountsHandshakes() (*session.Session, *atomic.Int32) {
+	handshakes := new(atomic.Int32)
+	return w.newSession(session.Config{Sent: func(a core.Action) {
+		if a.Message == core.Hello || a.Kind == core.Write {
+			handshakes.Add(1)
+		}
+	}}, true), handshakes
+}
+
+// Promise P33: a stall that ends with a new ledger costs no handshake, even at gateways that have restarted.
+func TestATicketOutlivesANewLedger(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		c, handshakes := w.sessionThatCountsHandshakes()
+		w.sleepUntil(period / 3)
+		w.running.Go(func() { c.Run(ctx) })
+		w.sleepUntil(period + period/6)
+
+		w.replaceLedgerKeepingCommits()
+		w.wipeGateways()
+		round := w.net.RoundAt(time.Now()) + 1
+		time.Sleep(time.Until(w.net.Opens(round).Add(period / 2)))
+
+		o := w.wrap(c, nt.Must(c.Route(ctx, round)), new(onion.Core), rand.Reader)
+		if out, err := o.deliver(ctx, c, round); out.Status != wire.Replied || handshakes.Load() != 1 {
+			t.Errorf("got %v, %v, after %d handshakes", out.Status, err, handshakes.Load())
+		}
+		w.finish(t, cancel)
+	})
+}
+
 // Promise: a power cut at all of position 1's gateways and replicas costs a datagram client
 // neither its place in the next round nor a handshake, which every client would make at once.
 func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
@@ -72,12 +107,7 @@ func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
-		var handshakes atomic.Int32
-		c := w.newSession(session.Config{Sent: func(a core.Action) {
-			if a.Message == core.Hello || a.Kind == core.Write {
-				handshakes.Add(1)
-			}
-		}}, true)
+		c, handshakes := w.sessionThatCountsHandshakes()
 		w.sleepUntil(period / 3)
 		w.running.Go(func() { c.Run(ctx) })
 		w.sleepUntil(period + period/6)
