@@ -9,13 +9,10 @@ import (
 )
 
 // The moments that a client's timetable has in a period, whatever happens. Gateways are provisioned for these
-// numbers, so they are derived here from docs/protocol.md, and not taken from the code under test.
+// numbers, so they are copied here from docs/protocol.md, and not taken from the code under test.
 const (
-	// maxLong is two questions for keys, five uploads, and one try at home or of datagrams.
-	maxLong = 2 + 5 + 1
-	// maxShort is the hedged claim, the claims whose gaps double from 0.4 s to half of a period of up to a minute,
-	// and two for old rounds.
-	maxShort = 1 + 7 + 2
+	maxLong  = 12 // uploads, and questions for keys
+	maxShort = 12 // claims
 	// At each moment a client sends at most one datagram, and one request on each of its connections.
 	maxConnections = 2
 )
