@@ -1,7 +1,7 @@
 package messenger
 
 // A gateway's certificate begins after this machine's time. Either the clock is behind, or
-// position 1 is corrupt, since it can issue certificates with any dates.
+// position 1 is corrupt, since it can issue certificates with any dates. Only a TLS client sees one.
 
 import (
 	"testing"
@@ -20,6 +20,7 @@ func TestAClockBehindTheCertificatesStartsNoTimerAfterARestart(t *testing.T) {
 	m.sendFleeting()
 	m.run(func(b fixture, _, bob *user) {
 		b.CertificatesAhead = 5 * day
+		bob.tlsOnly = true
 		time.Sleep(3 * day)
 		bob.start()
 		if b.rounds(4); bob.Status().ClockWrong || !bob.Status().DatesDisagree {
@@ -51,6 +52,7 @@ func TestACertificateBringsBackNoMessageThatHasDisappeared(t *testing.T) {
 	m.sendFleeting()
 	m.run(func(b fixture, _, bob *user) {
 		b.CertificatesAhead = 5 * day
+		bob.tlsOnly = true
 		time.Sleep(49 * time.Hour)
 		check(bob.MarkRead(m.ids[1]))
 		time.Sleep(day)
@@ -70,6 +72,7 @@ func TestCertificatesCannotRestartATimerAgainAndAgain(t *testing.T) {
 	for i := range 6 {
 		m.run(func(b fixture, _, bob *user) {
 			b.CertificatesAhead = time.Duration(i%2) * 5 * day
+			bob.tlsOnly = true
 			b.Script = func(c *gw.Conn) bool { return c.Kind != wire.Keys }
 			time.Sleep(49*time.Hour + time.Duration(i)*20*time.Minute)
 			check(bob.MarkRead(m.ids[1]))

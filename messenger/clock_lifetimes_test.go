@@ -2,7 +2,6 @@ package messenger
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"strings"
@@ -66,21 +65,12 @@ func TestAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 
 	var seen Status
 	m.run(func(b fixture, _, bob *user) {
-		// These connections present the certificate of the true time.
 		b.rounds(20)
-		early := make(chan net.Conn, 200)
-		for range cap(early) {
-			early <- must(b.Dial(context.Background(), "tcp", "gateway0:443"))
-		}
-		dial := func(context.Context, string, string) (net.Conn, error) {
-			select {
-			case conn := <-early:
-				return messengerBuffered(conn), nil
-			default:
-				return nil, errors.New("the test has run out of connections")
-			}
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			return messengerBuffered(must(b.Dial(ctx, network, address))), nil
 		}
 
+		b.RenewCertificates(-10 * day) // they are those of the true time
 		time.Sleep(10 * 24 * time.Hour)
 		go bob.Run(context.Background(), Transport{Dial: dial})
 		b.rounds(5)

@@ -210,13 +210,12 @@ func TestAClockThatIsDaysAheadIsReportedAndErasesNothing(t *testing.T) {
 		alice, toBob := knownDisappearing(b, 24*time.Hour)
 		check(alice.Close())
 
-		// Connections that are made now show today's certificate, whenever their handshakes come.
-		today := make(chan net.Conn, 200)
-		for range cap(today) {
-			today <- must(b.Dial(b.Context(), "tcp", "gateway0:443"))
+		time.Sleep(8 * day) // stands for the jump of the clock
+		b.RenewCertificates(-8 * day)
+		b.Carry = func(bool, func()) {} // by that clock, the handshake key is too old to use
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			return knownAlertless{must(b.Dial(ctx, network, address))}, nil
 		}
-		time.Sleep(8 * 24 * time.Hour) // stands for the jump of the clock
-		dial := func(context.Context, string, string) (net.Conn, error) { return knownAlertless{<-today}, nil }
 		go alice.reopen().Run(context.Background(), Transport{Dial: dial, Listen: b.Listen})
 		b.rounds(10)
 

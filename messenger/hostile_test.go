@@ -60,6 +60,18 @@ func testFetchesDoNotShowAKnock(t *testing.T, tlsOnly bool) {
 	}
 }
 
+// serveAndDispute serves an upload, and also says that another round is open. A client goes by
+// the first Answer to a datagram, and by the last on a connection.
+func serveAndDispute(c *gw.Conn, dispute wire.Answer) {
+	if c.Datagram {
+		c.SendAnswer(dispute)
+		c.Serve()
+	} else {
+		c.Serve()
+		c.SendAnswer(dispute)
+	}
+}
+
 func TestAGatewayCannotStopErasure(t *testing.T) {
 	for _, signed := range []bool{false, true} {
 		withFixture(t, func(b fixture) {
@@ -72,15 +84,14 @@ func TestAGatewayCannotStopErasure(t *testing.T) {
 				if !signed {
 					stray.Keys = wire.PackedKeys{}
 				}
-				c.Serve()
-				c.SendAnswer(stray)
+				serveAndDispute(c, stray)
 				return true
 			}
 			alice, _, toBob, _ := b.pair()
 			check(alice.SetExpiry(toBob, time.Minute))
 			lying.Store(true)
 			must(alice.Send(toBob, "the secret"))
-			if b.rounds(20); alice.Status().ClockWrong != signed {
+			if b.rounds(20); !alice.Status().ClockWrong {
 				t.Errorf("signed: %v; %+v", signed, alice.Status())
 			}
 			if bytes.Contains(alice.records()[contactRecord(toBob)], []byte("the secret")) {
@@ -270,8 +281,7 @@ func TestOldKeysOnWakingDoNotBlameTheClock(t *testing.T) {
 			if c.Kind != wire.Upload || !woke.Swap(false) {
 				return false
 			}
-			c.Serve()
-			c.SayOpen(1)
+			serveAndDispute(c, c.NewAnswer(wire.OtherRound, 1))
 			return true
 		}
 		alice, bob, _, _ := b.pair()

@@ -191,6 +191,7 @@ func TestOneLineCannotBeUsedToTimeAnother(t *testing.T) {
 			if c.Kind != wire.Upload || c.Round != round || uploads.Add(1) == 1 {
 				return false
 			}
+			b.Take(c.Request)
 			c.Answer(wire.Accepted)
 			return true
 		}
