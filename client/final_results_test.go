@@ -232,10 +232,10 @@ func TestACrashAfterAFastClockGivesNoRoundTwoResults(t *testing.T) {
 }
 
 // A clock that is a little fast still gets keys, so the line stores onions, which are refused as early.
-// Whenever that run crashes, the next one, with the right clock, must not send an onion that was reported as missed.
-func TestACrashNeverResumesAnOnionThatWasReportedMissed(t *testing.T) {
+// Whenever that run crashes, the next one, with the right clock, must not send an onion that was reported as left out.
+func TestACrashNeverResumesAnOnionThatWasReportedLeftOut(t *testing.T) {
 	step := effort.Pick(6*time.Second, time.Second)
-	for _, fast := range []time.Duration{gw.Period * 3 / 4, gw.Period} {
+	for _, fast := range []time.Duration{gw.Period, gw.Period * 5 / 4} {
 		for after := time.Duration(0); after < gw.Period; after += step {
 			bubble.Test(t, func(t *testing.T) {
 				time.Sleep(24 * time.Hour)
@@ -257,7 +257,7 @@ func TestACrashNeverResumesAnOnionThatWasReportedMissed(t *testing.T) {
 
 				kept := gatewayFirstResults(u)
 				for _, r := range u.results {
-					if kept[r.Round] != r.Outcome || kept[4] != Missed || kept[9] != Idle {
+					if kept[r.Round] != r.Outcome || kept[3] != NotIncluded || kept[9] != Idle {
 						t.Fatalf("with the clock %v fast and a crash %v into a round, the results are %v", fast, after, gatewayOutcomes(u))
 					}
 				}

@@ -168,6 +168,9 @@ func TestALineWhoseKeysAreLateMissesTheRound(t *testing.T) {
 		w := gw.New(t, 1)
 		w.Greet = func(_ *gw.Conn, welcome *wire.Welcome) bool { welcome.HasKeys = false; return true }
 		w.Script = func(c *gw.Conn) bool {
+			a := c.NewAnswer(wire.Ready, c.Round)
+			a.HasKeys = false
+			c.SendAnswer(a)
 			if when := w.Net.Opens(c.Round).Add(16 * time.Second); when.Before(w.Net.Opens(rounds)) {
 				time.AfterFunc(time.Until(when), c.Serve)
 			}

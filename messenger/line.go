@@ -170,7 +170,7 @@ func (l *line) config(ctx context.Context, r *run) client.Config {
 	}
 	return client.Config{
 		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.env.Random,
-		Dial: r.dial, Listen: r.listen, AwaitQuiet: r.slots.Await, Resends: true,
+		Dial: r.dial, Listen: r.listen, Proxied: r.proxied, AwaitQuiet: r.slots.Await, Resends: true,
 	}
 }
 

@@ -123,6 +123,9 @@ type Transport struct {
 	// on if UDP is unwanted or blocked. client.Config has the figures, from
 	// journal/tickets-and-datagrams.md and journal/gateway-second-pass.md.
 	TLSOnly bool
+	// Proxied allows for the delays of a proxy. It is off by default, because it slows the recovery from a
+	// silent gateway. Turn it on if Dial goes through Tor; see client.Config, and journal/timetable.md.
+	Proxied bool
 }
 
 // A Messenger is an open store. It is safe for concurrent use, and everything

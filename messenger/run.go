@@ -23,10 +23,12 @@ type run struct {
 	slots  quiet.Slots
 	dial   quiet.DialFunc
 	listen quiet.ListenFunc // nil if datagrams are off
+
+	proxied bool
 }
 
 func (m *Messenger) newRun(ctx context.Context, t Transport) *run {
-	r := &run{ctx: ctx, slots: quiet.NewSlots(m.net.Period())}
+	r := &run{ctx: ctx, slots: quiet.NewSlots(m.net.Period()), proxied: t.Proxied}
 	dial, listen := quiet.Defaults(t.Dial, t.Listen, t.TLSOnly)
 	r.dial, r.listen = quiet.Gate(r.slots.Gate).Transport(ctx, 0, dial, listen)
 	return r

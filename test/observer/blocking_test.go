@@ -138,14 +138,14 @@ type spy struct {
 
 func newSpy(b fixture) *spy {
 	s := &spy{b: b, sent: map[onion.Core]bool{}, theirs: map[[onion.MailboxSize]byte]bool{}}
-	b.Script = func(c *gw.Conn, f wire.Frame) bool {
+	b.Script = func(c *gw.Conn) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if !s.closed {
 			s.hostile = append(s.hostile, c.Serial())
 		}
-		if upload, ok := f.(wire.Upload); ok && slices.Contains(s.hostile, c.Serial()) {
-			core, _ := b.Peel(upload)
+		if c.Kind == wire.Upload && slices.Contains(s.hostile, c.Serial()) {
+			core, _ := b.Peel(c.Request)
 			s.theirs[[onion.MailboxSize]byte(core[:])], s.sent[core] = true, true
 		}
 		return false

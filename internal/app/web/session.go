@@ -126,7 +126,7 @@ func (s *Server) openStore(passphrase []byte) error {
 	open.admitOwner()
 	go s.keepAddress(open, address)
 	go func() {
-		if err := m.Run(open.ctx, messenger.Transport{Dial: s.cfg.Dial, TLSOnly: s.cfg.TLSOnly}); open.ctx.Err() == nil {
+		if err := m.Run(open.ctx, messenger.Transport{Dial: s.cfg.Dial, TLSOnly: s.cfg.TLSOnly, Proxied: s.cfg.Dial != nil}); open.ctx.Err() == nil {
 			s.stop(err)
 		}
 	}()

@@ -74,7 +74,7 @@ const bothHalves paths = 3
 func (m *Machine) Join(now time.Time, w *wire.Welcome) {
 	m.advance(now)
 	m.join(w)
-	m.takeNumbers(&w.Answer)
+	m.takeNumbers(&w.Answer, m.gateway)
 	m.shard = w.Shard
 	m.datagramsWork()
 }

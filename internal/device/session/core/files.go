@@ -19,8 +19,12 @@ type files struct {
 }
 
 // noteEdition takes the edition of an Answer. While a network seems to be in its first, a run's fetch can wait.
-func (m *Machine) noteEdition(low uint8) {
+// The gateway that has named it may be the only one that the client can reach, so it gets every third fetch.
+func (m *Machine) noteEdition(low uint8, gateway uint16) {
 	if (m.hasFetched && int8(low-m.fetched) > 0) || (!m.hasFetched && low != 1) {
+		if m.fetches%3 == 0 {
+			m.nextFetch = gateway
+		}
 		m.fetchSoon()
 	}
 }

@@ -131,11 +131,11 @@ func (m *Machine) receiveWelcome(a *attempt, e *Event) {
 	m.receiveAnswer(a, &e.Welcome.Answer)
 }
 
-func (m *Machine) takeNumbers(answer *wire.Answer) {
+func (m *Machine) takeNumbers(answer *wire.Answer, gateway uint16) {
 	m.expected = answer.Expected
 	m.spread = answer.Spread
 	m.share = answer.Share
-	m.noteEdition(answer.Edition)
+	m.noteEdition(answer.Edition, gateway)
 }
 
 func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
@@ -159,7 +159,7 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 		return
 	}
 
-	m.takeNumbers(answer)
+	m.takeNumbers(answer, a.exchange.Gateway)
 	m.stalled = answer.Status == wire.Stalled
 	m.judgeClock(a, answer)
 	for k := range m.rounds {
