@@ -51,7 +51,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/publish": own(operator),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
-		"/epochshare/R": own(replica), "/expiry": own(gateway), "/load": own(gateway),
+		"/epochshare/R": own(replica), "/expiry": own(gateway), "/exclusions/R/0": own(gateway), "/load": own(gateway),
 		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 
@@ -62,7 +62,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker),
 		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica),
-		"/append/R/0": own(gateway), "/lookup/R/0": own(gateway), "/prefetch/R/0": own(gateway),
+		"/append/R/0": own(gateway), "/lookup/R/0": own(gateway, replica), "/prefetch/R/0": own(gateway),
 		"/leaf/R/0/0": own(gateway), "/page/R/0": own(worker),
 	}
 }

@@ -152,6 +152,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = onlyFields(x.request.body, syncFields) && got == 7
 		case x.endpoint == "poll":
 			ok = asked == 0 && isPollAnswerFor(x.caller, x.answer.body)
+		case x.endpoint == "exclusions":
+			ok = got == asked/intake.IDSize*len(netconf.Signature{})
 		case x.endpoint == "lookup", x.endpoint == "prefetch":
 			ok = got == asked/intake.IDSize*intake.AnswerSize
 		case slices.Contains(jsonEndpoints, x.endpoint):

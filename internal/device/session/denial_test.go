@@ -54,11 +54,14 @@ func TestOneGatewaysDenialEndsNoWait(t *testing.T) {
 }
 
 func TestAFalseAbortEndsNoWait(t *testing.T) {
-	playBoth(t, "with another round's proof", func(s *scenario) {
+	playBoth(t, "with the proof of something else", func(s *scenario) {
 		s.onUpload(func(c *gw.Conn) {
 			s.Take(c.Request)
 			c.Send(s.Proved(2, wire.Aborted))
 			c.Send(s.Proved(0, wire.Expired))
+			c.Send(s.Excluded(wire.Request{Round: 1, Shard: 1, ID: c.ID}))
+			c.Send(s.Excluded(wire.Request{Round: 2, ID: c.ID}))
+			c.Send(s.Excluded(wire.Request{Round: 1}))
 		})
 		s.wantOutcome(-10, wire.Replied, gw.Period)
 	})
@@ -80,13 +83,17 @@ func TestAFalseRefusalEndsNoWait(t *testing.T) {
 }
 
 func TestAProvedDenialCostsNoTimeAndNoHandshake(t *testing.T) {
-	for _, status := range []wire.Status{wire.Aborted, wire.Expired} {
+	for _, status := range []wire.Status{wire.Aborted, wire.NotIncluded, wire.Expired} {
 		playBoth(t, status.String(), func(s *scenario) {
 			s.Set(1, gw.Down)
 			s.Set(2, gw.Down)
 			s.onUpload(func(c *gw.Conn) {
 				c.Answer(wire.Accepted)
-				s.after(1, func() { c.Send(s.Proved(1, status)) })
+				denial := s.Proved(1, status)
+				if status == wire.NotIncluded {
+					denial = s.Excluded(c.Request)
+				}
+				s.after(1, func() { c.Send(denial) })
 			})
 			s.wantOutcome(-10, status, time.Second)
 			s.wantSeen(1, 1, 0)

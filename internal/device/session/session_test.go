@@ -132,7 +132,7 @@ func (s *scenario) onUpload(f func(*gw.Conn)) {
 }
 
 // firstClaim is the latest time of a client's first claim, after the deadline. The gateways round their latency up.
-const firstClaim = gw.Latency*5/4 + gw.Latency/16
+const firstClaim = gw.Latency * 17 / 16 * 5 / 4
 
 func TestAnOutcomeThroughFaults(t *testing.T) {
 	playBoth(t, "fault-free", func(s *scenario) {
@@ -392,7 +392,7 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 			}
 			s.start()
 			for round := uint64(1); round <= 6; round++ {
-				if _, err := s.c.Route(s.Context(), round); (err == nil && s.c.Status().Gateway == 0) || (err != nil && round == 6) {
+				if _, err := s.c.Route(s.Context(), round); (err == nil && !s.datagrams && len(s.Dials()) == 1) || (err != nil && round == 6) {
 					s.Errorf("round %d: got %v at %+v", round, err, s.c.Status())
 				}
 			}

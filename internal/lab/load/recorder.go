@@ -185,7 +185,7 @@ func (r *recorder) proved(o *wire.Outcome) bool {
 		return true
 	}
 	good := o.Proved(r.net)
-	if good {
+	if good && o.Status != wire.NotIncluded {
 		r.proofs.Store(*o, nil)
 	}
 	return good

@@ -15,8 +15,11 @@ type Outcome struct {
 	Reply  onion.Reply // with Replied
 	// Proof is position 1's signature, or zeros if the gateway has none. With Aborted it is that of the
 	// round's empty board summary. With Expired it is that of the Expiry that ends at Before.
+	// With NotIncluded it is that of the Exclusion of Shard and ID, which are not sent, and which the client fills in.
 	Proof   netconf.Signature
 	Before  uint64
+	Shard   uint16
+	ID      onion.ID
 	RenewIn time.Duration // with Renew, as in an Answer
 }
 
@@ -25,6 +28,8 @@ func (o *Outcome) Proved(n *netconf.Network) bool {
 	switch o.Status {
 	case Aborted:
 		return board.Summary{Round: o.Round, Signature: o.Proof}.Verify(n) == nil
+	case NotIncluded:
+		return o.Proof != netconf.Signature{} && Exclusion{o.Round, o.Shard, o.ID}.Verify(n, o.Proof)
 	case Expired:
 		return o.Round < o.Before && Expiry{o.Before, o.Proof}.Verify(n)
 	}

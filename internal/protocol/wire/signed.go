@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // Only position 1's replicas hold its signing key, so no gateway can make the statements in this file.
@@ -30,6 +31,28 @@ func (e Expiry) message(n *netconf.Network) []byte {
 // Verify reports whether position 1 signed e.
 func (e Expiry) Verify(n *netconf.Network) bool {
 	return n.SignedByEntry(e.Before, e.message(n), e.Signature)
+}
+
+// An Exclusion says that a round committed without an onion in a shard.
+type Exclusion struct {
+	Round uint64
+	Shard uint16
+	ID    onion.ID
+}
+
+// Sign must be called only on the word of a worker that has the shard's replies.
+func (e Exclusion) Sign(key ed25519.PrivateKey, n *netconf.Network) netconf.Signature {
+	return netconf.Signature(ed25519.Sign(key, e.message(n)))
+}
+
+// Verify reports whether position 1 signed e.
+func (e Exclusion) Verify(n *netconf.Network, signature netconf.Signature) bool {
+	return n.SignedByEntry(e.Round, e.message(n), signature)
+}
+
+func (e Exclusion) message(n *netconf.Network) []byte {
+	b := append([]byte("deaddrop exclusion"), n.ID[:]...)
+	return append(be.AppendUint16(be.AppendUint64(b, e.Round), e.Shard), e.ID[:]...)
 }
 
 // A Statement describes an epoch, which is the time for which the gateways issue tickets under one key.

@@ -18,6 +18,9 @@ var (
 	operators = Caller{netconf.Operator, Own}
 )
 
+// MaxExclusions is the most IDs in one call of Exclusions.
+const MaxExclusions = 512
+
 // Each definition gives the path, the longest body, the longest answer and the callers.
 
 // Served by position 1's workers, in package entry: uploads on their way in.
@@ -54,7 +57,7 @@ const MaxFiller = 16 << 20
 var (
 	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, board.EntrySize, replicas)
 	Table    = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
-	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
+	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways, replicas)
 	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
 	Leaf     = define[LeafArgs]("/leaf/{round}/{page}/{leaf}", 0, board.LeafSize, gateways)
 
@@ -80,6 +83,7 @@ var (
 	Commits    = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
 	Summary    = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Expiry     = define[None]("/expiry", 0, 512, gateways)
+	Exclusions = define[ShardArgs]("/exclusions/{round}/{shard}", MaxExclusions*intake.IDSize, MaxExclusions*len(netconf.Signature{}), gateways)
 	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	Reached    = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
 	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)

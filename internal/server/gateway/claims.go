@@ -199,7 +199,7 @@ func (in *inbox) sayPending(req *request) {
 
 // queueClaim answers a claim at once if its outcome is cached, and otherwise leaves it to a queue.
 func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
-	if outcome, ok := in.gateway.found.get(req.Round, req.ID); ok {
+	if outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID); ok {
 		in.out.outcome(&req.requester, &outcome)
 		return false
 	}

@@ -21,17 +21,19 @@ type foundOutcomes struct {
 	byClaim map[foundKey]wire.Outcome
 }
 
+// A foundKey has the shard, or a claim that named another could leave a false "not included" for a known ID.
 type foundKey struct {
 	round uint64
+	shard uint16
 	id    onion.ID
 }
 
 // add evicts an arbitrary entry from a full cache, so that invented claims cannot close it for good.
-func (f *foundOutcomes) add(id onion.ID, outcome wire.Outcome) {
+func (f *foundOutcomes) add(shard uint16, id onion.ID, outcome wire.Outcome) {
 	if outcome.Status == wire.Expired {
 		return // a table that is lost may yet be found
 	}
-	claim := foundKey{outcome.Round, id}
+	claim := foundKey{outcome.Round, shard, id}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -48,8 +50,8 @@ func (f *foundOutcomes) add(id onion.ID, outcome wire.Outcome) {
 	f.byClaim[claim] = outcome
 }
 
-func (f *foundOutcomes) get(round uint64, id onion.ID) (wire.Outcome, bool) {
-	claim := foundKey{round, id}
+func (f *foundOutcomes) get(round uint64, shard uint16, id onion.ID) (wire.Outcome, bool) {
+	claim := foundKey{round, shard, id}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	outcome, ok := f.byClaim[claim]

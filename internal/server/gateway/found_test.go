@@ -13,16 +13,19 @@ func TestAFullCacheOfOutcomesTakesNewOnesAndDoesNotGrow(t *testing.T) {
 	for k := range uint32(3 * maxFound) {
 		var id onion.ID
 		binary.BigEndian.PutUint32(id[:], k)
-		if _, ok := found.get(1, id); ok {
+		if _, ok := found.get(1, 0, id); ok {
 			t.Fatalf("onion %d has an outcome that was never added", k)
 		}
 
 		want := wire.Outcome{Round: 1, Status: wire.Replied}
 		copy(want.Reply[:], id[:])
-		found.add(id, want)
-		found.add(id, want)
-		if got, _ := found.get(1, id); got != want {
+		found.add(0, id, want)
+		found.add(0, id, want)
+		if got, _ := found.get(1, 0, id); got != want {
 			t.Fatalf("onion %d has no outcome, or another's", k)
+		}
+		if _, ok := found.get(1, 1, id); ok {
+			t.Fatalf("onion %d has an outcome in another shard", k)
 		}
 	}
 	if len(found.byClaim) != maxFound {

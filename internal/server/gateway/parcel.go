@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 )
@@ -118,18 +121,57 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 		return false
 	}
 
-	g.sendMany(p.urgency, p.rows, func(out *outbox, k int) {
-		r := p.rows[k]
-		var outcome wire.Outcome
-		answers.Outcome(int(p.places[k]), &outcome)
-		if outcome.Status == wire.NotIncluded && notIncluded != nil {
-			notIncluded(r)
+	// send sends the outcomes of the rows with the given indexes. proofs is nil, or has one for each.
+	send := func(chosen []int, proofs []netconf.Signature) {
+		rows := make([]*row, len(chosen))
+		for i, k := range chosen {
+			rows[i] = p.rows[k]
 		}
-		if p.late && r.peer.conn != 0 {
-			g.found.add(r.id, outcome)
+		g.sendMany(p.urgency, rows, func(out *outbox, i int) {
+			r := rows[i]
+			var outcome wire.Outcome
+			answers.Outcome(int(p.places[chosen[i]]), &outcome)
+			if proofs != nil {
+				outcome.Proof = proofs[i]
+			}
+			if outcome.Status == wire.NotIncluded && notIncluded != nil {
+				notIncluded(r)
+			}
+			if p.late && r.peer.conn != 0 {
+				g.found.add(r.shard, r.id, outcome)
+			}
+			atomic.StoreUint32(&r.sent, 1)
+			out.outcome(&r.requester, &outcome)
+		})
+	}
+
+	ready, unproved := p.divide(&answers)
+	send(ready, nil)
+	for some := range slices.Chunk(unproved, api.MaxExclusions) {
+		ids := make([]onion.ID, len(some))
+		for i, k := range some {
+			ids[i] = p.rows[k].id
 		}
-		atomic.StoreUint32(&r.sent, 1)
-		out.outcome(&r.requester, &outcome)
-	})
+		send(some, g.Relay.Exclusions(ctx, end.Round, p.shard, ids))
+	}
 	return true
+}
+
+// divide returns the indexes of the rows, and separately those whose "not included" should have a proof. Those are
+// one for each connection, whose client would otherwise need a handshake with a second gateway.
+func (p *parcel) divide(answers *relay.Answers) (ready, unproved []int) {
+	ready = make([]int, 0, len(p.rows))
+	served := map[streams.ID]bool{}
+	var outcome wire.Outcome
+	for k, r := range p.rows {
+		if conn := r.peer.conn; conn != 0 && !served[conn] && int(r.shard) == p.shard {
+			if answers.Outcome(int(p.places[k]), &outcome); outcome.Status == wire.NotIncluded {
+				served[conn] = true
+				unproved = append(unproved, k)
+				continue
+			}
+		}
+		ready = append(ready, k)
+	}
+	return ready, unproved
 }

@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -83,10 +85,11 @@ type Replica struct {
 	monitor *monitor
 
 	// These are at position 1 only.
-	epochs   *epochStore
-	intake   intakeState
-	reach    reachState
-	throttle throttle
+	epochs     *epochStore
+	intake     intakeState
+	reach      reachState
+	throttle   throttle
+	exclusions *rate.Limiter
 
 	reported reportedLengths // at position 1
 }
@@ -117,6 +120,8 @@ func New(cfg Config) *Replica {
 		r.serve(api.Commits, r.serveCommits)
 		r.serve(api.Summary, r.serveSummary)
 		api.Expiry.Serve(r.Mux, r.serveExpiry)
+		r.exclusions = rate.NewLimiter(exclusionsPerSecond, exclusionsPerSecond)
+		api.Exclusions.Serve(r.Mux, r.serveExclusions)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
 		api.Load.Serve(r.Mux, r.throttle.serveLoad)

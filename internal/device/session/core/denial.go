@@ -3,6 +3,7 @@ package core
 // A denial is an Outcome without a reply: aborted, not included or expired. A stolen gateway could send one for
 // a reply that the other gateways have. So a denial ends the wait only if position 1 has signed it, or if two
 // gateways have sent the same one. A datagram client normally has both at once, because of its hedged claim.
+// On a connection, "not included" normally has a signature too, since a second gateway would cost a handshake.
 // No refusal of an upload ends the wait, but it counts as that gateway's "not included" if no other gateway
 // was sent the onion.
 
@@ -49,6 +50,11 @@ func (d *denials) noteUpload(gateway uint16) {
 // believes takes a denial, and reports whether it ends the wait.
 func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
 	gateway := a.exchange.Gateway
+	if denial.Status == wire.NotIncluded {
+		denial.Shard = o.shard
+		denial.ID = o.id
+	}
+
 	from := witness(gateway + 1)
 	another := func(w witness) bool { return w != 0 && w != several && w != from }
 	by := &o.by[denial.Status-wire.Aborted]

@@ -253,6 +253,12 @@ func (w *World) Proved(round uint64, status wire.Status) wire.Outcome {
 	return o
 }
 
+// Excluded returns NotIncluded for a request's onion, with position 1's signature.
+func (w *World) Excluded(r wire.Request) wire.Outcome {
+	proof := wire.Exclusion{Round: r.Round, Shard: r.Shard, ID: r.ID}.Sign(w.entryKey(r.Round), w.Net)
+	return wire.Outcome{Round: r.Round, Status: wire.NotIncluded, Proof: proof}
+}
+
 // Board is a round's knocks so far. There are no fakes among them.
 func (w *World) Board(round uint64) (boxes []byte) {
 	mailbox := must(onion.NewRoute(w.Announce(round).Keys)).Board()

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -73,6 +75,33 @@ func (r *Relay) KnownDenial(round uint64, status wire.Status) Ending {
 		end.Before = c.expiry.Before
 	}
 	return end
+}
+
+// exclusionTimeout is longer than proofTimeout, because it is needed under overload, and a handshake is the alternative.
+const exclusionTimeout = 2 * time.Second
+
+// Exclusions returns position 1's signature of a wire.Exclusion for each of up to api.MaxExclusions IDs that a
+// shard of a committed round lacks. It is zeros if none could be had.
+func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []onion.ID) []netconf.Signature {
+	ctx, cancel := context.WithTimeout(ctx, exclusionTimeout)
+	defer cancel()
+	signatures := make([]netconf.Signature, len(ids))
+	size := len(netconf.Signature{})
+
+	// The gateways begin with different replicas.
+	replicas := r.net.All(1, netconf.Replica)
+	first := r.self.Index % len(replicas)
+	call := api.Exclusions.Call(api.ShardArgs{Round: round, Shard: shard}, slices.Clone(flatten(ids)))
+	calls := call.Each(slices.Concat(replicas[first:], replicas[:first]))
+	b, err := r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Delay: proofTimeout, Once: true})
+	if err != nil || len(b) != len(ids)*size {
+		return signatures
+	}
+
+	for k := range signatures {
+		signatures[k] = netconf.Signature(b[k*size:])
+	}
+	return signatures
 }
 
 func (r *Relay) fetchAbortProof(ctx context.Context, round uint64) {
