@@ -63,7 +63,7 @@ var layers = map[string][]string{
 		"replicaclient",
 		"clock config/configsync",
 		"replica worker gateway/relay",
-		"gateway/mirror",
+		"gateway/mirror gateway/keyring",
 		"entry gateway",
 		"gateway/udp",
 		"node",

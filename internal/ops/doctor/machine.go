@@ -112,7 +112,7 @@ func timeSync(folder durable.Folder) (time.Duration, error) {
 func (r *Report) machine(root fs.FS, n *config.Node) {
 	if n.ID.Role == netconf.Worker || n.ID.Role == "" {
 		x := cpu.X86
-		r.processor(x.HasAVX2 && x.HasFMA, x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512IFMA)
+		r.processor(x.HasAVX2 && x.HasFMA, x.HasAVX512F && x.HasAVX512DQ, x.HasAVX512IFMA)
 	}
 	if runtime.GOOS != "linux" {
 		r.add("kernel", Warn, "run servers on Linux", "file limit, swap and core dumps not checked on %s", runtime.GOOS)
@@ -130,12 +130,14 @@ func (r *Report) machine(root fs.FS, n *config.Node) {
 	}
 }
 
-func (r *Report) processor(avx2, ifma bool) {
+func (r *Report) processor(avx2, avx512, ifma bool) {
 	level := Warn
 	path := "neither AVX2 nor AVX-512 IFMA: the slowest path, not measured at full size"
-	if avx2 && ifma {
+	if avx2 && avx512 && ifma {
 		level = OK
 		path = "AVX-512 IFMA"
+	} else if avx2 && avx512 {
+		path = "AVX-512 but no IFMA: X25519 takes nearly twice as long"
 	} else if avx2 {
 		path = "AVX2 but no AVX-512 IFMA: a round takes about half as much CPU again"
 	}

@@ -1,8 +1,8 @@
 package netconf
 
 import (
-	"net"
 	"slices"
+	"strings"
 )
 
 // Homes says which shards of position 1 each gateway has its clients name. Those are its home shards.
@@ -96,7 +96,8 @@ func (e *Edition) place(id ID) place {
 	if id.Index < 0 || id.Index >= len(nodes) {
 		return place{}
 	}
-	host, _, _ := net.SplitHostPort(nodes[id.Index].Address)
+	address := nodes[id.Index].Address
+	host := address[:max(strings.LastIndexByte(address, ':'), 0)]
 	return place{host, nodes[id.Index].Zone, id.Index}
 }
 
