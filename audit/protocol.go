@@ -207,10 +207,14 @@ func (s sealing) read(b, replyKey []byte) (response, error) {
 	return r, fmt.Errorf("a malformed Outcome with status %d", r.status)
 }
 
-// proves reports whether position 1 has signed a denial.
-func (d *description) proves(r response, round int) bool {
-	if r.status == aborted {
+// proves reports whether position 1 has signed a denial of a claim.
+func (d *description) proves(r response, q question) bool {
+	round := q.round
+	switch r.status {
+	case aborted:
 		return d.signedBoard(round, r.proof, nil)
+	case notIncluded:
+		return d.signedByEntry(round, join([]byte("deaddrop exclusion"), d.id(), u64(round), u16(q.shard), q.body), r.proof)
 	}
 	return r.status == expired && round < r.before && d.signedByEntry(r.before, join([]byte("deaddrop expiry"), d.id(), u64(r.before)), r.proof)
 }

@@ -165,8 +165,8 @@ func (e *endpoint) take(a answer, conn int) (answer, bool) {
 		e.rec.wrong(gatewayName(r.gateway), "status %d in a datagram, which pays for only one Outcome", a.status)
 	case isHello:
 		e.expectSigned(r.gateway, "a statement", func(d *description) bool { return d.signedStatement(a.statement) })
-	case a.isOutcome && !bytes.Equal(a.proof, make([]byte, len(a.proof))):
-		e.expectSigned(r.gateway, "a denial's proof", func(d *description) bool { return d.proves(a.response, r.round) })
+	case r.onion != nil && !bytes.Equal(a.proof, make([]byte, len(a.proof))):
+		e.expectSigned(r.gateway, "a denial's proof", func(d *description) bool { return d.proves(a.response, r.onion.claim()) })
 		e.rec.add(Event{Kind: "tally", Path: fmt.Sprint("denials with a proof, status ", a.status)})
 	}
 

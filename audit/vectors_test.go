@@ -179,13 +179,13 @@ func TestRequestVectors(t *testing.T) {
 }
 
 // fieldsOf writes a response as the vectors do.
-func fieldsOf(r response, round int) map[string]string {
+func fieldsOf(r response, v vector) map[string]string {
 	all := map[string]any{"status": r.status}
 	switch {
 	case r.reply != nil:
 		all["reply"] = r.reply
 	case r.isOutcome:
-		maps.Copy(all, map[string]any{"renew_in": r.renewIn, "proved": vectorNetwork().proves(r, round)})
+		maps.Copy(all, map[string]any{"renew_in": r.renewIn, "proved": vectorNetwork().proves(r, question{claim, v.Round, v.Shard, v.OnionID})})
 	case r.ticket != nil:
 		maps.Copy(all, map[string]any{"ticket": r.ticket.opaque, "key": r.ticket.key})
 	default:
@@ -211,7 +211,7 @@ func fieldsOf(r response, round int) map[string]string {
 func TestResponseVectors(t *testing.T) {
 	eachVector(t, "responses.json", func(t *testing.T, v vector) bool {
 		r, err := sealing{v.Key, v.Nonce, v.Gateway}.read(v.Message, v.ReplyKeys[0])
-		if got := fieldsOf(r, v.Round); err == nil && !maps.Equal(got, v.Fields) {
+		if got := fieldsOf(r, v); err == nil && !maps.Equal(got, v.Fields) {
 			t.Errorf("got %v, want %v", got, v.Fields)
 		}
 		return err == nil

@@ -135,10 +135,11 @@ func sampleAnswer(n *netconf.Network, f *nt.Founders) wire.Answer {
 
 func responses(n *netconf.Network, f *nt.Founders) []vector {
 	replyKeys := onion.ReplyKeys{nt.Seed("reply", 1), nt.Seed("reply", 2), nt.Seed("reply", 3)}
+	id := onion.ID{0xaa, 15: 0xbb}
 	response := func(name string, valid bool, message []byte) vector {
 		return vector{
 			Name: name, Valid: valid, Key: sample.Key[:], Gateway: sample.Gateway, Nonce: sample.Nonce[:],
-			Round: round, ReplyKeys: []hexBytes{replyKeys[0][:]}, Message: message,
+			Round: round, Shard: 259, OnionID: id[:], ReplyKeys: []hexBytes{replyKeys[0][:]}, Message: message,
 		}
 	}
 	answer := func(x wire.Exchange, a wire.Answer) []byte {
@@ -149,6 +150,10 @@ func responses(n *netconf.Network, f *nt.Founders) []vector {
 	}
 	aborted := func(signer int, round uint64) []byte {
 		return outcome(sample, wire.Outcome{Status: wire.Aborted, Proof: board.Sign(f.SigningKeys[signer-1], n, round, nil).Signature})
+	}
+	excluded := func(shard uint16) []byte {
+		proof := wire.Exclusion{Round: round, Shard: shard, ID: id}.Sign(f.SigningKeys[0], n)
+		return outcome(sample, wire.Outcome{Status: wire.NotIncluded, Proof: proof})
 	}
 	expired := func(signed, named uint64) []byte {
 		return outcome(sample, wire.Outcome{Status: wire.Expired, Before: named, Proof: wire.SignExpiry(f.SigningKeys[0], n, signed).Signature})
@@ -164,6 +169,8 @@ func responses(n *netconf.Network, f *nt.Founders) []vector {
 		response("renew", true, answer(sample, wire.Answer{Status: wire.Renew, Open: round, RenewIn: 2500 * time.Millisecond})),
 		response("a reply", true, outcome(sample, replied)),
 		response("not included", true, outcome(sample, wire.Outcome{Status: wire.NotIncluded})),
+		response("not included, with a proof", true, excluded(259)),
+		response("not included, with another shard's proof", true, excluded(258)),
 		response("renew, for a claim", true, outcome(sample, wire.Outcome{Status: wire.Renew, RenewIn: time.Second})),
 		response("aborted, with a proof", true, aborted(1, round)),
 		response("aborted, with another round's proof", true, aborted(1, round+1)),
@@ -206,7 +213,7 @@ func (f fields) answer(a *wire.Answer) {
 }
 
 func workResponse(n *netconf.Network, v vector) vector {
-	got := vector{Key: v.Key, Gateway: v.Gateway, Nonce: v.Nonce, Round: v.Round, ReplyKeys: v.ReplyKeys, Message: v.Message}
+	got := vector{Key: v.Key, Gateway: v.Gateway, Nonce: v.Nonce, Round: v.Round, Shard: v.Shard, OnionID: v.OnionID, ReplyKeys: v.ReplyKeys, Message: v.Message}
 	x := wire.Exchange{Key: ticket.ClientKey(v.Key), Nonce: wire.Nonce(v.Nonce), Gateway: v.Gateway}
 	f := fields{}
 	if a, err := x.OpenAnswer(v.Message); err == nil {
@@ -219,6 +226,7 @@ func workResponse(n *netconf.Network, v vector) vector {
 	} else {
 		f.number("status", o.Status)
 		f.number("renew_in", o.RenewIn.Milliseconds())
+		o.Shard, o.ID = v.Shard, onion.ID(v.OnionID)
 		f["proved"] = fmt.Sprint(o.Proved(n))
 	}
 	got.Valid, got.Fields = true, f
