@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
-// What readers may cost. Each holds about 50 KB, however large the board and however slowly it reads.
+// What readers may cost. Each holds about 40 KB, however large the board and however slowly it reads.
 const (
 	maxConns    = 1024
 	maxHeader   = 1 << 10
@@ -30,11 +30,13 @@ const (
 	// A connection's first two are free: a desk asks for the edition and a board.
 	requestsPerSecond = 1024
 	freeRequests      = 2
+	// Each request pays for this much, so a response without a file waits for no bandwidth.
+	maxBareResponse = 256
 
 	// A newcomer always gets a slot, or idle connections could keep desks out. It takes that of the
 	// connection which has gone the longest without a chunk, in the prefix that has the most. Each slot
 	// changes hands only so often, or a flood of newcomers would leave nobody the time for a chunk.
-	displacementsPerSecond = 2
+	displacementsPerSecond = 1
 )
 
 // Share is how many of a gateway's connections should be for files.
@@ -99,8 +101,8 @@ type conn struct {
 	ctx     context.Context // ends with the slot
 	onClose func()
 
-	requests   int
-	uncredited int // bytes written since it last counted as making progress
+	requests int
+	credit   int // how many bytes it may write before its next turn
 }
 
 // abort closes the connection at once, and discards what has not been sent.
@@ -108,16 +110,18 @@ func (c *conn) abort() { c.slot.Close() }
 
 func (c *conn) awaitRequestTurn(ctx context.Context) error {
 	c.requests++
+	c.credit = max(c.credit, maxBareResponse)
 	if c.requests <= freeRequests {
 		return nil
 	}
 	return c.server.requests.wait(ctx, c.prefix, 1)
 }
 
+// Write waits for a turn whenever the last chunk is used up, however net/http divides its writes.
 func (c *conn) Write(b []byte) (written int, err error) {
 	for written < len(b) && err == nil {
 		var n int
-		n, err = c.writeChunk(b[written:min(written+chunkSize, len(b))])
+		n, err = c.writeSome(b[written:])
 		written += n
 	}
 	if err != nil {
@@ -126,18 +130,18 @@ func (c *conn) Write(b []byte) (written int, err error) {
 	return written, err
 }
 
-func (c *conn) writeChunk(chunk []byte) (int, error) {
-	if err := c.server.bytes.wait(c.ctx, c.prefix, len(chunk)); err != nil {
-		return 0, err
-	}
-	c.SetWriteDeadline(time.Now().Add(ioTimeout))
-	n, err := c.Conn.Write(chunk)
-
-	c.uncredited += n
-	if c.uncredited >= chunkSize {
-		c.uncredited = 0
+func (c *conn) writeSome(b []byte) (int, error) {
+	if c.credit == 0 {
+		if err := c.server.bytes.wait(c.ctx, c.prefix, chunkSize); err != nil {
+			return 0, err
+		}
+		c.credit = chunkSize
 		c.slot.Progressed()
 	}
+
+	c.SetWriteDeadline(time.Now().Add(ioTimeout))
+	n, err := c.Conn.Write(b[:min(len(b), c.credit)])
+	c.credit -= n
 	return n, err
 }
 
