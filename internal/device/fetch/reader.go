@@ -176,7 +176,8 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 			return err
 		}
 
-		if err != errUnconfirmed {
+		// A crowded gateway makes a reader that it has displaced wait anyway.
+		if displaced := s.failures == 0 && hungUp(err); err != errUnconfirmed && !displaced {
 			pause := min(r.net.Period/60<<s.failures, r.net.Period/5)
 			pause -= rand.N(pause/4 + 1)
 			in.owed[gateway] += pause

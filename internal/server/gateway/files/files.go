@@ -124,15 +124,21 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 
 func serveFile(w http.ResponseWriter, r *http.Request, file io.ReadSeeker) {
 	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(chunkCopier{w}, r, "", time.Time{}, file)
+	http.ServeContent(chunkCopier{w, r.Context().Value(connKey{}).(*conn)}, r, "", time.Time{}, file)
 }
 
 // A chunkCopier makes a slow reader hold one chunk of its file in memory. net/http would hold four.
-type chunkCopier struct{ http.ResponseWriter }
+type chunkCopier struct {
+	http.ResponseWriter
+	conn *conn
+}
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 func (w chunkCopier) ReadFrom(file io.Reader) (int64, error) {
+	length, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
+	w.conn.unwritten = maxBareResponse + length
+
 	chunk := chunks.Get().(*[chunkSize]byte)
 	defer chunks.Put(chunk)
 	return io.CopyBuffer(struct{ io.Writer }{w.ResponseWriter}, file, chunk[:])

@@ -37,6 +37,9 @@ const (
 	// connection which has gone the longest without a chunk, in the prefix that has the most. Each slot
 	// changes hands only so often, or a flood of newcomers would leave nobody the time for a chunk.
 	displacementsPerSecond = 1
+	// A chunk that waited this long does not count. When all readers wait, the one that has gone the longest
+	// without a chunk is the next to get one, and it is fairer to displace them in order of arrival.
+	contendedAfter = 50 * time.Millisecond
 )
 
 // Share is how many of a gateway's connections should be for files.
@@ -101,8 +104,9 @@ type conn struct {
 	ctx     context.Context // ends with the slot
 	onClose func()
 
-	requests int
-	credit   int // how many bytes it may write before its next turn
+	requests  int
+	credit    int   // how many bytes it may write before its next turn
+	unwritten int64 // about how many are left of its response
 }
 
 // abort closes the connection at once, and discards what has not been sent.
@@ -110,6 +114,7 @@ func (c *conn) abort() { c.slot.Close() }
 
 func (c *conn) awaitRequestTurn(ctx context.Context) error {
 	c.requests++
+	c.unwritten = 0
 	c.credit = max(c.credit, maxBareResponse)
 	if c.requests <= freeRequests {
 		return nil
@@ -132,16 +137,21 @@ func (c *conn) Write(b []byte) (written int, err error) {
 
 func (c *conn) writeSome(b []byte) (int, error) {
 	if c.credit == 0 {
-		if err := c.server.bytes.wait(c.ctx, c.prefix, chunkSize); err != nil {
+		asked := time.Now()
+		chunk := int(min(max(c.unwritten, int64(len(b))), chunkSize))
+		if err := c.server.bytes.wait(c.ctx, c.prefix, chunk); err != nil {
 			return 0, err
 		}
-		c.credit = chunkSize
-		c.slot.Progressed()
+		c.credit = chunk
+		if chunk == chunkSize && time.Since(asked) < contendedAfter {
+			c.slot.Progressed()
+		}
 	}
 
 	c.SetWriteDeadline(time.Now().Add(ioTimeout))
 	n, err := c.Conn.Write(b[:min(len(b), c.credit)])
 	c.credit -= n
+	c.unwritten -= int64(n)
 	return n, err
 }
 
