@@ -70,7 +70,7 @@ func (in *download) offset() (offset, size int64) {
 	if in.summary == nil {
 		return 0, 0
 	}
-	head := int64(len(wire.BoardHead(*in.summary)))
+	head := int64(wire.BoardHeadSize(*in.summary))
 	boxes := int64(in.next.Box)
 	for page := range in.next.Page {
 		boxes += in.summary.Boxes(page)

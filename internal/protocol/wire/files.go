@@ -51,6 +51,9 @@ func BoardHead(s board.Summary) []byte {
 	return append(be.AppendUint16(nil, uint16(s.Pages())), s.Encode()...)
 }
 
+// BoardHeadSize is the length of BoardHead.
+func BoardHeadSize(s board.Summary) int { return 2 + len(s.Signature) + len(s.Entries) }
+
 // ReadBoardHead reverses BoardHead, and verifies the result.
 func ReadBoardHead(r io.Reader, n *netconf.Network, round uint64) (board.Summary, error) {
 	var count [2]byte

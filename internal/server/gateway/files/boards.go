@@ -95,15 +95,14 @@ func (s *Server) awaitBoard(ctx context.Context, round uint64) Sight {
 
 // A boardFile is a board's head and pages, end to end. It holds no box in memory.
 type boardFile struct {
-	boards Boards
-	round  uint64
-	head   []byte
-	starts []int64 // each page's offset, and then the file's length
+	boards  Boards
+	summary board.Summary
+	starts  []int64 // each page's offset, and then the file's length
 }
 
 func newBoardFile(boards Boards, summary board.Summary) *io.SectionReader {
-	f := &boardFile{boards: boards, round: summary.Round, head: wire.BoardHead(summary)}
-	size := int64(len(f.head))
+	f := &boardFile{boards: boards, summary: summary, starts: make([]int64, 0, summary.Pages()+1)}
+	size := int64(wire.BoardHeadSize(summary))
 	for page := range summary.Pages() {
 		f.starts = append(f.starts, size)
 		size += summary.Boxes(page) * onion.BoxSize
@@ -114,13 +113,13 @@ func newBoardFile(boards Boards, summary board.Summary) *io.SectionReader {
 
 // ReadAt is called only within the file's length.
 func (f *boardFile) ReadAt(b []byte, offset int64) (n int, err error) {
-	if offset < int64(len(f.head)) {
-		n = copy(b, f.head[offset:])
+	if offset < f.starts[0] {
+		n = copy(b, wire.BoardHead(f.summary)[offset:])
 	}
 	for n < len(b) {
 		at := offset + int64(n)
 		next, _ := slices.BinarySearch(f.starts, at+1)
-		page, err := f.boards.Page(f.round, next-1)
+		page, err := f.boards.Page(f.summary.Round, next-1)
 		if err != nil {
 			return n, err
 		}

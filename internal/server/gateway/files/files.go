@@ -127,7 +127,7 @@ func serveFile(w http.ResponseWriter, r *http.Request, file io.ReadSeeker) {
 	http.ServeContent(chunkCopier{w, r.Context().Value(connKey{}).(*conn)}, r, "", time.Time{}, file)
 }
 
-// A chunkCopier makes a slow reader hold one chunk of its file in memory. net/http would hold four.
+// A chunkCopier reads each chunk of a file only when its turn has come, so a reader that waits holds none.
 type chunkCopier struct {
 	http.ResponseWriter
 	conn *conn
@@ -135,13 +135,30 @@ type chunkCopier struct {
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-func (w chunkCopier) ReadFrom(file io.Reader) (int64, error) {
+func (w chunkCopier) ReadFrom(file io.Reader) (copied int64, err error) {
 	length, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
-	w.conn.unwritten = maxBareResponse + length
+	for copied < length && err == nil {
+		size := int(min(length-copied, chunkSize))
+		if err = w.conn.awaitChunkTurn(size); err == nil {
+			err = w.copyChunk(file, size)
+		}
+		if err == nil {
+			copied += int64(size)
+		}
+	}
+	return copied, err
+}
 
+func (w chunkCopier) copyChunk(file io.Reader, size int) error {
 	chunk := chunks.Get().(*[chunkSize]byte)
 	defer chunks.Put(chunk)
-	return io.CopyBuffer(struct{ io.Writer }{w.ResponseWriter}, file, chunk[:])
+	if _, err := io.ReadFull(file, chunk[:size]); err != nil {
+		return err
+	}
+	if _, err := w.Write(chunk[:size]); err != nil {
+		return err
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
 // A packedEdition is an edition's file.

@@ -30,8 +30,6 @@ const (
 	// A connection's first two are free: a desk asks for the edition and a board.
 	requestsPerSecond = 1024
 	freeRequests      = 2
-	// Each request pays for this much, so a response without a file waits for no bandwidth.
-	maxBareResponse = 256
 
 	// A newcomer always gets a slot, or idle connections could keep desks out. It takes that of the
 	// connection which has gone the longest without a chunk, in the prefix that has the most. Each slot
@@ -104,9 +102,7 @@ type conn struct {
 	ctx     context.Context // ends with the slot
 	onClose func()
 
-	requests  int
-	credit    int   // how many bytes it may write before its next turn
-	unwritten int64 // about how many are left of its response
+	requests int
 }
 
 // abort closes the connection at once, and discards what has not been sent.
@@ -114,44 +110,27 @@ func (c *conn) abort() { c.slot.Close() }
 
 func (c *conn) awaitRequestTurn(ctx context.Context) error {
 	c.requests++
-	c.unwritten = 0
-	c.credit = max(c.credit, maxBareResponse)
 	if c.requests <= freeRequests {
 		return nil
 	}
 	return c.server.requests.wait(ctx, c.prefix, 1)
 }
 
-// Write waits for a turn whenever the last chunk is used up, however net/http divides its writes.
-func (c *conn) Write(b []byte) (written int, err error) {
-	for written < len(b) && err == nil {
-		var n int
-		n, err = c.writeSome(b[written:])
-		written += n
+func (c *conn) awaitChunkTurn(size int) error {
+	asked := time.Now()
+	err := c.server.bytes.wait(c.ctx, c.prefix, size)
+	if size == chunkSize && time.Since(asked) < contendedAfter {
+		c.slot.Progressed()
 	}
+	return err
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	c.SetWriteDeadline(time.Now().Add(ioTimeout))
+	n, err := c.Conn.Write(b)
 	if err != nil {
 		c.abort()
 	}
-	return written, err
-}
-
-func (c *conn) writeSome(b []byte) (int, error) {
-	if c.credit == 0 {
-		asked := time.Now()
-		chunk := int(min(max(c.unwritten, int64(len(b))), chunkSize))
-		if err := c.server.bytes.wait(c.ctx, c.prefix, chunk); err != nil {
-			return 0, err
-		}
-		c.credit = chunk
-		if chunk == chunkSize && time.Since(asked) < contendedAfter {
-			c.slot.Progressed()
-		}
-	}
-
-	c.SetWriteDeadline(time.Now().Add(ioTimeout))
-	n, err := c.Conn.Write(b[:min(len(b), c.credit)])
-	c.credit -= n
-	c.unwritten -= int64(n)
 	return n, err
 }
 
