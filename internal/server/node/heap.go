@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -13,19 +14,25 @@ import (
 )
 
 // tuneGatewayCollector sets how often a gateway collects garbage, unless GOGC does. Most of its heap
-// is TLS connections, which live long, so it collects at 50% growth. But the replies that it fetches
+// is TLS connections, which live long, so it collects at 30% growth. But the replies that it fetches
 // would then start a collection in most rounds, just when they should be sent. So from Start until
-// the outcomes are overdue, it lets the heap grow further.
-func tuneGatewayCollector(ctx context.Context, clock *clock.Clock, schedule netconf.Schedule) {
+// the outcomes are overdue, it leaves room for those too.
+func tuneGatewayCollector(ctx context.Context, clock *clock.Clock, n *netconf.Network) {
+	const usualPercent, mostPercent, bytesPerReply = 30, 120, 512
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for ctx.Err() == nil {
-		round := schedule.RoundAt(clock.Now())
-		debug.SetGCPercent(50)
-		clock.SleepUntil(ctx, schedule.Start(round))
-		debug.SetGCPercent(120)
-		clock.SleepUntil(ctx, schedule.Overdue(round))
+		round := n.RoundAt(clock.Now())
+		debug.SetGCPercent(usualPercent)
+		clock.SleepUntil(ctx, n.Start(round))
+
+		metrics.Read(live)
+		e := n.At(round)
+		replies := uint64(e.Capacity/len(e.Serving(1, netconf.Gateway))) * bytesPerReply
+		debug.SetGCPercent(int(min(usualPercent+100*replies/(live[0].Value.Uint64()+1), mostPercent)))
+		clock.SleepUntil(ctx, n.Overdue(round))
 	}
 }
 

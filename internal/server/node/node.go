@@ -214,7 +214,7 @@ func (s server) runWorker(ctx context.Context) error {
 
 func (s server) runGateway(stop context.Context) error {
 	position := relay.New(s.cfg.Net, s.cfg.ID, s.client)
-	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net.Schedule)
+	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net)
 
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
