@@ -19,7 +19,9 @@ func (w *world) newSession(cfg session.Config, datagrams bool) *session.Session 
 	if cfg.Dial == nil {
 		cfg.Dial = w.dial
 	}
-	if datagrams {
+	if !datagrams {
+		cfg.Listen = nil
+	} else if cfg.Listen == nil {
 		cfg.Listen = w.listen
 	}
 

@@ -127,14 +127,25 @@ func (w *world) carry(from, to netconf.ID, arrive func()) {
 // A clientSocket is a session.Socket.
 type clientSocket struct {
 	w       *world
+	host    netip.Addr // if it is valid, only the port ever changes
 	address netip.AddrPort
 	in      chan []byte
 	ctx     context.Context
 	cancel  context.CancelFunc
 }
 
-func (w *world) listen() (session.Socket, error) {
-	s := &clientSocket{w: w, in: make(chan []byte, 256)}
+func (w *world) listen() (session.Socket, error) { return w.listenAt(netip.Addr{}) }
+
+// listener is a session's Listen. The flood's clients have the same few prefixes as in dialer.
+func (w *world) listener(client int) func() (session.Socket, error) {
+	if !w.floods(client) {
+		return w.listen
+	}
+	return func() (session.Socket, error) { return w.listenAt(hostIn(1 + client%floodPrefixes)) }
+}
+
+func (w *world) listenAt(host netip.Addr) (session.Socket, error) {
+	s := &clientSocket{w: w, host: host, in: make(chan []byte, 256)}
 	s.ctx, s.cancel = context.WithCancel(w.ctx)
 	w.do(s.rebind)
 	return s, nil
@@ -144,6 +155,9 @@ func (s *clientSocket) rebind() {
 	udp := &s.w.udp
 	delete(udp.sockets, s.address)
 	s.address = udp.newAddress()
+	if s.host.IsValid() {
+		s.address = netip.AddrPortFrom(s.host, uint16(udp.addresses))
+	}
 	udp.sockets[s.address] = s
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"net/textproto"
 	"strconv"
 	"strings"
@@ -216,7 +217,11 @@ type acceptedConn struct {
 }
 
 func (c acceptedConn) RemoteAddr() net.Addr {
-	return &net.TCPAddr{IP: net.IPv4(11, byte(c.prefix>>8), byte(c.prefix), 1), Port: 5000}
+	return &net.TCPAddr{IP: hostIn(c.prefix).AsSlice(), Port: 5000}
+}
+
+func hostIn(prefix int) netip.Addr {
+	return netip.AddrFrom4([4]byte{11, byte(prefix >> 8), byte(prefix), 1})
 }
 
 // dialFrom connects a client. Like a TLS handshake, it needs an answer.

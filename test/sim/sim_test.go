@@ -129,6 +129,7 @@ func (w *world) play(client int, r *mrand.Rand) {
 		Seed:    mrand.NewPCG(w.seed, 1<<34+uint64(client)).Uint64(),
 		Gateway: client % len(w.net.Newest().Positions[0].Gateways),
 		Dial:    w.dialer(client),
+		Listen:  w.listener(client),
 	}, client), client%3 != 1)
 	w.running.Go(func() { c.Run(w.ctx) })
 

@@ -381,7 +381,7 @@ func TestAnUploadForAShardThatDoesNotExistIsRefused(t *testing.T) {
 		s := f.start(0)
 		for k, shard := range []uint16{2, 511, onion.ShardByID} {
 			c, u := f.newClient(k), inShard(shard, upload(uint64(1+k)))
-			if got := c.ask(s, u); got.only() != wire.Full {
+			if got := c.ask(s, u); got.only() != wire.Elsewhere { // its edition may be out of date
 				f.Errorf("an upload for shard %d got %v", shard, got)
 			}
 			c.send(s, claimOf(u))

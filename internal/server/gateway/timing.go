@@ -68,8 +68,8 @@ func (g *Gateway) noteRound(c counts, committed bool, latency time.Duration) {
 
 	t.latencies = append(t.latencies[max(len(t.latencies)-7, 0):], latency)
 	sorted := slices.Sorted(slices.Values(t.latencies))
-	secondLatest := sorted[len(sorted)-1]
-	if len(sorted) > 2 {
+	secondLatest := min(sorted[0], period/5) // a first round may have been slow only here, as when this gateway was cut off
+	if len(sorted) > 1 {
 		secondLatest = sorted[len(sorted)-2]
 	}
 	t.expected = min(max(secondLatest, period/50), period)

@@ -105,7 +105,9 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 		return wire.Elsewhere
 	case r.admitted && g.diskIsFull():
 		return wire.Elsewhere // another gateway may have room
-	case r.admitted && g.Relay.DisksAreFull(r.number), !r.admission.hasShard(req.Shard):
+	case !r.admission.hasShard(req.Shard):
+		return wire.Elsewhere // another gateway may have had the round's edition in time
+	case r.admitted && g.Relay.DisksAreFull(r.number):
 	case r.admission.admitNow(req.Shard, established):
 		if !r.admitted {
 			r.admitted = true
