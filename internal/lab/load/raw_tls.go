@@ -219,7 +219,7 @@ func (u *rawUpload) readResponses(ctx context.Context, conn *rawConn, x *wire.Ex
 			}
 		} else if len(response) == wire.OutcomeSize && x.MayAnswer(response) {
 			opener := outcomeOpener{recorder: g.recorder}
-			o, e, authentic := opener.open(x, response, round, u.client)
+			o, e, authentic := opener.open(x, response, round, u.client, u.parcel)
 			if !authentic && u.part.Act == workload.Many {
 				continue // it may be for one of the further onions
 			}

@@ -93,7 +93,7 @@ func (l *loop) opens(r *sentRequest, kind responseKind, response []byte) bool {
 	case aKeyHalf:
 		return bytes.HasPrefix(response, r.exchange.Nonce[:])
 	case anOutcome:
-		_, _, authentic := l.opener.open(&r.exchange, response, uint64(r.round), int(l.clients[r.client].number))
+		_, _, authentic := l.opener.open(&r.exchange, response, uint64(r.round), int(l.clients[r.client].number), nil)
 		return authentic
 	case anAnswer:
 		_, err = r.exchange.OpenAnswer(response)
@@ -220,7 +220,11 @@ func (l *loop) open(c *client, id requestID, link uint8, response []byte, at tim
 
 func (l *loop) openOutcome(c *client, r *sentRequest, link uint8, response []byte, at time.Time) {
 	round := uint64(r.round)
-	o, e, authentic := l.opener.open(&r.exchange, response, round, int(c.number))
+	var sent *parcel
+	if p := c.pendingFor(round); p != nil {
+		sent = p.parcel
+	}
+	o, e, authentic := l.opener.open(&r.exchange, response, round, int(c.number), sent)
 	if link != core.Datagram && o.Status.Ends() && r.owed[anOutcome] > 0 {
 		r.owed[anOutcome]--
 	}
@@ -232,8 +236,7 @@ func (l *loop) openOutcome(c *client, r *sentRequest, link uint8, response []byt
 	}
 
 	// A real client would wait for ever for the reply to an onion that did not open.
-	p := c.pendingFor(round)
-	l.opener.vouches = o.Status == wire.Replied && (authentic || (p != nil && p.junk))
+	l.opener.vouches = o.Status == wire.Replied && (authentic || (sent != nil && sent.junk))
 	if l.feed(c, link, response, at) && l.event.Done {
 		e.Status = l.event.Outcome.Status
 		l.g.recorder.milestones.delivered(&l.event.Outcome)

@@ -61,10 +61,10 @@ type outcomeOpener struct {
 // Sealed implements core.ReplyKey.
 func (p *outcomeOpener) Sealed(reply *onion.Reply) bool { return p.vouches && *reply == p.last.Reply }
 
-// open opens a response of an Outcome's length. One that is not authentic is returned as a reply that
-// position 1 did not seal, which is what an onion gets that did not open there. The event has no stream or time
-// yet, and is zero if the checker does not need it.
-func (p *outcomeOpener) open(x *wire.Exchange, response []byte, round uint64, client int) (o wire.Outcome, e check.Event, authentic bool) {
+// open opens a response of an Outcome's length. sent is nil if the onion is no longer at hand.
+// A response that is not authentic is returned as a reply that position 1 did not seal, which is what an onion gets
+// that did not open there. The event has no stream or time yet, and is zero if the checker does not need it.
+func (p *outcomeOpener) open(x *wire.Exchange, response []byte, round uint64, client int, sent *parcel) (o wire.Outcome, e check.Event, authentic bool) {
 	o, err := x.OpenOutcome(response, round, func(reply *onion.Reply) bool {
 		if p.client != client || p.last.Round != round || p.last.Reply != *reply {
 			p.client = client
@@ -83,6 +83,10 @@ func (p *outcomeOpener) open(x *wire.Exchange, response []byte, round uint64, cl
 		e.Kind = check.Stalled
 	case o.Status.Ends():
 		e = check.Event{Kind: check.Outcome, Status: o.Status}
+		if sent != nil && o.Status == wire.NotIncluded {
+			o.Shard = sent.shard
+			o.ID = sent.onion.ID(sent.shard)
+		}
 		if p.recorder.proved(new(o)) {
 			e.Marks = check.Proved
 		}
