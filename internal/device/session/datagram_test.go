@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -216,7 +217,7 @@ func TestFallingBackToTLSAndReturning(t *testing.T) {
 	})
 	playDatagrams(t, "no socket", func(s *scenario) {
 		listen := func() (session.Socket, error) { return nil, errors.New("not permitted") }
-		s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, s.Dial), Listen: listen})
+		s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, s.Dial), Listen: listen, Seed: 1})
 		s.wantOutcome(-10, wire.Replied, gw.Latency)
 	})
 }
@@ -243,7 +244,7 @@ func TestAPathThatLosesOnlyLongDatagramsLeadsToTLS(t *testing.T) {
 				socket, err := s.Listen()
 				return narrowSocket{socket, &narrow}, err
 			}
-			s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, s.Dial), Listen: listen})
+			s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, s.Dial), Listen: listen, Seed: 1})
 			s.start()
 			everyRound(s.T, s.Net, s.c, 1, 20)
 			if got := s.c.Status(); got.Datagrams || got.State != session.Connected {
@@ -281,6 +282,7 @@ func TestRenewingATicket(t *testing.T) {
 		}
 	})
 	playBoth(t, "every few hours", func(s *scenario) {
+		effort.SkipUnlessFull(s.T)
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, uint64(4*time.Hour/gw.Period)+1)
 		if got := s.handshakes(); len(got) < 2 || got[1].At.Sub(got[0].At) < 2*time.Hour || len(s.Dials()) > 3 {

@@ -107,7 +107,7 @@ func TestDenialsInANetworkOfTwoGateways(t *testing.T) {
 		for mode, want := range map[gw.Mode]wire.Status{gw.Up: wire.Replied, gw.Down: wire.NotIncluded} {
 			bubble.Test(t, func(t *testing.T) {
 				w := gw.New(t, 2)
-				s := &scenario{t, w, newSession(w, w.Net, 0, datagrams), datagrams}
+				s := &scenario{t, w, newSession(t.Name(), w, w.Net, 0, datagrams), datagrams}
 				s.Takes = func(uint64) (time.Duration, bool) { return 10 * gw.Period, false }
 				s.steal(firstGateway, wire.NotIncluded)
 				s.Set(1, mode)

@@ -3,6 +3,7 @@ package session_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ import (
 // withOwnNetwork gives the scenario's session a Network that only gateways can bring up to date.
 func (s *scenario) withOwnNetwork() *netconf.Network {
 	n := nt.Must(netconf.Parse(s.Net.Text()))
-	s.c = newSession(s.World, n, 0, s.datagrams)
+	s.c = newSession(s.Name(), s.World, n, 0, s.datagrams)
 	return n
 }
 
@@ -50,7 +51,7 @@ func testSpread(t *testing.T, datagrams bool) {
 		var sending sync.WaitGroup
 		for i := range clients {
 			n := nt.Must(netconf.Parse(w.Net.Text()))
-			c := newSession(w, n, i%3, datagrams)
+			c := newSession(fmt.Sprint(i), w, n, i%3, datagrams)
 			all = append(all, c)
 			go c.Run(t.Context())
 			sending.Go(func() { everyRound(t, n, c, 1, from+core.MoveRounds+1) })
@@ -122,7 +123,7 @@ func TestFollowingEditions(t *testing.T) {
 			conn, err := s.Dial(ctx, network, address)
 			return onlyTLS{conn}, err
 		}
-		s.c = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Files: fetch.Plain(n, dial)})
+		s.c = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Files: fetch.Plain(n, dial), Seed: 1})
 		s.Publish(20, func(*netconf.Configuration) {})
 		s.start()
 		if s.at(30); n.Newest().Edition != 2 {

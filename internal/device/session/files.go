@@ -57,7 +57,7 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 	s.mu.Lock()
 	wanted := s.revoked
 	dial := s.cfg.Files
-	if s.fetchesInTLS {
+	if s.failedFetches%3 == 1 { // some firewalls pass only TLS
 		dial = fetch.TLS(s.cfg.Net, dial, wire.FilesALPN)
 	}
 	s.mu.Unlock()
@@ -81,7 +81,7 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 			s.leaveIfRevoked(now, c)
 		}
 		if err != nil || s.revoked.lacking {
-			s.fetchesInTLS = !s.fetchesInTLS // some firewalls pass only TLS
+			s.failedFetches++
 		}
 		s.machine.Fetched(now, edition, s.revoked.lacking)
 	})

@@ -2,6 +2,8 @@ package session_test
 
 import (
 	"context"
+	"flag"
+	"hash/crc32"
 	"net"
 	"slices"
 	"sync"
@@ -29,8 +31,15 @@ type scenario struct {
 	datagrams bool
 }
 
-func newSession(w *gw.World, n *netconf.Network, gateway int, datagrams bool) *session.Session {
-	cfg := session.Config{Net: n, Dial: session.TLS(n, w.Dial), Files: fetch.Plain(n, w.Dial), Gateway: gateway}
+var seeds = flag.Uint64("seeds", 0, "changes the timing of every session")
+
+// seedOf makes a session's timing the same in every run, and different in each subtest.
+func seedOf(name string) uint64 {
+	return uint64(crc32.ChecksumIEEE([]byte(name))) + 1 + *seeds<<32
+}
+
+func newSession(name string, w *gw.World, n *netconf.Network, gateway int, datagrams bool) *session.Session {
+	cfg := session.Config{Net: n, Dial: session.TLS(n, w.Dial), Files: fetch.Plain(n, w.Dial), Gateway: gateway, Seed: seedOf(name)}
 	if datagrams {
 		cfg.Listen = w.Listen
 	}
@@ -41,7 +50,7 @@ func playOn(t *testing.T, name string, datagrams bool, f func(*scenario)) {
 	t.Run(name, func(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			w := gw.New(t, 3)
-			f(&scenario{t, w, newSession(w, w.Net, 0, datagrams), datagrams})
+			f(&scenario{t, w, newSession(t.Name(), w, w.Net, 0, datagrams), datagrams})
 		})
 	})
 }
@@ -375,7 +384,8 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 			s.Greet = func(c *gw.Conn, w *wire.Welcome) bool { return c.Gateway != 0 || greet(c, w) }
 			s.Script = func(c *gw.Conn) bool { return c.Gateway == 0 }
 			s.start()
-			if route, err := s.c.Route(s.Context(), 2); err != nil || route.Round() != 2 || s.c.Status().Gateway == 0 {
+			route, err := s.c.Route(s.Context(), 2)
+			if synctest.Wait(); err != nil || route.Round() != 2 || s.c.Status().Gateway == 0 {
 				s.Errorf("got %v at %+v", err, s.c.Status())
 			}
 		})

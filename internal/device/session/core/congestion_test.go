@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A round commits after this many steps of 10 ms. Each needs one packet to cross the link, so
@@ -138,6 +139,7 @@ func storm(clients, gateways, perSecond, backlog int) (done []time.Duration) {
 }
 
 func TestAStormConverges(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const clients, gateways, perSecond = 100_000, 6, 500
 	ideal := time.Second * clients / gateways / perSecond
 	for _, backlog := range []int{128, 4096, 20_000} {

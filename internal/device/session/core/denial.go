@@ -24,7 +24,8 @@ type denials struct {
 	by       [wire.Expired - wire.Replied]witness // for each status
 	last     witness
 	sentTo   witness
-	inRow    uint8 // since another gateway last showed that it was alive
+	askNext  witness // another gateway that is known to be alive
+	inRow    uint8   // since another gateway last showed that it was alive
 	refused  bool
 	accepted bool
 }
@@ -67,6 +68,11 @@ func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
 		// An old round need not wait for its turn to ask a second gateway.
 		if !m.givesWay(o) {
 			o.due = min(o.due, m.now+minGap)
+		}
+		if m.gateway != gateway && m.misses == 0 {
+			o.askNext = witness(m.gateway + 1)
+		} else if m.backup.is != from && m.backup.unanswered == 0 {
+			o.askNext = m.backup.is
 		}
 		o.doubtAt = min(o.doubtAt, m.now+m.handshakeWait())
 	}

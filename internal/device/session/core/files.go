@@ -2,7 +2,7 @@ package core
 
 // A client fetches the newest edition and the list of revoked gateways once in each run, and again while Answers
 // name an edition that is ahead of the one that it last fetched. It never compares that with an edition that it has
-// stored, which would show which one it has. A fetch that leaves it behind is repeated at the next gateway,
+// stored, which would show which one it has. A fetch that leaves it behind is repeated at another gateway,
 // half as often each time, down to once in twenty periods.
 
 import "time"
@@ -10,21 +10,19 @@ import "time"
 const maxFetchPeriods = 20
 
 type files struct {
-	fetchAt    instant // never if nothing is known to be lacking
-	nextFetch  uint16
-	fetched    uint8 // the low byte of the edition that the last fetch brought
-	fetches    uint8 // since one brought a newer edition, or the list that was wanted
-	hasFetched bool
-	fetching   bool
+	fetchAt            instant // never if nothing is known to be lacking
+	nextFetch          uint16
+	namedBy, lastFetch witness // the gateway that last named a lacking edition, and the one that was last asked
+	fetched            uint8   // the low byte of the edition that the last fetch brought
+	fetches            uint8   // since one brought a newer edition, or the list that was wanted
+	hasFetched         bool
+	fetching           bool
 }
 
 // noteEdition takes the edition of an Answer. While a network seems to be in its first, a run's fetch can wait.
-// The gateway that has named it may be the only one that the client can reach, so it gets every third fetch.
 func (m *Machine) noteEdition(low uint8, gateway uint16) {
 	if (m.hasFetched && int8(low-m.fetched) > 0) || (!m.hasFetched && low != 1) {
-		if m.fetches%3 == 0 {
-			m.nextFetch = gateway
-		}
+		m.namedBy = witness(gateway + 1)
 		m.fetchSoon()
 	}
 }
@@ -50,8 +48,18 @@ func (m *Machine) stepFiles() Action {
 	if !m.reached(m.fetchAt) {
 		return Action{}
 	}
-	a := Action{Kind: Fetch, Gateway: int(m.nextFetch), Until: m.net.Genesis.Add(m.now + m.longestDial())}
-	m.nextFetch = m.next(m.nextFetch)
+
+	// The gateway that has named the edition may be the only one in reach. Every second fetch goes elsewhere, in case it lies.
+	if m.namedBy != 0 && m.namedBy != m.lastFetch {
+		m.lastFetch = m.namedBy
+	} else {
+		if witness(m.nextFetch+1) == m.lastFetch {
+			m.nextFetch = m.next(m.nextFetch)
+		}
+		m.lastFetch = witness(m.nextFetch + 1)
+		m.nextFetch = m.next(m.nextFetch)
+	}
+	a := Action{Kind: Fetch, Gateway: int(m.lastFetch - 1), Until: m.net.Genesis.Add(m.now + m.longestDial())}
 	m.fetchAt = never
 	m.fetching = true
 	increment(&m.fetches)

@@ -181,6 +181,10 @@ func (m *Machine) transmit(o *owed) Action {
 	if len(m.order) > 2 && o.lastDenier() == int(o.gateway) {
 		o.gateway = m.next(o.gateway)
 	}
+	if o.askNext != 0 {
+		o.gateway = uint16(o.askNext - 1)
+		o.askNext = 0
+	}
 	return Action{Kind: Send, Link: Datagram, Message: Claim, Gateway: int(o.gateway), Round: o.round}
 }
 
