@@ -2,7 +2,6 @@ package messenger
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // The source's clock is nine hours ahead, as with a wrong time zone, and so already in the card's
@@ -67,21 +65,12 @@ func TestAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 
 	var seen Status
 	m.run(func(b fixture, _, bob *user) {
-		// These connections present the certificate of the true time.
 		b.rounds(20)
-		early := make(chan net.Conn, 200)
-		for range cap(early) {
-			early <- must(b.Dial(context.Background(), "tcp", "gateway0:443"))
-		}
-		dial := func(context.Context, string, string) (net.Conn, error) {
-			select {
-			case conn := <-early:
-				return messengerBuffered(conn), nil
-			default:
-				return nil, errors.New("the test has run out of connections")
-			}
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			return messengerBuffered(must(b.Dial(ctx, network, address))), nil
 		}
 
+		b.RenewCertificates(-10 * day) // they are those of the true time
 		time.Sleep(10 * 24 * time.Hour)
 		go bob.Run(context.Background(), Transport{Dial: dial})
 		b.rounds(5)
@@ -104,9 +93,10 @@ func TestAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 func TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
 	withFixtureOver(t, true, func(b fixture) {
 		var stale atomic.Bool
-		b.Greet = func(c *gw.Conn) bool {
+		b.Announced = func(round uint64) bool { return round == 1 || !stale.Load() }
+		b.Script = func(c *gw.Conn) bool {
 			if stale.Load() {
-				c.Send(b.Announce(1))
+				c.SayOpen(1)
 			}
 			return stale.Load()
 		}
@@ -149,8 +139,7 @@ func TestReadingWhileTheGatewaysDisputeTheClockErasesNoMessageEarly(t *testing.T
 
 	m.run(func(b fixture, _, bob *user) {
 		open := b.Net.RoundAt(time.Now().Add(8 * time.Hour))
-		b.Greet = func(c *gw.Conn) bool { c.Send(b.Announce(open), b.Announce(open+1)); return true }
-		b.Script = func(c *gw.Conn, f wire.Frame) bool { c.Send(b.Announce(open)); return true }
+		b.stopAt(open)
 		time.Sleep(3 * time.Hour)
 		bob.start()
 		if b.rounds(4); !bob.Status().ClockWrong {

@@ -138,14 +138,14 @@ type spy struct {
 
 func newSpy(b fixture) *spy {
 	s := &spy{b: b, sent: map[onion.Core]bool{}, theirs: map[[onion.MailboxSize]byte]bool{}}
-	b.Script = func(c *gw.Conn, f wire.Frame) bool {
+	b.Script = func(c *gw.Conn) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if !s.closed {
 			s.hostile = append(s.hostile, c.Serial())
 		}
-		if upload, ok := f.(wire.Upload); ok && slices.Contains(s.hostile, c.Serial()) {
-			core, _ := b.Peel(upload)
+		if c.Kind == wire.Upload && slices.Contains(s.hostile, c.Serial()) {
+			core, _ := b.Peel(c.Request)
 			s.theirs[[onion.MailboxSize]byte(core[:])], s.sent[core] = true, true
 		}
 		return false
@@ -163,11 +163,11 @@ func (s *spy) mailboxes() (visits []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var first time.Duration
-	for _, e := range gw.Seen[wire.Upload](s.b.World) {
-		if core, _ := s.b.Peel(e.Frame.(wire.Upload)); s.theirs[[onion.MailboxSize]byte(core[:])] {
+	for _, e := range s.b.Uploads() {
+		if core, _ := s.b.Peel(e.Request); s.theirs[[onion.MailboxSize]byte(core[:])] {
 			// Which of the reporter's offsets Mallory's line has is random, so it is
 			// taken from the first visit. Any later move shows.
-			round := e.Frame.(wire.Upload).Round
+			round := e.Round
 			offset := e.At.Sub(s.b.Net.Opens(round))
 			if e.Datagram {
 				offset -= datagramDelay

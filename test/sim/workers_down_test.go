@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -27,7 +28,7 @@ func afterUnfetchedCommit(t *testing.T, commitsKept int, fail func(w *world, kee
 		w.position1(netconf.Gateway, w.stop)
 
 		time.Sleep(time.Until(w.net.Deadline(1).Add(period / 2)))
-		_, keepers := serversKeepers(w, client.id)
+		_, keepers := serversKeepers(w, client.parcel)
 		w.change(func() { fail(w, keepers) })
 		w.position1(netconf.Gateway, w.start)
 		time.Sleep(period)
@@ -63,9 +64,9 @@ func TestAReplyOutlastsAnOutageOfBothItsWorkers(t *testing.T) {
 		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 
 		w.sleepUntil(kept * period)
-		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.id), wire.Replied)
+		wantStatus(t, "one commit before the expiry", w.claimAnew(1, client.parcel), wire.Replied)
 		w.sleepUntil((kept + 4) * period)
-		wantStatus(t, "after the expiry", w.claimAnew(1, client.id), wire.Expired)
+		wantStatus(t, "after the expiry", w.claimAnew(1, client.parcel), wire.Expired)
 		w.wantNoTables(t, "-1-")
 	})
 }
@@ -179,7 +180,7 @@ func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
 	afterUnfetchedCommit(t, fewCommits, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
 		w.commitOnions(ctx, fewCommits)
 		time.Sleep(2 * period)
-		wantStatus(t, "at the usual time", w.claimAnew(1, client.id), wire.Expired)
+		wantStatus(t, "at the usual time", w.claimAnew(1, client.parcel), wire.Expired)
 	})
 }
 
@@ -188,9 +189,15 @@ func TestOtherFailuresOfWorkersDelayNoExpiry(t *testing.T) {
 func TestTheZeroClaimNeedsNoWorker(t *testing.T) {
 	noFault := func(w *world, _ [2]*node) {}
 	afterUnfetchedCommit(t, 0, noFault, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, _ *sender) {
-		_, keepers := serversKeepers(w, onion.ID{})
+		_, keepers := serversKeepers(w, new(parcel))
 		w.change(func() { stopBoth(w, [2]*node{keepers[0], keepers[1]}) })
 		w.commitOnions(ctx, 27)
-		wantStatus(t, "the zero ID", w.claimAnew(1, onion.ID{}), wire.NotIncluded)
+
+		asking, stop := context.WithTimeout(ctx, period)
+		defer stop()
+		c := w.newSession(session.Config{}, false)
+		w.running.Go(func() { c.Run(asking) })
+		outcome, _ := c.Claim(asking, 1, 0, onion.ID{}, nil)
+		wantStatus(t, "the zero ID", outcome.Status, wire.NotIncluded)
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -115,31 +114,29 @@ func shortRun() workload.Workload {
 	return w
 }
 
-// A client whose probes are lost stays on the connection of its greeting, which must then really exist.
-func TestClientsWithIssuedTicketsFallBackToTLS(t *testing.T) {
+// An issued ticket would make a client wait for datagrams that a handshake would have shown to be lost.
+func TestClientsWhoseDatagramsAreLostUseTLS(t *testing.T) {
 	w := shortRun()
 	w.TLSShare = 0
 	w.RealHandshakes = 0.01
 	w.ClientsLink.Loss = 1
 	r := play(t, w)
-	if r.Violations > 0 || r.RepliesChecked != w.Clients*w.Rounds || r.RealShare > 0.02 {
-		t.Error("every client must get its replies over TLS, nearly all with an issued ticket")
+	if r.Violations > 0 || r.RepliesChecked != w.Clients*w.Rounds || r.RealShare < 1 {
+		t.Error("every client must get its replies over TLS, and none may have an issued ticket")
 	}
 }
 
 func TestClientBytesAreThoseOfTheProtocol(t *testing.T) {
 	const udpHeaders, tcpHeaders = 28, 52
-	receipt := ticket.ResponseOverhead + wire.Size(wire.Accepted{}) + wire.Size(wire.Ticket{}) + wire.Size(wire.Announce{})
-	outcome := ticket.ResponseOverhead + wire.Size(wire.Outcome{})
-	datagram := wire.UploadDatagram + receipt + wire.HedgeDatagram + 2*outcome + 5*udpHeaders
-	tls := ticket.RequestOverhead + wire.Size(wire.Upload{}) + receipt + outcome + 3*tcpHeaders
+	datagram := wire.LongDatagram4 + wire.AnswerSize + wire.ShortDatagram + 2*wire.OutcomeSize + 5*udpHeaders
+	tls := wire.LongSize + wire.AnswerSize + wire.OutcomeSize + 3*(wire.PrefixSize+tcpHeaders)
 
 	w := shortRun()
 	w.Period = 10 * time.Second
 	w.Rounds = 1 // so that counting the warm-up or the handshakes too would at least double a figure
 	got := play(t, w).Bytes
 
-	// A slow round adds claims. Over TLS there are always some, and acknowledgements.
+	// A slow round adds claims. Over TLS there are also records' headers, and acknowledgements.
 	if int(got.Datagram) < datagram || int(got.Datagram) >= 2*datagram {
 		t.Errorf("a datagram client used %d bytes, and a calm round takes %d", got.Datagram, datagram)
 	}

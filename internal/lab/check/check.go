@@ -8,6 +8,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"time"
 
@@ -28,18 +29,21 @@ const (
 	Forgotten        ViolationKind = "forgotten"            // a reply that came after its client had dropped the keys
 	Split            ViolationKind = "split outcome"        // one round ended in two ways, for one client or for two
 	NoOutcome        ViolationKind = "no outcome"           // an accepted onion never learnt its fate
-	NeverTold        ViolationKind = "never told"           // nor did one that was neither accepted nor finally refused
+	NeverTold        ViolationKind = "never told"           // nor did one that was sent, and not accepted
 	NothingChecked   ViolationKind = "nothing checked"      // no client had a reply in any measured round
 	WronglyExpired   ViolationKind = "wrongly expired"      // "expired" for a round that no client saw commit
 	LeftOut          ViolationKind = "left out"             // an accepted onion was not in its committed round
 	LateAccepted     ViolationKind = "late accepted"        // an onion first sent after the deadline was taken
-	RefusedIncluded  ViolationKind = "refused included"     // an onion was refused for good, yet taken
+	HastyDenial      ViolationKind = "hasty denial"         // the application was given a denial that had no proof and no second gateway
+	Unconfirmed      ViolationKind = "unconfirmed"          // one gateway denied a reply without proof, and no second ever answered
+	OffTimetable     ViolationKind = "off timetable"        // the client library sent more in a period than the timetable allows
+	Amplified        ViolationKind = "amplified"            // an address got a datagram that it had not paid for
 	Stray            ViolationKind = "stray"                // an answer to a client, or on a connection, that had sent nothing
-	BadAccepted      ViolationKind = "bad accepted"         // a frame that must be refused was taken, or refused for another reason
+	BadAccepted      ViolationKind = "bad accepted"         // a message that must be refused was taken, or refused for another reason
 	JunkOpened       ViolationKind = "junk opened"          // the reply to a bad onion did not fail at the bad layer
 	Undelivered      ViolationKind = "undelivered"          // an outcome reached the client library, and not the application
 	OverCapacity     ViolationKind = "over capacity"        // a round took more onions than the gateways may admit in a flood
-	FullWithoutFlood ViolationKind = "full without a flood" // an upload was refused as full in a round that had no flood
+	FullWithoutFlood ViolationKind = "full without a flood" // an upload was refused as full, or lost a draw, in a round that had no flood
 )
 
 // A Violation is one broken promise, as one client saw it.
@@ -95,8 +99,10 @@ type Report struct {
 	ByKind map[ViolationKind]int
 	// Overflows is how many datagrams were dropped because a generator read too slowly.
 	Overflows int
-	Counters  map[Counter]int64
-	Examples  []Violation // the first few of each kind
+	// Unpaid is how many datagrams no request had paid for. They are violations, unless Run.MayDuplicate.
+	Unpaid   int
+	Counters map[Counter]int64
+	Examples []Violation // the first few of each kind
 }
 
 // Violations counts the violations of all kinds.
@@ -127,6 +133,7 @@ func (r *Report) AddBetween(b ViolationKind, round uint64, piece string) {
 // A Run says what a record covers.
 type Run struct {
 	Clients     int
+	Gateways    int // the fewest that the network had
 	First, Last uint64
 	Deadline    func(round uint64) time.Time
 	// Grace is how far position 1's clock may be behind the record's, and so how late an upload may be.
@@ -137,12 +144,17 @@ type Run struct {
 	MaxUploads func(round uint64) int
 	// Flooded, if set, says in which rounds a gateway may refuse an upload as full.
 	Flooded func(round uint64) bool
+	// FaultFree says that the test bed disturbed no server.
+	FaultFree bool
 	// Committed, if set, says which rounds position 1's ledger is known to have committed. Their
 	// clients are owed replies, whatever the gateways told them.
 	Committed func(round uint64) bool
 	// Sending, if set, says in which measured rounds clients should send. At least one of those
 	// rounds must have a reply, or the run has shown nothing.
 	Sending func(round uint64) bool
+	// MayDuplicate says that a real network lay between the clients and the gateways. It can copy a
+	// datagram, which then looks unpaid for.
+	MayDuplicate bool
 }
 
 // maxInMemory bounds the clients of all the rounds that are checked at once, and so the memory, to about 6 GB.
@@ -153,24 +165,14 @@ func Check(run Run, record Record) (*Report, error) {
 	c := newChecker(run)
 	c.fakes = map[Digest]uint64{}
 	c.lastIn = make([]uint64, run.Clients)
+	if err := c.readOutside(run, record); err != nil {
+		return nil, err
+	}
 	if err := c.checkRounds(run, record); err != nil {
 		return nil, err
 	}
+	c.requests.judge(&c.Report, math.MaxInt64)
 	c.checkSomeReply(run)
-	for e, err := range record(0) {
-		if err != nil {
-			return nil, err
-		}
-		if e.Kind == Accepted || e.Kind == Outcome {
-			c.add(Stray, 0, e.Client)
-		}
-		if e.Kind == Overflowed {
-			c.Overflows += int(e.At)
-		}
-		if e.Kind == Counted {
-			c.Counters[Counter(e.Gateway)] += e.At
-		}
-	}
 	if err := c.trace(run, record); err != nil {
 		return nil, err
 	}
@@ -178,6 +180,30 @@ func Check(run Run, record Record) (*Report, error) {
 		return nil, err
 	}
 	return &c.Report, nil
+}
+
+// readOutside reads round 0.
+func (c *checker) readOutside(run Run, record Record) error {
+	for e, err := range record(0) {
+		if err != nil {
+			return err
+		}
+		c.requests.add(0, e)
+		switch e.Kind {
+		case Accepted, Outcome:
+			c.add(Stray, 0, e.Client)
+		case Overflowed:
+			c.Overflows += int(e.At)
+		case Counted:
+			c.Counters[Counter(e.Gateway)] += e.At
+		case Unpaid:
+			c.Unpaid++
+			if !run.MayDuplicate {
+				c.add(Amplified, uint64(c.requests.periodOf(e.At)), e.Client)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRounds gives each of a few rounds at a time to a checker of its own. What depends on earlier rounds
@@ -221,6 +247,8 @@ func (c *checker) conclude(part *checker, r Round, deadline int64) {
 	part.countIncluded(&r, deadline)
 	part.checkBoard(&r, deadline)
 	c.Rounds = append(c.Rounds, r)
+	c.requests.merge(part.requests)
+	c.requests.judge(&c.Report, int64(r.Round)-keysAhead)
 
 	for _, v := range part.Examples {
 		c.note(v)
@@ -237,6 +265,9 @@ func (c *checker) conclude(part *checker, r Round, deadline int64) {
 func newChecker(run Run) *checker {
 	return &checker{
 		Report:     Report{ByKind: map[ViolationKind]int{}, Counters: map[Counter]int64{}},
+		requests:   newRequestCounts(run),
+		gateways:   run.Gateways,
+		faultFree:  run.FaultFree,
 		grace:      int64(run.Grace),
 		wrong:      map[Digest][]Violation{},
 		maxFakes:   run.MaxFakes,
@@ -248,12 +279,15 @@ func newChecker(run Run) *checker {
 
 type checker struct {
 	Report
-	grace   int64
-	clients []client        // of the current round
-	asked   map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first two
+	grace    int64
+	gateways int
+	clients  []client        // of the current round
+	asked    map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first two
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation
+
+	requests requestCounts
 
 	reading  reading
 	fakes    map[Digest]uint64 // the boxes that no client of their round sent, and that round
@@ -261,6 +295,7 @@ type checker struct {
 
 	maxUploads func(round uint64) int
 	flooded    func(round uint64) bool
+	faultFree  bool
 	committed  func(round uint64) bool
 	lastIn     []uint64 // by client, the last round that took its onion
 }

@@ -49,7 +49,7 @@ func TestOnlyAFloodExcusesARefusalAsFull(t *testing.T) {
 	s.drop(alone, Accepted)
 	s.tell(alone, wire.NotIncluded, Digest{})
 	// The refusal comes at the deadline, after the hedged claim.
-	s.add(2, Event{Kind: Claimed, Client: alone, Gateway: 1}, Event{Kind: Refused, Client: alone, Reason: wire.Full})
+	s.add(2, Event{Kind: Claimed, Client: alone, Gateway: 1}, Event{Kind: Refused, Client: alone, Status: wire.Full})
 
 	for _, floodedRound := range []uint64{1, 2} {
 		withFlood := run
@@ -64,6 +64,24 @@ func TestOnlyAFloodExcusesARefusalAsFull(t *testing.T) {
 			t.Errorf("with a flood in round %d, got %v and %+v", floodedRound, report.Examples, report.Rounds[1])
 		}
 	}
+}
+
+func TestOnlyAFloodOrAFaultExcusesALostDraw(t *testing.T) {
+	s := correctRun()
+	s.event(alone, Accepted).Kind = Entered
+	s.tell(alone, wire.NotIncluded, Digest{})
+	s.event(alice, Accepted).Kind = Entered // and wins
+	if r := s.check(t).Rounds[1]; r.Refused != 1 || r.Accepted != 7 {
+		t.Errorf("got %+v", r)
+	}
+
+	calm := run
+	calm.FaultFree = true
+	flooded := calm
+	flooded.Flooded = func(uint64) bool { return true }
+	expect(t, "with a fault", run, s, nil)
+	expect(t, "with a flood", flooded, s, nil)
+	expect(t, "with neither", calm, s, map[ViolationKind]int{FullWithoutFlood: 1})
 }
 
 func TestTheSecondGatewaysOutcomeMustEqualTheFirst(t *testing.T) {

@@ -53,6 +53,11 @@ func transit(link workload.ClientsLink, buffer *[2]time.Duration) []time.Duratio
 	return delays
 }
 
+// losesRoundTrip draws whether a datagram or its response is lost.
+func losesRoundTrip(link workload.ClientsLink) bool {
+	return min(rand.Float64(), rand.Float64()) < link.Loss
+}
+
 // longestDelay is the most that the link adds to a write, in any round.
 func longestDelay(w workload.Workload) time.Duration {
 	return time.Duration(w.Most(func(t workload.Traffic) float64 { return float64(t.ClientsLink.Delay + t.ClientsLink.Jitter) }))
@@ -60,11 +65,11 @@ func longestDelay(w workload.Workload) time.Duration {
 
 // HandshakeDelay is the most that the link adds to a new client's wait for its ticket.
 func HandshakeDelay(w workload.Workload) time.Duration {
-	const crossings = 8 // TCP, TLS and the greeting take six, and a first datagram and its answer two
+	const crossings = 8 // TCP, TLS and the Greeting take six, and a question for keys two
 	return crossings * longestDelay(w)
 }
 
-// ConnectTime is the least time over which the generators can start so many clients. Each
+// ConnectTime is the least time over which the generators can start so many TLS clients. Each
 // handshake holds an open file for as long as the link delays it.
 func ConnectTime(w workload.Workload, clients, generators int) time.Duration {
 	spareFiles := max(maxFiles*generators-w.Sockets(), 1)

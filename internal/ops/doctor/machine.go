@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/node"
 )
@@ -111,7 +112,7 @@ func timeSync(folder durable.Folder) (time.Duration, error) {
 func (r *Report) machine(root fs.FS, n *config.Node) {
 	if n.ID.Role == netconf.Worker || n.ID.Role == "" {
 		x := cpu.X86
-		r.processor(x.HasAVX2 && x.HasFMA, x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512IFMA)
+		r.processor(x.HasAVX2 && x.HasFMA, x.HasAVX512F && x.HasAVX512DQ, x.HasAVX512IFMA)
 	}
 	if runtime.GOOS != "linux" {
 		r.add("kernel", Warn, "run servers on Linux", "file limit, swap and core dumps not checked on %s", runtime.GOOS)
@@ -122,18 +123,21 @@ func (r *Report) machine(root fs.FS, n *config.Node) {
 	r.coreDumps(root)
 	if n.ID.Role == netconf.Gateway {
 		r.udpBuffer(root)
+		r.tlsMemory(root, n.Net.Current())
 	}
 	if n.PaceMbit > 0 {
 		r.longLinks(root, int(n.PaceMbit))
 	}
 }
 
-func (r *Report) processor(avx2, ifma bool) {
+func (r *Report) processor(avx2, avx512, ifma bool) {
 	level := Warn
 	path := "neither AVX2 nor AVX-512 IFMA: the slowest path, not measured at full size"
-	if avx2 && ifma {
+	if avx2 && avx512 && ifma {
 		level = OK
 		path = "AVX-512 IFMA"
+	} else if avx2 && avx512 {
+		path = "AVX-512 but no IFMA: X25519 takes nearly twice as long"
 	} else if avx2 {
 		path = "AVX2 but no AVX-512 IFMA: a round takes about half as much CPU again"
 	}
@@ -148,11 +152,31 @@ func (r *Report) files(limit int, n *config.Node) {
 	}
 	advice := "raise the hard limit (LimitNOFILE in the unit)"
 	if n.ID.Role == netconf.Gateway {
-		e := n.Net.Current()
-		need += e.Capacity / len(e.Serving(1, netconf.Gateway)) / 4
-		advice += ", or add gateways: each TLS client takes a file, and this allows for a quarter of all clients"
+		clients := tlsClients(n.Net.Current())
+		need += clients + files.Share(clients)
+		advice += ", or add gateways: each TLS client takes a file, and half of all clients may need TLS at once if a country blocks UDP"
 	}
 	r.add("files", grade(limit < need, limit < least), advice, "the limit is %d open files; with the network full it wants %d", limit, need)
+}
+
+// tlsClients is how many TLS clients each gateway should have room for.
+func tlsClients(e *netconf.Edition) int { return e.Capacity / len(e.Serving(1, netconf.Gateway)) / 2 }
+
+// tlsMemory checks that a gateway's TLS clients would leave half of the machine's memory to everything else.
+func (r *Report) tlsMemory(root fs.FS, e *netconf.Edition) {
+	const kilobytesEach = 16 // in the process and in the kernel; see journal/tcp-port.md
+	const advice = "add memory or gateways: half of all clients may need TLS at once if a country blocks UDP"
+	var total int
+	text, err := read(root, "proc/meminfo")
+	if err == nil {
+		_, err = fmt.Sscanf(text, "MemTotal: %d kB", &total)
+	}
+	if err != nil {
+		r.add("memory", Warn, advice, "not checked: %v", err)
+		return
+	}
+	need := tlsClients(e) * kilobytesEach
+	r.add("memory", grade(need > total/2, false), advice, "the machine has %d MiB; with the network full, TLS clients may take %d", total>>10, need>>10)
 }
 
 func read(root fs.FS, name string) (string, error) {

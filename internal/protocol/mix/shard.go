@@ -24,6 +24,7 @@ type Shard struct {
 	memory    *arena.Arena
 	round     *Round
 	index     int
+	opener    *onion.Opener
 	noise     []byte
 	noiseTags []tag
 
@@ -41,7 +42,7 @@ type Shard struct {
 
 // NewShard makes the shard's part of the noise, so that no shard can exist without it.
 func (r *Round) NewShard(index int) *Shard {
-	s := &Shard{round: r, index: index, noise: r.makeNoise(index)}
+	s := &Shard{round: r, index: index, opener: r.opener.In(index), noise: r.makeNoise(index)}
 	size := r.resultSize()
 	s.Digester = new(Digester)
 	s.memory = r.Memory
@@ -128,7 +129,7 @@ func (s *Shard) open(from, to int) {
 	}
 	in := r.inputSize()
 	out := r.resultSize()
-	r.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
+	s.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
 	r.tag(s.tags[from:to], s.results[from*out:], func(k int) bool { return s.opened[from+k] })
 
 	var junk hmac16.MAC
@@ -463,7 +464,7 @@ func (p *Peeled) RepliesInto(where func(k int) []byte, back [][]byte, replies Ma
 		var sealed [onion.Batch * onion.ReplySize]byte
 		for ; from < to; from += onion.Batch {
 			keys := p.keys[from:min(from+onion.Batch, to)]
-			onion.SealReplies(sealed[:], keys, func(k int) []byte { return answer(from + k) })
+			onion.SealReplies(sealed[:], s.Position, keys, func(k int) []byte { return answer(from + k) })
 			for k := range keys {
 				copy(where(from+k), item(sealed[:], size, k))
 			}

@@ -1,145 +1,125 @@
 package ticket
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"testing"
 )
 
-var (
-	sealing  = SealingKey{ID: KeyID{1, 2, 3, 4}, Secret: [32]byte{5}}
-	contents = Contents{
-		Key: ClientKey{6}, Serial: Serial{7}, Prefix: 8, Handshake: 9, Issued: 10, Accepted: 11,
-	}
-)
+func issuer(secret byte) *Issuer {
+	return NewEpoch(258, &Secret{secret}).Issuer(rand.NewChaCha8([32]byte{}))
+}
 
-func TestATicketOpensOnlyWholeAndUnderItsKey(t *testing.T) {
-	sealed := sealing.Seal(&contents)
-	if got, err := sealing.Open(&sealed); err != nil || got != contents {
-		t.Fatalf("got %+v, %v", got, err)
-	}
-	if again := sealing.Seal(&contents); bytes.Equal(again[4:12], sealed[4:12]) {
-		t.Error("two tickets share a nonce")
-	}
-
-	for i := range sealed {
-		changed := sealed
-		changed[i] ^= 1
-		if _, err := sealing.Open(&changed); !errors.Is(err, ErrInvalid) {
-			t.Errorf("with byte %d changed: %v", i, err)
+func TestAnyGatewayReadsWhatAnotherIssued(t *testing.T) {
+	// The handshakes lie on both sides of a multiple of 2^24.
+	const open = 3<<24 + 5
+	r := rand.New(rand.NewPCG(1, 2))
+	for n := range 2*lanes + 2 {
+		states := make([]State, n)
+		for k := range states {
+			states[k] = State{Serial: Serial(r.Uint64()), Prefix: Prefix(r.Uint64N(1 << 48)), Handshake: open + 2 - r.Uint64N(30_000)}
+			if k%3 > 0 {
+				states[k].Accepted = states[k].Handshake + uint64(k%3-1)*65_534
+			}
 		}
-	}
-	foreign := SealingKey{ID: sealing.ID}
-	if _, err := foreign.Open(&sealed); !errors.Is(err, ErrInvalid) {
-		t.Errorf("under another key: %v", err)
+		given, tickets := make([]Credential, n), make([]Ticket, n)
+		issuer(1).Issue(given, states)
+		for k := range given {
+			tickets[k] = given[k].Ticket
+		}
+
+		keys, read := make([]ClientKey, n), make([]State, n)
+		other := issuer(1)
+		other.Keys(keys, tickets)
+		other.Read(read, tickets, open)
+		for k := range states {
+			if read[k] != states[k] || keys[k] != given[k].Key || tickets[k].Epoch() != 2 {
+				t.Fatalf("ticket %d of %d: issued %+v, and read %+v", k, n, states[k], read[k])
+			}
+		}
 	}
 }
 
-func TestADatagramIsForOneGatewayAndOneDirection(t *testing.T) {
-	const gateway = 3
-	sealed := sealing.Seal(&contents)
-	key := &contents.Key
-	request := AppendRequest(nil, &sealed, key, gateway, RequestID{1}, []byte("frame"), 300)
-	response := AppendResponse(nil, key, gateway, RequestID{1}, make([]byte, 260))
-	openRequest := func(b []byte, gateway int) error {
-		_, _, err := OpenRequest(slices.Clone(b), key, gateway)
-		return err
+func TestAnAcceptedRoundThatDoesNotFitIsForgotten(t *testing.T) {
+	for _, accepted := range []uint64{99, 100 + 65_535, 100 + 65_536} {
+		b := make([]byte, stateSize)
+		(&State{Handshake: 100, Accepted: accepted}).put(b)
+		if got := parseState(b, 100); got != (State{Handshake: 100}) {
+			t.Errorf("round %d was read as %+v", accepted, got)
+		}
 	}
-	openResponse := func(b []byte, gateway int) error {
-		_, err := OpenResponse(slices.Clone(b), key, gateway)
-		return err
-	}
+}
 
-	if err := errors.Join(openRequest(request, gateway), openResponse(response, gateway)); err != nil {
-		t.Fatal(err)
+// A ticket has no tag, so this is all that protects its state.
+func TestAChangedTicketOrAnotherEpochGivesAnotherKey(t *testing.T) {
+	given := make([]Credential, 2)
+	issuer(1).Issue(given, make([]State, 2))
+	tickets := []Ticket{given[1].Ticket}
+	for bit := range 8 * Size {
+		changed := given[0].Ticket
+		changed[bit/8] ^= 1 << (bit % 8)
+		tickets = append(tickets, changed)
 	}
-	reissued := sealing.Seal(&contents)
-	for name, err := range map[string]error{
-		"a request at another gateway":    openRequest(request, gateway+1),
-		"a response from another gateway": openResponse(response, gateway+1),
-		"a reflected request":             openResponse(request[Size:], gateway),
-		"a reflected response":            openRequest(slices.Concat(sealed[:], response), gateway),
-		"a request with another ticket":   openRequest(slices.Concat(reissued[:], request[Size:]), gateway),
-		"a truncated request":             openRequest(request[:len(request)-1], gateway),
-		"an oversized request":            openRequest(append(slices.Clone(request), 0), gateway),
-		"a response with another ID":      openResponse(slices.Concat([]byte{2}, response[1:]), gateway),
-	} {
-		if !errors.Is(err, ErrInvalid) {
-			t.Errorf("%s: %v", name, err)
+	keys := make([]ClientKey, len(tickets)+1)
+	issuer(1).Keys(keys, tickets)
+	issuer(2).Keys(keys[len(tickets):], []Ticket{given[0].Ticket})
+
+	seen := map[ClientKey]bool{given[0].Key: true}
+	for k, key := range keys {
+		if seen[key] {
+			t.Fatalf("key %d is not new", k)
+		}
+		seen[key] = true
+	}
+}
+
+func TestTicketsOfOneChainLookUnrelated(t *testing.T) {
+	given, states := make([]Credential, 4000), make([]State, 4000)
+	issuer(1).Issue(given, states)
+	for bit := 8; bit < 8*Size; bit++ {
+		set := 0
+		for _, c := range given {
+			set += int(c.Ticket[bit/8] >> (bit % 8) & 1)
+		}
+		if set < 1800 || set > 2200 {
+			t.Errorf("bit %d is set in %d of %d tickets", bit, set, len(given))
+		}
+	}
+}
+
+func TestACookieBindsItsAddressGatewayRoundAndEpoch(t *testing.T) {
+	e := NewEpoch(1, &Secret{1})
+	a, b := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	c := e.Cookie(a, 3, 70_000)
+	if c.Round() != 70_000 || c != e.Cookie(netip.AddrFrom16(a.As16()), 3, c.Round()) {
+		t.Error("the cookie cannot be made again")
+	}
+	for k, other := range []Cookie{e.Cookie(b, 3, 70_000), e.Cookie(a, 4, 70_000), e.Cookie(a, 3, 70_001), NewEpoch(1, &Secret{2}).Cookie(a, 3, 70_000)} {
+		if [12]byte(other[4:]) == [12]byte(c[4:]) {
+			t.Errorf("cookie %d has the same MAC", k)
 		}
 	}
 }
 
 func TestPrefixes(t *testing.T) {
-	for _, c := range []struct {
-		a, b string
-		same bool
-	}{
-		{"192.0.2.1", "192.0.2.255", true},
-		{"192.0.2.1", "::ffff:192.0.2.7", true},
-		{"192.0.2.1", "192.0.3.1", false},
-		{"2001:db8::1", "2001:db8:ff:ffff::1", true},
-		{"2001:db8::1", "2001:db8:100::1", false},
-		{"192.0.2.1", "0:c000:200::", false},
-	} {
-		if same := PrefixOf(netip.MustParseAddr(c.a)) == PrefixOf(netip.MustParseAddr(c.b)); same != c.same {
-			t.Errorf("%s and %s share a prefix: %v", c.a, c.b, same)
+	of := func(s string) Prefix { return PrefixOf(netip.MustParseAddr(s)) }
+	same := [][]string{{"192.0.2.1", "192.0.2.255", "::ffff:192.0.2.7"}, {"192.0.3.1"}, {"2001:db8:100::1", "2001:db8:1ff::2"}, {"2001:db8:200::1"}, {"0:c0:200::"}}
+	seen := map[Prefix]bool{PrefixOf(netip.Addr{}): true}
+	for _, group := range same {
+		for _, address := range group {
+			if of(address) != of(group[0]) || seen[of(address)] {
+				t.Errorf("%s has the wrong prefix", address)
+			}
 		}
+		seen[of(group[0])] = true
 	}
 }
 
-func TestKeysAreNotPrinted(t *testing.T) {
-	if got := fmt.Sprintf("%v %x", sealing, contents.Key); got != "[redacted] [redacted]" {
-		t.Errorf("got %s", got)
-	}
-}
-
-// Only the datagrams that were sealed open, and they open to what was sealed.
-func FuzzDatagram(f *testing.F) {
-	frame := []byte("frame")
-	sealed := sealing.Seal(&contents)
-	f.Add(AppendRequest(nil, &sealed, &contents.Key, 0, RequestID{}, frame, 300))
-	f.Add(AppendResponse(nil, &contents.Key, 0, RequestID{}, frame))
-
-	f.Fuzz(func(t *testing.T, datagram []byte) {
-		frames, err := OpenResponse(slices.Clone(datagram), &contents.Key, 0)
-		if err == nil && !bytes.Equal(frames, frame) {
-			t.Fatalf("a forged response opened to %q", frames)
-		}
-
-		shown, err := TicketOf(datagram)
-		if err != nil {
-			return
-		}
-		got, err := sealing.Open(shown)
-		if err != nil {
-			return
-		}
-		_, padded, err := OpenRequest(slices.Clone(datagram), &got.Key, 0)
-		if got != contents || (err == nil && !bytes.Equal(bytes.TrimRight(padded, "\x00"), frame)) {
-			t.Fatalf("a forged request opened to %+v and %q", got, padded)
-		}
-	})
-}
-
-// BenchmarkRound is the cryptography that one client costs a gateway in one round.
-func BenchmarkRound(b *testing.B) {
-	sealed := sealing.Seal(&contents)
-	request := AppendRequest(nil, &sealed, &contents.Key, 0, RequestID{}, nil, 920)
-	in := make([]byte, len(request))
-	out := make([]byte, 0, MaxSize)
-	frames := make([]byte, 535)
-	b.ReportAllocs()
-	for b.Loop() {
-		copy(in, request)
-		c, _ := sealing.Open((*Ticket)(in))
-		id, _, _ := OpenRequest(in, &c.Key, 0)
-		sealed = sealing.Seal(&c)
-		AppendResponse(out, &c.Key, 0, id, frames)
-		AppendResponse(out, &c.Key, 0, id, frames[:156])
-		AppendResponse(out, &c.Key, 0, id, frames[:156])
+func TestSecretsAreNotPrinted(t *testing.T) {
+	e := NewEpoch(7, &Secret{0xab})
+	text := fmt.Sprintf("%v %x %+v %#v %v", Secret{0xab}, ClientKey{0xab}, e, *e, Credential{Key: ClientKey{0xab}}.Key)
+	if want := "[redacted] [redacted] epoch 7 epoch 7 [redacted]"; text != want {
+		t.Errorf("got %q", text)
 	}
 }

@@ -18,6 +18,9 @@ var (
 	operators = Caller{netconf.Operator, Own}
 )
 
+// MaxExclusions is the most IDs in one call of Exclusions.
+const MaxExclusions = 512
+
 // Each definition gives the path, the longest body, the longest answer and the callers.
 
 // Served by position 1's workers, in package entry: uploads on their way in.
@@ -54,7 +57,7 @@ const MaxFiller = 16 << 20
 var (
 	Keep     = define[ShardArgs]("/keep/{round}/{shard}", 0, board.EntrySize, replicas)
 	Table    = define[ShardArgs]("/table/{round}/{shard}", 0, Varies, workers)
-	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
+	Lookup   = define[ShardArgs]("/lookup/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways, replicas)
 	Prefetch = define[ShardArgs]("/prefetch/{round}/{shard}", intake.MaxLookup*intake.IDSize, Varies, gateways)
 	Leaf     = define[LeafArgs]("/leaf/{round}/{page}/{leaf}", 0, board.LeafSize, gateways)
 
@@ -71,18 +74,21 @@ const maxCommits = 2 << 20
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Poll      = define[None]("/poll", 0, 256+MaxBulletin*3/2+2*record.MaxTicketKeys*record.TicketKeySize, replicas, workers, gateways, operators)
-	Offer     = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
-	Signature = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
-	Secret    = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
-	Share     = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
-	Commits   = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
-	Summary   = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
-	Accepted  = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
-	Reached   = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
-	LeftOut   = define[uint64]("/leftout/{round}", 4, 0, gateways)
-	Rejoin    = define[None]("/rejoin", 64<<10, 64<<10, replicas)
-	Leader    = define[None]("/leader", 0, 0, operators)
+	Poll       = define[None]("/poll", 0, 256+MaxBulletin*3/2+record.MaxEpochs*TicketKeySize*4/3+64, replicas, workers, gateways, operators)
+	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
+	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
+	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
+	Share      = define[uint64]("/share/{round}", len(mix.Digest{})+MaxSecretShare, MaxSecretShare, replicas)
+	EpochShare = define[uint64]("/epochshare/{round}", len(mix.Digest{})+8+MaxSecretShare, MaxSecretShare, replicas)
+	Commits    = define[uint64]("/commits/{round}", 0, maxCommits, workers, gateways)
+	Summary    = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
+	Expiry     = define[None]("/expiry", 0, 512, gateways)
+	Exclusions = define[ShardArgs]("/exclusions/{round}/{shard}", MaxExclusions*intake.IDSize, MaxExclusions*len(netconf.Signature{}), gateways)
+	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
+	Reached    = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
+	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
+	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
+	Leader     = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
 	// position's renewed certificates in under 1.6 MB.
@@ -175,7 +181,12 @@ type PollAnswer struct {
 	// Bulletin is only for gateways, and is left out unless it says that a worker cannot work.
 	Bulletin Bulletin `json:",omitempty"`
 
-	// These are secret. Only position 1 has them, and a stale replica sends neither.
-	TicketKeys []byte `json:",omitempty"` // only for gateways; see record.EncodeTicketKeys
-	Salts      []byte `json:",omitempty"` // only for replicas; the keys derive from them
+	// Shed is only for gateways. It is wire.Everybody less the position's share.
+	Shed uint8 `json:",omitempty"`
+
+	// Reserved is only for gateways. It is the open round, if that has reserve logs.
+	Reserved uint64 `json:",omitempty"`
+
+	// TicketKeys is secret, and only for gateways; see EncodeTicketKeys. A stale replica sends none.
+	TicketKeys []byte `json:",omitempty"`
 }

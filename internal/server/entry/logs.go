@@ -200,11 +200,7 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 	if local.head != r.Self {
 		return nil, rpc.ErrConflict
 	}
-	assignment, err := worker.Fetch(r.Round, record.Intake).Wait(ctx)
-	if err != nil {
-		return nil, err // the round has ended since the log was found
-	}
-	if !assignment.Admits(args.Log, req.Body) {
+	if len(req.Body)%onion.Size != 0 {
 		return nil, rpc.ErrBadRequest
 	}
 	r.monitor(local.tail)
@@ -347,7 +343,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 
 // indexer is used first by PeelEarly, and then by index.
 func (r *round) indexer(i int) *intake.Indexer {
-	x, _ := r.indexers.LoadOrStore(i, &intake.Indexer{Memory: r.Memory})
+	x, _ := r.indexers.LoadOrStore(i, &intake.Indexer{Shard: i, Memory: r.Memory})
 	return x.(*intake.Indexer)
 }
 

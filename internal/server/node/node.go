@@ -30,6 +30,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
+	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 	"github.com/harborline/deaddrop/internal/server/gateway/udp"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
@@ -190,6 +191,10 @@ func (s server) runWorker(ctx context.Context) error {
 	if err := durable.Tidy(durable.Dir(s.cfg.Data), entry.ProbeFile); err != nil {
 		s.log.Warn("could not remove old files", "err", err)
 	}
+	if err := entry.ConvertTables(ctx, durable.Dir(s.cfg.Data), s.log); err != nil {
+		return err
+	}
+
 	var boot [8]byte
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
@@ -208,8 +213,8 @@ func (s server) runWorker(ctx context.Context) error {
 }
 
 func (s server) runGateway(stop context.Context) error {
-	position := relay.New(s.cfg.Net, s.client)
-	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net.Schedule)
+	position := relay.New(s.cfg.Net, s.cfg.ID, s.client)
+	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net)
 
 	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
@@ -220,7 +225,7 @@ func (s server) runGateway(stop context.Context) error {
 	files := openFileLimit()
 	reserve := min(files/2, 256+16*len(s.cfg.Net.Newest().Positions[0].Workers))
 	cfg := gateway.Config{
-		Net: s.cfg.Net, Relay: position, TLS: gateway.WithholdExpired(s.cfg.Present(gateway.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
+		Net: s.cfg.Net, Relay: position, TLS: streams.WithholdExpired(s.cfg.Present(streams.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
 		Sync:           s.follower.Sync,
 		Sockets:        sockets,
 		Writes:         int(s.cfg.PaceWrites),
@@ -230,7 +235,7 @@ func (s server) runGateway(stop context.Context) error {
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
 		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
 		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,
-		ProcessorTime:  processorTime,
+		Processors:     processors{},
 		Stop:           stop.Done(),
 		MaxConns:       files - reserve,
 		Handshakes:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds

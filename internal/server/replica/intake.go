@@ -20,6 +20,7 @@ import (
 type intakeState struct {
 	mu           sync.Mutex
 	stuck        uint64 // the latest round in which a gateway found a shard that accepts nothing
+	reserved     uint64 // the latest round that has reserve logs
 	uploads      int    // how many onions the last input record counted
 	leftOut      uint64 // uploads that gateways admitted in time, but that missed their rounds
 	leftOutRound uint64 // the latest such round
@@ -42,6 +43,16 @@ func (s *intakeState) serveLeftOut(_ context.Context, req rpc.Request, round uin
 	s.leftOut += uint64(binary.BigEndian.Uint32(req.Body))
 	s.leftOutRound = max(s.leftOutRound, round)
 	return nil, nil
+}
+
+// reservedIn returns the open round if it has reserve logs, and otherwise zero.
+func (s *intakeState) reservedIn(open uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reserved != open {
+		return 0
+	}
+	return open
 }
 
 func (s *intakeState) isStuck(round uint64) bool {
@@ -120,15 +131,16 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 		return record.Assignment{}, err
 	}
 	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
-	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live), r.Random)
+	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live))
+	assignment.Absent = r.absentGateways()
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
 		return slices.Contains(full, pair[0].Worker) || slices.Contains(full, pair[1].Worker)
 	})
 	return assignment, err
 }
 
-// reassign chooses reserve logs if a gateway asks for them in time, and otherwise none. After a
-// restart it waits for most of the workers, so that the first two do not get the whole round.
+// reassign chooses reserve logs if a gateway asks for them in time, or if a shard has lost all its logs, and otherwise
+// none. After a restart it waits for most of the workers, so that the first two do not get the whole round.
 // The reserve is the last resort, so ejected workers are not left out of it.
 func (r round) reassign(ctx context.Context, assignment record.Assignment) (record.Reserve, error) {
 	assigned := map[int]bool{}
@@ -139,7 +151,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 	waiting, cancel := r.clock.Until(ctx, r.Net.LastReassign(r.number))
 	defer cancel()
 	for sleep.For(waiting, r.Net.HedgeDelay()) {
-		if !r.intake.isStuck(r.number) {
+		if !r.intake.isStuck(r.number) && !r.hasDeadShard(assignment) {
 			continue
 		}
 
@@ -152,6 +164,23 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 	return record.Reserve{}, ctx.Err()
 }
 
+// hasDeadShard reports whether each log of some shard has a silent worker, near the deadline. A gateway finds that
+// out only over a second after its first batch for the shard, which may be too late. Earlier there is
+// time for that, and the one reserve is not spent on workers that may return.
+func (r round) hasDeadShard(assignment record.Assignment) bool {
+	if r.clock.Now().Before(r.Net.Assign(r.number + 1)) {
+		return false
+	}
+	isSilent := func(id netconf.ID) bool { return r.Client.Finding(id).Suspected }
+	isAlive := func(log record.Log) bool { return !slices.ContainsFunc(record.IDs(log.IntakeReplicas[:]), isSilent) }
+	for shard := range assignment.Shards() {
+		if !slices.ContainsFunc(assignment.AllLogsOf(shard, nil), isAlive) {
+			return true
+		}
+	}
+	return false
+}
+
 // closeIntake logs the reassignment, and then the input. So no log can accept an onion
 // without being frozen and counted.
 func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
@@ -159,6 +188,12 @@ func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
 	if err != nil {
 		return
 	}
+	if len(reserve) > 0 {
+		r.intake.mu.Lock()
+		r.intake.reserved = r.number
+		r.intake.mu.Unlock()
+	}
+
 	input, err := decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) { return r.freeze(ctx, assignment, reserve) })
 	if err != nil {
 		return

@@ -30,8 +30,8 @@ func encode(name string, onions []byte, offset int) []byte {
 	return appendEncoded(nil, name, onions, offset)
 }
 
-func NewIndex(onions []byte) Index {
-	var x Indexer
+func NewIndex(onions []byte, shard int) Index {
+	x := Indexer{Shard: shard}
 	x.Update(onions)
 	return x.Index()
 }
@@ -153,9 +153,9 @@ func TestTwoLostFilesAreNotAnEmptyShard(t *testing.T) {
 func TestLookup(t *testing.T) {
 	in := onions(100)
 	replies := onions(100)[:100*onion.ReplySize]
-	table := NewIndex(in).Table(replies)
+	table := NewIndex(in, 0).Table(replies)
 	for k := range 100 {
-		id := (*onion.Onion)(in[k*onion.Size:]).ID()
+		id := (*onion.Onion)(in[k*onion.Size:]).ID(0)
 		got, err := Lookup(bytes.NewReader(table), int64(len(table)), slices.Concat(id[:], onions(1)[:IDSize]))
 		want := slices.Concat([]byte{1}, replies[k*onion.ReplySize:][:onion.ReplySize], make([]byte, AnswerSize))
 		if err != nil || !bytes.Equal(got, want) {
@@ -171,7 +171,7 @@ func TestAnIndexIsOfTheFinalInputWhateverCameEarlier(t *testing.T) {
 		x := Indexer{Memory: new(arena.Pool).NewArena()}
 		x.Update(early)
 		x.Update(final)
-		if !bytes.Equal(x.Index().Table(all), NewIndex(final).Table(all)) {
+		if !bytes.Equal(x.Index().Table(all), NewIndex(final, 0).Table(all)) {
 			t.Errorf("after %s, the table differs", name)
 		}
 	}
@@ -179,7 +179,7 @@ func TestAnIndexIsOfTheFinalInputWhateverCameEarlier(t *testing.T) {
 
 func TestATableInMemoryAnswersAsOneOnDiskDoes(t *testing.T) {
 	for _, n := range []int{0, 1, 2, 1000} {
-		spread := NewIndex(onions(n)).Table(onions(n))
+		spread := NewIndex(onions(n), 0).Table(onions(n))
 		clustered := bytes.Clone(spread)
 		for k := range n {
 			binary.BigEndian.PutUint64(clustered[k*RowSize:], uint64(k))
@@ -212,12 +212,12 @@ func BenchmarkLookup(b *testing.B) {
 	in := onions(rows)
 	var ids []byte
 	for o := range slices.Chunk(in[:asked*onion.Size], onion.Size) {
-		id := (*onion.Onion)(o).ID()
+		id := (*onion.Onion)(o).ID(0)
 		ids = append(ids, id[:]...)
 	}
 	var all [tables]*Table
 	for k := range all {
-		all[k], _ = NewTable(NewIndex(in).Table(in))
+		all[k], _ = NewTable(NewIndex(in, 0).Table(in))
 	}
 
 	for name, lookup := range map[string]func(*Table){

@@ -26,6 +26,7 @@ const (
 
 // An Indexer computes the IDs of a shard's onions as they arrive.
 type Indexer struct {
+	Shard  int
 	Memory *arena.Arena
 
 	onions []byte
@@ -46,7 +47,7 @@ func (x *Indexer) Update(onions []byte) {
 		arena.Free(x.Memory, &old)
 	}
 	for k := len(x.ids); k < len(onions)/onion.Size; k++ {
-		x.ids = append(x.ids, (*onion.Onion)(onions[k*onion.Size:]).ID())
+		x.ids = append(x.ids, (*onion.Onion)(onions[k*onion.Size:]).ID(uint16(x.Shard)))
 	}
 
 	x.onions = onions
