@@ -166,7 +166,7 @@ func TestALineWhoseKeysAreLateMissesTheRound(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rounds = 6
 		w := gw.New(t, 1)
-		w.Greet = func(_ *gw.Conn, welcome *wire.Welcome) bool { welcome.HasKeys = false; return true }
+		w.Greet = func(c *gw.Conn, welcome *wire.Welcome) bool { welcome.HasKeys = c.Round == 1; return true }
 		w.Script = func(c *gw.Conn) bool {
 			a := c.NewAnswer(wire.Ready, c.Round)
 			a.HasKeys = false

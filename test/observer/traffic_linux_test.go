@@ -145,7 +145,7 @@ func TestTrafficPerMonth(t *testing.T) {
 	for transport, m := range meters {
 		from := start[transport]
 		to, dials := m.read()
-		if dials != 1 || lines[transport].Status().Transport != transport {
+		if dials != map[client.Transport]int{client.TLS: 1}[transport] || lines[transport].Status().Transport != transport {
 			t.Errorf("%s: %d dials, and status %+v", transport, dials, lines[transport].Status())
 		}
 
