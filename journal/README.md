@@ -78,6 +78,9 @@ translates them.
 |---|---|
 | [roster-review](roster-review.md) | An independent review found no leak in the roster or in HTTP/2, reserve logs that came too late, and three weakened tests |
 | [protocol-6](protocol-6.md) | The next client protocol, on paper: one request on a fixed timetable, a handshake by datagram, and 1,483 bytes a round |
+| [named-shards](named-shards.md) | Which shard a gateway has its clients name, also while others are down, and quotas that fit the logs. The design's quotas were too small |
+| [ticket-epochs](ticket-epochs.md) | One logged ticket key for each epoch, shared like a round's secret. Three first guesses failed against a stolen replica |
+| [late-reserve-logs](late-reserve-logs.md) | A test that failed one run in six had found a real fault: a quiet network asked for reserve logs too late |
 | [denials](denials.md) | An outcome without a reply needs two gateways. Asking twice about an abort over TLS was a storm of handshakes |
 | [tickets-and-datagrams](tickets-and-datagrams.md) | One TLS handshake gives a ticket, and a round is then a few UDP datagrams. Waking a thread cost more than all the cryptography |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |
