@@ -66,7 +66,9 @@ func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
 
 	if *by == 0 {
 		// An old round need not wait for its turn to ask a second gateway.
-		if !m.givesWay(o) {
+		if o.claims == 0 {
+			o.due = m.now + minGap // the hedged claim's Outcome may be on its way
+		} else if !m.givesWay(o) {
 			o.due = min(o.due, m.now+minGap)
 		}
 		if m.gateway != gateway && m.misses == 0 {

@@ -175,7 +175,7 @@ func (m *Machine) transmit(o *owed) Action {
 	}
 
 	o.hedged = true
-	if o.claims > 1 || o.lastDenier() == int(o.gateway) {
+	if o.claims > 1 || o.lastDenier() == int(o.gateway) || (o.refused && o.sentTo == witness(o.gateway+1)) {
 		o.gateway = m.next(o.gateway)
 	}
 	if len(m.order) > 2 && o.lastDenier() == int(o.gateway) {
@@ -228,11 +228,15 @@ func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
 }
 
 func (m *Machine) claimAt(o *owed) instant {
-	if o.claims > 0 {
+	if o.claims > 0 || o.lastDenier() >= 0 {
 		return o.due
 	}
 	_, place := m.claimWindow(o)
-	return max(m.deadline(o.round)+m.expectedTime()+place, o.due)
+	wait := m.expectedTime() + place
+	if o.refused && !o.accepted && !m.overloaded() {
+		wait = min(wait, m.net.Period/10+place/2) // no gateway will send this outcome unasked
+	}
+	return max(m.deadline(o.round)+wait, o.due)
 }
 
 // scheduleClaim doubles the gap between claims. At half a period, the round queues behind the other old
@@ -262,7 +266,7 @@ func (m *Machine) scheduleClaim(o *owed) {
 
 // givesWay reports whether a round's claims should leave the link to uploads. Its onion is probably in no round.
 func (m *Machine) givesWay(o *owed) bool {
-	return o.uploads > 0 && !o.accepted && m.now < m.waryUntil && !m.overloaded() && !m.blocked
+	return o.uploads > 0 && !o.accepted && !o.refused && m.now < m.waryUntil && !m.overloaded() && !m.blocked
 }
 
 // quietMoment returns a random time in the first fifth of the next round, before any line asks for keys.
