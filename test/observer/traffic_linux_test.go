@@ -112,7 +112,7 @@ func (m *meter) read() (total traffic, dials int) {
 // TestTrafficPerMonth measures an idle line against real gateways, at the real period, so
 // that TCP's keepalives count as they would.
 func TestTrafficPerMonth(t *testing.T) {
-	const period, rounds, month = 30 * time.Second, 4, 30 * 24 * time.Hour
+	const period, rounds, month = 30 * time.Second, 3, 30 * 24 * time.Hour
 	const meanRenewal = 3 * time.Hour
 	c := testnet.Start(t, cluster.Config{Period: period, Noise: 3000, Clients: 100})
 
@@ -132,16 +132,22 @@ func TestTrafficPerMonth(t *testing.T) {
 		lines[transport] = line
 	}
 
-	// A new line skips the open round, so until a third into the next it has only connected.
+	// A new line skips the open round, so until a sixth into the next it has only connected.
 	first := c.Net.RoundAt(time.Now()) + 1
-	during := func(round uint64) { time.Sleep(time.Until(c.Net.Opens(round).Add(period * 34 / 100))) }
+	during := func(round uint64) { time.Sleep(time.Until(c.Net.Opens(round).Add(period / 6))) }
 	during(first)
-	start := map[client.Transport]traffic{}
-	for transport, m := range meters {
-		start[transport], _ = m.read()
+	read := func() map[client.Transport]traffic {
+		all := map[client.Transport]traffic{}
+		for transport, m := range meters {
+			all[transport], _ = m.read()
+		}
+		return all
 	}
+	connecting := read()
+	during(first + 1) // the first round has to ask for its keys
+	start := read()
 
-	during(first + rounds)
+	during(first + 1 + rounds)
 	for transport, m := range meters {
 		from := start[transport]
 		to, dials := m.read()
@@ -152,10 +158,9 @@ func TestTrafficPerMonth(t *testing.T) {
 		up := (to.up - from.up) / rounds
 		down := (to.down - from.down) / rounds
 		total := (up + down) * float64(month/period)
-		if transport == client.Datagrams {
-			total += (from.up + from.down) * float64(month/meanRenewal)
-		}
+		handshake := connecting[transport].up + connecting[transport].down
+		total += handshake * float64(month/meanRenewal)
 		t.Logf("%s: connecting takes %.0f bytes; a round %.0f up and %.0f down, in %.1f packets; 30 days %.1f MB",
-			transport, from.up+from.down, up, down, (to.packets-from.packets)/rounds, total/1e6)
+			transport, handshake, up, down, (to.packets-from.packets)/rounds, total/1e6)
 	}
 }

@@ -199,7 +199,7 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 	}
 
 	// A datagram is lost more often than a gateway fails, so an upload's first repeat stays with its shard.
-	if m.misses > 1 || (m.misses == 1 && (what == Keys || m.owed(round).entered)) {
+	if m.misses > 1 || (m.misses == 1 && (what == Keys || m.overloaded() || m.owed(round).entered)) {
 		m.gateway = m.next(m.gateway)
 	}
 	increment(&m.misses)
@@ -208,7 +208,7 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 		m.fallbackAt = m.now + 2*minGap + m.handshakeWait()
 		if m.overloaded() {
 			m.fallbackAt += overloadPeriods * m.net.Period
-		} else if m.congested() {
+		} else if m.lossy && m.wary() {
 			m.fallbackAt = m.after(m.net.Period)
 		}
 	}

@@ -19,14 +19,15 @@
 //	3 P after the last long request          keys           the present gateway
 //	after silence, early in the next round   keys           the next
 //
-// Over TLS the same requests go on the connection at the same moments, except for the hedged claim, which overload also stops.
+// Over TLS the same requests go on the connection at the same moments, except for the hedged claim. Overload
+// stops that too, and every second repeat of an upload.
 // So in a period a line sends at most twelve long requests and twelve short ones, by datagram and on each of two
 // connections. A restart, a new connection or a new chain adds one request for each outstanding round, and a first
 // denial or a late outcome adds one claim.
 //
 // A client is wary for four periods after signs of congestion: three long datagrams in a row were lost, or a round
-// needed a third claim. It then skips every second repeat of an upload, stays where it is, is slow to dial, and
-// claims an onion that was never accepted only once a period, while its datagrams are answered.
+// needed a third claim. It then does not try its home, is slow to dial, and claims an onion
+// whose upload had no Answer only once a period, while its datagrams are answered.
 //
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
 // choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go

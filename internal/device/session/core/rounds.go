@@ -130,7 +130,7 @@ func (m *Machine) stepRounds() Action {
 		}
 		for o.onion != nil && m.reached(m.repeatAt(o)) {
 			o.uploads++
-			if !m.congested() || o.uploads%2 == 1 {
+			if !m.overloaded() || o.entered || o.uploads%2 == 1 {
 				o.pending |= m.paths() &^ m.awaited()
 			}
 		}
@@ -144,7 +144,7 @@ func (m *Machine) stepRounds() Action {
 			return m.transmit(o)
 		}
 
-		if !o.hedged && !m.overloaded() && m.paths().has(Datagram) && m.reached(m.hedgeAt(o)) {
+		if !o.hedged && (!m.overloaded() || o.entered) && m.paths().has(Datagram) && m.reached(m.hedgeAt(o)) {
 			o.hedged = true
 			o.gateway = m.backupOf(o.gateway, o.round)
 			return Action{Kind: Send, Link: Datagram, Message: Claim, Hedged: true, Gateway: int(o.gateway), Round: o.round}
@@ -266,7 +266,7 @@ func (m *Machine) scheduleClaim(o *owed) {
 
 // givesWay reports whether a round's claims should leave the link to uploads. Its onion is probably in no round.
 func (m *Machine) givesWay(o *owed) bool {
-	return o.uploads > 0 && !o.accepted && !o.refused && m.now < m.waryUntil && !m.overloaded() && !m.blocked
+	return o.uploads > 0 && !o.accepted && !o.refused && !o.entered && m.now < m.waryUntil && !m.overloaded() && !m.blocked
 }
 
 // quietMoment returns a random time in the first fifth of the next round, before any line asks for keys.

@@ -218,6 +218,20 @@ func TestEveryUploadLeavesASilentZoneBeforeTheDeadline(t *testing.T) {
 	}
 }
 
+// A flood makes a round slow, and a gateway dies in the next. Some clients upload only two seconds before the deadline.
+func TestASlowRoundDoesNotSlowTheNextFailover(t *testing.T) {
+	w := newCrowd(network(period, 6, 3))
+	w.latency = func(uint64) time.Duration { return 4 * w.expected }
+	for _, m := range w.add(200, core.Config{}, true, 0) {
+		m.phase = period - 2*time.Second - w.within(period/3)
+	}
+	w.fail(w.net.Opens(3).Add(period/2), silent, inFirstZone)
+	w.play(2, 4)
+	if included, _ := w.worst(2, 4); included < 1 {
+		t.Error(w.report(2, 4))
+	}
+}
+
 func TestWithHalfTheGatewaysSilentFewMissEvenOneRound(t *testing.T) {
 	w := newCrowd(network(period, 6, 0))
 	w.add(1000, core.Config{Gateway: -1}, true, 0)

@@ -53,9 +53,6 @@ func (m *Machine) overloaded() bool { return m.share != wire.Everybody }
 // wary reports whether silence is likely to be congestion, which more requests and handshakes would prolong.
 func (m *Machine) wary() bool { return m.overloaded() || m.now < m.waryUntil }
 
-// congested is like wary, but false while datagrams may simply be blocked.
-func (m *Machine) congested() bool { return m.overloaded() || (m.lossy && m.wary()) }
-
 func (m *Machine) beWary() {
 	m.lossy = m.lossy && m.wary()
 	m.waryUntil = m.now + overloadPeriods*m.net.Period
