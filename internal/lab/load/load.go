@@ -158,8 +158,8 @@ type backend interface {
 	shard(p *plan, client int) uint16
 	// send takes the onions of clients.
 	send(ctx context.Context, p *plan, clients []int, onions []parcel)
-	// collect is called after every on-time send has returned. When it returns, their outcomes have been
-	// recorded or ctx has ended.
+	// collect is called after every on-time send has returned, and again after the late ones. When it
+	// returns, their outcomes have been recorded or ctx has ended.
 	collect(ctx context.Context, round uint64)
 	// board waits for a round to end, and returns its whole board.
 	board(ctx context.Context, round uint64, reader int) ([]byte, error)
@@ -330,6 +330,7 @@ func (g *generator) play(ctx context.Context, p *plan) {
 	wg.Wait()
 	g.backend.collect(ctx, p.round)
 	late.Wait()
+	g.backend.collect(ctx, p.round)
 }
 
 // chunks lists the clients that send, earliest first. A chunk is due within one
