@@ -69,7 +69,7 @@ func (p port) isGateway() bool { return p.node.Role == netconf.Gateway }
 // ports returns a listener of each kind, each on a different node.
 func ports(c *cluster.Cluster) []port {
 	request := []byte("GET /" + strings.Repeat("a", 50))
-	upload := wire.Append(nil, make(wire.Sealed, 431))[:50]
+	upload := wire.AppendFramed(nil, make([]byte, wire.LongSize))[:50]
 	all := []port{
 		{name: "worker", node: node(2, netconf.Worker, 0), caller: node(1, netconf.Worker, 0), prefix: request},
 		{name: "replica", node: node(3, netconf.Replica, 0), caller: node(1, netconf.Worker, 0), prefix: request},

@@ -118,12 +118,13 @@ func exchange(ctx context.Context, n *netconf.Network, client *session.Session, 
 	}
 	var core onion.Core
 	rand.Read(core[:])
-	wrapped, _, err := route.Wrap(&core, rand.Reader)
+	shard := client.Shard(route)
+	wrapped, keys, err := route.Wrap(&core, shard, rand.Reader)
 	if err != nil {
 		return err
 	}
 
-	outcome, err := client.Deliver(ctx, round, &wrapped)
+	outcome, err := client.Deliver(ctx, round, shard, &wrapped, &keys[0])
 	if err == nil && outcome.Status != wire.Replied {
 		return fmt.Errorf("the outcome is %v", outcome.Status)
 	}
@@ -159,7 +160,9 @@ func connect(p port, cert tls.Certificate) error {
 	defer conn.Close()
 
 	conn.SetDeadline(time.Now().Add(period))
-	if !p.isGateway() {
+	if p.isGateway() {
+		conn.Write(wire.AppendFramed(nil, wire.Greeting(0)))
+	} else {
 		fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
 	}
 	_, err = conn.Read(make([]byte, 1))

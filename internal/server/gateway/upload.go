@@ -133,8 +133,11 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 // the client therefore hears nothing, and tries another.
 func (r *round) whileSubmitted() wire.Status {
 	g := r.gateway
-	if status := g.status(); status != wire.Ready && (!g.Relay.IsOpen(r.number) || g.Relay.CutOffFromWorkers()) {
+	switch status, open := g.status(), g.Relay.IsOpen(r.number); {
+	case status != wire.Ready && (!open || g.Relay.CutOffFromWorkers()):
 		return status
+	case !open:
+		return wire.Entered // the round has no logs yet, so a repeat elsewhere would only use up another gateway's quota
 	}
 	return answerLater
 }
@@ -176,6 +179,9 @@ func (r *round) draw(ctx context.Context, s stage) {
 	r.mu.Lock()
 	ballots := a.ballots
 	a.ballots = nil
+	if s == firstDraw && r.slowLogs.Load() {
+		a.lendToDraw()
+	}
 	r.mu.Unlock()
 
 	now, later := a.divide(s)
@@ -287,6 +293,9 @@ func (r *round) submit(shard int, b *batch) {
 		in.closeBatch()
 	}
 	r.mu.Unlock()
+
+	slow := time.AfterFunc(g.Net.Period/30, func() { r.slowLogs.Store(true) }) // the latest uploaders then repeat theirs
+	defer slow.Stop()
 
 	// After an error the onions may still be in the round, so their clients are not refused.
 	// They learn the result from the round's outcome.

@@ -18,7 +18,12 @@ import (
 
 const maxSockets = 4
 
-func control(network, _ string, raw syscall.RawConn) (err error) {
+func control(network, address string, raw syscall.RawConn) (err error) {
+	// A socket that is bound to one address need not be told it with each datagram, in either direction.
+	wildcard := 1
+	if at, err := netip.ParseAddrPort(address); err == nil && !at.Addr().IsUnspecified() {
+		wildcard = 0
+	}
 	level, localAddress := unix.IPPROTO_IP, unix.IP_PKTINFO
 	if network == "udp6" { // it reports IPv4 addresses too, in their mapped form
 		level, localAddress = unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
@@ -27,7 +32,7 @@ func control(network, _ string, raw syscall.RawConn) (err error) {
 		err = errors.Join(
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-			unix.SetsockoptInt(int(fd), level, localAddress, 1),
+			unix.SetsockoptInt(int(fd), level, localAddress, wildcard),
 			// Responses are too short to need fragments, so the kernel need not number them.
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
 		)
@@ -191,8 +196,11 @@ func (s *socket) ReadBatch(datagrams []gateway.Datagram) (int, error) {
 	for k := range n {
 		p := &h.parts[k]
 		datagrams[k] = gateway.Datagram{Peer: s.decode(p.address[:]), Data: datagrams[k].Data[:h.messages[k].length]}
-		if uintptr(h.messages[k].Controllen) > unsafe.Offsetof(p.control.local) {
+		filled := uintptr(h.messages[k].Controllen)
+		if filled > unsafe.Offsetof(p.control.arrived) {
 			datagrams[k].Age = now.Sub(time.Unix(p.control.arrived.Unix()))
+		}
+		if filled > unsafe.Offsetof(p.control.local) {
 			datagrams[k].Local = s.localAddress(p)
 		}
 	}
