@@ -37,6 +37,7 @@ clients = 24000
 warmup = 2
 period = "4s"
 noise = 1000
+real_handshakes = 0.01
 [knock]
 share = 0.001
 [timing]
@@ -123,8 +124,8 @@ func overloadRun(t *testing.T, edit func(*workload.Workload), steps ...step) (cl
 
 	wrapper := filepath.Join(t.TempDir(), "lab")
 	script := fmt.Sprintf(`#!/bin/sh
-case "$2" in
-*/gateway*/node.toml) echo $$ >"$2.pid"; exec %[2]q "$@" ;;
+case "$(basename "$(dirname -- "$2")")" in
+gateway*) echo $$ >"$2.pid"; exec %[2]q "$@" ;;
 *) exec taskset -c %[1]s %[2]q "$@" ;;
 esac
 `, strings.Join(others, ","), testnet.Path(t, testnet.Lab))

@@ -34,9 +34,10 @@ type admission struct {
 	entrants pile[entrant]
 	vacant   []int32 // places in entrants that can be used again
 	bySerial map[ticket.Serial]int32
-	ballots  []ballot // of the entrants that are waiting for a draw, unless one is looking at them now
-	limit    int      // on the entrants
-	drawn    bool     // the last draw is over
+	ballots  []ballot               // of the entrants that are waiting for a draw, unless one is looking at them now
+	lost     map[ticket.Serial]bool // the losers so far, as far as there is room
+	limit    int                    // on the entrants
+	drawn    bool                   // the last draw is over
 
 	// Only the round's goroutine uses these.
 	seed maphash.Seed            // it is new in each round, so that the same clients do not always lose
@@ -102,6 +103,7 @@ func newAdmission(n *netconf.Network, round uint64, gateway int, m *memory) *adm
 		forDraw:        all.part(one, all.total),
 		entrants:       pile[entrant]{from: &m.entrants},
 		bySerial:       map[ticket.Serial]int32{},
+		lost:           map[ticket.Serial]bool{},
 		limit:          2*all.total + 1<<16,
 		seed:           maphash.MakeSeed(),
 		won:            map[ticket.Prefix]int32{},
@@ -131,10 +133,10 @@ func (a *admission) entrant(serial ticket.Serial) *entrant {
 	return nil
 }
 
-// enter adds an entrant, unless it is too late for that. The limit on entrants is reached
+// enter adds an entrant, unless it is too late for that, or it has already lost. The limit on entrants is reached
 // only if they come faster than those that cannot win are sorted out.
 func (a *admission) enter(r *row, o *onion.Onion) bool {
-	if a.drawn || len(a.bySerial) == a.limit {
+	if a.drawn || a.lost[r.ticket.Serial] || len(a.bySerial) == a.limit {
 		return false
 	}
 
@@ -153,12 +155,22 @@ func (a *admission) enter(r *row, o *onion.Onion) bool {
 }
 
 // isCrowded reports whether there are twice as many entrants as can win, even with a loan.
-func (a *admission) isCrowded() bool { return len(a.ballots) >= 2*(a.forDraw.total+a.forConnections.total)+chunkLen }
+func (a *admission) isCrowded() bool {
+	return len(a.ballots) >= 2*(a.forDraw.total+a.forConnections.total)+chunkLen
+}
 
 // leave removes an entrant whose ballot is gone.
 func (a *admission) leave(index int32) {
 	delete(a.bySerial, a.entrants.at(index).row.ticket.Serial)
 	a.vacant = append(a.vacant, index)
+}
+
+// lose removes an entrant that cannot win, so that its repeats are refused.
+func (a *admission) lose(index int32) {
+	if len(a.lost) < 4*a.limit {
+		a.lost[a.entrants.at(index).row.ticket.Serial] = true
+	}
+	a.leave(index)
 }
 
 // A stage is an occasion on which the entrants are ordered.

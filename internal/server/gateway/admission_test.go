@@ -12,6 +12,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // A crowd is some clients, and what they upload in one round.
@@ -32,6 +34,7 @@ func (uploads crowd) replied(s *server) (n int) {
 	s.Helper()
 	for c, u := range uploads {
 		got := c.receive(s)
+		got = slices.DeleteFunc(got, func(r response) bool { return r.Status == wire.NotIncluded && got[0].Status == wire.Entered })
 		replies := s.replies(got, u)
 		if replies > 1 || len(got) != 1+replies || (got[0].Status != wire.Entered && (got[0].Status == wire.Accepted) != (replies == 1)) {
 			s.Fatalf("an upload got %v", got)
@@ -333,6 +336,27 @@ func TestAFloodThatNamesOneShardFitsItsLogsAndDisplacesNobody(t *testing.T) {
 		}
 		if in := f.inRound(1); in > allowed || in >= 2*gateways*f.net.Newest().GatewayQuota() || in > 2*f.net.Newest().LogLimit() {
 			f.Errorf("the shard got %d onions, where its quotas allow %d", in, allowed)
+		}
+	})
+}
+
+// A loser that heard nothing definite would need two gateways' denials, and a flood crowds its claims out.
+func TestEveryLoserOfADrawIsToldSo(t *testing.T) {
+	const capacity = 40
+	withFixture(t, 1, capacity, func(f *fixture) {
+		s := f.start(0)
+		uploads := uploadAll(s, 1, f.newClients(5*capacity, 0, 10))
+		f.sleepUntil(1, -period/20)
+		for c, u := range uploads {
+			c.send(s, u)
+		}
+		uploadAll(s, 1, f.newClients(capacity, 100, capacity)) // they beat those that were kept for the last draw
+
+		f.sleepUntil(1, commitTime+time.Second)
+		for c := range uploads {
+			if got := c.receive(s); got.count(wire.Replied)+got.count(wire.Full)+got.count(wire.NotIncluded) != 1 {
+				f.Fatalf("an upload and its repeat got %v", got)
+			}
 		}
 	})
 }

@@ -18,10 +18,8 @@ func (g *Gateway) readConnections() {
 	in := newInbox(g)
 	for g.ctx.Err() == nil {
 		batch, more := g.streams.Read(g.ctx)
-		lag := g.streams.Lag()
-		g.load.waited(lag, lag)
-
 		in.begin()
+		in.waited(g.streams.Lag())
 		for _, m := range batch {
 			if m.State.lastRound == 0 {
 				m.State.lastRound = in.open
@@ -33,7 +31,7 @@ func (g *Gateway) readConnections() {
 			}
 		}
 		in.run()
-		g.afterBatch(more)
+		in.afterBatch(more)
 	}
 }
 

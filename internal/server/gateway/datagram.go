@@ -33,6 +33,35 @@ type Socket interface {
 	Close() error
 }
 
+// A queueingSocket is a Socket whose queue is the kernel's.
+type queueingSocket interface {
+	// Dropped is how many datagrams the queue has had no room for.
+	Dropped() uint64
+	// LimitQueue makes it hold about so many. Zero restores its full length.
+	LimitQueue(datagrams int)
+}
+
+func (g *Gateway) dropped() (total uint64) {
+	for _, socket := range g.Sockets {
+		if s, ok := socket.(queueingSocket); ok {
+			total += s.Dropped()
+		}
+	}
+	return total
+}
+
+// limitQueues makes the sockets hold what so many cores can serve before its clients repeat it. Zero removes the limit.
+// In a longer queue every request would wait, and so be repeated four times. What the kernel drops costs nothing.
+func (g *Gateway) limitQueues(cores float64) {
+	for _, socket := range g.Sockets {
+		if s, ok := socket.(queueingSocket); ok && cores == 0 {
+			s.LimitQueue(0)
+		} else if ok {
+			s.LimitQueue(max(int(cores*float64(tolerableLag(g.Net.Period)/requestCost))/len(g.Sockets), 2*batchSize))
+		}
+	}
+}
+
 // The goroutines that read sockets pause between batches, because waking up costs more than handling
 // a request. The wait makes no request late, since each carries its time of arrival. The pause is shorter in a round's
 // last tenth, when the most requests arrive and the intake logs are about to be frozen.
@@ -41,13 +70,23 @@ const (
 	longReadPause = 50 * time.Millisecond
 )
 
-// pauseReading ends at a multiple of the pause, so that all those goroutines wake together.
-func (g *Gateway) pauseReading() {
-	pause := readPause
-	if now := g.Relay.Now(); now.Before(g.Net.Start(g.Net.RoundAt(now))) {
-		pause = longReadPause
+// pause is how long a reader waits when it has caught up. An overloaded gateway waits longer, since each pass costs it as much as dozens of requests.
+func (g *Gateway) pause(now time.Time) time.Duration {
+	round := g.Net.RoundAt(now)
+	switch {
+	case !now.Before(g.Net.Start(round)):
+		return readPause
+	case !g.load.overloaded():
+		return longReadPause
+	case g.isUploadTime(now):
+		return 2 * longReadPause
 	}
-	time.Sleep(pause - time.Duration(time.Now().UnixNano())%pause)
+	return 4 * longReadPause
+}
+
+// isUploadTime reports whether it is the second half of a round's intake, in which clients upload.
+func (g *Gateway) isUploadTime(t time.Time) bool {
+	return g.Net.Deadline(g.Net.RoundAt(t)).Sub(t) <= g.Net.Period/2
 }
 
 func (g *Gateway) readDatagrams(socket Socket) {
@@ -65,15 +104,27 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if n > 0 {
 			g.handleDatagrams(in, datagrams[:n])
 		}
-		g.afterBatch(n == batchSize)
+		in.afterBatch(n == batchSize)
 	}
+}
+
+// waited takes the age of a batch's oldest request.
+func (in *inbox) waited(age time.Duration) {
+	g := in.gateway
+	wasBehind := in.lag >= behindAfter
+	in.lag = age - max(in.paused-longReadPause, 0)
+	g.load.waited(in.lag, wasBehind, in.lag > 0 && g.isUploadTime(in.now.Add(-age)))
 }
 
 // afterBatch pauses if the reader has caught up. One that is behind would keep its processor for 10 ms at a time,
 // while the work that it has taken on has many short steps, such as those of a call to a worker.
-func (g *Gateway) afterBatch(more bool) {
+func (in *inbox) afterBatch(more bool) {
+	g := in.gateway
 	if !more {
-		g.pauseReading()
+		in.waited(0)
+		// It ends at a multiple of the pause, so that all the readers wake together.
+		in.paused = g.pause(g.Relay.Now())
+		time.Sleep(in.paused - time.Duration(time.Now().UnixNano())%in.paused)
 	} else if g.load.behind() {
 		runtime.Gosched()
 	}
@@ -84,19 +135,16 @@ func (g *Gateway) afterBatch(more bool) {
 func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	in.begin()
 	overloaded := g.load.overloaded()
-	var longest time.Duration // that a long request has waited
+	in.waited(datagrams[0].Age)
 
 	for k := range datagrams {
 		d := &datagrams[k]
 		message := wire.Unpad(d.Data, d.Peer.Addr())
-		if len(message) == wire.LongSize {
-			longest = max(longest, d.Age)
-		}
-
 		switch {
 		case d.Peer.Port() == 0:
-		case len(message) == wire.LongSize && overloaded && d.Age > g.Net.Period/2:
-			// It has missed its round, or has been repeated at another gateway.
+		case len(message) == wire.ShortSize && overloaded && in.lag > tolerableLag(g.Net.Period):
+			// Uploads have a deadline, and claims are repeated, so only claims may give way. This also keeps
+			// the queue short. A long request always gets its Answer: its client would otherwise turn to TLS.
 		case message != nil:
 			in.add(message, peerOf(d), d.Age, nil)
 		case len(d.Data) == wire.KeyQuerySize:
@@ -105,7 +153,6 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 			g.queueHello(d, in.open)
 		}
 	}
-	g.load.waited(datagrams[0].Age, longest)
 
 	in.run()
 	g.datagramPace.charge(in.out.sent)

@@ -22,6 +22,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,7 +148,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.Relay.SetStarved(g.load.starved)
 	g.streams = streams.New[connection](streams.Config{
 		TLS: g.TLS, Period: g.Net.Period, MaxConns: g.MaxConns - files.Share(g.MaxConns), Handshakes: g.Handshakes, Log: g.Log,
-		Files: g.serveFiles().Accept, Behind: g.load.behind,
+		Files: g.serveFiles().Accept, Behind: g.load.sparing,
 	})
 	g.Recorder.SetServer(g.Relay.Now, g.report)
 
@@ -177,7 +178,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		}
 	})
 
-	err := g.streams.Serve(ctx, l)
+	err := g.streams.Serve(ctx, &sparingListener{Listener: l, gateway: g})
 	cancel()
 	g.tasks.Wait()
 	return err
@@ -216,6 +217,7 @@ func (g *Gateway) serveFiles() *files.Server {
 type announcements [4]struct {
 	round uint64
 	keys  wire.PackedKeys
+	homes []uint16 // this gateway's home shards
 }
 
 // keysOf returns a round's signed keys, or nil.
@@ -227,6 +229,12 @@ func (g *Gateway) keysOf(round uint64) *wire.PackedKeys {
 	return nil
 }
 
+// isHome reports whether a shard is one that this gateway's own clients name.
+func (g *Gateway) isHome(round uint64, shard uint16) bool {
+	all := g.announced.Load()
+	return slices.Contains(all[round%uint64(len(all))].homes, shard)
+}
+
 // prepareRound fetches what a round's clients will need, before they need it.
 func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 	g.round(round) // so that its outcome is followed even if no client comes
@@ -235,10 +243,13 @@ func (g *Gateway) prepareRound(ctx context.Context, round uint64) {
 		return
 	}
 
+	homes := g.Net.At(round).Homes().Of(g.Self.Index)
+
 	g.mu.Lock()
 	all := *g.announced.Load()
 	if a := &all[round%uint64(len(all))]; a.round < round {
 		a.round = round
+		a.homes = homes
 		a.keys = wire.PackKeys(&announcement)
 	}
 	g.announced.Store(&all)

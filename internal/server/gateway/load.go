@@ -28,9 +28,9 @@ import (
 type Processors interface {
 	// Used returns the process's total so far.
 	Used() time.Duration
-	// Probe keeps processors busy for a time, giving way to other work, and returns how many cores the process got.
-	// It returns as soon as that is certain to be more than enough.
-	Probe(ctx context.Context, d time.Duration, enough float64) (cores float64)
+	// Probe keeps processors busy for a time, giving way to other work, and returns how many cores the process got,
+	// and how much of their time the probe itself took. It returns as soon as that is certain to be more than enough.
+	Probe(ctx context.Context, d time.Duration, enough float64) (cores float64, spent time.Duration)
 }
 
 // starvedShare is the share under which a gateway spares the polls and pings that it can; see rpc.Client.SetStarved.
@@ -38,14 +38,13 @@ const starvedShare = wire.Everybody / 16
 
 // A load is safe for concurrent use.
 type load struct {
-	net     *netconf.Network
-	started time.Time
-	alarm   chan struct{} // tells reportLoad that uploads are waiting too long
+	net   *netconf.Network
+	alarm chan struct{} // tells reportLoad that uploads are waiting too long
 
-	lag      atomic.Int64  // the longest wait of an upload since the last report
-	behindAt atomic.Int64  // when a request had last waited for behindAfter, since started
-	wish     atomic.Uint32 // the share that was last reported
-	cores    atomic.Uint64 // the bits of the last probe's result
+	lag     atomic.Int64  // the longest wait of an upload since the last report
+	lagging atomic.Int32  // readers whose last batch had waited for behindAfter
+	wish    atomic.Uint32 // the share that was last reported
+	cores   atomic.Uint64 // the bits of the last probe's result
 
 	share    atomic.Uint32 // the position's
 	enforced atomic.Uint32 // the highest share that a client may have heard for a round that is open
@@ -61,7 +60,7 @@ type datedShare struct {
 }
 
 func newLoad(n *netconf.Network) *load {
-	l := &load{net: n, started: time.Now(), alarm: make(chan struct{}, 1), replicas: map[netconf.ID]datedShare{}}
+	l := &load{net: n, alarm: make(chan struct{}, 1), replicas: map[netconf.ID]datedShare{}}
 	l.highest = [2]uint8{wire.Everybody, wire.Everybody}
 	l.wish.Store(wire.Everybody)
 	l.share.Store(wire.Everybody)
@@ -70,24 +69,32 @@ func newLoad(n *netconf.Network) *load {
 	return l
 }
 
-// waited takes the longest waits in a batch: that of any request, and that of a long one.
-func (l *load) waited(any, long time.Duration) {
-	if any >= behindAfter {
-		l.behindAt.Store(int64(time.Since(l.started)))
+// waited takes the wait of a reader's batch, whether its last one was behind, and whether clients were uploading when this one arrived.
+// A reader counts as behind until it has caught up, because one that gets no turn at all is the furthest behind.
+func (l *load) waited(lag time.Duration, wasBehind, uploads bool) {
+	behind := lag >= behindAfter
+	if behind && !wasBehind {
+		l.lagging.Add(1)
+	} else if wasBehind && !behind {
+		l.lagging.Add(-1)
 	}
-	if int64(long) > l.lag.Load() {
-		l.lag.Store(int64(long)) // another reader's figure may be lost, but it will have more like it
-		if long > tolerableLag(l.net.Period) {
-			signal(l.alarm)
-		}
+
+	if uploads && int64(lag) > l.lag.Load() {
+		l.lag.Store(int64(lag)) // another reader's figure may be lost, but it will have more like it
+	}
+	if (behind && !l.overloaded()) || (uploads && lag > tolerableLag(l.net.Period)) {
+		signal(l.alarm)
 	}
 }
 
 // behind reports whether requests are queueing now.
-func (l *load) behind() bool {
-	at := time.Duration(l.behindAt.Load())
-	return at != 0 && time.Since(l.started)-at < behindAfter
-}
+func (l *load) behind() bool { return l.lagging.Load() > 0 }
+
+// sparing reports whether work that no round waits for should be put off.
+func (l *load) sparing() bool { return l.behind() || l.overloaded() }
+
+// surprised reports whether this gateway is overloaded, while clients still act as if it were not.
+func (l *load) surprised() bool { return l.overloaded() && l.enforced.Load() == wire.Everybody }
 
 // overloaded reports whether this gateway has too little processor time for all its clients.
 func (l *load) overloaded() bool { return l.wish.Load() < wire.Everybody }
@@ -138,67 +145,115 @@ func (l *load) nextRound() {
 	l.highest = [2]uint8{l.announced(), l.highest[0]}
 }
 
+// earlyReports is how often in a round waiting requests make a gateway probe its processors.
+const earlyReports = 3
+
+// A reporter measures a gateway's rounds, and tells the replicas what it can carry.
+type reporter struct {
+	*Gateway
+	estimate *estimate
+	warning  rate.Sometimes
+
+	// These are the totals at the start of the round that is being measured. used also has the probes since.
+	used    time.Duration
+	dropped uint64
+	share   uint8 // what that round's clients had heard
+}
+
 // reportLoad reports once in each round, between the last round's outcomes and this round's uploads. So the
-// Answers to those bring the new share. If uploads begin to wait, it also reports at once, which saves a round.
+// Answers to those bring the new share. If requests begin to wait, it also reports at once, which saves a round.
 func (g *Gateway) reportLoad() {
 	if g.Processors == nil || g.Relay.Agreed(g.ctx) != nil {
 		return
 	}
-	l := g.load
 	period := g.Net.Period
-	e := newEstimate(period)
-	warning := rate.Sometimes{Interval: 10 * period}
-	var probed time.Duration // the processor time of the probes
-	used := g.Processors.Used()
+	r := reporter{Gateway: g, estimate: newEstimate(period), warning: rate.Sometimes{Interval: 10 * period}, used: g.Processors.Used(), share: wire.Everybody}
+	probeBegins := period*4/10 - longProbe(period)
 
-	probe := func(quota int) float64 {
-		before := g.Processors.Used()
-		cores := g.Processors.Probe(g.ctx, probeTime(period), enoughCores(quota, period))
-		if !l.behind() {
-			probed += g.Processors.Used() - before
-		}
-		return cores
-	}
-	report := func(share uint8, cores float64) {
-		l.wish.Store(uint32(share))
-		l.cores.Store(math.Float64bits(1))
-		if share < wire.Everybody {
-			l.cores.Store(math.Float64bits(min(max(cores, 0.001), 1)))
-			warning.Do(func() {
-				g.Log.Warn("this gateway is short of processor time, and asks for fewer clients in each round; give it more, or add gateways")
-			})
-		}
-		g.tasks.Go(func() { g.Relay.ReportLoad(g.ctx, share) })
-	}
-
-	for share := l.announced(); g.ctx.Err() == nil; {
-		round := g.Net.RoundAt(g.Relay.Now().Add(-period * 3 / 10))
+	for g.ctx.Err() == nil {
+		round := g.Net.RoundAt(g.Relay.Now().Add(-probeBegins))
 		quota := g.Net.At(round).GatewayQuota()
-		waiting, cancel := g.Relay.Until(g.ctx, g.Net.Deadline(round).Add(period*3/10))
-		select {
-		case <-l.alarm:
-			cores := probe(quota)
-			report(min(e.share(cores, quota), uint8(l.wish.Load())), cores)
-		case <-waiting.Done():
+		waiting, cancel := g.Relay.Until(g.ctx, g.Net.Deadline(round).Add(probeBegins))
+		for range earlyReports {
+			select {
+			case <-g.load.alarm:
+				if waiting.Err() == nil {
+					r.reportEarly(quota)
+				}
+			case <-waiting.Done():
+			}
 		}
 		<-waiting.Done()
 		cancel()
 
-		m := measurement{share: share, lag: time.Duration(l.lag.Swap(0)), quota: quota}
-		select {
-		case <-l.alarm:
-		default:
-		}
-		now := g.Processors.Used()
-		m.used = now - used - probed
-		used = now
-		probed = 0
-		share = l.announced() // what the clients of the next round have heard
-		l.nextRound()
-
-		if m.lag > tolerableLag(period) || l.overloaded() {
-			m.cores = probe(quota)
-		}
-		report(e.update(m), m.cores)
+		m := r.measure(quota)
+		r.report(r.estimate.update(m), r.estimate.cores)
 	}
+}
+
+// reportEarly asks for fewer clients, if the cores have become too few for the share that was last reported.
+func (r *reporter) reportEarly(quota int) {
+	isTooHigh := func(cores float64) bool {
+		share := r.estimate.share(cores, quota, 0)
+		return float64(share) < 0.8*float64(r.load.wish.Load()) || (share < wire.Everybody && !r.load.overloaded())
+	}
+	first := r.probe(shortProbe, quota)
+	if !isTooHigh(first) {
+		return
+	}
+
+	// A second probe shows whether the machine has only stumbled.
+	second := r.probe(shortProbe, quota)
+	if cores := (first + second) / 2; second < 2*first && isTooHigh(cores) {
+		r.report(r.estimate.share(cores, quota, r.estimate.backlogs+1), cores)
+	}
+}
+
+// measure ends a round, and begins the next.
+func (r *reporter) measure(quota int) measurement {
+	l := r.load
+	m := measurement{share: r.share, lag: time.Duration(l.lag.Swap(0)), quota: quota}
+	r.share = l.announced()
+	l.nextRound()
+
+	// A longer queue would have held what was dropped. Most of that is repeats.
+	dropped := r.Gateway.dropped()
+	if m.lag >= behindAfter {
+		m.lag += min(time.Duration(float64(dropped-r.dropped)*float64(requestCost)/8/l.coreShare()), r.Net.Period)
+	}
+	r.dropped = dropped
+
+	if m.lag > tolerableLag(r.Net.Period) || l.overloaded() {
+		m.cores = r.probe(longProbe(r.Net.Period), quota)
+	}
+	used := r.Processors.Used()
+	m.used = used - r.used
+	r.used = used
+
+	select {
+	case <-l.alarm:
+	default:
+	}
+	return m
+}
+
+func (r *reporter) probe(d time.Duration, quota int) float64 {
+	cores, spent := r.Processors.Probe(r.ctx, d, enoughCores(quota, r.Net.Period))
+	r.used += spent
+	return cores
+}
+
+func (r *reporter) report(share uint8, cores float64) {
+	r.load.wish.Store(uint32(share))
+	if share == wire.Everybody {
+		r.load.cores.Store(math.Float64bits(1))
+		r.limitQueues(0)
+	} else {
+		r.load.cores.Store(math.Float64bits(min(max(cores, 0.001), 1)))
+		r.limitQueues(max(cores, 0.001))
+		r.warning.Do(func() {
+			r.Log.Warn("this gateway is short of processor time, and asks for fewer clients in each round; give it more, or add gateways")
+		})
+	}
+	r.tasks.Go(func() { r.Relay.ReportLoad(r.ctx, share) })
 }

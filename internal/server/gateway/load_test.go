@@ -24,9 +24,9 @@ type machine struct {
 
 func (m *machine) Used() time.Duration { return time.Since(m.began) / 10 }
 
-func (m *machine) Probe(_ context.Context, d time.Duration, _ float64) float64 {
+func (m *machine) Probe(_ context.Context, d time.Duration, _ float64) (float64, time.Duration) {
 	time.Sleep(d)
-	return float64(m.percent.Load()) / 100
+	return float64(m.percent.Load()) / 100, 0
 }
 
 // withMachine starts a gateway for which half a core is enough.
@@ -61,7 +61,7 @@ func TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers(t *testing.T) {
 		m.percent.Store(5)
 		s.lag()
 		time.Sleep(period / 10)
-		if share := m.reported.Load(); share < 256/4 || share > 256*5/10 {
+		if share := m.reported.Load(); share < 256/6 || share > 256/2 {
 			s.Errorf("with half the time that it needs, it reported %d", share)
 		}
 
@@ -89,7 +89,7 @@ func TestAFloodDoesNotMakeAGatewayShedClients(t *testing.T) {
 }
 
 // "Go elsewhere" would make a TLS client give up the connection on which it is owed its outcome.
-func TestAnOverloadedGatewayKeepsItsClientsAndDropsOnlyStaleUploads(t *testing.T) {
+func TestAnOverloadedGatewayKeepsItsClientsAndPutsUploadsFirst(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)
 		u := upload(3)
@@ -100,11 +100,14 @@ func TestAnOverloadedGatewayKeepsItsClientsAndDropsOnlyStaleUploads(t *testing.T
 
 		c := s.newClient(1)
 		for _, r := range []wire.Request{upload(4), claimOf(u)} {
-			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, r), Age: period}
+			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, r), Age: period / 10}
 		}
 		time.Sleep(time.Second)
-		if got := c.receive(s); len(got) != 1 || s.replies(got, u) != 1 {
-			s.Errorf("an upload and a claim that had waited for a period got %v", got)
+		if got := c.receive(s); got.only() != wire.Accepted {
+			s.Errorf("an upload and a claim that had waited got %v", got)
+		}
+		if got := c.ask(s, claimOf(u)); s.replies(got, u) != 1 {
+			s.Errorf("a claim that had not waited got %v", got)
 		}
 
 		s.change(func() { s.override = func(endpoint string, _ uint64) ([]byte, bool) { return nil, endpoint != "load" } })

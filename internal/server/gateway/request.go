@@ -51,6 +51,8 @@ type inbox struct {
 	out     *outbox
 	moment
 	lastRound *round
+	paused    time.Duration // the length of the reader's last pause
+	lag       time.Duration // how long this batch has waited, apart from a longer pause than usual
 
 	requests  []request
 	order     []uint32 // a request's epoch, its length and its index

@@ -36,7 +36,7 @@ type round struct {
 
 	submitting  sync.WaitGroup               // the goroutines that use intakes and the entrants
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
-	slowLogs atomic.Bool // a batch was not confirmed before its clients tried other gateways
+	slowLogs    atomic.Bool                  // a batch was not confirmed before its clients tried other gateways
 	lastSent    atomic.Int64                 // how long after the deadline the table's latest outcomes were sent
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
@@ -246,6 +246,13 @@ func (r *round) deliver(p *parcel) {
 	g := r.gateway
 	if p.urgency == background {
 		sleep.For(r.kept, hedgeDelay)
+	}
+	if p.urgency == background && g.load.surprised() {
+		// Nearly all of these are second copies, and clients claim the others again.
+		for _, row := range p.rows {
+			atomic.StoreUint32(&row.sent, 1)
+		}
+		return
 	}
 	fetching, cancel := context.WithCancel(r.kept)
 	defer cancel()

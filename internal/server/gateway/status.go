@@ -6,9 +6,6 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-// A dropCounter is a Socket that knows how many datagrams the kernel had no room for.
-type dropCounter interface{ Dropped() uint64 }
-
 func (g *Gateway) report(r *health.Report) {
 	_, r.Majority = g.Relay.Contact()
 	switch {
@@ -31,11 +28,7 @@ func (g *Gateway) report(r *health.Report) {
 	r.DiskFull = g.diskIsFull()
 	r.Capacity = g.Net.At(r.Open).Capacity
 	r.RefusedFull = g.refusedFull.Load()
-	for _, socket := range g.Sockets {
-		if counter, ok := socket.(dropCounter); ok {
-			r.Dropped += counter.Dropped()
-		}
-	}
+	r.Dropped = g.dropped()
 
 	r.Clients = g.streams.Len()
 	r.Slots = g.MaxConns - files.Share(g.MaxConns)

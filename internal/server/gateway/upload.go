@@ -44,6 +44,10 @@ func (in *inbox) handleUpload(req *request) {
 		req.age = min(max(age-g.Relay.Now().Sub(in.now), 0), maxAge)
 	}
 
+	if req.conn == nil && in.lag > tolerableLag(g.Net.Period) && g.load.overloaded() && !g.isHome(req.Round, req.Shard) {
+		return // it is a repeat of one that waits at another gateway, and serving those would double the work
+	}
+
 	var refusal wire.Status
 	switch deadline := g.Net.Deadline(req.Round).Add(req.age); {
 	case req.Round > in.open || !in.now.Before(deadline):
@@ -124,7 +128,9 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 		}
 		return wire.Entered
 	}
-	g.refusedFull.Add(1)
+	if !r.admission.lost[req.ticket.Serial] {
+		g.refusedFull.Add(1)
+	}
 	return wire.Full
 }
 
@@ -212,7 +218,12 @@ func (r *round) draw(ctx context.Context, s stage) {
 	for some := range slices.Chunk(losers, chunkLen) {
 		r.mu.Lock()
 		for _, b := range some {
-			a.leave(b.entrant)
+			if s == lastDraw { // it is too late to learn of this by a repeat, so it gets the Outcome that it has paid for
+				loser := a.entrants.at(b.entrant).row
+				loser.uploaded = false
+				r.table.add(&loser)
+			}
+			a.lose(b.entrant)
 		}
 		r.mu.Unlock()
 	}

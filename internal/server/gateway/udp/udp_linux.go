@@ -89,6 +89,21 @@ func (s *socket) Close() error {
 	return unix.Close(s.fd)
 }
 
+// LimitQueue makes the receive buffer hold about so many uploads. Zero restores its full size.
+func (s *socket) LimitQueue(datagrams int) {
+	const each = 640 // Linux doubles it
+	size := BufferSize
+	if datagrams > 0 {
+		size = min(datagrams*each, size)
+	}
+
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	if !s.closed.Load() {
+		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size)
+	}
+}
+
 // Dropped is how many datagrams the kernel has dropped since the socket was opened,
 // mostly because its receive buffer was full. It is zero if the kernel does not say.
 func (s *socket) Dropped() uint64 {
