@@ -38,6 +38,12 @@ func (p *parcel) addRow(r *row, place int32) {
 	p.places = append(p.places, place)
 }
 
+// A sought is an ID, and the shard in which it is looked up. Anyone who knows an ID can claim it in another shard.
+type sought struct {
+	id    onion.ID
+	shard int32
+}
+
 // A place is where a packer has put an ID.
 type place struct{ parcel, id int32 }
 
@@ -46,8 +52,13 @@ type place struct{ parcel, id int32 }
 type packer struct {
 	parcels []*parcel
 	filling map[parcelKind]int32
-	places  map[onion.ID]place
-	copies  []*row
+	places  map[sought]place
+	copies  []placedRow
+}
+
+type placedRow struct {
+	row *row
+	place
 }
 
 type parcelKind struct {
@@ -56,12 +67,10 @@ type parcelKind struct {
 }
 
 func (p *packer) add(r *row, kind parcelKind) {
-	if at, seen := p.places[r.id]; seen {
-		first := p.parcels[at.parcel]
-		if first.shard == kind.shard && (first.urgency == urgent || kind.urgency == background) {
-			p.copies = append(p.copies, r)
-			return
-		}
+	key := sought{r.id, int32(kind.shard)}
+	if at, seen := p.places[key]; seen && (p.parcels[at.parcel].urgency == urgent || kind.urgency == background) {
+		p.copies = append(p.copies, placedRow{r, at})
+		return
 	}
 
 	k, ok := p.filling[kind]
@@ -72,10 +81,11 @@ func (p *packer) add(r *row, kind parcelKind) {
 	}
 	at := place{k, p.parcels[k].addID(r.id)}
 	p.parcels[k].addRow(r, at.id)
-	p.places[r.id] = at
+	p.places[key] = at
 }
 
-// pack puts a table's new rows into parcels, and returns those. end is nil if the round has not ended.
+// pack puts a table's new rows into parcels, and returns those. end is nil if the round's outcome is not known yet.
+// A row that names no shard of the round's edition then waits, since only the outcome record says where to look for it.
 //
 // A datagram client that only claimed here has nearly always had its outcome from another gateway, so it can wait.
 // So can all but one row of each connection: a client needs no more, and one stranger could fill the table with them.
@@ -85,19 +95,24 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 	shards := r.gateway.Net.At(r.number).Positions[0].Shards
 	served := map[streams.ID]bool{}
 
-	r.mu.Lock()
-	for last := t.rows.len; r.packed < last; r.packed++ {
-		row := t.rows.at(r.packed)
-		kind := parcelKind{int(row.shard) % shards, urgency(row.uploaded)}
+	add := func(row *row) {
+		kind := parcelKind{int(row.shard), urgency(row.uploaded)}
 		if end != nil {
 			kind.shard = end.ShardOf(row.shard, row.id)
+		} else if kind.shard >= shards {
+			t.unplaced = append(t.unplaced, row)
+			return
 		}
 		if conn := row.peer.conn; conn != 0 {
 			kind.urgency = urgency(!served[conn])
 			served[conn] = true
 		}
 		p.add(row, kind)
+	}
 
+	r.mu.Lock()
+	for last := t.rows.len; r.packed < last; r.packed++ {
+		add(t.rows.at(r.packed))
 		if r.packed%chunkLen == 0 { // requests must not wait for the whole table
 			r.mu.Unlock()
 			r.mu.Lock()
@@ -105,9 +120,14 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 	}
 	r.mu.Unlock()
 
-	for _, row := range p.copies {
-		at := p.places[row.id]
-		p.parcels[at.parcel].addRow(row, at.id)
+	if end != nil {
+		for _, row := range t.unplaced {
+			add(row)
+		}
+		t.unplaced = nil
+	}
+	for _, c := range p.copies {
+		p.parcels[c.parcel].addRow(c.row, c.id)
 	}
 	r.parcels = append(r.parcels, p.parcels...)
 	return p.parcels

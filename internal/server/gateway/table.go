@@ -21,7 +21,9 @@ type table struct {
 	// of admitted uploads instead.
 	room [classes]int
 
-	places map[onion.ID]place // scratch space for round.pack
+	// These belong to round.pack.
+	places   map[sought]place
+	unplaced []*row
 }
 
 type row struct {
@@ -87,7 +89,7 @@ func classOf(req *request) class {
 func (m *memory) newTable(quota int) *table {
 	t, _ := m.tables.Get().(*table)
 	if t == nil {
-		t = &table{rows: pile[row]{from: &m.rows}, first: map[ticket.Serial]int32{}, later: map[rowKey]int32{}, places: map[onion.ID]place{}}
+		t = &table{rows: pile[row]{from: &m.rows}, first: map[ticket.Serial]int32{}, later: map[rowKey]int32{}, places: map[sought]place{}}
 	}
 	t.room = [classes]int{participant: 3 * quota, sparse: quota + 1024, other: quota + 1024}
 	return t
