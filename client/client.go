@@ -152,8 +152,7 @@ type Config struct {
 	// It is off by default, because TLS clients cost the servers more: before datagrams, their connections
 	// took two thirds of the processor time and four fifths of the memory. Turn it on if UDP is unwanted,
 	// or known to be blocked. It then saves the attempts at datagrams, which was not measured, and a line
-	// uses 178 MB a month in place of 193. See journal/tickets-and-datagrams.md and
-	// journal/gateway-second-pass.md.
+	// uses 116 MB a month in place of 128. See journal/tickets-and-datagrams.md and journal/timetable.md.
 	TLSOnly bool
 	// Proxied says that Dial goes through a proxy such as Tor. The line then waits 30 s for a connection and at
 	// least 5 s for an answer before it tries another gateway, where it would wait 3 s and about 1 s.

@@ -78,6 +78,7 @@ translates them.
 |---|---|
 | [roster-review](roster-review.md) | An independent review found no leak in the roster or in HTTP/2, reserve logs that came too late, and three weakened tests |
 | [protocol-6](protocol-6.md) | The next client protocol, on paper: one request on a fixed timetable, a handshake by datagram, and 1,483 bytes a round |
+| [timetable](timetable.md) | What a client sends when, in a model of a crowd. The moments on paper collapsed under congestion. Signed exclusions, and a run through Tor |
 | [named-shards](named-shards.md) | Which shard a gateway has its clients name, also while others are down, and quotas that fit the logs. The design's quotas were too small |
 | [ticket-epochs](ticket-epochs.md) | One logged ticket key for each epoch, shared like a round's secret. Three first guesses failed against a stolen replica |
 | [late-reserve-logs](late-reserve-logs.md) | A test that failed one run in six had found a real fault: a quiet network asked for reserve logs too late |
@@ -381,7 +382,7 @@ Several pages also say what the fix leaves. The README describes the [open ones]
 | 184 | [Hung disks cost rounds on servers with little processor time to spare](bug-184-hung-disks-on-busy-processors.md) | **open in part** |
 | 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | fixed |
 | 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
-| 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | **open in part** |
+| 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | fixed |
 | 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | fixed |
 | 189 | [Replies expired on workers that had not heard of their commit](bug-189-workers-that-missed-a-commit.md) | fixed |
 | 190 | [One worker's hung reads stopped another worker's repair loop](bug-190-a-hung-source-stops-repair.md) | fixed |

@@ -1,5 +1,7 @@
 # Bug 187: with UDP blocked, a client dialled hung gateways again and again beside a healthy one
 
+[Version 6](timetable.md) fixed what this page leaves open: each transport now goes round the gateways by itself.
+
 **Found by** a tester, on real processes.
 
 **How it showed.** UDP was blocked for clients with default settings, and two of three gateways were paused for 40 rounds. At a period of 2 s, a line lost up to 38 rounds, and replies of committed rounds expired.

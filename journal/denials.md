@@ -1,5 +1,7 @@
 # One gateway's word ends no wait
 
+In [version 6](timetable.md#a-tls-client-that-is-left-out), position 1 signs denials and no refusal is final. That fixed the two bugs which this page leaves open.
+
 ## The problem
 
 An Outcome without a reply (*aborted*, *not included* or *expired*) carries no proof. We call it a denial. A client took the first one that came, so a stolen gateway

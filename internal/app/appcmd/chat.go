@@ -67,7 +67,7 @@ type transportFlags struct {
 	// is off by default, because one such start ties the user's address to their sessions through Tor.
 	// Turn it on only if that link does no harm. See journal/privacy-review.md.
 	Direct bool `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor. After a restore, it says that the original never used a proxy."`
-	// TLSOnly saves a line about 15 MB a month. It is off by default, because datagrams cost the servers
+	// TLSOnly saves a line about 12 MB a month. It is off by default, because datagrams cost the servers
 	// less. Turn it on if UDP is unwanted or blocked. client.Config has the figures, from
 	// journal/tickets-and-datagrams.md and journal/gateway-second-pass.md.
 	TLSOnly bool `name:"tls-only" help:"Send no UDP datagrams, and keep a TLS connection for each line. A proxy implies this, and so does a network that blocks UDP."`

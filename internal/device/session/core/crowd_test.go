@@ -276,9 +276,9 @@ type logged struct {
 
 // A conn is one dial, and what comes of it.
 type conn struct {
-	link           uint8
-	gateway        int
-	inUse, greeted bool
+	link    uint8
+	gateway int
+	inUse   bool
 }
 
 // add makes clients that start at random times within a span from now. With joined, they have tickets already.
