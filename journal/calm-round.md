@@ -81,3 +81,5 @@ The commit is seen 0.3 s later still, but the replies follow it 0.2 s sooner. So
 
 The other design for bulk data, [wait, then fetch](multiplexed-connections.md#bulk-data), moves pieces over HTTP/1.1. It was compared only by the processor time of one call at a time, which would not show these waits.
 To finish it would test the inference. That is no small change, and the cold starts and the lost zones would have to be run again.
+
+*Later:* [frames of our own](framed-calls.md) replaced HTTP/2. They halve its processor time, but the waits on busy cores turned out to be Go's, and the same for both.

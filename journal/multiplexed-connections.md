@@ -1,5 +1,7 @@
 # Two HTTP/2 connections to each peer
 
+*Later:* [frames of our own](framed-calls.md) replaced HTTP/2, on the same two connections.
+
 **The problem.** Servers called each other over HTTP/1.1. A call that waited had a TLS connection to itself, and cancelling a call closed it. The design is made of long polls and hedged requests,
 so lateness caused handshakes, and handshakes caused lateness. A cold start of 60 workers on six cores made 112,000 to 133,000 dials a round and never committed, although a build with
 timers twenty times as long ran the same rounds in a second. Bugs [36](bug-36-dials-to-a-silent-peer.md), [127](bug-127-starved-gateway-pings.md), [183](bug-183-overload-after-a-partition.md)
