@@ -127,6 +127,10 @@ func (n *Network) Period() time.Duration { return n.n.Period }
 // Network has been announced a round with less noise than its edition says, that value counts too.
 func (n *Network) Noise() int { return n.n.LeastNoise(n.RoundAt(time.Now())) }
 
+// AnnouncedNoise is the lowest noise of any round in which a client on this Network may have sent, as all three
+// positions signed it, or zero. Unlike Noise, it is right even while the client still lacks a later edition.
+func (n *Network) AnnouncedNoise() int { return n.n.AnnouncedNoise() }
+
 // Deadline is when a round stops taking onions. Its results follow in seconds.
 func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) }
 

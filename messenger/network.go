@@ -36,8 +36,8 @@ func (m *Messenger) loadNetwork(set records.Set) error {
 	return m.net.Adopt(m.networkState.Text)
 }
 
-// Adopt switches to the given configuration of the store's network, if it is newer. Gateways
-// send new editions unasked, so it is needed only when every gateway that the store knows has
+// Adopt switches to the given configuration of the store's network, if it is newer. The messenger
+// fetches new editions from the gateways, so it is needed only when every gateway that the store knows has
 // gone, or withholds them.
 func (m *Messenger) Adopt(configuration []byte) error {
 	return m.do(func() error { return cmp.Or(m.net.Adopt(configuration), m.keepNetwork()) })
@@ -70,11 +70,11 @@ func (m *Messenger) keepNetwork() error {
 	return nil
 }
 
-// trackNoise updates the lowest noise, once any line may have sent. A line that has had a round's keys may
-// have, even if the gateways hang up too quickly for it ever to be seen as connected.
-func (m *Messenger) trackNoise(s Status) {
-	if s.heard.Signed > 0 || (s.State != client.Offline && s.State != client.Connecting) {
-		m.leastNoise.Store(int64(m.noise()))
+// trackNoise updates the lowest noise, once any line has had a round's keys and so may have sent. It goes by
+// those keys, because a new store may take part in some rounds before it has fetched their edition.
+func (m *Messenger) trackNoise() {
+	if announced := int64(m.net.AnnouncedNoise()); announced > 0 {
+		m.leastNoise.Store(min(announced, cmp.Or(m.leastNoise.Load(), announced)))
 	}
 }
 

@@ -143,7 +143,7 @@ func (m *Messenger) maintain(r *run) {
 			m.notify()
 		}
 		was = s
-		m.trackNoise(s)
+		m.trackNoise()
 		reached = m.trackNetwork(s, reached)
 		keptUp = m.trackBoards(s, keptUp)
 

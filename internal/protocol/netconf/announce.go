@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -65,13 +66,24 @@ func (n *Network) Route(a Announcement) (*onion.Route, error) {
 // remembers if the round has less noise than the known editions say. That happens if corrupt
 // operators withhold an edition from a client, or give it one that the servers do not have.
 func (n *Network) NoteNoise(set onion.KeySet) {
-	for int(set.Noise) < n.At(set.Round).Noise {
-		old := n.unlisted.Load()
-		if (old != 0 && old <= set.Noise) || n.unlisted.CompareAndSwap(old, set.Noise) {
+	lower(&n.announced, set.Noise)
+	if int(set.Noise) < n.At(set.Round).Noise {
+		lower(&n.unlisted, set.Noise)
+	}
+}
+
+// lower keeps the least value that it is given. Zero stands for none.
+func lower(least *atomic.Uint32, value uint32) {
+	for {
+		old := least.Load()
+		if (old != 0 && old <= value) || least.CompareAndSwap(old, value) {
 			return
 		}
 	}
 }
+
+// AnnouncedNoise is the lowest noise that NoteNoise has been given, or zero.
+func (n *Network) AnnouncedNoise() int { return int(n.announced.Load()) }
 
 // LeastNoise is the lowest noise among a round, all known later rounds, and all that NoteNoise has remembered.
 func (n *Network) LeastNoise(round uint64) int {

@@ -34,7 +34,8 @@ type Network struct {
 	trust trust
 	known atomic.Pointer[verified]
 
-	unlisted atomic.Uint32 // the lowest noise that NoteNoise has remembered, or zero
+	unlisted  atomic.Uint32 // the lowest noise that NoteNoise has remembered, or zero
+	announced atomic.Uint32 // see AnnouncedNoise
 }
 
 // verified is one configuration, with its signatures checked.

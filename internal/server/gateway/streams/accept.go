@@ -43,7 +43,7 @@ func (s *Server[S]) Serve(ctx context.Context, l net.Listener) error {
 		}
 	})
 
-	// Accepting is never paced. The kernel's queue is fair to nobody, and desks would wait in it too.
+	// Handshakes are paced, and not accepting. The kernel's queue is fair to nobody, and desks would wait in it too.
 	for ctx.Err() == nil {
 		raw, err := l.Accept()
 		switch {
