@@ -176,7 +176,7 @@ func (c *Conn) Owe() {
 	w.owed[key] = c
 	w.mu.Unlock()
 
-	w.tasks.Go(func() {
+	w.start(func() {
 		if !sleepUntil(w.ctx, ends) {
 			return
 		}

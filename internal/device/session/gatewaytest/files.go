@@ -113,7 +113,7 @@ func (w *World) serveFiles(s *stream, conn net.Conn) {
 			d.Round = must(strconv.ParseUint(strings.TrimPrefix(path, wire.BoardsPath), 10, 64))
 			w.record(Event{Gateway: s.gateway, Request: wire.Request{Round: d.Round}, board: true})
 			if w.ScriptBoards == nil || !w.ScriptBoards(d) {
-				w.tasks.Go(d.Serve)
+				w.start(d.Serve)
 			}
 		}
 	}

@@ -78,6 +78,8 @@ type World struct {
 
 	ctx      context.Context
 	tasks    sync.WaitGroup
+	starting sync.Mutex
+	stopped  bool
 	founders *netconftest.Founders
 	key      onion.PrivateKey // of every position, in every round
 	public   onion.PublicKey
@@ -135,8 +137,24 @@ func NewDescribed(t *testing.T, d netconf.Configuration) *World {
 	w.epochs = map[uint8]*epoch{}
 	rand.Read(w.key[:])
 	w.public = w.key.Public()
-	t.Cleanup(w.tasks.Wait)
+	t.Cleanup(w.stop)
 	return w
+}
+
+// start runs a task, unless the test has ended. A script's timer may call it at any time.
+func (w *World) start(task func()) {
+	w.starting.Lock()
+	defer w.starting.Unlock()
+	if !w.stopped {
+		w.tasks.Go(task)
+	}
+}
+
+func (w *World) stop() {
+	w.starting.Lock()
+	w.stopped = true
+	w.starting.Unlock()
+	w.tasks.Wait()
 }
 
 // Announce signs a round's keys.

@@ -44,7 +44,7 @@ func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
 	s.ctx, s.close = context.WithCancel(w.ctx)
 	context.AfterFunc(s.ctx, func() { far.Close() })
 	if w.Mode(g) != Paused {
-		w.tasks.Go(func() { w.serve(s, far) })
+		w.start(func() { w.serve(s, far) })
 	}
 
 	w.mu.Lock()
@@ -80,7 +80,7 @@ func (w *World) serve(s *stream, raw net.Conn) {
 		conn = secure
 		protocol = secure.ConnectionState().NegotiatedProtocol
 	}
-	w.tasks.Go(func() {
+	w.start(func() {
 		for {
 			select {
 			case data := <-s.out:
@@ -170,7 +170,7 @@ func (w *World) Listen() (session.Socket, error) {
 func (s *socket) Send(address string, datagram []byte) {
 	s.w.carry(true, func() {
 		if s.w.ctx.Err() == nil {
-			s.w.tasks.Go(func() { s.arrive(s.w.gatewayAt(address), slices.Clone(datagram)) })
+			s.w.start(func() { s.arrive(s.w.gatewayAt(address), slices.Clone(datagram)) })
 		}
 	})
 }
