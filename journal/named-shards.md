@@ -45,6 +45,7 @@ Most of the remaining calls are polls, pings and cells, and the cells still grow
 - A gateway that got an edition late refused, as *full*, the onions for that edition's new shards (`TestEditionSchedules/17`). It now sends them elsewhere.
 - One slow round at a gateway that had just started set the expected delivery time to half a period (`TestFloodSchedules/50`).
 - A client whose upload was refused, or that had one denial, waited for that whole time before it asked (`TestSchedules/195`).
+- In a large flood with loss, a client could go without claiming for a minute, and its claims in the first 15 s were too few for 10% loss (`TestLargeFloodSchedules/3`, `63`, `73` and `93`).
 - At first, honest clients lost draws to a flood. That was the simulator's fault: handshakes now come by datagram, and it gave each datagram client of the flood a prefix of its own.
 
 ## Tests that were replaced

@@ -17,7 +17,7 @@ These were compared on paper, and only the last was built.
 | One register that belongs to no round, changed by compare-and-swap | Chosen. It takes 35 lines in the ledger, and an old disk cannot answer for it. |
 
 An epoch's number is at least its first round, so numbers rise even when every disk is lost. A replica keeps a copy of the list only to begin the list of a replaced ledger, so that tickets outlast `ledger replace`.
-The others refuse its shares if they remember a later epoch.
+The others refuse its shares if they remember a later epoch. At first they could answer before they had read their own copies, which a run with the race detector showed.
 
 ## Which key follows a revocation
 

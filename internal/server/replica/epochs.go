@@ -47,6 +47,7 @@ const (
 // An epochStore is safe for concurrent use.
 type epochStore struct {
 	*Replica
+	loaded chan struct{} // closed once epochsFile has been read
 
 	// Only run uses these.
 	logged       []byte    // the ledger's value, as last read
@@ -67,7 +68,7 @@ type heldKey struct {
 }
 
 func newEpochStore(r *Replica) *epochStore {
-	return &epochStore{Replica: r, held: map[mix.Digest]*heldKey{}}
+	return &epochStore{Replica: r, loaded: make(chan struct{}), held: map[mix.Digest]*heldKey{}}
 }
 
 // run keeps a current epoch, and erases old keys, until ctx ends. The erasing needs no ledger, and uses this machine's
@@ -77,6 +78,7 @@ func (s *epochStore) run(ctx context.Context) {
 		remembered, _ := record.TicketEpochs.Decode(b)
 		s.setEpochs(remembered)
 	}
+	close(s.loaded)
 	durable.Tidy(s.Disk, epochsFile)
 
 	var sweptIn uint64

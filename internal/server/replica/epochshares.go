@@ -43,7 +43,7 @@ func (s *epochStore) distribute(ctx context.Context, epoch record.Epoch, after u
 
 // serveShare takes a key's hash, and answers with the key, or else with this replica's share. If
 // the arguments of distribute follow the hash, it stores that share instead.
-func (s *epochStore) serveShare(_ context.Context, req rpc.Request, firstRound uint64) ([]byte, error) {
+func (s *epochStore) serveShare(ctx context.Context, req rpc.Request, firstRound uint64) ([]byte, error) {
 	defer clear(req.Body)
 	const hashSize = len(mix.Digest{})
 	switch len(req.Body) {
@@ -55,6 +55,12 @@ func (s *epochStore) serveShare(_ context.Context, req rpc.Request, firstRound u
 		}
 		return s.keyOrShare(firstRound, mix.Digest(req.Body))
 	case hashSize + 8 + s.secrets.sharing().shareSize(ticketKeySize):
+		select {
+		case <-s.loaded:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+
 		// A new ledger's list begins with what one replica remembers, which must not be out of date.
 		if binary.BigEndian.Uint64(req.Body[hashSize:]) < s.list().Newest().Number {
 			return nil, rpc.ErrConflict
