@@ -9,9 +9,9 @@ Unless it says otherwise, a figure comes from `go test -tags full -v ./internal/
 |---|---|
 | Calm, over six hours with their handshakes | 1,485 bytes a round with IPv4 headers. A real line against real gateways used 1,470 by datagram and 1,333 over TLS, or 128 and 116 MB a month (`TestTrafficPerMonth`) |
 | 1% loss, 10,000 clients, commits by 1.5 s | all get in, 99.9% by 1.50 s, 1,485 bytes |
-| 10% loss | all get in, 99.9% by 2.64 s, 1,644 bytes. At periods of 4 s and 1 s, 99.99% and 99.95% get in |
+| 10% loss | all get in, 99.9% by 2.80 s, 1,645 bytes. At periods of 4 s and 1 s, at least 99.99% get in |
 | One client in a hundred changes address in each round | 99.9% by 1.78 s, with the moves and without |
-| A round is 0, 1, 3 or 12 s slower than expected | 0.01, 1.8, 3.1 and 4.9 claims for each client, and no dial |
+| A round is 0, 1, 3 or 12 s slower than expected | 0.01, 1.8, 3.1 and 7.2 claims for each client, and no dial |
 | A zone falls silent at the deadline | the last datagram client has its reply 0.04 s after the commit, and the last TLS client 1.4 s after it |
 | Three of six gateways are silent | all get in, with 2.2 long requests each in the first round |
 | UDP is blocked for 250 of 500 clients | with S = 0 nobody loses a round. With S = 0.2 s, 213 lose one and 32 two; with S = 2 s, 229 and 98. That wait spreads the handshakes |
@@ -20,7 +20,7 @@ Unless it says otherwise, a figure comes from `go test -tags full -v ./internal/
 | 60 outages of two periods | 2 handshakes |
 | Size | 893 bytes a client among 30 gateways. The machine allocates nothing in a calm round, but the ciphers do when they get one message at a time |
 
-**A slow round still makes everyone ask,** once for each doubling of the delay, since a client cannot tell it from two lost copies. Moves cost nothing because the hedged claim now follows the deadline: only 1% × 0.9 s / 30 s of the clients move between it and the commit, which is under the 0.1% that the number ignores.
+**A slow round still makes everyone ask,** at doubling intervals, since a client cannot tell it from two lost copies. Moves cost nothing because the hedged claim now follows the deadline: only 1% × 0.9 s / 30 s of the clients move between it and the commit, which is under the 0.1% that the number ignores.
 
 **The package did not shrink by half.** It has 2,375 lines, and had 2,486. About 400 of them are new work: the handshake by datagram, the fetching of files, the share, and the way home for datagram clients.
 The rest stayed because each of version 5's tests stood for a fault that the plain timetable has too, as the next section shows.
@@ -61,6 +61,8 @@ The paper also thinned a silent client's requests down to one in four periods. W
 - **Going home cost 15 of 23 rounds** at a gateway that answers but never serves. After leaving such a gateway, a client now waits 32 to 64 periods.
 - **An entrant in a flood lost its round** if its gateway died in the last 5 s. Its last two repeats now follow the last draw.
 - **After slow rounds a client waited for E,** although a gateway had already denied the round or refused the upload. The simulator found that.
+- **Doubling left five claims in the half period that the simulator allows for a reply.** At 10% loss that would fail about every second full run, by calculation. An accepted onion's claims are now at most P/15 apart until then. That raised the claims of a round that is 12 s late from 4.9 to 7.2, and the bound from 12 to 16.
+- **Five tries reach only four gateways.** With five of ten cut, `half-gateways-cut` left out 448 and 864 of 20,000 in two rounds, against 204 and 44 before. A sixth try should cut that sixfold, by calculation. It took the slow round on a narrow link to 98.8%, so a wary client skips it, which gives 99.3%.
 - **A fetch went first to gateways that had been removed,** while the one that had named the edition was in reach.
 
 ## A TLS client that is left out
@@ -99,7 +101,7 @@ A test that is not listed kept its name and its limits, apart from counts of mes
 | `TestClientsDoNotAllLeaveAtOnceForLackOfAnnouncements`, `TestAnEditionThatOnlyNamesZonesMovesNoTLSClient` | `TestClientsDoNotAllLeaveAtOnceForLackOfKeys`, `TestAnEditionThatOnlyNamesZonesMovesNoClient` |
 | the tests of *busy*, in busy_test.go | `TestUnderOverloadSilentClientsCostLittleAndEveryUploaderLearnsItsOutcome`, `TestAClientLeavesAGatewayThatKeepsPuttingItOff`, `TestALateOrReplayedAnswerReplacesNoNewerTicketOrShare` |
 | the tests of the handover, in leave_test.go, slow_connection_test.go and busy_test.go | `TestATLSClientKeepsASilentConnectionOnWhichItsOutcomeIsOwed`, `TestCopiesOfAClaimReachTheOneGatewayThatAnswers` |
-| the tests of the retry budget, in claim_test.go, and `TestLostClaimsAreRepeatedInTimeAfterManyUploads` | `TestLossCostsFewRoundsAndLittleTime`, `TestASlowRoundCostsOneClaimForEachDoubling`. **Weaker:** after ten lost claims the next comes within about three periods, and not within half of one |
+| the tests of the retry budget, in claim_test.go, and `TestLostClaimsAreRepeatedInTimeAfterManyUploads` | `TestLossCostsFewRoundsAndLittleTime`, `TestASlowRoundCostsFewClaims`. **Weaker:** after ten lost claims the next comes within about one period, or three where rounds take long, and not within half of one |
 | `TestAClientThatHearsNothingSendsLittle` | `TestAClientThatHearsLittleSendsLittle`. Its limit is 16 datagrams a period, and was 14 |
 | `TestADatagramClientClaimsAsLateAsItIsToldUpToHalfAPeriod` | `TestAClientClaimsAsLateAsItIsToldUpToHalfAPeriod` |
 | `TestAnOutcomeMayComeUnderTheKeyOfAnyRecentRequest` | `TestAnOutcomeMayAnswerAnyRecentRequest`, for one period's 12 requests, and not 24 |

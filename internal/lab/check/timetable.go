@@ -11,8 +11,8 @@ import (
 // The moments that a client's timetable has in a period, whatever happens. Gateways are provisioned for these
 // numbers, so they are copied here from docs/protocol.md, and not taken from the code under test.
 const (
-	maxLong  = 12 // uploads, and questions for keys
-	maxShort = 12 // claims
+	maxLong  = 16 // uploads, and questions for keys
+	maxShort = 16 // claims
 	// At each moment a client sends at most one datagram, and one request on each of its connections.
 	maxConnections = 2
 )

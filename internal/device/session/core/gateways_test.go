@@ -71,7 +71,7 @@ func TestAClientGoesRoundTheGatewaysZoneByZone(t *testing.T) {
 			if took := m.did(core.Dial, 0)[8].at.Sub(w.net.Genesis); tlsOnly && took > 4*time.Second {
 				t.Fatalf("it took %v to try them all", took)
 			}
-			if got := gatewaysOf(m.did(core.Send, core.Upload)); !tlsOnly && (len(got) != 5 || got[0] != 0 || got[1] != 0 || got[2]%3+got[3]%3 != 1+2) {
+			if got := gatewaysOf(m.did(core.Send, core.Upload)); !tlsOnly && (len(got) != 6 || got[0] != 0 || got[1] != 0 || got[2]%3+got[3]%3 != 1+2) {
 				t.Fatalf("it uploaded to %v", got)
 			}
 		}

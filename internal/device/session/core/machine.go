@@ -10,23 +10,24 @@
 //	moment                                   request        by datagram, to
 //	T − 0.3 P, and P/18 and P/9 later        keys           the present gateway, then the next each time
 //	T                                        upload         the present gateway
-//	1/4, 1/2, 2/3 and 5/6 of the way to D    upload again   the same, then the next each time
+//	1/4, 1/2, 2/3, 5/6, 11/12 of the way to D upload again   the same, then the next each time
 //	  or 1/2, 3/4, D − P/20 and D − P/40     if entered     the same while it answers
 //	in the max(E/4, 4 S) before D + E/2      hedged claim   a gateway in another zone
 //	in the W after D + E                     claim          the same
 //	in the next 2 W, the next 4 W, ...       claim          the next each time
+//	  but P/15 apart until D + P/2, if the onion was accepted and E is at most P/10
 //	from then on, twice a period             claim          the next; the old rounds take turns
 //	3 P after the last long request          keys           the present gateway
 //	after silence, early in the next round   keys           the next
 //
 // Over TLS the same requests go on the connection at the same moments, except for the hedged claim. Overload
 // stops that too, and every second repeat of an upload.
-// So in a period a line sends at most twelve long requests and twelve short ones, by datagram and on each of two
+// So in a period a line sends at most sixteen long requests and sixteen short ones, by datagram and on each of two
 // connections. A restart, a new connection or a new chain adds one request for each outstanding round, and a first
 // denial or a late outcome adds one claim.
 //
 // A client is wary for four periods after signs of congestion: three long datagrams in a row were lost, or a round
-// needed a third claim. It then does not try its home, is slow to dial, and claims an onion
+// needed a third claim. It then skips the last repeat, does not try its home, is slow to dial, and claims an onion
 // whose upload had no Answer only once a period, while its datagrams are answered.
 //
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the

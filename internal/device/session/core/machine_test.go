@@ -592,7 +592,7 @@ func FuzzAnswers(f *testing.F) {
 		for round := range uint64(10) {
 			r := w.round(round)
 			// A TLS client may have two connections, and each new one or new chain repeats the outstanding rounds.
-			limit := 12*core.Links + 7*(r.dials+r.sent[core.Hello]+r.sent[core.Greeting])
+			limit := 16*core.Links + 7*(r.dials+r.sent[core.Hello]+r.sent[core.Greeting])
 			if longOf(r) > limit || r.sent[core.Claim] > limit || r.dials > 20 || r.sent[core.Hello] > 5 {
 				t.Fatalf("in round %d it sent %v and dialed %d times: %+v", round, r.sent, r.dials, m.log)
 			}

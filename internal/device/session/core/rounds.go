@@ -10,7 +10,7 @@ import (
 )
 
 // repeats are the moments of an upload's repeats, in twelfths of the time from the first to the deadline.
-var repeats = [...]time.Duration{3, 6, 8, 10}
+var repeats = [...]time.Duration{3, 6, 8, 10, 11}
 
 // A ReplyKey tells an onion's reply from a forgery. It is normally position 1's *onion.ReplyKey.
 type ReplyKey interface{ Sealed(*onion.Reply) bool }
@@ -197,7 +197,7 @@ func (m *Machine) claimPaths(o *owed) paths {
 }
 
 func (m *Machine) repeatAt(o *owed) instant {
-	if int(o.uploads) > len(repeats) {
+	if int(o.uploads) > len(repeats) || (int(o.uploads) == len(repeats) && (o.entered || m.wary())) {
 		return never
 	}
 	span := m.deadline(o.round) - o.sentAt
@@ -233,8 +233,12 @@ func (m *Machine) claimAt(o *owed) instant {
 	}
 	_, place := m.claimWindow(o)
 	wait := m.expectedTime() + place
-	if o.refused && !o.accepted && !m.overloaded() {
-		wait = min(wait, m.net.Period/10+place/2) // no gateway will send this outcome unasked
+	switch {
+	case o.accepted || m.overloaded():
+	case o.refused: // no gateway will send this outcome unasked
+		wait = min(wait, m.net.Period/10+place/2)
+	case o.entered: // nor this one, if it has lost the draw
+		wait = min(wait, m.net.Period/6+place/2)
 	}
 	return max(m.deadline(o.round)+wait, o.due)
 }
@@ -244,6 +248,14 @@ func (m *Machine) claimAt(o *owed) instant {
 func (m *Machine) scheduleClaim(o *owed) {
 	window, place := m.claimWindow(o)
 	gap := doubled(window+place, m.net.Period/2, o.claims)
+
+	// Doubling alone would leave too few tries for a reply on a lossy path. A connection loses nothing.
+	// Where rounds take long anyway, the link may be the cause, and more claims would prolong them.
+	limit := max(m.net.Period/15, window+place)
+	quick := m.expectedTime() <= m.net.Period/10 && !m.overloaded()
+	if o.accepted && quick && !m.usesTLS() && m.now+limit < m.deadline(o.round)+m.net.Period/2 {
+		gap = min(gap, limit)
+	}
 	if len(m.rounds) > Lookahead {
 		gap = m.net.Period / 2
 	}

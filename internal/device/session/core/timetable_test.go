@@ -132,9 +132,9 @@ func TestChangingAddressesAddsLittleTime(t *testing.T) {
 	}
 }
 
-// A client cannot tell a slow round from two lost copies. So it asks once for each doubling of the delay, at a time of its own.
-func TestASlowRoundCostsOneClaimForEachDoubling(t *testing.T) {
-	for extra, most := range map[time.Duration]float64{0: 0.25, time.Second: 2, 3 * time.Second: 3.2, 12 * time.Second: 5} {
+// A client cannot tell a slow round from two lost copies. So it asks at doubling intervals of up to 2 s, at times of its own.
+func TestASlowRoundCostsFewClaims(t *testing.T) {
+	for extra, most := range map[time.Duration]float64{0: 0.25, time.Second: 2, 3 * time.Second: 3.5, 12 * time.Second: 8} {
 		w := newCrowd(network(period, 6, 3))
 		w.latency = func(uint64) time.Duration { return w.expected + extra }
 		w.addMixed(1000)
