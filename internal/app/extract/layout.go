@@ -24,13 +24,19 @@ type area struct{ left, bottom, right, top float64 }
 
 func (a area) middle() float64 { return (a.left + a.right) / 2 }
 
+// continuesInto recognises the equal slices into which PDFium cuts a box that several characters share.
+func (a area) continuesInto(next area) bool {
+	return a.top == next.top && a.bottom == next.bottom && math.Abs(a.right-next.left) < 0.01
+}
+
 // A glyph is a character in PDFium's reading order, or a space or a line break that it has inferred.
 type glyph struct {
-	char   rune
-	area           // from the font's ascent to its descent, and over the glyph's advance
-	ink    area    // the outline's bounding box
-	points float64 // the font's size
-	level  bool    // its baseline is horizontal
+	char     rune
+	area             // from the font's ascent to its descent, and over the glyph's advance
+	ink      area    // the outline's bounding box
+	points   float64 // the font's size
+	baseline float64
+	level    bool // its baseline is horizontal
 }
 
 // gap is the horizontal distance to another glyph, in ems.
@@ -44,12 +50,12 @@ func (g glyph) sharesLineWith(other glyph) bool {
 }
 
 // layOut returns a page's lines. A wide gap becomes a tab, which keeps the cells of a table apart.
-func layOut(glyphs []glyph) string {
+func layOut(glyphs []glyph, inked inkTest) string {
 	var text strings.Builder
 	lines := splitLines(glyphs)
 	for i, line := range lines {
 		if slices.ContainsFunc(line, func(g glyph) bool { return isRightToLeft(g.char) }) {
-			text.WriteString(rightToLeftLine(line))
+			text.WriteString(rightToLeftLine(line, inked))
 		} else {
 			text.WriteString(leftToRightLine(line))
 		}
@@ -154,11 +160,11 @@ type cluster []rune
 // rightToLeftLine works from the positions alone, because PDFium's own order reverses Latin words
 // and the letters of ligatures. It undoes the Unicode bidirectional algorithm (UAX #9), for one
 // level of embedding.
-func rightToLeftLine(line []glyph) string {
+func rightToLeftLine(line []glyph, inked inkTest) string {
 	if !line[0].level {
 		return leftToRightLine(line)
 	}
-	clusters := visualClusters(line)
+	clusters := visualClusters(line, inked)
 	balance := 0
 	for _, c := range clusters {
 		if isRightToLeft(c[0]) {
@@ -203,7 +209,7 @@ func reverseAroundLeftToRight(clusters []cluster) {
 }
 
 // visualClusters returns a line's clusters from left to right, with spaces and tabs for its gaps.
-func visualClusters(line []glyph) (clusters []cluster) {
+func visualClusters(line []glyph, inked inkTest) (clusters []cluster) {
 	type placed struct {
 		glyph
 		chars, marks []rune
@@ -223,11 +229,14 @@ func visualClusters(line []glyph) (clusters []cluster) {
 	}
 	slices.SortStableFunc(bases, func(a, b placed) int { return cmp.Compare(a.middle(), b.middle()) })
 
+	slices.SortStableFunc(marks, func(a, b glyph) int { return cmp.Compare(b.ink.left, a.ink.left) })
 	for _, mark := range marks {
 		x := mark.ink.middle()
 		i, _ := slices.BinarySearchFunc(bases, x, func(b placed, x float64) int { return cmp.Compare(b.middle(), x) })
 		outside := func(b placed) float64 { return math.Max(b.left-x, x-b.right) }
-		if i == len(bases) || (i > 0 && outside(bases[i-1]) < outside(bases[i])) {
+		if i < len(bases) && mark.ink.continuesInto(bases[i].ink) {
+			bases[i].ink.left = mark.ink.left
+		} else if i == len(bases) || (i > 0 && outside(bases[i-1]) < outside(bases[i])) {
 			i--
 		}
 		bases[i].marks = append(bases[i].marks, mark.char)
@@ -242,7 +251,7 @@ func visualClusters(line []glyph) (clusters []cluster) {
 		}
 		if gap := previous.gap(b.glyph); len(clusters) > 0 && gap > cellGap {
 			clusters = append(clusters, cluster{'\t'})
-		} else if len(clusters) > 0 && (spaced || gap > wordGap) {
+		} else if len(clusters) > 0 && (spaced || (gap > wordGap && (len(marks) == 0 || hasBlank(previous, b.glyph, inked)))) {
 			clusters = append(clusters, cluster{' '})
 		}
 		clusters = append(clusters, append(ligature(b.chars), b.marks...))
@@ -250,6 +259,21 @@ func visualClusters(line []glyph) (clusters []cluster) {
 		spaced = false
 	}
 	return clusters
+}
+
+// hasBlank reports whether a quarter of an em between two glyphs has no ink. The box of a letter with
+// vowel marks may be only that of a mark, so a gap beside it says little.
+func hasBlank(left, right glyph, inked inkTest) bool {
+	em := max(left.points, 1)
+	strip := area{bottom: left.baseline, top: left.baseline + em/2}
+	for step := range 40 {
+		strip.left = left.ink.right + float64(step)*em/20
+		strip.right = strip.left + em/4
+		if strip.right <= right.ink.left && !inked(strip, 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // ligature puts the letters of one glyph in order. PDFium has reversed them, unless the file gave

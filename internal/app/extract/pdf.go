@@ -126,13 +126,14 @@ type pdfGlyph struct {
 	invisible bool                       // by its rendering mode
 }
 
-func (p *pdfPage) visibleGlyphs() (visible []glyph) {
+func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
+	inked = func(area, int) bool { return false }
 	p.text = must(p.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: p.page})).TextPage
 	defer p.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: p.text})
 	count := must(p.FPDFText_CountChars(&requests.FPDFText_CountChars{TextPage: p.text})).Count
 	if count > maxText/4 {
 		p.written = maxText + 1
-		return []glyph{{char: '.'}}
+		return []glyph{{char: '.'}}, inked
 	}
 
 	var glyphs []pdfGlyph
@@ -150,7 +151,6 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph) {
 	// A scan has its recognised text as an invisible layer, and that is all the text that it has.
 	recognised := undrawn > drawn
 	hidden := make([]bool, count)
-	inked := func(area, int) bool { return false }
 	if recognised {
 		p.note("Some text was recognised from a scan, so check it against the page.")
 	} else if drawn > 0 {
@@ -167,7 +167,7 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph) {
 		}
 		visible = append(visible, g.glyph)
 	}
-	return visible
+	return visible, inked
 }
 
 func (p *pdfPage) glyph(i int) (g pdfGlyph) {
@@ -187,6 +187,7 @@ func (p *pdfPage) glyph(i int) (g pdfGlyph) {
 	m := must(p.FPDFText_GetMatrix(&requests.FPDFText_GetMatrix{TextPage: p.text, Index: i})).Matrix
 	size := must(p.FPDFText_GetFontSize(&requests.FPDFText_GetFontSize{TextPage: p.text, Index: i})).FontSize
 	g.points = math.Abs(size) * math.Hypot(float64(m.C), float64(m.D))
+	g.baseline = must(p.FPDFText_GetCharOrigin(&requests.FPDFText_GetCharOrigin{TextPage: p.text, Index: i})).Y
 	g.level = math.Abs(float64(m.B)) < math.Abs(float64(m.A))/10
 	if object, err := p.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: p.text, Index: i}); err == nil {
 		g.object = object.TextObject

@@ -33,7 +33,7 @@ q BT 3 Tr 50 700 Td (PLANTED invisible) Tj ET Q`
 	}{
 		"memo": {file: fixture(t, "memo.pdf"), want: "Harbour contract\nThe office paid 4 200 € for “advice”1 in March.\n" + memoScripts +
 			"1.First\na)Inner\n2.Second\n•Point\nFirm\tYear\tSum\nAcme\t2024\t4200\nThe end.\n1 Invoice 17, señor.\n"},
-		"printed by a browser": {file: fixture(t, "printed.pdf"), want: memoScripts + "縦書きの契約\n"},
+		"printed by a browser": {file: fixture(t, "printed.pdf"), want: memoScripts + "縦書きの契約\nשָׁלוֹם עֲלֵיכֶם\nكَتَبَ الوَلَدُ\n"},
 		"hidden":               {file: pdfOf(box+"/Rotate 180/CropBox[20 30 500 800]", tricks), want: "All that is visible, i.e. this line.\n"},
 		"recognised":           {file: pdfOf("", "BT 3 Tr 50 700 Td (Read from a scan) Tj ET"), want: "Read from a scan\n"},
 		"scan":                 {file: fixture(t, "scan.pdf"), refusal: "probably a scan"},

@@ -16,7 +16,7 @@ cat >"$work/printed.html" <<'END'
 <meta charset="utf-8"><body style="font-family: 'Noto Sans', 'Noto Naskh Arabic'">
 <p>Nothing follows.<span style="color: white">PLANTED</span><p>See the register and the annex.<p>Договор подписан в марте.
 <p dir="rtl">تم توقيع العقد في مارس 2024 بلا مناقصة.<p dir="rtl">החוזה נחתם (עם Acme Ltd) במרץ 2024.
-<p>契約は三月に締結された。合同已签署。<p>अनुबंध पर मार्च में हस्ताक्षर किए गए।<p style="writing-mode: vertical-rl">縦書きの契約
+<p>契約は三月に締結された。合同已签署。<p>अनुबंध पर मार्च में हस्ताक्षर किए गए।<p style="writing-mode: vertical-rl">縦書きの契約<p dir="rtl">שָׁלוֹם עֲלֵיכֶם<p dir="rtl">كَتَبَ الوَلَدُ
 END
 [ "$(id -u)" = 0 ] && as_root=--no-sandbox
 chromium --headless ${as_root-} --disable-background-networking --disable-component-update --user-data-dir="$work/browser" \
