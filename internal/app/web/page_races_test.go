@@ -75,7 +75,7 @@ func edgePair(t *testing.T, lifetime time.Duration) (reader *Server, toSender me
 		_, err := s.Send(toReader, text)
 		must(t, err)
 		// The sender's confirmation can be rounds later, and a short lifetime may be over by then.
-		if !edgeWithin(patience, func() bool { c, _ := r.Contact(toSender); return c.Last != nil && c.Last.Text == text }) {
+		if !edgeWithin(patience, func() bool { all := r.Messages(toSender); return len(all) > 0 && all[len(all)-1].Text == text }) {
 			t.Fatal("the message never arrived")
 		}
 	}
