@@ -63,6 +63,8 @@ The paper also thinned a silent client's requests down to one in four periods. W
 - **After slow rounds a client waited for E,** although a gateway had already denied the round or refused the upload. The simulator found that.
 - **Doubling left five claims in the half period that the simulator allows for a reply.** At 10% loss that would fail about every second full run, by calculation. An accepted onion's claims are now at most P/15 apart until then. That raised the claims of a round that is 12 s late from 4.9 to 7.2, and the bound from 12 to 16.
 - **Five tries reach only four gateways.** With five of ten cut, `half-gateways-cut` left out 448 and 864 of 20,000 in two rounds, against 204 and 44 before. A sixth try should cut that sixfold, by calculation. It took the slow round on a narrow link to 98.8%, so a wary client skips it, which gives 99.3%.
+- **TLS clients that the share left out dialled again and again,** since only being served ended their search. With 12,000 of them, real gateways never recovered. Such a client now tries one other gateway after 16 to 48 periods, and then one in 32 to 64.
+  The cost is that a stolen gateway's false share can keep a TLS client out for up to 48 rounds, where version 5 left after 16. A share under a sixteenth is doubted within 14.
 - **A fetch went first to gateways that had been removed,** while the one that had named the edition was in reach.
 
 ## A TLS client that is left out

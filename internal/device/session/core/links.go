@@ -14,6 +14,8 @@ package core
 import (
 	"errors"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // Links is the most TLS connections that a client has at once. Actions and events name a
@@ -71,6 +73,7 @@ type link struct {
 type connections struct {
 	links      [Links]link
 	dialAt     instant // no dial begins before this
+	recheckAt  instant // see doubtsShare
 	rtt        time.Duration
 	nextDial   uint16
 	main       uint8
@@ -230,6 +233,14 @@ func (m *Machine) stepLinks() Action {
 		return Action{}
 	}
 
+	if m.doubtsShare(main) && spare.state == closed {
+		m.distrust(main.gateway)
+		m.recheckAt = m.after(maxReturnPeriods * m.net.Period)
+		a := m.dialGateway(1-m.main, m.next(main.gateway))
+		spare.preferred = true
+		return a
+	}
+
 	inDoubt := len(m.order) > 1 && m.any(func(o *owed) bool { return m.reached(o.doubtAt) })
 	seeking := m.isBad(main) || inDoubt
 	spareIsBad := spare.state == open && m.isBad(spare)
@@ -250,6 +261,26 @@ func (m *Machine) stepLinks() Action {
 		return m.hangUp(1-m.main, nil)
 	}
 	return Action{}
+}
+
+// doubtsShare keeps a connection good while overload explains why it does not serve, since handshakes would prolong
+// that. The share may be false, so it reports when to try one other gateway, once: after 16 to 48 periods, or
+// sooner if the share leaves out nearly everybody, and then after every 32 to 64.
+func (m *Machine) doubtsShare(main *link) bool {
+	period := m.net.Period
+	if !m.overloaded() || !main.distrusted || main.leaveAt == never || len(m.order) == 1 {
+		return false
+	}
+	main.leaveAt = max(main.leaveAt, m.now+period)
+
+	switch {
+	case m.recheckAt != never:
+	case m.share < wire.Everybody/16:
+		m.recheckAt = m.after(7 * period)
+	default:
+		m.recheckAt = m.now + 16*period + m.draw(m.now, 32*period, saltDelay)
+	}
+	return m.reached(m.recheckAt)
 }
 
 func (m *Machine) needsChain() bool { return !m.hasTicket || m.now >= m.renewAt }
@@ -285,6 +316,8 @@ func (m *Machine) promote() {
 	case main.state == closed && spare.state != closed:
 	case main.state == open && m.now >= main.silentAt && answers:
 	case serves && (spare.preferred || !m.good(main)):
+	case serves && m.recheckAt != never && !m.overloaded() && main.leaveAt != never:
+		main.leaveAt = m.now // the spare has contradicted its share
 	default:
 		return
 	}

@@ -269,6 +269,9 @@ func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Durat
 
 // served ends the backoff of dials, unless a round is still in doubt.
 func (m *Machine) served(a *attempt) {
+	if !m.overloaded() {
+		m.recheckAt = never
+	}
 	if !m.any(func(o *owed) bool { return m.now >= o.doubtAt }) {
 		m.dials = 0
 		m.slowDials = 0

@@ -338,6 +338,21 @@ func TestUnderOverloadSilentClientsCostLittleAndEveryUploaderLearnsItsOutcome(t 
 	}
 }
 
+// A handshake costs a gateway as much as fifteen rounds of that client, and most of them time out.
+func TestTLSClientsThatTheShareLeavesOutSeldomDial(t *testing.T) {
+	const last = 50
+	w := newCrowd(network(period, 6, 3))
+	w.add(200, core.Config{Gateway: -1, TLSOnly: true}, true, 0)
+	w.at(w.net.Opens(3), func() { w.share = wire.Everybody / 5 })
+	w.health = func(m *member, gateway int, _ bool) health {
+		return map[bool]health{true: silent}[w.open() > 1 && gateway != m.Status(w.now).Gateway]
+	}
+	w.play(2, last)
+	if w.each(2, 18, dialsOf) > 0 || w.mostDials() > 2 {
+		t.Errorf("%s; a client dialed %d times", w.report(2, last), w.mostDials())
+	}
+}
+
 // Whatever the network does, a client sends at most this much by datagram in a period.
 func TestAClientThatHearsLittleSendsLittle(t *testing.T) {
 	const rounds = 12
