@@ -56,11 +56,11 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 	defer cancel()
 	s.mu.Lock()
 	wanted := s.revoked
+	s.mu.Unlock()
 	dial := s.cfg.Files
-	if s.failedFetches%3 == 1 { // some firewalls pass only TLS
+	if a.Secure {
 		dial = fetch.TLS(s.cfg.Net, dial, wire.FilesALPN)
 	}
-	s.mu.Unlock()
 
 	// The edition comes last, because adopting it takes longer if it is new to this client.
 	var list netconf.RevokedKeys
@@ -79,9 +79,6 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 		}
 		for _, c := range s.conns {
 			s.leaveIfRevoked(now, c)
-		}
-		if err != nil || s.revoked.lacking {
-			s.failedFetches++
 		}
 		s.machine.Fetched(now, edition, s.revoked.lacking)
 	})

@@ -98,21 +98,20 @@ type Session struct {
 
 	heldUntil atomic.Pointer[time.Time] // see HoldLeft
 
-	mu            sync.Mutex
-	machine       core.Machine
-	sealer        wire.Sealer
-	revoked       revocations
-	conns         [core.Links]*connection // nil where there is neither a connection nor a dial
-	socket        Socket                  // nil until a datagram is sent
-	failedFetches int
-	lastErr       error
-	outdated      error                     // see noteDates
-	signed        uint64                    // see Status
-	waiters       map[uint64]chan<- result  // by round
-	routes        [keptRoutes]verifiedRoute // by round, modulo the length
-	announced     chan struct{}             // closed when a route is added
-	due           time.Time                 // when Run's next step is due; see countFrom
-	sending       chan struct{}             // closed once the request that Run is sending has left it; nil if there is none
+	mu        sync.Mutex
+	machine   core.Machine
+	sealer    wire.Sealer
+	revoked   revocations
+	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
+	socket    Socket                  // nil until a datagram is sent
+	lastErr   error
+	outdated  error                     // see noteDates
+	signed    uint64                    // see Status
+	waiters   map[uint64]chan<- result  // by round
+	routes    [keptRoutes]verifiedRoute // by round, modulo the length
+	announced chan struct{}             // closed when a route is added
+	due       time.Time                 // when Run's next step is due; see countFrom
+	sending   chan struct{}             // closed once the request that Run is sending has left it; nil if there is none
 }
 
 // A verifiedRoute is a round's route, and the edition whose signing keys it was checked against.

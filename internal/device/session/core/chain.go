@@ -9,6 +9,9 @@ package core
 // sooner when a gateway says "renew", and when its datagrams have long gone unanswered, since the gateways may
 // have lost its ticket's key. It uses the old chain meanwhile, but gives it up after two more hours. Otherwise
 // a thief who blocked the handshakes could pose as the gateways for ever.
+//
+// A stolen gateway could also keep a client by giving it tickets that no other can read. So a client makes a
+// handshake with the next gateway if only one responds, again and again, and no round brings a reply or an abort.
 
 import (
 	"time"
@@ -21,6 +24,10 @@ const (
 	renewalInterval = 2 * time.Hour
 	// maxKeyAge is the age of an epoch at which its handshake key is refused. An epoch lasts for six hours.
 	maxKeyAge = 7 * time.Hour
+	// maxStatementAge is longer than an epoch's key is kept. An older statement may be under a replaced signing key.
+	maxStatementAge = 13 * time.Hour
+	// loneResponses is how often one gateway responds, with requests to others unanswered in between, before its tickets are suspected.
+	loneResponses = 6
 	// firstContact is how long a client that has just started waits for any datagram. It covers three tries.
 	firstContact = 5 * minGap
 	// deadTicketMisses is how many long datagrams in a row go unanswered before the ticket is suspected.
@@ -38,6 +45,10 @@ type chain struct {
 	epoch      uint32  // the newest that position 1 is known to have signed
 	number     uint8   // counts the chains
 	hasTicket  bool
+
+	responder   witness // the gateway that last responded by datagram
+	lone        uint8   // see loneResponses
+	askedOthers bool    // since that response
 }
 
 // A handshake is the state of one by datagram.
@@ -99,6 +110,25 @@ func (m *Machine) renewIn(wait time.Duration) {
 	m.renewAt = min(m.renewAt, max(m.now+min(wait, 2*m.net.Period), m.joinedAt+m.net.Period/4))
 }
 
+// noteResponder takes the first response to a datagram, or one that ends a round.
+func (m *Machine) noteResponder(gateway uint16, e *Event) {
+	served := e.Done && (e.Outcome.Status == wire.Replied || e.Outcome.Status == wire.Aborted)
+	if served || m.responder != witness(gateway+1) {
+		m.lone = 0
+	} else if m.askedOthers {
+		m.lone++
+	}
+	m.responder = witness(gateway + 1)
+	m.askedOthers = false
+
+	if m.lone == loneResponses {
+		m.lone = 0
+		m.distrust(gateway)
+		m.renewAt = min(m.renewAt, m.now)
+		m.beginHandshake(m.next(gateway))
+	}
+}
+
 // askAgain sends every outstanding round's request on a path that has just become usable.
 func (m *Machine) askAgain(path uint8) {
 	for k := range m.rounds {
@@ -131,13 +161,16 @@ func (m *Machine) stepChain() Action {
 	return m.stepHandshake()
 }
 
+func (m *Machine) beginHandshake(gateway uint16) {
+	m.handshake = &handshake{due: m.now, dialAt: m.after(m.net.Period), gateway: gateway}
+}
+
 func (m *Machine) stepHandshake() Action {
-	h := m.handshake
-	if h == nil {
-		h = &handshake{due: m.now, dialAt: m.after(m.net.Period), gateway: m.gateway}
-		m.handshake = h
+	if m.handshake == nil {
+		m.beginHandshake(m.gateway)
 		m.wake = m.now // for the dial's timer
 	}
+	h := m.handshake
 
 	if m.reached(h.due) {
 		if h.tries > 0 {

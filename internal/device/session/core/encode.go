@@ -77,6 +77,7 @@ func (m *Machine) Encode(s *wire.Sealer, buffer []byte, a Action) []byte {
 		credential = &o.credential
 	}
 	sent.exchange = wire.Exchange{Key: credential.Key, Nonce: s.NewNonce(), Gateway: uint16(a.Gateway)}
+	m.askedOthers = m.askedOthers || (a.Link == Datagram && witness(a.Gateway+1) != m.responder)
 	if a.Hedged {
 		m.backup.mark = sent.exchange.Nonce[0]
 	}

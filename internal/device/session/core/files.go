@@ -3,25 +3,30 @@ package core
 // A client fetches the newest edition and the list of revoked gateways once in each run, and again while Answers
 // name an edition that is ahead of the one that it last fetched. It never compares that with an edition that it has
 // stored, which would show which one it has. A fetch that leaves it behind is repeated at another gateway,
-// half as often each time, down to once in twenty periods.
+// half as often each time, down to once in twenty periods. Every third goes inside TLS, since anyone on the path
+// can forge a plain response, and some firewalls pass nothing else.
 
 import "time"
 
-const maxFetchPeriods = 20
+const (
+	maxFetchPeriods = 20
+	// maxEditionLag is how many editions a gateway is taken to lag by. Any other low byte names a later edition.
+	maxEditionLag = 8
+)
 
 type files struct {
 	fetchAt            instant // never if nothing is known to be lacking
+	fetched            int32   // the newest edition that a fetch has brought, or zero
 	nextFetch          uint16
 	namedBy, lastFetch witness // the gateway that last named a lacking edition, and the one that was last asked
-	fetched            uint8   // the low byte of the edition that the last fetch brought
 	fetches            uint8   // since one brought a newer edition, or the list that was wanted
-	hasFetched         bool
+	wantsList          bool
 	fetching           bool
 }
 
 // noteEdition takes the edition of an Answer. While a network seems to be in its first, a run's fetch can wait.
 func (m *Machine) noteEdition(low uint8, gateway uint16) {
-	if (m.hasFetched && int8(low-m.fetched) > 0) || (!m.hasFetched && low != 1) {
+	if (m.fetched != 0 && uint8(m.fetched)-low > maxEditionLag) || (m.fetched == 0 && low != 1) {
 		m.namedBy = witness(gateway + 1)
 		m.fetchSoon()
 	}
@@ -30,6 +35,7 @@ func (m *Machine) noteEdition(low uint8, gateway uint16) {
 // Outdated reports that a Welcome has named a list of revoked gateways that the caller lacks.
 func (m *Machine) Outdated(now time.Time) {
 	m.advance(now)
+	m.wantsList = true
 	m.fetchSoon()
 }
 
@@ -59,10 +65,12 @@ func (m *Machine) stepFiles() Action {
 		m.lastFetch = witness(m.nextFetch + 1)
 		m.nextFetch = m.next(m.nextFetch)
 	}
-	a := Action{Kind: Fetch, Gateway: int(m.lastFetch - 1), Until: m.net.Genesis.Add(m.now + m.longestDial())}
+	a := Action{Kind: Fetch, Secure: m.fetches%3 == 1, Gateway: int(m.lastFetch - 1), Until: m.net.Genesis.Add(m.now + m.longestDial())}
 	m.fetchAt = never
 	m.fetching = true
-	increment(&m.fetches)
+	if m.fetches++; m.fetches > 100 {
+		m.fetches -= 3
+	}
 	return a
 }
 
@@ -71,14 +79,12 @@ func (m *Machine) stepFiles() Action {
 func (m *Machine) Fetched(now time.Time, edition int, lacking bool) {
 	m.advance(now)
 	m.fetching = false
-	if edition > 0 && (!m.hasFetched || int8(uint8(edition)-m.fetched) > 0) {
-		m.fetched = uint8(edition)
-		m.hasFetched = true
-		if !lacking {
-			m.fetches = 0
-		}
+	if !lacking && (m.wantsList || edition > int(m.fetched)) {
+		m.fetches = 0
 	}
-	if lacking || !m.hasFetched {
+	m.fetched = max(m.fetched, int32(edition))
+	m.wantsList = lacking
+	if lacking || m.fetched == 0 {
 		m.fetchSoon()
 	}
 }

@@ -65,7 +65,7 @@ type link struct {
 	state      linkState
 	greeting   greetingState
 	hasServed  bool // it has sent keys, or accepted an onion
-	unserved   bool // it has been sent an upload since it last accepted one
+	unserved   bool // the client has wanted to upload since it last accepted an onion
 	distrusted bool // if it is left for putting the client off, that is not because it said "go elsewhere"
 	preferred  bool // it is to replace the main connection, even a good one
 }
@@ -104,7 +104,7 @@ func (m *Machine) write(path uint8, what Message, round uint64) Action {
 	if what == Upload || what == Claim {
 		l.round = max(l.round, uint32(round))
 	}
-	if what == Upload {
+	if what == Upload || (what == Keys && round == m.want.round) { // keys that always come too late are no service
 		l.unserved = true
 		l.distrusted = true
 		m.putOff(l, 4)

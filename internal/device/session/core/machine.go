@@ -110,6 +110,7 @@ type Action struct {
 	Kind    Kind
 	Message Message // of a Write or a Send
 	Hedged  bool    // it is the Claim that asks a second gateway for a copy of the Outcome
+	Secure  bool    // the Fetch goes inside TLS
 	Link    uint8   // Datagram, for a Send
 	half    uint8   // of a KeyQuery
 	Gateway int

@@ -71,6 +71,9 @@ func (m *Machine) Receive(now time.Time, path uint8, message []byte, e *Event) b
 		case before.chain == m.number:
 			m.receiveWelcome(&before, e)
 		}
+		if path == Datagram && (!before.answered || e.Done) {
+			m.noteResponder(before.exchange.Gateway, e)
+		}
 		return true
 	}
 	return false
@@ -114,7 +117,7 @@ func (m *Machine) receivePlainWelcome(path uint8, message []byte, e *Event) bool
 
 func (m *Machine) receiveWelcome(a *attempt, e *Event) {
 	s := &e.Welcome.Statement
-	e.Signed = s.Epoch >= uint64(m.epoch)
+	e.Signed = s.Epoch >= uint64(m.epoch) && m.now-m.deadline(s.FirstRound) <= maxStatementAge
 	if h := m.handshake; h == nil || h.key == nil || h.key.Statement != *s {
 		e.Signed = e.Signed && s.Verify(m.net)
 	}
@@ -209,13 +212,15 @@ const pleased = -1
 // By datagram it goes to the next gateway at once, since that costs nothing. "Stalled" and a round that is not
 // open yet may be true of only this gateway, which may be on the small side of a partition, or have a slow clock.
 func (m *Machine) patience(a *attempt, answer *wire.Answer, hasKeys bool, round uint64) time.Duration {
+	if !answer.Status.BringsTicket() && round != uint64(a.round) { // the gateway has chosen the round
+		hasKeys = false
+		round = uint64(a.round)
+	}
 	switch {
 	case answer.Status == wire.Elsewhere:
 		return 0
 	case answer.Status == wire.Stalled, answer.Status == wire.OtherRound && answer.Open < uint64(a.round):
 		return 2
-	case !answer.Status.BringsTicket():
-		return pleased
 	case !m.TakesPart(round):
 		return 16
 	case a.message == Keys && !hasKeys && round <= m.round:
@@ -262,6 +267,7 @@ func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Durat
 	case patience != pleased:
 		m.putOff(l, patience)
 		l.distrusted = patience > 0
+		l.unserved = l.unserved || m.overloaded() // a share can be raised and lowered again before any upload
 	case hasKeys && !l.unserved && answer.Status.BringsTicket():
 		l.leaveAt = never
 	}
@@ -321,11 +327,14 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	if status == wire.Replied && gateway == m.home() && gateway == m.gatewayInUse() {
 		m.departures = 0
 	}
-	m.leftOut++
+	// A gateway that the client has left is not held against the present one, or the blame could lead back to it.
+	elsewhere := !m.usesTLS() && o.sentTo != several && o.sentTo != witness(m.gateway+1)
 	if status != wire.NotIncluded {
 		m.leftOut = 0
+	} else if !elsewhere {
+		m.leftOut++
 	}
-	if betrayed || m.leftOut == 4 {
+	if (betrayed && !elsewhere) || m.leftOut == 4 {
 		m.leftOut = 0
 		m.distrust(m.gatewayInUse())
 		m.gateway = m.next(m.gateway)
