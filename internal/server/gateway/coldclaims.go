@@ -35,6 +35,7 @@ var toReplicas = [2]int{-1, -1}
 // coldRounds is safe for concurrent use.
 type coldRounds struct {
 	claims *claimQueue
+	held   heldClaims
 
 	mu      sync.Mutex
 	endings map[uint64]relay.Ending // of rounds that committed

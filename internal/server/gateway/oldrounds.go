@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -13,8 +14,8 @@ import (
 // Replies are kept for as long as their round's commit record, and the gateway follows the ledger's list of those
 // (record.Commits). Once a round is cold, the list answers its claims: "aborted" if the round never committed, "not
 // included" if it was empty, and "expired" if its record is gone. That needs no call, but for the proof. Only a claim for
-// a round that has replies is looked up (coldclaims.go). During a stall the list stops growing, and the client
-// has to ask again.
+// a round that has replies is looked up (coldclaims.go). During a stall the list stops growing. The latest claims
+// for the rounds that it lacks are then held, and any other client has to ask again.
 
 // followCommits brings the list up to date once a period, whatever clients ask.
 func (g *Gateway) followCommits() {
@@ -28,6 +29,7 @@ func (g *Gateway) followCommits() {
 		next := g.Net.Oldest(g.Relay.Now()) // the oldest recent round
 		g.committed.Store(&list)
 		g.cold.keepOnly(list)
+		g.cold.held.release(&list, heldPeriods*g.Net.Period, g.cold.claims)
 		if list.From > 1 {
 			g.Relay.Denial(g.ctx, list.From-1, wire.Expired) // readers of boards get only a proof that is at hand
 		}
@@ -71,6 +73,7 @@ func (in *inbox) handleColdClaim(req *request) {
 	g := in.gateway
 	list := g.committed.Load()
 	if !list.Covers(req.Round) {
+		g.cold.held.add(heldClaim{lateClaim{req.Round, req.row(req.ID)}, classOf(req), time.Now()})
 		in.sayPending(req)
 		return
 	}
@@ -85,4 +88,53 @@ func (in *inbox) handleColdClaim(req *request) {
 		return
 	}
 	in.queueClaim(req, g.cold.claims)
+}
+
+const (
+	maxHeld = 1 << 12
+	// heldPeriods is how old a held claim may be. Its client has sent others since, and may have forgotten it.
+	heldPeriods = 2
+)
+
+// heldClaims is a ring buffer of claims for cold rounds whose outcomes are not known yet. It is safe for concurrent use.
+type heldClaims struct {
+	mu     sync.Mutex
+	ring   []heldClaim
+	oldest int // its index, once the ring is full
+}
+
+type heldClaim struct {
+	lateClaim
+	class class
+	came  time.Time
+}
+
+func (h *heldClaims) add(c heldClaim) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.ring) < maxHeld {
+		h.ring = append(h.ring, c)
+		return
+	}
+	h.ring[h.oldest] = c
+	h.oldest = (h.oldest + 1) % maxHeld
+}
+
+// release queues the claims that a list covers, and forgets those that are too old.
+func (h *heldClaims) release(list *record.Commits, maxAge time.Duration, queue *claimQueue) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var kept []heldClaim
+	for k := range h.ring {
+		switch c := &h.ring[(h.oldest+k)%len(h.ring)]; {
+		case time.Since(c.came) > maxAge:
+		case list.Covers(c.round):
+			queue.add(c.round, &c.row, c.class)
+		default:
+			kept = append(kept, *c)
+		}
+	}
+	clear(h.ring)
+	h.ring = kept
+	h.oldest = 0
 }

@@ -38,3 +38,32 @@ func TestALieAboutFutureRoundsDoesNotOutliveTheLiar(t *testing.T) {
 		}
 	})
 }
+
+// A client asks only twice a period for an old round, and each gateway in turn. So the claims that
+// came just before the end of a stall must be answered when it ends.
+func TestAClaimThatComesInALongStallIsAnsweredAtItsEnd(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		const stalled, last = 2, netconf.RecentRounds + 6
+		f.override = func(endpoint string, next uint64) ([]byte, bool) {
+			open := f.net.RoundAt(time.Now())
+			if endpoint != "commits" || open <= last || next >= open {
+				return nil, endpoint == "commits"
+			}
+			return nt.Must(json.Marshal(record.Commits{Below: open})), true
+		}
+		s := f.start(0)
+		early, late := s.newClient(0), s.newClient(1)
+
+		f.sleepUntil(last-3, 0)
+		early.send(s, claimOf(upload(stalled)))
+		f.sleepUntil(last, -period)
+		if got := late.ask(s, claimOf(upload(stalled))); len(got) > 0 {
+			f.Errorf("during the stall it got %v", got)
+		}
+
+		f.sleepUntil(last+2, 0)
+		if got, stale := late.receive(s), early.receive(s); got.only() != wire.Aborted || len(stale) > 0 {
+			f.Errorf("a recent claim got %v, and an old one %v", got, stale)
+		}
+	})
+}
