@@ -74,6 +74,7 @@ type connections struct {
 	links      [Links]link
 	dialAt     instant // no dial begins before this
 	recheckAt  instant // see doubtsShare
+	servedAt   instant // when a connection last accepted an onion
 	rtt        time.Duration
 	nextDial   uint16
 	main       uint8
@@ -82,6 +83,7 @@ type connections struct {
 	alarms     uint8 // responses that came after their timeouts, lately
 	dialFailed bool
 	probed     bool // since the last dial
+	rechecked  bool // in this overload
 }
 
 func (m *Machine) good(l *link) bool { return l.state == open && m.now < min(l.silentAt, l.leaveAt) }
@@ -236,6 +238,7 @@ func (m *Machine) stepLinks() Action {
 	if m.doubtsShare(main) && spare.state == closed {
 		m.distrust(main.gateway)
 		m.recheckAt = m.after(maxReturnPeriods * m.net.Period)
+		m.rechecked = true
 		a := m.dialGateway(1-m.main, m.next(main.gateway))
 		spare.preferred = true
 		return a
@@ -265,7 +268,7 @@ func (m *Machine) stepLinks() Action {
 
 // doubtsShare keeps a connection good while overload explains why it does not serve, since handshakes would prolong
 // that. The share may be false, so it reports when to try one other gateway, once: after 16 to 48 periods, or
-// sooner if the share leaves out nearly everybody, and then after every 32 to 64.
+// sooner if the share leaves out nearly everybody, or after 16 to 24 without any service. Then it does so after every 32 to 64.
 func (m *Machine) doubtsShare(main *link) bool {
 	period := m.net.Period
 	if !m.overloaded() || !main.distrusted || main.leaveAt == never || len(m.order) == 1 {
@@ -280,7 +283,8 @@ func (m *Machine) doubtsShare(main *link) bool {
 	default:
 		m.recheckAt = m.now + 16*period + m.draw(m.now, 32*period, saltDelay)
 	}
-	return m.reached(m.recheckAt)
+	served := max(m.servedAt, main.since)
+	return m.reached(m.recheckAt) || (!m.rechecked && m.reached(served+16*period+m.draw(served, 8*period, saltDelay)))
 }
 
 func (m *Machine) needsChain() bool { return !m.hasTicket || m.now >= m.renewAt }

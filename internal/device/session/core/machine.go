@@ -314,7 +314,7 @@ func (m *Machine) shiftTimers(by time.Duration) {
 		}
 	}
 
-	shift(&m.holdUntil, &m.recheckAt, &m.checkedAt, &m.waryUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
+	shift(&m.holdUntil, &m.recheckAt, &m.servedAt, &m.checkedAt, &m.waryUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
 	for k := range m.links {
 		l := &m.links[k]
 		shift(&l.since, &l.usedAt, &l.silentAt, &l.leaveAt)

@@ -275,8 +275,10 @@ func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Durat
 
 // served ends the backoff of dials, unless a round is still in doubt.
 func (m *Machine) served(a *attempt) {
+	m.servedAt = m.now
 	if !m.overloaded() {
 		m.recheckAt = never
+		m.rechecked = false
 	}
 	if !m.any(func(o *owed) bool { return m.now >= o.doubtAt }) {
 		m.dials = 0
