@@ -58,3 +58,13 @@ Most of the remaining calls are polls, pings and cells, and the cells still grow
 | The simulator checked that a refused onion is in no round. | No refusal is final now. It checks that every refused client learns its outcome, and that an onion which was never sent is in no round. |
 
 `privacy.TestAMarkOnAReplyDoesNotPassAnHonestPosition` is new.
+
+## What is still open
+
+`TestLargeFloodSchedules` fails now and then, with an accepted client that waited 16 to 22 s where 15 are allowed. That happened in 2 of its 102 seeds (6 and 60) in the last run.
+With fewer than two rounds to go by, a gateway gives a fifth of the period as the expected time. A client that has lost both copies then sends only three claims in 15 s, and 10% of datagrams are lost each way.
+
+- More frequent claims at that expected time passed both seeds once, but failed `core.TestACrowdRecoversFromCongestion` and `session.TestASlowRoundMakesNobodyReconnect`.
+- A shorter first guess would make every client of a large network claim during its first round. Using it only below some capacity would hide the fault from the simulator and leave it elsewhere.
+
+The likely cure is for a gateway that has just started to take the time of the last commits from the replicas.
