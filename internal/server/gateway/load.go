@@ -153,6 +153,7 @@ type reporter struct {
 	*Gateway
 	estimate *estimate
 	warning  rate.Sometimes
+	lagged   int // rounds in a row in which uploads have waited too long
 
 	// These are the totals at the start of the round that is being measured. used also has the probes since.
 	used    time.Duration
@@ -223,7 +224,11 @@ func (r *reporter) measure(quota int) measurement {
 	}
 	r.dropped = dropped
 
-	if m.lag > tolerableLag(r.Net.Period) || l.overloaded() {
+	r.lagged++
+	if m.lag <= tolerableLag(r.Net.Period) {
+		r.lagged = 0
+	}
+	if r.lagged > 0 || l.overloaded() {
 		m.cores = r.probe(longProbe(r.Net.Period), quota)
 	}
 	used := r.Processors.Used()
@@ -251,9 +256,9 @@ func (r *reporter) report(share uint8, cores float64) {
 	} else {
 		r.load.cores.Store(math.Float64bits(min(max(cores, 0.001), 1)))
 		r.limitQueues(max(cores, 0.001))
-		r.warning.Do(func() {
-			r.Log.Warn("this gateway is short of processor time, and asks for fewer clients in each round; give it more, or add gateways")
-		})
+	}
+	if share < wire.Everybody || r.lagged >= 2 {
+		r.warning.Do(func() { r.Log.Warn("this gateway is short of processor time; give it more, or add gateways") })
 	}
 	r.tasks.Go(func() { r.Relay.ReportLoad(r.ctx, share) })
 }
