@@ -50,7 +50,7 @@ func TestBadUploads(t *testing.T) {
 	b.dial(0).send(first.randomUpload(b.round - 1)).expect(wire.OtherRound)
 	b.dial(0).send(first.randomUpload(b.round + 1)).expect(wire.OtherRound)
 	b.dial(0).send(wire.Request{Kind: wire.Claim, Round: 1 << 31}).expect(wire.Pending)
-	b.dial(0).send(wire.Request{Kind: wire.Upload, Round: b.round, Shard: 500, Onion: junk.Onion}).expect(wire.Full)
+	b.dial(0).send(wire.Request{Kind: wire.Upload, Round: b.round, Shard: 500, Onion: junk.Onion}).expect(wire.Elsewhere)
 
 	zeros := wire.Request{Kind: wire.Upload, Round: b.round, Onion: new(onion.Onion)}
 	replay := b.dial(1).send(junk)
