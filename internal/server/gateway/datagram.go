@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -120,6 +121,10 @@ func (in *inbox) waited(age time.Duration) {
 // while the work that it has taken on has many short steps, such as those of a call to a worker.
 func (in *inbox) afterBatch(more bool) {
 	g := in.gateway
+	// A starved gateway first sends the outcomes that it owes. Their calls may hang, so it waits for only a period.
+	for k := 0; k < 4 && g.load.starved() && g.owing.Load() > 0 && sleep.For(g.ctx, g.Net.Period/4); k++ {
+	}
+
 	if !more {
 		in.waited(0)
 		// It ends at a multiple of the pause, so that all the readers wake together.
@@ -145,6 +150,8 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 		case len(message) == wire.ShortSize && overloaded && in.lag > tolerableLag(g.Net.Period):
 			// Uploads have a deadline, and claims are repeated, so only claims may give way. This also keeps
 			// the queue short. A long request always gets its Answer: its client would otherwise turn to TLS.
+		case message != nil && g.load.starved() && in.lag > g.Net.Period:
+			// It has been repeated or given up.
 		case message != nil:
 			in.add(message, peerOf(d), d.Age, nil)
 		case len(d.Data) == wire.KeyQuerySize:

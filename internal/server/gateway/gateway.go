@@ -107,7 +107,8 @@ type Gateway struct {
 
 	// Responses.
 	timing       timing
-	outboxes     sync.Pool // of *outbox
+	owing        atomic.Int32 // rounds that have ended, and whose outcomes have not all been sent
+	outboxes     sync.Pool    // of *outbox
 	nextSocket   atomic.Uint32
 	streamPace   *pace
 	datagramPace *pace

@@ -104,7 +104,13 @@ func (l *load) starved() bool { return l.wish.Load() < starvedShare }
 // coreShare is how much of one core the gateway gets, as far as it knows.
 func (l *load) coreShare() float64 { return math.Float64frombits(l.cores.Load()) }
 
-func (l *load) announced() uint8 { return uint8(l.share.Load()) }
+// announced is the share for Answers. A starved gateway may be too slow to hear the position's.
+func (l *load) announced() uint8 {
+	if l.starved() {
+		return uint8(min(l.share.Load(), l.wish.Load()))
+	}
+	return uint8(l.share.Load())
+}
 
 // letsIn enforces the draw. It refuses no client that has kept to a share which it was given.
 func (l *load) letsIn(serial ticket.Serial, round uint64) bool {

@@ -176,6 +176,8 @@ func (r *round) answerTable(ctx context.Context) {
 	r.mu.Unlock()
 	g.tasks.Go(func() { r.releaseIntake(ctx) })
 
+	g.owing.Add(1)
+	defer g.owing.Add(-1)
 	var sending sync.WaitGroup
 	send := func(parcels []*parcel) {
 		for _, p := range parcels {

@@ -163,6 +163,9 @@ func (s *Server[S]) Close(id ID) {
 // timed, so that a gateway which was paused does not take all its clients for idle.
 func (s *Server[S]) endPeriod() {
 	ended := s.period.Add(1) - 1
+	if s.behind() {
+		return // a connection may have input that has not been read, and its client could not get another
+	}
 
 	var idle []*conn[S]
 	s.mu.RLock()
