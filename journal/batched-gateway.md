@@ -46,7 +46,7 @@ The old refusals as *full* were **not reproduced:** one run of `half-gateways-cu
 
 | case | cause | now |
 |---|---|---|
-| *full* after a restart, or with half the gateways silent | A client that hears nothing repeats its upload at other gateways, and it counts at each. Ten gateways' two quotas hold under three copies of everybody. | An upload for a round that has no logs yet is answered *entered* at once, so its client stays. While logs are slow, the draw borrows the connections' quota, which makes room for four copies. `TestRepeatsWhileTheLogsAreSlowGetNobodyRefused`, `TestTheClientsOfHalfTheGatewaysFitInTheOthers` |
+| *full* after a restart, or with half the gateways silent | A client that hears nothing repeats its upload at other gateways, and it counts at each. Ten gateways' two quotas hold under three copies of everybody. | An upload for a round that has no logs yet is answered *entered* at once, so its client stays. **Logs that exist but are silent can still cause it.** Lending the connections' quota to the draw made room for four copies (4462dd37), but broke the simulator's rule that datagrams get two quotas, and was removed. `TestTheClientsOfHalfTheGatewaysFitInTheOthers` |
 | *late*, or left out, at the start of a flood | Entrants were sorted under the round's lock, for a quarter of a second at full size, and the sockets overflowed meanwhile. | The lock is held for 1,024 entrants at a time. |
 
 With version 6, one run of `half-gateways-cut` refused nobody as *full*. The audit's `standard` with seed 76698 was not run again.

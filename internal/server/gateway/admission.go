@@ -85,11 +85,11 @@ func (q quota) part(numerator, denominator int) quota {
 	return p
 }
 
-// add adds a multiple of another quota.
-func (q *quota) add(part quota, times int) {
-	q.total += times * part.total
+// remove takes a part away.
+func (q *quota) remove(part quota) {
+	q.total -= part.total
 	for shard, n := range part.byShard {
-		q.byShard[shard] += times * n
+		q.byShard[shard] -= n
 	}
 }
 
@@ -115,14 +115,6 @@ func (a *admission) hasShard(shard uint16) bool { return int(shard) < len(a.forD
 // admitNow reports whether an upload gets in without a draw.
 func (a *admission) admitNow(shard uint16, established bool) bool {
 	return (established && a.forConnections.take(shard)) || a.forArrivals.take(shard) || (a.drawn && a.forDraw.take(shard))
-}
-
-// lendToDraw gives the draw most of what the connections have left. While the logs are slow, each onion is repeated at up
-// to three more gateways, and counts at each. Two quotas would then be too few without any flood.
-func (a *admission) lendToDraw() {
-	lent := a.forConnections.part(15, 16)
-	a.forConnections.add(lent, -1)
-	a.forDraw.add(lent, 1)
 }
 
 // entrant returns a serial's entrant, or nil.
@@ -154,9 +146,9 @@ func (a *admission) enter(r *row, o *onion.Onion) bool {
 	return true
 }
 
-// isCrowded reports whether there are twice as many entrants as can win, even with a loan.
+// isCrowded reports whether there are twice as many entrants as can win.
 func (a *admission) isCrowded() bool {
-	return len(a.ballots) >= 2*(a.forDraw.total+a.forConnections.total)+chunkLen
+	return len(a.ballots) >= 2*a.forDraw.total+chunkLen
 }
 
 // leave removes an entrant whose ballot is gone.
@@ -187,7 +179,7 @@ func (a *admission) divide(s stage) (now, later quota) {
 	quarters := [...]int{thinning: 4, firstDraw: 1, lastDraw: 0}
 	later = a.forDraw.part(quarters[s], 4)
 	now = a.forDraw.part(1, 1)
-	now.add(later, -1)
+	now.remove(later)
 	return now, later
 }
 

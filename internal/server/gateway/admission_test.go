@@ -12,8 +12,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/gateway"
-	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // A crowd is some clients, and what they upload in one round.
@@ -413,34 +411,6 @@ func TestAnUploadForAShardThatDoesNotExistIsRefused(t *testing.T) {
 			if got := c.receive(s); got.only() != wire.NotIncluded || f.inRound(u.Round) > 0 {
 				f.Errorf("its claim got %v", got)
 			}
-		}
-	})
-}
-
-// No log confirms anything until late in the round, as after a restart. So each client hears nothing, and sends its onion to three more gateways.
-func TestRepeatsWhileTheLogsAreSlowGetNobodyRefused(t *testing.T) {
-	const gateways, clients = 10, 2000
-	withFixture(t, gateways, clients*5/4, func(f *fixture) {
-		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
-			if endpoint == "append" {
-				time.Sleep(time.Until(f.net.Deadline(1).Add(-period / 20)))
-			}
-			return nil, false
-		}
-		var recorder *health.Recorder
-		s := f.start(0, func(cfg *gateway.Config) {
-			recorder = health.NewRecorder(cfg.Net, cfg.Self)
-			cfg.Recorder = recorder
-		})
-
-		f.sleepUntil(1, -period/4)
-		uploadAll(s, 1, f.newClients(clients/gateways, 0, 1))
-		for k, c := range f.newClients(3*clients/gateways, 0, 1) {
-			c.send(s, inShard(uint16(k%2), upload(1)))
-		}
-		f.sleepUntil(1, commitTime+time.Second)
-		if r := recorder.Report(); r.RefusedFull > 0 || r.DatagramUploads != 4*clients/gateways {
-			f.Errorf("%d uploads were admitted, and %d refused", r.DatagramUploads, r.RefusedFull)
 		}
 	})
 }

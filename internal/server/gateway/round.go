@@ -36,7 +36,6 @@ type round struct {
 
 	submitting  sync.WaitGroup               // the goroutines that use intakes and the entrants
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
-	slowLogs    atomic.Bool                  // a batch was not confirmed before its clients tried other gateways
 	lastSent    atomic.Int64                 // how long after the deadline the table's latest outcomes were sent
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue

@@ -185,9 +185,6 @@ func (r *round) draw(ctx context.Context, s stage) {
 	r.mu.Lock()
 	ballots := a.ballots
 	a.ballots = nil
-	if s == firstDraw && r.slowLogs.Load() {
-		a.lendToDraw()
-	}
 	r.mu.Unlock()
 
 	now, later := a.divide(s)
@@ -304,9 +301,6 @@ func (r *round) submit(shard int, b *batch) {
 		in.closeBatch()
 	}
 	r.mu.Unlock()
-
-	slow := time.AfterFunc(g.Net.Period/30, func() { r.slowLogs.Store(true) }) // the latest uploaders then repeat theirs
-	defer slow.Stop()
 
 	// After an error the onions may still be in the round, so their clients are not refused.
 	// They learn the result from the round's outcome.
