@@ -203,7 +203,11 @@ func NewPublicServer(config *tls.Config) *Server {
 // Handshake closes raw if the handshake fails. The caller sets a deadline on raw, and
 // limits how many handshakes run at once; HandshakeQueued does both.
 func (s *Server) Handshake(raw net.Conn) (*Conn, error) {
-	return handshake(context.Background(), raw, tls.Server, s.config, s.longBuffers)
+	side := tls.Server
+	if s.longBuffers != nil { // it has many connections
+		side = func(metered net.Conn, config *tls.Config) *tls.Conn { return tls.Server(&splitter{Conn: metered}, config) }
+	}
+	return handshake(context.Background(), raw, side, s.config, s.longBuffers)
 }
 
 // restrict returns a copy of config that allows only cheap algorithms. The peer's
