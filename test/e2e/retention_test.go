@@ -38,7 +38,8 @@ import (
 // throughout. At the end the reply's other worker dies, so only the repaired copy is left.
 func TestAReplyIsKeptForADay(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	b := &fixture{Cluster: testnet.New(t, cluster.Config{Period: time.Second, Noise: 100, Clients: 10}), t: t}
+	// Only a gateway with a quota of some size ever counts as overloaded.
+	b := &fixture{Cluster: testnet.New(t, cluster.Config{Period: time.Second, Noise: 100, Clients: 4000}), t: t}
 	for _, id := range b.Net.All(1, netconf.Gateway) {
 		b.Node(id).File.Profile = nt.Must(b.SpareAddress())
 	}
