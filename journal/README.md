@@ -90,6 +90,7 @@ translates them.
 | [lost-replies](lost-replies.md) | Send each outcome twice: 1% loss adds 0.25 s at the 99.9th percentile. Acknowledging and asking lost. A client behind a NAT claims just before the deadline |
 | [quic](quic.md) | Rejected: 400 to 495 µs a round and 67 KB for each client |
 | [cheap-tls](cheap-tls.md) | One event loop below `crypto/tls`, which reads in batches: about 55 µs and 10 KB, where goroutines took 210 µs and 22 KB |
+| [tcp-port](tcp-port.md) | One goroutine reads all TLS connections, and boards become files on plain HTTP. A TLS client costs about 0.4 of its time and memory |
 | [admission](admission.md) | Each gateway admits a share of the capacity, and reserves places for clients that were already sending |
 | [batched-gateway](batched-gateway.md) | Requests run to completion in batches, and first tickets come by datagram. The kernel's work on packets is what is left |
 | [overload-share](overload-share.md) | The replicas set one share of the clients, from probes of the gateways' cores and from late commits. No collapse, but the targets are missed |
