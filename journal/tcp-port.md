@@ -61,7 +61,7 @@ We had displaced the reader that had gone the longest without a chunk. When all 
 | before | now |
 |---|---|
 | `session`'s tests of the board reader | the same names in `fetch`. `TestABadEditionChangesNothing` lost its case of an old edition under a new number, since a file has no number but its own |
-| `gateway.TestIdlePeersKeepNoClientOut`, `TestIdlePeersDisplaceNoClientOfACrowdedPrefix`, `TestNewcomersDisplaceNoClientThatWaitsForAnOutcome` | `streams.TestIdlePeersDisplaceNoClientAndKeepNoneOut`. That the gateway protects a connection which only claims has no test of its own |
+| `gateway.TestIdlePeersKeepNoClientOut`, `TestIdlePeersDisplaceNoClientOfACrowdedPrefix` | `streams.TestIdlePeersDisplaceNoClientAndKeepNoneOut` |
 | `gateway.TestOneAddressCannotKeepTheSlots`, `TestOneAddressCannotKeepTheProtectedSlots` | `streams.TestOneAddressCannotKeepTheSlots` |
 | `gateway.TestAnIdleConnectionLosesItsSlot` | the same in `streams`. It is closed after four to five periods, where it was four |
 | `gateway.TestOnlyLiveHandshakesTakeATurn`, `TestOneAddressDelaysAHandshakeByOneTurn`, `TestAGatewayShowsClientsNoExpiredCertificate`, `TestAGatewayThatStopsWaitsForNoHandshake` | the same in `streams`, the last as `TestAServerThatStopsWaitsForNoHandshake` |

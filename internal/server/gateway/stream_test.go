@@ -268,3 +268,19 @@ func TestConcurrentResponsesStayWhole(t *testing.T) {
 		}
 	})
 }
+
+// A client that has come from another gateway uploads nothing until the next round.
+func TestNewcomersDisplaceNoClientThatWaitsForAnOutcome(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		waiting := s.connect(claimOf(upload(1)))
+		listen(waiting, time.Second)
+		for range 300 {
+			s.connect()
+		}
+
+		if listen(waiting, time.Until(f.net.Deadline(2))).count(wire.NotIncluded) != 1 {
+			f.Error("it got no outcome")
+		}
+	})
+}
