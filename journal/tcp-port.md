@@ -15,9 +15,9 @@ Memory is the peak resident set, so it includes the round's tables and the hands
 |---|---|---|
 | cadb7796 | 149, 100, 120 | 26.6, 26.4, 26.7 |
 | version 6, with the collector at 30% | 44, 54, 48 | 12.4, 12.9, 12.9 |
-| and the ClientHello in short records; not alternated | FINAL_CPU | FINAL_MEM |
+| and the ClientHello in short records; not alternated | 41, 43, 43 | 10.8, 10.9, 10.9 |
 
-The time includes all of version 6, whose sealing is cheaper too. A program with only this package, 15,000 connections, one request and two responses each, took 43 to 49 µs, so nearly all that is left is the kernel's TCP and the records. On loopback the sender also pays for delivery.
+**The target of 10 KB was missed by 9%.** The time includes all of version 6, whose sealing is cheaper too. A program with only this package, 15,000 connections, one request and two responses each, took 43 to 49 µs, so nearly all that is left is the kernel's TCP and the records. On loopback the sender also pays for delivery.
 
 | that program, with the collector at 50% | live heap, KiB | resident, KiB |
 |---|--:|--:|
@@ -72,4 +72,5 @@ We had displaced the reader that had gone the longest without a chunk. When all 
 | `survey`'s two tests of a gateway | `survey.TestAGatewayIsReadyOnlyIfItShowsThatItWorks` |
 | `e2e.TestBugAClientLearnsThatAGatewayIsRevoked` | `e2e.TestAClientLearnsThatAGatewayIsRevoked`, with a thief that listens |
 | in `e2e.TestAFloodFromFewPrefixesDisplacesNobody`, *accepted* and *full* | replies, since a draw's result is told only to a client that asks again |
+| `e2e.TestAReplyIsKeptForADay`, on a network sized for 10 clients | the same traffic on one sized for 4,000, since a gateway with a small quota never counts as overloaded |
 | in `e2e.TestBadUploads`, *malformed* and *flooding* | the end of the connection |
