@@ -205,7 +205,9 @@ func NewPublicServer(config *tls.Config) *Server {
 func (s *Server) Handshake(raw net.Conn) (*Conn, error) {
 	side := tls.Server
 	if s.longBuffers != nil { // it has many connections
-		side = func(metered net.Conn, config *tls.Config) *tls.Conn { return tls.Server(&splitter{Conn: metered}, config) }
+		side = func(metered net.Conn, config *tls.Config) *tls.Conn {
+			return tls.Server(&splitter{Conn: metered}, config)
+		}
 	}
 	return handshake(context.Background(), raw, side, s.config, s.longBuffers)
 }
