@@ -104,6 +104,22 @@ func (m *Machine) join(w *wire.Welcome) {
 	}
 }
 
+// chainOn returns a path's own chain, or nil.
+func (m *Machine) chainOn(path uint8) *linkChain {
+	if path == Datagram {
+		return nil
+	}
+	return m.links[path].chain
+}
+
+// isCurrent reports whether a request's chain is still the one for its path.
+func (m *Machine) isCurrent(a *attempt) bool {
+	if own := m.chainOn(a.path); own != nil {
+		return a.chain == own.number
+	}
+	return a.chain == m.number
+}
+
 // renewIn follows a gateway's "renew". A revocation leaves four periods, of which half is kept for the handshake.
 // Handshakes stay a quarter of a period apart, whatever a gateway says.
 func (m *Machine) renewIn(wait time.Duration) {

@@ -76,6 +76,10 @@ func (m *Machine) Encode(s *wire.Sealer, buffer []byte, a Action) []byte {
 		r.ID = o.id
 		credential = &o.credential
 	}
+	if own := m.chainOn(a.Link); own != nil {
+		credential = &own.credential
+		sent.chain = own.number
+	}
 	sent.exchange = wire.Exchange{Key: credential.Key, Nonce: s.NewNonce(), Gateway: uint16(a.Gateway)}
 	m.askedOthers = m.askedOthers || (a.Link == Datagram && witness(a.Gateway+1) != m.responder)
 	if a.Hedged {

@@ -74,7 +74,7 @@ func (m *Machine) possible() (p paths) {
 		return 0
 	}
 	for k := range m.links {
-		if m.links[k].state == open {
+		if l := &m.links[k]; l.state == open && !l.cautious {
 			p |= 1 << k
 		}
 	}
@@ -111,7 +111,11 @@ func (m *Machine) Want(now time.Time, round uint64, until time.Time) {
 
 // TakesPart reports whether the gateways' share lets the client upload in a round. Ask it before building an onion.
 func (m *Machine) TakesPart(round uint64) bool {
-	return !m.overloaded() || m.serial.Draw(round) <= m.share
+	serial := m.serial
+	if l := &m.links[m.main]; m.usesTLS() && l.state == open && l.chain != nil {
+		serial = l.chain.serial
+	}
+	return !m.overloaded() || serial.Draw(round) <= m.share
 }
 
 // Shard returns the shard for which to build an onion, in a round in which position 1 has so many.

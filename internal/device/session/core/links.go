@@ -15,6 +15,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -52,7 +53,17 @@ const (
 	welcomed
 )
 
+// A linkChain is the chain that a connection's Welcome began. Its requests use no other, or a stolen gateway on the
+// other link could spoil them with tickets that no honest one can read.
+type linkChain struct {
+	credential ticket.Credential
+	serial     ticket.Serial
+	number     uint8
+}
+
 type link struct {
+	chain *linkChain // nil before the first Welcome
+
 	since    instant // when the dial began
 	usedAt   instant // of the latest write
 	silentAt instant // when it has owed a response for too long; never if it owes none
@@ -67,6 +78,7 @@ type link struct {
 	hasServed  bool // it has sent keys, or accepted an onion
 	unserved   bool // the client has wanted to upload since it last accepted an onion
 	distrusted bool // if it is left for putting the client off, that is not because it said "go elsewhere"
+	cautious   bool // it gets no request before its Welcome
 	preferred  bool // it is to replace the main connection, even a good one
 }
 
@@ -83,6 +95,9 @@ type connections struct {
 	alarms     uint8 // responses that came after their timeouts, lately
 	dialFailed bool
 	probed     bool // since the last dial
+	// unwelcomed says that a connection has ended before its Welcome. The cause may be a bad ticket from a stolen
+	// gateway: an honest one resets the connection at that, which can discard the Welcome and its good ticket.
+	unwelcomed bool
 	rechecked  bool // in this overload
 }
 
@@ -182,6 +197,7 @@ func (m *Machine) Disconnected(now time.Time, path uint8) {
 		m.slowDials = 0
 	}
 	m.dialFailed = m.dialFailed || l.state == dialing
+	m.unwelcomed = m.unwelcomed || (l.state == open && l.greeting == greeted)
 	l.state = failed
 	m.pause()
 
@@ -375,7 +391,7 @@ func (m *Machine) goHome() Action {
 }
 
 func (m *Machine) dialGateway(path uint8, gateway uint16) Action {
-	m.links[path] = link{state: dialing, gateway: gateway, shard: m.Shard(^uint16(0)), since: m.now, silentAt: never, leaveAt: never}
+	m.links[path] = link{state: dialing, cautious: m.unwelcomed, gateway: gateway, shard: m.Shard(^uint16(0)), since: m.now, silentAt: never, leaveAt: never}
 	return Action{Kind: Dial, Link: path, Gateway: int(gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
 }
 

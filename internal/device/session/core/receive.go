@@ -107,6 +107,11 @@ func (m *Machine) receivePlainWelcome(path uint8, message []byte, e *Event) bool
 
 	l.greeting = welcomed
 	m.blocked = true
+	if l.cautious {
+		l.cautious = false
+		m.unwelcomed = false
+		m.askAgain(path)
+	}
 	e.To, e.Round, e.Gateway = Greeting, uint64(l.greetedFor), int(l.gateway)
 	m.receiveWelcome(&attempt{at: l.usedAt, exchange: wire.Exchange{Gateway: l.gateway}, message: Greeting, path: path, round: l.greetedFor}, e)
 	if m.probeAt == never {
@@ -128,6 +133,9 @@ func (m *Machine) receiveWelcome(a *attempt, e *Event) {
 	// Requests that were sent with a ticket from before this Welcome may have been ignored or refused.
 	lacked := m.needsChain() || e.Welcome.Credential.Ticket.Epoch() != m.credential.Ticket.Epoch()
 	m.join(&e.Welcome)
+	if a.path != Datagram {
+		m.links[a.path].chain = &linkChain{m.credential, m.serial, m.number}
+	}
 	if lacked {
 		m.askAgain(a.path)
 	}
@@ -158,6 +166,9 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 	if answer.Status.BringsTicket() && a.chain == m.number && (admitted || a.exchange.Key == m.credential.Key) {
 		m.credential = answer.Credential
 	}
+	if own := m.chainOn(a.path); own != nil && answer.Status.BringsTicket() && m.isCurrent(a) && (admitted || a.exchange.Key == own.credential.Key) {
+		own.credential = answer.Credential
+	}
 	if a.answered && a.path == Datagram {
 		return
 	}
@@ -168,10 +179,10 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 	for k := range m.rounds {
 		m.rounds[k].heardFrom(a.exchange.Gateway)
 	}
-	if answer.Status == wire.Renew && a.chain == m.number {
+	if answer.Status == wire.Renew && m.isCurrent(a) {
 		m.renewIn(answer.RenewIn)
 	}
-	if answer.RenewSoon && a.chain == m.number && m.renewAt > m.now+2*m.net.Period {
+	if answer.RenewSoon && m.isCurrent(a) && m.renewAt > m.now+2*m.net.Period {
 		m.renewIn(m.draw(m.now, 2*m.net.Period, saltDelay))
 	}
 
@@ -308,7 +319,7 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	o := m.owed(e.Round)
 	status := e.Outcome.Status
 	gateway := a.exchange.Gateway
-	if status == wire.Renew && a.chain == m.number {
+	if status == wire.Renew && m.isCurrent(a) {
 		m.renewIn(e.Outcome.RenewIn)
 	}
 	if status == wire.Pending || status == wire.Stalled {
@@ -357,6 +368,10 @@ func (m *Machine) judgeLink(a *attempt, o *owed, e *Event, betrayed bool) {
 		m.rtt = max(min(m.now-a.at, m.maxRTT()), 0)
 	}
 
+	if other := &m.links[1-a.path]; e.Done && betrayed && other.state == open && o.sentTo == witness(other.gateway+1) {
+		m.putOff(other, 0)
+		other.distrusted = true
+	}
 	switch {
 	case status == wire.Elsewhere, betrayed && o.sentTo == witness(l.gateway+1):
 		m.putOff(l, 0)

@@ -30,6 +30,15 @@ var thefts = map[string]func(*request) bool{
 		return true
 	},
 
+	"every onion is accepted, and no round ends": func(r *request) bool {
+		if r.Message == core.Upload {
+			r.answer(wire.Accepted)
+		} else if r.Message == core.Claim {
+			r.putOff(wire.Pending)
+		}
+		return r.Message == core.Upload || r.Message == core.Claim
+	},
+
 	"tickets that only it can read": func(r *request) bool {
 		return amendAnswers(func(r *request, a *wire.Answer) {
 			a.Credential.Ticket[privateByte] = 1
@@ -42,6 +51,21 @@ var thefts = map[string]func(*request) bool{
 
 // privateByte is zero in a ticket that every gateway can read.
 const privateByte = 20
+
+// asARealGateway adds what the crowd's gateways lack. They reset a connection at a ticket that they cannot read, which
+// on some systems discards a Welcome that is waiting. And they prove to a TLS client that its onion was not included.
+func asARealGateway(r *request) bool {
+	round := r.w.round(r.Round)
+	switch {
+	case r.Message <= core.Claim && r.bytes[privateByte] != 0:
+		r.reset(r.route.conn)
+	case r.Message == core.Claim && r.Kind == core.Write && round.committed && !round.included[r.member]:
+		r.respond(r.w.sealer.Outcome(make([]byte, wire.OutcomeSize), &r.exchange, &wire.Outcome{Status: wire.NotIncluded, Proof: [64]byte{1}}))
+	default:
+		return false
+	}
+	return true
+}
 
 // amendAnswers changes each Answer, and that of each Welcome. It ignores claims.
 func amendAnswers(change func(*request, *wire.Answer)) func(*request) bool {
@@ -74,7 +98,7 @@ func TestAStolenGatewayCannotKeepItsClientsSilent(t *testing.T) {
 					w.script = func(r *request) bool {
 						switch {
 						case r.Gateway != 0:
-							return r.Message <= core.Claim && r.bytes[privateByte] != 0
+							return asARealGateway(r)
 						case r.Round > 2:
 							return theft(r)
 						case r.Message == core.Upload: // it serves the first, withholds the next round's keys, and claims to be overloaded
