@@ -67,4 +67,5 @@ With fewer than two rounds to go by, a gateway gives a fifth of the period as th
 - More frequent claims at that expected time passed both seeds once, but failed `core.TestACrowdRecoversFromCongestion` and `session.TestASlowRoundMakesNobodyReconnect`.
 - A shorter first guess would make every client of a large network claim during its first round. Using it only below some capacity would hide the fault from the simulator and leave it elsewhere.
 
-The likely cure is for a gateway that has just started to take the time of the last commits from the replicas.
+We took the shorter first guess, a twelfth of the period, at every size. Its price is a claim or two more from each client, in the first two rounds after a gateway starts. All 102 seeds then passed, in one run.
+A gateway that has just started could do better by taking the time of the last commits from the replicas.

@@ -382,7 +382,7 @@ func TestEmptyRoundsDoNotShortenTheWaitForAnOutcome(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
 		c := s.newClient(0)
-		if wait, _ := c.expectedIn(s, 3); !near(wait, period/5) {
+		if wait, _ := c.expectedIn(s, 3); !near(wait, period/12) {
 			f.Errorf("after empty rounds, an outcome is expected after %v", wait)
 		}
 		if wait, _ := c.expectedIn(s, 4); !near(wait, commitTime) {
