@@ -100,6 +100,7 @@ translates them.
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |
 | [datagram-load](datagram-load.md) | The test bed runs the real state machine, thousands of clients to a socket, for 2 µs of its own on each reply datagram while the servers are timed |
 | [lighter-generator](lighter-generator.md) | Issue most first tickets in the generator, and keep the real state machine. 2,000,000 clients start in 27 s and take 12 GB; CPU time missed its target |
+| [test-bed-6](test-bed-6.md) | A response is matched with a request that is still owed one, which also shows amplification. The rules of the checker for version 6, and its first runs under faults |
 | [calm-round](calm-round.md) | Retention, zones, the roster and HTTP/2 add 0.8 s to the median round of 2,000,000 clients on one machine, probably through bulk transfers. No healthy worker was ejected |
 | [load-in-floods](load-in-floods.md) | Event loops that own their clients on both transports, and handshakes paced by the run queue: 0.29 s behind schedule in a flood of five times the capacity |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
