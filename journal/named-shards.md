@@ -59,13 +59,14 @@ Most of the remaining calls are polls, pings and cells, and the cells still grow
 
 `privacy.TestAMarkOnAReplyDoesNotPassAnHonestPosition` is new.
 
-## What is still open
+## A gateway's first guess
 
-`TestLargeFloodSchedules` fails now and then, with an accepted client that waited 16 to 22 s where 15 are allowed. That happened in 2 of its 102 seeds (6 and 60) in the last run.
+`TestLargeFloodSchedules` failed now and then, with an accepted client that waited 16 to 22 s where 15 are allowed. That happened in 2 of its 102 seeds (6 and 60) in the last run.
 With fewer than two rounds to go by, a gateway gives a fifth of the period as the expected time. A client that has lost both copies then sends only three claims in 15 s, and 10% of datagrams are lost each way.
 
 - More frequent claims at that expected time passed both seeds once, but failed `core.TestACrowdRecoversFromCongestion` and `session.TestASlowRoundMakesNobodyReconnect`.
 - A shorter first guess would make every client of a large network claim during its first round. Using it only below some capacity would hide the fault from the simulator and leave it elsewhere.
 
-We took the shorter first guess, a twelfth of the period, at every size. Its price is a claim or two more from each client, in the first two rounds after a gateway starts. All 102 seeds then passed, in one run.
+A first guess of a twelfth of the period passed all 102 seeds once (b9684caa), but cost extra claims in the first rounds, which `gateway.TestANATDelaysNoOutcome` forbids.
+So a gateway that cannot tell now says zero. A client then waits for a fifth of the period, as before, and from then on claims as often as in a quick network.
 A gateway that has just started could do better by taking the time of the last commits from the replicas.

@@ -17,7 +17,7 @@ type Answer struct {
 	Status Status
 	// Share is the highest draw (ticket.Serial.Draw) that may upload in the round of the keys.
 	Share uint8
-	// Expected is how long after a deadline this gateway has usually sent its last Outcome.
+	// Expected is how long after a deadline this gateway has usually sent its last Outcome, or zero if it cannot tell yet.
 	Expected Span
 	// Spread is how long one of its cores needs for a request from each of its clients.
 	Spread Span
@@ -150,6 +150,14 @@ func SpanOf(d, period time.Duration) Span {
 	shift := max(0, bits.Len64(units)-5)
 	mantissa := (units + 1<<shift - 1) >> shift
 	return Span(min(uint64(shift)<<4+mantissa, 255))
+}
+
+// AsExpected returns an Answer's Expected as a time. Zero stands for a fifth of the period, when an outcome is overdue.
+func (s Span) AsExpected(period time.Duration) time.Duration {
+	if s == 0 {
+		return period / 5
+	}
+	return s.Of(period)
 }
 
 // Of returns the span as a time.

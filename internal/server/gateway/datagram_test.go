@@ -371,7 +371,7 @@ func (c *client) expectedIn(s *server, round uint64) (expected, spread time.Dura
 	if got.only() != wire.Accepted {
 		s.Fatalf("round %d gave %v", round, got)
 	}
-	return got[0].answer.Expected.Of(period), got[0].answer.Spread.Of(period)
+	return got[0].answer.Expected.AsExpected(period), got[0].answer.Spread.Of(period)
 }
 
 func near(got, want time.Duration) bool { return want <= got && got <= want*11/10 }
@@ -382,7 +382,7 @@ func TestEmptyRoundsDoNotShortenTheWaitForAnOutcome(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
 		c := s.newClient(0)
-		if wait, _ := c.expectedIn(s, 3); !near(wait, period/12) {
+		if wait, _ := c.expectedIn(s, 3); !near(wait, period/5) {
 			f.Errorf("after empty rounds, an outcome is expected after %v", wait)
 		}
 		if wait, _ := c.expectedIn(s, 4); !near(wait, commitTime) {

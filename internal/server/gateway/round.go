@@ -144,7 +144,7 @@ func (r *round) closeIntake(untilEnd, ctx context.Context) {
 	}
 	prefetch(g.Net.Freeze(r.number))
 	expected, _ := g.timing.spans(g.Net.Period)
-	prefetch(g.Net.Freeze(r.number).Add(expected.Of(g.Net.Period) / 2))
+	prefetch(g.Net.Freeze(r.number).Add(expected.AsExpected(g.Net.Period) / 2))
 }
 
 // drawAt holds a draw at a time, and keeps the entrants few until then.

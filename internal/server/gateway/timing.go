@@ -11,17 +11,13 @@ import (
 // requestCost is about the processor time of one request and its response.
 const requestCost = 7 * time.Microsecond
 
-// firstGuess is the expected time until there are two rounds to go by. If it is too short, each client sends a claim or
-// two more in those rounds. If it is too long, one that loses both copies of its reply has few tries left.
-func firstGuess(period time.Duration) time.Duration { return period / 12 }
-
 // timing is what the last rounds say about the next. Clients set the times of their claims by it.
 // It is safe for concurrent use.
 type timing struct {
 	mu        sync.Mutex
 	latencies []time.Duration // until the last outcome was sent, in up to eight committed rounds
 	counts    counts
-	expected  time.Duration // zero until there is a latency
+	expected  time.Duration // zero until there is a latency to go by
 	spread    time.Duration
 }
 
@@ -42,9 +38,6 @@ func (t *timing) last() counts {
 func (t *timing) spans(period time.Duration) (expected, spread wire.Span) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.expected == 0 {
-		return wire.SpanOf(firstGuess(period), period), wire.SpanOf(t.spread, period)
-	}
 	return wire.SpanOf(t.expected, period), wire.SpanOf(t.spread, period)
 }
 
@@ -72,9 +65,9 @@ func (g *Gateway) noteRound(c counts, committed bool, latency time.Duration) {
 
 	t.latencies = append(t.latencies[max(len(t.latencies)-7, 0):], latency)
 	sorted := slices.Sorted(slices.Values(t.latencies))
-	secondLatest := min(sorted[0], firstGuess(period)) // a first round may have been slow only here, as when this gateway was cut off
-	if len(sorted) > 1 {
-		secondLatest = sorted[len(sorted)-2]
+	if len(sorted) == 1 && latency > period/5 {
+		return // a first round may have been slow only here, as when this gateway was cut off
 	}
+	secondLatest := sorted[max(len(sorted)-2, 0)]
 	t.expected = min(max(secondLatest, period/50), period)
 }

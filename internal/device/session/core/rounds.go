@@ -215,12 +215,20 @@ func (m *Machine) repeatAt(o *owed) instant {
 func (m *Machine) hedgeAt(o *owed) instant {
 	deadline := m.deadline(o.round)
 	window := max(m.expectedTime()/4, 4*m.spreadTime())
-	return deadline + m.expectedTime()/2 - m.draw(deadline, window, saltHedge)
+	return deadline + m.knownTime()/2 - m.draw(deadline, window, saltHedge)
+}
+
+// knownTime is E, or zero if that is only a guess. A guess is no sign that rounds are slow, so it must not delay or thin out the claims.
+func (m *Machine) knownTime() time.Duration {
+	if m.expected == 0 {
+		return 0
+	}
+	return m.expectedTime()
 }
 
 // claimWindow returns W, and the client's place in it.
 func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
-	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime(), m.expectedTime()/4)
+	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime(), m.knownTime()/4)
 	if m.overloaded() {
 		window = m.net.Period / 4
 	}
@@ -252,7 +260,7 @@ func (m *Machine) scheduleClaim(o *owed) {
 	// Doubling alone would leave too few tries for a reply on a lossy path. A connection loses nothing.
 	// Where rounds take long anyway, the link may be the cause, and more claims would prolong them.
 	limit := max(m.net.Period/15, window+place)
-	quick := m.expectedTime() <= m.net.Period/10 && !m.overloaded()
+	quick := m.knownTime() <= m.net.Period/10 && !m.overloaded()
 	if o.accepted && quick && !m.usesTLS() && m.now+limit < m.deadline(o.round)+m.net.Period/2 {
 		gap = min(gap, limit)
 	}

@@ -34,7 +34,7 @@ func (m *Machine) after(d time.Duration) instant { return m.now + d + m.draw(m.n
 
 // expectedTime is E, and spreadTime is S. Their limits bound how long a stolen gateway can keep a client from asking.
 func (m *Machine) expectedTime() time.Duration {
-	return min(max(m.expected.Of(m.net.Period), m.net.Period/50), m.net.Period/2)
+	return min(max(m.expected.AsExpected(m.net.Period), m.net.Period/50), m.net.Period/2)
 }
 func (m *Machine) spreadTime() time.Duration { return min(m.spread.Of(m.net.Period), m.net.Period/8) }
 
