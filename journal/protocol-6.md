@@ -1,6 +1,6 @@
 # Version 6 of the client protocol, on paper
 
-Nothing on this page is built. It settles what version 6 must contain, so that the wire changes once. Every figure is calculated, unless it is called measured.
+This page was written before version 6 was built. [The last section](#what-changed-when-it-was-built) says what changed. It settles what version 6 must contain, so that the wire changes once. Every figure is calculated, unless it is called measured.
 The design below includes the corrections from [an independent review](#what-a-review-found).
 
 ## What version 5 costs
@@ -173,3 +173,23 @@ These limits remain.
 - **Forward secrecy begins after 12 hours,** and one stolen gateway opens every client's datagrams until then, as now. On the client's path, it can also pose as the gateways for up to seven hours after its revocation, to a client that has not seen the new epoch.
 - **Under overload, partners meet in 42%, 20% and 4% of the rounds** when 65%, 45% and 20% of the uploads get in.
 - **The cost of a first ticket leaves out the fetch of the edition,** which is a TCP connection and a file. Measure them together.
+
+## What changed when it was built
+
+[docs/protocol.md](../docs/protocol.md) specifies the result, in 52 KB where version 5 took 78. The lengths above all held, and a calm round measured 1,470 to 1,485 bytes.
+
+| on paper | as built | why |
+|---|---|---|
+| An Outcome's mask uses a key that derives from the client's key and the gateway. | It is blocks 16 and 17 of the request's own key stream. | A request authenticates at one gateway only, so its nonce already differs. That saves an HMAC. |
+| Only an Outcome begins with a byte of its request's nonce. | Every response does. | One rule finds a response's request, and a sealed response has 88 random bits left. |
+| Padding is sealed. | Zeros follow the tag. | Nothing reads them, and the gateway decrypts 263 bytes in place of 490. |
+| A gateway greets each connection. | The client sends a Greeting. | A gateway then only ever answers, and a new chain needs no second message. |
+| The signed key is only for datagrams. | Every Welcome has the epoch's statement. | TLS clients must learn of revocations too. |
+| Files have a listener of their own. | They share the TCP port, and have their own limits. | No edition and no firewall has to change. |
+| A claim gets one Outcome. | On a connection it first gets *pending*. | Otherwise a slow round makes every TLS client dial. |
+| *Renew* ends a chain after a revocation. | A bit says *renew soon*, and the request is served. | One status cannot say both, so a revocation would have cost everybody a round. |
+| *Not included* has no proof. | A replica signs it for TLS clients. | A second gateway costs them a handshake, just when gateways are overloaded. |
+| Stored replies were not considered. | Tables are converted once, by dropping position 2's tag. | Position 2 starts its key stream at block 1, so the first 112 bytes are the same in both versions. The client can compute the dropped tag again. |
+| A client sends at most six long requests and nine short ones in a period. | Sixteen of each. | See [the timetable](timetable.md). |
+
+**Wrong guesses.** We expected the client's state machine to halve, and it kept its length. We expected the gateway's own work to be most of a datagram client's cost, and [the kernel's is](batched-gateway.md).
