@@ -148,7 +148,7 @@ func (m *Machine) stepKeys() Action {
 	}
 	if w.round != 0 && m.TakesPart(w.round) && m.paths() != 0 && m.reached(w.due) {
 		w.pending |= m.paths() &^ m.awaited()
-		w.due = m.now + doubled(m.net.Period/18, m.net.Period/2, max(w.tries, 1)-1)
+		w.due = m.now + doubled(m.net.Period/15, m.net.Period/2, max(w.tries, 1)-1)
 		if m.stalled {
 			w.due = m.now + doubled(m.net.Period/9, m.net.Period/2, w.tries)
 		}
@@ -204,7 +204,7 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 
 	// A datagram is lost more often than a gateway fails, so an upload's first repeat stays with its shard.
 	if m.misses > 1 || (m.misses == 1 && (what == Keys || m.overloaded() || m.owed(round).entered)) {
-		m.gateway = m.next(m.gateway)
+		m.gateway = m.afterSilence()
 	}
 	increment(&m.misses)
 
@@ -217,6 +217,21 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 		}
 	}
 	return Action{Kind: Send, Link: Datagram, Message: what, Gateway: int(m.gateway), Round: round}
+}
+
+// afterSilence returns where the next long datagram goes. A wary client has only five tries for an upload. It may be wary
+// because many gateways have failed, so the fifth goes to the one that last responded, unless that has had one of them.
+func (m *Machine) afterSilence() uint16 {
+	if m.misses != fallbackMisses || !m.wary() || m.responder == 0 {
+		return m.next(m.gateway)
+	}
+
+	alive := uint16(m.responder - 1)
+	tried := m.gateway == alive || m.gateway == m.next(alive) || m.gateway == m.next(m.next(alive))
+	if tried || !m.serves(alive) {
+		return m.next(m.gateway)
+	}
+	return alive
 }
 
 // datagramsWork is called for each new Answer by datagram.

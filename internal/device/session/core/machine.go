@@ -8,7 +8,7 @@
 // the spread of the latest Answer, and W is the greatest of 0.4 s, S and E/4.
 //
 //	moment                                   request        by datagram, to
-//	T − 0.3 P, and P/18 and P/9 later        keys           the present gateway, then the next each time
+//	T − 0.3 P, and P/15 and 2 P/15 later     keys           the present gateway, then the next each time
 //	T                                        upload         the present gateway
 //	1/4, 1/2, 2/3, 5/6, 11/12 of the way to D upload again   the same, then the next each time
 //	  or 1/2, 3/4, D − P/20 and D − P/40     if entered     the same while it answers
@@ -20,15 +20,16 @@
 //	3 P after the last long request          keys           the present gateway
 //	after silence, early in the next round   keys           the next
 //
-// Over TLS the same requests go on the connection at the same moments, except for the hedged claim. Overload
-// stops that too, and every second repeat of an upload.
+// Over TLS the same requests go on the connection at the same moments, except for the hedged claim. In its place, if E is
+// over 4.5 s, a claim in the E/8 before D + E/4 shows whether the gateway is alive. Overload stops both, and every
+// second repeat of an upload.
 // So in a period a line sends at most sixteen long requests and sixteen short ones, by datagram and on each of two
 // connections. A restart, a new connection or a new chain adds one request for each outstanding round, and a first
 // denial or a late outcome adds one claim.
 //
 // A client is wary for four periods after signs of congestion: three long datagrams in a row were lost, or a round
-// needed a third claim. It then skips the last repeat, does not try its home, is slow to dial, and claims an onion
-// whose upload had no Answer only once a period, while its datagrams are answered.
+// needed a third claim. It then skips the last repeat and that early claim, does not try its home, is slow to dial, and
+// claims an onion whose upload had no Answer only once a period, while its datagrams are answered.
 //
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
 // choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go

@@ -12,6 +12,10 @@ import (
 // repeats are the moments of an upload's repeats, in twelfths of the time from the first to the deadline.
 var repeats = [...]time.Duration{3, 6, 8, 10, 11}
 
+// longWait is the expected delivery time above which a TLS client checks that its gateway is alive. It is
+// above that of a large network's calm rounds, and keeps the cost of a silent gateway to about 3 s.
+const longWait = 4500 * time.Millisecond
+
 // A ReplyKey tells an onion's reply from a forgery. It is normally position 1's *onion.ReplyKey.
 type ReplyKey interface{ Sealed(*onion.Reply) bool }
 
@@ -149,6 +153,10 @@ func (m *Machine) stepRounds() Action {
 			o.gateway = m.backupOf(o.gateway, o.round)
 			return Action{Kind: Send, Link: Datagram, Message: Claim, Hedged: true, Gateway: int(o.gateway), Round: o.round}
 		}
+		if m.checksLink(o) && m.reached(m.checkAt(o)) {
+			o.hedged = true
+			return m.write(m.main, Claim, o.round)
+		}
 		m.reached(m.claimAt(o))
 	}
 	return Action{}
@@ -224,6 +232,20 @@ func (m *Machine) knownTime() time.Duration {
 		return 0
 	}
 	return m.expectedTime()
+}
+
+// checksLink reports whether a TLS client is to claim early, to find out whether its gateway is alive. Nobody else sends
+// it the outcome, so it would otherwise begin to leave a silent gateway only after E. Where E is short, that is soon
+// enough, and the claim would cost the gateway nearly as much as the upload; see journal/test-bed-6.md.
+func (m *Machine) checksLink(o *owed) bool {
+	ready := m.usesTLS() && (m.paths() &^ m.awaited()).has(m.main)
+	return ready && o.accepted && !o.hedged && o.claims == 0 && !m.wary() && m.expectedTime() > longWait
+}
+
+// checkAt comes before the crowd's hedged claims, which could delay the response on a narrow link, and so cause dials.
+func (m *Machine) checkAt(o *owed) instant {
+	deadline := m.deadline(o.round)
+	return deadline + m.expectedTime()/8 + m.draw(deadline, m.expectedTime()/8, saltHedge)
 }
 
 // claimWindow returns W, and the client's place in it.

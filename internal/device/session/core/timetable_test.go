@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -191,6 +193,23 @@ func TestAZoneFailsAfterTheUploads(t *testing.T) {
 	}
 }
 
+// This is failover.toml, after slow rounds. Nobody else sends a TLS client its outcome.
+func TestATLSClientLeavesASilentGatewayBeforeALateOutcomeIsExpected(t *testing.T) {
+	w := newCrowd(network(period, 6, 3))
+	w.expected = 7 * time.Second
+	w.latency = func(uint64) time.Duration { return 4 * time.Second }
+	w.add(300, core.Config{Gateway: -1, TLSOnly: true}, true, 0)
+	w.fail(w.net.Deadline(2).Add(time.Second/2), silent, inFirstZone)
+	w.play(2, 2)
+
+	r := w.round(2)
+	added := r.percentile(1000) - r.latency
+	t.Logf("the last reply came %v after the commit, for %.2f claims and %.2f dials each", added, w.each(3, 3, claimsOf), w.each(3, 3, dialsOf))
+	if added > time.Second/2 || w.each(3, 3, claimsOf) > 1.5 || w.each(3, 3, dialsOf) > 0.4 { // a third of them must dial
+		t.Fail()
+	}
+}
+
 // Each client of the zone that falls silent uploads as late as a line ever does.
 func TestEveryUploadLeavesASilentZoneBeforeTheDeadline(t *testing.T) {
 	for _, tlsOnly := range []bool{false, true} {
@@ -243,6 +262,35 @@ func TestWithHalfTheGatewaysSilentFewMissEvenOneRound(t *testing.T) {
 	if included, latency := w.worst(2, 8); included < 1 || latency > w.expected+7*time.Second {
 		t.Fail()
 	}
+}
+
+// cutHalf is half-gateways-cut.toml. Five of ten gateways fall silent during round 2's uploads, and they name no zones.
+func cutHalf(clients int, tlsOnly bool) *crowd {
+	w := newCrowd(network(period, 10, 0))
+	w.delay = time.Millisecond
+	w.add(clients, core.Config{Gateway: -1, TLSOnly: tlsOnly}, true, 0)
+	w.fail(w.net.Deadline(2).Add(-9*time.Second), silent, func(gateway int) bool { return gateway < 5 })
+	w.play(2, 3)
+	return w
+}
+
+// Those whose gateway fell silent after the upload needed several claims, so they are wary, and have one repeat fewer.
+func TestAWaryClientUploadsWhereItsLastOutcomeCameFrom(t *testing.T) {
+	w := cutHalf(4000, false)
+	t.Log(w.report(3, 3))
+	if included, _ := w.worst(3, 3); included < 0.998 {
+		t.Fail()
+	}
+}
+
+// Dials that time out look like a storm of handshakes, so each waits twice as long as the last.
+func TestBugATLSClientGetsPastFourSilentGatewaysWithinAPeriod(t *testing.T) {
+	w := cutHalf(1000, true)
+	var failure error
+	if w.round(2).percentile(1000) > period {
+		failure = errors.New("a reply took more than a period")
+	}
+	knownbug.FailsWith(t, failure)
 }
 
 // The gateways' spread says how many clients they have. Handshakes must not come faster than a core can make them.
