@@ -311,6 +311,7 @@ var records = sync.Pool{New: func() any { return new([16 << 10]byte) }}
 func (c *Caller) readData(frames *Reader, h Header) error {
 	record := records.Get().(*[16 << 10]byte)
 	defer records.Put(record)
+	defer clear(record[:min(h.Length, len(record))]) // an answer may be a secret
 
 	for left := h.Length; left > 0; {
 		part := record[:min(left, len(record))]

@@ -126,7 +126,9 @@ func (s *sender) encrypt(m *message) (int, error) {
 		record = Header{Data, m.call, len(data)}.Append(record)
 	}
 	if len(data) <= ShortData {
-		return s.conn.Write(append(record, data...))
+		joined := append(record, data...)
+		defer clear(joined[len(record):]) // a body may be a secret
+		return s.conn.Write(joined)
 	}
 
 	if _, err := s.conn.Write(record); err != nil {
