@@ -5,7 +5,7 @@
 ## The problem
 
 The reference cluster has 30 machines of 4 cores in each position, 80 ms between positions, and 300,000 noise onions for each position. It should serve 2,000,000 clients within 2.5 s of the deadline,
-and 10,000,000 within 8 s. [Its latency follows the bytes](critical-path.md) that each machine moves. A position of 100 machines should also need under 200,000 calls a round, and start as real processes on one host.
+and 10,000,000 within 8 s. [Its latency follows the bytes](critical-path.md) that each machine moves. A network with 100 machines a position should also need under 200,000 calls a round, and start as real processes on one host.
 
 - At 1 Gbit/s the floors are **1.76 s and 5.52 s.** With packet rates and processors, expect 2.4 to 3.3 s and 8.0 to 9.3 s. So both targets are at risk.
 - Scattering before the deadline survives the attack, under four conditions, and gains 0.14 s and 0.63 s. Every larger saving of bytes that we found breaks privacy.
@@ -45,7 +45,7 @@ The waits are 100 ms for the freeze, 160 on the long links, 200 for three jitter
 | the slowest of 120 long transfers | 0.1 to 0.8 | 0.1 to 0.8 | measured at 2,000,000, before loss probes |
 | **expected latency** | **2.4 to 3.3** | **8.0 to 9.3** | the targets are 2.5 and 8 |
 
-Packets of 1,500 bytes add another 0.08 and 0.34 s. Peeling hides behind the long links only with IFMA. At 10 Gbit/s the floors are 0.67 and 1.05 s.
+Packets of 1,500 bytes add another 0.08 and 0.34 s. Hedged claims also arrive during the round, and are not counted. Peeling hides behind the long links only with IFMA. At 10 Gbit/s the floors are 0.67 and 1.05 s.
 
 ## Scattering before the deadline
 
@@ -106,7 +106,7 @@ The adversary chooses each onion's part, by delaying it. **So it can make Alice'
 | the head, before it answers | That shard's prefix is empty, and all its onions are late. The round gains nothing, and loses nothing. |
 | the head, after the early record | The tail has the prefix, since it was confirmed. The backup worker makes the same early cells, before the deadline if there is time. |
 | the shard's worker, between the parts or later | The backup worker peels the whole shard, as today, and recomputes both parts for their places. Buckets fetch only the cells that they lack. |
-| the bucket's worker | Its backup fetches both parts, which is today's transfer and under 2% more. So shards keep both parts until the round ends. |
+| the bucket's worker | Its backup fetches both parts, which is today's transfer and 1% to 4% more. So shards keep both parts until the round ends. |
 | both workers of a log, with old disks | If the longer copy is shorter than the prefix, the round aborts. Today it could commit if no gateway had heard of the missing onions. This is the only new abort. |
 
 ## The options, by gain for effort (calculated)
@@ -127,7 +127,7 @@ Options 2, 3, 4 and 6 give floors of 1.61 and 4.85 s, and expected latencies of 
 
 | idea | would gain at 10,000,000, s | why not |
 |---|---|---|
-| Send the early part on to position 2 as well. | over 2 | The adversary makes Alice the only late onion, and finds her in the late output. A late batch would need full noise of its own, and a new proof. |
+| Send the early part on to position 2 as well. | 0.57, after option 4 | The adversary makes Alice the only late onion, and finds her in the late output. A late batch would need full noise of its own, and a new proof. |
 | Freeze at `Start`. | 3 | That only renames the deadline, and leaves out uploads that are on time. |
 | Send the ephemeral keys a round ahead. | 0.55 | The keys fix the shuffle before the bodies come. The adversary withholds Alice's body, and sees at the next position which onion fails to open. |
 | Send outcomes while the table is being copied. | 0.38 | A client could get a reply that only one zone has. |
@@ -190,8 +190,8 @@ Early cells would add 12,000, which is one reason why small shards have none.
 
 Anything else is dialled when needed. A worker knows the rosters 18 s ahead, and `warmConnections` dials then. So only a third choice in another position pays for a handshake, about 240 ms.
 
-The test bed has two limits of its own. A proxy holds two files for each connection, so one process can carry under 10,000: run the wide workload without proxies, or with one process for each link between positions.
-And a node with a `source` binds before it connects, so all nodes with that address share about 28,000 ports. Give each machine its own address, or set `IP_BIND_ADDRESS_NO_PORT`.
+The limit on files does bind the test bed. A proxy holds two for each connection, so one process can carry under 10,000. There are 120,000 between positions today, and there would be 4,900.
+So a workload with 100 machines a position can delay the long links after this change, but cannot put every link behind one process's proxies.
 
 ## 330 machines a position (calculated)
 
