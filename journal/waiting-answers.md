@@ -76,7 +76,7 @@ With L = max(3, N/6) rounds, which is ten minutes by default:
 
 | when | what |
 |---|---|
-| e − L | The desk saves its new entries, and then builds the block behind its traffic gate. It does so for every issue, whether or not anything has changed |
+| e − L | The desk saves its new entries, and then builds the block behind its traffic gate. It does so for every issue, whether or not anything has changed. It saves e first, and never builds twice for one issue |
 | e − 5L/6 | It uploads to a random server of a random position, and after a failure to one of the next position. It gives up at e − L/2 |
 | every L/12 | Each server asks a random server of each position for its newest heads, and fetches the blocks that it lacks. It asks its own position's until one in another zone answers |
 | e − L/4 | Each server proposes a **manifest** to its position's ledger, as the write-once record `table/e`. The first wins. A server that finds no record later still proposes one |
@@ -100,7 +100,7 @@ The rules are those for [a gateway's TLS](../docs/protocol.md#tls), with that po
 
 1. Get each server's manifest and permit. Check the permit, and that all three name one issue, which holds a round within two of the open one.
 2. The **common** blocks are those in all three manifests. Get all the heads from one of the servers, at random, and check their hashes.
-3. Choose the conversation that was read longest ago, among those whose desk has a common block. Find the desk by the card's fingerprint. With no such conversation, choose a random row of a common block. If no block is common, stop.
+3. Take the conversation whose turn it is, among those with a listed desk. Each scheduled read moves the turn on, whatever its result. Find the desk by the card's fingerprint. With no such conversation, or if its block is not common, choose a random row of a common block. If no block is common, stop.
 4. Split the vector that has a 1 at that row into three random XOR shares. Send each server a bit for each row of its manifest, lowest bit first, with zeros for the blocks that are not common. It returns the XOR of the rows whose bits are set.
 5. Hang up. XOR the three answers, and check the path against the head's root **for the index that was asked**.
 6. Behind the traffic gate, open the cell and save the result. A messenger with nothing to open does the same work on a dummy.
@@ -119,19 +119,19 @@ down, up, chain = D(seed, none, "table down", "table up" or "table chain")
 
 | a generation begins with | seed |
 |---|---|
-| the meeting | `D(X25519(host's key, G) ‖ t, context, "table")`. t is `D(the tip's text key, none, "table tip")` if the desk has the whole tip, and otherwise empty. The source tries both |
+| the meeting | `D(X25519(host's key, G) ‖ t, context, "table")`. t is `D(the tip's text key, none, "table tip")`. It needs a whole tip whose packed text follows `FC ‖ 0`, which a source writes to a listed desk |
 | each turn on a line | `D(secret, the line's old chain, "table")` |
 | a renewal by post | `D(secret, this generation's chain, "table")` |
-| the first start of the new release | `D(the line's chain, none, "table upgrade")`, for each epoch that the store holds. A source that has not met the desk derives it from G, as a third try |
+| any other meeting or turn, and the first start of the new release | `D(the line's chain, none, "table weak")`, for each epoch that the store holds. This **weak** generation needs nothing that an old program has erased |
 
-A turn derives a generation only if both sides have announced the new release, by a piece of type 14 with no data, which old programs skip. Until then each epoch's generation is derived as in the last row. A source tries both forms for an epoch, and erases the one that the desk does not use.
+A desk uses the second form once the source has announced the new release, by that tip or by a piece of type 14 with no data, which old programs skip. A source derives both forms at each meeting and turn, and erases the one that the desk does not use.
 
 Each side holds the generations of at most four such events, and finds the right one by trial. It sends under the newest that it knows its partner to hold: one whose row it has opened, whose renewal it has received, or whose epoch its line has moved to. It erases the older ones when a row or post comes under a newer one. After a turn, a desk waits at most two days for that.
 
 **Renewal** is the line's turn, with the desk as the offerer. The desk makes one fresh MLKEM768-X25519 offer a day for all its contacts, and erases its private key once it has searched the boards of three days later. The `info` is `"deaddrop talk 1 table turn" ‖ the conversation's ID`.
-A source answers only an offer from a row of the last day. It adds a renewal after a post of the user's if its generation is a week old, or came from the upgrade or from a meeting without t. The user can also renew at any time. As on a line, a thief who only listens is shut out by the first renewal that answers an offer made after the theft.
+A source answers only an offer from a row of the last day. It adds a renewal after a post of the user's if its generation is weak or a week old. The user can also renew at any time. As on a line, a thief who only listens is shut out by the first renewal that answers an offer made after the theft.
 
-**Erasure.** A source moves `down` past e when it has stored row e, and otherwise keeps it 45 days behind [the time that has certainly passed](../docs/messenger.md#what-time-has-certainly-passed). So it cannot open a stored entry again, although the desk goes on publishing it. A desk moves `up` past the boards that it has searched. The other two ratchets follow the certain time.
+**Erasure.** A source moves `down` past e when it has stored row e, and at no other time. So it cannot open a stored entry again, although the desk goes on publishing it. It ignores a later read of that block. A desk moves `up` past the boards that it has searched. The other two ratchets follow [the time that has certainly passed](../docs/messenger.md#what-time-has-certainly-passed).
 A desk seals its entries anew under a new generation, after a restore, and when a post fails to name one that is over a day old.
 
 **Disappearing messages** carry their lifetimes in the record, as on a line. The desk's copy starts its timer on delivery, which needs a post, and the page says so. A cancelled entry leaves the next block, and *may have arrived* if it was ever saved for one.
@@ -146,14 +146,14 @@ piece    = random number of the post (4) ‖ u8(index) ‖ u8(pieces, at most 90
 ```
 
 The IDs are those entries of the newest opened row that the source has stored. A piece travels in a tip's box, whose tip key is `D(up[round], none, "post")`, and whose salt is the round followed by the box's public key. The tip's rules for posting, giving up and the knock budget apply. A post needs no proof of work.
-A source sends one post at a time, and has at most 16 records unconfirmed. The desk checks four boxes for each marker, and keeps two unfinished posts for each contact, for two days. It files pieces as it does a tip's, before it erases the spooled board.
+A source sends one post at a time, and has at most 16 records unconfirmed. A record of over 4,104 bytes, or a file, needs a line. The desk checks four boxes for each marker, and keeps two unfinished posts for each contact, for two days. It files pieces as it does a tip's, before it erases the spooled board.
 
 **Only the user starts a post,** after seeing its boxes, minutes and ε. If a row shows that the desk has searched past the post's last round and lacks it, the page offers to post it again. If texts did not fit, the page says how many, and offers a confirmation, which is one box.
 
 **Before the source has heard the desk,** it has no generation. So an **addition** to a tip is another tip, whose packed text is `FC ‖ 1 ‖ D(the first note, none, "addition")[0:16] ‖ the record`. The desk keeps that value with the request or contact, and files the record there. It shows an addition that matches nothing as a request.
 This costs 25 more boxes and the price of a knock. In return it needs no listing, and no new search over 110,000 requests.
 
-**Reconnecting.** If a row's header opens and its body does not, one store is from before a renewal. The source's page says so, and offers a tip with the text `FC ‖ 2 ‖ the old ID`. It offers the same after a week without any row from a served desk. This begins a new meeting, with new keys for the line too.
+**Reconnecting.** If a row's header opens and its body does not, one store is from before a renewal. The source's page says so, and offers a tip with the text `FC ‖ 2 ‖ the old ID`. It offers the same if a served desk that it has heard before has had no row for it for a week. This begins a new meeting, with new keys for the line too.
 The desk shows a request that *claims* to continue the old conversation, since a thief could send the same. If a journalist agrees, both sides keep their history, queues and IDs, and the safety number changes. The desk holds its unconfirmed texts until the journalist releases them.
 
 ## One conversation
@@ -161,7 +161,7 @@ The desk shows a request that *claims* to continue the old conversation, since a
 - **One queue.** A text has one record, with one ID, whichever way it goes. A desk puts every unconfirmed text into the row, even while the contact has a line. A source's texts go on its line, and also by post if the user asks. So parking and resuming move nothing.
 - **One set of IDs.** A receiver remembers its last 4,096, and checks every record against them, by either way. It acknowledges a repeat without showing it. A sender never draws one of its own last 4,096. A receiver ignores the entries of a row that is older than an ID that it has forgotten.
 - **Delivered** means that the partner's `ack` covers the record, or that the partner named its ID, which it does only after storing it. A record that was delivered by name leaves the line's queue. If it has pieces in the window, the line finishes it, so the stream's positions do not change. A tip's confirmation by type 9 stays valid after the tip's ID was named.
-- **A row is also a hello.** A source takes G only if the body opens under it. A knock on a listed desk waits 182 days for that, and the desk keeps G for as long.
+- **A row is also a hello.** A source takes G only if the body opens under it. A knock already waits for ever, and the desk keeps G until it hears the source.
 - Texts are shown in order of arrival, which can differ from the order of writing when the ways are mixed.
 - Accepting gives a line only if one is free and the journalist wants it. No knock or box ever assigns one. A repeated knock from a known contact is shown on that contact.
 
@@ -195,9 +195,9 @@ A block has a fixed size and schedule, and its cells are pseudorandom and new ea
 These things remain, and belong in the documents.
 
 - **A source that writes back to a seized desk can be found,** as on a line. The adversary blocks half of the clients in each round, and sees whether a box comes: about 21 boxes among two million. A post and a renewal are more than that.
-- It can also deny a desk's block to some clients, change the answer in each issue, and see which one the source names. One post gives the issue of its last good read. That is two or three bits for a source that reads normally, and more for one that was denied for days. Every denied client can see that a block was missing, and the page warns of it before a post.
+- It can also deny a desk's block to some clients, or delay their reads into the next issue. It then changes the answer in each issue, and sees which one the source names. One post gives the issue of its last good read. That is two or three bits for a source that reads normally, and more for one that was denied for days. Every denied client can see that a block was missing, and the page warns of it before a post.
 - A seized desk gives away its unconfirmed answers, its history, and the keys from an hour back until they are renewed. Its identity key can publish blocks until the desk is removed from the list.
-- Renewal by post is weekly and needs the source to write, where a line's is daily. A generation from the upgrade has no forward secrecy while the line's chain is stored. One from a meeting without a tip does not resist a quantum computer, like a line's epoch 0.
+- Renewal by post is weekly and needs the source to write, where a line's is daily. **A weak generation falls short of requirement 2 until the source first posts, or a line makes a turn.** It has no forward secrecy while the line's chain is stored, so a seized store can open recorded rows, even of messages that have disappeared. In epoch 0 it does not resist a quantum computer either. This concerns existing conversations, and knocks without a tip. The page says when it applies.
 - Whoever knows a conversation's ID can tell that it still has a row, and whether the desk has ever heard the source. They can read nothing else.
 - A stolen table server makes its position corrupt for the secrecy of reads that go to it, until the issue ends in which it is revoked. It cannot alter a manifest.
 - Restarting to look for an answer, or staying online to finish a post, is outside the bound.
@@ -249,6 +249,10 @@ A post of 280 English characters is about 4 boxes, one of 1,000 about 11 (ε = 0
 | The table's keys were derived once | After a year on a line, parking falls back to keys that an old copy has | Each turn begins a generation |
 | A restored store fell back to a permanent key | So could a thief, for ever | Reconnecting, with a journalist's consent |
 | A post named every stored ID | A hostile desk learns every hour in which the source was online | Only the newest row's |
+| The first generation used the tip's text key whenever the desk had it | A source that tipped with the old release has erased that key, and would never read an answer | The tip says whether to use it |
+| A source erased `down` after 45 days | After a longer absence it cannot open the waiting entries | Only a stored row moves it |
+| A desk built again after a crash | The source reads the first block, and erases the key of an entry that only the second has | One build for each issue |
+| A source skipped desks whose blocks were missing | A position chooses which of its conversations it reads | Fixed turns |
 | Clients trusted a table server's certificate | They learn only of position 1's revocations | Permits |
 
 The least certain parts are the choice among generations while a turn or an upgrade is half done, and the merging after a reconnection. Model both before building on them.
