@@ -20,10 +20,14 @@ type document struct {
 	written   int      // all bytes so far, wherever they went. Past maxText, nothing more is kept
 	footnotes []string // they follow the text
 	hidden    int      // characters that were left out
+	doubtful  []rune   // the beginning of the white text that was kept because its background is not known
 	notes     []string
 }
 
 const wordProcessorNote = "Comments, tracked deletions, headers, footers, pictures and the file's properties are left out."
+
+// shapeNote is for a filled shape that floats, since only a layout of the page could tell what is under it.
+const shapeNote = "The file has a shape that may cover some text, such as a black box. Covered text is not left out, so look for it in the preview."
 
 func (d *document) write(text string) {
 	d.written += len(text)
@@ -38,13 +42,34 @@ func (d *document) full() bool { return d.written > maxText }
 func (d *document) show(l look, text string) {
 	switch {
 	case l.visible():
-		d.write(text)
+		d.write(d.legible(l, text))
 	case !l.hidden && strings.TrimSpace(text) == "":
 		d.write(text) // a white space separates words like any other
 	default:
 		d.hide(text)
 	}
 }
+
+// legible returns a visible text without the letters that have a size of their own, and are too small.
+func (d *document) legible(l look, text string) string {
+	if isTiny(l.asianPoints) || isTiny(l.complexPoints) {
+		text = strings.Map(func(r rune) rune {
+			asian := unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul)
+			complexScript := !asian && !unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic, unicode.Common)
+			if (asian && isTiny(l.asianPoints)) || (complexScript && isTiny(l.complexPoints)) {
+				d.hidden++
+				return -1
+			}
+			return r
+		}, text)
+	}
+	if l.ink.resembles(white) && !l.paper.known && len(d.doubtful) < maxDoubtful && strings.TrimSpace(text) != "" {
+		d.doubtful = append(d.doubtful, []rune(strings.TrimSpace(text)+" ")...)
+	}
+	return text
+}
+
+const maxDoubtful = 300
 
 func (d *document) hide(text string) {
 	for _, r := range text {
@@ -126,6 +151,10 @@ func (d *document) result() (Result, error) {
 	if stripped > 0 {
 		d.note(fmt.Sprintf("Invisible characters removed: %d. They can mark one person's copy of a document.", stripped))
 	}
+	if len(d.doubtful) > 0 {
+		quoted, _ := plaintext.Strip(oneLine(string(d.doubtful[:min(len(d.doubtful), maxDoubtful)])))
+		d.note(fmt.Sprintf("Some white text is kept, because its background may be dark. Check that your file shows it. It begins: %s", plaintext.Isolate(quoted)))
+	}
 	name := "document.txt"
 	if d.mediaType == CSV {
 		name = "table.csv"
@@ -139,16 +168,25 @@ type look struct {
 	points float64 // zero if the size is not known
 	ink    colour  // if it is unknown, the program picks one that can be read
 	paper  colour  // it is unknown where a picture or a table's style may be behind the text
+
+	asianPoints, complexPoints float64 // the sizes of East Asian letters, and of scripts such as Arabic
+	squeezed                   bool    // its letters are narrower than leastPercent of their usual width
+	transparent                bool    // it is less opaque than leastPercent
 }
 
 // unreadablePoints is the largest size of text that passes for a speck or a line.
 const unreadablePoints = 2
 
-func onWhite() look { return look{paper: colour{true, 255, 255, 255}} }
+const leastPercent = 10
+
+var white = colour{true, 255, 255, 255}
+
+func onWhite() look { return look{paper: white} }
+
+func isTiny(points float64) bool { return points > 0 && points <= unreadablePoints }
 
 func (l look) visible() bool {
-	tiny := l.points > 0 && l.points <= unreadablePoints
-	return !l.hidden && !tiny && !l.ink.resembles(l.paper)
+	return !l.hidden && !isTiny(l.points) && !l.squeezed && !l.transparent && !l.ink.resembles(l.paper)
 }
 
 // highlight puts a highlighter's colour behind the text. Text with no colour of its own stays black

@@ -89,8 +89,11 @@ func (w *docx) element(n *node, l look) {
 	case "sym":
 		w.run(l, "\ufffd") // its meaning depends on a font
 	case "tbl":
-		if n.child("tblPr", "tblStyle") != nil && w.mayShade(n.child("tblPr", "tblStyle").attr("val")) {
-			l.paper = colour{}
+		if id := n.child("tblPr", "tblStyle").attr("val"); id != "" {
+			l.hidden = w.styled(l, id).hidden
+			if w.mayShade(id) {
+				l.paper = colour{}
+			}
 		}
 		w.walk(n, l.shaded(n.child("tblPr", "shd")))
 	case "tr":
@@ -106,10 +109,16 @@ func (w *docx) element(n *node, l look) {
 		w.walk(cmp.Or(n.child("Choice"), n.child("Fallback")), l)
 	case "anchor", "inline", "shape":
 		if !isOn(n.child("docPr").attr("hidden"), false) && !strings.Contains(n.attr("style"), "visibility:hidden") {
-			w.walk(n, l)
+			if shape := n.find("wsp"); n.child("wrapNone") != nil && !isOn(n.attr("behindDoc"), false) && shape != nil && shape.child("spPr", "noFill") == nil {
+				w.note(shapeNote)
+			}
+			w.walk(n, l.inOldShape(n))
 		}
+	case "rect", "roundrect", "oval":
+		w.walk(n, l.inOldShape(n))
+	case "wsp":
+		w.walk(n, l.inShape(n.child("spPr")))
 	case "txbxContent":
-		l.paper = colour{}
 		w.endLine()
 		w.walk(n, l)
 	case "altChunk":
@@ -117,6 +126,28 @@ func (w *docx) element(n *node, l look) {
 	default:
 		w.walk(n, l)
 	}
+}
+
+// inShape puts a DrawingML shape's fill behind the text. Most colours of a theme stay unknown.
+func (l look) inShape(properties *node) look {
+	fill := properties.child("solidFill")
+	switch theme := fill.child("schemeClr"); {
+	case properties.child("noFill") != nil:
+	case (theme.attr("val") == "lt1" || theme.attr("val") == "bg1") && len(theme.children) == 0:
+		l.paper = white
+	default:
+		l.paper = parseColour(fill.child("srgbClr").attr("val"))
+	}
+	return l
+}
+
+// inOldShape does the same for VML, whose shapes are white unless they say otherwise.
+func (l look) inOldShape(shape *node) look {
+	if shape.child("textbox") != nil && isOn(shape.attr("filled"), true) {
+		name, _, _ := strings.Cut(cmp.Or(shape.attr("fillcolor"), "white"), " ")
+		l.paper = parseColour(strings.Replace(name, "white", "ffffff", 1))
+	}
+	return l
 }
 
 func (w *docx) run(l look, text string) {
@@ -217,6 +248,9 @@ func (w *docx) tableRow(row *node, l look) {
 	if row.child("trPr", "del") != nil {
 		return
 	}
+	if hidden := row.child("trPr", "hidden"); hidden != nil && isOn(hidden.attr("val"), true) {
+		l.hidden = true
+	}
 	var cells []string
 	for n := range row.all("*") {
 		cell := n
@@ -269,6 +303,16 @@ func (l look) withRunProperties(properties *node) look {
 	if size := properties.child("sz"); size != nil {
 		l.points = float64(size.number("val", 0)) / 2
 	}
+	if size := properties.child("szCs"); size != nil {
+		l.complexPoints = float64(size.number("val", 0)) / 2
+	}
+	if width := properties.child("w"); width != nil {
+		l.squeezed = width.number("val", 100) < leastPercent
+	}
+	if fill := properties.child("textFill"); fill != nil { // its alpha is the transparency, in thousandths of a per cent
+		unfilled := fill.child("noFill") != nil || fill.child("solidFill").find("alpha").number("val", 0) > (100-leastPercent)*1000
+		l.transparent = unfilled && properties.child("textOutline", "solidFill") == nil
+	}
 	if ink := properties.child("color"); ink != nil {
 		l.ink = parseColour(ink.attr("val"))
 	}
@@ -300,5 +344,5 @@ func isOn(value string, otherwise bool) bool {
 	if value == "" {
 		return otherwise
 	}
-	return value == "1" || value == "true" || value == "on"
+	return value == "1" || value == "true" || value == "t" || value == "on"
 }

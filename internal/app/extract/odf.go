@@ -14,6 +14,7 @@ type odf struct {
 	*document
 	styles     map[string]*node // by family and name
 	listStyles map[string]*node
+	formats    map[string]*node // of numbers
 	outline    *list            // numbers the headings
 	lists      map[string]*list // by ID, and by style for the latest list that had it
 	deletions  map[string]bool  // the IDs of tracked deletions
@@ -37,11 +38,16 @@ type place struct {
 func newODF(d *document, content, styles *node) *odf {
 	o := &odf{
 		document: d, styles: map[string]*node{}, listStyles: map[string]*node{}, lists: map[string]*list{}, deletions: map[string]bool{},
-		outline: &list{style: styles.find("outline-style")},
+		formats: map[string]*node{}, outline: &list{style: styles.find("outline-style")},
 	}
 	for _, group := range []*node{styles.find("styles"), content.find("automatic-styles")} {
 		for style := range group.all("style") {
 			o.styles[style.attr("family")+" "+style.attr("name")] = style
+		}
+		for style := range group.all("*") {
+			if strings.HasSuffix(style.name, "-style") {
+				o.formats[style.attr("name")] = style
+			}
 		}
 		for style := range group.all("list-style") {
 			o.listStyles[style.attr("name")] = style
@@ -78,7 +84,9 @@ var (
 )
 
 func (o *odf) element(n *node, at place) {
-	if n.attr("display") == "none" || n.attr("is-hidden") == "true" || odfIdentifying.MatchString(n.name) {
+	// Not every program saves the result of a section's condition.
+	conditional := n.attr("display") == "condition" && n.attr("is-hidden") != "false"
+	if n.attr("display") == "none" || n.attr("is-hidden") == "true" || conditional || odfIdentifying.MatchString(n.name) {
 		o.hide(n.content())
 		return
 	}
@@ -89,8 +97,12 @@ func (o *odf) element(n *node, at place) {
 			o.run(at, xmlSpace.ReplaceAllString(n.text, " "))
 		}
 	case "annotation", "tracked-changes", "forms", "script", "ruby-text", "number", "binary-data", "object", "desc", "table-of-content-source":
-	case "frame", "custom-shape", "rect", "ellipse", "g":
-		at.paper = colour{}
+	case "frame", "custom-shape", "rect", "ellipse", "circle", "g", "line", "polyline", "polygon", "regular-polygon", "path", "connector", "caption", "measure", "control", "scene":
+		at.paper = o.fillOf(n, at.paper)
+		unfilled := o.styles["graphic "+n.attr("style-name")].child("graphic-properties").attr("fill") == "none"
+		if (n.name == "custom-shape" || n.name == "rect" || n.name == "ellipse") && !unfilled && n.attr("anchor-type") != "as-char" {
+			o.note(shapeNote)
+		}
 		at.inParagraph = false // which leaves out its title
 		o.walk(n, at)
 	case "p", "h":
@@ -122,6 +134,27 @@ func (o *odf) element(n *node, at place) {
 	default:
 		o.walk(n, at)
 	}
+}
+
+// fillOf returns what is behind the text of a frame or a shape. By default a shape is filled, and a frame is not.
+func (o *odf) fillOf(shape *node, behind colour) colour {
+	var fill, solid, background string
+	for _, style := range o.ancestry("graphic", shape.attr("style-name")) {
+		properties := style.child("graphic-properties")
+		fill = cmp.Or(fill, properties.attr("fill"))
+		solid = cmp.Or(solid, properties.attr("fill-color"))
+		background = cmp.Or(background, properties.attr("background-color"))
+	}
+	switch {
+	case shape.child("image") != nil || shape.child("text-box", "p", "frame", "image") != nil:
+	case fill == "solid":
+		return parseColour(solid)
+	case fill == "none":
+		return behind
+	case fill == "" && shape.name == "frame":
+		return cmp.Or(parseColour(background), behind)
+	}
+	return colour{}
 }
 
 func (o *odf) run(at place, text string) {
@@ -213,15 +246,18 @@ func (o *odf) tableRow(row *node, at place) {
 	o.row(cells)
 }
 
-// styled applies a style, after those that it inherits from.
-func (o *odf) styled(l look, family, name string) look {
-	var ancestry []*node
-	for style := o.styles[family+" "+name]; style != nil && len(ancestry) < maxDepth; {
-		ancestry = append(ancestry, style)
+// ancestry returns a style and those that it inherits from, nearest first.
+func (o *odf) ancestry(family, name string) (styles []*node) {
+	for style := o.styles[family+" "+name]; style != nil && len(styles) < maxDepth; {
+		styles = append(styles, style)
 		style = o.styles[family+" "+style.attr("parent-style-name")]
 	}
+	return styles
+}
 
-	for _, style := range slices.Backward(ancestry) {
+// styled applies a style, after those that it inherits from.
+func (o *odf) styled(l look, family, name string) look {
+	for _, style := range slices.Backward(o.ancestry(family, name)) {
 		for properties := range style.all("*") {
 			l.paper = cmp.Or(parseColour(properties.attr("background-color")), l.paper)
 			if fill := properties.attr("fill"); (fill != "" && fill != "none" && fill != "solid") || properties.child("background-image").attr("href") != "" {
@@ -240,11 +276,41 @@ func (o *odf) styled(l look, family, name string) look {
 		if text.attr("use-window-font-color") == "true" {
 			l.ink = colour{}
 		}
-		if points, err := strconv.ParseFloat(strings.TrimSuffix(text.attr("font-size"), "pt"), 64); err == nil {
-			l.points = points
+		if format := o.formats[style.attr("data-style-name")]; format.child("map") == nil {
+			l.ink = cmp.Or(parseColour(format.child("text-properties").attr("color")), l.ink)
+		}
+
+		l.points = length(text.attr("font-size"), l.points)
+		l.asianPoints = length(text.attr("font-size-asian"), l.asianPoints)
+		l.complexPoints = length(text.attr("font-size-complex"), l.complexPoints)
+		if width := text.attr("text-scale"); width != "" {
+			l.squeezed = length(width, 100) < leastPercent
+		}
+		if opacity := text.attr("opacity"); opacity != "" {
+			l.transparent = length(opacity, 100) < leastPercent
 		}
 	}
 	return l
+}
+
+// length reads a length in points, or a percentage of an inherited one. It returns that one if there is no length.
+func length(text string, inherited float64) float64 {
+	number := strings.TrimRight(text, "%cimnpt")
+	value, err := strconv.ParseFloat(number, 64)
+	if err != nil {
+		return inherited
+	}
+	switch text[len(number):] {
+	case "%":
+		return value / 100 * cmp.Or(inherited, 12)
+	case "in":
+		return value * 72
+	case "cm":
+		return value * 72 / 2.54
+	case "mm":
+		return value * 72 / 25.4
+	}
+	return value
 }
 
 // readODS copies each cell's paragraphs, which hold its value as it was shown when the file was saved.
@@ -256,7 +322,7 @@ func readODS(d *document, content, styles *node) {
 			book.hiddenSheets++
 			continue
 		}
-		s := odsSheet{odf: o, sheet: book.add(table.attr("name"))}
+		s := odsSheet{odf: o, sheet: book.add(table.attr("name")), protected: table.attr("protected") == "true"}
 		s.walk(table)
 	}
 	book.finish()
@@ -267,12 +333,32 @@ const maxColumns = 16384
 
 type odsSheet struct {
 	*odf
-	sheet   *sheet
-	columns []*node
+	sheet     *sheet
+	columns   []*node
+	protected bool
 }
 
-func isCollapsed(n *node) bool {
-	return n.attr("visibility") == "collapse" || n.attr("visibility") == "filter"
+// isCollapsed takes a row or a column.
+func (s *odsSheet) isCollapsed(n *node) bool {
+	if n == nil {
+		return false
+	}
+	style := s.styles[n.name+" "+n.attr("style-name")]
+	extent := cmp.Or(style.child("table-column-properties").attr("column-width"), style.child("table-row-properties").attr("row-height"))
+	return n.attr("visibility") == "collapse" || n.attr("visibility") == "filter" || length(extent, 100) < unreadablePoints
+}
+
+// cellLook adds that a protected sheet shows nothing in some cells.
+func (s *odsSheet) cellLook(name string) look {
+	l := s.styled(onWhite(), "table-cell", name)
+	if s.protected {
+		protection := ""
+		for _, style := range s.ancestry("table-cell", name) {
+			protection = cmp.Or(protection, style.child("table-cell-properties").attr("cell-protect"))
+		}
+		l.hidden = l.hidden || protection == "hidden-and-protected"
+	}
+	return l
 }
 
 func (s *odsSheet) walk(parent *node) {
@@ -305,13 +391,13 @@ func (s *odsSheet) row(row *node) {
 
 		style := cmp.Or(n.attr("style-name"), row.attr("default-cell-style-name"), s.column(first).attr("default-cell-style-name"))
 		if n.child("p") != nil {
-			value = s.cellText(n, s.styled(onWhite(), "table-cell", style))
+			value = s.cellText(n, s.cellLook(style))
 		}
 		for i := first; i < next; i++ {
 			cells = append(cells, cell{i, value})
 		}
 	}
-	s.sheet.addRows(cells, row.number("number-rows-repeated", 1), isCollapsed(row), func(i int) bool { return isCollapsed(s.column(i)) })
+	s.sheet.addRows(cells, row.number("number-rows-repeated", 1), s.isCollapsed(row), func(i int) bool { return s.isCollapsed(s.column(i)) })
 }
 
 func (s *odsSheet) column(i int) *node {

@@ -27,6 +27,7 @@ import (
 	pdferrors "github.com/klippa-app/go-pdfium/errors"
 	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/structs"
 	"github.com/klippa-app/go-pdfium/webassembly"
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -117,14 +118,21 @@ type pdfPage struct {
 	*document
 	page requests.Page
 	text references.FPDF_TEXTPAGE
+
+	background *image.RGBA // the page without its text
+	pixelsOf   func(area) image.Rectangle
 }
 
 // A pdfGlyph is a glyph with what decides whether it is visible.
 type pdfGlyph struct {
 	glyph
-	object    references.FPDF_PAGEOBJECT // empty for a space
-	invisible bool                       // by its rendering mode
+	object references.FPDF_PAGEOBJECT // empty for a space
+	mode   enums.FPDF_TEXT_RENDERMODE
+	matrix structs.FPDF_FS_MATRIX // which the glyphs of one object share
+	start  float64                // of its advance along the baseline
 }
+
+func (g pdfGlyph) invisible() bool { return g.mode == enums.FPDF_TEXTRENDERMODE_INVISIBLE }
 
 func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 	inked = func(area, int) bool { return false }
@@ -141,21 +149,22 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 	for i := range count {
 		g := p.glyph(i)
 		glyphs = append(glyphs, g)
-		if g.invisible {
+		if g.invisible() {
 			undrawn++
 		} else if g.object != "" {
 			drawn++
 		}
 	}
 
-	// A scan has its recognised text as an invisible layer, and that is all the text that it has.
-	recognised := undrawn > drawn
-	hidden := make([]bool, count)
-	if recognised {
-		p.note("Some text was recognised from a scan, so check it against the page.")
-	} else if drawn > 0 {
-		inked = p.findInk()
-		hidden = p.findHidden(glyphs, inked)
+	if drawn+undrawn == 0 {
+		return nil, inked
+	}
+
+	inked = p.findInk()
+	hidden := p.findHidden(glyphs, inked)
+	p.separate(glyphs, hidden)
+	if undrawn > drawn { // a scan has its recognised text as an invisible layer
+		p.keepRecognised(glyphs, hidden)
 	}
 	for i, g := range glyphs {
 		if g.char == ' ' && i > 0 && i+1 < count && splitsSyllables(glyphs[i-1].glyph, glyphs[i+1].glyph, inked) {
@@ -187,12 +196,14 @@ func (p *pdfPage) glyph(i int) (g pdfGlyph) {
 	m := must(p.FPDFText_GetMatrix(&requests.FPDFText_GetMatrix{TextPage: p.text, Index: i})).Matrix
 	size := must(p.FPDFText_GetFontSize(&requests.FPDFText_GetFontSize{TextPage: p.text, Index: i})).FontSize
 	g.points = math.Abs(size) * math.Hypot(float64(m.C), float64(m.D))
-	g.baseline = must(p.FPDFText_GetCharOrigin(&requests.FPDFText_GetCharOrigin{TextPage: p.text, Index: i})).Y
+	origin := must(p.FPDFText_GetCharOrigin(&requests.FPDFText_GetCharOrigin{TextPage: p.text, Index: i}))
+	g.start = origin.X
+	g.baseline = origin.Y
 	g.level = math.Abs(float64(m.B)) < math.Abs(float64(m.A))/10
 	if object, err := p.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: p.text, Index: i}); err == nil {
 		g.object = object.TextObject
-		mode := must(p.FPDFTextObj_GetTextRenderMode(&requests.FPDFTextObj_GetTextRenderMode{PageObject: g.object})).TextRenderMode
-		g.invisible = mode == enums.FPDF_TEXTRENDERMODE_INVISIBLE
+		g.matrix = m
+		g.mode = must(p.FPDFTextObj_GetTextRenderMode(&requests.FPDFTextObj_GetTextRenderMode{PageObject: g.object})).TextRenderMode
 	}
 
 	unmapped := must(p.FPDFText_HasUnicodeMapError(&requests.FPDFText_HasUnicodeMapError{TextPage: p.text, Index: i})).HasUnicodeMapError
@@ -224,15 +235,23 @@ func (p *pdfPage) findInk() inkTest {
 	for i := range must(p.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: p.page})).Count {
 		p.eraseText(must(p.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: p.page, Index: i})).PageObject)
 	}
-	without := p.draw()
-	pixelsOf := p.projection(with.Rect.Size())
-	return func(a area, margin int) bool { return differs(with, without, pixelsOf(a).Inset(-margin)) }
+	p.background = p.draw()
+	p.pixelsOf = p.projection(with.Rect.Size())
+	return p.inkIn(with)
+}
+
+func (p *pdfPage) inkIn(drawing *image.RGBA) inkTest {
+	return func(a area, margin int) bool { return differs(drawing, p.background, p.pixelsOf(a).Inset(-margin)) }
+}
+
+func (p *pdfPage) setMode(object references.FPDF_PAGEOBJECT, mode enums.FPDF_TEXT_RENDERMODE) {
+	must(p.FPDFTextObj_SetTextRenderMode(&requests.FPDFTextObj_SetTextRenderMode{PageObject: object, TextRenderMode: mode}))
 }
 
 func (p *pdfPage) eraseText(object references.FPDF_PAGEOBJECT) {
 	switch must(p.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type {
 	case enums.FPDF_PAGEOBJ_TEXT:
-		must(p.FPDFTextObj_SetTextRenderMode(&requests.FPDFTextObj_SetTextRenderMode{PageObject: object, TextRenderMode: enums.FPDF_TEXTRENDERMODE_INVISIBLE}))
+		p.setMode(object, enums.FPDF_TEXTRENDERMODE_INVISIBLE)
 	case enums.FPDF_PAGEOBJ_FORM:
 		for i := range must(p.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count {
 			p.eraseText(must(p.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject)
@@ -245,7 +264,8 @@ func (p *pdfPage) findHidden(glyphs []pdfGlyph, inked inkTest) []bool {
 	for i, g := range glyphs {
 		if g.object != "" {
 			tiny := g.points <= unreadablePoints+0.1 && g.ink.top-g.ink.bottom <= 2*unreadablePoints
-			hidden[i] = g.invisible || tiny || (!inked(g.ink, 1) && p.canDraw(g))
+			squeezed := math.Hypot(float64(g.matrix.A), float64(g.matrix.B)) < math.Hypot(float64(g.matrix.C), float64(g.matrix.D))*leastPercent/100
+			hidden[i] = g.invisible() || tiny || squeezed || (!inked(g.ink, 1) && p.canDraw(g))
 		}
 	}
 	// The margin has kept thin glyphs from being missed, but at the ends of a hidden run it can catch a neighbour's ink.
@@ -273,6 +293,10 @@ func (p *pdfPage) draw() *image.RGBA {
 	drawn := must(p.RenderPageInPixels(&requests.RenderPageInPixels{Page: p.page, Width: drawnSide, Height: drawnSide, RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT}))
 	defer drawn.Cleanup()
 	page := image.NewRGBA(drawn.Result.RenderedImage.Bounds())
+	if !drawn.Result.HasTransparency { // it is on white already, and blending would take longer than drawing did
+		draw.Draw(page, page.Rect, drawn.Result.RenderedImage, page.Rect.Min, draw.Src)
+		return page
+	}
 	draw.Draw(page, page.Rect, image.White, image.Point{}, draw.Src)
 	draw.Draw(page, page.Rect, drawn.Result.RenderedImage, page.Rect.Min, draw.Over)
 	return page

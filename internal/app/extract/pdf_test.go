@@ -24,7 +24,12 @@ BT 50 650 Td (PLANTED under a box) Tj ET 45 640 200 25 re f
 BT 50 600 Td (PLANTED under an annotation) Tj ET
 BT 50 -50 Td (PLANTED off the page) Tj ET
 /OC /Off BDC BT 50 550 Td (PLANTED in a layer) Tj ET EMC
+q BT 1 Tz 50 500 Td (PLANTED squeezed) Tj ET Q
 q BT 3 Tr 50 700 Td (PLANTED invisible) Tj ET Q`
+	const overlapping = `BT 50 700 Td (The visible sentence of the page.) Tj ET q BT 1 g 50 700 Td (PLANTED in white) Tj ET Q
+BT 52 650 Td (PLANTED and painted over) Tj ET q 1 g 45 640 200 25 re f Q BT 50 650 Td (The wording that replaces it.) Tj ET`
+	const scan = `q 2 w [1 2] 0 d 50 703 m 150 703 l 50 653 m 150 653 l S Q 45 640 200 25 re f
+BT 3 Tr 50 700 Td (Read from a scan) Tj 0 -50 Td (PLANTED blacked out) Tj 0 -50 Td (PLANTED on blank paper) Tj ET`
 	const box = `/Annots[<</Type/Annot/Subtype/Square/Rect[40 590 300 620]/IC[0 0 0]/Contents(PLANTED)>>]`
 
 	for name, c := range map[string]struct {
@@ -35,7 +40,8 @@ q BT 3 Tr 50 700 Td (PLANTED invisible) Tj ET Q`
 			"1.First\na)Inner\n2.Second\n•Point\nFirm\tYear\tSum\nAcme\t2024\t4200\nThe end.\n1 Invoice 17, señor.\n"},
 		"printed by a browser": {file: fixture(t, "printed.pdf"), want: memoScripts + "縦書きの契約\nשָׁלוֹם עֲלֵיכֶם\nكَتَبَ الوَلَدُ\n"},
 		"hidden":               {file: pdfOf(box+"/Rotate 180/CropBox[20 30 500 800]", tricks), want: "All that is visible, i.e. this line.\n"},
-		"recognised":           {file: pdfOf("", "BT 3 Tr 50 700 Td (Read from a scan) Tj ET"), want: "Read from a scan\n"},
+		"recognised":           {file: pdfOf("", scan), want: "Read from a scan\n"},
+		"overlapping":          {file: pdfOf("", overlapping), want: "The visible sentence of the page.\nThe wording that replaces it.\n"},
 		"scan":                 {file: fixture(t, "scan.pdf"), refusal: "probably a scan"},
 		"locked":               {file: fixture(t, "locked.pdf"), refusal: "encrypted"},
 		"cut":                  {file: fixture(t, "memo.pdf")[:5000], refusal: "PDF file is damaged"},

@@ -27,6 +27,8 @@ type rtfGroup struct {
 	deleted     bool
 	identifying bool // it is the result of such a field
 	inTable     bool
+	nested      bool // in a table within a table, whose cells are defined after their text
+	inShape     bool
 	font        int
 	fallback    int    // how many characters follow \u for older readers
 	style       string // the one that a group in the style sheet defines
@@ -45,7 +47,11 @@ type rtf struct {
 	nextColour  colour
 	styles      map[string]look
 	instruction string // of the latest field
-	shadedTable bool
+
+	cellPapers []colour // of the cells that the row's definition has given so far
+	nextPaper  colour
+	rowPaper   colour
+	cell       int // in its row
 
 	pending   []byte // text in the font's code page, in which a character may take two bytes
 	skip      int    // fallback characters that are still to come
@@ -265,13 +271,31 @@ func (r *rtf) format(word string, value int) bool {
 	case "pard":
 		r.shading = colour{}
 		r.inTable = false
+		r.nested = false
 	case "intbl":
 		r.inTable = true
 	case "trowd":
-		r.shadedTable = false
-	case "clcbpat", "trcbpat", "shptxt":
-		r.shadedTable = true
-		r.inTable = r.inTable || word == "shptxt"
+		r.cellPapers = nil
+		r.rowPaper = colour{}
+	case "trcbpat":
+		r.rowPaper = c
+	case "clcbpat":
+		r.nextPaper = c
+	case "cellx":
+		r.cellPapers = append(r.cellPapers, cmp.Or(r.nextPaper, r.rowPaper, white))
+		r.nextPaper = colour{}
+	case "shptxt":
+		r.inShape = true
+	case "shpwr":
+		if value == 3 { // the text does not flow around it
+			r.note(shapeNote)
+		}
+	case "itap":
+		r.nested = value > 1
+	case "charscalex":
+		r.character.squeezed = value < leastPercent
+	case "afs":
+		r.character.complexPoints = float64(value) / 2
 	case "v":
 		r.character.hidden = value != 0
 	case "deleted", "mvf":
@@ -296,8 +320,12 @@ func (r *rtf) look() look {
 	l := r.character
 	l.hidden = l.hidden || r.identifying
 	l.paper = cmp.Or(l.paper, r.shading)
-	if !r.inTable || !r.shadedTable {
-		l.paper = cmp.Or(l.paper, onWhite().paper)
+	switch {
+	case r.inShape || r.nested:
+	case !r.inTable:
+		l.paper = cmp.Or(l.paper, white)
+	case r.cell < len(r.cellPapers):
+		l.paper = cmp.Or(l.paper, r.cellPapers[r.cell])
 	}
 	l.highlight(r.marker)
 	return l
@@ -305,6 +333,13 @@ func (r *rtf) look() look {
 
 // print handles the words that stand for text.
 func (r *rtf) print(word string, value int) {
+	switch word {
+	case "cell":
+		r.cell++
+	case "row":
+		r.cell = 0
+	}
+
 	switch {
 	case word == "u":
 		r.unicode(rune(uint16(value)))

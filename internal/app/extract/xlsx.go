@@ -2,6 +2,8 @@ package extract
 
 import (
 	"bytes"
+	"image"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,6 +27,14 @@ func readXLSX(d *document, a *archive, main string, data []byte) error {
 	for link := range a.links(main) {
 		parts[link.attr("Id")] = target(main, link)
 	}
+	var shared []*node // the strings of all sheets, if any has formatting within it
+	if content := a.read(a.related(main, "sharedStrings")); bytes.Contains(content, []byte("rPr>")) {
+		root, err := parseXML(content)
+		if err != nil {
+			return err
+		}
+		shared = slices.Collect(root.child("sst").all("si"))
+	}
 	for entry := range a.xml(main).child("workbook", "sheets").all("sheet") {
 		if state := entry.attr("state"); state != "" && state != "visible" {
 			book.hiddenSheets++
@@ -35,7 +45,12 @@ func readXLSX(d *document, a *archive, main string, data []byte) error {
 			continue
 		}
 		s := xlsxSheet{File: file, sheet: book.add(entry.attr("name")), looks: map[int]look{}}
-		s.survey(layout)
+		s.survey(layout, shared)
+		for link := range a.links(parts[entry.attr("id")]) {
+			if strings.HasSuffix(link.attr("Type"), "/table") {
+				s.mayBeShaded = append(s.mayBeShaded, ranges(a.xml(target(parts[entry.attr("id")], link)).child("table").attr("ref"))...)
+			}
+		}
 		if err := s.read(); err != nil {
 			return err
 		}
@@ -47,15 +62,30 @@ func readXLSX(d *document, a *archive, main string, data []byte) error {
 type xlsxSheet struct {
 	*excelize.File
 	sheet *sheet
-	page  look
 	looks map[int]look // by style
 
 	hiddenColumns [maxColumns]bool
 	hiddenRows    map[int]bool
+
+	// These count columns and rows from 1.
+	merged      map[int][]image.Rectangle // by row. Only the first cell of each is shown
+	mayBeShaded []image.Rectangle         // by a table's style, or by conditional formatting
+	formatted   map[image.Point]*node     // the strings that are made of runs
+}
+
+// ranges reads a list such as "A1:C4 E2".
+func ranges(list string) (all []image.Rectangle) {
+	for text := range strings.FieldsSeq(list) {
+		corners := strings.Split(text, ":")
+		left, top, _ := excelize.CellNameToCoordinates(corners[0])
+		right, bottom, _ := excelize.CellNameToCoordinates(corners[len(corners)-1])
+		all = append(all, image.Rect(left, top, right+1, bottom+1))
+	}
+	return all
 }
 
 // survey finds what Excelize does not report, such as a column that is hidden by having no width.
-func (s *xlsxSheet) survey(layout *node) {
+func (s *xlsxSheet) survey(layout *node, shared []*node) {
 	isHidden := func(n *node, extent string, least float64) bool {
 		size, err := strconv.ParseFloat(n.attr(extent), 64)
 		return isOn(n.attr("hidden"), false) || (err == nil && size < least)
@@ -67,19 +97,36 @@ func (s *xlsxSheet) survey(layout *node) {
 	}
 
 	s.hiddenRows = map[int]bool{}
+	s.formatted = map[image.Point]*node{}
 	y := 0
 	for row := range layout.child("sheetData").all("row") {
 		y = row.number("r", y+1)
 		s.hiddenRows[y] = isHidden(row, "ht", unreadablePoints)
 		for c := range row.all("c") {
+			text := c.child("is")
+			if i, err := strconv.Atoi(c.child("v").content()); c.attr("t") == "s" && err == nil && i >= 0 && i < len(shared) {
+				text = shared[i]
+			}
+			if text.child("r") != nil {
+				x, _, _ := excelize.CellNameToCoordinates(c.attr("r"))
+				s.formatted[image.Pt(x, y)] = text
+			}
 			if c.child("f") != nil && c.child("v").content() == "" && c.attr("t") != "str" {
 				s.sheet.book.note("Some formulas were saved without their results, so their cells are empty. Open the file in a spreadsheet and save it again.")
 			}
 		}
 	}
 
-	if layout.child("tableParts", "tablePart") == nil && layout.child("conditionalFormatting") == nil {
-		s.page = onWhite() // those two can shade cells whose own style does not
+	s.merged = map[int][]image.Rectangle{}
+	for merge := range layout.child("mergeCells").all("mergeCell") {
+		for _, cells := range ranges(merge.attr("ref")) {
+			for row := cells.Min.Y; row < min(cells.Max.Y, y+1); row++ {
+				s.merged[row] = append(s.merged[row], cells)
+			}
+		}
+	}
+	for rules := range layout.all("conditionalFormatting") {
+		s.mayBeShaded = append(s.mayBeShaded, ranges(rules.attr("sqref"))...)
 	}
 }
 
@@ -95,13 +142,8 @@ func (s *xlsxSheet) read() error {
 		}
 		var cells []cell
 		for x, text := range texts {
-			if text == "" {
-				continue
-			}
-			if s.lookOf(x, y).visible() {
-				cells = append(cells, cell{x, strings.TrimSpace(text)})
-			} else {
-				s.sheet.book.hide(text)
+			if text != "" {
+				cells = append(cells, cell{x, strings.TrimSpace(s.shown(image.Pt(x+1, y), text))})
 			}
 		}
 		s.sheet.addRows(cells, 1, s.hiddenRows[y], func(x int) bool { return x >= maxColumns || s.hiddenColumns[x] })
@@ -109,20 +151,74 @@ func (s *xlsxSheet) read() error {
 	return rows.Error()
 }
 
-func (s *xlsxSheet) lookOf(x, y int) look {
-	address, _ := excelize.CoordinatesToCellName(x+1, y)
+// shown returns the visible part of a cell's text.
+func (s *xlsxSheet) shown(at image.Point, text string) string {
+	l := s.lookOf(at)
+	l.hidden = slices.ContainsFunc(s.merged[at.Y], func(cells image.Rectangle) bool { return at.In(cells) && at != cells.Min })
+	keep := func(l look, text string) string {
+		if l.paper == white && l.ink.resembles(white) && slices.ContainsFunc(s.mayBeShaded, at.In) {
+			l.paper = colour{}
+		}
+		if l.visible() {
+			return s.sheet.book.legible(l, text)
+		}
+		s.sheet.book.hide(text)
+		return ""
+	}
+	if s.formatted[at] == nil {
+		return keep(l, text)
+	}
+
+	var visible strings.Builder
+	whole := true
+	for run := range s.formatted[at].all("r") {
+		own := l
+		if properties := run.child("rPr"); properties != nil {
+			own.points = length(properties.child("sz").attr("val"), l.points)
+			own.ink = s.inkOf(properties.child("color"))
+		}
+		part := run.child("t").content()
+		kept := keep(own, part)
+		whole = whole && kept == part
+		visible.WriteString(kept)
+	}
+	if whole {
+		return text // in which Excelize has decoded the escapes
+	}
+	return visible.String()
+}
+
+func (s *xlsxSheet) inkOf(c *node) colour {
+	var theme *int
+	if c.attr("theme") != "" {
+		theme = new(c.number("theme", 0))
+	}
+	if c == nil || c.attr("tint") != "" || c.attr("auto") != "" {
+		return colour{}
+	}
+	if rgb := parseColour(c.attr("rgb")); rgb.known {
+		return rgb
+	}
+	return parseColour(s.GetBaseColor("", c.number("indexed", 0), theme))
+}
+
+func (s *xlsxSheet) lookOf(at image.Point) look {
+	address, _ := excelize.CoordinatesToCellName(at.X, at.Y)
 	id, _ := s.GetCellStyle(s.sheet.name, address) // on an error it is the default style
 	if l, known := s.looks[id]; known {
 		return l
 	}
 
-	l := s.page
+	l := onWhite()
 	if style, err := s.GetStyle(id); err == nil {
 		if font := style.Font; font != nil {
 			l.points = font.Size
 			if font.ColorTint == 0 && (font.Color != "" || font.ColorTheme != nil || font.ColorIndexed != 0) {
 				l.ink = parseColour(s.GetBaseColor(font.Color, font.ColorIndexed, font.ColorTheme))
 			}
+		}
+		if format := style.CustomNumFmt; format != nil && strings.HasPrefix(strings.ToLower(*format), "[white]") && !strings.Contains(*format, ";") {
+			l.ink = white
 		}
 		if fill := style.Fill; fill.Pattern == 1 && len(fill.Color) == 1 {
 			l.paper = parseColour(fill.Color[0])

@@ -1,0 +1,145 @@
+package extract
+
+// Two kinds of text in a PDF need more than a drawing of the page with and without all its text. Hidden text
+// that lies over or under visible text seems to have ink. And the recognised text of a scan never has any.
+
+import (
+	"cmp"
+	"image"
+	"slices"
+
+	"github.com/klippa-app/go-pdfium/enums"
+)
+
+// maxLayers limits how many more drawings one page can cost.
+const maxLayers = 6
+
+// A textRun is neighbouring glyphs that one object draws.
+type textRun struct {
+	ink      area
+	glyphs   []int
+	touching []*textRun
+	overlaps bool // much of it lies on another, or much of another on it
+	layer    int  // from 1, or 0 if it is in none
+}
+
+func (a area) union(b area) area {
+	return area{min(a.left, b.left), min(a.bottom, b.bottom), max(a.right, b.right), max(a.top, b.top)}
+}
+
+// continuesRun knows that two objects can begin at one point. The second then shows by going back to the start.
+func continuesRun(first, g pdfGlyph) bool {
+	ligature := g.ink == first.ink
+	return g.matrix == first.matrix && (g.start != first.start || g.baseline != first.baseline || ligature)
+}
+
+// textRuns returns the runs of the glyphs that have passed as visible, with those that each touches.
+func textRuns(glyphs []pdfGlyph, hidden []bool) (runs []*textRun) {
+	var run *textRun
+	for i, g := range glyphs {
+		if g.object == "" || hidden[i] {
+			continue
+		}
+		if run == nil || !continuesRun(glyphs[run.glyphs[0]], g) {
+			run = &textRun{ink: g.ink}
+			runs = append(runs, run)
+		}
+		run.ink = run.ink.union(g.ink)
+		run.glyphs = append(run.glyphs, i)
+	}
+
+	const reach = 0.75 // points: the margin of findHidden, and its rounding
+	slices.SortStableFunc(runs, func(a, b *textRun) int { return cmp.Compare(a.ink.bottom, b.ink.bottom) })
+	for i, a := range runs {
+		for _, b := range runs[i+1:] {
+			if b.ink.bottom > a.ink.top+reach {
+				break
+			}
+			across := min(a.ink.right, b.ink.right) - max(a.ink.left, b.ink.left)
+			if across < -reach {
+				continue
+			}
+			a.touching = append(a.touching, b)
+			b.touching = append(b.touching, a)
+			narrower := min(a.ink.right-a.ink.left, b.ink.right-b.ink.left)
+			if across > min(unreadablePoints, narrower/2) && min(a.ink.top, b.ink.top)-b.ink.bottom > unreadablePoints {
+				a.overlaps = true
+				b.overlaps = true
+			}
+		}
+	}
+	return runs
+}
+
+// separate tests overlapping text again. It sorts the runs into layers in which none touches another, by
+// greedy colouring, and draws each layer alone. The page's text must be invisible, and is so afterwards.
+func (p *pdfPage) separate(glyphs []pdfGlyph, hidden []bool) {
+	var layers [maxLayers + 1][]int
+	for _, run := range textRuns(glyphs, hidden) {
+		if !run.overlaps && !slices.ContainsFunc(run.touching, func(other *textRun) bool { return other.overlaps }) {
+			continue
+		}
+		for layer := 1; layer <= maxLayers && run.layer == 0; layer++ {
+			if !slices.ContainsFunc(run.touching, func(other *textRun) bool { return other.layer == layer }) {
+				run.layer = layer
+			}
+		}
+		layers[run.layer] = append(layers[run.layer], run.glyphs...)
+	}
+
+	for _, layer := range layers[1:] {
+		if len(layer) == 0 {
+			return
+		}
+		for _, i := range layer {
+			p.setMode(glyphs[i].object, glyphs[i].mode)
+		}
+		inked := p.inkIn(p.draw())
+		for _, i := range layer {
+			p.setMode(glyphs[i].object, enums.FPDF_TEXTRENDERMODE_INVISIBLE)
+			if hidden[i] = !inked(glyphs[i].ink, 1) && p.canDraw(glyphs[i]); hidden[i] {
+				dropSpaces(glyphs[max(i-4, 0):min(i+5, len(glyphs))])
+			}
+		}
+	}
+}
+
+// dropSpaces leaves it to the positions to separate words, because these spaces may belong to hidden text.
+func dropSpaces(glyphs []pdfGlyph) {
+	for i := range glyphs {
+		if glyphs[i].char == ' ' {
+			glyphs[i].char = '\n'
+		}
+	}
+}
+
+// keepRecognised keeps each invisible word that has something of a picture under it. So it leaves out one
+// that has been blacked out, or that lies on blank paper.
+func (p *pdfPage) keepRecognised(glyphs []pdfGlyph, hidden []bool) {
+	for first, end := 0, 0; first < len(glyphs); first = end + 1 {
+		word := glyphs[first].area
+		for end = first; end < len(glyphs) && glyphs[end].invisible(); end++ {
+			word = word.union(glyphs[end].area)
+		}
+		box := p.pixelsOf(word)
+		if end > first && hasContrast(p.background, box.Inset(min(box.Dx(), box.Dy())/5)) {
+			clear(hidden[first:end])
+			p.note("Some text was recognised from a scan, so check it against the page.")
+		}
+	}
+}
+
+// hasContrast allows for the grain of scanned paper.
+func hasContrast(picture *image.RGBA, within image.Rectangle) bool {
+	within = within.Intersect(picture.Rect)
+	darkest, lightest := 255, 0
+	for y := within.Min.Y; y < within.Max.Y; y++ {
+		for x := within.Min.X; x < within.Max.X; x++ {
+			c := picture.RGBAAt(x, y)
+			grey := (int(c.R) + int(c.G) + int(c.B)) / 3
+			darkest = min(darkest, grey)
+			lightest = max(lightest, grey)
+		}
+	}
+	return lightest-darkest >= 2*leastContrast
+}
