@@ -91,6 +91,8 @@ type Snapshot struct {
 	Restricted bool     `json:",omitzero"`
 	Readers    []string `json:",omitzero"` // never changed, only replaced
 	Tip        Tip      `json:",omitzero"` // at a desk, the source's tip
+	// UnconfirmedTip is the message of a tip that an earlier version showed too late to confirm it.
+	UnconfirmedTip uint64 `json:",omitzero"`
 
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line

@@ -174,6 +174,10 @@ func (s *Snapshot) apply(events convo.Events, now time.Time) {
 		if s.Tip.State != TipWhole {
 			s.Tip = Tip{} // a tip that the boards did not bring comes as the first message
 		}
+		if shown := s.Find(s.UnconfirmedTip); shown != nil && shown.Text == item.Text {
+			s.UnconfirmedTip = 0
+			continue
+		}
 		s.Add(history.Entry{Text: item.Text, Keep: item.Lifetime}, now)
 	}
 	s.receiveFile(events.File, now)

@@ -30,20 +30,16 @@ func Upgrade(set records.Set) (changed []string) {
 func upgradeRecord(data []byte) []byte {
 	var s Snapshot
 	var old struct {
-		Talk           json.RawMessage
-		Recent         json.RawMessage
-		UnconfirmedTip uint64 // the message of a tip that was shown without being confirmed
+		Talk   json.RawMessage
+		Recent json.RawMessage
 	}
 	if json.Unmarshal(data, &s) != nil || json.Unmarshal(data, &old) != nil {
 		return nil
 	}
 
-	changed := upgradeEntries(s.Recent, old.Recent) || old.UnconfirmedTip != 0
+	changed := upgradeEntries(s.Recent, old.Recent)
 	if s.Talk != nil && s.Talk.Upgrade(old.Talk) {
 		changed = true
-	}
-	if s.Talk != nil && old.UnconfirmedTip != 0 {
-		s.Talk.ConfirmTip()
 	}
 	if !changed {
 		return nil

@@ -189,10 +189,24 @@ func (c *Conversation) ConfirmTip() {
 	}
 }
 
+// confirmedByHello reports whether an earlier version took the tip out of a stream that has not
+// begun, because the desk's hello confirmed it. A tip that was cancelled had too few knocks.
+func (s *saved) confirmedByHello() bool {
+	return s.TipNeeded > 0 && s.Knocks > s.TipNeeded && !s.tipQueued() && s.Out.Restarted == 0
+}
+
 // acknowledgeTip delivers the tip's item if the desk's acknowledgement confirms it.
 func (s *saved) acknowledgeTip(ack mark, round uint64, events *Events) {
 	o := &s.Out
-	if o.Acked.Count != 0 || ack != afterTip(o.Acked).mark(round) || !s.holdsTextBack() {
+	if o.Acked.Count != 0 || ack != afterTip(o.Acked).mark(round) {
+		return
+	}
+	if s.confirmedByHello() {
+		o.Acked = afterTip(o.Acked)
+		o.Next = o.Acked.Count
+		return
+	}
+	if !s.holdsTextBack() {
 		return
 	}
 

@@ -73,6 +73,22 @@ func TestATipIsConfirmedByTheFirstAcknowledgement(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeJustAfterATipWasConfirmedIsNotTakenForARestore(t *testing.T) {
+	m := newTipMeeting()
+	next := must(m.source.Say("Did you read it?"))
+	m.untilTheSourceHearsTheHello()
+	m.source.s.withdrawUnsent(TipItem)
+	m.guest.Upgrade([]byte(`{"Meeting":{"HasTip":true}}`))
+	m.source = reload(m.source)
+	m.guest = reload(m.guest)
+
+	m.talk(12)
+	delivered := slices.Equal(m.atSource.Delivered, []uint64{next})
+	if !delivered || len(m.atDesk.Arrived) != 1 || m.atSource.Restored|m.atDesk.Restored != 0 {
+		t.Errorf("the source has %+v, and the desk %+v", m.atSource, m.atDesk)
+	}
+}
+
 // The source goes back to before its tip was posted, and cancels it. The desk has it all the same.
 func TestACopyThatCancelledAConfirmedTipLearnsOfTheRestore(t *testing.T) {
 	l := newTipLine(tipText)
