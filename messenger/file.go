@@ -1,7 +1,6 @@
 package messenger
 
 import (
-	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
@@ -74,8 +73,7 @@ func (m *Messenger) SendFile(id ID, a Attachment) (number uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	isText := strings.HasPrefix(f.Type, "text/")
-	if m.journalist == "" && (m.passphrases.occurIn(f.Name) || (isText && m.passphrases.occurIn(string(a.Data)))) {
+	if m.journalist == "" && (m.passphrases.occurIn(f.Name) || m.passphrases.occurIn(string(a.Data))) {
 		return 0, ErrHasPassphrase
 	}
 

@@ -141,6 +141,7 @@ func TestBadFilesAreRefusedAndLeaveNothing(t *testing.T) {
 		b.want(errorOf(u.SendFile(id, photo("a", 0))), ErrEmptyFile)
 		b.want(errorOf(u.SendFile("nobody", photo("a", 1))), ErrNoContact)
 		b.want(errorOf(u.SendFile(id, Attachment{"a", "text/plain", passphrase})), ErrHasPassphrase)
+		b.want(errorOf(u.SendFile(id, Attachment{"original.txt", "application/octet-stream", passphrase})), ErrHasPassphrase)
 		b.want(errorOf(u.ReadFile(id, must(u.Send(id, "hello")))), ErrNoFile)
 		b.want(errorOf(u.ReadFile(id, 2)), ErrNoMessage)
 		b.want(u.RefuseFile(id), ErrNoTransfer)

@@ -102,7 +102,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *exportCommand) saveFiles(s *store, contact messenger.Contact, messages []messenger.Message) error {
+func (c *exportCommand) saveFiles(s *store, contact messenger.Contact, messages []messenger.Message) (failed error) {
 	for _, m := range messages {
 		if m.File == nil {
 			continue
@@ -116,14 +116,18 @@ func (c *exportCommand) saveFiles(s *store, contact messenger.Contact, messages 
 		if err == nil {
 			err = os.MkdirAll(c.Files, 0o700)
 		}
-		if err == nil {
-			err = writeSaved(filepath.Join(c.Files, file.Name), file)
+		path := filepath.Join(c.Files, file.Name)
+		if _, noLink := os.Readlink(path); err == nil && noLink == nil {
+			err = fmt.Errorf("%s is a link, which could lead out of the folder; choose another folder", path)
 		}
-		if err != nil {
-			return fmt.Errorf("message %d: %w", m.Number, err)
+		if err == nil {
+			err = writeSaved(path, file)
+		}
+		if err != nil { // one damaged file must not keep the others back
+			failed = errors.Join(failed, fmt.Errorf("message %d: %w", m.Number, err))
 		}
 	}
-	return nil
+	return failed
 }
 
 // transcript prefixes each line of a message, so that no text can pass for a heading.
