@@ -71,7 +71,7 @@ func TestLessUsualWaysOfHidingText(t *testing.T) {
 			`<table protected="true"><table-column style-name="c"/><table-row>`+cell+`<table-cell><p>a</p></table-cell><table-cell style-name="p"><p>PLANTED</p></table-cell></table-row>`+
 				`<table-row style-name="r">`+cell+cell+"</table-row></table>"), "a\n"},
 
-		"RTF":  {[]byte(`{\rtf1{\colortbl;\red255\green255\blue255;\red0;}{\charscalex1 PLANTED}\trowd\clcbpat2\cellx1\cellx2\intbl\cf1 a\cell PLANTED\cell\row}`), "a\n"},
+		"RTF":  {[]byte(`{\rtf1{\colortbl;\red255\green255\blue255;\red0;}{\charscalex1 PLANTED}{\afs2\u28431?\u1587?}\trowd\clcbpat2\cellx1\cellx2\intbl\cf1 a\cell PLANTED\cell\row}`), "a\n"},
 		"XLSX": {trickyWorkbook(), "a\n\nb\n\nc\n"},
 	} {
 		got, err := convert("", c.file, Options{})

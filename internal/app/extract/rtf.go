@@ -294,8 +294,9 @@ func (r *rtf) format(word string, value int) bool {
 		r.nested = value > 1
 	case "charscalex":
 		r.character.squeezed = value < leastPercent
-	case "afs":
+	case "afs": // Word means it for complex scripts, and LibreOffice for East Asian ones too
 		r.character.complexPoints = float64(value) / 2
+		r.character.asianPoints = r.character.complexPoints
 	case "v":
 		r.character.hidden = value != 0
 	case "deleted", "mvf":
