@@ -191,10 +191,12 @@ func (u *user) records() map[string][]byte {
 	return contents.Records
 }
 
-// holds reports whether a text is anywhere in the store. It restarts the messenger.
-func (u *user) holds(text string) (found bool) {
+// holds reports whether any of the texts is anywhere in the store. It restarts the messenger.
+func (u *user) holds(texts ...string) (found bool) {
 	for _, data := range u.records() {
-		found = found || bytes.Contains(data, []byte(text))
+		for _, text := range texts {
+			found = found || bytes.Contains(data, []byte(text))
+		}
 	}
 	u.reopen().start()
 	return found

@@ -469,12 +469,11 @@ func TestACancelledTextLeavesTheStore(t *testing.T) {
 
 // holdsEncoded is like holds, and also finds a text that is somewhere inside a value in base64.
 func (u *user) holdsEncoded(text string) bool {
+	forms := []string{text}
 	for offset := range 3 {
-		if u.holds(base64.StdEncoding.EncodeToString([]byte(text[offset:][:18]))) {
-			return true
-		}
+		forms = append(forms, base64.StdEncoding.EncodeToString([]byte(text[offset:][:18])))
 	}
-	return u.holds(text)
+	return u.holds(forms...) // at once, because an opening deletes what was left behind
 }
 
 // Every try of the knock falls in a round that aborts. The tip then waits for the user, and must not seem to be on its way.
