@@ -122,17 +122,20 @@ func (p *pdfPage) keepRecognised(glyphs []pdfGlyph, hidden []bool) {
 			word = word.union(glyphs[end].area)
 		}
 		box := p.pixelsOf(word)
-		if end > first && hasContrast(p.background, box.Inset(min(box.Dx(), box.Dy())/5)) {
+		darkest, lightest := greys(p.background, box.Inset(min(box.Dx(), box.Dy())/5))
+		if end-first <= 2 && darkest > 127 { // the box of a short word may miss it
+			darkest, lightest = greys(p.background, box.Inset(-box.Dy()/2))
+		}
+		if end > first && lightest-darkest >= 2*leastContrast { // which is more than the grain of paper
 			clear(hidden[first:end])
 			p.note("Some text was recognised from a scan, so check it against the page.")
 		}
 	}
 }
 
-// hasContrast allows for the grain of scanned paper.
-func hasContrast(picture *image.RGBA, within image.Rectangle) bool {
+func greys(picture *image.RGBA, within image.Rectangle) (darkest, lightest int) {
 	within = within.Intersect(picture.Rect)
-	darkest, lightest := 255, 0
+	darkest = 255
 	for y := within.Min.Y; y < within.Max.Y; y++ {
 		for x := within.Min.X; x < within.Max.X; x++ {
 			c := picture.RGBAAt(x, y)
@@ -141,5 +144,5 @@ func hasContrast(picture *image.RGBA, within image.Rectangle) bool {
 			lightest = max(lightest, grey)
 		}
 	}
-	return lightest-darkest >= 2*leastContrast
+	return darkest, lightest
 }
