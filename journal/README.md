@@ -136,6 +136,7 @@ translates them.
 | [backups](backups.md) | A snapshot of a running store, without making a line wait. A backup is as dangerous as a seized desk |
 | [translation](translation.md) | The English text is the key, for Go's sentences too, and a test finds what a catalogue lacks |
 | [watching-a-messenger](watching-a-messenger.md) | Copies of a store must look exactly alike on the wire; ten planted leaks were caught. A source uses 108 MB a month |
+| [files-tried](files-tried.md) | An independent trial of files. The desk held against hostile ones; extraction kept much hidden text, so overlapping text in a PDF is now drawn in layers |
 | [files-as-text-and-pixels](files-as-text-and-pixels.md) | Send what a file shows. PDFium in WebAssembly beat a pure-Go reader, at 9.8 MB; a character that changes no pixel is hidden |
 
 ## Running a network

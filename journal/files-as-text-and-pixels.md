@@ -29,7 +29,7 @@ of a page and its text. We kept only the compiler: a cache on disk would record 
 whose box is all ink, for hidden. Drawing the page with and without its text handles every case with one rule. Our first version erased only the text objects that had a
 character, and so missed the later glyphs of an Indic syllable. The same ink test now removes the false spaces in Hindi, which no rule about widths could: a real gap and a false one were both 3 points.
 It does the same for Hebrew and Arabic with vowel marks, where the box that PDFium reports can be that of the mark alone.
-Hidden text that lies exactly over visible text of the same kind still passes.
+Hidden text that lay over visible text still passed, until [files-tried](files-tried.md).
 
 ## Office formats
 

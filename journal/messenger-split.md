@@ -41,6 +41,7 @@ The layout only gained fields. The number rose because the first release would s
 
 Only versions before the first release wrote any of these. Two of their states are not carried over, and each lasted only from the meeting until the next rounds with both sides online. A tip that was being sent again would be shown twice,
 and a source whose tip a hello had confirmed would be told of a restore. Converting the second would have caused the same false notice in a released store that had cancelled its tip and knocked again.
+Both states are handled again, because stored data must open whole: see [files-tried](files-tried.md#the-changed-tests).
 
 ## Tests that changed
 
