@@ -65,6 +65,7 @@ translates them.
 | [multiplexed-connections](multiplexed-connections.md) | Two HTTP/2 connections to each peer, opened at start-up. A cold start of 60 workers commits on four cores, and a steady round makes no handshake |
 | [framed-calls](framed-calls.md) | Six kinds of frame replace HTTP/2. A byte costs 1.4 ns in place of 2.6, and a short call half as much. Busy cores delay both alike |
 | [round-memory](round-memory.md) | Workers keep, reuse and erase their buffers, and leave intake logs on disk: a sixth less processor time and a third less memory. Fresh huge pages were the dearest of all |
+| [frames-and-memory-reviewed](frames-and-memory-reviewed.md) | A second reader found no wrong answer in the frames or the pool, two buffers that kept secrets, and three looser tests |
 | [bytes-after-the-deadline](bytes-after-the-deadline.md) | On paper only: floors of 1.8 and 5.5 s at 1 Gbit/s, a design for scattering before the deadline, and 192,000 calls for 100 machines a position. Larger savings of bytes break privacy |
 | [hedge-budget](hedge-budget.md) | Ask backups for at most half of a position at once. Ten silent neighbours cost 3 s, not 16 |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |
