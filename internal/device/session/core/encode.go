@@ -38,9 +38,14 @@ type attempt struct {
 
 func (a *attempt) forOnion() bool { return a.message == Upload || a.message == Claim }
 
-// attemptsPerRound is how many are remembered for each outstanding round. An overloaded gateway drops most
-// requests and reads the rest late, so any may be answered. The timetable has about this many in a period.
-const attemptsPerRound = 16
+// An overloaded gateway drops most requests, and answers the rest many periods late. So any may be answered, and each
+// kind has its own limit: later requests must not displace the upload whose reply is about to come.
+const (
+	// attemptsPerRound is how many of a kind are remembered for each outstanding round. The timetable has at most so many in a period.
+	attemptsPerRound = 16
+	// olderClaims more are remembered in all, which is those of 32 periods on two paths.
+	olderClaims = 128
+)
 
 // Encode returns the message of a Write or Send action, at the start of a buffer of at least wire.MaxDatagram bytes,
 // or wire.LongDatagram6 unless it is a KeyQuery or a Hello. Call it exactly once for each such action, before
@@ -104,8 +109,20 @@ func (m *Machine) remember(added attempt) {
 	m.sent = slices.DeleteFunc(m.sent, func(a attempt) bool {
 		return !a.forOnion() && (a.answered || (m.now-a.at).Abs() > m.longestDial())
 	})
-	if len(m.sent) >= attemptsPerRound*max(len(m.rounds), 1) {
-		m.sent = slices.Delete(m.sent, 0, 1)
+
+	room := attemptsPerRound * max(len(m.rounds), 1)
+	if added.message == Claim {
+		room += olderClaims
+	}
+	alike := func(a attempt) bool { return a.message == added.message }
+	for _, a := range m.sent {
+		if alike(a) {
+			room--
+		}
+	}
+	if room <= 0 {
+		oldest := slices.IndexFunc(m.sent, alike)
+		m.sent = slices.Delete(m.sent, oldest, oldest+1)
 	}
 	m.sent = append(m.sent, added)
 }

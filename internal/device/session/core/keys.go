@@ -180,19 +180,25 @@ func (m *Machine) stepKeys() Action {
 }
 
 // idleTime is how long the client may send no long request. Many fall silent at the start of a block of rounds,
-// so under overload it is random, and by datagram one block on average.
+// so under overload it is random, and by datagram about one block on average.
 func (m *Machine) idleTime() time.Duration {
 	period := m.net.Period
 	switch {
 	case m.overloaded() && m.usesTLS():
-		return period*3/2 + m.draw(m.askedAt, 2*period, saltDelay)
+		return m.beforeUploads(m.askedAt+period*7/4+m.draw(m.askedAt, 2*period, saltDelay)) - m.askedAt
 	case m.overloaded():
-		return 2*period + m.draw(m.askedAt, 4*period, saltDelay)
+		return m.beforeUploads(m.askedAt+period*9/4+m.draw(m.askedAt, 4*period, saltDelay)) - m.askedAt
 	case m.misses > 0 && m.paths().has(Datagram):
 		// That is early in the next round, which spreads the requests of a crowd that has lost its keys.
 		return max(m.deadline(m.roundAt(m.askedAt))+m.draw(m.askedAt, period/4, saltDelay)-m.askedAt, period/4)
 	}
 	return idlePeriods * period
+}
+
+// beforeUploads moves a time into the first 45% of its round, in proportion. A gateway's time is scarcest while clients upload.
+func (m *Machine) beforeUploads(t instant) instant {
+	opens := m.deadline(m.roundAt(t)) - m.net.Period
+	return opens + (t-opens)*9/20
 }
 
 // sendLong sends an upload, or a request for keys.

@@ -114,6 +114,16 @@ func (m *Machine) awaited() (p paths) {
 	return p
 }
 
+// awaitedFor is awaited, for one round's outcome. If another round's request counted, that round could take every turn.
+func (m *Machine) awaitedFor(round uint64) (p paths) {
+	for k := range m.sent {
+		if a := &m.sent[k]; a.forOnion() && uint64(a.round) == round && m.now < a.at+m.net.Period {
+			p |= 1 << a.path
+		}
+	}
+	return p & m.awaited()
+}
+
 func (m *Machine) write(path uint8, what Message, round uint64) Action {
 	l := &m.links[path]
 	l.usedAt = m.now

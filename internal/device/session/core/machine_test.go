@@ -449,6 +449,48 @@ func TestAnOutcomeMayAnswerAnyRecentRequest(t *testing.T) {
 	}
 }
 
+// A starved gateway sends an Outcome tens of periods late, and the client has sent many requests meanwhile.
+func TestAnOutcomeCountsHoweverManyRequestsHaveFollowed(t *testing.T) {
+	n := network(period, 3, 0)
+	for _, first := range []core.Message{core.Upload, core.Claim} {
+		c := newClient(n, 1, false)
+		c.deliver(1)
+		var outcome []byte
+		for c.now.Before(n.Deadline(33)) {
+			if s := c.send(core.Send); s.Message == first && outcome == nil {
+				outcome = c.outcomeOf(s, replied)
+			}
+		}
+		if !c.take(core.Datagram, outcome) {
+			t.Errorf("the outcome of the first %v was ignored", first)
+		}
+	}
+}
+
+// A starved gateway leaves a connection silent for many periods. No round's claims may take the place of another's.
+func TestEveryRoundIsClaimedInTurnOnASilentConnection(t *testing.T) {
+	for rounds := uint64(2); rounds <= 4; rounds++ {
+		c := newClient(network(period, 1, 0), rounds, true)
+		c.connect()
+		claimed := map[uint64]time.Time{}
+		for round := range rounds {
+			c.Claim(c.now, round+1, 0, anOnion.ID(0), replyKey{})
+			claimed[round+1] = c.Net.Deadline(round + 1)
+		}
+
+		for c.now.Before(c.Net.Deadline(30)) {
+			if s := c.send(core.Write); s.Message == core.Claim && c.now.After(claimed[s.Round]) {
+				claimed[s.Round] = c.now
+			}
+			for round, last := range claimed {
+				if c.now.Sub(last) > 4*period {
+					t.Fatalf("of %d rounds, round %d was not claimed for %v", rounds, round, c.now.Sub(last))
+				}
+			}
+		}
+	}
+}
+
 // The caller may read more before it hangs up. To get such an outcome again would take a
 // handshake, which an overloaded gateway may not give for minutes.
 func TestAnOutcomeCountsAlthoughItsConnectionIsBeingClosed(t *testing.T) {
@@ -494,8 +536,12 @@ func TestAClockThatIsSetBackDelaysNoTimer(t *testing.T) {
 }
 
 func TestAClientIsSmallAndItsRoundsAllocateNothing(t *testing.T) {
+	requireSmallClient(t, network(period, 3, 0), 900)
+	requireSmallClient(t, network(period, 30, 3), 1000)
+}
+
+func requireSmallClient(t *testing.T, n testNetwork, most uint64) {
 	const clients = 2000
-	n := network(period, 30, 3)
 	c := newClient(n, 1, false)
 	c.now = n.Opens(1).Add(period * 3 / 4)
 	response := make([]byte, wire.AnswerSize)
@@ -548,7 +594,7 @@ func TestAClientIsSmallAndItsRoundsAllocateNothing(t *testing.T) {
 		x.OpenOutcome(outcome, 1, replyKey{}.Sealed)
 	})
 	t.Logf("%d bytes a client, and %v allocations a round", size, allocations)
-	if size > 1000 || allocations > 0 {
+	if size > most || allocations > 0 {
 		t.Fail()
 	}
 }

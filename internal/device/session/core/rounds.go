@@ -140,7 +140,7 @@ func (m *Machine) stepRounds() Action {
 		}
 		if o.onion == nil && m.reached(m.claimAt(o)) {
 			if !m.givesWay(o) || m.misses == 0 {
-				o.pending |= m.claimPaths(o) &^ m.awaited()
+				o.pending |= m.claimPaths(o) &^ m.awaitedFor(o.round)
 			}
 			m.scheduleClaim(o)
 		}
