@@ -48,7 +48,7 @@ func (in *inbox) greet(m streams.Message[connection]) {
 	c := m.State
 	key := g.keys.Find(c.epoch)
 	if c.chain.Handshake == 0 || key == nil || key.ReplacedIn != 0 || g.chainHasEnded(key, c.chain.Handshake, in.open) {
-		c.chain = newChain(m.Prefix, in.open)
+		c.chain = g.newChain(m.Prefix, in.open)
 	}
 	c.epoch = uint8(newest.Number)
 	welcome := in.out.welcome(newest, c.chain, wire.ParseGreeting(m.Bytes), in.open)

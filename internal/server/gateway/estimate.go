@@ -36,6 +36,8 @@ const (
 	// backlogShare is the part of its estimate that a gateway asks for after each round with a backlog. Each client that was
 	// left out must claim at two gateways, and the share takes a round to act, so the estimate itself would never clear that.
 	backlogShare = 0.65
+	// mostBacklogs limits those cuts. Later backlogs are of claims, which no share lessens, and a low share is slow to undo.
+	mostBacklogs = 2
 	// costLife is for how many rounds a measurement of the cost is believed.
 	costLife = 4
 	// uploadWindow is the part of the period in which clients upload.
@@ -73,6 +75,9 @@ type measurement struct {
 	lag   time.Duration // the longest wait of an upload
 	cores float64       // that the gateway could have had; zero if there was no reason to find out
 	quota int
+
+	asked      uint8 // the share that the gateway last asked for
+	handshakes int
 }
 
 // An estimate turns measurements into shares. It has no clock, and counts processor time in cores.
@@ -86,6 +91,7 @@ type estimate struct {
 	queued               int       // rounds since then
 	full                 []float64 // the costs of the last three such rounds that had all clients
 	backlogs             int       // rounds in a row that have ended with one
+	storms               int       // rounds in a row in which handshakes took much of the time
 
 	// recent holds the shares of the last rounds. A silent client hears of a higher share within about so many.
 	recent [ticket.BlockRounds]float64
@@ -104,7 +110,8 @@ func newEstimate(period time.Duration) *estimate {
 // update takes a round, and returns the share that the gateway can carry.
 func (e *estimate) update(m measurement) uint8 {
 	// A probe is short, and so it is rough, but a large change must act at once.
-	if m.cores > 0.8*e.cores && m.cores < 1.25*e.cores {
+	grew := e.cores > 0 && m.cores >= 1.25*e.cores
+	if m.cores > 0.8*e.cores && !grew && e.cores > 0 {
 		m.cores = (m.cores + e.cores) / 2
 	}
 	e.cores = m.cores
@@ -122,8 +129,17 @@ func (e *estimate) update(m measurement) uint8 {
 	if m.lag <= tolerable {
 		e.queued = 0
 	}
-	if m.lag <= tolerable || e.cost == 0 {
-		e.noteCost(present, m.used.Seconds()/e.period.Seconds())
+	e.storms++
+	if time.Duration(m.handshakes)*handshakeCost < m.used/10 {
+		e.storms = 0
+	}
+	switch cost := m.used.Seconds() / e.period.Seconds(); {
+	case e.storms > 0 && e.storms <= costLife: // nor does one in which clients arrive, as they all do after a start
+	case m.lag <= tolerable || e.cost == 0:
+		e.noteCost(present, cost)
+	case e.queued > costLife && present == 1: // there are more clients than there were
+		e.full = nil
+		e.noteCost(present, cost)
 	}
 
 	e.backlogs++
@@ -137,14 +153,19 @@ func (e *estimate) update(m measurement) uint8 {
 		return wire.Everybody
 	}
 	e.noteLag(present, m)
-	return e.share(m.cores, m.quota, e.backlogs)
+
+	share := e.share(m.cores, m.quota, e.backlogs)
+	if e.queued == 1 && !grew { // more clients would prolong the queues that have just begun
+		share = min(share, max(m.asked, shareOf(m.cores/enoughCores(m.quota, e.period))))
+	}
+	return share
 }
 
 func (e *estimate) noteCost(present, cost float64) {
 	if present == 1 {
 		// One round may seem cheap because its work has spilt into the next, and another dear because of handshakes.
 		e.full = append(e.full[max(len(e.full)-2, 0):], cost)
-		cost = slices.Sorted(slices.Values(e.full))[len(e.full)/2]
+		cost = slices.Sorted(slices.Values(e.full))[(len(e.full)-1)/2]
 		e.slope = cost
 	}
 	e.present = present
@@ -182,7 +203,7 @@ func (e *estimate) share(cores float64, quota int, backlogs int) uint8 {
 	}
 
 	part := e.present + (e.usable*cores-e.cost)/e.slope
-	part *= math.Pow(backlogShare, float64(backlogs))
+	part *= math.Pow(backlogShare, float64(min(backlogs, mostBacklogs)))
 	if e.recent[0] < 1 && part < hedgeCost {
 		part = min(part, fraction(wire.Everybody-1))
 	}

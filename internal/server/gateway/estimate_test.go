@@ -40,7 +40,7 @@ func (m *model) run(rounds int, cores float64) (goodput float64, worst time.Dura
 
 		work := fixed + silent + (1-fixed-silent)*present
 		lag := time.Duration(max(m.peak*present/cores-uploadWindow, 0) * float64(modelPeriod))
-		seen := measurement{share: share, used: time.Duration(min(work, cores) * float64(modelPeriod)), lag: lag, quota: modelQuota}
+		seen := measurement{share: share, used: time.Duration(min(work, cores) * float64(modelPeriod)), lag: lag, quota: modelQuota, asked: m.shares[len(m.shares)-1]}
 		if lag > tolerableLag(modelPeriod) || m.shares[len(m.shares)-1] < wire.Everybody {
 			seen.cores = cores
 		}
@@ -86,9 +86,36 @@ func TestAFloodCannotPushTheEstimateBelowItsFloor(t *testing.T) {
 	e := newEstimate(modelPeriod)
 	share := uint8(wire.Everybody)
 	for range 100 {
-		share = e.update(measurement{share: share, used: 10 * modelPeriod, lag: modelPeriod, cores: 10, quota: modelQuota})
+		share = e.update(measurement{share: share, used: 10 * modelPeriod, lag: modelPeriod, cores: 10, quota: modelQuota, asked: share})
 		if fraction(share) < 0.5 {
 			t.Fatalf("with half the cores that its quota needs, the share is %d", share)
 		}
+	}
+}
+
+// All clients make their handshakes when a gateway starts. That is no reason to shed any, however long it keeps uploads waiting.
+func TestHandshakesAreNotTakenForWhatClientsCost(t *testing.T) {
+	e := newEstimate(modelPeriod)
+	storm := measurement{share: wire.Everybody, asked: wire.Everybody, used: 5 * modelPeriod, lag: modelPeriod, cores: 5, quota: modelQuota, handshakes: 500_000}
+	if share := e.update(storm); share != wire.Everybody {
+		t.Errorf("after the handshakes, the share is %d", share)
+	}
+
+	for range costLife + 1 {
+		storm.asked = e.update(storm)
+	}
+	if storm.asked == wire.Everybody {
+		t.Error("handshakes that never end hid an overload")
+	}
+}
+
+// The rounds that the gateway measured had hardly any clients.
+func TestAGatewayThatWasIdleFindsItsShare(t *testing.T) {
+	m := newModel(0.45)
+	for range 4 {
+		m.estimate.update(measurement{share: wire.Everybody, used: modelPeriod / 1000, quota: modelQuota})
+	}
+	if goodput, lag := m.run(32, 1.0/3); goodput < 0.15 || lag > 2*tolerableLag(modelPeriod) {
+		t.Errorf("%.2f of the clients took part, and waited %v", goodput, lag)
 	}
 }

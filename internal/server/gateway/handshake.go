@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/keyring"
@@ -82,6 +83,10 @@ func (g *Gateway) answerHellos() {
 			out.flush()
 			runtime.Gosched()
 		}
+		if g.load.starved() { // all the clients that it has not answered want a new ticket
+			out.flush()
+			sleep.For(g.ctx, g.load.handshakePause()*time.Duration(len(g.Sockets)))
+		}
 	}
 }
 
@@ -97,12 +102,13 @@ func (g *Gateway) answerHello(out *outbox, h *queuedHello) {
 		return
 	}
 
-	welcome := out.welcome(newest, newChain(ticket.PrefixOf(h.from.address()), open), round, open)
+	welcome := out.welcome(newest, g.newChain(ticket.PrefixOf(h.from.address()), open), round, open)
 	k := out.next(&h.from)
 	out.messages[k] = out.sealer.Welcome(out.buffers[k][:], &exchange, &welcome)
 }
 
-func newChain(prefix ticket.Prefix, open uint64) ticket.State {
+func (g *Gateway) newChain(prefix ticket.Prefix, open uint64) ticket.State {
+	g.load.handshakes.Add(1)
 	var serial [8]byte
 	rand.Read(serial[:])
 	return ticket.State{Serial: ticket.Serial(binary.BigEndian.Uint64(serial[:])), Prefix: prefix, Handshake: open}

@@ -15,13 +15,18 @@ import (
 // The kernel's queue is not fair among prefixes. But a flood does not make a gateway overloaded (estimate.go).
 
 const (
-	// acceptCost is about the processor time of a connection whose handshake is given up.
-	acceptCost = 200 * time.Microsecond
-	// acceptShare is the part of an overloaded gateway's time for that.
-	acceptShare = 0.05
+	// handshakeCost is about the processor time of a handshake by datagram, or of a connection whose handshake is given up.
+	handshakeCost = 200 * time.Microsecond
+	// handshakeShare is the part of an overloaded gateway's time for that.
+	handshakeShare = 0.05
 	// shortBacklog is then the length of the kernel's queue.
 	shortBacklog = 16
 )
+
+// handshakePause follows each handshake that is begun while the gateway spares them.
+func (l *load) handshakePause() time.Duration {
+	return time.Duration(float64(handshakeCost) / handshakeShare / l.coreShare())
+}
 
 // A sparingListener has one user.
 type sparingListener struct {
@@ -41,7 +46,7 @@ func (l *sparingListener) Accept() (net.Conn, error) {
 		}
 	}
 	if l.short {
-		sleep.For(g.ctx, time.Duration(float64(acceptCost)/acceptShare/g.load.coreShare()))
+		sleep.For(g.ctx, g.load.handshakePause())
 	}
 	return l.Listener.Accept()
 }

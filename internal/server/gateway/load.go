@@ -41,10 +41,11 @@ type load struct {
 	net   *netconf.Network
 	alarm chan struct{} // tells reportLoad that uploads are waiting too long
 
-	lag     atomic.Int64  // the longest wait of an upload since the last report
-	lagging atomic.Int32  // readers whose last batch had waited for behindAfter
-	wish    atomic.Uint32 // the share that was last reported
-	cores   atomic.Uint64 // the bits of the last probe's result
+	lag        atomic.Int64  // the longest wait of an upload since the last report
+	handshakes atomic.Int64  // since the last report
+	lagging    atomic.Int32  // readers whose last batch had waited for behindAfter
+	wish       atomic.Uint32 // the share that was last reported
+	cores      atomic.Uint64 // the bits of the last probe's result
 
 	share    atomic.Uint32 // the position's
 	enforced atomic.Uint32 // the highest share that a client may have heard for a round that is open
@@ -194,6 +195,7 @@ func (g *Gateway) reportLoad() {
 		cancel()
 
 		m := r.measure(quota)
+		m.asked = uint8(g.load.wish.Load())
 		r.report(r.estimate.update(m), r.estimate.cores)
 	}
 }
@@ -219,7 +221,7 @@ func (r *reporter) reportEarly(quota int) {
 // measure ends a round, and begins the next.
 func (r *reporter) measure(quota int) measurement {
 	l := r.load
-	m := measurement{share: r.share, lag: time.Duration(l.lag.Swap(0)), quota: quota}
+	m := measurement{share: r.share, lag: time.Duration(l.lag.Swap(0)), handshakes: int(l.handshakes.Swap(0)), quota: quota}
 	r.share = l.announced()
 	l.nextRound()
 
