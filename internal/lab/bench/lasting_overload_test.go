@@ -213,7 +213,7 @@ esac
 	}
 
 	for kind, n := range summary.ByKind {
-		if kind != check.NoOutcome && kind != check.NeverTold && kind != check.Unconfirmed && kind != check.NoBoard { // the last rounds' may be outstanding
+		if kind != check.NoOutcome && kind != check.NeverTold && kind != check.NoBoard { // the last rounds' may be outstanding
 			t.Errorf("the checker found %d violations of the kind %q", n, kind)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -99,6 +100,13 @@ func (q *claimQueue) add(round uint64, r *row, c class) {
 	signal(q.wake)
 }
 
+// has reports whether a participant's claim is waiting.
+func (q *claimQueue) has(round uint64, serial ticket.Serial) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.participants[claimant{round, serial}]
+}
+
 // take removes a batch of one class, for one round. That is the latest round that is claimed,
 // or else the round of the claim that has waited longest.
 func (q *claimQueue) take(c class, latest bool) (round uint64, rows []row) {
@@ -187,7 +195,7 @@ func (in *inbox) handleClaim(req *request) {
 
 // sayPending tells a client on a connection that its Outcome is still to come. A datagram pays for only one Outcome.
 func (in *inbox) sayPending(req *request) {
-	if req.conn == nil {
+	if req.conn == nil || in.gateway.load.starved() { // it would cost as much as the Outcome
 		return
 	}
 	status := in.gateway.status()
@@ -199,9 +207,14 @@ func (in *inbox) sayPending(req *request) {
 
 // queueClaim answers a claim at once if its outcome is cached, and otherwise leaves it to a queue.
 func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
-	if outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID); ok {
+	outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID)
+	unproved := outcome.Status == wire.NotIncluded && outcome.Proof == netconf.Signature{}
+	if ok && !(unproved && in.gateway.load.overloaded()) { // see deliver
 		in.out.outcome(&req.requester, &outcome)
 		return false
+	}
+	if in.gateway.load.starved() && queue.has(req.Round, req.ticket.Serial) {
+		return true // a second Outcome would cost another client its first
 	}
 	claim := req.row(req.ID)
 	queue.add(req.Round, &claim, classOf(req))
@@ -262,6 +275,9 @@ func (g *Gateway) answerClaims() {
 			round, rows := g.claims.take(c, latest)
 			g.answerBatch(&pace, round, c, rows)
 			answered += len(rows)
+		}
+		if answered > 0 && g.load.starved() {
+			sleep.For(g.ctx, g.Net.Period/4) // its calls would otherwise take all its time
 		}
 		if answered > 0 {
 			continue

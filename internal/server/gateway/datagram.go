@@ -40,6 +40,8 @@ type queueingSocket interface {
 	Dropped() uint64
 	// LimitQueue makes it hold about so many. Zero restores its full length.
 	LimitQueue(datagrams int)
+	// KeepOnly makes it drop datagrams of any other length. Zero ends that. Only the reader calls it.
+	KeepOnly(length int)
 }
 
 func (g *Gateway) dropped() (total uint64) {
@@ -96,6 +98,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		datagrams[k].Data = make([]byte, wire.MaxDatagram+1) // one byte more, to detect a datagram that is too long
 	}
 	in := newInbox(g)
+	filter := claimFilter{socket: socket}
 
 	for g.ctx.Err() == nil {
 		n, err := socket.ReadBatch(datagrams)
@@ -105,7 +108,45 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if n > 0 {
 			g.handleDatagrams(in, datagrams[:n])
 		}
-		in.afterBatch(n == batchSize)
+		filter.afterBatch(datagrams[:n], g.load.starved())
+		if n < batchSize || !g.load.starved() { // taking turns would leave all the time to connections, whose batches cost ten times as much
+			in.afterBatch(n == batchSize)
+		}
+	}
+}
+
+// manyClaims, in one pass of a starved gateway's reader, show that it owes more outcomes than it can soon send.
+const manyClaims = 16
+
+// A claimFilter keeps a starved gateway's queue for claims, while there are many. Such a gateway reads only a sample of
+// what is sent, and most of that asks for keys, which it could not use. The kernel drops those for nothing.
+type claimFilter struct {
+	socket Socket
+	claims int // in this pass, which ends when the queue is empty
+	on     bool
+}
+
+func (f *claimFilter) afterBatch(batch []Datagram, starved bool) {
+	s, ok := f.socket.(queueingSocket)
+	if !ok || (!starved && !f.on) {
+		return
+	}
+	for k := range batch {
+		if len(batch[k].Data) == wire.ShortDatagram {
+			f.claims++
+		}
+	}
+
+	ended := len(batch) < batchSize
+	on := starved && (f.claims >= manyClaims || (f.on && !ended))
+	if on && !f.on {
+		s.KeepOnly(wire.ShortDatagram)
+	} else if f.on && !on {
+		s.KeepOnly(0)
+	}
+	f.on = on
+	if ended {
+		f.claims = 0
 	}
 }
 
@@ -139,7 +180,8 @@ func (in *inbox) afterBatch(more bool) {
 // shorter than its responses, because its source address may be a victim's.
 func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	in.begin()
-	overloaded := g.load.overloaded()
+	starved := g.load.starved()
+	uploadsFirst := g.load.overloaded() && !starved
 	in.waited(datagrams[0].Age)
 
 	for k := range datagrams {
@@ -147,10 +189,11 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 		message := wire.Unpad(d.Data, d.Peer.Addr())
 		switch {
 		case d.Peer.Port() == 0:
-		case len(message) == wire.ShortSize && overloaded && in.lag > tolerableLag(g.Net.Period):
+		case len(message) == wire.ShortSize && uploadsFirst && in.lag > tolerableLag(g.Net.Period):
 			// Uploads have a deadline, and claims are repeated, so only claims may give way. This also keeps
 			// the queue short. A long request always gets its Answer: its client would otherwise turn to TLS.
-		case message != nil && g.load.starved() && in.lag > g.Net.Period:
+			// A starved gateway is always this late, and lets hardly anybody upload.
+		case len(message) == wire.LongSize && starved && in.lag > g.Net.Period:
 			// It has been repeated or given up.
 		case message != nil:
 			in.add(message, peerOf(d), d.Age, nil)

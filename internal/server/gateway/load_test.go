@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -30,7 +31,7 @@ func (m *machine) Probe(_ context.Context, d time.Duration, _ float64) (float64,
 }
 
 // withMachine starts a gateway for which half a core is enough.
-func withMachine(t *testing.T, test func(*server, *machine)) {
+func withMachine(t *testing.T, test func(*server, *machine), configure ...func(*gateway.Config)) {
 	withFixture(t, 1, 125_000, func(f *fixture) {
 		m := &machine{began: time.Now()}
 		m.percent.Store(100)
@@ -41,7 +42,8 @@ func withMachine(t *testing.T, test func(*server, *machine)) {
 			}
 			return f.answer(ctx, at, body)
 		})
-		test(f.start(0, through(position), func(cfg *gateway.Config) { cfg.Processors = m }), m)
+		configure = append(configure, through(position), func(cfg *gateway.Config) { cfg.Processors = m })
+		test(f.start(0, configure...), m)
 	})
 }
 
@@ -116,6 +118,77 @@ func TestAnOverloadedGatewayKeepsItsClientsAndPutsUploadsFirst(t *testing.T) {
 			s.Errorf("without its position, it said %v", got)
 		}
 	})
+}
+
+// A datagram client's denial otherwise needs a second gateway. A proof that is slow to come must not be replaced by none.
+func TestAnOverloadedGatewayProvesItsDenials(t *testing.T) {
+	withMachine(t, func(s *server, m *machine) {
+		s.sleepUntil(3, -period/2)
+		s.newClient(0).ask(s, upload(3))
+		m.percent.Store(5)
+		s.lag()
+		s.sleepUntil(3, period/10)
+
+		c := s.newClient(1)
+		absent := claimOf(upload(3))
+		if got := c.ask(s, absent); len(got) != 0 {
+			s.Errorf("while the replicas gave no proof, a claim got %v", got)
+		}
+
+		proof := netconf.Signature{1}
+		s.change(func() {
+			s.override = func(endpoint string, _ uint64) ([]byte, bool) { return proof[:], endpoint == "exclusions" }
+		})
+		if got := c.ask(s, absent); len(got) == 0 || got[0].Status != wire.NotIncluded || got[0].outcome.Proof != proof {
+			s.Errorf("a claim for an onion that was left out got %v", got)
+		}
+	})
+}
+
+// A filteringSocket notes the length that it is told to keep.
+type filteringSocket struct {
+	gateway.Socket
+	kept *atomic.Int32
+}
+
+func (filteringSocket) Dropped() uint64       { return 0 }
+func (filteringSocket) LimitQueue(int)        {}
+func (s filteringSocket) KeepOnly(length int) { s.kept.Store(int32(length)) }
+
+func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
+	var kept atomic.Int32
+	filtering := func(cfg *gateway.Config) { cfg.Sockets[0] = filteringSocket{cfg.Sockets[0], &kept} }
+	withMachine(t, func(s *server, m *machine) {
+		s.sleepUntil(3, -period/2)
+		clients := s.newClients(20, 0, 100)
+		uploads := uploadAll(s, 3, clients)
+		s.sleepUntil(3, period/10)
+		m.percent.Store(1)
+		s.lag()
+		time.Sleep(time.Second)
+
+		s.lag()
+		synctest.Wait() // the reader now pauses, so that the claims gather
+		for c, u := range uploads {
+			c.receive(s)
+			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, claimOf(u)), Age: 2 * period}
+		}
+		time.Sleep(period / 3)
+		for c, u := range uploads {
+			if got := c.receive(s); s.replies(got, u) != 1 {
+				s.Fatalf("a claim that had waited got %v", got)
+			}
+		}
+		if length := kept.Load(); length != wire.ShortDatagram {
+			s.Errorf("with many claims, the socket keeps the length %d", length)
+		}
+
+		s.lag()
+		time.Sleep(time.Second)
+		if length := kept.Load(); length != 0 {
+			s.Errorf("without claims, the socket keeps the length %d", length)
+		}
+	}, filtering)
 }
 
 func TestAGatewayAnnouncesTheShareAndThenEnforcesIt(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
@@ -165,33 +166,64 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 		})
 	}
 
-	ready, unproved := p.divide(&answers)
+	// A denial without a proof makes its client ask a second gateway, which an overloaded position cannot afford.
+	// The call's failure may then show only this gateway's own delays, so the client is left to ask again.
+	overloaded := g.load.overloaded()
+	ready, unproved := p.divide(&answers, overloaded)
 	send(ready, nil)
 	for some := range slices.Chunk(unproved, api.MaxExclusions) {
 		ids := make([]onion.ID, len(some))
-		for i, k := range some {
-			ids[i] = p.rows[k].id
+		for i, rows := range some {
+			ids[i] = p.rows[rows[0]].id
 		}
-		send(some, g.Relay.Exclusions(ctx, end.Round, p.shard, ids))
+
+		var chosen []int
+		var proofs []netconf.Signature
+		for i, proof := range g.Relay.Exclusions(ctx, end.Round, p.shard, ids, overloaded) {
+			if proof != (netconf.Signature{}) || !overloaded {
+				chosen = append(chosen, some[i]...)
+				proofs = append(proofs, slices.Repeat([]netconf.Signature{proof}, len(some[i]))...)
+			}
+		}
+		send(chosen, proofs)
 	}
 	return true
 }
 
-// divide returns the indexes of the rows, and separately those whose "not included" should have a proof. Those are
-// one for each connection, whose client would otherwise need a handshake with a second gateway.
-func (p *parcel) divide(answers *relay.Answers) (ready, unproved []int) {
+// divide returns the indexes of the rows, and separately those whose "not included" should have a proof, grouped by ID. Those
+// are one ID for each connection, whose client would otherwise need a handshake with a second gateway. With datagrams, they
+// are also one for each other client.
+func (p *parcel) divide(answers *relay.Answers, datagrams bool) (ready []int, unproved [][]int) {
+	type client struct {
+		conn   streams.ID
+		serial ticket.Serial
+	}
+	served := map[client]bool{}
+	groups := map[int32]int{} // by place
+
 	ready = make([]int, 0, len(p.rows))
-	served := map[streams.ID]bool{}
 	var outcome wire.Outcome
 	for k, r := range p.rows {
-		if conn := r.peer.conn; conn != 0 && !served[conn] && int(r.shard) == p.shard {
-			if answers.Outcome(int(p.places[k]), &outcome); outcome.Status == wire.NotIncluded {
-				served[conn] = true
-				unproved = append(unproved, k)
-				continue
-			}
+		who := client{conn: r.peer.conn}
+		if who.conn == 0 {
+			who.serial = r.ticket.Serial
 		}
-		ready = append(ready, k)
+		denied := false
+		if (who.conn != 0 || datagrams) && int(r.shard) == p.shard {
+			answers.Outcome(int(p.places[k]), &outcome)
+			denied = outcome.Status == wire.NotIncluded
+		}
+
+		switch group, known := groups[p.places[k]]; {
+		case denied && known:
+			unproved[group] = append(unproved[group], k)
+		case denied && !served[who]:
+			served[who] = true
+			groups[p.places[k]] = len(unproved)
+			unproved = append(unproved, []int{k})
+		default:
+			ready = append(ready, k)
+		}
 	}
 	return ready, unproved
 }

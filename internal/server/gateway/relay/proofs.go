@@ -77,13 +77,21 @@ func (r *Relay) KnownDenial(round uint64, status wire.Status) Ending {
 	return end
 }
 
-// exclusionTimeout is longer than proofTimeout, because it is needed under overload, and a handshake is the alternative.
-const exclusionTimeout = 2 * time.Second
+const (
+	// exclusionTimeout is longer than proofTimeout, because a handshake is the alternative.
+	exclusionTimeout = 2 * time.Second
+	// slowExclusionPeriods is added for a gateway that is short of processor time.
+	slowExclusionPeriods = 4
+)
 
 // Exclusions returns position 1's signature of a wire.Exclusion for each of up to api.MaxExclusions IDs that a
-// shard of a committed round lacks. It is zeros if none could be had.
-func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []onion.ID) []netconf.Signature {
-	ctx, cancel := context.WithTimeout(ctx, exclusionTimeout)
+// shard of a committed round lacks. It is zeros if none could be had. slow says that this gateway is overloaded.
+func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []onion.ID, slow bool) []netconf.Signature {
+	timeout := exclusionTimeout
+	if slow {
+		timeout += slowExclusionPeriods * r.net.Period
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	signatures := make([]netconf.Signature, len(ids))
 	size := len(netconf.Signature{})
@@ -93,7 +101,7 @@ func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []o
 	first := r.self.Index % len(replicas)
 	call := api.Exclusions.Call(api.ShardArgs{Round: round, Shard: shard}, slices.Clone(flatten(ids)))
 	calls := call.Each(slices.Concat(replicas[first:], replicas[:first]))
-	b, err := r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Delay: proofTimeout, Once: true})
+	b, err := r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Delay: timeout / 4, Once: true})
 	if err != nil || len(b) != len(ids)*size {
 		return signatures
 	}
