@@ -83,6 +83,12 @@ func realWelcome(t *testing.T, pool *clientPool, client int) wire.Welcome {
 	defer conn.Close()
 	round := g.net.RoundAt(time.Now()) + 1
 	w := nt.Must(wire.Greet(conn, round))
+
+	// A gateway that looked at its position before the ledger had started says "stalled" until it looks again. Its keys take a moment too.
+	for giveUp := time.Now().Add(time.Minute); (w.Status != wire.Ready || !w.HasKeys) && time.Now().Before(giveUp); {
+		time.Sleep(time.Second)
+		w = nt.Must(wire.Greet(conn, round))
+	}
 	if w.HasKeys {
 		nt.Must(pool.verify(w.Keys.Announcement(g.net.ID, round)))
 	}
