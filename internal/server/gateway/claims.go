@@ -195,10 +195,14 @@ func (in *inbox) handleClaim(req *request) {
 
 // sayPending tells a client on a connection that its Outcome is still to come. A datagram pays for only one Outcome.
 func (in *inbox) sayPending(req *request) {
-	if req.conn == nil || in.gateway.load.starved() { // it would cost as much as the Outcome
+	g := in.gateway
+	if req.conn == nil {
 		return
 	}
-	status := in.gateway.status()
+	if g.load.starved() || (g.load.overloaded() && in.lag > g.Net.Period/2) {
+		return // it would come too late to reassure, cost as much as the Outcome, and let the client ask again sooner
+	}
+	status := g.status()
 	if status == wire.Ready {
 		status = wire.Pending
 	}
