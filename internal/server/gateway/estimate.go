@@ -11,7 +11,7 @@ import (
 
 // A gateway can carry the share at which it uses a certain part of the processor time that it could have. It finds that
 // share by Newton's method, from the last round that had no queues. Uploads come in a third of the period,
-// so a round's cost is that of this window, if it is busier than the rest. The usable part is corrected by how long they wait.
+// so the usable part is under 1, and it is corrected by how long they wait.
 //
 // Strangers can make uploads wait, and can make clients seem costly, but they cannot take cores away. So the share has a
 // floor, which follows from the cores and the gateway's quota alone. If the cores are enough for the quota, the floor is Everybody.
@@ -25,11 +25,11 @@ const (
 	smallQuota = 1000
 
 	// These are the usable part of the time: at first, at most and at least.
-	usualUsable = 0.9
-	mostUsable  = 0.95
-	leastUsable = 0.75
+	usualUsable = 0.8
+	mostUsable  = 0.9
+	leastUsable = 0.1
 	// usableRise is its growth in each round without a queue.
-	usableRise = 1.05
+	usableRise = 1.03
 
 	// hedgeCost is how much more clients cost when everybody is let in, since they then send hedged claims.
 	hedgeCost = 1.4
@@ -72,7 +72,6 @@ func shareOf(fraction float64) uint8 {
 type measurement struct {
 	share uint8         // that its clients went by
 	used  time.Duration // processor time
-	peak  float64       // the cores that it used while clients uploaded
 	lag   time.Duration // the longest wait of an upload
 	cores float64       // that the gateway could have had; zero if there was no reason to find out
 	quota int
@@ -110,9 +109,9 @@ func newEstimate(period time.Duration) *estimate {
 
 // update takes a round, and returns the share that the gateway can carry.
 func (e *estimate) update(m measurement) uint8 {
-	// A probe is short, and so it is rough, but a large change must act at once, and so must one that has caused queues.
+	// A probe is short, and so it is rough, but a large change must act at once.
 	grew := e.cores > 0 && m.cores >= 1.25*e.cores
-	if m.cores > 0.8*e.cores && !grew && e.cores > 0 && m.lag <= tolerableLag(e.period) {
+	if m.cores > 0.8*e.cores && !grew && e.cores > 0 {
 		m.cores = (m.cores + e.cores) / 2
 	}
 	e.cores = m.cores
@@ -134,7 +133,7 @@ func (e *estimate) update(m measurement) uint8 {
 	if time.Duration(m.handshakes)*handshakeCost < m.used/10 {
 		e.storms = 0
 	}
-	switch cost := max(m.used.Seconds()/e.period.Seconds(), m.peak); {
+	switch cost := m.used.Seconds() / e.period.Seconds(); {
 	case e.storms > 0 && e.storms <= costLife: // nor does one in which clients arrive, as they all do after a start
 	case m.lag <= tolerable || e.cost == 0:
 		e.noteCost(present, cost)

@@ -41,7 +41,6 @@ func (m *model) run(rounds int, cores float64) (goodput float64, worst time.Dura
 		work := fixed + silent + (1-fixed-silent)*present
 		lag := time.Duration(max(m.peak*present/cores-uploadWindow, 0) * float64(modelPeriod))
 		seen := measurement{share: share, used: time.Duration(min(work, cores) * float64(modelPeriod)), lag: lag, quota: modelQuota, asked: m.shares[len(m.shares)-1]}
-		seen.peak = min(fixed+m.peak*present/0.4, cores)
 		if lag > tolerableLag(modelPeriod) || m.shares[len(m.shares)-1] < wire.Everybody {
 			seen.cores = cores
 		}

@@ -162,10 +162,7 @@ type reporter struct {
 	warning  rate.Sometimes
 	lagged   int // rounds in a row in which uploads have waited too long
 
-	probed atomic.Int64  // the processor time of all probes
-	peak   atomic.Uint64 // the bits of the last measurement.peak
-
-	// These are the totals at the start of the round that is being measured.
+	// These are the totals at the start of the round that is being measured. used also has the probes since.
 	used    time.Duration
 	dropped uint64
 	share   uint8 // what that round's clients had heard
@@ -179,7 +176,6 @@ func (g *Gateway) reportLoad() {
 	}
 	period := g.Net.Period
 	r := reporter{Gateway: g, estimate: newEstimate(period), warning: rate.Sometimes{Interval: 10 * period}, used: g.Processors.Used(), share: wire.Everybody}
-	g.tasks.Go(r.measurePeaks)
 	probeBegins := period*4/10 - longProbe(period)
 
 	for g.ctx.Err() == nil {
@@ -202,24 +198,6 @@ func (g *Gateway) reportLoad() {
 		m.asked = uint8(g.load.wish.Load())
 		r.report(r.estimate.update(m), r.estimate.cores)
 	}
-}
-
-// measurePeaks measures each window for uploads, and the time for which the last of them may wait.
-func (r *reporter) measurePeaks() {
-	period := r.Net.Period
-	for r.ctx.Err() == nil {
-		deadline := r.Net.Deadline(r.Net.RoundAt(r.Relay.Now().Add(period / 2)))
-		r.Relay.SleepUntil(r.ctx, deadline.Add(-period/2))
-		began := time.Now()
-		used := r.usedForWork()
-
-		r.Relay.SleepUntil(r.ctx, deadline.Add(-period/10))
-		r.peak.Store(math.Float64bits(float64(r.usedForWork()-used) / float64(max(time.Since(began), period*4/10))))
-	}
-}
-
-func (r *reporter) usedForWork() time.Duration {
-	return r.Processors.Used() - time.Duration(r.probed.Load())
 }
 
 // reportEarly asks for fewer clients, if the cores have become too few for the share that was last reported.
@@ -261,9 +239,8 @@ func (r *reporter) measure(quota int) measurement {
 	if r.lagged > 0 || l.overloaded() {
 		m.cores = r.probe(longProbe(r.Net.Period), quota)
 	}
-	used := r.usedForWork()
+	used := r.Processors.Used()
 	m.used = used - r.used
-	m.peak = math.Float64frombits(r.peak.Swap(0))
 	r.used = used
 
 	select {
@@ -275,7 +252,7 @@ func (r *reporter) measure(quota int) measurement {
 
 func (r *reporter) probe(d time.Duration, quota int) float64 {
 	cores, spent := r.Processors.Probe(r.ctx, d, enoughCores(quota, r.Net.Period))
-	r.probed.Add(int64(spent))
+	r.used += spent
 	return cores
 }
 
