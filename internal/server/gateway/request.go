@@ -205,6 +205,10 @@ func (g *Gateway) renewIn(key *keyring.Key, serial ticket.Serial) time.Duration 
 
 func (in *inbox) handleKeys(req *request) {
 	g := in.gateway
+	if req.conn != nil && req.Round < in.open && g.load.starved() {
+		return // it has waited for periods, and the connection's claims are behind it
+	}
+
 	// Positions plan a round when the one two before it is open.
 	soon := in.open <= req.Round && req.Round <= in.open+2
 	// Only a client whose clock is ahead lacks keys that far ahead.
