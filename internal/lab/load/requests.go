@@ -192,8 +192,9 @@ func (t *requestTable) release(id requestID) {
 	t.free = id
 }
 
-// maxAge is for how many periods a response is waited for. It is longer than a reply is kept.
-const maxAge = netconf.RecentRounds + 8
+// maxAge is for how many periods a response is waited for. A starved gateway has answered requests that were 35 periods
+// old. The response to one that is forgotten may be taken for another's, and the record then shows a reply that nobody sent.
+const maxAge = 3 * netconf.RecentRounds
 
 // sweep is called once a period, and gives up on the oldest requests.
 func (t *requestTable) sweep() {
