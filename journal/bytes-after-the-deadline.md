@@ -1,6 +1,6 @@
 # Bytes after the deadline, calls and memory: what to build next
 
-**Nothing on this page has been built or run. Every figure is calculated from the code,** unless it is called measured or assumed. Nobody but its author has attacked these designs.
+**Nothing on this page has been built or run. Every figure is calculated from the code,** unless it is called measured or assumed. A second reader has attacked these designs on paper, and [the findings](#what-a-second-attack-found) are worked in.
 
 ## The problem
 
@@ -60,16 +60,17 @@ Each shard is scattered in two **parts,** early and late. Each bucket is still g
 2. The replicas log one new write-once record, the **early record:** a `mix.Source` for each shard. It is empty if the shards average under 50,000 onions, or if the deadline has passed.
    An empty record means one part, as today. Positions 2 and 3 always have one part.
 3. The shard's worker checks the prefix against that record. It scatters the prefix and **half of its noise** into early cells, whose headers name the prefix.
-   Noise is dealt to the parts in turn, two onions at a time, so the halves follow from the public total.
-4. Each bucket's worker fetches the early cells, and only stores them. Until the freeze it asks a backup worker on failure or suspicion, but not for lateness, since uploads share those links.
-5. The input record is unchanged. A replica proposes it only after the early record is logged, and only if each first log is at least as long as its prefix.
+   The shard deals its noise to the parts in turn, two onions at a time, so the halves follow from the public total. It counts **within the shard.** The position's numbers are already dealt to the shards in turn, so with 30 shards they would put all of a shard's noise in one part.
+4. Each bucket's worker fetches the early cells, and only stores them. Until the freeze they travel at half the link's rate, and it asks a backup worker on failure or suspicion, but not for lateness. Retried uploads and pings share those links.
+5. The input record gains the hash of the early record. A replica proposes it only after the early record is logged, and only if each first log is at least as long as its prefix.
+   A worker that has not read the early record waits for it, and never takes it to be empty.
 6. The shard's worker checks the whole shard against the input record, and its start against the early record. It scatters the rest, and the other half of the noise, into late cells.
    It keeps its table of duplicates from the early part, so a copy of an early onion takes no slot.
 7. `Gather` takes both cells of every shard, checks them against both records, and sorts them together.
 8. A back cell is the early part's slots followed by the late part's, so the return path has no new call.
 
-Each part is padded by `Slots`, from its own logged length and half of the largest noise. There are twice as many cells, so `overflowBits` becomes 53, and `mix.Format` rises.
-With 10,000,000 clients who all upload in time, an early cell has 12,295 slots and a late one 311. Early cells take 0.64 s, and so end about 2 s before the deadline.
+Each part is padded by `Slots`, from its own logged length and half of the largest noise, rounded up to a whole pair. There are twice as many cells, so `overflowBits` becomes 53, and `mix.Format` rises.
+With 10,000,000 clients who all upload in time, an early cell has 12,295 slots and a late one 311. Early cells take 1.3 s at half the rate, and so end over 1 s before the deadline.
 
 | gain, s, after the larger back cells | none is late | 10% are late | 75% are late |
 |---|---|---|---|
@@ -85,11 +86,14 @@ The adversary chooses each onion's part, by delaying it. **So it can make Alice'
 | attack | result |
 |---|---|
 | Without the early record, cut a log at different lengths for a worker and its backups, and watch for an overflow or a delay. | This is [the old second look at the shuffle](one-shard-per-onion.md). **Condition 1: the prefix is logged before it is sorted.** |
-| If buckets sort their early cells in advance, only Alice's bucket has anything to insert. Time the outputs. | That names her bucket, which defeats the noise. **Condition 2: a bucket does nothing with early cells until it has the late ones.** |
+| If buckets sort their early cells in advance, only Alice's bucket has anything to insert. Time the outputs. | That names her bucket, which defeats the noise. **Condition 2: until it has the late cells, a bucket does nothing whose cost depends on which slots are used.** |
 | If all noise is in one part, the other part's cells hold only Alice. Any cost for each used slot then points at her bucket. | **Condition 3: each part has half of the noise.** The noise in one cell then varies by 13 onions, against 18 today. |
 | Repeat Alice's onion in the late part, to double her weight. | It is set aside before it is opened (step 6). |
 | Wrap one result of its own in both parts. | It takes a slot in each, and `Gather` merges them. Back cells that were sized for the whole shard could overflow, so step 8 sizes them by part. |
 | Choose the late part after watching the early scatter. | It has seen public lengths and one duration. The shuffle key leaves only with the output, after both records, and a new onion's tag is independent of all earlier ones. So it cannot aim. |
+| Time `Gather`. A bucket's total is public, but its split between the parts is not, and a late slot may be cheaper because it is still in the cache. | The late noise in a bucket varies by about 70 onions. The last cell to arrive gives such a signal today, under only 18. |
+| Cut off or restart workers, to time the early scatter again and again, while uploads probe how busy they are. | It is the same work on the same logged prefix, as with today's scatter. Position 1 has no jitter and no limit on repeats, and the window grows by 3 s. |
+| Keep the early record from one worker, so that it scatters the whole shard in one part. | That would be a second sort of the same onions, with other cells. Step 5 makes it wait. |
 | Overflow an early cell. | That has a chance under 2⁻⁵², on a logged input, and aborts the round. No second attempt with one part is allowed. |
 | Roll back both copies of a log, so that the input no longer begins with the prefix. | A second scatter would follow. **Condition 4: the round aborts** (steps 5 and 6). |
 
@@ -98,7 +102,7 @@ The adversary chooses each onion's part, by delaying it. **So it can make Alice'
 | 1. A round is a function of write-once records. | It holds, with one more record. |
 | 2. Nothing visible comes from the secret and an input that is not logged. | It holds. But [the argument](../docs/privacy.md#1-a-round-gives-one-sample) says that the adversary chooses the input before it sees anything that depends on the shuffle. That must now except the early scatter's duration. |
 | 4. The shuffle covers the whole position, and padding is public. | It holds. The output is byte for byte today's, wherever the cut is. Make that the first test. |
-| 5. Noise is never smaller, and no timing shows how full a cell is. | No output exists without both halves. The timing is only argued, so repeat `mix.TestLeakOfBucketTimes` with Alice alone in each part. **If that shows a leak, drop the design.** |
+| 5. Noise is never smaller, and no timing shows how full a cell is. | No output exists without both halves. The timing is only argued, so repeat `mix.TestLeakOfBucketTimes` with Alice alone in each part, and time both scatters too. **If that shows a leak, drop the design.** A pass proves little, since that test [misses leaks of up to ten times the bound](one-shard-per-onion.md#what-the-timing-still-tells). So also test that every shard has half of its noise in each part. |
 
 | crash | what follows |
 |---|---|
@@ -114,11 +118,11 @@ The adversary chooses each onion's part, by delaying it. **So it can make Alice'
 | | option | gain at 2,000,000, s | at 10,000,000 | effort | risk |
 |---|---|---|---|---|---|
 | 1 | Tune the paces again. `pace_mbit = 650` slows the five transfers that use one connection, and `pace_datagrams = 170000` slows the outcomes. | up to 0.34 | up to 1.5 | cluster runs | The figures above already assume full speed. Faster bursts lost packets at 2,000,000. |
-| 2 | Write the reply table while it arrives, and sync it at its end. | 0.03 | 0.16 | small | A partial file must never get its final name. |
-| 3 | Sort on all cores at positions 1 and 2, by ranges of tags. | up to 0.07 | up to 0.3 | small | Tables must still be sized from public numbers. The gain assumes 0.65 µs an onion. |
+| 2 | Write the reply table while it arrives, and sync it at its end. | 0.03 | 0.16 | small | Each attempt has its own file, since a hedged fetch may run beside it. Only a whole, checked and synced file gets the final name, and a restart deletes the others. |
+| 3 | Sort on all cores at positions 1 and 2. A bucket divides the work by ranges of tags. A shard divides it by place in the input, and merges. | up to 0.07 | up to 0.3 | small | A bucket's ranges show in its output anyway. A shard's are secret, and its time would be that of the fullest. Tables must still be sized from public numbers, and equal tags grouped first. The gain assumes 0.65 µs an onion, and the merge costs some of it. |
 | 4 | Scatter before the deadline. | 0.14 | 0.63 | large | See above. |
-| 5 | Let position 3's steps use all cores but one. | up to 0.1 | up to 0.4 | small, with a privacy review | **Not settled.** [Timing](../docs/privacy.md#timing-at-the-servers) already uses up to 85% of its allowance. Measure the leaks again first. |
-| 6 | Leave the tags out of cells at positions 1 and 2. The bucket computes them as cells arrive. | 0.02 | 0.09, or 0.05 after option 4 | small | It must hash unused slots too. It costs one more HMAC for each slot. |
+| 5 | Let position 3's steps use all cores but one. | up to 0.1 | up to 0.4 | small, with a privacy review | **Dropped.** [Timing](../docs/privacy.md#timing-at-the-servers) already uses up to 85% of its allowance, on the assumption of one core. The slowest core would show a count in one range of mailboxes, and busy cores would show when a step ends, in spite of the jitter. |
+| 6 | Leave the tags out of cells at positions 1 and 2. The bucket computes them as cells arrive. | 0.02 | 0.09, or 0.05 after option 4 | small | It must hash unused slots too, which also keeps condition 2. It costs one more HMAC for each slot, so build it only if a trace shows idle cores during the transfer. |
 | 7 | Send the table's IDs ahead, while position 1's network is idle. | 0.01 | 0.04 | medium | None, but it is not worth a new call. |
 
 Options 2, 3, 4 and 6 give floors of 1.61 and 4.85 s, and expected latencies of **2.2 to 3.1 s and 6.9 to 8.2 s.** Beyond that, only faster links, more machines or more packets a second help. Sixty machines have a floor of 3.2 s at 10,000,000 today.
@@ -163,12 +167,12 @@ At n = 30 this is 6% above the simulator's measured 89,587, once appends are lef
 
 | | change | saves at 100 | risk |
 |---|---|---|---|
-| 1 | Send `Check` every 200 ms only from 1 s before the deadline until the position has served its replies, and otherwise every second. Workers report that in their vitals. | 86,000 | A failure after that is found by the workers' own pings, up to 1.5 s later. |
+| 1 | Send `Check` every 200 ms only from 1 s before the deadline until the position has served its replies, and otherwise every second. Workers report that in their vitals, at position 3 only once the jitter is over. | 86,000 | A failure after that is found by the workers' own pings, up to 1.5 s later. |
 | 2 | Poll every 2 s from workers and every second from gateways, with the five replicas staggered. | 37,500 | Staggering undoes [polling together](small-networks.md), so use it only in large positions. Check the ledger test's 3 s. |
 | 3 | End the backup workers' watches and the link tests with the fast pings. | 19,000 | as for 1 |
-| 4 | Put a board's parts into at most ten pages, and skip the empty ones when copying. | 9,000 | A flood of knocks falls on 20 workers. The stored format does not change. |
+| 4 | Put a board's parts into ten pages, or one for each 100,000 onions of position 1's logged input if that is more, up to one a shard. Skip the empty ones when copying. | 9,000, with up to 1,000,000 clients | With ten pages always, 10,000,000 knocks would put 96 MB on each of 20 workers, and delay the commit by 0.8 s. The stored format does not change. |
 | 5 | Have a gateway ping the workers of its own logs, and a tenth of the rest in turn. | 9,000 | Another broken link takes ten times as long to be named. |
-| 6 | Ask two replicas in different zones for a record, and the others on suspicion or after a hedge delay. | 8,000 | If both lag, the round waits. |
+| 6 | Ask two replicas in different zones for a record, and the others on suspicion or after a hedge delay. | 8,000 | If both lag, the round waits. This is for records only: a secret needs three replicas' shares. |
 | | **left** | **192,200** | |
 
 Each further second of a round adds 12,000. If only three replicas ping fast, and a fourth steps in when one is silent, rounds of up to 3 s stay under 200,000.
@@ -241,7 +245,28 @@ and 2.1 GB on one host at 2,000,000. With backup workers, the limits to compare 
 
 | person | files | work, in order |
 |---|---|---|
-| A | `internal/protocol/mix`, `test/privacy`, `docs/privacy.md` | the signatures for two parts, which B needs; option 3; the parts and their leak test; option 6, in the same new format; the measurements for option 5 |
+| A | `internal/protocol/mix`, `test/privacy`, `docs/privacy.md` | the signatures for two parts, which B needs; option 3; the parts and their leak test; option 6, if it is built, in the same new format |
 | B | `internal/protocol/record`, `api/endpoints.go`, `replica/round.go`, `entry/logs.go`, `entry/replies.go`, `worker/pieces.go`, `worker/serve.go`, `test/sim`, `test/adversary` | option 2; the early record and its calls; a simulated crash for each row above; smaller records |
 | C | `replica/monitor.go`, `replica/reach.go`, `api/vitals.go`, `worker/vitals.go`, `worker/standby.go`, `rpc/detector.go`, `rpc/findings.go`, `internal/server/replicaclient`, `relay/workers.go`, `relay/boards.go`, `board/board.go`, `netconf/schedule.go` | the six changes to calls, and a test that counts them. The first changes three lines of `replica/round.go`, so land those before B starts there |
 | D | `node/peers.go`, `rpc/pool.go`, `rpc/client.go`, `rpc/secure.go`, `internal/lab`, `workloads` | fewer connections; the wide workload; option 1, on six machines a position with 2,000,000 clients, where a trace of each step should replace this page's estimates |
+
+## What a second attack found
+
+It was on paper, with `internal/protocol/mix` and `replica/rollback.go` at hand. The adversary chose who is early, saw every link, and crashed and rolled back workers. The floors, the sizes of both kinds of cell, the gain of 0.63 s and the sums of calls were recomputed, and hold.
+The tables of connections and memory were not checked.
+
+**The early scatter stands.** We found no way to get a second output, to aim at a bucket, or to get an output with less noise, while the ledger does not forget. Its timing is argued and not bounded, as today's is.
+Anyone who delays uploads can remove its gain, so build it after options 1 to 3, and only if a trace still misses the target.
+
+| | subject | finding | now |
+|---|---|---|---|
+| 1 | early scatter, invariant 5 | Dealing noise by its number in the position leaves one part of every shard with none, if the shards are even in number. The output is the same, so the first test would pass | Dealt within the shard, with its own test |
+| 2 | invariants 1 and 2 | Nothing tied the input record to the early one, or told a missing record from an empty one | The input record names it, and workers wait |
+| 3 | invariant 4 | Cells, back cells and the output's order depend only on public numbers and the two records | No change |
+| 4 | invariant 5 | The leak test that was to decide the matter is too coarse for that, and does not time a scatter | Both scatters are timed, and the limit is stated |
+| 5 | the share of uploads that get in | Early cells filled the links on which late clients retry | Half the rate until the freeze |
+| 6 | option 2 | Two attempts could write one file | One file for each |
+| 7 | option 3 | Ranges of tags in a shard make the time depend on a secret count | By place in the input |
+| 8 | option 5 | It undoes the rule on which the jitter rests | **Dropped** |
+| 9 | option 6 | It contradicted condition 2 as that was worded, and gains only 0.05 s | Allowed as fixed work, and built last |
+| 10 | calls, changes 1, 4 and 6 | A report could come before the jitter, ten pages let a flood delay the commit, and two replicas cannot give a secret | Corrected. With 10,000,000 clients on 100 machines, change 4 saves nothing, which leaves 201,200 calls |
