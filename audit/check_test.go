@@ -113,6 +113,12 @@ func TestPlantedViolations(t *testing.T) {
 			delete(r, "outcome dan")
 			delete(r, "outcome carol")
 		}},
+		{"false refusal", func(r record) { r["hang-up"] = &Event{Time: 1500, Kind: "dismissed"} }},
+		{"wrong reply", func(r record) { r["built x"].Who = "moved" }},
+		{"two answers", func(r record) {
+			r["outcome x"].Readings = []string{"a", "b"}
+			again(r, "outcome x").Readings = []string{"c"}
+		}},
 		{"ticket lost", func(r record) { r["ticket"].Status = 0 }},
 		{"ticket lost", func(r record) { r["ticket"].Status = renew }},
 		{"ticket lost", func(r record) { r["ticket"].Kind = "renew" }},

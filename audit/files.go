@@ -37,23 +37,22 @@ func (c *crowd) get(gateway int, path string, from int) (status int, body []byte
 	return response.StatusCode, body, err
 }
 
-// fetchEdition takes up a gateway's newest edition, and reports whether the gateway answered.
-func (c *crowd) fetchEdition(gateway int) bool {
+// fetchEdition takes up a gateway's newest edition.
+func (c *crowd) fetchEdition(gateway int) {
 	status, file, err := c.get(gateway, "/edition", 0)
 	if err != nil || status == http.StatusNoContent {
-		return err == nil
+		return
 	}
 	d, err := inflate(file)
 	if err != nil || !bytes.Equal(d.id(), c.known.Load().id()) {
 		c.rec.wrong(gatewayName(gateway), "a bad edition, with status %d: %v", status, err)
-		return false
+		return
 	}
 	for known := c.known.Load(); d.Edition > known.Edition; known = c.known.Load() {
 		if c.known.CompareAndSwap(known, d) {
 			c.rec.add(Event{Kind: "edition", N: d.Edition})
 		}
 	}
-	return true
 }
 
 func inflate(b []byte) (*description, error) {
@@ -77,15 +76,11 @@ func (c *crowd) followEdition(a answer) {
 	}
 }
 
-// expectSigned reports whether something that a gateway sent verifies. If it does not, even under
-// that gateway's newest edition, the gateway has misbehaved.
+// expectSigned reports whether something that a gateway sent verifies. If it does not, the gateway has
+// misbehaved, because no plan's editions change a signing key.
 func (c *crowd) expectSigned(gateway int, what string, verifies func(*description) bool) bool {
-	if verifies(c.known.Load()) {
-		return true
-	}
-	answered := c.fetchEdition(gateway)
 	ok := verifies(c.known.Load())
-	if answered && !ok {
+	if !ok {
 		c.rec.wrong(gatewayName(gateway), "%s does not verify", what)
 	}
 	return ok
@@ -126,9 +121,11 @@ func splitBoard(file []byte) (signature, entries, boxes []byte) {
 
 func (c *crowd) takeBoard(gateway, round int, file []byte) {
 	signature, entries, boxes := splitBoard(file)
-	c.expectSigned(gateway, fmt.Sprint("the board of round ", round), func(d *description) bool {
+	if !c.expectSigned(gateway, fmt.Sprint("the board of round ", round), func(d *description) bool {
 		return d.signedBoard(round, signature, entries) && matchesEntries(entries, boxes)
-	})
+	}) {
+		return
+	}
 	if len(entries) == 0 {
 		c.recordBoard(round, aborted, nil)
 		return

@@ -298,6 +298,9 @@ func (l *line) build(now float64) float64 {
 	case "copy":
 		l.upload(p, now)
 		l.delegate(now, p.onion, false, l.ticket)
+		if l.number%100 == 60 && s.shards[0] > 1 {
+			l.delegate(now, l.moved(p.onion, s), false, nil)
+		}
 	case "second":
 		l.keys[r] = s // for the extra onion
 		l.delegate(now, l.makeOnion(s, "unsent"), true, nil)
@@ -307,6 +310,16 @@ func (l *line) build(now float64) float64 {
 		p.due = now + 0.01
 	}
 	return now
+}
+
+// moved copies an onion into the next shard, as an eavesdropper might. It keeps the reply keys, to notice if the copy opens.
+func (l *line) moved(original *onion, s *keySet) *onion {
+	o := *original
+	o.shard = (o.shard + 1) % s.shards[0]
+	o.junk = true
+	o.name = short(join(o.bytes, u16(o.shard)))
+	l.rec.add(Event{Kind: "built", Round: o.round, Onion: o.name, Who: "moved", N: l.number, Mailbox: o.name})
+	return &o
 }
 
 // begin builds an onion and uploads it.

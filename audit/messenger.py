@@ -621,10 +621,11 @@ def in_order(got, sent, long):
     return True
 
 def check_wire(wire, hold):
-    """In the calm rounds, idle, talking and knocking clients send one Upload at a fixed offset, and get the same bytes.
+    """In the calm rounds, idle, talking and knocking clients send one upload at a fixed offset, and get the same bytes.
 
-    Besides that, a client claims after the deadline if its Outcome has not come yet. Each Claim earns one Waiting or one more Outcome."""
-    UPLOAD, CLAIM, WAITING, OUTCOME = 434, 194, 55, 199  # as Sealed frames
+    Besides that, a client claims after the deadline if its Outcome has not come yet. Each claim earns one more Outcome, which may say *pending*.
+    All Outcomes have one length, so a client is known to have its round's last word once it has more Outcomes than it has sent claims."""
+    UPLOAD, CLAIM, OUTCOME = 325, 85, 131  # each with its length before it
     lines, down = collections.defaultdict(list), {}
     for e in wire: lines[e["who"]].append(e)
     for who in sorted(set(lines) - {"desk"}):
@@ -636,9 +637,10 @@ def check_wire(wire, hold):
         hold("equal wire", 0.5 <= middle <= 0.87 and all(abs(t % 1 - middle) < 0.1 for t, _ in up), who, "offsets", up)
         sizes = [e["size"] for e in calm if e["way"] == "down"]
         arrivals = [e["t"] / P for e in calm if (e["way"], e["size"]) == ("down", OUTCOME)]
-        hold("equal wire", not any(int(a) == int(t) and a + 0.02 < t for a in arrivals for t in claims), who, "claimed after its outcome", claims)
+        before = lambda times, t: sum(int(t) <= other < t for other in times)  # in the same period
+        hold("equal wire", all(before(arrivals, max(int(t), t - 0.02)) <= before(claims, t) for t in claims), who, "claimed after its outcome", claims)
         hold("equal wire", len(up) <= len(arrivals) <= len(up) + len(claims), who, "outcomes", arrivals)
-        down[who] = sum(size for size in sizes if size not in (WAITING, OUTCOME))
+        down[who] = sum(size for size in sizes if size != OUTCOME)
     hold("equal wire", len(down) == 46 and len(set(down.values())) == 1, "bytes received", down)
 
 def plants(record):

@@ -176,10 +176,13 @@ func (r response) keysRound(q question) int {
 	return q.round
 }
 
+// unmask returns the reply in an Outcome that has one.
+func (s sealing) unmask(b []byte) []byte { return keyStreamXOR(s.key, s.nonce, 16, b[1:]) }
+
 // read returns an Answer, a Welcome, or an Outcome whose reply opens under position 1's reply key, which may be nil.
 func (s sealing) read(b, replyKey []byte) (response, error) {
 	if len(b) == outcomeSize && b[0] == s.nonce[0] && replyKey != nil {
-		reply := keyStreamXOR(s.key, s.nonce, 16, b[1:])
+		reply := s.unmask(b)
 		if _, err := decrypt(replyKey, reply); err == nil {
 			return response{status: replied, isOutcome: true, reply: reply}, nil
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -33,6 +34,9 @@ type answer struct {
 	response
 	request *request
 	stream  *stream // nil if it came in a datagram
+
+	// The reply to a junk onion does not open, so it has one reading for each request that it may answer.
+	readings []string
 }
 
 // An endpoint is a client's end of both transports. It records what really goes out and
@@ -118,7 +122,7 @@ func (e *endpoint) open(gateway int, message []byte, conn int) (answer, bool) {
 	candidates := e.sent[message[0]]
 	e.mu.Unlock()
 
-	var junk *request
+	var junk answer
 	for _, s := range slices.Backward(candidates) {
 		if s.request.gateway != gateway {
 			continue
@@ -127,8 +131,9 @@ func (e *endpoint) open(gateway int, message []byte, conn int) (answer, bool) {
 		if s.onion != nil {
 			replyKey = s.onion.keys[0]
 		}
-		if s.onion != nil && s.onion.junk && junk == nil {
-			junk = s.request
+		if s.onion != nil && s.onion.junk && len(message) == outcomeSize {
+			junk.request = cmp.Or(junk.request, s.request)
+			junk.readings = append(junk.readings, short(s.unmask(message)))
 		}
 
 		r, err := s.read(message, replyKey)
@@ -140,8 +145,9 @@ func (e *endpoint) open(gateway int, message []byte, conn int) (answer, bool) {
 		}
 	}
 
-	if junk != nil && len(message) == outcomeSize {
-		return e.take(answer{response: response{status: replied, isOutcome: true}, request: junk}, conn)
+	if junk.request != nil {
+		junk.response = response{status: replied, isOutcome: true}
+		return e.take(junk, conn)
 	}
 	// On one machine no address is used twice, so it cannot be meant for an earlier socket.
 	if e.Loopback || conn != 0 {
@@ -210,6 +216,7 @@ func (e *endpoint) recordAnswer(a answer, conn int) {
 		event.Kind = "outcome"
 		event.Status = a.status
 		event.Hash = short(a.reply)
+		event.Readings = a.readings
 		if a.status == replied {
 			event.Body = openReply(r.onion.keys, a.reply)
 		}
@@ -465,7 +472,7 @@ func (e *endpoint) greet(s *stream, cn *conn) *ticket {
 		e.rec.wrong(gatewayName(cn.gateway), "a Greeting got %d bytes: %v", len(b), err)
 		return nil
 	}
-	a, _ := e.take(answer{welcome, r, s}, cn.id)
+	a, _ := e.take(answer{response: welcome, request: r, stream: s}, cn.id)
 	e.deliver(a)
 	return a.ticket
 }
@@ -475,6 +482,9 @@ func (e *endpoint) readStream(s *stream, cn *conn) {
 	for {
 		b, err := e.read(cn)
 		if err != nil {
+			if !errors.Is(err, net.ErrClosed) && !e.over() {
+				e.rec.add(Event{Kind: "dismissed", Conn: cn.id, Gateway: cn.gateway, Path: err.Error()})
+			}
 			return
 		}
 		if a, ok := e.open(cn.gateway, b, cn.id); ok && !e.blocked(cn.gateway) {
