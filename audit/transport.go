@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -392,6 +391,7 @@ func (e *endpoint) receiveDatagram(s *socket, from *net.UDPAddr, datagram []byte
 type stream struct {
 	queue    chan *request
 	broken   atomic.Bool
+	closing  atomic.Bool // the client has hung up, to which a gateway responds with a reset
 	lastUsed float64
 }
 
@@ -434,6 +434,7 @@ func (e *endpoint) writeStream(s *stream, gateway int) {
 		return
 	}
 	defer cn.Close()
+	defer s.closing.Store(true)
 	welcomed := e.greet(s, cn)
 	if welcomed == nil {
 		return
@@ -482,7 +483,7 @@ func (e *endpoint) readStream(s *stream, cn *conn) {
 	for {
 		b, err := e.read(cn)
 		if err != nil {
-			if !errors.Is(err, net.ErrClosed) && !e.over() {
+			if !s.closing.Load() && !e.over() {
 				e.rec.add(Event{Kind: "dismissed", Conn: cn.id, Gateway: cn.gateway, Path: err.Error()})
 			}
 			return
