@@ -127,10 +127,10 @@ func (l *loop) start(c *client, gateway int, issued *wire.Welcome) {
 	}
 
 	if issued != nil {
-		c.machine.Join(now, issued)
+		round := c.machine.Join(now, issued)
 		l.noteShard(c)
-		if issued.HasKeys {
-			c.told.add(l.g.net.RoundAt(now) + 1)
+		if l.pool.knownRoute(round) != nil {
+			c.told.add(round)
 		}
 	}
 	l.step(c)

@@ -82,12 +82,14 @@ const bothHalves paths = 3
 
 // Join begins a chain with a Welcome that the caller has made itself, as the load generator does to spare itself
 // handshakes. Call it before Next. A client that uses only TLS still dials and greets.
-func (m *Machine) Join(now time.Time, w *wire.Welcome) {
+// It returns the round whose keys the handshake would have asked for.
+func (m *Machine) Join(now time.Time, w *wire.Welcome) (keysRound uint64) {
 	m.advance(now)
 	m.join(w)
 	m.takeNumbers(&w.Answer, m.gateway)
 	m.shard = w.Shard
 	m.datagramsWork()
+	return m.neededRound()
 }
 
 func (m *Machine) join(w *wire.Welcome) {
