@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -13,27 +14,39 @@ import (
 	"github.com/harborline/deaddrop/internal/server/clock"
 )
 
-// tuneGatewayCollector sets how often a gateway collects garbage, unless GOGC does. Most of its heap
-// is TLS connections, which live long, so it collects at 30% growth. But the replies that it fetches
-// would then start a collection in most rounds, just when they should be sent. So from Start until
-// the outcomes are overdue, it leaves room for those too.
+// tuneGatewayCollector decides when a gateway collects garbage, unless GOGC does. Most of its heap lives long, and most of
+// its garbage is the replies that it has fetched. So it collects between one round's outcomes and the next one's uploads,
+// and each round's replies take the place of the last one's. From Start until then, it leaves room for them, or they
+// would start a collection just when they should be sent.
 func tuneGatewayCollector(ctx context.Context, clock *clock.Clock, n *netconf.Network) {
 	const usualPercent, mostPercent, bytesPerReply = 30, 120, 512
+	const worthCollecting = 8 << 20
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+
 	for ctx.Err() == nil {
 		round := n.RoundAt(clock.Now())
 		debug.SetGCPercent(usualPercent)
 		clock.SleepUntil(ctx, n.Start(round))
 
-		metrics.Read(live)
+		live, _ := heapSizes()
 		e := n.At(round)
 		replies := uint64(e.Capacity/len(e.Serving(1, netconf.Gateway))) * bytesPerReply
-		debug.SetGCPercent(int(min(usualPercent+100*replies/(live[0].Value.Uint64()+1), mostPercent)))
-		clock.SleepUntil(ctx, n.Overdue(round))
+		debug.SetGCPercent(int(min(usualPercent+100*replies/(live+1), mostPercent)))
+		clock.SleepUntil(ctx, n.Prepare(round+1))
+
+		if live, allocated := heapSizes(); allocated > live+worthCollecting {
+			runtime.GC()
+		}
 	}
+}
+
+// heapSizes returns the bytes that the last collection found live, and those that are allocated now.
+func heapSizes() (live, allocated uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
 }
 
 // trimPool gives back the memory that no round has needed lately, such as that of a flood. The rest is kept,
