@@ -37,7 +37,7 @@ func TestOneGatewaysDenialEndsNoWait(t *testing.T) {
 			s.wantOutcome(-10, wire.Replied, gw.Latency)
 		})
 		playDatagrams(t, status.String()+" in answer to the hedged claim", func(s *scenario) {
-			s.steal(func(c *gw.Conn) bool { return c.Gateway == s.Net.Newest().BackupGateway(0, 0) }, status)
+			s.steal(func(c *gw.Conn) bool { return c.Gateway == s.Net.BackupGateway(s.Net.Newest(), 0, 0) }, status)
 			s.wantOutcome(-10, wire.Replied, gw.Latency)
 		})
 		playBoth(t, status.String()+" while the others are down", func(s *scenario) {

@@ -68,13 +68,27 @@ func (e *Edition) Nearest(gateway ID, workers []ID) []ID {
 // BackupGateway is where the clients of a gateway send their hedged claims. It is in another zone if there is
 // one, and a greater nth gives another choice. With a gateway and a worker on each machine, the first
 // choice is beside the second copy of their replies. If clients chose at random, every gateway would call every shard.
-func (e *Edition) BackupGateway(gateway, nth int) int {
-	serving := e.Serving(1, Gateway)
-	id := ID{1, Gateway, gateway}
-	if !slices.Contains(serving, id) {
-		return serving[(gateway+nth)%len(serving)].Index
+func (n *Network) BackupGateway(e *Edition, gateway, nth int) int {
+	ring := n.gateways.Load()
+	if ring == nil || ring.edition != e {
+		serving := e.Serving(1, Gateway)
+		ring = &gatewayRing{e, serving, e.newZoneRing(serving)}
+		n.gateways.Store(ring)
 	}
-	return e.newZoneRing(serving).backup(id, nth).Index
+
+	id := ID{1, Gateway, gateway}
+	if !slices.Contains(ring.serving, id) {
+		return ring.serving[(gateway+nth)%len(ring.serving)].Index
+	}
+	return ring.backup(id, nth).Index
+}
+
+// A gatewayRing is kept for the edition that was last asked about. A load generator's clients all ask within a
+// second, and making a ring for each would cost more than their uploads do.
+type gatewayRing struct {
+	edition *Edition
+	serving []ID
+	zoneRing
 }
 
 // A place is where the edition says that a node is. All of it is empty for a node that is not listed.

@@ -87,12 +87,28 @@ func TestShardsAreEvenInAnyLayoutWhicheverGatewaysAreAbsent(t *testing.T) {
 
 func TestHedgedClaimsGoToAnotherZoneAndToTheSecondCopy(t *testing.T) {
 	e := layout(upTo(30), upTo(30), 30)
+	var n netconf.Network
 	for gateway, pair := range e.Pairs(1, 30, nil) {
-		if got := e.BackupGateway(gateway, 0); got != pair[1].Index || got%3 == gateway%3 || e.BackupGateway(gateway, 1) == got {
+		if got := n.BackupGateway(e, gateway, 0); got != pair[1].Index || got%3 == gateway%3 || n.BackupGateway(e, gateway, 1) == got {
 			t.Errorf("gateway %d has the backup %d, and its replies are on %v", gateway, got, pair)
 		}
 		if nearest := e.Nearest(netconf.ID{Position: 1, Role: netconf.Gateway, Index: pair[1].Index}, pair[:]); nearest[0] != pair[1] {
 			t.Errorf("that backup reads from %v", nearest)
+		}
+	}
+}
+
+func TestTheRingOfGatewaysIsMadeOnceForEachEdition(t *testing.T) {
+	var n netconf.Network
+	large := layout(upTo(30), upTo(30), 30)
+	if allocations := testing.AllocsPerRun(10, func() { n.BackupGateway(large, 29, 0) }); allocations > 0 {
+		t.Errorf("asking again made %v allocations", allocations)
+	}
+
+	small := layout(upTo(3), upTo(3), 3)
+	for gateway := range 30 {
+		if backup := n.BackupGateway(small, gateway, 0); backup >= 3 {
+			t.Errorf("gateway %d has the backup %d, from the other edition", gateway, backup)
 		}
 	}
 }

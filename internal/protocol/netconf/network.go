@@ -34,6 +34,8 @@ type Network struct {
 	trust trust
 	known atomic.Pointer[verified]
 
+	gateways atomic.Pointer[gatewayRing]
+
 	unlisted  atomic.Uint32 // the lowest noise that NoteNoise has remembered, or zero
 	announced atomic.Uint32 // see AnnouncedNoise
 }

@@ -141,7 +141,7 @@ func (m *Machine) backupOf(gateway uint16, round uint64) uint16 {
 		*b = backup{of: b.of, nth: b.nth + 1}
 	}
 	if b.is == 0 {
-		b.is = witness(m.edition.BackupGateway(int(gateway), int(b.nth)) + 1)
+		b.is = witness(m.net.BackupGateway(m.edition, int(gateway), int(b.nth)) + 1)
 	}
 	b.unanswered++
 	return uint16(b.is - 1)

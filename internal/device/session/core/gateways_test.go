@@ -81,7 +81,7 @@ func TestAClientGoesRoundTheGatewaysZoneByZone(t *testing.T) {
 func TestTheHedgedClaimLeavesADeadBackup(t *testing.T) {
 	w := newCrowd(network(period, 9, 3))
 	w.add(20, core.Config{}, true, 0)
-	backup := w.net.Newest().BackupGateway(0, 0)
+	backup := w.net.BackupGateway(w.net.Newest(), 0, 0)
 	w.fail(w.net.Opens(4), silent, func(gateway int) bool { return gateway == backup })
 	w.play(2, 8)
 

@@ -117,7 +117,7 @@ func TestRepliesAreReadFromTheCopyOnTheGatewaysMachine(t *testing.T) {
 		end := Ending{Round: 1, Status: wire.Replied, storedBy: slices.Repeat([][2]int{holders}, 6)}
 		ids := make([]onion.ID, 3)
 
-		for _, gateway := range []int{shard, p.net.Newest().BackupGateway(shard, 0)} {
+		for _, gateway := range []int{shard, p.net.BackupGateway(p.net.Newest(), shard, 0)} {
 			r := p.relay(gateway)
 			nt.Must(0, r.Open(t.Context(), 1))
 			p.takeCalls()
