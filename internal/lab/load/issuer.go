@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	mathrand "math/rand/v2"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -158,7 +157,8 @@ func (l *loop) issue(clients []*client, now time.Time) iter.Seq2[int, *wire.Welc
 	open := l.g.net.RoundAt(now)
 	states := make([]ticket.State, len(clients))
 	for k, c := range clients {
-		states[k] = ticket.State{Serial: ticket.Serial(mathrand.Uint64()), Prefix: m.state.Prefix, Handshake: open}
+		serial := m.homes.serialFor(l.firstGateway(c), l.g.numbers.inRecord(int(c.number)))
+		states[k] = ticket.State{Serial: serial, Prefix: m.state.Prefix, Handshake: open}
 		if source := l.source(c); source.IsValid() {
 			states[k].Prefix = ticket.PrefixOf(source)
 		}

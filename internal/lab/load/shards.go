@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
 // A real client builds its onion for the shard that a gateway has just named. The generator builds onions
@@ -24,6 +25,16 @@ func newShardHomes(e *netconf.Edition) shardHomes {
 
 func (h shardHomes) pick(gateway, client int) uint16 {
 	return h.homes.Pick(gateway, nil, scatter(client, 0))
+}
+
+// serialFor draws a serial for which the gateway itself names the predicted shard. With any other, the
+// client's first Answer would have its onion built again, at several times the cost of one in a batch.
+func (h shardHomes) serialFor(gateway, client int) ticket.Serial {
+	for predicted := h.pick(gateway, client); ; {
+		if serial := rand.Uint64(); h.homes.Pick(gateway, nil, serial) == predicted {
+			return ticket.Serial(serial)
+		}
+	}
 }
 
 // scatter hashes a client's number.
