@@ -29,7 +29,15 @@ type parcel struct {
 	places []int32 // where each row's ID is in ids
 }
 
+// smallParcel is the size at which a parcel gets all its room. Growing by steps would leave three times as much garbage.
+const smallParcel = parcelSize / 16
+
 func (p *parcel) addID(id onion.ID) (place int32) {
+	if len(p.ids) == smallParcel {
+		p.ids = slices.Grow(p.ids, parcelSize-smallParcel)
+		p.rows = slices.Grow(p.rows, parcelSize-smallParcel)
+		p.places = slices.Grow(p.places, parcelSize-smallParcel)
+	}
 	p.ids = append(p.ids, id)
 	return int32(len(p.ids) - 1)
 }
@@ -91,8 +99,12 @@ func (p *packer) add(r *row, kind parcelKind) {
 // A datagram client that only claimed here has nearly always had its outcome from another gateway, so it can wait.
 // So can all but one row of each connection: a client needs no more, and one stranger could fill the table with them.
 func (r *round) pack(t *table, end *relay.Ending) []*parcel {
-	p := packer{filling: map[parcelKind]int32{}, places: t.places}
-	defer clear(t.places)
+	r.mu.Lock()
+	last := t.rows.len
+	r.mu.Unlock()
+
+	p := packer{filling: map[parcelKind]int32{}, places: make(map[sought]place, last-r.packed)}
+	defer clear(p.places)
 	shards := r.gateway.Net.At(r.number).Positions[0].Shards
 	served := map[streams.ID]bool{}
 
@@ -112,7 +124,7 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 	}
 
 	r.mu.Lock()
-	for last := t.rows.len; r.packed < last; r.packed++ {
+	for ; r.packed < last; r.packed++ {
 		add(t.rows.at(r.packed))
 		if r.packed%chunkLen == 0 { // requests must not wait for the whole table
 			r.mu.Unlock()

@@ -12,7 +12,6 @@ const chunkLen = 1024
 // memory holds what earlier rounds have used and erased. The garbage collector takes
 // whatever lies unused for long, such as the memory that a flood needed.
 type memory struct {
-	tables   sync.Pool // of *table
 	rows     chunks[row]
 	entrants chunks[entrant]
 	onions   chunks[onion.Onion]

@@ -203,7 +203,7 @@ func (r *round) answerTable(ctx context.Context) {
 	r.mu.Lock()
 	r.answering = nil
 	r.mu.Unlock()
-	g.memory.release(t)
+	t.release()
 	r.reportLeftOut(ctx)
 }
 

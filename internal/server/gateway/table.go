@@ -21,9 +21,7 @@ type table struct {
 	// of admitted uploads instead.
 	room [classes]int
 
-	// These belong to round.pack.
-	places   map[sought]place
-	unplaced []*row
+	unplaced []*row // it belongs to round.pack
 }
 
 type row struct {
@@ -87,20 +85,19 @@ func classOf(req *request) class {
 
 // newTable has room for a hedged claim from everyone whom a flooded gateway admits.
 func (m *memory) newTable(quota int) *table {
-	t, _ := m.tables.Get().(*table)
-	if t == nil {
-		t = &table{rows: pile[row]{from: &m.rows}, first: map[ticket.Serial]int32{}, later: map[rowKey]int32{}, places: map[sought]place{}}
+	return &table{
+		rows:  pile[row]{from: &m.rows},
+		first: map[ticket.Serial]int32{},
+		later: map[rowKey]int32{},
+		room:  [classes]int{participant: 3 * quota, sparse: quota + 1024, other: quota + 1024},
 	}
-	t.room = [classes]int{participant: 3 * quota, sparse: quota + 1024, other: quota + 1024}
-	return t
 }
 
-// release erases a table, and keeps its memory for another round.
-func (m *memory) release(t *table) {
+// release erases a table, and keeps its rows' memory for another round.
+func (t *table) release() {
 	t.rows.release()
 	clear(t.first)
 	clear(t.later)
-	m.tables.Put(t)
 }
 
 // chain returns the first row of a serial, or nil.
