@@ -117,26 +117,35 @@ func TestFollowingEditions(t *testing.T) {
 			s.Errorf("at gateway %d with edition %d", s.c.Status().Gateway, n.Newest().Edition)
 		}
 	})
-	play(t, "through a firewall that passes only TLS", func(s *scenario) {
-		n := nt.Must(netconf.Parse(s.Net.Text()))
-		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := s.Dial(ctx, network, address)
-			return onlyTLS{conn}, err
-		}
-		s.c = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Files: fetch.Plain(n, dial), Seed: 1})
-		s.Publish(20, func(*netconf.Configuration) {})
-		s.start()
-		if s.at(30); n.Newest().Edition != 2 {
-			s.Error("it lacks the edition")
-		}
-	})
+	for name, resets := range map[string]bool{"resets": true, "swallows": false} {
+		play(t, "through a firewall that "+name+" all but TLS", func(s *scenario) {
+			n := nt.Must(netconf.Parse(s.Net.Text()))
+			dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := s.Dial(ctx, network, address)
+				return onlyTLS{conn, resets}, err
+			}
+			s.c = session.New(session.Config{Net: n, Dial: session.TLS(n, dial), Files: fetch.Plain(n, dial), Seed: 1})
+			s.Publish(20, func(*netconf.Configuration) {})
+			s.start()
+			if s.at(map[bool]float64{true: 30, false: 70}[resets]); n.Newest().Edition != 2 { // a swallowed request has 40 s
+				s.Error("it lacks the edition")
+			}
+		})
+	}
 }
 
-type onlyTLS struct{ net.Conn }
+type onlyTLS struct {
+	net.Conn
+	resets bool
+}
 
 func (c onlyTLS) Write(b []byte) (int, error) {
-	if bytes.HasPrefix(b, []byte("GET ")) {
+	switch {
+	case !bytes.HasPrefix(b, []byte("GET ")):
+	case c.resets:
 		c.Close()
+	default:
+		return len(b), nil
 	}
 	return c.Conn.Write(b)
 }
