@@ -239,7 +239,9 @@ func (m *Machine) knownTime() time.Duration {
 // enough, and the claim would cost the gateway nearly as much as the upload; see journal/test-bed-6.md.
 func (m *Machine) checksLink(o *owed) bool {
 	ready := m.usesTLS() && (m.paths() &^ m.awaited()).has(m.main)
-	return ready && o.accepted && !o.hedged && o.claims == 0 && !m.wary() && m.expectedTime() > longWait
+	// One slow round both makes a client wary and raises E, so the claim is left out for only half of that time.
+	congested := m.overloaded() || m.deadline(o.round) < m.waryUntil-overloadPeriods/2*m.net.Period
+	return ready && !congested && o.accepted && !o.hedged && o.claims == 0 && m.expectedTime() > longWait
 }
 
 // checkAt comes before the crowd's hedged claims, which could delay the response on a narrow link, and so cause dials.

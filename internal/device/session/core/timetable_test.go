@@ -210,6 +210,21 @@ func TestATLSClientLeavesASilentGatewayBeforeALateOutcomeIsExpected(t *testing.T
 	}
 }
 
+// This is round 9 of faults.toml. Round 2 is so slow that the clients are still wary in round 5.
+func TestAWaryTLSClientSoonChecksItsGatewayAgain(t *testing.T) {
+	w := newCrowd(network(period, 6, 3))
+	w.expected = 7 * time.Second
+	w.latency = func(round uint64) time.Duration {
+		return map[bool]time.Duration{true: 25 * time.Second, false: 4 * time.Second}[round == 2]
+	}
+	w.add(100, core.Config{Gateway: -1, TLSOnly: true}, true, 0)
+	w.fail(w.net.Deadline(5).Add(time.Second/2), silent, inFirstZone)
+	w.play(2, 5)
+	if r := w.round(5); r.percentile(1000) > r.latency+time.Second/2 {
+		t.Errorf("the last reply came %v after the commit", r.percentile(1000)-r.latency)
+	}
+}
+
 // Each client of the zone that falls silent uploads as late as a line ever does.
 func TestEveryUploadLeavesASilentZoneBeforeTheDeadline(t *testing.T) {
 	for _, tlsOnly := range []bool{false, true} {
