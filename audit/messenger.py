@@ -6,7 +6,7 @@
     python3 audit/messenger.py --check /tmp/run1                   # check a record again
 
 Three operators set up a network with 2 s rounds. On it run 47 messengers, one of them a desk, each behind a SOCKS5 proxy that
-notes every TLS record, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
+notes every TLS record and HTTP request, and 300 idle lines. After a calm spell, nodes and messengers are killed, paused, cut off, revoked and
 given old or empty disks, and an edition is published. The nodes' first certificates expire before the faults begin, so from then
 on they depend on renewals from the replicas. Meanwhile sources post tips, partners renew their keys, three stores are restored
 from backups, and the gateways are starved of processor time. The seed draws the faults and the traffic, but not the scheduler's timing.
@@ -344,13 +344,20 @@ class User:
 
     def tunnel(self, near):
         read = lambda s, n: s.recv(n, socket.MSG_WAITALL)
+        def records(a, way):
+            while len(head := read(a, 5)) == 5:
+                body = read(a, int.from_bytes(head[3:], "big"))
+                note("wire", who=self.name, way=way, size=len(body) - 17, gateway=port)  # 17: TLS 1.3's type and tag
+                yield head + body
+        def plain_http(a, way):
+            while data := a.recv(1 << 16):
+                if way == "up": note("file", who=self.name, way=way, paths=re.findall(r"GET (\S+)", data.decode("latin-1")))
+                yield data
         def pump(a, b, way):
             try:
-                while len(head := read(a, 5)) == 5:
-                    body = read(a, int.from_bytes(head[3:], "big"))
-                    note("wire", who=self.name, way=way, size=len(body) - 17, gateway=port)  # 17: TLS 1.3's type and tag
+                for data in parts(a, way):
                     while self.name in cut or port in cut: time.sleep(0.1)
-                    b.sendall(head + body)
+                    b.sendall(data)
                 b.shutdown(socket.SHUT_RDWR)
             except OSError: b.close()
         try:
@@ -362,6 +369,7 @@ class User:
             far = socket.create_connection((host, port))
             for s in near, far: s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             near.sendall(b"\5\0\0\1" + bytes(6))
+            parts = plain_http if near.recv(1, socket.MSG_PEEK) == b"G" else records
         except (OSError, IndexError): return near.close()
         spawn(pump, far, near, "down"), pump(near, far, "up")
 
@@ -487,7 +495,7 @@ def last_checks():
     refused("a wrong passphrase", v.run("inbox", env={"DEADDROP_PASSPHRASE": "wrong"}), "passphrase")
     refused("chat without the proxy, once it has had one", v.run("chat"), "proxy")
     until(since + 3 * P)
-    sent = [e for e in events if e["kind"] == "wire" and e["who"] == u.name and e["way"] == "up" and e["t"] > since]
+    sent = [e for e in events if e["kind"] in ("wire", "file") and e["who"] == u.name and e["way"] == "up" and e["t"] > since]
     expect("wipe", not sent and not list(Path(u.store).glob("*")) and not u.run("inbox")[0], "nothing is left, shown or sent", sent)
     kill(*(n for n in procs if n not in (u.name, v.name)))
     Path("planted").mkdir(), Path("planted/x").write_text("x" + MARK)
@@ -593,6 +601,9 @@ def check(record):
             read, lost = [x for e in of["new"] for x in at(e, i)["got"]], any(e["new"] for e in of["blind"])
             hold("inbox --new", read == [x for x in c["got"] if x in read or not lost], i, read, c["got"])
     check_wire(of["wire"], hold)
+    for who in set(views) - {"desk"}:  # A run fetches the edition once, at a random time.
+        fetched = [path for e in of["file"] if e["who"] == who and CALM[0] <= e["t"] / P < CALM[1] for path in e["paths"]]
+        hold("equal wire", fetched in ([], ["/edition"]), who, "fetched", fetched)
     for promise in "stall", "delivered means stored", "equal wire", "inbox --new", "revocation", "renewal", "wipe", "tips", "restores", "conversations with renewed keys":
         hold("the run", count[promise], promise, "was never put to the test")
     return count, bad
