@@ -92,6 +92,66 @@ The first runs of the tests with real processes failed in these ways. Five failu
 `TestChangeMachines`, `TestChangeRestart` and `TestChangeStolen` failed on both transports while nine networks shared five cores, and two of those made gateways lower the share. Gateways with small quotas no longer do.
 `TestChangeMachines` and `TestChangeReplica` failed once each beside a run of 200,000 clients, with the generator 0.9 s late. All of them passed once their cores were not shared so heavily.
 
+## The regressions, one by one
+
+These runs followed, on the same machine. Each ran once, and all are listed. "Before" is from the table above, unless it says otherwise.
+
+| workload | clients, cores | commit | latency, s | in, % | before: latency, s | in, % |
+|---|---|---|--:|--:|--:|--:|
+| `zones`, rounds 1 to 6 | 30,000, 2 | 9e802c99 | 5.67 | 100 | | |
+| its first faults, with twelve busy loops for 25 s from the repair | 30,000, 2 | 9e802c99 | **aborted** | 9.0 | aborted, run next | 0.8 |
+| `zones`, with builds and tests on its cores in rounds 1 to 3 | 30,000, 2 | 1a31093c | **two aborted, and one stalled** | 0 | | |
+| rounds 4 to 11 of that run | | | 8.92 | 100 | | |
+| `half-gateways-cut` | 20,000, 1 | 1a31093c | 32.4 | 98.9 | | 99.0 |
+| `faults`, at times beside builds | 10,000, 1 | 1a31093c | **9.52** | 100 | 7.33 | 99.99 |
+| `storm` | 10,000, 1 | 4a6c8e01 | **2.96** | 100 | 2.43 | 100 |
+| `flood`, with a tenth real | 100,000, 3 | 1a31093c | void: the generator fell 54 s behind | | | |
+
+### The stall in `zones`
+
+We found no fault in the transport, the epochs or the ledger, and believe that the run lacked processor time. We cannot say what took it.
+
+- Round 5 took 5.67 s in both later runs, with every upload in. In the first of them, the zones had been down as the workload prescribes.
+- In the bad run the generator, which does not wait for a disk, dropped 32,313 datagrams. Another run used the same disk meanwhile, and its rounds took under 1 s. The servers used no more processor time than in a good run: 21.0 s a round, against 22.3 and 19.2.
+- Twelve processes start just as the uploads begin. For 4 s the nodes and the generator then take three quarters of two cores, so there is little to spare.
+- Busy loops at that moment gave the same warnings, the same late Answers and the same dials, and did so in version 5 too. So did our own builds, in a calm round, when we had pinned them wrongly.
+
+Such a stall outlasts its cause: both versions aborted the round although the loops had ended 11 s after its deadline. In version 6, the 3,000 TLS clients went on dialling one gateway after another, with up to 500 handshakes a second, of which both ends ran on those two cores. The datagram clients that we traced did not dial.
+
+### Silent gateways
+
+The figures are from the crowd model in `core`. "Left out" is for round 6 of the slow round on a narrow link, of 2,000 clients, on eight seeds. Its test allows 20, on the first seed.
+
+| change | gain | left out |
+|---|---|---|
+| None | | 1 to 32, 15 on average |
+| A TLS client claims between E/4 and E/2, to see that its gateway is alive. Rejected. | | 36 on the first seed. The crowd's hedged claims delayed the responses, so that over half of those clients dialled in a calm round. |
+| It does so between E/8 and E/4, unless it is wary. | With E = 7 s and a commit at 4 s, a silent gateway adds 0.04 s, and not 5.7. | 0 to 27, 18 on average |
+| A wary client's first repeat goes to the next gateway. Rejected. | With half the gateways cut, the second round leaves out 9 of 4,000 datagram clients, and not 17. | 0 to 39, 22 |
+| Instead, its last repeat goes to the gateway that last responded. | 5, and not 17 | 0 to 26, 17 |
+| The three requests for keys are P/15 apart, and not P/18. | One burst of outcomes drops all three less often. P/16 left out 12 on average. | 0 to 20, 8 |
+| A wary TLS client claims early too. Rejected. | | 1 to 33, 22 |
+| It leaves that claim out for only two periods. | See below. | 0 to 20, 8 |
+
+The early claim is sent only if E is over 4.5 s. We began with 3 s, but a large network's calm rounds take up to 4 s, and the session's tests rightly demand that those cost a TLS client no claim. Below that limit a silent gateway still costs up to E/4 and a second beyond E.
+
+`half-gateways-cut` now left out 216 and 56 in its first two rounds. It was 230 and 172 with the sixth try alone, and 204 and 44 in version 5.
+**The first form of the early claim did nothing for `faults`:** round 5 had made the clients wary, so in round 9 they still first asked after 8 to 9 s. Commit 4a6c8e01 corrects that, as `TestAWaryTLSClientSoonChecksItsGatewayAgain` shows. We did not run `faults` again.
+
+**A TLS client whose next four gateways are silent too still needs over a minute.** Version 5 has the same timeouts: 3, 6, 12 and 24 s, with pauses. Doubling only from the second timeout, with shorter pauses, took the model's 66 s to 38. But a storm of 100,000 clients with a backlog of 4,096 then took 78 s in place of 48, so we kept the timeouts.
+
+**`storm`** is slower for TLS clients, at 2.96 s against 1.96, and faster for the others, at 1.22 against 2.43. We believe that this is because handshakes now rest while requests wait, and did not test that.
+
+### The flood's own clients are not all told
+
+The second `flood` at full size had 223,304 violations, all *unconfirmed* or *never told*. The record shows that each of the 100,000 regular clients that uploaded learnt its outcome, in every round. Those that did not belong to the flood.
+Version 5's *full* was final. Now each of about 300,000 losers in a round must claim, and gateways drop most claims of busy prefixes on purpose. The generator was also late by tens of seconds, so we cannot say how much is its share.
+The checker demands an outcome for a hostile client that claims. We left that rule as it is, so the workload fails at this size, on three cores. A gateway that could deny an onion without a lookup would close the gap.
+
+### Editions behind a firewall
+
+They do fall back: the second try, and every third after it, is inside TLS. `session.TestFollowingEditions` had a firewall that resets plain requests, and now has one that swallows them too, which costs 40 s more.
+
 ## The generator's cost
 
 On crowded cores, 200,000 datagram clients took 53 µs and 4.2 KB each, of which 2.2 KB were live. That run's warm-up round took only 94,654 onions, and we did not keep its record. The kernel had 26% of the time, and wrapping

@@ -51,7 +51,7 @@ Later fixes left the narrow link at 98.8%, so we compared the rules for keys on 
 | Two requests, at T − 0.3 P and T − 0.2 P | 1,961 to 1,983 |
 | Three requests, P/18 apart | 1,981 to 1,992 |
 | Two, and the one after silence in the next round's first quarter | 1,972 to 1,993 |
-| Both. Chosen | 1,984 to 1,995 |
+| Both. Chosen, and later [spread to P/15](test-bed-6.md#silent-gateways) | 1,984 to 1,995 |
 
 The paper also thinned a silent client's requests down to one in four periods. We did not build that. A client without keys cannot upload, so it already sends little, and the thinning would break P26's recovery in three rounds.
 
