@@ -56,7 +56,9 @@ func (s *Session) dial(ctx context.Context, a core.Action) {
 			s.leaveIfRevoked(now, c)
 			s.machine.Connected(now, c.link)
 		})
-		s.disconnected(c, s.read(c))
+		if c.conn != nil { // otherwise the state machine gave up the dial just as it succeeded
+			s.disconnected(c, s.read(c))
+		}
 	})
 }
 
