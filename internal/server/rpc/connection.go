@@ -88,7 +88,8 @@ func connectPromptly(ctx context.Context, d dialer, to netconf.ID) (net.Conn, er
 		}
 	}
 
-	for ctx.Err() == nil {
+	// The last interval ends together with ctx, and must not begin an attempt that has no time.
+	for deadline, _ := ctx.Deadline(); ctx.Err() == nil && time.Now().Before(deadline); {
 		go attempt()
 		select {
 		case r := <-first:
@@ -97,6 +98,7 @@ func connectPromptly(ctx context.Context, d dialer, to netconf.ID) (net.Conn, er
 		case <-ctx.Done():
 		}
 	}
+	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
