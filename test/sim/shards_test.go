@@ -31,6 +31,8 @@ func TestADeadGatewaysShardIsStillNamed(t *testing.T) {
 			slices.Sort(shards)
 			return slices.Compact(shards)
 		}
+		// A client that started before its gateway had a ticket key would begin at another one.
+		w.sleepUntil(period / 2)
 		for gateway := range 3 {
 			gatewayRunClient(ctx, w, gateway, true)
 		}
