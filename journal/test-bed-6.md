@@ -106,6 +106,8 @@ These runs followed, on the same machine. Each ran once, and all are listed. "Be
 | `faults`, at times beside builds | 10,000, 1 | 1a31093c | **9.52** | 100 | 7.33 | 99.99 |
 | `storm` | 10,000, 1 | 4a6c8e01 | **2.96** | 100 | 2.43 | 100 |
 | `flood`, with a tenth real | 100,000, 3 | 1a31093c | void: the generator fell 54 s behind | | | |
+| the same | 30,000, 3 | 4a6c8e01 | 1.89 | 100 | | |
+| `failover` | 300,000, 3 | 4a6c8e01 | **11.1** | 100 | | |
 
 ### The stall in `zones`
 
@@ -114,7 +116,7 @@ We found no fault in the transport, the epochs or the ledger, and believe that t
 - Round 5 took 5.67 s in both later runs, with every upload in. In the first of them, the zones had been down as the workload prescribes.
 - In the bad run the generator, which does not wait for a disk, dropped 32,313 datagrams. Another run used the same disk meanwhile, and its rounds took under 1 s. The servers used no more processor time than in a good run: 21.0 s a round, against 22.3 and 19.2.
 - Twelve processes start just as the uploads begin. For 4 s the nodes and the generator then take three quarters of two cores, so there is little to spare.
-- Busy loops at that moment gave the same warnings, the same late Answers and the same dials, and did so in version 5 too. So did our own builds, in a calm round, when we had pinned them wrongly.
+- Busy loops at that moment gave the same warnings, the same late Answers and the same dials, and version 5 fared no better. Our own builds stalled a calm round in that way too, when we had pinned them wrongly.
 
 Such a stall outlasts its cause: both versions aborted the round although the loops had ended 11 s after its deadline. In version 6, the 3,000 TLS clients went on dialling one gateway after another, with up to 500 handshakes a second, of which both ends ran on those two cores. The datagram clients that we traced did not dial.
 
@@ -140,12 +142,16 @@ The early claim is sent only if E is over 4.5 s. We began with 3 s, but a large 
 
 **A TLS client whose next four gateways are silent too still needs over a minute.** Version 5 has the same timeouts: 3, 6, 12 and 24 s, with pauses. Doubling only from the second timeout, with shorter pauses, took the model's 66 s to 38. But a storm of 100,000 clients with a backlog of 4,096 then took 78 s in place of 48, so we kept the timeouts.
 
+**`failover` still misses its 3 s for TLS clients.** The paused gateway added about 5.5 s, where it had added 7.5, and the killed one about 4.7 s, against 4.4. A reset needs no timeout, so we believe that
+most of this is 7,500 handshakes, with both ends on the three cores that are mixing the round. We have no run of version 5 at this size on three cores.
+
 **`storm`** is slower for TLS clients, at 2.96 s against 1.96, and faster for the others, at 1.22 against 2.43. We believe that this is because handshakes now rest while requests wait, and did not test that.
 
 ### The flood's own clients are not all told
 
 The second `flood` at full size had 223,304 violations, all *unconfirmed* or *never told*. The record shows that each of the 100,000 regular clients that uploaded learnt its outcome, in every round. Those that did not belong to the flood.
-Version 5's *full* was final. Now each of about 300,000 losers in a round must claim, and gateways drop most claims of busy prefixes on purpose. The generator was also late by tens of seconds, so we cannot say how much is its share.
+Version 5's *full* was final. Now each of about 400,000 losers in a round must claim, and gateways drop most claims of busy prefixes on purpose. The generator was also late by tens of seconds, so we cannot say how much is its share.
+At 30,000 clients on the same number of cores the generator kept up, every honest upload got in, and there was no violation.
 The checker demands an outcome for a hostile client that claims. We left that rule as it is, so the workload fails at this size, on three cores. A gateway that could deny an onion without a lookup would close the gap.
 
 ### Editions behind a firewall
