@@ -96,7 +96,7 @@ translates them.
 | [tcp-port](tcp-port.md) | One goroutine reads all TLS connections, and boards become files on plain HTTP. A TLS client costs about 0.4 of its time and memory |
 | [admission](admission.md) | Each gateway admits a share of the capacity, and reserves places for clients that were already sending |
 | [batched-gateway](batched-gateway.md) | Requests run to completion in batches, and first tickets come by datagram. The kernel's work on packets is what is left |
-| [overload-share](overload-share.md) | The replicas set one share of the clients, from probes of the gateways' cores and from late commits. No collapse, but the targets are missed |
+| [overload-share](overload-share.md) | The replicas set one share of the clients, from probes of the gateways' cores and from late commits. No collapse, but the targets are missed. Starved gateways showed that clients dropped their own late replies |
 | [fair-draw](fair-draw.md) | A draw among address prefixes, with no state between rounds, replaces reserved places. One budget stands in front of every request |
 | [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop. A second pass removed more wake-ups, and shared the intake logs' syncs |
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |

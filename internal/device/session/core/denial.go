@@ -4,6 +4,7 @@ package core
 // a reply that the other gateways have. So a denial ends the wait only if position 1 has signed it, or if two
 // gateways have sent the same one. A datagram client normally has both at once, because of its hedged claim.
 // On a connection, "not included" normally has a signature too, since a second gateway would cost a handshake.
+// So does one from an overloaded gateway.
 // No refusal of an upload ends the wait, but it counts as that gateway's "not included" if no other gateway
 // was sent the onion.
 
