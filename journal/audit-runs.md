@@ -2,6 +2,50 @@
 
 [docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
+## Runs of version 6
+
+The auditor wrote none of version 6, and not the audit's port to it. The seeds of runs 101 and 105 are new. Each of the others had failed, or had been used, in the check before.
+Folders were in memory, and other work used the machine's other cores. Short commands shared the runs' cores, and builds may have shared those of runs 99 and 100 as they began.
+Runs 97 to 101 also had the changes to the audit that had been made by then.
+
+| run | commit | plan | seed | cores | onions | rounds that had to commit, and did | result |
+|---|---|---|---|---|---|---|---|
+| 96 | b98d70ad | standard | 76698 | 6 | 479,710 | 28 of 28 | **Failed: *untested*,** because the overload delayed nothing. No other violation. |
+| 97 | 2aa29712 | zones | 54173 | 6 | 28,008 | 34 of 34 | no violation |
+| 98 | 2aa29712 | library | 76698 | 7 | 468,432 | 28 of 28 | **Failed: *false refusal*,** once, by a fault of the check. |
+| 99 | c7eedafe | messenger | 12577 | 4 | | | **Failed: *all arrives* and *inbox --new*,** once each, by a fault of the check. |
+| 100 | c7eedafe | split | 32925 | 3 | 23,805 | 6 of 6 | no violation |
+| 101 | c7eedafe | damage | 40417 | 3 | 32,959 | 40 of 40 | no violation |
+| 102 | 2dfd8308 | disks | 73716 | 7 | 44,288 | 43 of 43 | no violation |
+| 103 | e4e2b1f0 | messenger | 12577 | 4 | | | **Failed: *no crash*. A client panicked.** So *socks5* failed too, which needs that client. |
+| 104 | e4e2b1f0 | flicker | 99799 | 3 | 57,999 | 6 of 6 | no violation |
+| 105 | e4e2b1f0 | clocks | 61408 | 3 | 32,959 | 35 of 35 | no violation |
+| 106 | aec97220 | messenger | 12577 | 4 | | | All held, and 20 of 20 plants were caught. |
+
+No run lost, doubled or misdelivered an accepted message. `long`, `power`, `rough`, `pauses`, `hung`, `calls`, `halves`, `three`, `device` and `commands` were not run, and neither `standard` nor `library` was run again.
+`zones` and `disks` had lost rounds on three cores, and had more cores here, so their passes do not show that this is cured.
+
+- **The start of a flood.** With this seed on six cores, cadb7796 left 83 punctual onions out of the flood's first round. Runs 96 and 98 left out none. Why version 5 did is still unknown.
+- **Run 96.** With 2% and then 0.5% of the time, the gateways sent every outcome within a period, except those that the audit withheld. They now get 0.5% and 0.1%, and `long` gives them 0.1%.
+  In run 98 that delayed outcomes, and left 10,530 punctual onions out. Every uploader learned its outcome, and the later rounds took everyone.
+- **Run 98.** One line saw a reset 45 ms after its upload, and the onion was in the round. It was a line that hangs up at once. Closing TLS sends an alert first, so the gateway's reset can come before the socket is closed.
+  The rule now ignores what follows the client's own close. No plan with a flood has run since.
+- **Run 99.** The script's proxy read a request in plain HTTP as a TLS record, and waited for the rest. So the desk got boards only at every third attempt, inside TLS, and fell up to 80 rounds behind.
+  One tip was therefore sent again after a renewal of keys. It and the next message arrived, but the run ended before the last acknowledgement. The proxy now passes plain HTTP, and only the desk may ask for boards.
+- **Run 103.** A dial succeeded just as the client's state machine gave it up, and the session then read from a connection that it had never stored. Commit aec97220 fixes that. `session.TestAConnectionThatComesTooLateIsClosed` panicked before the fix.
+
+Another engineer checked the changes to the audit that followed runs 96, 98 and 99.
+
+A review of the port found four checks that had been weakened or broken. All were put right after run 96.
+
+- A gateway's hang-up with no fault near was no longer a violation.
+- The replies to a junk onion were no longer compared. They are masked by a request's key and do not open, so the record now has one reading for each possible request, and two replies must have a reading in common.
+- A bad signature was excused if its gateway did not serve an edition.
+- messenger.py still expected the lengths of version 5. *Pending* now has an Outcome's length, so the rule against a claim after the outcome counts responses. It cannot see such a claim while the response to an earlier one is on its way.
+
+Two checks cannot be kept. No run lasts until a ticket ends. And *elsewhere* stands for both *closed* and *cut off*, so it no longer says that the onion is in no round.
+One check is new: some lines copy their onion into another shard, where it must not open, while the original must still be delivered. Run 98 had 2,504 such copies in committed rounds.
+
 ## Runs since cadb7796
 
 The auditor wrote none of the changes. The plans and seeds were fixed before the first run: those of runs 84, 87, 88 and 95 were taken from the check of cadb7796, and the others were drawn at random.
