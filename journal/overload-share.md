@@ -119,3 +119,5 @@ D is 9138bd10, and D+ has df214395 too. E is 3b697bb8, and F is 4a6c8e01.
 | goodput at 1, 2/3 and 1/3 | B: 57%, 34%, 4%. C: 63%, 22%, 4%. 14de8eb1: 36%, 28%, 4%. E: 36%, 43%, 4%. The slowest outcomes took 3 to 5 periods. Each passed, with the targets as its expected failure. |
 
 Two more runs only served for the profile, with A and C. The second is the sudden fall to a third.
+
+**How often the TLS test fails by luck.** To find out, we ran five copies at once at e3a4e564, on three cores each. All passed, and every board of every round was read. One copy each of the mixed test and of the goodput test passed beside them.
