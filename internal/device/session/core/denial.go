@@ -29,6 +29,7 @@ type denials struct {
 	inRow    uint8   // since another gateway last showed that it was alive
 	refused  bool
 	accepted bool
+	entered  bool // a gateway has kept the onion for a draw
 }
 
 // lastDenier returns the gateway that sent the latest denial, or -1.

@@ -83,22 +83,20 @@ type link struct {
 }
 
 type connections struct {
-	links      [Links]link
-	dialAt     instant // no dial begins before this
-	recheckAt  instant // see doubtsShare
-	servedAt   instant // when a connection last accepted an onion
-	rtt        time.Duration
-	nextDial   uint16
-	main       uint8
-	dials      uint8 // since a connection was last all that the client needed
-	slowDials  uint8 // those of them that timed out
-	alarms     uint8 // responses that came after their timeouts, lately
-	dialFailed bool
-	probed     bool // since the last dial
+	links     [Links]link
+	dialAt    instant // no dial begins before this
+	recheckAt instant // see doubtsShare
+	servedAt  instant // when a connection last accepted an onion
+	rtt       time.Duration
+	nextDial  uint16
+	main      uint8
+	dials     uint8 // since a connection was last all that the client needed
+	slowDials uint8 // those of them that timed out
+	alarms    uint8 // responses that came after their timeouts, lately
+	probed    bool  // since the last dial
 	// unwelcomed says that a connection has ended before its Welcome. The cause may be a bad ticket from a stolen
 	// gateway: an honest one resets the connection at that, which can discard the Welcome and its good ticket.
 	unwelcomed bool
-	rechecked  bool // in this overload
 }
 
 func (m *Machine) good(l *link) bool { return l.state == open && m.now < min(l.silentAt, l.leaveAt) }

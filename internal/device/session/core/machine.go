@@ -181,6 +181,10 @@ type Machine struct {
 	share            uint8
 	stalled          bool
 
+	// These two are about connections, but fit in this struct's padding.
+	dialFailed bool
+	rechecked  bool // in this overload
+
 	tlsOnly, proxied bool
 }
 

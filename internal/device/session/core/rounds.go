@@ -40,7 +40,6 @@ type owed struct {
 	claims  uint8
 	pending paths // on which the present moment's request has yet to go
 	hedged  bool
-	entered bool // a gateway has kept the onion for a draw
 }
 
 func (m *Machine) owed(round uint64) *owed {
