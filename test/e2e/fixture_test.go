@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
@@ -64,6 +65,7 @@ func (b *fixture) tapChain(hook tap.Hook) {
 
 func (b *fixture) start() {
 	b.must(b.Start(b.t.Context()))
+	b.awaitHealthyPolls()
 	b.round = b.Net.RoundAt(time.Now().Add(8 * time.Second))
 	time.Sleep(time.Until(b.Net.Opens(b.round).Add(100 * time.Millisecond)))
 }
@@ -144,5 +146,26 @@ func (b *fixture) await(what string, happened func() bool) {
 			b.t.Fatalf("the round ended before %s", what)
 		}
 		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// awaitHealthyPolls gives the gateways a few seconds to stop saying "stalled". They can have a ticket key
+// before their polls have shown that the new ledger works.
+func (b *fixture) awaitHealthyPolls() {
+	ctx, cancel := context.WithTimeout(b.t.Context(), 5*time.Second)
+	defer cancel()
+	stalled := func(gateway int) bool {
+		conn, err := session.TLS(b.Net, new(net.Dialer).DialContext)(ctx, gateway)
+		if err != nil {
+			return false
+		}
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(time.Second))
+		welcome, err := wire.Greet(conn, b.Net.RoundAt(time.Now()))
+		return err == nil && welcome.Status != wire.Ready
+	}
+	for _, gateway := range b.Net.Current().Serving(1, netconf.Gateway) {
+		for stalled(gateway.Index) && sleep.For(ctx, 100*time.Millisecond) {
+		}
 	}
 }
