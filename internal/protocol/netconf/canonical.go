@@ -17,6 +17,25 @@ func (e *encoding) text(s string) {
 	*e = append(*e, s...)
 }
 
+func (e *encoding) nodes(nodes []Node) {
+	e.number(int64(len(nodes)))
+	for _, node := range nodes {
+		e.text(node.Address)
+		e.text(node.Ledger)
+		if node.Drained {
+			e.number(1)
+		} else {
+			e.number(0)
+		}
+	}
+}
+
+func (e *encoding) zones(nodes []Node) {
+	for _, node := range nodes {
+		e.text(node.Zone)
+	}
+}
+
 // Canonical encodes the edition, however its file is laid out.
 func (d Configuration) Canonical() []byte {
 	id := d.ID()
@@ -32,16 +51,7 @@ func (d Configuration) Canonical() []byte {
 		e.text(string(p.SigningKey))
 		e.number(int64(p.Shards))
 		for _, nodes := range p.lists() {
-			e.number(int64(len(nodes)))
-			for _, node := range nodes {
-				e.text(node.Address)
-				e.text(node.Ledger)
-				if node.Drained {
-					e.number(1)
-				} else {
-					e.number(0)
-				}
-			}
+			e.nodes(nodes)
 		}
 	}
 
@@ -63,18 +73,38 @@ func (d Configuration) extensions() (e encoding) {
 		e.text(string(value))
 	}
 
+	if len(d.Desks) > 0 {
+		var desks encoding
+		desks.number(int64(len(d.Desks)))
+		for _, desk := range d.Desks {
+			desks.text(string(desk.Key))
+			desks.number(int64(desk.Rows))
+		}
+		add("desks", desks)
+	}
 	if d.Retention != 0 {
 		var retention encoding
 		retention.number(int64(d.Retention))
 		add("retention", retention)
 	}
+	if d.TableRounds != 0 {
+		var rounds encoding
+		rounds.number(int64(d.TableRounds))
+		add("table_rounds", rounds)
+	}
+	if slices.ContainsFunc(d.Positions, func(p Position) bool { return len(p.Tables) > 0 }) {
+		var servers encoding
+		for _, p := range d.Positions {
+			servers.nodes(p.Tables)
+			servers.zones(p.Tables)
+		}
+		add("table_servers", servers)
+	}
 	if slices.ContainsFunc(d.Positions, Position.namesZones) {
 		var zones encoding
 		for _, p := range d.Positions {
 			for _, nodes := range p.lists() {
-				for _, node := range nodes {
-					zones.text(node.Zone)
-				}
+				zones.zones(nodes)
 			}
 		}
 		add("zones", zones)

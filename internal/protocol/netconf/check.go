@@ -139,7 +139,7 @@ func (d Configuration) checkEdition(roots []string) error {
 			return fmt.Errorf("position %d: %w", i+1, err)
 		}
 	}
-	return nil
+	return d.checkTable()
 }
 
 // Check validates one position's part by itself, except for its root certificate.
@@ -155,8 +155,8 @@ func (p Position) Check(position int) error {
 		return fmt.Errorf("it needs exactly %d replicas or exactly %d", MinReplicas, MaxReplicas)
 	case len(serving(p.Workers)) < 2:
 		return errors.New("it needs at least 2 workers that are not drained")
-	case max(len(p.Workers), len(p.Gateways)) > MaxNodes:
-		return fmt.Errorf("it has more than %d workers or gateways", MaxNodes)
+	case max(len(p.Workers), len(p.Gateways), len(p.Tables)) > MaxNodes:
+		return fmt.Errorf("it has more than %d workers, gateways or table servers", MaxNodes)
 	case position == 1 && len(serving(p.Gateways)) == 0, position > 1 && len(p.Gateways) > 0:
 		return errors.New("position 1, and no other, must have gateways")
 	}
@@ -166,7 +166,7 @@ func (p Position) Check(position int) error {
 			return err
 		}
 	}
-	for _, nodes := range [][]Node{p.Workers, p.Gateways} {
+	for _, nodes := range [][]Node{p.Workers, p.Gateways, p.Tables} {
 		for _, node := range nodes {
 			if node == (Node{}) {
 				continue // a vacant place
@@ -179,7 +179,7 @@ func (p Position) Check(position int) error {
 			}
 		}
 	}
-	return nil
+	return p.checkTableServers()
 }
 
 func rootKey(der []byte) (ed25519.PublicKey, error) {

@@ -48,6 +48,10 @@ type Configuration struct {
 	Capacity int           // most uploads a round, resends included
 	// Retention is how long replies and boards are kept. Zero means DefaultRetention.
 	Retention time.Duration
+	// TableRounds is how many rounds an issue of the table lasts. Zero means the default; see IssueRounds.
+	TableRounds int
+	// Desks may publish in the table.
+	Desks []Desk
 	// Expires ends clients' trust in the signing keys. Only the newest edition's counts.
 	Expires time.Time
 	// Signatures holds one signature by each position's root key, in order.
@@ -73,9 +77,11 @@ type Position struct {
 	// Gateways on one machine should share a host name, and no others: a client
 	// that leaves a gateway avoids the rest on that host.
 	Gateways []Node // position 1 only
+	// Tables are the table servers. Clients connect to those of all three positions.
+	Tables []Node
 }
 
-// lists returns the position's nodes by role, in the order in which they are encoded.
+// lists returns the nodes that take part in rounds, by role, in the order in which they are encoded.
 func (p Position) lists() [][]Node { return [][]Node{p.Replicas, p.Workers, p.Gateways} }
 
 // A Node is the address of one process. Records refer to a node by its index in the

@@ -95,6 +95,10 @@ func Decode(text []byte) (Configuration, error) {
 			}
 			edition = &d.Earlier[len(d.Earlier)-1]
 		}
+		if name == "desk" {
+			desk, err := extend(&edition.Desks, MaxDesks, "desks")
+			return desk.field, err
+		}
 		if name == "position" {
 			position, err := extend(&edition.Positions, onion.Positions, "positions")
 			return position.field, err
@@ -155,10 +159,22 @@ func (d *Configuration) field(key string) any {
 		return &d.Capacity
 	case "retention":
 		return &d.Retention
+	case "table_rounds":
+		return &d.TableRounds
 	case "expires":
 		return &d.Expires
 	case "signatures":
 		return &d.Signatures
+	}
+	return nil
+}
+
+func (desk *Desk) field(key string) any {
+	switch key {
+	case "key":
+		return &desk.Key
+	case "rows":
+		return &desk.Rows
 	}
 	return nil
 }
@@ -200,6 +216,8 @@ func (p *Position) addNode(role Role) (table, error) {
 		list = &p.Workers
 	case Gateway:
 		list = &p.Gateways
+	case Table:
+		list = &p.Tables
 	default:
 		return nil, errUnknownTable
 	}

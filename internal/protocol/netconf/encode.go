@@ -74,6 +74,9 @@ func (t *fileText) edition(d Configuration, prefix string) {
 	if d.Retention != 0 {
 		t.text("retention", d.Retention.String())
 	}
+	if d.TableRounds != 0 {
+		t.pair("table_rounds", strconv.Itoa(d.TableRounds))
+	}
 	t.pair("expires", d.Expires.Format(time.RFC3339Nano))
 
 	if len(d.Signatures) > 0 {
@@ -84,6 +87,11 @@ func (t *fileText) edition(d Configuration, prefix string) {
 		t.pair("signatures", "["+strings.Join(signatures, ", ")+"]")
 	}
 
+	for _, desk := range d.Desks {
+		t.header(prefix, "desk")
+		t.pair("key", quoted(desk.Key))
+		t.pair("rows", strconv.Itoa(desk.Rows))
+	}
 	for _, p := range d.Positions {
 		t.header(prefix, "position")
 		t.position(p, prefix+"position.")
@@ -100,6 +108,7 @@ func (t *fileText) position(p Position, prefix string) {
 	t.nodes(prefix, Replica, p.Replicas)
 	t.nodes(prefix, Worker, p.Workers)
 	t.nodes(prefix, Gateway, p.Gateways)
+	t.nodes(prefix, Table, p.Tables)
 }
 
 func (t *fileText) nodes(prefix string, role Role, nodes []Node) {

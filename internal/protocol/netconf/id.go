@@ -19,6 +19,7 @@ const (
 	Replica  Role = "replica"
 	Worker   Role = "worker"
 	Gateway  Role = "gateway"
+	Table    Role = "table"
 	Operator Role = "operator"
 )
 
@@ -43,7 +44,7 @@ func (id ID) Host() string { return id.String() + domain }
 // MaxNodes is the most nodes of one role, since a name has at most four digits.
 const MaxNodes = 10_000
 
-var idForm = regexp.MustCompile(`^(replica|worker|gateway|operator)(0|[1-9][0-9]{0,3})\.p([1-3])$`)
+var idForm = regexp.MustCompile(`^(replica|worker|gateway|table|operator)(0|[1-9][0-9]{0,3})\.p([1-3])$`)
 
 // ParseID reverses String.
 func ParseID(s string) (ID, error) {
@@ -83,6 +84,8 @@ func (d *Configuration) Nodes(position int, role Role) []Node {
 		return p.Workers
 	case Gateway:
 		return p.Gateways
+	case Table:
+		return p.Tables
 	}
 	return nil
 }

@@ -2,6 +2,7 @@
 //
 //   - the signed network configuration and its editions (configuration.go, network.go)
 //   - the schedule of rounds (schedule.go)
+//   - the table's servers and desks (table.go)
 //   - the nodes' names, certificates and revocations (id.go, cert.go, revoke.go)
 //   - the signed announcement of each round's keys (announce.go)
 //

@@ -18,12 +18,14 @@ func (d Configuration) Next(from uint64, now time.Time) Configuration {
 	d.From = from
 	d.Signatures = nil
 	d.Earlier = earlier
+	d.Desks = slices.Clone(d.Desks)
 	d.Positions = slices.Clone(d.Positions)
 	for i := range d.Positions {
 		p := &d.Positions[i]
 		p.Replicas = slices.Clone(p.Replicas)
 		p.Workers = slices.Clone(p.Workers)
 		p.Gateways = slices.Clone(p.Gateways)
+		p.Tables = slices.Clone(p.Tables)
 	}
 	return d
 }
@@ -54,6 +56,8 @@ func (d Configuration) Follows(old Configuration, now time.Time) error {
 		return fmt.Errorf("it is edition %d, and edition %d is already signed", d.Edition, old.Edition)
 	case !d.sameReplicaCounts(old):
 		return errReplicaCount
+	case !d.sameIssues(old):
+		return errIssueRounds
 	case d.From < soonest:
 		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)
 	case kept < len(old.Next(d.From, now).Earlier) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
