@@ -53,6 +53,7 @@ var layers = map[string][]string{
 		"price arena",
 		"onion noise ticket plaintext",
 		"netconf mix exchange privacy",
+		"table",
 		"record board convo privacy/plot",
 		"wire",
 	},

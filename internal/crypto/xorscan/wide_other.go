@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package xorscan
+
+func kernels() []kernel { return []kernel{addPlain} }
