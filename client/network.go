@@ -136,3 +136,6 @@ func (n *Network) Deadline(round uint64) time.Time { return n.n.Deadline(round) 
 
 // RoundAt is the round that is taking onions at t.
 func (n *Network) RoundAt(t time.Time) uint64 { return n.n.RoundAt(t) }
+
+// Configuration is for this module's other packages. Its type is internal, and may change in any release.
+func (n *Network) Configuration() *netconf.Network { return n.n }

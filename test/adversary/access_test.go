@@ -35,7 +35,11 @@ func endpoints(p int) map[string][]rpc.Group {
 		return groups
 	}
 	const replica, worker, gateway, operator = netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Operator
+	const table = netconf.Table
+	tables := []rpc.Group{{Position: 1, Role: table}, {Position: 2, Role: table}, {Position: 3, Role: table}}
 	return map[string][]rpc.Group{
+		"/permit/R": own(table), "/heads": tables, "/block": tables,
+
 		"/output/R/0":  {{Position: p + 1, Role: worker}},
 		"/reply/R/0":   {{Position: p - 1, Role: worker}},
 		"/board/R/0":   {{Position: 1, Role: worker}},
@@ -47,12 +51,12 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},
 		"/signature/R": {{Position: 1, Role: replica}},
 
-		"/config":  append(own(worker, gateway, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
+		"/config":  append(own(worker, gateway, table, operator), rpc.Group{Position: 1, Role: replica}, rpc.Group{Position: 2, Role: replica}, rpc.Group{Position: 3, Role: replica}),
 		"/publish": own(operator),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
 		"/epochshare/R": own(replica), "/expiry": own(gateway), "/exclusions/R/0": own(gateway), "/load": own(gateway),
-		"/poll": own(replica, worker, gateway, operator), "/stats": own(operator), "/leader": own(operator),
+		"/poll": own(replica, worker, gateway, table, operator), "/stats": own(operator), "/leader": own(operator),
 		"/status": own(operator),
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/roster/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),

@@ -156,6 +156,22 @@ func (c *conn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// Blocking makes the writes to a connection from Transport wait at the gate, where a long transfer
+// would overflow the queue. Call it before the first write. It returns any other connection as it is.
+func Blocking(c net.Conn) net.Conn {
+	if gated, ok := c.(*conn); ok {
+		return blockingConn{gated}
+	}
+	return c
+}
+
+type blockingConn struct{ *conn }
+
+func (c blockingConn) Write(data []byte) (int, error) {
+	c.queue.gate.wait(c.queue.ctx)
+	return c.Conn.Write(data)
+}
+
 func (c *conn) Close() error {
 	q := &c.queue
 	q.close()

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -219,8 +220,10 @@ func restrict(config *tls.Config, verifyChain func([]*x509.Certificate) error) *
 	restricted := config.Clone()
 	restricted.MinVersion = tls.VersionTLS13
 	restricted.SessionTicketsDisabled = true
-	// A P-521 key share would cost over ten times as much to answer.
-	restricted.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
+	// A P-521 key share would cost over ten times as much to answer. A caller may insist on the hybrid one.
+	if !slices.Equal(config.CurvePreferences, []tls.CurveID{tls.X25519MLKEM768}) {
+		restricted.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
+	}
 
 	verifyConnection := config.VerifyConnection
 	restricted.VerifyConnection = func(state tls.ConnectionState) error {

@@ -46,7 +46,7 @@ func ReadBlock(r io.Reader, network Hash, admit func(Head) error) (*Block, error
 	}
 
 	b := new(Block)
-	b.Head, b.signature, err = CutHead(start)
+	b.Head, b.signature, err = cutHead(start)
 	if err != nil {
 		return nil, err
 	}

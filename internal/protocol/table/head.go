@@ -66,8 +66,21 @@ func rowsOf(b []byte) (int, error) {
 	return rows, nil
 }
 
-// CutHead parses the head at the start of b, and returns the rest.
-func CutHead(b []byte) (h Head, rest []byte, err error) {
+// ParseHeads parses any number of heads, one after another.
+func ParseHeads(b []byte) (heads []Head, err error) {
+	for len(b) > 0 {
+		var h Head
+		h, b, err = cutHead(b)
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, h)
+	}
+	return heads, nil
+}
+
+// cutHead parses the head at the start of b, and returns the rest.
+func cutHead(b []byte) (h Head, rest []byte, err error) {
 	h.Rows, err = rowsOf(b)
 	if err != nil || len(b) < headSize(h.Rows) {
 		return Head{}, nil, errHead

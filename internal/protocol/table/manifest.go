@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 
 	// MaxManifestSize is the length of the longest manifest.
 	MaxManifestSize = 8 + 1 + MaxBlocks*entrySize
+	// MaxPermittedSize is that of a permit and a manifest.
+	MaxPermittedSize = len(Permit{}) + MaxManifestSize
 )
 
 var errManifest = errors.New("malformed manifest")
@@ -85,7 +89,19 @@ func (m Manifest) Permit(position ed25519.PrivateKey, network, server Hash) Perm
 	return Permit(ed25519.Sign(position, m.statement(network, server)))
 }
 
-// Permitted verifies a permit.
-func (m Manifest) Permitted(position ed25519.PublicKey, network, server Hash, p Permit) bool {
-	return ed25519.Verify(position, m.statement(network, server), p[:])
+// VerifyManifest parses a permit followed by a manifest. The manifest must be that of the issue, and the permit
+// the position's, for that server. Replicas need not keep a replaced key, so a later edition's counts too.
+func VerifyManifest(b []byte, n *netconf.Network, position int, server Hash, issue uint64) (Manifest, error) {
+	var permit Permit
+	m, err := ParseManifest(b[copy(permit[:], b):])
+	if err != nil {
+		return Manifest{}, err
+	}
+	signed := func(e *netconf.Edition) bool {
+		return ed25519.Verify([]byte(e.Positions[position-1].SigningKey), m.statement(n.ID, server), permit[:])
+	}
+	if m.Issue != issue || !slices.ContainsFunc(n.Since(issue), signed) {
+		return Manifest{}, errors.New("the position has not permitted this server to answer from that manifest")
+	}
+	return m, nil
 }

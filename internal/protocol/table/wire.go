@@ -18,8 +18,8 @@ const (
 
 	// MaxWrite is the most that a client may put in one TLS record. It keeps a server's buffers small.
 	MaxWrite = 2000
-	// MaxRequest is the longest body of a request, which is a share.
-	MaxRequest = MaxRows / 8
+	// MaxRequest is the longest body of a request, which is that for an upload.
+	MaxRequest = ed25519.SignatureSize + fixedHeadSize + MaxBlockRows/rowsPerBucket*2
 )
 
 // Secure returns a copy of either side's TLS configuration that allows only the table's protocol
@@ -103,18 +103,22 @@ func uploadStatement(network Hash, session tls.ConnectionState) ([]byte, error) 
 	return statement("upload", network, exported), err
 }
 
-// SignUpload returns the desk's key, and a signature that is good for one TLS session only.
-func SignUpload(identity ed25519.PrivateKey, network Hash, session tls.ConnectionState) ([]byte, error) {
+// SignUpload returns a request to upload: a signature that is good for one TLS session only, and the block's head.
+func SignUpload(identity ed25519.PrivateKey, head Head, network Hash, session tls.ConnectionState) ([]byte, error) {
 	message, err := uploadStatement(network, session)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat([]byte(identity.Public().(ed25519.PublicKey)), ed25519.Sign(identity, message)), nil
+	return slices.Concat(ed25519.Sign(identity, message), head.Encode()), nil
 }
 
-// VerifyUpload returns the desk that has made a request with SignUpload.
-func VerifyUpload(request []byte, network Hash, session tls.ConnectionState) (desk Desk, ok bool) {
-	signature := request[copy(desk[:], request):]
+// VerifyUpload returns the head in a request, if that head's desk has made the request.
+func VerifyUpload(request []byte, network Hash, session tls.ConnectionState) (Head, bool) {
+	var signature [ed25519.SignatureSize]byte
+	head, rest, err := cutHead(request[copy(signature[:], request):])
+	if err != nil || len(rest) > 0 {
+		return Head{}, false
+	}
 	message, err := uploadStatement(network, session)
-	return desk, err == nil && ed25519.Verify(desk[:], message, signature)
+	return head, err == nil && ed25519.Verify(head.Desk[:], message, signature[:])
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/protocol/table"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
 )
 
@@ -15,6 +16,7 @@ var (
 	replicas  = Caller{netconf.Replica, Own}
 	workers   = Caller{netconf.Worker, Own}
 	gateways  = Caller{netconf.Gateway, Own}
+	tables    = Caller{netconf.Table, Own}
 	operators = Caller{netconf.Operator, Own}
 )
 
@@ -74,7 +76,7 @@ const maxCommits = 2 << 20
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Poll       = define[None]("/poll", 0, 256+MaxBulletin*3/2+record.MaxEpochs*TicketKeySize*4/3+64, replicas, workers, gateways, operators)
+	Poll       = define[None]("/poll", 0, 256+MaxBulletin*3/2+record.MaxEpochs*TicketKeySize*4/3+64, replicas, workers, gateways, tables, operators)
 	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
 	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
 	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
@@ -92,7 +94,7 @@ var (
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
 	// position's renewed certificates in under 1.6 MB.
-	ConfigSync = define[None]("/config", 256, 5*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, operators)
+	ConfigSync = define[None]("/config", 256, 5*netconf.MaxFile, Caller{netconf.Replica, Any}, workers, gateways, tables, operators)
 	Publish    = define[None]("/publish", 5*netconf.MaxFile, 0, operators)
 
 	records = map[string]Endpoint[uint64]{
@@ -121,7 +123,16 @@ const (
 // Record returns the endpoint at which replicas serve one kind of ledger record.
 func Record[T any](kind record.Kind[T]) Endpoint[uint64] { return records[string(kind)] }
 
-// Served by both replicas and workers.
+// Permit is served by replicas, in package permits. Its round is an issue of the table of answers.
+var Permit = define[uint64]("/permit/{round}", sha256.Size+table.MaxManifestSize, table.MaxPermittedSize, tables)
+
+// Served by table servers, which copy desks' blocks from each other.
+var (
+	Heads = define[None]("/heads", 0, 32*table.MaxHeadsSize, Caller{netconf.Table, Any})
+	Block = define[None]("/block", sha256.Size, Varies, Caller{netconf.Table, Any})
+)
+
+// Served by replicas, workers and table servers.
 var (
 	Status = define[None]("/status", 0, 1<<20, operators)
 	Stats  = define[None]("/stats", 0, 4<<10, operators)

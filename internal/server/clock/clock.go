@@ -93,7 +93,7 @@ func (c *Clock) Latest() time.Time {
 // again. The machine may have been suspended, and Now be behind, or the jump may be wrong.
 func (c *Clock) Vote(caller netconf.Role) int64 {
 	latest := c.Latest()
-	if (caller == netconf.Worker || caller == netconf.Gateway) && c.Confirmed() && latest.Sub(c.Now()) <= tolerance {
+	if (caller == netconf.Worker || caller == netconf.Gateway || caller == netconf.Table) && c.Confirmed() && latest.Sub(c.Now()) <= tolerance {
 		return latest.UnixNano()
 	}
 	return 0

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 // Nothing is deleted to make room. Admission bounds every round, so a disk is sized for a flood that lasts for the
@@ -29,12 +30,16 @@ const (
 	blockSize = 4096
 	// defaultBoardMiB holds a calm day's boards several times over.
 	defaultBoardMiB = 2048
+	// tablesKept counts a table server's blocks of the last issue, the present one and the next.
+	tablesKept = 3
 
 	replyRowSize = len(onion.ID{}) + onion.ReplySize
 )
 
 // StoresRounds reports whether the node keeps replies or boards.
-func (n *Node) StoresRounds() bool { return n.ID.Position == 1 && n.ID.Role != netconf.Replica }
+func (n *Node) StoresRounds() bool {
+	return n.ID.Position == 1 && n.ID.Role != netconf.Replica && n.ID.Role != netconf.Table
+}
 
 // ExtraBoardRoom is the most bytes that a gateway uses for boards whose home is another gateway.
 func (n *Node) ExtraBoardRoom() int64 { return int64(cmp.Or(n.BoardMiB, defaultBoardMiB)) << 20 }
@@ -45,6 +50,9 @@ func (n *Node) DiskNeeded() int64 {
 	kept := int64(e.CommitsKept()) * n.keptPerRound(e, e.MaxUploads())
 	if n.ID.Role == netconf.Gateway {
 		kept += n.ExtraBoardRoom()
+	}
+	if n.ID.Role == netconf.Table {
+		kept += tablesKept * table.MaxRows * table.RowSize
 	}
 	return max(kept+n.DiskReserve(), reserveDivisor*n.fullUploadReserve(e))
 }

@@ -63,6 +63,16 @@ func Expiry(chain []*x509.Certificate) (first time.Time) {
 	return first
 }
 
+// A Table is a table server's part of a Report. Its manifest and its traffic show all of it.
+type Table struct {
+	Issue    uint64 `json:"issue"` // the present one
+	Served   bool   `json:"served"`
+	Blocks   int    `json:"blocks"`   // in the manifest, once it is served
+	Desks    int    `json:"desks"`    // that are listed
+	Answered uint64 `json:"answered"` // these two count reads, from its start
+	Refused  uint64 `json:"refused"`
+}
+
 // A Round is one node's part in a round.
 type Round struct {
 	Number    uint64             `json:"number"`
@@ -118,6 +128,8 @@ type Report struct {
 	Shed        float64 `json:"shed,omitempty"`
 	RefusedFull uint64  `json:"refused_full,omitempty"` // these two count from its start
 	Dropped     uint64  `json:"dropped,omitempty"`      // datagrams that the kernel had no room for
+
+	Table *Table `json:"table,omitempty"` // only table servers have it
 
 	Period float64 `json:"period_s"`
 	First  uint64  `json:"first_round"` // open when it started

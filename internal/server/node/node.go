@@ -1,4 +1,4 @@
-// Package node connects a replica, a worker or a gateway to the operating system: its
+// Package node connects a replica, a worker, a gateway or a table server to the operating system: its
 // sockets, its data folder, the clock and the source of randomness. It contains no protocol
 // logic, so the simulator can replace it and still run the same servers. A node turns off
 // core dumps before it starts.
@@ -39,7 +39,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
-// A server holds what all three roles need.
+// A server holds what all the roles need.
 type server struct {
 	cfg      *config.Node
 	listener net.Listener
@@ -52,6 +52,7 @@ type server struct {
 
 var roles = map[netconf.Role]func(server, context.Context) error{
 	netconf.Replica: server.runReplica, netconf.Worker: server.runWorker, netconf.Gateway: server.runGateway,
+	netconf.Table: server.runTable,
 }
 
 // errSetBack ends a worker or a gateway whose position's time has gone back. What it has in memory says that

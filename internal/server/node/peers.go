@@ -12,6 +12,9 @@ import (
 // the nodes of editions that have not begun yet, and leaves out those that a stale node may not dial.
 func peersOf(cfg *config.Node) []netconf.ID {
 	self := cfg.ID
+	if self.Role == netconf.Table { // it has no part in rounds
+		return cfg.Net.All(self.Position, netconf.Replica)
+	}
 	peers := slices.Concat(cfg.Net.All(self.Position, netconf.Replica), cfg.Net.All(self.Position, netconf.Worker))
 	for position := 1; position <= onion.Positions; position++ {
 		if position != self.Position && self.Role != netconf.Gateway {

@@ -31,6 +31,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/ledger"
+	"github.com/harborline/deaddrop/internal/server/permits"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -104,6 +105,7 @@ func New(cfg Config) *Replica {
 	r.Recorder.SetServer(r.clock.Now, func(report *health.Report) { report.Majority = r.Ledger.Healthy() })
 
 	api.Poll.Serve(r.Mux, r.servePoll)
+	api.Permit.Serve(r.Mux, permits.Signer{Net: r.Net, Ledger: r.Ledger, Signing: r.Signing, Now: r.clock.Now}.Serve)
 	r.serve(api.Offer, r.serveOffer)
 	r.serve(api.Signature, r.serveSignature)
 	r.serve(api.Secret, r.secrets.serveSecret)

@@ -206,7 +206,7 @@ func organisation(node *config.Node, position int) int {
 func serverAddresses(node *config.Node) []listedAddress {
 	var listed []listedAddress
 	for i, position := range node.Net.Newest().Positions {
-		for _, server := range slices.Concat(position.Replicas, position.Workers, position.Gateways) {
+		for _, server := range slices.Concat(position.Replicas, position.Workers, position.Gateways, position.Tables) {
 			listed = append(listed, listedAddress{organisation(node, i+1), server.Address})
 		}
 	}

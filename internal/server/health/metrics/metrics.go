@@ -65,11 +65,19 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if r.DiskHeadroom != nil {
 		send(gauge, "disk_headroom_ratio", *r.DiskHeadroom, "Free space on the data folder's disk, divided by the reserve that the node needs. At most 10.")
 	}
-	if r.Node.Position == 1 && r.Node.Role != netconf.Replica {
+	if r.Node.Position == 1 && r.Node.Role != netconf.Replica && r.Node.Role != netconf.Table {
 		send(gauge, "disk_full", boolValue(r.DiskFull), "1 if the node's disk has too little room for more uploads.")
 	}
 	for moment, seconds := range latest(r) {
 		send(gauge, "moment_seconds", seconds, "When each event happened in the last round, measured from its deadline, to 0.1 s.", "moment", string(moment))
+	}
+	if t := r.Table; t != nil {
+		send(gauge, "table_served", boolValue(t.Served), "1 if the table server has the present issue's manifest and all of its blocks.")
+		send(gauge, "table_blocks", float64(t.Blocks), "The desks that have a block in the issue that is served.")
+		send(gauge, "table_desks", float64(t.Desks), "The desks that are listed for the present issue.")
+		const help = "Clients' reads of the table. One is refused if its issue is not served, or if it waits too long."
+		send(counter, "table_reads_total", float64(t.Answered), help, "outcome", "answered")
+		send(counter, "table_reads_total", float64(t.Refused), help, "outcome", "refused")
 	}
 	switch r.Node.Role {
 	case netconf.Replica:

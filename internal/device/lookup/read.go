@@ -1,0 +1,159 @@
+package lookup
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/table"
+)
+
+// servers names one of each position.
+type servers [table.Servers]netconf.ID
+
+// Read makes one attempt now. A messenger must use only Run, or its reads would show what it expects.
+func (c *Client) Read(ctx context.Context, choose Choose) Result {
+	return c.read(ctx, choose, new(servers))
+}
+
+// read makes one attempt. It tries the used servers last, and replaces them with those that it reaches.
+func (c *Client) read(ctx context.Context, choose Choose, used *servers) Result {
+	times := table.TimetableOf(c.cfg.Net)
+	a := attempt{Client: c, issue: times.IssueAt(c.cfg.Now())}
+	connected, hangUp := context.WithTimeout(ctx, times.ReadTimeout())
+	defer hangUp()
+
+	if err := a.connect(connected, used); err != nil {
+		return Result{Err: err}
+	}
+	heads, err := a.commonHeads()
+	if err != nil {
+		return Result{Err: err}
+	}
+	if len(heads) == 0 {
+		return Result{Issue: a.issue}
+	}
+
+	c.cfg.AwaitQuiet(ctx)
+	target, id := pick(heads, choose)
+	answers, err := a.ask(table.Split(a.manifests, target))
+	hangUp()
+	if err != nil {
+		return Result{Err: err}
+	}
+
+	c.cfg.AwaitQuiet(ctx)
+	cell, err := heads[target.Block].Check(target.Index, table.Combine(answers))
+	switch {
+	case err != nil:
+		return Result{Err: err}
+	case id == nil:
+		return Result{Issue: a.issue, Heads: heads}
+	}
+	return Result{Issue: a.issue, Heads: heads, ID: id, Head: heads[target.Block], Cell: cell}
+}
+
+// pick returns the chosen conversation's row and ID, or else a random row and nil.
+func pick(heads []table.Head, choose Choose) (table.Target, []byte) {
+	anyBlock, _ := crand.Int(crand.Reader, big.NewInt(int64(len(heads))))
+	anyID := []byte(crand.Text())
+
+	block, id := choose(heads)
+	if block < 0 {
+		block = int(anyBlock.Int64())
+		return table.Target{Block: block, Index: heads[block].Index(anyID)}, nil
+	}
+	return table.Target{Block: block, Index: heads[block].Index(id)}, id
+}
+
+// An attempt is the public part of one try at reading.
+type attempt struct {
+	*Client
+	issue     uint64
+	links     [table.Servers]*link
+	manifests [table.Servers]table.Manifest
+}
+
+// connect gets the issue's manifest from a server of each position. The links last until ctx ends.
+func (a *attempt) connect(ctx context.Context, used *servers) error {
+	n := a.cfg.Net
+	if n.Expired(a.round()) {
+		return errExpired
+	}
+	greet := func(l *link) error {
+		answer, err := l.call(table.KindManifest, binary.BigEndian.AppendUint64(nil, a.issue), table.MaxPermittedSize)
+		if err != nil {
+			return err
+		}
+		key := table.Hash(netconf.KeyHash(l.ConnectionState().PeerCertificates[0]))
+		l.manifest, err = table.VerifyManifest(answer, n, l.id.Position, key, a.issue)
+		return err
+	}
+
+	var g errgroup.Group
+	for p := range a.links {
+		order := a.order(a.reads, p+1, used[p])
+		g.Go(func() error {
+			l, err := a.first(ctx, order, greet)
+			if err != nil {
+				return fmt.Errorf("reach a table server of position %d: %w", p+1, err)
+			}
+			used[p] = l.id
+			a.links[p] = l
+			a.manifests[p] = l.manifest
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// commonHeads returns the heads of table.Common's blocks, in that order.
+func (a *attempt) commonHeads() ([]table.Head, error) {
+	common := table.Common(a.manifests)
+	if len(common) == 0 {
+		return nil, nil
+	}
+	l := a.links[a.reads.IntN(table.Servers)]
+	answer, err := l.call(table.KindHeads, nil, table.MaxHeadsSize)
+	if err != nil {
+		return nil, fmt.Errorf("get the table's heads from %v: %w", l.id, err)
+	}
+	all, err := table.ParseHeads(answer)
+	matches := func(h table.Head, e table.Entry) bool { return h.Entry() == e }
+	if err != nil || !slices.EqualFunc(all, l.manifest.Blocks, matches) {
+		return nil, fmt.Errorf("the heads from %v are not those of its manifest", l.id)
+	}
+
+	heads := make([]table.Head, len(common))
+	for i, e := range common {
+		heads[i] = all[slices.Index(l.manifest.Blocks, e)]
+	}
+	return heads, nil
+}
+
+// ask sends the shares and waits for every answer.
+func (a *attempt) ask(shares [table.Servers]table.Share) (answers [table.Servers]*table.Row, err error) {
+	var g errgroup.Group
+	for p, l := range a.links {
+		g.Go(func() error {
+			answer, err := l.call(table.KindShare, shares[p], table.RowSize)
+			if err == nil && len(answer) != table.RowSize {
+				err = errors.New("its answer is too short")
+			}
+			if err != nil {
+				return fmt.Errorf("read the table at %v: %w", l.id, err)
+			}
+			answers[p] = (*table.Row)(answer)
+			return nil
+		})
+	}
+	err = g.Wait()
+	return answers, err
+}

@@ -1,0 +1,121 @@
+package table
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/table"
+)
+
+// maxHello is over twice the length of a hello with a hybrid key share.
+const maxHello = 4 << 10
+
+// Accept serves the clients that come to a listener, until ctx ends or the result is closed. A client is
+// whoever names the table's protocol in its first TLS record. The result has all other connections, for rpc.Serve.
+func (s *Server) Accept(ctx context.Context, l net.Listener) net.Listener {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { l.Close() })
+	others := &handover{Listener: l, conns: make(chan net.Conn), closed: ctx.Done(), cancel: cancel}
+	go func() {
+		for ctx.Err() == nil {
+			raw, err := l.Accept()
+			if err != nil {
+				sleep.For(ctx, 100*time.Millisecond)
+				continue
+			}
+			c := &conn{Conn: raw}
+			c.ctx, c.cancel = context.WithCancel(ctx)
+			c.slot = s.slots.Add(c)
+			go s.route(c, others.conns)
+		}
+	}()
+	return others
+}
+
+func (s *Server) route(c *conn, others chan<- net.Conn) {
+	hangUp := func() { c.slot.Close() }
+	context.AfterFunc(c.ctx, hangUp)
+	c.timer = time.AfterFunc(table.TimetableOf(s.Net).ReadTimeout(), hangUp)
+	defer c.timer.Stop()
+
+	switch err := c.peek(); {
+	case err != nil:
+		hangUp()
+	case bytes.Contains(c.unread, []byte(table.ALPNPrefix)):
+		s.serveClient(c)
+		hangUp()
+	case c.slot.Release():
+		select {
+		case others <- c:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+// A conn is an accepted connection, below TLS.
+type conn struct {
+	net.Conn
+	ctx    context.Context // ends when it is closed, as when it loses its slot
+	cancel context.CancelFunc
+	slot   *connlimit.Pending
+	timer  *time.Timer // closes it
+	unread []byte
+}
+
+// peek reads the first TLS record into unread.
+func (c *conn) peek() error {
+	header := make([]byte, 5)
+	if _, err := io.ReadFull(c.Conn, header); err != nil {
+		return err
+	}
+	length := binary.BigEndian.Uint16(header[3:])
+	if length > maxHello {
+		return errors.New("not a TLS hello")
+	}
+	c.unread = append(header, make([]byte, length)...)
+	_, err := io.ReadFull(c.Conn, c.unread[len(header):])
+	return err
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(b)
+	}
+	n := copy(b, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *conn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
+
+// A handover is a listener for the connections that are not clients'.
+type handover struct {
+	net.Listener
+	conns  chan net.Conn
+	closed <-chan struct{}
+	cancel context.CancelFunc
+}
+
+func (h *handover) Accept() (net.Conn, error) {
+	select {
+	case c := <-h.conns:
+		return c, nil
+	case <-h.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handover) Close() error {
+	h.cancel()
+	return h.Listener.Close()
+}
