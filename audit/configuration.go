@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
@@ -40,6 +41,12 @@ type position struct {
 	Shards                   int
 	IssuersFrom              int `toml:"issuers_from"`
 	Replica, Worker, Gateway []place
+	Table                    []place
+}
+
+type listedDesk struct {
+	Key  base64Bytes
+	Rows int
 }
 
 func (p position) root() *x509.Certificate { return must(x509.ParseCertificate(p.CA)) }
@@ -52,6 +59,8 @@ type description struct {
 	WrittenRetention               any           `toml:"retention"`
 	WrittenPeriod                  any           `toml:"period"`
 	Edition, From, Noise, Capacity int
+	TableRounds                    int `toml:"table_rounds"`
+	Desk                           []listedDesk
 	Signatures                     []base64Bytes
 	Position                       []position
 	Earlier                        []*description
@@ -67,32 +76,55 @@ func (d *description) id() []byte {
 
 func (d *description) canonical() []byte {
 	b := join([]byte("deaddrop edition v2"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity), u64(int(d.Expires.UnixNano())))
-	var zones, extensions []byte
-	named := false
+	var zones, tableServers []byte
+	var named, hasTable bool
 	for _, p := range d.Position {
 		b = join(b, str(p.SigningKey), u64(p.Shards))
 		for _, list := range [][]place{p.Replica, p.Worker, p.Gateway} {
-			b = join(b, u64(len(list)))
-			for _, n := range list {
-				b = join(b, str([]byte(n.Address)), str([]byte(n.Ledger)), u64(map[bool]int{true: 1}[n.Drained]))
-				zones = append(zones, str([]byte(n.Zone))...)
-				named = named || n.Zone != ""
-			}
+			b = join(b, encodeNodes(list))
+			zones = join(zones, encodeZones(list))
+			named = named || slices.ContainsFunc(list, func(n place) bool { return n.Zone != "" })
 		}
+		tableServers = join(tableServers, encodeNodes(p.Table), encodeZones(p.Table))
+		hasTable = hasTable || len(p.Table) > 0
+	}
+	desks := u64(len(d.Desk))
+	for _, desk := range d.Desk {
+		desks = join(desks, str(desk.Key), u64(desk.Rows))
 	}
 
-	if d.Retention != 0 {
-		extensions = join(str([]byte("retention")), str(u64(int(d.Retention))))
+	var extensions []byte
+	extension := func(name string, present bool, value []byte) {
+		if present {
+			extensions = join(extensions, str([]byte(name)), str(value))
+		}
 	}
-	if named {
-		extensions = join(extensions, str([]byte("zones")), str(zones))
-	}
+	extension("desks", len(d.Desk) > 0, desks)
+	extension("retention", d.Retention != 0, u64(int(d.Retention)))
+	extension("table_rounds", d.TableRounds != 0, u64(d.TableRounds))
+	extension("table_servers", hasTable, tableServers)
+	extension("zones", named, zones)
 	if len(extensions) > 0 || slices.ContainsFunc(d.Position, func(p position) bool { return p.IssuersFrom != 0 }) {
 		for _, p := range d.Position {
 			b = join(b, u64(p.IssuersFrom))
 		}
 	}
 	return join(b, extensions)
+}
+
+func encodeNodes(list []place) []byte {
+	b := u64(len(list))
+	for _, n := range list {
+		b = append(b, join(str([]byte(n.Address)), str([]byte(n.Ledger)), u64(map[bool]int{true: 1}[n.Drained]))...)
+	}
+	return b
+}
+
+func encodeZones(list []place) (b []byte) {
+	for _, n := range list {
+		b = append(b, str([]byte(n.Zone))...)
+	}
+	return b
 }
 
 // editions lists them oldest first.
@@ -158,7 +190,7 @@ func parseUnverified(file []byte) (*description, error) {
 		e.Retention = readDuration(e.WrittenRetention)
 		size += len(e.canonical())
 		switch {
-		case !e.withinLimits() || !e.keysAreSound():
+		case !e.withinLimits() || !e.keysAreSound() || !e.tableIsSound():
 			return nil, errors.New("an edition breaks a limit")
 		case e != d && len(e.Signatures)+len(e.Earlier) > 0, i > 0 && !e.follows(all[i-1]):
 			return nil, errors.New("the editions do not belong together")
@@ -191,12 +223,12 @@ func (d *description) withinLimits() bool {
 
 func (p position) withinLimits(first bool) bool {
 	ok := within(p.Shards, 1, 512) && (len(p.Replica) == 3 || len(p.Replica) == 5) && serving(p.Replica) == len(p.Replica) &&
-		serving(p.Worker) >= 2 && max(len(p.Worker), len(p.Gateway)) <= 10_000 &&
+		serving(p.Worker) >= 2 && max(len(p.Worker), len(p.Gateway), len(p.Table)) <= 10_000 &&
 		((first && serving(p.Gateway) > 0) || (!first && len(p.Gateway) == 0))
 	for _, n := range p.Replica {
 		ok = ok && hostPort(n.Address) && hostPort(n.Ledger)
 	}
-	for _, n := range slices.Concat(p.Worker, p.Gateway) {
+	for _, n := range slices.Concat(p.Worker, p.Gateway, p.Table) {
 		ok = ok && (n == place{} || (hostPort(n.Address) && n.Ledger == ""))
 	}
 	return ok
@@ -215,14 +247,44 @@ func (d *description) keysAreSound() bool {
 		}
 		rootKey, _ := root.PublicKey.(ed25519.PublicKey)
 		for _, key := range [][]byte{rootKey, p.SigningKey} {
-			point, err := new(edwards25519.Point).SetBytes(key)
-			if err != nil || !bytes.Equal(point.Bytes(), key) || !primeOrder(point.BytesMontgomery()) {
+			if !soundKey(key) {
 				return false
 			}
 			keys[string(key)] = true
 		}
 	}
 	return len(keys) == 6
+}
+
+func soundKey(key []byte) bool {
+	point, err := new(edwards25519.Point).SetBytes(key)
+	return err == nil && bytes.Equal(point.Bytes(), key) && primeOrder(point.BytesMontgomery())
+}
+
+func (d *description) tableIsSound() bool {
+	ok := (d.TableRounds == 0 || within(d.TableRounds, 4, 2880)) && len(d.Desk) <= 32
+	served := 0
+	for _, p := range d.Position {
+		zones := map[string]bool{}
+		for i, n := range p.Table {
+			if n.Address != "" && !n.Drained {
+				zones[cmp.Or(n.Zone, fmt.Sprint("node ", i))] = true
+			}
+		}
+		if len(zones) > 0 {
+			served++
+			ok = ok && len(zones) >= 2 && serving(p.Table) <= 64
+		}
+	}
+
+	rows := 0
+	keys := map[string]bool{}
+	for _, desk := range d.Desk {
+		ok = ok && soundKey(desk.Key) && within(desk.Rows, 256, 4096) && desk.Rows%256 == 0
+		rows += desk.Rows
+		keys[string(desk.Key)] = true
+	}
+	return ok && rows <= 16384 && len(keys) == len(d.Desk) && (served == 3 || served+len(d.Desk) == 0)
 }
 
 // parseEach reads configurations, one on each line in hex. For each it writes a line with the

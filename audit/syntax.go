@@ -25,10 +25,10 @@ const (
 
 var (
 	lineForm = regexp.MustCompile(`^` + space + `(` + strings.Join([]string{
-		`\[\[(earlier|(earlier\.)?position(\.(replica|worker|gateway))?)\]\]`,
-		`(name|ca|signing_key|address|ledger)` + equals + aString,
+		`\[\[(earlier|(earlier\.)?(desk|position(\.(replica|worker|gateway|table))?))\]\]`,
+		`(name|ca|key|signing_key|address|ledger)` + equals + aString,
 		`zone` + equals + `"([0-9A-Za-z][0-9A-Za-z._-]{0,62})?"`,
-		`(period|retention|edition|from|noise|capacity|shards|issuers_from)` + equals + anInteger,
+		`(period|retention|edition|from|noise|capacity|shards|issuers_from|table_rounds|rows)` + equals + anInteger,
 		`(period|retention)` + equals + `"(` + aTerm + `)+"`,
 		`(genesis|expires)` + equals + aTime,
 		`drained` + equals + `(true|false)`,

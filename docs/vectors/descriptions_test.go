@@ -168,6 +168,23 @@ func valueCases(n *netconf.Network, f *nt.Founders) (cases []vector) {
 	retention(false, "a retention of less than a period", n.Period-1)
 	retention(false, "a retention of over 24 hours", 24*time.Hour+1)
 
+	deskKey, _ := nt.DeskKey(0)
+	table := func(valid bool, what string, changes ...func(*D)) {
+		add(valid, what, func(d *D, _ *nt.Founders) {
+			for _, change := range changes {
+				change(d)
+			}
+		})
+	}
+	table(true, "table servers alone", nt.Tables(2, 0))
+	table(true, "a table with a desk", nt.Tables(2, 4), nt.Listed(deskKey, 4096))
+	table(false, "a desk without table servers", nt.Listed(deskKey, 256))
+	table(false, "a desk that is listed twice", nt.Tables(2, 4), nt.Listed(deskKey, 256), nt.Listed(deskKey, 512))
+	table(false, "a desk with 257 rows", nt.Tables(2, 4), nt.Listed(deskKey, 257))
+	table(false, "an issue of 3 rounds", nt.Tables(2, 3))
+	table(false, "table servers in one zone", nt.Tables(2, 4), func(d *D) { d.Positions[1].Tables[1].Zone = "a" })
+	table(false, "table servers in two positions", nt.Tables(2, 4), func(d *D) { d.Positions[2].Tables = nil })
+
 	return slices.Concat(cases, signatureCases(n, f), extensionCases(n, f))
 }
 
