@@ -38,6 +38,7 @@ type Layout struct {
 	majority       int
 	workers        int // before any failed
 	gatewaysNeeded int
+	hasTable       bool
 }
 
 // Of returns the layout of a position in which nothing has failed.
@@ -53,7 +54,9 @@ func Of(position int, p netconf.Position) Layout {
 	add(netconf.Replica, p.Replicas)
 	add(netconf.Worker, p.Workers)
 	add(netconf.Gateway, p.Gateways)
+	add(netconf.Table, p.Tables)
 	l.workers = l.Count(netconf.Worker)
+	l.hasTable = l.Count(netconf.Table) > 0
 	return l
 }
 
@@ -105,6 +108,7 @@ const (
 	NoSecondZone Lack = "workers in fewer than two zones"   // of position 1, which stores everything twice
 	NoGateway    Lack = "no gateway"
 	NoCapacity   Lack = "gateways whose quotas add up to less than the capacity"
+	NoTable      Lack = "no table server" // rounds go on, but no waiting answer can be read
 )
 
 // StopsRounds reports whether no round at all can run.
@@ -112,7 +116,7 @@ func (l Lack) StopsRounds() bool {
 	return l == NoMajority || l == NoWorker || l == NoSecondZone || l == NoGateway
 }
 
-// Lacks returns nothing if the nodes can run rounds at the full capacity.
+// Lacks returns nothing if the nodes can run rounds at the full capacity, and serve any table.
 func (l Layout) Lacks() (lacks []Lack) {
 	if l.Count(netconf.Replica) < l.majority {
 		lacks = append(lacks, NoMajority)
@@ -121,6 +125,9 @@ func (l Layout) Lacks() (lacks []Lack) {
 		lacks = append(lacks, NoWorker)
 	} else if 3*workers < l.workers {
 		lacks = append(lacks, FewWorkers)
+	}
+	if l.hasTable && l.Count(netconf.Table) == 0 {
+		lacks = append(lacks, NoTable)
 	}
 	if l.position > 1 {
 		return lacks

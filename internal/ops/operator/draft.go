@@ -20,10 +20,14 @@ type Terms struct {
 
 	Noise, Capacity int
 	Retention       time.Duration
+	TableRounds     int
 	Begin           time.Time // when its first round opens
 	From            uint64    // in a later edition, that round itself
 	Expires         time.Time // if zero, a year from now, in a later edition too
 	Edition         int       // if zero, the first number that this operator has not signed
+
+	// Desks are listed, or get another number of rows. One with no rows is removed.
+	Desks []netconf.Desk
 }
 
 // Draft is an unsigned configuration: the next edition, or the first if none is
@@ -47,6 +51,13 @@ func (o *Operator) Draft(t Terms, parts []Part, now time.Time) (d netconf.Config
 	d.Retention = cmp.Or(t.Retention, d.Retention)
 	if d.Retention == netconf.DefaultRetention {
 		d.Retention = 0
+	}
+	d.TableRounds = cmp.Or(t.TableRounds, d.TableRounds)
+	if d.TableRounds == netconf.DefaultTableRounds {
+		d.TableRounds = 0
+	}
+	if err := changeDesks(&d, t.Desks); err != nil {
+		return d, err
 	}
 	d.Expires = t.Expires.UTC()
 	if t.Expires.IsZero() {

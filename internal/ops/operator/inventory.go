@@ -155,7 +155,7 @@ func (o *Operator) checkEntries(inv Inventory) (ids []netconf.ID, err error) {
 		id, err := netconf.ParseID(fmt.Sprint(name, ".p", o.Position))
 		switch {
 		case err != nil || id.Role == netconf.Operator:
-			return nil, fmt.Errorf("%+.40q is not a node's name; use names such as replica0, worker0 and gateway0", name)
+			return nil, fmt.Errorf("%+.40q is not a node's name; use names such as replica0, worker0, gateway0 and table0", name)
 		case id.Role == netconf.Gateway && o.Position != 1:
 			return nil, fmt.Errorf("position %d has no gateways; delete %s", o.Position, name)
 		case (id.Role == netconf.Replica) != (e.Ledger != ""):

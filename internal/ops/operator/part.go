@@ -49,14 +49,16 @@ func (o *Operator) WritePart(now time.Time) (changes []string, err error) {
 	return changes, o.write(PartFile(o.Position), append([]byte(head), netconf.MarshalPart(p.Number, p.Position)...))
 }
 
-var roles = []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway}
+var roles = []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Table}
 
 func (p *Part) list(role netconf.Role) *[]netconf.Node {
-	return map[netconf.Role]*[]netconf.Node{netconf.Replica: &p.Replicas, netconf.Worker: &p.Workers, netconf.Gateway: &p.Gateways}[role]
+	return map[netconf.Role]*[]netconf.Node{
+		netconf.Replica: &p.Replicas, netconf.Worker: &p.Workers, netconf.Gateway: &p.Gateways, netconf.Table: &p.Tables,
+	}[role]
 }
 
 func addresses(p netconf.Position) (all []string) {
-	for _, n := range slices.Concat(p.Replicas, p.Workers, p.Gateways) {
+	for _, n := range slices.Concat(p.Replicas, p.Workers, p.Gateways, p.Tables) {
 		all = append(all, n.Address, n.Ledger)
 	}
 	return slices.DeleteFunc(all, func(a string) bool { return a == "" })

@@ -86,7 +86,7 @@ func positionFacts(d netconf.Configuration) (facts []Fact) {
 	for i, p := range d.Positions {
 		facts = append(facts, partFacts(i+1, p)...)
 	}
-	return facts
+	return append(facts, tableFacts(d)...)
 }
 
 func keyFingerprint(key []byte) string { return netconf.Fingerprint(sha256.Sum256(key)) }

@@ -83,6 +83,7 @@ func remedy(lack layout.Lack, replicas int) string {
 		layout.FewWorkers:   "put at most two thirds of the workers in each zone",
 		layout.NoSecondZone: "put workers in at least three zones, because uploads and replies are stored in two",
 		layout.NoGateway:    "put a gateway in another zone",
+		layout.NoTable:      "put a table server in another zone",
 		layout.NoCapacity:   "put at most two thirds of the gateways in each zone",
 	}[lack]
 }
@@ -95,7 +96,7 @@ func zoneFacts(position int, p netconf.Position) (facts []Fact) {
 		var clauses []string
 		for _, role := range roles {
 			if total := all.Count(role); total > 0 {
-				clauses = append(clauses, fmt.Sprintf("%d of %d %ss", total-left.Count(role), total, role))
+				clauses = append(clauses, fmt.Sprintf("%d of %d %s", total-left.Count(role), total, role.Plural()))
 			}
 		}
 		for _, lack := range left.Lacks() {

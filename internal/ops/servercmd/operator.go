@@ -135,11 +135,13 @@ type operatorInitCommand struct {
 func (operatorInitCommand) Help() string {
 	return examples("Run it once, on a machine that runs no node. The root key can never be replaced, so keep a second copy offline. "+
 		"Give a position five replicas, each on its own machine, and a worker on each machine. "+
+		"For answers that wait for their readers, every position also needs two or more table servers. "+
 		"If the machines are in three or more racks or zones, give every node its machine's zone, and the position survives the loss of one. An inventory looks like this:\n\n"+
 		"\tdata = \"/var/lib/deaddrop\"\n\t[nodes]\n"+
 		"\treplica0 = { address = \"a1.example.org:7000\", ledger = \"a1.example.org:7001\", zone = \"north\" }\n"+
 		"\tworker0 = { address = \"a1.example.org:7002\", metrics = \"10.0.0.1:9101\", zone = \"north\" }\n"+
-		"\tgateway0 = { address = \"a1.example.org:443\", zone = \"north\" }",
+		"\tgateway0 = { address = \"a1.example.org:443\", zone = \"north\" }\n"+
+		"\ttable0 = { address = \"a4.example.org:443\", zone = \"north\" }",
 		"init office --inventory inventory.toml --position 1 --floor 300000 --root /media/usb/root.pem")
 }
 

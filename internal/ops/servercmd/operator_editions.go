@@ -37,6 +37,9 @@ type operatorDraftCommand struct {
 	Retention time.Duration `placeholder:"TIME" help:"How long replies and boards are kept, from one period to 24h. A first edition's default is 24h."`
 	Expires   timeFlag      `placeholder:"WHEN" help:"When clients stop trusting it, at most two years from now. The default is a year from now."`
 	Edition   int           `placeholder:"N" help:"Its number, if a signer has used up the next one."`
+
+	Desk        []string `placeholder:"KEY:ROWS" sep:"none" help:"List a desk, or change its rows. deaddrop listing prints this value. With 0 rows, the desk is removed."`
+	TableRounds int      `placeholder:"N" help:"How many rounds an issue of the table lasts. The default is 120. It is fixed once there are table servers."`
 	folderFlags
 }
 
@@ -44,7 +47,8 @@ func (operatorDraftCommand) Help() string {
 	return examples("Any operator may draft. Leave all three enough time to sign: a draft that is not published before it begins is void. "+
 		"What a later edition does not mention stays as it is, except for its expiry date.",
 		"draft edition1.toml --part position2.part.toml --part position3.part.toml --name Harborline --period 30s --noise 300000 --capacity 3000000 --begin 168h",
-		"draft edition2.toml --noise 400000 --from 90000")
+		"draft edition2.toml --noise 400000 --from 90000",
+		"draft edition3.toml --desk $(cat gazette.listing) --begin 72h")
 }
 
 func (c operatorDraftCommand) Run(ctx context.Context) error {
@@ -57,9 +61,14 @@ func (c operatorDraftCommand) Run(ctx context.Context) error {
 			}
 			parts = append(parts, part)
 		}
+		desks, err := netconf.ParseDesks(c.Desk...)
+		if err != nil {
+			return cli.Answer{}, err
+		}
 		terms := operator.Terms{
 			Name: c.Name, Period: c.Period, Noise: c.Noise, Capacity: c.Capacity, Retention: c.Retention,
 			Begin: c.Begin.Time, From: c.From, Expires: c.Expires.Time, Edition: c.Edition,
+			TableRounds: c.TableRounds, Desks: desks,
 		}
 		d, err := o.Draft(terms, parts, time.Now())
 		if err == nil {

@@ -113,7 +113,7 @@ func (v View) printNodes(p *screen) {
 		width = max(width, len(n.place()))
 	}
 	p.line("%s", p.styled("heading", fmt.Sprintf("%-11s %-8s %-*s  %-7s  %s", "NODE", "STATE", width, "ADDRESS", "EDITION", "CERT"), 0))
-	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Table} {
 		var total, printed int
 		rest := map[string]int{} // the nodes that get no line of their own, by state
 		for _, n := range v.Nodes {

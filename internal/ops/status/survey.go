@@ -40,7 +40,7 @@ func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []su
 	ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var ids []netconf.ID
-	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Table} {
 		ids = append(ids, operator.Net.All(operator.ID.Position, role)...)
 	}
 	return survey.Nodes(ctx, operator, client, ids)

@@ -104,7 +104,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	var opens []uint64
 	first := uint64(math.MaxUint64)
 	for _, a := range answers {
-		if a.Err != nil || a.ID.Role == netconf.Gateway {
+		if a.Err != nil || a.ID.Role == netconf.Gateway || a.ID.Role == netconf.Table {
 			continue
 		}
 		opens = append(opens, a.Report.Open)

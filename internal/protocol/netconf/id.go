@@ -23,6 +23,14 @@ const (
 	Operator Role = "operator"
 )
 
+// Plural names several nodes of the role.
+func (r Role) Plural() string {
+	if r == Table {
+		return "table servers"
+	}
+	return string(r) + "s"
+}
+
 // An ID names a node: its position from 1, and its index from 0 in that
 // position's list for its role.
 type ID struct {

@@ -6,9 +6,12 @@ package netconf
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 )
 
 // These are the limits of an edition's table.
@@ -32,6 +35,29 @@ const (
 type Desk struct {
 	Key  Bytes // the Ed25519 identity key on the desk's cards
 	Rows int
+}
+
+// String returns the desk's listing, which a newsroom sends to the operators: its key in
+// hexadecimal, a colon, and its rows.
+func (desk Desk) String() string { return fmt.Sprintf("%x:%d", desk.Key, desk.Rows) }
+
+var listingForm = regexp.MustCompile(`^([0-9a-fA-F]{64}):([0-9]{1,9})$`)
+
+// ParseDesks reverses Desk.String. It also accepts 0 rows, which asks for a desk's removal.
+func ParseDesks(listings ...string) (desks []Desk, err error) {
+	for _, listing := range listings {
+		m := listingForm.FindStringSubmatch(listing)
+		if m == nil {
+			return nil, fmt.Errorf("%+.80q is not a desk's listing; give the line that deaddrop listing prints, which is KEY:ROWS", listing)
+		}
+		key, _ := hex.DecodeString(m[1]) // the pattern has checked both parts
+		rows, _ := strconv.Atoi(m[2])
+		if err := (Desk{key, cmp.Or(rows, RowStep)}).Check(); err != nil {
+			return nil, fmt.Errorf("listing %s: %w", listing, err)
+		}
+		desks = append(desks, Desk{key, rows})
+	}
+	return desks, nil
 }
 
 // HasTable reports whether the edition has table servers. Either every position has them, or none.

@@ -1,7 +1,9 @@
 package netconf_test
 
 import (
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,4 +106,20 @@ func TestAnIssuesLengthIsChosenWithTheFirstTableServers(t *testing.T) {
 	second := first.Next(200, n.Genesis)
 	second.TableRounds = 16
 	wantError(t, second.Follows(first, n.Genesis), "changes table_rounds")
+}
+
+func TestAListingIsReadOrRefused(t *testing.T) {
+	desk := withTable().Desks[0]
+	if read := nt.Must(netconf.ParseDesks(desk.String())); !reflect.DeepEqual(read[0], desk) {
+		t.Errorf("%v was read as %v", desk, read)
+	}
+	for listing, want := range map[string]string{
+		"":                               "is not a desk's listing",
+		desk.String()[1:]:                "is not a desk's listing",
+		desk.String() + "1":              "multiple of 256",
+		strings.Repeat("0", 64) + ":256": "not an Ed25519",
+	} {
+		_, err := netconf.ParseDesks(listing)
+		wantError(t, err, want)
+	}
 }
