@@ -73,16 +73,22 @@ func (c *Cluster) Publish(ctx context.Context, terms operator.Terms) (from uint6
 	if err != nil {
 		return 0, err
 	}
-	n, err := c.Operators[len(c.Operators)-1].Publish(ctx, d, now)
+	if _, err := c.Operators[len(c.Operators)-1].Publish(ctx, d, now); err != nil {
+		return terms.From, err
+	}
+	return terms.From, c.accept(d, now)
+}
+
+// accept gives a signed edition to every operator, and to c.Net.
+func (c *Cluster) accept(d netconf.Configuration, now time.Time) (err error) {
+	var n *netconf.Network
 	for _, o := range c.Operators {
-		if err == nil {
-			_, err = o.Accept(d, now)
+		if n, err = o.Accept(d, now); err != nil {
+			return err
 		}
 	}
-	if err == nil {
-		_, err = c.Net.Adopt(n.Text())
-	}
-	return terms.From, err
+	_, err = c.Net.Adopt(n.Text())
+	return err
 }
 
 // Join enrols a listed node on a new machine, with a new key and an empty disk, and

@@ -12,6 +12,7 @@ import (
 // commands has a field for each subcommand.
 type commands struct {
 	Dev     devCommand         `cmd:"" help:"Run a whole network, a source and a desk on this machine, to try things out."`
+	List    listCommand        `cmd:"" help:"List another desk on the network that dev runs."`
 	Bench   benchCommand       `cmd:"" help:"Load a local network, and check every promise."`
 	Fleet   fleetCommand       `cmd:"" help:"Do what bench does on many hosts."`
 	Version cli.VersionCommand `cmd:"" help:"Print the version."`
