@@ -37,7 +37,7 @@ func inWorld(t *testing.T, test func(*testing.T, world)) {
 	bubble.Test(t, func(t *testing.T) {
 		first, _ := nt.DeskKey(0)
 		second, _ := nt.DeskKey(1)
-		n, f := nt.Found(nt.Tables(2, issueRounds), nt.Listed(first, 256), nt.Listed(second, 256))
+		n, f := nt.Found(nt.Tables(2, issueRounds), nt.Listed(first, 256), nt.Listed(second, 256), func(d *netconf.Configuration) { d.Period = 30 * time.Second })
 		w := world{tabletest.Start(n, f), t, f}
 		defer w.Close()
 		w.skipIssue()
