@@ -130,7 +130,7 @@ func (e *estimate) update(m measurement) uint8 {
 		e.queued = 0
 	}
 	e.storms++
-	if time.Duration(m.handshakes)*handshakeCost < m.used/10 {
+	if time.Duration(m.handshakes)*helloCost < m.used/10 {
 		e.storms = 0
 	}
 	switch cost := m.used.Seconds() / e.period.Seconds(); {

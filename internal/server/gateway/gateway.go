@@ -179,7 +179,9 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 		}
 	})
 
-	err := g.streams.Serve(ctx, &sparingListener{Listener: l, gateway: g})
+	sparing := newSparingListener(l, g, g.streams.Len)
+	defer sparing.emptyLobby()
+	err := g.streams.Serve(ctx, sparing)
 	cancel()
 	g.tasks.Wait()
 	return err

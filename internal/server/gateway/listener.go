@@ -4,49 +4,112 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 )
 
-// Clients that hear nothing dial. Merely accepting their connections would take all of an overloaded gateway's
-// time, so that more clients heard nothing. So it accepts only a few, and has the kernel drop the other attempts,
-// which costs it nothing. A short queue also holds no connection that its client has given up.
+// Clients that hear nothing dial. Their handshakes would take all of an overloaded gateway's time, so that more
+// clients heard nothing. But if it left them in the kernel's queue, desks would wait behind them. So it moves
+// them all to a tcp.Lobby, and takes readers of files and handshakes from there, each at a rate of its own.
 //
-// The kernel's queue is not fair among prefixes. But a flood does not make a gateway overloaded (estimate.go).
+// The lobby is not fair among prefixes. But a flood does not make a gateway overloaded (estimate.go).
 
 const (
-	// handshakeCost is about the processor time of a handshake by datagram, or of a connection whose handshake is given up.
-	handshakeCost = 200 * time.Microsecond
-	// handshakeShare is the part of an overloaded gateway's time for that.
-	handshakeShare = 0.05
-	// shortBacklog is then the length of the kernel's queue.
-	shortBacklog = 16
+	// These are about the processor time of a handshake by datagram and over TLS, of a reader's
+	// first request, and of a connection that never leaves the lobby.
+	helloCost  = 200 * time.Microsecond
+	tlsCost    = 700 * time.Microsecond
+	readerCost = 300 * time.Microsecond
+	lobbyCost  = 12 * time.Microsecond
+
+	// These are the most of an overloaded gateway's time for each. A starved one owes outcomes, which come first.
+	helloShare        = 0.05
+	tlsShare          = 0.1 // and none while clients upload
+	readerShare       = 0.2
+	lobbyShare        = 0.5
+	starvedLobbyShare = 0.05
+
+	// lobbyPause is a multiple of the readers' pauses, so that it wakes the process no more often.
+	lobbyPause = 4 * longReadPause
+	maxLobby   = 1 << 14
 )
 
-// handshakePause follows each handshake that is begun while the gateway spares them.
-func (l *load) handshakePause() time.Duration {
-	return time.Duration(float64(handshakeCost) / handshakeShare / l.coreShare())
+// perSecond is how often a gateway can do something in a share of its time.
+func (l *load) perSecond(cost time.Duration, share float64) float64 {
+	return l.coreShare() * share / cost.Seconds()
 }
 
-// A sparingListener has one user.
+// handshakePause follows each Hello that a starved gateway opens.
+func (l *load) handshakePause() time.Duration {
+	return time.Duration(float64(time.Second) / l.perSecond(helloCost, helloShare))
+}
+
+// A sparingListener has one user, which must call emptyLobby at the end.
 type sparingListener struct {
 	net.Listener
 	gateway *Gateway
-	short   bool
+	open    func() int // counts the connections that are in use
+	lobby   *tcp.Lobby // if it is nil, only streams.Config.Behind slows handshakes down
+	paces   [tcp.Kinds]rate.Limiter
+	expired time.Time // when the lobby was last rid of old connections
+}
+
+func newSparingListener(l net.Listener, g *Gateway, open func() int) *sparingListener {
+	return &sparingListener{Listener: l, gateway: g, open: open, lobby: tcp.NewLobby(l)}
 }
 
 func (l *sparingListener) Accept() (net.Conn, error) {
 	g := l.gateway
-	if overloaded := g.load.overloaded(); overloaded != l.short {
-		l.short = overloaded
-		if overloaded {
-			tcp.SetBacklog(l.Listener, shortBacklog)
-		} else {
-			tcp.SetBacklog(l.Listener, tcp.LongestBacklog)
+	for l.lobby != nil {
+		overloaded := g.load.overloaded()
+		for kind := range tcp.Kinds {
+			if overloaded && l.paces[kind].Tokens() < 1 {
+				continue
+			}
+			if conn := l.lobby.Take(kind); conn != nil {
+				l.paces[kind].Allow()
+				return conn, nil
+			}
 		}
-	}
-	if l.short {
-		sleep.For(g.ctx, g.load.handshakePause())
+		if !overloaded || !sleep.UntilTick(g.ctx, lobbyPause) {
+			break
+		}
+		l.fillLobby()
 	}
 	return l.Listener.Accept()
+}
+
+func (l *sparingListener) fillLobby() {
+	g := l.gateway
+	l.setPace(tcp.Readers, g.load.perSecond(readerCost, readerShare))
+	if g.isUploadTime(g.Relay.Now()) {
+		l.setPace(tcp.Others, 0)
+	} else {
+		l.setPace(tcp.Others, g.load.perSecond(tlsCost, tlsShare))
+	}
+
+	if now := time.Now(); now.Sub(l.expired) > g.Net.Period {
+		l.expired = now
+		l.lobby.Expire(now.Add(-max(2*g.Net.Period, time.Minute))) // no client's dial lasts longer
+	}
+
+	share := lobbyShare
+	if g.load.starved() {
+		share = starvedLobbyShare
+	}
+	most := 1 + int(g.load.perSecond(lobbyCost, share)*lobbyPause.Seconds())
+	l.lobby.Fill(most, min((g.MaxConns-l.open())/2, maxLobby))
+}
+
+func (l *sparingListener) setPace(kind tcp.Kind, perSecond float64) {
+	l.paces[kind].SetLimit(rate.Limit(perSecond))
+	l.paces[kind].SetBurst(2 + int(perSecond*lobbyPause.Seconds()))
+}
+
+func (l *sparingListener) emptyLobby() {
+	if l.lobby != nil {
+		l.lobby.Expire(time.Now())
+	}
 }

@@ -1,34 +1,58 @@
+//go:build linux
+
 package gateway
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/wire"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
-// An eagerListener always has a connection.
-type eagerListener struct{ net.Listener }
+// The gateway has time for a handshake in 1.4 s, so in one queue the reader would wait for minutes.
+func TestAReaderGetsPastTheDialsAtAnOverloadedGateway(t *testing.T) {
+	const dials = 100
+	b := newBench(t.Context())
+	defer b.stop()
+	b.MaxConns = 1000
+	listener := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	l := newSparingListener(listener, b.Gateway, func() int { return 0 })
+	defer l.emptyLobby()
 
-func (eagerListener) Accept() (net.Conn, error) { return nil, nil }
+	dial := func(first byte) {
+		conn := nt.Must(net.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { conn.Close() })
+		conn.Write([]byte{first})
+	}
+	accept := func() byte {
+		conn := nt.Must(l.Accept())
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		return nt.Must(io.ReadAll(io.LimitReader(conn, 1)))[0]
+	}
 
-func TestOnlyAnOverloadedGatewayAcceptsSlowly(t *testing.T) {
-	withBench(t, func(b *bench) {
-		l := &sparingListener{Listener: eagerListener{}, gateway: b.Gateway}
-		r := reporter{Gateway: b.Gateway}
-		for _, c := range []struct {
-			share uint8
-			want  time.Duration
-		}{{wire.Everybody, 0}, {100, 4 * time.Second}, {wire.Everybody, 0}} {
-			r.report(c.share, 0.1)
-			began := time.Now()
-			for range 100 {
-				l.Accept()
-			}
-			if took := time.Since(began).Round(time.Millisecond); took != c.want {
-				t.Errorf("with the share %d, 100 connections took %v, want %v", c.share, took, c.want)
-			}
+	const handshake = 22
+	for range dials {
+		dial(handshake)
+	}
+	dial('G')
+	r := reporter{Gateway: b.Gateway}
+	r.report(100, 0.005)
+	passed := 0
+	for accept() != 'G' {
+		passed++
+	}
+	if passed > dials/4 {
+		t.Fatalf("the reader waited for %d of %d handshakes", passed, dials)
+	}
+
+	r.report(255, 1)
+	for range dials - passed {
+		if first := accept(); first != handshake {
+			t.Fatalf("after the overload, a connection that had waited began with %d", first)
 		}
-	})
+	}
 }

@@ -94,8 +94,7 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 	})
 }
 
-// open reads a connection's first byte, and makes the handshake if there is to be one. A request for a
-// file begins with a capital letter, which neither a TLS record nor a message's length does.
+// open reads a connection's first byte, and makes the handshake if there is to be one.
 func (s *Server[S]) open(l *link, opening *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
 	first := make([]byte, 1)
 	l.SetReadDeadline(time.Now().Add(s.cfg.Period + handshakeTimeout))
@@ -105,7 +104,7 @@ func (s *Server[S]) open(l *link, opening *connlimit.Pending) (stream net.Conn, 
 	l.SetReadDeadline(time.Time{})
 	l.unread = first
 
-	forFiles = 'A' <= first[0] && first[0] <= 'Z'
+	forFiles = tcp.KindOf(first[0]) == tcp.Readers
 	if forFiles || s.secure == nil {
 		return l, forFiles, nil
 	}

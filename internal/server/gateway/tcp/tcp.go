@@ -68,3 +68,22 @@ func (p *Poller) Adopt(conn net.Conn, ready func()) Socket {
 	}
 	return newPortable(conn, ready)
 }
+
+// A Kind is what a connection is for.
+type Kind int
+
+// Readers ask for files by plain HTTP, and Others need a handshake.
+const (
+	Readers Kind = iota
+	Others
+	Kinds
+)
+
+// KindOf takes a connection's first byte. A request for a file begins with a capital
+// letter, which neither a TLS record nor a message's length does.
+func KindOf(first byte) Kind {
+	if 'A' <= first && first <= 'Z' {
+		return Readers
+	}
+	return Others
+}
