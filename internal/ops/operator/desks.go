@@ -35,7 +35,7 @@ func tableFacts(d netconf.Configuration) (facts []Fact) {
 		facts = append(facts, fact("table rounds", d.IssueRounds()))
 	}
 	for _, desk := range d.Desks {
-		facts = append(facts, fact("desk "+convo.DeskFingerprint(desk.Key), fmt.Sprintf("%d rows, key %x", desk.Rows, desk.Key)))
+		facts = append(facts, fact("desk "+convo.Fingerprint(desk.Key[:]), fmt.Sprintf("%d rows, key %x", desk.Rows, desk.Key)))
 	}
 	return facts
 }

@@ -59,7 +59,7 @@ func TestARunningNetworkTakesUpATableAndListsDesks(tt *testing.T) {
 
 	refuse("is not listed", nil, 0)
 	refuse("given twice", nil, 256, 512)
-	sign("desk "+convo.DeskFingerprint(key)+": added, 256 rows", nil, 256)
+	sign("desk "+convo.Fingerprint(key[:])+": added, 256 rows", nil, 256)
 	sign("-> 2304 rows", nil, 2304)
 	if kept := nt.Must(draft(nil)); kept.TableRows() != 2304 {
 		t.Errorf("an edition that mentions no desk lists %v", kept.Desks)

@@ -2,11 +2,13 @@
 // knock, erase their keys as rounds pass (forward secrecy), renew them in turns (post-compromise
 // security), and send each message in pieces, one piece a round.
 //
-// It has no socket, disk or clock. docs/messenger.md gives the formats.
+// A source and a desk can also talk without a line, by rows of the table and by posts (generation.go).
+//
+// It has no socket, disk or clock. docs/messenger.md and docs/answers.md give the formats.
 //
 // Each message arrives once, whichever rounds are lost in whichever direction, and is called
 // delivered only once the partner has stored it. Messages keep their order, except that a short
-// one overtakes a long one, and any text overtakes a file. The
+// one overtakes a long one, any text overtakes a file, and rows and posts overtake the line. The
 // partner may be hostile: what it sends is bounded, and cleaned of everything
 // but markup. All this holds if the caller keeps two rules:
 //
@@ -100,6 +102,18 @@ type saved struct {
 
 	PreviousEpoch uint64 `json:",omitzero"` // the round in which the epoch before this one began, or 0
 	Announce      bool   `json:",omitzero"` // see AnnounceRestore
+
+	Generations   generations `json:",omitzero"`
+	RenewedBefore uint64      `json:",omitzero"` // one more than the last epoch that was renewed by post
+
+	// Only a desk has these.
+	HasRow     bool   `json:",omitzero"` // Prepare has been called
+	FirstHeard uint64 `json:",omitzero"` // a round by which it had heard the source
+
+	// Only a source has these.
+	Row      lastRow  `json:",omitzero"`
+	Post     *posting `json:",omitzero"`
+	PostedAt uint64   `json:",omitzero"` // a round shortly before the end of its last whole post
 }
 
 // Format keeps secrets out of logs.
@@ -117,9 +131,11 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 
 	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
 	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || (!s.Met && s.Meeting.valid()))
+	consistent = consistent && s.Row.valid() && s.Post.valid() && s.In.OffLine.valid() && (s.Keys != nil || s.Generations == nil)
 	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() || len(s.In.File.Head) > maxFileHead {
 		return errors.New("the conversation's state is damaged")
 	}
+	s.spendChains()
 	*c = Conversation{s: s, history: &history{restarted: true}}
 	c.ExposeAll() // what the earlier process sent last is not known
 	return nil
@@ -141,6 +157,10 @@ func (c *Conversation) Clone() *Conversation {
 	if c.s.First != nil {
 		d.s.First = new(*c.s.First)
 	}
+	if c.s.Post != nil {
+		d.s.Post = new(*c.s.Post)
+	}
+	d.s.Generations = slices.Clone(c.s.Generations)
 	d.s.Out.Queue = slices.Clone(c.s.Out.Queue)
 	d.s.Out.Window = slices.Clone(c.s.Out.Window)
 	for i, partial := range c.s.In.Partial {
@@ -156,7 +176,7 @@ func (c *Conversation) ID() ID { return c.s.ID }
 // SafetyNumber is 24 digits, equal on both sides unless someone is in between.
 // It is empty until the conversation is active.
 func (c *Conversation) SafetyNumber() string {
-	if !c.s.Met {
+	if c.State() != Active {
 		return ""
 	}
 	return c.s.Safety
@@ -177,7 +197,7 @@ func (c *Conversation) Erased() uint64 {
 // State says how far the meeting is.
 func (c *Conversation) State() State {
 	switch m := c.s.Meeting; {
-	case c.s.Met:
+	case c.s.Met || c.s.answered():
 		return Active
 	case m == nil:
 		return Expired
@@ -198,6 +218,9 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	s := &c.s
 	if _, twice := c.history.find(round); twice || round <= s.Round {
 		return nil
+	}
+	if s.posts(round) {
+		return c.ComposePost(round)
 	}
 	if !s.tipHeld() {
 		if knock := c.knock(round); knock != nil {
@@ -270,7 +293,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	return m
 }
 
-// Events lists what happened in one round.
+// Events lists what one round, row or post has brought.
 type Events struct {
 	Arrived    []Item    // from the partner, in order
 	Delivered  []uint64  // the numbers of our items that the partner has now stored
@@ -283,6 +306,13 @@ type Events struct {
 	Knocked    bool      // knocks of ours went out, or may have, and spent privacy budget; see Knocks
 
 	File FileEvents
+
+	// Heard says that a row or a post of the partner's has opened.
+	Heard bool
+	// Missing lists delivered items that a row or a post shows the partner to lack. With MissingEarlier,
+	// it may also lack any item that was delivered before those.
+	Missing        []RecordID
+	MissingEarlier bool
 
 	// Restored is not zero if the two sides' histories turned out to differ.
 	Restored Restored
@@ -358,9 +388,9 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	case step.lookedBack:
 		s.goBack()
 	case s.Keys != nil && s.followEpoch(step):
-		s.Met = true
-		s.Meeting = nil
+		s.hear(r.Round)
 		s.HeardAt = r.Round
+		s.retireBelow(rank{Epoch: step.epoch}, r.Round)
 		step.fileRoom = c.FileRoom
 		s.receive(decodeFrame(&payload), step, &events)
 	}
@@ -434,13 +464,20 @@ func (c *Conversation) Advance(round uint64) {
 		next.Keys.erase(round)
 	}
 	c.s.ageFirstEpoch(round)
+	c.s.eraseSendingKeys(round)
 	if m := c.s.Meeting; m != nil {
 		m.Keys.erase(round)
 		if !c.sendsTip(round + 1) {
 			m.Tip.finish()
 		}
+		if c.s.answered() && !c.knocks(round+1) {
+			m.Tip.finish()
+			m.Note = Note{}
+			m.Desk = nil
+		}
 		if !m.open(round + 1) {
 			*m = meeting{}
+			c.s.Generations = nil
 			c.s.Meeting = nil
 			c.s.Out = outbox{Count: c.s.Out.Count, Acked: c.s.Out.Acked} // no piece was sent yet
 		}

@@ -113,15 +113,19 @@ func (d *Desk) EraseDailyKeys(round uint64) {
 }
 
 func (d *Desk) derivePublic() {
-	copy(d.public[:], ed25519.NewKeyFromSeed(d.Identity[:]).Public().(ed25519.PublicKey))
+	copy(d.public[:], d.Signer().Public().(ed25519.PublicKey))
 }
 
 func (d *Desk) identity() []byte { return slices.Clone(d.public[:]) }
 
 // Fingerprint identifies the desk. It is the same on all of its cards.
-func (d *Desk) Fingerprint() string { return fingerprint(d.identity()) }
+func (d *Desk) Fingerprint() string { return Fingerprint(d.identity()) }
 
-func fingerprint(identity []byte) string { return digits(derive(identity, nil, "fingerprint")) }
+// Signer returns the desk's identity key, which signs its cards and its blocks.
+func (d *Desk) Signer() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(d.Identity[:]) }
+
+// Fingerprint is that of the desk with this public identity key.
+func Fingerprint(identity []byte) string { return digits(derive(identity, nil, "fingerprint")) }
 
 // Card is the text to publish. It is good for about half a year from this round.
 func (d *Desk) Card(round uint64) string {
@@ -139,7 +143,7 @@ func (d *Desk) Card(round uint64) string {
 			body = append(body, private.EncapsulationKey().Bytes()...)
 		}
 	}
-	body = append(body, ed25519.Sign(ed25519.NewKeyFromSeed(d.Identity[:]), signed(d.Network, body))...)
+	body = append(body, ed25519.Sign(d.Signer(), signed(d.Network, body))...)
 	return cardText.seal(slices.Concat([]byte{textVersion}, d.Network[:tagSize], body))
 }
 
@@ -227,7 +231,7 @@ func splitCard(body cryptobyte.String) (*Card, bool) {
 		return nil, false
 	}
 	c.Name = string(name)
-	c.Fingerprint = fingerprint(c.identity)
+	c.Fingerprint = Fingerprint(c.identity)
 	c.From = first * span
 	c.Until = (first+cardKeys)*span - 1
 	return c, true

@@ -18,6 +18,7 @@ func (s *saved) goBack() {
 		*s.Keys = s.First.Keys
 		s.Turn = turn{Chain: s.First.Chain}
 		s.First = nil
+		s.abandonGenerations(1)
 	}
 }
 

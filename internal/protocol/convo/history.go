@@ -2,6 +2,7 @@ package convo
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
@@ -11,7 +12,7 @@ import (
 type step struct {
 	round      uint64
 	knock      bool
-	tip        bool // the knock was a piece of a tip
+	tip        bool // the knock was a piece of a tip or a post
 	rendezvous bool
 	lookedBack bool // see firstepoch.go
 	met        bool
@@ -36,7 +37,7 @@ type history struct {
 	mu     sync.Mutex
 	first  uint64            // the first round composed
 	knock  uint64            // the last round with a knock
-	pieces map[uint64]uint64 // the index of the tip's piece in each round that may be outstanding
+	pieces map[uint64]uint64 // the index of the tip's piece, or the label of the post's, in each round that may be outstanding
 	steps  [2 * exchange.Backlog]step
 }
 
@@ -92,16 +93,13 @@ func (t *history) knowsAllAfter(round uint64) bool {
 	return !t.restarted || (t.first != 0 && t.first <= round)
 }
 
-// outstandingPieces returns one bit for each piece of a tip that was sent after the round of the
+// outstandingPieces returns the pieces of a tip or a post that were sent after the round of the
 // last result, and whether those are certainly all.
-func (t *history) outstandingPieces(round uint64) (pieces uint64, known bool) {
+func (t *history) outstandingPieces(round uint64) (pieces []uint64, known bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	maps.DeleteFunc(t.pieces, func(sent, _ uint64) bool { return sent <= round })
-	for _, index := range t.pieces {
-		pieces |= 1 << index
-	}
-	return pieces, t.knowsAllAfter(round)
+	return slices.Collect(maps.Values(t.pieces)), t.knowsAllAfter(round)
 }
 
 // knocksIn counts the pieces of a tip that were sent after one round and up to another, and

@@ -18,9 +18,13 @@ var ErrNotHeld = errors.New("no such message is held, so there is nothing to con
 
 var errTipHeld = errors.New("no knock leaves while the tip is held; confirm the tip first, and then knock again")
 
-// HoldAll sends no more of any queued item, a tip included, until Release. It changes c.
+// HoldAll sends no more of any queued item, a tip included, until Release. It ends any post or addition. It changes c.
 func (c *Conversation) HoldAll() {
+	c.s.Post = nil
+	c.s.stopAddition()
+
 	o := &c.s.Out
+	o.dropEntries()
 	for i := range o.Queue {
 		if r := &o.Queue[i]; !r.Cancelled {
 			r.Hold = held

@@ -1,7 +1,6 @@
 package convo
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 )
@@ -20,6 +19,9 @@ type inbox struct {
 	Resent int  `json:",omitzero"` // records still to come that may have arrived before
 	Asked  bool `json:",omitzero"` // the partner's last frame asked for our status
 
+	OffLine   seen   `json:",omitzero"` // the records that came in rows, posts and additions; see ids.go
+	OffLineBy uint64 `json:",omitzero"` // all of those had come by this round
+
 	// These are the rounds in which the last two restarts were stored.
 	LastRestart    uint64 `json:",omitzero"`
 	EarlierRestart uint64 `json:",omitzero"`
@@ -27,7 +29,7 @@ type inbox struct {
 
 func (in *inbox) status(asks bool) status {
 	// A restart ages the IDs, so the partner is told what will be remembered after it.
-	return status{Asks: asks, At: in.At, LastPiece: in.LastPiece, Forgotten: in.Seen.aged(0).Forgotten}
+	return status{Asks: asks, At: in.At, LastPiece: in.LastPiece, Forgotten: max(in.Seen.aged(0).Forgotten, in.forgottenOffLine())}
 }
 
 // receive reports whether a frame holds the stream's next piece, and if so stores it.
@@ -68,6 +70,7 @@ func (in *inbox) receive(f frame, step step, events *Events) bool {
 			in.complete(*partial, round, events)
 			discard(partial)
 		}
+		in.dropRepeats()
 	}
 	return true
 }
@@ -99,18 +102,27 @@ func (in *inbox) complete(record []byte, round uint64, events *Events) {
 	}
 	id := record[:idSize]
 
-	// Only a resent record is compared, so a chance match of IDs cannot lose any other.
+	// Only a resent record is compared with those from the line, so a chance match of IDs cannot lose any other.
 	repeat := in.Resent > 0 && in.Seen.has(id)
 	in.Resent = max(in.Resent-1, 0)
 	if !repeat {
 		in.Seen.New = append(in.Seen.New, id...)
-		if item, err := decodeBody(record[idSize:]); err != nil {
-			events.Unreadable = true
-		} else if strings.TrimSpace(item.Text) != "" {
-			events.Arrived = append(events.Arrived, item)
-		}
+	}
+	if !repeat && !in.repeats(record) {
+		events.arrive(record[idSize:])
 	}
 	in.ageSeen(round)
+}
+
+// arrive takes a record's body, and reports whether that has a text to show.
+func (e *Events) arrive(body []byte) bool {
+	item, err := decodeBody(body)
+	e.Unreadable = e.Unreadable || err != nil
+	if err != nil || strings.TrimSpace(item.Text) == "" {
+		return false
+	}
+	e.Arrived = append(e.Arrived, item)
+	return true
 }
 
 // ageSeen forgets no ID while the partner relies on the status that it was given.
@@ -134,7 +146,7 @@ type Arrival struct {
 // Incoming reports the message that is on its way from the partner. Of two, it is the longer.
 func (c *Conversation) Incoming() (a Arrival, ok bool) {
 	for _, record := range slices.Backward(c.s.In.Partial[:]) {
-		if len(record) < idSize {
+		if len(record) < idSize || c.s.In.repeats(record) {
 			continue
 		}
 		a.Pieces = piecesFor(len(record) - idSize)
@@ -160,14 +172,9 @@ type seen struct {
 
 func (s seen) valid() bool { return len(s.New)%idSize == 0 && len(s.Old)%idSize == 0 }
 
-func (s seen) has(id []byte) bool {
-	for known := range slices.Chunk(slices.Concat(s.Old, s.New), idSize) {
-		if bytes.Equal(known, id) {
-			return true
-		}
-	}
-	return false
-}
+func (s seen) list() idList { return slices.Concat(s.Old, s.New) }
+
+func (s seen) has(id []byte) bool { return idList(s.Old).has(id) || idList(s.New).has(id) }
 
 // aged drops the old generation if the new one is full.
 func (s seen) aged(round uint64) seen {

@@ -60,7 +60,7 @@ func (c *Card) keysToKeep(round uint64) *datedKeys {
 // KnockAgain allows MaxTries more tries of the same knock. It changes c.
 func (c *Conversation) KnockAgain(round uint64) error {
 	m := c.s.Meeting
-	if m == nil || m.Desk == nil {
+	if m == nil || m.Desk == nil || c.s.answered() {
 		return ErrNoKnock
 	}
 	if c.s.tipHeld() {
@@ -115,7 +115,7 @@ func (c *Conversation) WantedKnock(round uint64) *exchange.Knock {
 	return &exchange.Knock{To: key, Note: m.Note}
 }
 
-// Knocks is how many knocks have gone out, or may have. Each piece of a tip is one.
+// Knocks is how many knocks have gone out, or may have. Each piece of a tip or a post is one.
 func (c *Conversation) Knocks() int { return c.s.Knocks }
 
 // KnocksAllowed is how many more knocks may go out without the user asking for them.
@@ -123,16 +123,25 @@ func (c *Conversation) KnocksAllowed() int {
 	if m := c.s.Meeting; m != nil {
 		return c.s.Tries + m.Tip.Tries
 	}
+	if p := c.s.Post; p != nil {
+		return p.Tries
+	}
 	return 0
 }
 
-// spend counts pieces of a tip and a knock against their tries, and reports whether there were any.
+// spend counts a knock, and pieces of a tip or a post, against their tries, and reports whether there were any.
 func (s *saved) spend(pieces int, knock bool) bool {
 	s.Knocks += pieces
 	if m := s.Meeting; m != nil && m.Tip.sending() {
 		m.Tip.Tries -= pieces
 		if m.Tip.posted() == m.Tip.Pieces || m.Tip.Tries <= 0 {
 			m.Tip.finish()
+		}
+	}
+	if p := s.Post; p != nil {
+		p.Tries -= pieces
+		if p.Tries <= 0 {
+			s.Post = nil
 		}
 	}
 	if knock {
@@ -146,8 +155,11 @@ func (s *saved) spend(pieces int, knock bool) bool {
 // the history has no trace of those. It reports whether it counted any.
 func (c *Conversation) countDropped(r exchange.Result) bool {
 	s := &c.s
-	if r.Dropped == 0 || s.Meeting == nil || c.history.complete(s.Round) {
+	if r.Dropped == 0 || (s.Meeting == nil && s.Post == nil) || c.history.complete(s.Round) {
 		return false
+	}
+	if s.Post != nil {
+		return s.spend(min(r.Dropped, maxOutstanding, s.Post.Tries), false)
 	}
 	if s.Meeting.Posted && s.Meeting.Tip.sending() {
 		return s.spend(min(r.Dropped, maxOutstanding, s.Meeting.Tip.Tries), false)
@@ -169,7 +181,7 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 	tipping := c.sendsTip(r.Round)
 	maybeKnock := r.Talked && r.Outcome != exchange.PartnerAbsent && r.Outcome != exchange.Delivered
 	if !known && c.history.restarted && maybeKnock {
-		if tipping && s.Meeting.Posted {
+		if (tipping && s.Meeting.Posted) || s.posts(r.Round) {
 			pieces++
 		} else if tipping || s.Tries > 0 {
 			knock = true
@@ -177,7 +189,10 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 	}
 
 	if tipping && step.tip && onBoard(r) {
-		s.Meeting.Tip.Posted |= 1 << step.piece
+		s.notePostedShard(step.piece, r.Round)
+	}
+	if s.Post != nil && step.tip && onBoard(r) {
+		s.notePostedPiece(step.piece, r.Round)
 	}
 	spent := s.spend(pieces, knock)
 	if step.tip {

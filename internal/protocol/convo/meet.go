@@ -57,7 +57,11 @@ type meeting struct {
 	Desk   *datedKeys `json:",omitzero"` // never changed, only replaced; set only if we knocked
 	Note   Note       `json:",omitzero"`
 	Posted bool       `json:",omitzero"`
-	Tip    tip        `json:",omitzero"`
+	Tip    tip        `json:",omitzero"` // the tip, or else the latest addition
+
+	FirstTip   tip       `json:",omitzero"` // how far the tip got, once there is an addition
+	TipSecret  TipSecret `json:",omitzero"`
+	TipTrailer []byte    `json:",omitzero"` // for Redate; never changed
 }
 
 func (m *meeting) valid() bool { return m.Tip.valid() && (m.Desk == nil || m.Desk.Span > 0) }
@@ -78,8 +82,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+const labelPrefix = "deaddrop talk 1 "
+
 func derive(secret, salt []byte, label string) [32]byte {
-	return [32]byte(must(hkdf.Key(sha256.New, secret, salt, "deaddrop talk 1 "+label, 32)))
+	return [32]byte(must(hkdf.Key(sha256.New, secret, salt, labelPrefix+label, 32)))
 }
 
 func random() (b [32]byte) {
@@ -154,6 +160,7 @@ func guest(network [32]byte, desk []byte, note *Note) (*Conversation, error) {
 	m := &meeting{Keys: s.rendezvous(), Public: public(private)}
 	c := &Conversation{s: saved{ID: s.id(), Meeting: m}, history: new(history)}
 	c.s.agree(secret, s.salt(), m.Public)
+	c.s.shareGeneration() // the row's header brings it
 	return c, nil
 }
 
@@ -161,7 +168,9 @@ func (s *saved) agree(secret []byte, salt, guest [32]byte) {
 	defer clear(secret)
 	context := slices.Concat(salt[:], guest[:])
 	s.Keys = new(newRatchet(derive(secret, context, "keys")))
-	s.Turn.Chain = derive(secret, context, "chain")
+	chain := derive(secret, context, "chain")
+	s.Turn.Chain = spend(chain)
+	s.beginGeneration(0, chain, s.Round)
 	s.Safety = digits(derive(secret, context, "safety"))
 
 	// Each stream's hash starts from a secret that its first piece overwrites. A thief
@@ -190,20 +199,50 @@ func digits(sum [32]byte) string {
 // rendezvous.
 func (c *Conversation) receiveHello(r exchange.Result) {
 	f := decodeFrame(&r.Payload)
-	m := c.s.Meeting
 	if f.Control != typeHello || len(f.Data) != 32 {
 		return
 	}
-	secret, err := shared(m.Private, [32]byte(f.Data))
-	if err != nil {
-		return
+	if c.s.answered() || c.s.agreeAsHost([32]byte(f.Data)) {
+		c.s.meet()
+		c.s.HeardAt = r.Round
 	}
-	c.s.agree(secret, m.Salt, [32]byte(f.Data))
-	c.s.Keys.erase(max(m.Keys.From, 1) - 1)
-	*m = meeting{}
-	c.s.Met = true
-	c.s.Meeting = nil
-	c.s.HeardAt = r.Round
+}
+
+// agreeAsHost takes the guest's key if that is usable, and erases the host's private key.
+func (s *saved) agreeAsHost(guest [32]byte) bool {
+	m := s.Meeting
+	secret, err := shared(m.Private, guest)
+	if err != nil {
+		return false
+	}
+	s.agree(secret, m.Salt, guest)
+	s.Keys.erase(max(m.Keys.From, 1) - 1)
+
+	// Only a row can show whether the desk has the tip's secret.
+	if m.TipSecret != (TipSecret{}) {
+		s.Generations.add(s.Generations[0].renewed(m.TipSecret[:], s.Round))
+	}
+	clear(m.Private[:])
+	clear(m.Salt[:])
+	clear(m.TipSecret[:])
+	return true
+}
+
+// meet erases what is left of the meeting, and moves the line to the conversation's own mailboxes for good.
+func (s *saved) meet() {
+	if s.Meeting != nil {
+		*s.Meeting = meeting{}
+	}
+	s.Meeting = nil
+	s.Met = true
+}
+
+// hear notes that the partner has used the conversation's keys by a round.
+func (s *saved) hear(round uint64) {
+	if !s.Met && !s.Host {
+		s.FirstHeard = roundUp(round)
+	}
+	s.meet()
 }
 
 // Invite starts a conversation that one person can join. Round is the present one.

@@ -33,6 +33,8 @@ type Item struct {
 	Text     string
 	File     *FileInfo     `json:",omitzero"` // nil unless it is a file
 	Lifetime time.Duration `json:",omitzero"` // how long it stays once delivered or read; 0 is for ever
+	// Packed is the text as it travelled, if it came in a row, a post or a tip. Unpack gives Text.
+	Packed string `json:"-"`
 }
 
 // Say queues CheckText(text) with the present Lifetime, and returns its number. Items count from 1.
@@ -100,15 +102,19 @@ func cutTag(body []byte, tag byte) (rest cryptobyte.String, found bool) {
 	return bytes.CutPrefix(body, []byte{tag})
 }
 
-func decodeBody(body []byte) (it Item, err error) {
+// cutLifetime returns the lifetime that a body gives, or 0, and its packed text.
+func cutLifetime(body []byte) (seconds uint32, packed []byte) {
 	_, body = cutLength(body)
-	var seconds uint32
 	if s, tagged := cutTag(body, tagLifetime); tagged && s.ReadUint32(&seconds) {
-		it.Lifetime = lifetimeOf(seconds)
-		body = s
+		return seconds, s
 	}
-	it.Text, err = Unpack(body)
-	return it, err
+	return 0, body
+}
+
+func decodeBody(body []byte) (Item, error) {
+	seconds, packed := cutLifetime(body)
+	text, err := Unpack(packed)
+	return Item{Text: text, Lifetime: lifetimeOf(seconds)}, err
 }
 
 // Rounds is how many rounds a packed text takes to arrive, if nothing is ahead of it or lost.

@@ -26,7 +26,7 @@ const (
 // An outgoing is a queued item. It travels as a record: its ID and then its body, cut into pieces.
 type outgoing struct {
 	Number   uint64
-	ID       [idSize]byte // random, except for a tip, so that the receiver can tell a repeat from a new item
+	ID       [idSize]byte // mostly random, except for a tip, so that the receiver can tell a repeat from a new item
 	Body     []byte       // never changed
 	Size     int          `json:",omitzero"` // if it is not zero, the body has this length and is stored apart
 	File     bool         `json:",omitzero"` // see transfer.go
@@ -40,6 +40,12 @@ type outgoing struct {
 	Hold      hold `json:",omitzero"` // see hold.go
 	Again     bool `json:",omitzero"` // it is a file that another copy of this state may have sent
 
+	OffLine  bool   `json:",omitzero"` // it has been given to a row, a post or an addition
+	Added    bool   `json:",omitzero"` // it has been an addition
+	PostedBy uint64 `json:",omitzero"` // the round in which its last post or addition became whole
+	Entry    entry  `json:",omitzero"` // see row.go
+	Named    bool   `json:",omitzero"` // it was delivered off the line, and so is cancelled on it
+
 	apart []byte // the body, if that is stored apart; never changed
 }
 
@@ -51,6 +57,13 @@ func (r outgoing) record() Record {
 func piecesFor(bodySize int) int { return (idSize + bodySize + PieceSize - 1) / PieceSize }
 
 func (r outgoing) size() int { return max(r.Size, len(r.Body)) }
+
+func (r outgoing) body() []byte {
+	if r.Size != 0 {
+		return r.apart
+	}
+	return r.Body
+}
 
 func (r outgoing) pieces() int {
 	if r.File {
@@ -87,10 +100,7 @@ func (r outgoing) piece(i int) piece {
 		p.Control |= flagLast
 	}
 
-	start, body := r.start(), r.Body
-	if r.Size != 0 {
-		body = r.apart
-	}
+	start, body := r.start(), r.body()
 	if i > 0 {
 		body = body[i*PieceSize-len(start):]
 		start = nil
@@ -108,6 +118,8 @@ type slot struct {
 	piece
 	Number    uint64 `json:",omitzero"` // of the record that the piece belongs to
 	Cancelled bool   `json:",omitzero"`
+
+	Erased erasedPiece `json:",omitzero"` // in place of Data; see erased.go
 }
 
 func cancelPiece(channel byte) piece { return piece{Control: typeCancel | channel} }
@@ -124,9 +136,15 @@ func (s slot) current() piece {
 type version struct {
 	piece
 	verdict Verdict // zero unless the piece is a file's
+	erased  erasedPiece
 }
 
-func (v version) from(p position) position { return p.after(v.judged(v.verdict)) }
+func (v version) from(p position) position {
+	if v.erased != nil {
+		return v.erased.from(p)
+	}
+	return p.after(v.judged(v.verdict))
+}
 
 // ends reports whether the partner stores nothing after it until we have heard of it.
 func (v version) ends() bool { return v.verdict > taken }
@@ -137,10 +155,10 @@ func (s slot) versions() (list []version) {
 		list = append(list, version{piece: s.current()})
 	}
 	if !s.isOfFile() {
-		return append(list, version{piece: s.piece})
+		return append(list, version{piece: s.piece, erased: s.Erased})
 	}
 	for v := taken; v <= Skipped; v++ {
-		list = append(list, version{s.piece, v})
+		list = append(list, version{piece: s.piece, verdict: v})
 	}
 	return list
 }
@@ -151,6 +169,8 @@ func (s slot) versions() (list []version) {
 type outbox struct {
 	Queue []outgoing `json:",omitzero"`
 	Count uint64     // items so far
+
+	Delivered deliveries `json:",omitzero"`
 
 	Acked  position // what the partner has stored
 	Window []slot   `json:",omitzero"` // the pieces that follow Acked
@@ -172,7 +192,8 @@ func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
 
 func (o *outbox) valid() bool {
 	overcut := func(r outgoing) bool { return r.Cut < 0 || r.Cut > r.pieces() }
-	return !slices.ContainsFunc(o.Queue, overcut) && len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
+	inWindow := len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
+	return !slices.ContainsFunc(o.Queue, overcut) && inWindow && o.Delivered.IDs.valid(namedDelivered)
 }
 
 func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, error) {
@@ -183,6 +204,7 @@ func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, er
 	o.Count++
 	r := outgoing{Number: o.Count, Body: body, Earliest: earliest}
 	must(io.ReadFull(random, r.ID[:]))
+	r.ID[idSize-1] = byte(o.Count) // so it is unlike the 255 before it, with which a row or post is compared
 	o.Queue = append(o.Queue, r)
 	return r.Number, nil
 }
@@ -268,7 +290,8 @@ var ErrNotPending = errors.New("this message is no longer on its way, so it cann
 
 // Cancel stops sending an item, and makes the partner discard what it has of it. If the last
 // piece may have left already, Cancel reports that it is not certain. The item then stays pending
-// until it is named in Events.Withdrawn or Events.Delivered. It changes c.
+// until it is named in Events.Withdrawn or Events.Delivered. Nor is it ever certain of an item that has been in a row,
+// a post or an addition, but such an item may leave the queue at once. It changes c.
 func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	o := &c.s.Out
 	i := slices.IndexFunc(o.Queue, func(r outgoing) bool { return r.Number == number && !r.Cancelled })
@@ -278,37 +301,57 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	if number == TipItem && c.tipMayBeWhole() {
 		return false, ErrTipPosted
 	}
-	if !c.s.Met {
-		c.s.withdrawUnsent(number)
-		return true, nil
-	}
 
 	r := &o.Queue[i]
-	r.Cancelled = true
-	r.Hold = notHeld
-	r.Body = make([]byte, len(r.Body)) // the record may stay for as long as the partner is away
-	r.apart = nil
-	certain = r.Cut < r.pieces()
-	o.cancelSlots(number)
-	if r.Cut == 0 {
-		o.remove(number)
+	certain = !r.OffLine
+	if p := c.s.Post; p != nil && p.Item == number {
+		c.s.Post = nil
 	}
+	if !c.s.Met {
+		c.s.withdrawUnsent(number)
+		return certain, nil
+	}
+
+	certain = certain && r.Cut < r.pieces()
+	o.stop(r)
 	o.fill(c.s.Setting)
 	return certain, nil
 }
 
-// withdrawUnsent erases every trace of an item. Call it only while
-// no piece has been sent, so that the window can be filled afresh.
-func (s *saved) withdrawUnsent(number uint64) {
-	if number == TipItem && s.Meeting != nil {
-		s.Meeting.Tip.finish()
+// stop erases a record's text, and sends cancel pieces in place of whatever has entered Window.
+func (o *outbox) stop(r *outgoing) {
+	r.Cancelled = true
+	r.Hold = notHeld
+	r.Body = make([]byte, len(r.Body)) // the record may stay for as long as the partner is away
+	r.apart = nil
+	r.Entry = entry{}
+	o.cancelSlots(r.Number)
+	o.eraseSlots(r.Number)
+	if r.Cut == 0 {
+		o.remove(r.Number)
 	}
+}
 
+// withdrawUnsent is like removeUnsent, and also ends the tip or addition that carries the item.
+func (s *saved) withdrawUnsent(number uint64) {
+	switch m := s.Meeting; {
+	case m == nil:
+	case m.Tip.Item == number:
+		s.stopAddition()
+	case m.Tip.Item == 0 && number == TipItem:
+		m.Tip.finish()
+	}
+	s.removeUnsent(number)
+}
+
+// removeUnsent erases every trace of an item from the outbox. Call it only while
+// no piece has been sent, so that the window can be filled afresh.
+func (s *saved) removeUnsent(number uint64) {
 	s.Out.remove(number)
 	for i := range s.Out.Queue {
 		s.Out.Queue[i].Cut = 0
 	}
-	s.Out = outbox{Queue: s.Out.Queue, Count: s.Out.Count, Acked: s.Out.Acked, Next: s.Out.Acked.Count, SettingDue: true}
+	s.Out = outbox{Queue: s.Out.Queue, Count: s.Out.Count, Delivered: s.Out.Delivered, Acked: s.Out.Acked, Next: s.Out.Acked.Count, SettingDue: true}
 	s.Out.fill(s.Setting)
 }
 
@@ -396,10 +439,8 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 		}
 		o.remove(slot.Number)
 		if p.Control&flagLast == 0 {
-			events.Withdrawn = append(events.Withdrawn, slot.Number)
-			if r.Exposed {
-				events.Exposed = append(events.Exposed, slot.Number)
-			}
+			r.Number = slot.Number
+			events.withdraw(r)
 		} else {
 			o.deliver(r, s.round, events)
 		}
@@ -412,8 +453,23 @@ func (o *outbox) acknowledge(ack mark, s step, events *Events) {
 	o.Diverged = o.needsRestart()
 }
 
+// withdraw reports a cancelled item that the line has not brought to the partner.
+func (e *Events) withdraw(r outgoing) {
+	if r.Named {
+		return
+	}
+	e.Withdrawn = append(e.Withdrawn, r.Number)
+	if r.Exposed || r.OffLine {
+		e.Exposed = append(e.Exposed, r.Number)
+	}
+}
+
 // deliver reports an item that the partner's acknowledgement in a round has shown to be stored.
 func (o *outbox) deliver(r outgoing, round uint64, events *Events) {
+	if r.Named {
+		return
+	}
+	o.Delivered.add(r.ID[:], round-1)
 	events.Delivered = append(events.Delivered, r.Number)
 	events.Records = append(events.Records, r.record())
 	events.Receipt = Receipt{Round: round - 1, Count: o.Acked.Count}
@@ -477,6 +533,10 @@ type Progress struct {
 	Ahead       int  // pieces of other items that have yet to be sent before its next
 	Rounds      int  // until it is acknowledged, if the partner stays and nothing is lost
 	Held        bool // see HoldAll
+
+	NeedsLine bool      // it is a file, or too long for a row or a post
+	Entered   uint64    // at a desk: it is in the row of every issue from this round on; 0 if it is in none
+	Post      PostState // at a source
 }
 
 // Pending lists the undelivered items, oldest first. An item that leaves the list without being
@@ -495,9 +555,12 @@ func (c *Conversation) Pending() []Progress {
 	var list []Progress
 	for _, r := range o.Queue {
 		p := Progress{Number: r.Number, Total: r.pieces(), Size: r.size(), Held: r.Hold == held}
-		if r.Cancelled && r.Cut < p.Total {
+		if r.Named || (r.Cancelled && r.Cut < p.Total) {
 			continue
 		}
+		p.NeedsLine = c.s.needsLine(&r)
+		p.Entered = r.Entry.Round
+		p.Post = c.postState(&r)
 		if p.Held {
 			list = append(list, p)
 			continue

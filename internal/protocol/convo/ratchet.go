@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"math/bits"
 )
 
@@ -84,10 +83,10 @@ func (r ratchet) MarshalText() ([]byte, error) {
 }
 
 func (r *ratchet) UnmarshalText(text []byte) error {
-	raw, err := base64.StdEncoding.AppendDecode(nil, text)
+	raw := make([]byte, 8+32*(1+depth))
 	defer clear(raw)
-	if err != nil || len(raw) != 8+32*(1+depth) {
-		return errors.New("the stored keys are damaged")
+	if err := unmarshalKeys(text, raw); err != nil {
+		return err
 	}
 	r.From = binary.BigEndian.Uint64(raw)
 	r.Leaf = [32]byte(raw[8:])

@@ -47,7 +47,12 @@ func (c *Conversation) CommonBefore() uint64 { return c.s.PreviousEpoch }
 
 // AnnounceRestore makes the partner learn that this state comes from a backup, even if the two
 // histories agree. It changes c.
-func (c *Conversation) AnnounceRestore() { c.s.Announce = true }
+func (c *Conversation) AnnounceRestore() {
+	c.s.Announce = true
+	if c.s.answered() { // the desk no longer visits the rendezvous if another copy has posted
+		c.s.meet()
+	}
+}
 
 // queue makes a piece enter Window ahead of any record's, in place of a waiting one of its type.
 func (o *outbox) queue(p piece) {
@@ -69,7 +74,7 @@ func (s *saved) receiveQuery(ids []byte) {
 
 	var held uint16
 	for i := range len(ids) / idSize {
-		if s.In.Seen.has(ids[i*idSize:][:idSize]) {
+		if s.In.holds(ids[i*idSize:][:idSize]) {
 			held |= 1 << i
 		}
 	}

@@ -8,9 +8,17 @@ import "crypto/mlkem"
 // CardKeys are all of a card's public keys. They are too large to be part of a Conversation, and
 // are stored as JSON beside it. They hold no secret, and are never changed.
 type CardKeys struct {
-	Daily  datedKeys
-	Weekly []byte
+	Daily    datedKeys
+	Weekly   []byte
+	Identity []byte `json:",omitzero"` // the first release did not store it
 }
+
+// Keys returns the card's keys, for AddToTip and Redate.
+func (c *Card) Keys() *CardKeys {
+	return &CardKeys{Daily: c.keys, Weekly: c.kemKeys, Identity: c.identity}
+}
+
+func (k *CardKeys) card() *Card { return &Card{identity: k.Identity, keys: k.Daily, kemKeys: k.Weekly} }
 
 // SpareKeys returns the card's keys if a knock that is written in this round leaves out some
 // earlier days, and otherwise nil.
@@ -18,7 +26,7 @@ func (c *Card) SpareKeys(round uint64) *CardKeys {
 	if round/c.keys.Span <= c.keys.First+earlierDays {
 		return nil
 	}
-	return &CardKeys{Daily: c.keys, Weekly: c.kemKeys}
+	return c.Keys()
 }
 
 func (k *CardKeys) valid() bool {
@@ -33,16 +41,20 @@ func (c *Conversation) Redate(keys *CardKeys, round uint64) {
 	if !c.TooEarly(round) || m.Posted || keys == nil || !keys.valid() {
 		return
 	}
-	desk := &Card{keys: keys.Daily, kemKeys: keys.Weekly}
+	desk := keys.card()
 	if _, err := desk.keys.at(round); err != nil {
 		return
 	}
 
 	m.Desk = desk.keysToKeep(round)
 	for _, r := range c.s.Out.Queue {
-		if r.Number == TipItem && m.Tip.sending() {
+		switch {
+		case !m.Tip.sending():
+		case r.Number == m.Tip.Item:
+			m.Tip.encrypt(desk, additionOf(&r), round)
+		case r.Number == TipItem && m.Tip.Item == 0:
 			_, packed := cutLength(r.Body)
-			m.Tip.encrypt(desk, packed, round)
+			m.TipSecret = m.Tip.encrypt(desk, tipPlain{packed, m.TipTrailer}, round)
 		}
 	}
 }

@@ -9,7 +9,6 @@ package convo
 // that loses the tip moves the desk's position back, which the source notices.
 
 import (
-	"bytes"
 	"errors"
 	"math/bits"
 	"slices"
@@ -33,6 +32,7 @@ const (
 
 // A tip is how far a source has got with posting one.
 type tip struct {
+	Item   uint64 `json:",omitzero"` // if it is an addition, the item that it carries
 	Pieces int
 	Posted uint64 // one bit for each piece that is on a board
 	// Since is the round of its first knock on a board, rounded down by up to a 24th of the time for which
@@ -49,7 +49,7 @@ type tip struct {
 
 func (t *tip) sending() bool { return t.Shards != nil }
 func (t *tip) posted() int   { return bits.OnesCount64(t.Posted) }
-func (t *tip) finish()       { *t = tip{Pieces: t.Pieces, Posted: t.Posted, Since: t.Since} }
+func (t *tip) finish()       { *t = tip{Item: t.Item, Pieces: t.Pieces, Posted: t.Posted, Since: t.Since} }
 
 func (t *tip) valid() bool {
 	return !t.sending() || (t.Pieces <= maxNeeded+sparePieces && len(t.Shards) == t.Pieces*shardSize)
@@ -62,14 +62,7 @@ func (t *tip) piece(index int) TipPiece {
 }
 
 // TipKnocks is how many knocks a packed text spends as a tip if every round commits, and at most.
-func TipKnocks(packed []byte) (usual, most int, err error) {
-	needed := piecesNeeded(len(packed))
-	if needed > maxNeeded {
-		return 0, 0, ErrTipTooLong
-	}
-	pieces := needed + sparePieces
-	return 1 + pieces, MaxTries + pieces + tipRetries, nil
-}
+func TipKnocks(packed []byte) (usual, most int, err error) { return firstTip(packed).knocks() }
 
 // MostTipKnocks is what the longest tip spends with every retry.
 const MostTipKnocks = MaxTries + maxNeeded + sparePieces + tipRetries
@@ -77,11 +70,15 @@ const MostTipKnocks = MaxTries + maxNeeded + sparePieces + tipRetries
 // KnockWithTip is like Knock, but the knock is followed by a text, which is item 1. The
 // text comes from Pack, and has at most MaxTipLength characters.
 func KnockWithTip(n Network, card string, packed []byte, round uint64) (*Conversation, error) {
+	return knockWithTip(n, card, firstTip(packed), round)
+}
+
+func knockWithTip(n Network, card string, text tipPlain, round uint64) (*Conversation, error) {
 	desk, err := parseCurrentCard(n, card, round)
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := TipKnocks(packed); err != nil {
+	if _, _, err := text.knocks(); err != nil {
 		return nil, err
 	}
 
@@ -89,20 +86,41 @@ func KnockWithTip(n Network, card string, packed []byte, round uint64) (*Convers
 	tipNote[len(tipNote)-1] |= tipFlag
 	note, key := splitTipNote(n.ID(), desk.identity, tipNote)
 	c := knockWith(n, desk, private, note, round)
-	must(c.s.Out.add(encodeBody(packed, 0), 0, bytes.NewReader(c.s.tipID())))
+	must(c.s.Out.add(encodeBody(text.packed, 0), 0, c.random()))
+	copy(c.s.Out.pointerTo(TipItem).ID[:], c.s.tipID())
 	c.s.Out.fill(c.s.Setting)
 
-	c.s.TipNeeded = piecesNeeded(len(packed))
-	pieces := c.s.TipNeeded + sparePieces
-	c.s.Meeting.Tip = tip{Pieces: pieces, Note: tipNote, Key: key, Tries: pieces + tipRetries}
-	c.s.Meeting.Tip.encrypt(desk, packed, round)
+	m := c.s.Meeting
+	c.s.TipNeeded = text.needed()
+	m.Tip = newTip(tipNote, key, text)
+	m.TipTrailer = text.trailer
+	m.TipSecret = m.Tip.encrypt(desk, text, round)
 	return c, nil
 }
 
+func newTip(note Note, key TipKey, text tipPlain) tip {
+	pieces := text.needed() + sparePieces
+	return tip{Pieces: pieces, Note: note, Key: key, Tries: pieces + tipRetries}
+}
+
 // encrypt makes the shards of a tip that is to be posted from this round on.
-func (t *tip) encrypt(desk *Card, packed []byte, round uint64) {
-	t.Shards = encodeTip(&t.Key, desk.kemKey(round), packed)
+func (t *tip) encrypt(desk *Card, text tipPlain, round uint64) TipSecret {
+	var key TextKey
+	t.Shards, key = encodeTip(&t.Key, desk.kemKey(round), text)
 	t.Until = round + tipDays*desk.keys.Span
+	return key.secret()
+}
+
+// notePostedShard takes the index of a piece that is on a round's board.
+func (s *saved) notePostedShard(index, round uint64) {
+	t := &s.Meeting.Tip
+	if t.Item != 0 && !s.Meeting.Posted { // it is from the tip before this addition
+		return
+	}
+	t.Posted |= 1 << index
+	if t.posted() == t.Pieces {
+		s.Out.notePosted(t.Item, round)
+	}
 }
 
 // A TipProgress says how much of a source's tip is on the boards. If the tip is neither being
@@ -121,18 +139,30 @@ func (c *Conversation) Tip() (TipProgress, bool) {
 	if m == nil || !c.s.tipQueued() {
 		return TipProgress{}, false
 	}
-	t := &m.Tip
-	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Since: t.Since, Stuck: !m.Posted && c.s.Tries <= 0}, true
+	t, stuck := &m.Tip, !m.Posted && c.s.Tries <= 0
+	if t.Item != 0 {
+		t = &m.FirstTip
+		stuck = false
+	}
+	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Since: t.Since, Stuck: stuck}, true
 }
 
 func (s *saved) tipQueued() bool {
 	return s.TipNeeded > 0 && slices.ContainsFunc(s.Out.Queue, func(r outgoing) bool { return r.Number == TipItem && !r.Cancelled })
 }
 
-// holdsTextBack reports whether the stream waits for the first turn, because it begins with a tip
-// that the desk did not confirm. A corrupt position can make any tip fail, and must not get it
-// sent under X25519 alone in that way.
-func (s *saved) holdsTextBack() bool { return s.Met && s.Turn.Epoch == 0 && s.tipQueued() }
+// wasTip reports whether a record has been a tip or an addition. A corrupt position can make any of those
+// fail, and must not get it sent under X25519 alone in that way.
+func (s *saved) wasTip(r *outgoing) bool {
+	return !r.Cancelled && (r.Added || (s.TipNeeded > 0 && r.Number == TipItem))
+}
+
+// holdsTextBack reports whether the stream waits for the next turn. It waits for the first if it has a tip
+// that the desk did not confirm.
+func (s *saved) holdsTextBack() bool {
+	hasTip := s.Turn.Epoch == 0 && slices.ContainsFunc(s.Out.Queue, func(r outgoing) bool { return s.wasTip(&r) })
+	return s.Met && (hasTip || s.lineIsStale())
+}
 
 // ErrTipPosted is the error of Cancel for a tip that the desk may be able to read.
 var ErrTipPosted = errors.New("so much of this tip has been posted that the desk may have it, so it cannot be cancelled; to erase it here, remove the conversation")
@@ -145,7 +175,7 @@ func (c *Conversation) tipMayBeWhole() bool {
 // sendsTip reports whether a round may be used for the tip.
 func (c *Conversation) sendsTip(round uint64) bool {
 	m := c.s.Meeting
-	return m != nil && m.Tip.sending() && round <= m.Tip.Until && c.s.tipQueued()
+	return m != nil && m.Tip.sending() && round <= m.Tip.Until && (c.s.tipQueued() || m.Tip.Item != 0 || c.s.answered())
 }
 
 // composeTip returns a round's box, or nil if the line must wait for an outcome. It does not
@@ -153,8 +183,12 @@ func (c *Conversation) sendsTip(round uint64) bool {
 func (c *Conversation) composeTip(round uint64) *exchange.Message {
 	t := &c.s.Meeting.Tip
 	outstanding, known := c.history.outstandingPieces(c.s.Round)
-	index := bits.TrailingZeros64(^(t.Posted | outstanding))
-	allowed := bits.OnesCount64(outstanding) < min(maxOutstanding, t.Tries)
+	taken := t.Posted
+	for _, index := range outstanding {
+		taken |= 1 << index
+	}
+	index := bits.TrailingZeros64(^taken)
+	allowed := len(outstanding) < min(maxOutstanding, t.Tries)
 	if !c.s.Meeting.Posted || !known || !allowed || index >= t.Pieces {
 		c.history.add(step{round: round})
 		return nil
@@ -189,9 +223,9 @@ func (c *Conversation) ConfirmTip() {
 	}
 }
 
-// confirmedByHello reports whether an earlier version took the tip out of a stream that has not
-// begun, because the desk's hello confirmed it. A tip that was cancelled had too few knocks.
-func (s *saved) confirmedByHello() bool {
+// confirmedOffLine reports whether the tip was taken out of a stream that has not begun, because a row
+// confirmed it, or in an earlier version the desk's hello. A tip that was cancelled had too few knocks.
+func (s *saved) confirmedOffLine() bool {
 	return s.TipNeeded > 0 && s.Knocks > s.TipNeeded && !s.tipQueued() && s.Out.Restarted == 0
 }
 
@@ -201,26 +235,26 @@ func (s *saved) acknowledgeTip(ack mark, round uint64, events *Events) {
 	if o.Acked.Count != 0 || ack != afterTip(o.Acked).mark(round) {
 		return
 	}
-	if s.confirmedByHello() {
+	if s.confirmedOffLine() {
 		o.Acked = afterTip(o.Acked)
 		o.Next = o.Acked.Count
 		return
 	}
-	if !s.holdsTextBack() {
+	if s.Turn.Epoch != 0 || !s.tipQueued() {
 		return
 	}
 
 	o.Acked = afterTip(o.Acked)
-	events.Delivered = append(events.Delivered, TipItem)
-	events.Records = append(events.Records, o.find(TipItem).record())
+	o.deliver(o.find(TipItem), round, events)
 	events.Receipt = Receipt{Count: o.Acked.Count}
 
-	// No piece has been sent yet, so nothing that was cancelled meanwhile has arrived.
+	// No piece has been sent yet, so nothing that was cancelled meanwhile has arrived on the line.
 	for _, r := range slices.Clone(o.Queue) {
 		if r.Cancelled {
 			o.remove(r.Number)
-			events.Withdrawn = append(events.Withdrawn, r.Number)
+			r.Exposed = false
+			events.withdraw(r)
 		}
 	}
-	s.withdrawUnsent(TipItem)
+	s.removeUnsent(TipItem)
 }

@@ -136,7 +136,7 @@ func TestForgedTipsAreRefused(t *testing.T) {
 	key, good := l.found()
 	kemKey := must(ParseCard(net, l.desk.Card(firstRound))).kemKey(firstRound)
 	piecesOf := func(to *mlkem.EncapsulationKey768, packed []byte) (pieces []TipPiece) {
-		shards := encodeTip(&key, to, packed)
+		shards, _ := encodeTip(&key, to, firstTip(packed))
 		forged := tip{Pieces: len(shards) / shardSize, Shards: shards}
 		for i := range forged.Pieces {
 			pieces = append(pieces, forged.piece(i))
@@ -173,7 +173,7 @@ func TestATipWhoseLengthExceedsItsTextIsRefused(t *testing.T) {
 	aead := must(chacha20poly1305.New(key[:]))
 	sealed := aead.Seal(nil, make([]byte, aead.NonceSize()), []byte("\xff\xfftext"), nil)
 	if text, err := key.open(sealed); !errors.Is(err, ErrTipDamaged) {
-		t.Errorf("got %q, %v", text, err)
+		t.Errorf("got %q, %v", text.Text, err)
 	}
 }
 

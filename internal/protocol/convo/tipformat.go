@@ -167,18 +167,22 @@ func (b TipBoard) Round() uint64 { return b.round }
 // Len is the number of different boxes.
 func (b TipBoard) Len() int { return len(b.boxes) }
 
-// Find returns the piece of a tip that is on the board, if any.
-func (b TipBoard) Find(key *TipKey) (p TipPiece, found bool) {
+// candidates returns the boxes that may be a key's.
+func (b TipBoard) candidates(key *TipKey) []exchange.BoxContent {
 	marker := key.marker(b.round)
 	first, found := slices.BinarySearchFunc(b.boxes, marker, func(box exchange.BoxContent, marker [markerSize]byte) int {
 		return bytes.Compare(box[:markerSize], marker[:])
 	})
 	if !found {
-		return p, false
+		return nil
 	}
+	return b.boxes[first:min(first+maxCandidates, len(b.boxes))]
+}
 
-	pad, macKey := key.boxKeys(b.round)
-	for _, box := range b.boxes[first:min(first+maxCandidates, len(b.boxes))] {
+// Find returns the piece of a tip that is on the board, if any.
+func (b TipBoard) Find(key *TipKey) (p TipPiece, found bool) {
+	for _, box := range b.candidates(key) {
+		pad, macKey := key.boxKeys(b.round)
 		ciphertext := box[markerSize:][:TipPieceSize]
 		if hmac.Equal(boxMAC(macKey, ciphertext), box[markerSize+TipPieceSize:]) {
 			subtle.XORBytes(p[:], ciphertext, pad)
@@ -198,22 +202,22 @@ func (k *TipKey) textKey(kemSecret, kemCiphertext []byte) TextKey {
 	return derive(slices.Concat(kemSecret, k[:]), kemCiphertext, "tip text")
 }
 
-// encodeTip returns all the shards of a tip, one after another.
-func encodeTip(key *TipKey, to *mlkem.EncapsulationKey768, packed []byte) []byte {
-	needed := piecesNeeded(len(packed))
+// encodeTip returns all the shards of a tip, one after another, and the key of its text.
+func encodeTip(key *TipKey, to *mlkem.EncapsulationKey768, text tipPlain) ([]byte, TextKey) {
+	needed := text.needed()
 	plain := make([]byte, needed*shardSize-tipOverhead+2)
 	defer clear(plain)
-	binary.BigEndian.PutUint16(plain, uint16(len(packed)))
-	copy(plain[2:], packed)
+	binary.BigEndian.PutUint16(plain, uint16(len(text.packed)))
+	copy(plain[2:], text.packed)
+	copy(plain[2+len(text.packed):], text.trailer)
 
 	secret, ciphertext := to.Encapsulate()
 	textKey := key.textKey(secret, ciphertext)
-	aead := must(chacha20poly1305.New(textKey[:]))
-	all := aead.Seal(ciphertext, make([]byte, aead.NonceSize()), plain, nil)
+	all := sealOnce(ciphertext, textKey, plain, nil)
 
 	all = append(all, make([]byte, sparePieces*shardSize)...)
 	must(0, erasureCode(needed).Encode(slices.Collect(slices.Chunk(all, shardSize))))
-	return all
+	return all, textKey
 }
 
 // joinPieces returns the ML-KEM ciphertext and the sealed text.
@@ -261,26 +265,35 @@ func (d *Desk) OpenTip(key *TipKey, round uint64, pieces []TipPiece) (TextKey, e
 
 // Text returns the text of a tip that OpenTip has opened. It is cleaned like any message.
 func (k *TextKey) Text(pieces []TipPiece) (string, error) {
+	t, err := k.Content(pieces)
+	return t.Text, err
+}
+
+// Content is like Text, and also returns what the tip's trailer says.
+func (k *TextKey) Content(pieces []TipPiece) (TipContent, error) {
 	_, sealed, err := joinPieces(pieces)
 	if err != nil {
-		return "", err
+		return TipContent{}, err
 	}
 	return k.open(sealed)
 }
 
-func (k *TextKey) open(sealed []byte) (string, error) {
-	aead := must(chacha20poly1305.New(k[:]))
-	plain, err := aead.Open(nil, make([]byte, aead.NonceSize()), sealed, nil)
+func (k *TextKey) open(sealed []byte) (t TipContent, err error) {
+	plain, opened := openOnce(*k, sealed, nil)
 	defer clear(plain)
 	padded := cryptobyte.String(plain)
 	var packed cryptobyte.String
-	if err != nil || !padded.ReadUint16LengthPrefixed(&packed) {
-		return "", ErrTipDamaged
+	if !opened || !padded.ReadUint16LengthPrefixed(&packed) {
+		return t, ErrTipDamaged
 	}
 
 	text, err := Unpack(packed)
-	if err != nil || strings.TrimSpace(text) == "" || utf8.RuneCountInString(text) > MaxTipLength {
-		return "", ErrTipDamaged
+	if err != nil || strings.TrimSpace(text) == "" || tooLongForTip(text) {
+		return t, ErrTipDamaged
 	}
-	return text, nil
+	t.Item = Item{Text: text, Packed: string(packed)}
+	t.readTrailer(padded, k)
+	return t, nil
 }
+
+func tooLongForTip(text string) bool { return utf8.RuneCountInString(text) > MaxTipLength }

@@ -151,7 +151,7 @@ func (o *outbox) endFile(number uint64, v Verdict, round uint64, events *Events)
 	o.Window = slices.DeleteFunc(o.Window, func(s slot) bool { return s.Number == number })
 	o.Next = o.Acked.Count
 	switch r := o.find(number); {
-	case r.Number == 0: // it has been cancelled
+	case r.Number == 0 || r.Named: // it has been cancelled or delivered
 	case v == hadAlready:
 		o.deliver(r, round, events)
 	default:

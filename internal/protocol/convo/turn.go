@@ -15,7 +15,6 @@ package convo
 // first piece is composed, like any other change to a Conversation.
 
 import (
-	"crypto/hpke"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
@@ -37,9 +36,11 @@ const (
 // A turn is the key exchange that will end the present epoch. Its slices are never changed, only
 // replaced.
 type turn struct {
-	Epoch uint64   // how many turns have finished
-	Chain [32]byte // the epoch's input to the next one; it gives none of the epoch's keys
-	Due   uint64   `json:",omitzero"` // the first round for an offer
+	Epoch uint64     // how many turns have finished
+	Chain spentChain `json:"Spent"`     // the epoch's input to the next one; it gives none of the epoch's keys
+	Due   uint64     `json:",omitzero"` // the first round for an offer
+
+	OldChain [32]byte `json:"Chain,omitzero"` // see spendChains
 
 	Tag      uint32 `json:",omitzero"` // identifies the offer that the fields below are about
 	Outgoing []byte `json:",omitzero"` // our offer or our answer
@@ -58,7 +59,9 @@ type turn struct {
 // An epoch is the result of a turn.
 type epoch struct {
 	Keys  ratchet
-	Chain [32]byte
+	Chain spentChain `json:"Spent"`
+
+	OldChain [32]byte `json:"Chain,omitzero"` // see spendChains
 }
 
 // Epoch is how many times the keys have been renewed. From 1 on, the messages are also protected
@@ -178,6 +181,10 @@ func (s *saved) enter(next *epoch, round uint64) {
 	*s.Keys = next.Keys
 	s.PreviousEpoch = max(s.Turn.Due, renewEvery) - renewEvery
 	s.Turn = turn{Epoch: s.Turn.Epoch + 1, Chain: next.Chain, Due: round + renewEvery}
+	if s.RenewedBefore > s.Turn.Epoch { // the line was parked just before this step
+		s.Turn.Due = round
+	}
+	s.shareGeneration()
 }
 
 // takeTurn processes the part of the partner's frame that is about the turn.
@@ -218,11 +225,10 @@ func (s *saved) actAsOfferer(f frame, round uint64) {
 func (t *turn) begin(tag uint32) { *t = turn{Epoch: t.Epoch, Chain: t.Chain, Due: t.Due, Tag: tag} }
 
 func (t *turn) offer() {
-	key := must(hpke.MLKEM768X25519().GenerateKey())
-	offer := key.PublicKey().Bytes()
+	private, offer := newOffer()
 	t.begin(tagOf(offer))
 	t.Outgoing = offer
-	t.Private = must(key.Bytes())
+	t.Private = private
 }
 
 // receiveOffer takes a piece of an offer, and answers once it has them all. A new offer replaces
@@ -240,55 +246,42 @@ func (s *saved) receiveOffer(f frame) {
 		return
 	}
 
-	key, err := hpke.MLKEM768X25519().NewPublicKey(offer)
-	if err != nil {
-		return
+	if secret, ciphertext := encapsulate(offer, t.info()); secret != nil {
+		t.Outgoing = slices.Concat(ciphertext, t.confirm(secret))
+		t.Pending = s.nextEpoch(secret)
 	}
-	ciphertext, sender, err := hpke.NewSender(key, hpke.HKDFSHA256(), hpke.ExportOnly(), t.info())
-	if err != nil {
-		return
-	}
-	next, confirm := s.nextEpoch(must(sender.Export("", 32)))
-	t.Pending = next
-	t.Outgoing = slices.Concat(ciphertext, confirm)
 }
 
 // finishTurn moves to the new epoch if the answer confirms it, and otherwise offers afresh.
 // ML-KEM gives a wrong secret, and no error, for a ciphertext whose pieces come from two answers.
 // A restored answerer can send such pieces.
 func (s *saved) finishTurn(answer []byte, round uint64) {
-	next, confirm := s.decapsulate(answer[:ciphertextSize])
-	if subtle.ConstantTimeCompare(confirm, answer[ciphertextSize:]) == 1 {
-		s.enter(next, round)
+	t := &s.Turn
+	secret := decapsulate(t.Private, answer[:ciphertextSize], t.info())
+	if secret != nil && subtle.ConstantTimeCompare(t.confirm(secret), answer[ciphertextSize:]) == 1 {
+		s.enter(s.nextEpoch(secret), round)
 	} else {
-		s.Turn.offer()
+		t.offer()
 	}
-}
-
-// decapsulate returns nothing if the ciphertext or our stored key is unusable.
-func (s *saved) decapsulate(ciphertext []byte) (next *epoch, confirm []byte) {
-	key, err := hpke.MLKEM768X25519().NewPrivateKey(s.Turn.Private)
-	if err != nil {
-		return nil, nil
-	}
-	recipient, err := hpke.NewRecipient(ciphertext, key, hpke.HKDFSHA256(), hpke.ExportOnly(), s.Turn.info())
-	if err != nil {
-		return nil, nil
-	}
-	return s.nextEpoch(must(recipient.Export("", 32)))
 }
 
 func (t *turn) info() []byte {
-	return binary.BigEndian.AppendUint64([]byte("deaddrop talk 1 turn"), t.Epoch)
+	return binary.BigEndian.AppendUint64([]byte(labelPrefix+"turn"), t.Epoch)
 }
 
-// nextEpoch mixes a turn's secret with the old epoch's chain key, and erases the secret.
-func (s *saved) nextEpoch(secret []byte) (next *epoch, confirm []byte) {
-	defer clear(secret)
-	chain := s.Turn.Chain[:]
-	next = &epoch{Keys: newRatchet(derive(secret, chain, "keys")), Chain: derive(secret, chain, "chain")}
-	next.Keys.erase(max(s.Keys.From, 1) - 1)
+func (t *turn) confirm(secret []byte) []byte {
+	mac := t.Chain.derive(secret, "confirm")
+	return mac[:confirmSize]
+}
 
-	mac := derive(secret, chain, "confirm")
-	return next, mac[:confirmSize]
+// nextEpoch mixes a turn's secret with the old epoch's chain key, and erases the secret. It also begins the new
+// epoch's generation.
+func (s *saved) nextEpoch(secret []byte) *epoch {
+	defer clear(secret)
+	chain := s.Turn.Chain.derive(secret, "chain")
+	s.beginGeneration(s.Turn.Epoch+1, chain, s.Keys.From)
+
+	next := &epoch{Keys: newRatchet(s.Turn.Chain.derive(secret, "keys")), Chain: spend(chain)}
+	next.Keys.erase(max(s.Keys.From, 1) - 1)
+	return next
 }

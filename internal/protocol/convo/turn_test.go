@@ -35,6 +35,8 @@ type thief struct {
 	tape   []visit
 }
 
+func asRoots(c spentChain) []ratchet { return []ratchet{newRatchet(c[0]), newRatchet(c[1])} }
+
 // secrets returns every round's secret that the thief can work out. It takes each key in the
 // copy as the root of a ratchet, and also lets the copy follow the recording, in which it gets
 // as far as any turn whose secrets it had.
@@ -43,12 +45,12 @@ func (th thief) secrets() map[[32]byte]bool {
 	c := reload(th.stolen)
 	var ratchets []ratchet
 	note := func() {
-		found := []ratchet{*c.s.Keys, newRatchet(c.s.Turn.Chain)}
+		found := append(asRoots(c.s.Turn.Chain), *c.s.Keys)
 		if next := c.s.Turn.Pending; next != nil {
-			found = append(found, next.Keys, newRatchet(next.Chain))
+			found = append(append(found, next.Keys), asRoots(next.Chain)...)
 		}
 		if first := c.s.First; first != nil {
-			found = append(found, first.Keys, newRatchet(first.Chain))
+			found = append(append(found, first.Keys), asRoots(first.Chain)...)
 		}
 		for _, r := range found {
 			ahead, _ := r.at(1<<depth - 1)
@@ -321,7 +323,7 @@ func TestForksDuringTurns(t *testing.T) {
 // Someone who can only replace an offer and its answer must not get the new keys.
 func TestATurnNeedsTheOldEpochsSecret(t *testing.T) {
 	w := newForkedWorldAt(t, 0)
-	w.machines[1][0].c.s.Turn.Chain[0] ^= 1
+	w.machines[1][0].c.s.Turn.Chain[0][0] ^= 1
 	w.wait(2 * turnRounds)
 	if !w.inEpoch(0)() {
 		t.Error("the two sides agreed on new keys from different old ones")
@@ -374,6 +376,6 @@ func BenchmarkTurn(b *testing.B) {
 			p, label := sender.frame()
 			answerer.receiveOffer(frame{piece: p, follows: label})
 		}
-		offerer.decapsulate(answerer.Turn.Outgoing[:ciphertextSize])
+		decapsulate(offerer.Turn.Private, answerer.Turn.Outgoing[:ciphertextSize], offerer.Turn.info())
 	}
 }

@@ -1,0 +1,114 @@
+package convo
+
+// A cell is what a row of the table holds for one contact:
+//
+//	header   the desk's key of the meeting, under a key that the conversation's ID gives
+//	body     a rowBody, under the generation's key for the block's issue
+//	entries  in the body: each holds a text, under the generation's key for a round up to the first issue that had it
+//
+// Every key but an entry's also depends on the block's salt, so no two blocks have anything in common.
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/harborline/deaddrop/internal/protocol/table"
+)
+
+const (
+	sealOverhead   = chacha20poly1305.Overhead
+	cellHeaderSize = 32 + sealOverhead
+	rowBodySize    = table.CellSize - cellHeaderSize - sealOverhead
+
+	maxEntries = 8
+	// namedStored is how many of the latest records a row names, for each of the two ways by which they come.
+	namedStored = 32
+	// namedDelivered is how many of its delivered records a side checks against its partner's store.
+	namedDelivered = 16
+
+	settingSize   = 4 + 8
+	entryRoom     = rowBodySize - (8 + settingSize + 2 + 2 + offerSize) - (1 + 2*namedStored*idSize) - (1 + namedDelivered*idSize) - 1
+	entryOverhead = idSize + 8 + 2 + 8 + sealOverhead
+
+	// MaxRowBody is the size of the longest message that fits in a row, once it is packed.
+	MaxRowBody = entryRoom - entryOverhead
+)
+
+// sealOnce appends a sealed text to a slice. The key must seal no other text.
+func sealOnce(to []byte, key [32]byte, plain, associated []byte) []byte {
+	return must(chacha20poly1305.New(key[:])).Seal(to, make([]byte, chacha20poly1305.NonceSize), plain, associated)
+}
+
+func openOnce(key [32]byte, sealed, associated []byte) (plain []byte, ok bool) {
+	plain, err := must(chacha20poly1305.New(key[:])).Open(nil, make([]byte, chacha20poly1305.NonceSize), sealed, associated)
+	return plain, err == nil
+}
+
+func headerKey(id ID, salt table.Salt) [32]byte      { return derive([]byte(id), salt[:], "row header") }
+func rowKey(down [32]byte, salt table.Salt) [32]byte { return derive(down[:], salt[:], "row") }
+func entryKey(down [32]byte, id []byte) [32]byte     { return derive(down[:], id, "entry") }
+
+// sealCell fills a cell. Down is the generation's key for the block's issue.
+func sealCell(cell *table.Cell, id ID, salt table.Salt, hello, down [32]byte, body []byte) {
+	header := sealOnce(nil, headerKey(id, salt), hello[:], nil)
+	copy(cell[:], header)
+	sealOnce(cell[:cellHeaderSize], rowKey(down, salt), body, header)
+}
+
+// A rowBody is what a desk tells one source in one issue.
+type rowBody struct {
+	rowStart
+	stored    idList // the latest of the source's records
+	delivered idList // the latest of the desk's own
+	entries   []sealedEntry
+}
+
+// A rowStart is the part of a body that has a fixed size.
+type rowStart struct {
+	Searched uint64 // the body accounts for every post up to this round
+	Setting  setting
+	Unfit    uint16 // texts that wait for room in the row
+	NeedLine uint16 // items that wait for a line
+	Offer    [offerSize]byte
+}
+
+// A sealedEntry holds the first round in which a record can have been sent, and the record's body.
+type sealedEntry struct {
+	id     []byte
+	round  uint64 // of its key
+	sealed []byte
+}
+
+func (r *rowBody) encode() []byte {
+	b := cryptobyte.NewFixedBuilder(must(binary.Append(make([]byte, 0, rowBodySize), binary.BigEndian, &r.rowStart)))
+	r.stored.encode(b)
+	r.delivered.encode(b)
+	b.AddUint8(uint8(len(r.entries)))
+	for _, e := range r.entries {
+		b.AddBytes(e.id)
+		b.AddUint64(e.round)
+		b.AddUint16(uint16(len(e.sealed)))
+		b.AddBytes(e.sealed)
+	}
+	return b.BytesOrPanic()[:rowBodySize]
+}
+
+func decodeRowBody(data []byte) (r rowBody, ok bool) {
+	size, err := binary.Decode(data, binary.BigEndian, &r.rowStart)
+	s := cryptobyte.String(data[size:])
+	var count uint8
+	if err != nil || !r.stored.decode(&s, 2*namedStored) || !r.delivered.decode(&s, namedDelivered) || !s.ReadUint8(&count) || count > maxEntries {
+		return r, false
+	}
+
+	for range count {
+		var e sealedEntry
+		if !s.ReadBytes(&e.id, idSize) || !s.ReadUint64(&e.round) || !s.ReadUint16LengthPrefixed((*cryptobyte.String)(&e.sealed)) {
+			return r, false
+		}
+		r.entries = append(r.entries, e)
+	}
+	return r, true
+}

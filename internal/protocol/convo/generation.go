@@ -1,0 +1,161 @@
+package convo
+
+// A desk and a source can also talk without a line. The desk publishes a row for the source in every issue
+// of the table (row.go and read.go), and the source posts boxes on the boards (post.go and search.go).
+// docs/answers.md gives the formats. This file keeps the keys for both.
+//
+// Each epoch of the line begins a generation of those keys, and so does each renewal by post. The two sides never
+// negotiate which one to use. Each sends under the highest that it knows its partner to hold, and tries all of
+// its own on what comes. Every conversation has generations, so that all are stored alike.
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// day is a day at 30 s a round. Like a turn's, these times are counted in rounds on every network.
+	day = renewEvery
+
+	// postLife is for how long a post may be under way.
+	postLife = tipDays * day
+
+	maxGenerations = 5
+)
+
+// A rank orders generations. A source can hold two of one rank, of which its desk holds at most one.
+type rank struct {
+	Epoch    uint64 `json:",omitzero"`
+	Renewals uint64 `json:",omitzero"`
+}
+
+func (r rank) compare(other rank) int {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Renewals, other.Renewals))
+}
+
+// weak reports whether the generation rests on X25519 alone.
+func (r rank) weak() bool { return r == rank{} }
+
+// A generation is one set of keys for rows and posts.
+type generation struct {
+	rank
+	Down  ladder    // for rows
+	Up    ladder    // for posts
+	Chain storedKey // the input to its renewal
+
+	Shared bool   `json:",omitzero"` // the partner is known to hold it
+	Day    uint64 `json:",omitzero"` // on which it began
+	// Until, unless it is zero, is the last round whose board can matter. A desk sets it once the source has a higher
+	// generation. At a source it marks a renewal that no row has confirmed yet.
+	Until uint64 `json:",omitzero"`
+}
+
+func newGeneration(r rank, seed [32]byte) generation {
+	return generation{
+		rank:  r,
+		Down:  newLadder(derive(seed[:], nil, "table down")),
+		Up:    newLadder(derive(seed[:], nil, "table up")),
+		Chain: derive(seed[:], nil, "table chain"),
+	}
+}
+
+// renewed mixes a fresh secret into g.
+func (g *generation) renewed(secret []byte, round uint64) generation {
+	next := newGeneration(rank{g.Epoch, g.Renewals + 1}, derive(secret, g.Chain[:], "table"))
+	next.Day = round / day
+	return next
+}
+
+// generations are in the order of their ranks, lowest first.
+type generations []generation
+
+func (list *generations) add(g generation) {
+	*list = append(*list, g)
+	slices.SortStableFunc(*list, func(a, b generation) int { return a.compare(b.rank) })
+	*list = slices.Delete(*list, 0, max(len(*list)-maxGenerations, 0))
+}
+
+func (list *generations) drop(unwanted func(generation) bool) {
+	*list = slices.DeleteFunc(*list, unwanted)
+}
+
+// sending returns the generation to send under, or nil.
+func (list generations) sending() *generation {
+	for i := range slices.Backward(list) {
+		if list[i].Shared {
+			return &list[i]
+		}
+	}
+	return nil
+}
+
+// beginGeneration adds the first generation of an epoch, from that epoch's chain key.
+func (s *saved) beginGeneration(epoch uint64, chain [32]byte, round uint64) {
+	s.abandonGenerations(epoch)
+	g := newGeneration(rank{Epoch: epoch}, derive(chain[:], nil, "table"))
+	g.Day = round / day
+	s.Generations.add(g)
+}
+
+// abandonGenerations erases those of an epoch and of all later ones, because the turn that led there is being repeated.
+func (s *saved) abandonGenerations(epoch uint64) {
+	before := len(s.Generations)
+	s.Generations.drop(func(g generation) bool { return g.Epoch >= epoch })
+	s.RenewedBefore = min(s.RenewedBefore, epoch)
+
+	if !s.Host && len(s.Generations) < before {
+		for i := range s.Generations {
+			s.Generations[i].Until = 0
+		}
+	}
+}
+
+// shareGeneration notes that our line has reached its epoch, so the partner has that epoch's keys too.
+func (s *saved) shareGeneration() {
+	for i := range s.Generations {
+		if g := &s.Generations[i]; g.rank == (rank{Epoch: s.Turn.Epoch}) {
+			g.Shared = true
+		}
+	}
+	if s.Host { // the desk's line is at most one epoch behind
+		s.Generations.drop(func(g generation) bool { return g.Epoch+1 < s.Turn.Epoch })
+	}
+}
+
+// retireBelow notes at a desk that the source had a generation in a round, and so begins no more posts under lower ones.
+func (s *saved) retireBelow(r rank, round uint64) {
+	for i := range s.Generations {
+		if g := &s.Generations[i]; !s.Host && g.Until == 0 && g.compare(r) < 0 {
+			g.Until = roundUp(round) + postLife
+		}
+	}
+}
+
+// blur is the precision of the stored rounds that would otherwise show just when a source was online.
+const blur = day / 24
+
+func roundDown(round uint64) uint64 { return round - round%blur }
+func roundUp(round uint64) uint64   { return roundDown(round + blur - 1) }
+
+// eraseSendingKeys erases what this side seals with, up to a round that is over.
+func (s *saved) eraseSendingKeys(round uint64) {
+	for i := range s.Generations {
+		if g := &s.Generations[i]; s.Host {
+			g.Up.erase(round)
+		} else {
+			g.Down.erase(round)
+		}
+	}
+
+	if p := s.Post; p != nil && round >= p.Until {
+		s.Post = nil
+	} else if p != nil {
+		p.Up.erase(round)
+	}
+}
+
+// lineIsStale reports whether the line's keys are older than a renewal by post, and due for a turn. Text
+// waits for that turn, or a thief whom the renewal has shut out could read it.
+func (s *saved) lineIsStale() bool {
+	return s.RenewedBefore > s.Turn.Epoch && s.Keys.From >= s.Turn.Due
+}

@@ -1,0 +1,160 @@
+package convo
+
+// A record has one ID, whether it goes on the line or off it, which means in a row, a post or an addition
+// to a tip. This file keeps a record that goes both ways from being shown twice, and delivers it when the
+// partner names that ID.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// An idList holds records' IDs, oldest first. It is never changed, only replaced.
+type idList []byte
+
+func (l idList) all() iter.Seq[[]byte] { return slices.Chunk([]byte(l), idSize) }
+func (l idList) count() int            { return len(l) / idSize }
+func (l idList) last(n int) idList     { return l[max(len(l)-n*idSize, 0):] }
+func (l idList) valid(most int) bool   { return len(l)%idSize == 0 && l.count() <= most }
+
+func (l idList) has(id []byte) bool {
+	for known := range l.all() {
+		if bytes.Equal(known, id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l idList) without(unwanted func(id []byte) bool) (rest idList) {
+	for id := range l.all() {
+		if !unwanted(id) {
+			rest = append(rest, id...)
+		}
+	}
+	return rest
+}
+
+// with adds an ID, or moves it to the end.
+func (l idList) with(id []byte) idList { return append(l.without(idList(id).has), id...) }
+
+func (l idList) encode(b *cryptobyte.Builder) {
+	b.AddUint8(uint8(l.count()))
+	b.AddBytes(l)
+}
+
+func (l *idList) decode(s *cryptobyte.String, most int) bool {
+	var count uint8
+	return s.ReadUint8(&count) && int(count) <= most && s.ReadBytes((*[]byte)(l), int(count)*idSize)
+}
+
+// holds reports whether we remember storing a record, by either way.
+func (in *inbox) holds(id []byte) bool { return in.Seen.has(id) || in.OffLine.has(id) }
+
+// latestStored is what a row names.
+func (in *inbox) latestStored() idList {
+	return slices.Concat(in.Seen.list().last(namedStored), in.OffLine.list().last(namedStored))
+}
+
+// admit takes the ID of a record that has come off the line, by a round, and was not sent before another. It
+// refuses a record that we could have stored and forgotten, which might be shown twice.
+func (in *inbox) admit(id []byte, notBefore, round uint64) (isNew, ok bool) {
+	isNew = !in.holds(id)
+	if forgotten := max(in.Seen.Forgotten, in.OffLine.Forgotten); isNew && forgotten > 0 && notBefore <= forgotten {
+		return false, false
+	}
+
+	in.OffLineBy = max(in.OffLineBy, roundUp(round)) // posts can come out of order
+	in.OffLine.New = idList(in.OffLine.New).with(id)
+	in.OffLine = in.OffLine.aged(in.OffLineBy)
+	in.dropRepeats()
+	return isNew, true
+}
+
+// receiveOffLine is admit for a whole record. It reports whether we now hold that.
+func (in *inbox) receiveOffLine(id, body []byte, notBefore, round uint64, events *Events) bool {
+	isNew, ok := in.admit(id, notBefore, round)
+	if isNew && events.arrive(body) {
+		_, packed := cutLifetime(body)
+		events.Arrived[len(events.Arrived)-1].Packed = string(packed)
+	}
+	return ok
+}
+
+// repeats reports whether the line is bringing a record that has already come off it.
+func (in *inbox) repeats(record []byte) bool {
+	return len(record) >= idSize && in.OffLine.has(record[:idSize])
+}
+
+// dropRepeats erases the text of such records, since the line may be parked for longer than that may be kept. It
+// leaves a body that cannot be unpacked, whatever follows.
+func (in *inbox) dropRepeats() {
+	for i, record := range in.Partial {
+		if in.repeats(record) {
+			clear(record[idSize:])
+			in.Partial[i] = append(record[:idSize], tagCompressed, 1)
+		}
+	}
+}
+
+// forgottenOffLine is the last round in which a record can have come off the line whose ID we will
+// soon not remember. Such records go on coming during a restart, so it leaves room for them.
+func (in *inbox) forgottenOffLine() uint64 {
+	if len(in.OffLine.New) >= remembered/2*idSize {
+		return in.OffLine.OldUntil
+	}
+	return in.OffLine.Forgotten
+}
+
+// deliverNamed delivers the queued records that the partner had stored by a round, and erases their texts.
+func (s *saved) deliverNamed(ids idList, round uint64, events *Events) {
+	o := &s.Out
+	for id := range ids.all() {
+		i := slices.IndexFunc(o.Queue, func(r outgoing) bool { return !r.Named && bytes.Equal(r.ID[:], id) })
+		if i < 0 {
+			continue
+		}
+
+		r := &o.Queue[i]
+		o.deliver(*r, round+1, events)
+		if s.Met {
+			r.Named = true
+			o.stop(r)
+			o.fill(s.Setting)
+		} else {
+			s.removeUnsent(r.Number)
+		}
+	}
+}
+
+// deliveries are the latest records that the partner has stored. A partner that is restored may lose them.
+type deliveries struct {
+	IDs  idList
+	By   uint64 // a round by which it had stored them all
+	More bool   `json:",omitzero"` // there were earlier ones
+}
+
+func (d *deliveries) add(id []byte, round uint64) {
+	d.More = d.More || d.IDs.count() == namedDelivered
+	d.IDs = d.IDs.with(id).last(namedDelivered)
+	d.By = max(d.By, round)
+}
+
+// doubt reports and forgets those of the records that the partner has lost.
+func (d *deliveries) doubt(lost idList, events *Events) {
+	for id := range d.IDs.all() {
+		if lost.has(id) {
+			events.Restored |= RestoredThere
+			events.Missing = append(events.Missing, RecordID(binary.BigEndian.Uint32(id)))
+		}
+	}
+	if d.More && len(d.IDs) > 0 && lost.has(d.IDs[:idSize]) {
+		events.MissingEarlier = true
+		d.More = false
+	}
+	d.IDs = d.IDs.without(lost.has)
+}

@@ -1,0 +1,185 @@
+package convo
+
+// This file is the source's side of a row.
+//
+// Everybody can see when a client reads the table. So a row never starts, stops or changes a knock, a tip or a
+// post, and never moves the line to another mailbox. A desk could match the round of that change with the reads.
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/table"
+)
+
+// A lastRow is what a source keeps of the newest row that it has opened. Its slices are never changed.
+type lastRow struct {
+	Issue    uint64  `json:",omitzero"`
+	Searched uint64  `json:",omitzero"`
+	Setting  setting `json:",omitzero"`
+	Offer    []byte  `json:",omitzero"`
+
+	Unfit, NeedLine int    `json:",omitzero"`
+	Stored          idList `json:",omitzero"` // the entries that we hold
+	Unopened        int    `json:",omitzero"` // the other entries
+	Lacking         idList `json:",omitzero"` // what the desk calls delivered, and we do not hold
+
+	// These are about the issues since then.
+	AbsentSince uint64 `json:",omitzero"` // the first of those that had no row for us
+	LockedSince uint64 `json:",omitzero"` // the first of those with a row for which we lack the keys
+	ConfirmedBy uint64 `json:",omitzero"` // the end of our first post after that
+	Advice      Advice `json:",omitzero"`
+}
+
+func (r *lastRow) valid() bool { return r.Stored.valid(maxEntries) && r.Lacking.valid(namedDelivered) }
+
+// Advice is what to offer a user whose rows no longer open. It is stored.
+type Advice uint8
+
+// The kinds of advice.
+const (
+	AdviseNothing   Advice = iota
+	AdviseConfirm          // any post may tell the desk which keys we have
+	AdviseReconnect        // one side's store is too old, or the desk has removed us; see KnockToContinue
+)
+
+// A RowStatus describes the newest row that a source has opened.
+type RowStatus struct {
+	Issue       uint64 // 0 if none has opened
+	Unfit       int    // texts that follow once we have confirmed some
+	NeedLine    int    // items that come only on a line
+	Unconfirmed int    // texts that we hold, and that any post would confirm
+	Unopened    int    // texts that we could not take; any post makes the desk seal them again
+	Missing     int    // texts that the desk calls delivered, and that we lack
+	Advice      Advice
+}
+
+// Row describes the newest row.
+func (c *Conversation) Row() RowStatus {
+	r := &c.s.Row
+	return RowStatus{
+		Issue: r.Issue, Unfit: r.Unfit, NeedLine: r.NeedLine,
+		Unconfirmed: r.Stored.count(), Unopened: r.Unopened, Missing: r.Lacking.count(), Advice: r.Advice,
+	}
+}
+
+// answered reports whether a source has heard its desk in a row, while its line still waits at the rendezvous.
+// The line moves on when it hears the desk, or when the user posts.
+func (s *saved) answered() bool { return s.Host && !s.Met && s.Keys != nil }
+
+// HandleCell processes the cell that a source has read from a block with this issue and salt. The cell may be
+// anybody's, and the block old. It changes c. Save c and the events in one write.
+func (c *Conversation) HandleCell(issue uint64, salt table.Salt, cell *table.Cell) (events Events) {
+	s := &c.s
+	header, sealed := cell[:cellHeaderSize], cell[cellHeaderSize:]
+	hello, ours := openOnce(headerKey(s.ID, salt), header, nil)
+	if !s.Host || issue <= s.Row.Issue {
+		return events
+	}
+	if !ours {
+		s.noteAbsentRow(issue)
+		return events
+	}
+
+	trial := c.Clone()
+	if m := s.Meeting; s.Keys == nil && m != nil && m.Desk != nil {
+		trial.s.agreeAsHost([32]byte(hello))
+	}
+	for _, g := range slices.Backward(trial.s.Generations) {
+		down, kept := g.Down.at(issue)
+		plain, opened := openOnce(rowKey(down, salt), sealed, header)
+		if body, valid := decodeRowBody(plain); kept && opened && valid {
+			*s = trial.s
+			s.takeRow(&body, issue, g, &events)
+			return events
+		}
+	}
+	s.noteLockedRow(issue)
+	return events
+}
+
+// takeRow takes a body that has opened under g.
+func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Events) {
+	events.Heard = true
+	if s.tipHeld() && s.Meeting != nil { // or else delivering it would set it going again
+		s.stopKnocking()
+	}
+	if body.Setting.replaces(s.Setting) {
+		s.Setting = body.Setting
+	}
+	if d := &s.Out.Delivered; d.By <= body.Searched { // so the row was made after all of those
+		d.doubt(d.IDs.without(body.stored.has), events)
+	}
+	s.deliverNamed(body.stored, issue, events)
+
+	row := lastRow{
+		Issue: issue, Searched: body.Searched, Setting: body.Setting, Offer: slices.Clone(body.Offer[:]),
+		Unfit: int(body.Unfit), NeedLine: int(body.NeedLine), Lacking: body.delivered.without(s.In.holds),
+	}
+	if row.Lacking.without(s.Row.Lacking.has) != nil {
+		events.Restored |= RestoredHere
+	}
+	for _, e := range body.entries {
+		if s.takeEntry(e, issue, &g, events) {
+			row.Stored = row.Stored.with(e.id)
+		} else {
+			row.Unopened++
+		}
+	}
+	s.Row = row
+
+	// The desk sends under no lower generation again, and takes no renewal from a board that it has searched.
+	s.Generations.drop(func(other generation) bool {
+		return other.compare(g.rank) <= 0 || (other.Until != 0 && other.Until <= body.Searched)
+	})
+	g.Shared = true
+	g.Until = 0
+	g.Down.erase(issue)
+	s.Generations.add(g)
+}
+
+// takeEntry reports whether we now hold an entry's record.
+func (s *saved) takeEntry(e sealedEntry, issue uint64, g *generation, events *Events) bool {
+	if s.In.holds(e.id) {
+		s.In.admit(e.id, 0, issue) // so that it is remembered for as long as it is in the row
+		return true
+	}
+
+	down, kept := g.Down.at(e.round)
+	plain, opened := openOnce(entryKey(down, e.id), e.sealed, nil)
+	defer clear(plain)
+	if !kept || !opened || e.round > issue || len(plain) < 8 {
+		return false
+	}
+	return s.In.receiveOffLine(e.id, plain[8:], binary.BigEndian.Uint64(plain), issue, events)
+}
+
+// noteAbsentRow takes a block without a row for us.
+func (s *saved) noteAbsentRow(issue uint64) {
+	r := &s.Row
+	switch {
+	case s.Keys == nil: // the desk has yet to accept
+	case r.AbsentSince == 0 || r.AbsentSince <= s.HeardAt:
+		r.AbsentSince = issue
+		r.Advice = AdviseNothing
+	case issue >= r.AbsentSince+daysPerWeek*day:
+		r.Advice = AdviseReconnect
+	}
+}
+
+// noteLockedRow takes a row that is ours, and opens under none of our generations.
+func (s *saved) noteLockedRow(issue uint64) {
+	r := &s.Row
+	r.AbsentSince = 0
+	if issue+renewEvery <= s.Turn.Due { // it is from before our last turn
+		return
+	}
+
+	if r.LockedSince == 0 {
+		r.LockedSince = issue
+		r.Advice = AdviseConfirm
+	}
+	if s.Generations.sending() == nil || (r.ConfirmedBy != 0 && issue > r.ConfirmedBy+blur) {
+		r.Advice = AdviseReconnect
+	}
+}

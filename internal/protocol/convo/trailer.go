@@ -1,0 +1,112 @@
+package convo
+
+// A tip's text is followed by a trailer, which says what kind of tip it is. The first release
+// has zeros there, and reads nothing after the text.
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// The first byte of a trailer.
+const (
+	trailerNone      = iota
+	trailerFirst     // the source keeps the tip's secret
+	trailerAddition  // a record's ID and lifetime follow
+	trailerContinues // like trailerFirst, and the ID of an earlier conversation follows
+)
+
+const rawIDSize = 16
+
+// A tipPlain is what a tip encrypts.
+type tipPlain struct{ packed, trailer []byte }
+
+// firstTip is the text of a tip that begins a conversation. It leaves the trailer out if only that would not fit.
+func firstTip(packed []byte) tipPlain {
+	if piecesNeeded(len(packed)+1) > maxNeeded {
+		return tipPlain{packed: packed}
+	}
+	return tipPlain{packed, []byte{trailerFirst}}
+}
+
+func (t tipPlain) needed() int { return piecesNeeded(len(t.packed) + len(t.trailer)) }
+
+func (t tipPlain) knocks() (usual, most int, err error) {
+	if t.needed() > maxNeeded {
+		return 0, 0, ErrTipTooLong
+	}
+	pieces := t.needed() + sparePieces
+	return 1 + pieces, MaxTries + pieces + tipRetries, nil
+}
+
+// A TipSecret makes a conversation's first rows and posts resist a quantum computer, as its tip does.
+// It does not open the tip.
+type TipSecret [32]byte
+
+// Format keeps the secret out of logs.
+func (TipSecret) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
+
+func (k *TextKey) secret() TipSecret { return derive(k[:], nil, "table tip") }
+
+// A TipContent is all that a tip says.
+type TipContent struct {
+	Item
+	Secret TipSecret // for UseTipSecret
+	Record RecordID  // for TakeAddition, if the tip is an addition
+	// Continues is the conversation that the source claims to have had. Anyone with an old
+	// copy of either store can claim that.
+	Continues ID
+}
+
+// readTrailer ignores a trailer that is unknown or cut short.
+func (t *TipContent) readTrailer(s cryptobyte.String, key *TextKey) {
+	var kind uint8
+	var record, seconds uint32
+	var id []byte
+	switch s.ReadUint8(&kind); {
+	case kind == trailerFirst:
+		t.Secret = key.secret()
+	case kind == trailerAddition && s.ReadUint32(&record) && s.ReadUint32(&seconds):
+		t.Record = RecordID(record)
+		t.Lifetime = lifetimeOf(seconds)
+	case kind == trailerContinues && s.ReadBytes(&id, rawIDSize):
+		t.Secret = key.secret()
+		t.Continues = ID(hex.EncodeToString(id))
+	}
+}
+
+// UseTipSecret renews a desk's first generation with the secret of the source's tip. It does nothing if
+// the secret is zero, or once the desk has heard the source. It changes c.
+func (c *Conversation) UseTipSecret(t TipSecret) {
+	s := &c.s
+	g := s.Generations.sending()
+	if s.Host || s.Met || t == (TipSecret{}) || g == nil || !g.weak() {
+		return
+	}
+
+	next := g.renewed(t[:], 0)
+	next.Shared = true
+	if !s.HasRow { // so the source cannot have begun to use the weak one
+		s.Generations = nil
+	}
+	s.Generations.add(next)
+}
+
+// ContinuationKnocks is TipKnocks for KnockToContinue.
+func ContinuationKnocks(packed []byte) (usual, most int, err error) {
+	return tipPlain{packed, make([]byte, 1+rawIDSize)}.knocks()
+}
+
+// KnockToContinue is like KnockWithTip, but the tip claims to continue an earlier conversation with that desk. The
+// two share nothing else.
+func KnockToContinue(n Network, card string, packed []byte, old ID, round uint64) (*Conversation, error) {
+	trailer, err := hex.AppendDecode([]byte{trailerContinues}, []byte(old))
+	if err != nil || len(trailer) != 1+rawIDSize {
+		return nil, errors.New("the earlier conversation's ID is damaged")
+	}
+	return knockWithTip(n, card, tipPlain{packed, trailer}, round)
+}
