@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/node"
+	"github.com/harborline/deaddrop/internal/server/table"
 )
 
 const (
@@ -60,6 +61,8 @@ func (r *Report) disk(n *config.Node) {
 		r.roomForAFlood(free, used, n)
 	case n.ID.Role == netconf.Replica:
 		r.room(free, used, ledgerSpace+n.DiskReserve())
+	case n.ID.Role == netconf.Table:
+		r.room(free, used, n.DiskNeeded())
 	default:
 		r.room(free, used, minSpace+n.DiskReserve())
 	}
@@ -114,6 +117,10 @@ func (r *Report) machine(root fs.FS, n *config.Node) {
 		x := cpu.X86
 		r.processor(x.HasAVX2 && x.HasFMA, x.HasAVX512F && x.HasAVX512DQ, x.HasAVX512IFMA)
 	}
+	if n.ID.Role == netconf.Table {
+		r.add("processor", grade(!cpu.X86.HasAVX2, false), "without AVX2 a read takes several times as long; allow more cores, or use another machine",
+			"AVX2 for scanning the table: %t", cpu.X86.HasAVX2)
+	}
 	if runtime.GOOS != "linux" {
 		r.add("kernel", Warn, "run servers on Linux", "file limit, swap and core dumps not checked on %s", runtime.GOOS)
 		return
@@ -155,6 +162,9 @@ func (r *Report) files(limit int, n *config.Node) {
 		clients := tlsClients(n.Net.Current())
 		need += clients + files.Share(clients)
 		advice += ", or add gateways: each TLS client takes a file, and half of all clients may need TLS at once if a country blocks UDP"
+	}
+	if n.ID.Role == netconf.Table {
+		need = max(need, 2*table.MaxConns) // it gives its readers half of the limit
 	}
 	r.add("files", grade(limit < need, limit < least), advice, "the limit is %d open files; with the network full it wants %d", limit, need)
 }

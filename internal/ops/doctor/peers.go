@@ -51,7 +51,7 @@ func catchUp(ctx context.Context, n *config.Node, wait time.Duration) error {
 func peersCalledBy(n *config.Node) (groups [][]netconf.ID) {
 	self, p := n.ID, n.ID.Position
 	for q := 1; q <= onion.Positions; q++ {
-		workers := q == p && (self.Role != netconf.Replica || p == 1)
+		workers := q == p && self.Role != netconf.Table && (self.Role != netconf.Replica || p == 1)
 		if self.Role == netconf.Worker { // batches come from before, replies from after, and boards from the last
 			workers = p == 1 || q >= p-1
 		}
@@ -62,6 +62,7 @@ func peersCalledBy(n *config.Node) (groups [][]netconf.ID) {
 			{netconf.Replica, q == p || self.Role == netconf.Replica},
 			{netconf.Worker, workers},
 			{netconf.Gateway, q == p && self.Role == netconf.Operator},
+			{netconf.Table, self.Role == netconf.Table || (q == p && self.Role == netconf.Operator)},
 		} {
 			ids := slices.DeleteFunc(n.Net.All(q, g.role), func(id netconf.ID) bool { return id == self })
 			if g.calls && len(ids) > 0 {
@@ -115,7 +116,7 @@ func (r *Report) reached(n *netconf.Network, group []survey.Answer) {
 		r.add("peers", grade(true, !listed.Drained), remedy(a.Err), "%v: %v", a.ID, a.Err)
 	}
 	if id := group[0].ID; reached > 0 {
-		r.add("peers", OK, "", "%ss of position %d: reached %d of %d", id.Role, id.Position, reached, len(group))
+		r.add("peers", OK, "", "%s of position %d: reached %d of %d", id.Role.Plural(), id.Position, reached, len(group))
 	}
 }
 

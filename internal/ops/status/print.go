@@ -61,6 +61,9 @@ func (v View) Text(colour bool) string {
 	if v.Capacity > 0 {
 		p.line("Clients  %d in the last round; the capacity is %d", v.Uploads, v.Capacity)
 	}
+	if v.Table != nil {
+		v.Table.print(p)
+	}
 	if v.Survives != nil {
 		v.Survives.print(p)
 	}

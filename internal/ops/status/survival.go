@@ -70,6 +70,9 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	placements := v.placements(n)
 	survives := func(kind Unit, name string, fails func(layout.Node) bool) bool {
 		lacks := working.Without(fails).Lacks()
+		if working.Count(netconf.Table) == 0 { // checkTable reports that, and no further loss is to blame
+			lacks = slices.DeleteFunc(lacks, func(lack layout.Lack) bool { return lack == layout.NoTable })
+		}
 		remains := func(then layout.Node) bool {
 			now, found := listed[then.ID] // if not, a successor has its copies
 			return !found || !(down[now.ID] || fails(now))

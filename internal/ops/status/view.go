@@ -70,6 +70,8 @@ type View struct {
 	// LeftOutRound is the latest round that committed without uploads that came in time.
 	LeftOutRound uint64 `json:"left_out_round,omitempty"`
 
+	Table *Table `json:"table,omitempty"`
+
 	// Survives is absent before the first round, and while the position cannot run rounds.
 	Survives *Survival `json:"survives,omitempty"`
 
@@ -147,6 +149,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	if err := n.CheckExpiry(now); err != nil {
 		v.problem("A new edition is due: %v.", err)
 	}
+	v.checkTable(n.At(v.Open), answers)
 	v.checkFormats(n.At(v.Open), answers)
 	v.checkMachines(n, answers)
 	v.checkSurvival(n, answers)
