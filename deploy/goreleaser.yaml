@@ -81,9 +81,10 @@ nfpms:
       - {src: deploy/systemd/deaddrop@.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.timer, dst: /usr/lib/systemd/system/, file_info: *text}
-      # These two change the whole machine or loosen a unit, so the administrator links them into /etc.
+      # These change the whole machine or only some nodes, so the administrator links them into /etc.
       - {src: deploy/systemd/60-deaddrop.conf, dst: /usr/share/deaddrop-server/, file_info: *text}
       - {src: deploy/systemd/low-port.conf, dst: /usr/share/deaddrop-server/, file_info: *text}
+      - {src: deploy/systemd/table.conf, dst: /usr/share/deaddrop-server/, file_info: *text}
 
 checksum:
   name_template: SHA256SUMS

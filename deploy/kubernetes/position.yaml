@@ -53,3 +53,10 @@ metadata: {name: gateways, namespace: deaddrop}
 spec:
   maxUnavailable: 1
   selector: {matchLabels: {role: gateway}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: tables, namespace: deaddrop}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {role: table}}

@@ -159,3 +159,27 @@ groups:
         annotations:
           summary: "The kernel of {{ $labels.node }} keeps dropping datagrams."
           runbook: docs/alerts.md#deaddropdatagramsdropped
+      # A position whose table servers have all died exports nothing, so the first clause remembers that it had some.
+      - alert: DeaddropTableDown
+        expr: count by (position) (max_over_time(deaddrop_table_served[1d])) unless max by (position) (deaddrop_table_served) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No table server of position {{ $labels.position }} serves, so no waiting answer can be read."
+          runbook: docs/alerts.md#deaddroptabledown
+      - alert: DeaddropReadsRefused
+        expr: >-
+          sum by (position) (increase(deaddrop_table_reads_total{outcome="refused"}[5m]))
+          / sum by (position) (increase(deaddrop_table_reads_total[5m])) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The table servers of position {{ $labels.position }} refuse over a tenth of the reads."
+          runbook: docs/alerts.md#deaddropreadsrefused
+      - alert: DeaddropDeskMissing
+        expr: max by (position) (deaddrop_table_blocks and deaddrop_table_served == 1) < max by (position) (deaddrop_table_desks)
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A listed desk has no block in the table of position {{ $labels.position }}."
+          runbook: docs/alerts.md#deaddropdeskmissing

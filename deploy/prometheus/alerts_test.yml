@@ -331,3 +331,55 @@ tests:
         exp_alerts:
           - exp_labels: {node: "gateway0.p1", role: "gateway", position: "1", severity: "ticket"}
             exp_annotations: {summary: "The kernel of gateway0.p1 keeps dropping datagrams.", runbook: "docs/alerts.md#deaddropdatagramsdropped"}
+
+  - name: "DeaddropTableDown: one server that serves is enough"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_table_served{node="table0.p2",role="table",position="2"}', values: 0+0x60}
+      - {series: 'deaddrop_table_served{node="table1.p2",role="table",position="2"}', values: 1+0x29 0+0x30}
+    alert_rule_test:
+      - {alertname: DeaddropTableDown, eval_time: 14m}
+      - alertname: DeaddropTableDown
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "page"}
+            exp_annotations: {summary: "No table server of position 2 serves, so no waiting answer can be read.", runbook: "docs/alerts.md#deaddroptabledown"}
+
+  - name: "DeaddropTableDown: servers that have died fire it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_table_served{node="table0.p2",role="table",position="2"}', values: 1+0x9 stale}
+    alert_rule_test:
+      - {alertname: DeaddropTableDown, eval_time: 4m}
+      - alertname: DeaddropTableDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "page"}
+            exp_annotations: {summary: "No table server of position 2 serves, so no waiting answer can be read.", runbook: "docs/alerts.md#deaddroptabledown"}
+
+  - name: "DeaddropReadsRefused: one burst does not fire it"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_table_reads_total{node="table0.p2",role="table",position="2",outcome="answered"}', values: 0+1000x100}
+      - {series: 'deaddrop_table_reads_total{node="table0.p2",role="table",position="2",outcome="refused"}', values: 0 9000+0x38 9500+500x60}
+    alert_rule_test:
+      - {alertname: DeaddropReadsRefused, eval_time: 18m}
+      - alertname: DeaddropReadsRefused
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "The table servers of position 2 refuse over a tenth of the reads.", runbook: "docs/alerts.md#deaddropreadsrefused"}
+
+  - name: "DeaddropDeskMissing: a new desk has some hours to publish"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_table_served{node="table0.p2",role="table",position="2"}', values: 1+0x800}
+      - {series: 'deaddrop_table_blocks{node="table0.p2",role="table",position="2"}', values: 2+0x800}
+      - {series: 'deaddrop_table_desks{node="table0.p2",role="table",position="2"}', values: 3+0x800}
+    alert_rule_test:
+      - {alertname: DeaddropDeskMissing, eval_time: 5h}
+      - alertname: DeaddropDeskMissing
+        eval_time: 6h10m
+        exp_alerts:
+          - exp_labels: {position: "2", severity: "ticket"}
+            exp_annotations: {summary: "A listed desk has no block in the table of position 2.", runbook: "docs/alerts.md#deaddropdeskmissing"}
