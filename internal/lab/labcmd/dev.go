@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -56,7 +57,10 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	nodes, err := cluster.New(cluster.Config{Binary: binary, Dir: dir, Period: c.Period, Noise: c.Noise, Clients: c.Clients})
+	nodes, err := cluster.New(cluster.Config{
+		Binary: binary, Dir: dir, Period: c.Period, Noise: c.Noise, Clients: c.Clients,
+		Tables: netconf.MinTableServers, TableRounds: netconf.MinTableRounds,
+	})
 	if err != nil {
 		os.RemoveAll(dir)
 		return err
