@@ -1,6 +1,9 @@
 package monitoring
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // A new metric, label, moment or field of a report fails the test until it is listed
 // here. List it only if someone who watches the links could work it out, or if it
@@ -10,12 +13,16 @@ var (
 		configuration_expiry_timestamp_seconds clock_skew_seconds period_seconds first_round open_round last_good_round disk_headroom_ratio moment_seconds
 		ledger_leader ledger_replicas rounds_total backup_requests_total clients connection_slots spare
 		capacity uploads shed_ratio refused_full_total left_out_total datagrams_dropped_total disk_full lost_files`)
+	tableMetrics = strings.Fields(`table_served table_blocks table_desks table_reads_total`) // only a network with a table has these
+	allMetrics   = slices.Concat(publicMetrics, tableMetrics)
+
 	publicMoments = `received|scattered|forwarded|returned|replied|committed|aborted|no_majority|` +
 		`plan|keys|announcement|intake|input|replies|(offer|signature)_[123]`
 	publicLabels = map[string]string{
-		"node": `(replica|worker|gateway)\d+\.p[123]`, "role": `replica|worker|gateway`, "position": `[123]`,
-		"outcome": `committed|aborted`, "moment": publicMoments, "transport": `datagram|tls`,
+		"node": `(replica|worker|gateway|table)\d+\.p[123]`, "role": `replica|worker|gateway|table`, "position": `[123]`,
+		"outcome": `committed|aborted|answered|refused`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|replicas|spare|format|edition|newest_edition|expires|configuration_expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links|disk_full|lost_files`
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links|disk_full|lost_files|` +
+		`table|issue|served|blocks|desks|answered|refused`
 )

@@ -68,13 +68,13 @@ func TestEveryAlertHasARunbookAndACase(t *testing.T) {
 	}
 }
 
-// TestWhatNodesShow finds that publicMetrics is exactly what real nodes show.
+// TestWhatNodesShow and TestWhatTableServersShow find that allMetrics is exactly what real nodes show.
 func TestOnlyRealMetricsAreNamed(t *testing.T) {
 	for what, text := range map[string]string{
 		"the alerts": read(shipped, "alerts.yml"), "the dashboard": strings.Join(dashboardQueries(), " "),
 	} {
 		named := found(`deaddrop_(\w+)`, text)
-		if len(named) == 0 || slices.ContainsFunc(named, func(name string) bool { return !slices.Contains(publicMetrics, name) }) {
+		if len(named) == 0 || slices.ContainsFunc(named, func(name string) bool { return !slices.Contains(allMetrics, name) }) {
 			t.Errorf("%s: no node shows all of %v", what, named)
 		}
 	}
