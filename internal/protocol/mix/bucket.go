@@ -57,7 +57,7 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 			origins = append(origins, origin{int32(i), int32(k)})
 		}
 	}
-	sortByTag(b.memory, entries, slots, s.Buckets)
+	sortByTag(b.memory, entries, s.Buckets)
 
 	contents := func(e entry) []byte {
 		at := origins[e.index]

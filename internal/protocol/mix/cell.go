@@ -8,10 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
-	"slices"
-
-	"github.com/harborline/deaddrop/internal/protocol/arena"
 )
 
 var (
@@ -126,119 +122,11 @@ func (t tag) compare(u tag) int {
 // one after another, are in order of tag too.
 func (t tag) bucket(buckets int) int { return scale(t.hi, buckets) }
 
+// rank is the first 32 bits of where a tag lies within its bucket.
+func (t tag) rank(buckets int) uint32 { return uint32(t.hi * uint64(buckets) >> 32) }
+
 // scale maps the range of a uint64 onto [0, n), in order.
 func scale(x uint64, n int) int {
 	scaled, _ := bits.Mul64(x, uint64(n))
 	return int(scaled)
-}
-
-// An entry is a tag, and the index of what it tags.
-type entry struct {
-	tag
-	index int32
-}
-
-// sortByTag sorts entries in place. Their indexes must differ, and be less than limit. Their tags
-// must all be in one of the given number of buckets; pass 1 for tags from the whole range.
-//
-// The number of entries may be secret, and at the last position the number of distinct tags is one
-// less if Alice and Bob talk. So every table is sized by limit, which must be public.
-//
-// Only one entry with each tag takes part in the sort. A sender can repeat a
-// tag of its own 100,000 times, and the time to sort those would otherwise show
-// whether Alice's tag lies next to it. The output then shows which onion that is.
-func sortByTag(memory *arena.Arena, entries []entry, limit, buckets int) {
-	distinct, next := groupByTag(memory, entries, limit)
-	defer arena.Free(memory, &next)
-	distinct = sortDistinct(memory, distinct, limit, buckets)
-	defer arena.Free(memory, &distinct)
-
-	out := entries[:0]
-	for _, first := range distinct {
-		for k := first.index; k != endOfGroup; k = next[k] {
-			out = append(out, entry{first.tag, k})
-		}
-	}
-}
-
-const endOfGroup = -1
-
-// groupByTag overwrites the start of entries with one entry for each tag, and returns those.
-// next links the index of each entry to the index of another one with the same tag.
-func groupByTag(memory *arena.Arena, entries []entry, limit int) (distinct []entry, next []int32) {
-	// An open-addressing hash table of positions in distinct, plus one. Its hash is
-	// new each time, so which tags collide in it says nothing about the tags.
-	table := arena.Make[int32](memory, 2*limit+1)
-	defer arena.Free(memory, &table)
-	multiplier := rand.Uint64() | 1
-
-	distinct = entries[:0]
-	next = arena.Make[int32](memory, limit)
-	for _, e := range entries {
-		slot := scale(e.lo*multiplier, len(table))
-		for table[slot] != 0 && distinct[table[slot]-1].tag != e.tag {
-			slot++
-			if slot == len(table) {
-				slot = 0
-			}
-		}
-		if table[slot] == 0 {
-			distinct = append(distinct, entry{e.tag, endOfGroup})
-			table[slot] = int32(len(distinct))
-		}
-		group := &distinct[table[slot]-1]
-		next[e.index] = group.index
-		group.index = e.index
-	}
-	return distinct, next
-}
-
-// sortDistinct is a bucket sort for entries whose tags all differ. The tags are uniform over
-// their range and no sender can choose them, so one counting pass leaves only tiny groups to
-// sort. The result is a new slice, with capacity limit.
-func sortDistinct(memory *arena.Arena, entries []entry, limit, buckets int) []entry {
-	groups := limit/2 + 1
-	// The product's low 64 bits say where a tag lies within its bucket.
-	groupOf := func(e entry) int { return scale(e.hi*uint64(buckets), groups) }
-
-	ends := arena.Make[int32](memory, groups+1)
-	defer arena.Free(memory, &ends)
-	for _, e := range entries {
-		ends[groupOf(e)+1]++
-	}
-	for g := 1; g < len(ends); g++ {
-		ends[g] += ends[g-1]
-	}
-
-	out := arena.Make[entry](memory, limit)[:len(entries)]
-	for _, e := range entries {
-		at := &ends[groupOf(e)]
-		out[*at] = e
-		*at++
-	}
-
-	start := int32(0)
-	for _, end := range ends {
-		if end-start > 1 {
-			slices.SortFunc(out[start:end], func(a, b entry) int { return a.compare(b.tag) })
-		}
-		start = end
-	}
-	return out
-}
-
-// runs yields each stretch of sorted entries that share a tag.
-func runs(entries []entry) func(yield func([]entry) bool) {
-	return func(yield func([]entry) bool) {
-		for rest := entries; len(rest) > 0; {
-			n := 1
-			for n < len(rest) && rest[n].tag == rest[0].tag {
-				n++
-			}
-			if !yield(rest[:n]) {
-				return
-			}
-			rest = rest[n:]
-		}
-	}
 }

@@ -235,7 +235,7 @@ func (s *Shard) tagged() []entry {
 	for k, t := range s.noiseTags {
 		entries = append(entries, entry{t, int32(len(s.tags) + k)})
 	}
-	sortByTag(s.memory, entries, cap(entries), 1)
+	sortByTag(s.memory, entries, 1)
 	return entries
 }
 
