@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -78,6 +79,10 @@ func (d hangingDisk) Write(name string, data []byte) error {
 		time.Sleep(time.Second)
 	}
 	return d.diskOf.Write(name, data)
+}
+
+func (d hangingDisk) Stream(name string, fill func(io.Writer) error) error {
+	return streamTo(d, name, fill)
 }
 
 // A worker's disk hangs, and later refuses writes. It is mended only once the worker has been drained.

@@ -70,6 +70,17 @@ func (d diskOf) Write(name string, data []byte) (err error) {
 	})
 }
 
+func (d diskOf) Stream(name string, fill func(io.Writer) error) error { return streamTo(d, name, fill) }
+
+// streamTo makes a stream one Write, which is all that a crash can tell of it.
+func streamTo(disk durable.Folder, name string, fill func(io.Writer) error) error {
+	var data bytes.Buffer
+	if err := fill(&data); err != nil {
+		return err
+	}
+	return disk.Write(name, data.Bytes())
+}
+
 func (d diskOf) Append(name string, data []byte) error {
 	return d.durably(func(halves int) error {
 		if d.files[name] == nil || d.full > 0 {

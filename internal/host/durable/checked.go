@@ -54,20 +54,17 @@ func castagnoli() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) }
 func sizedName(name string, size int64) string { return fmt.Sprint(name, "/", size) }
 
 // WithSums returns the checked file that has this name and content.
-func WithSums(name string, content []byte) []byte { return AppendSums(name, slices.Clip(content)) }
+func WithSums(name string, content []byte) []byte { return slices.Concat(content, Sums(name, content)) }
 
-// CheckedSize is the length of a checked file with that much content.
-func CheckedSize(content int) int { return content + (content/blockSize+1)*sumSize }
-
-// AppendSums is WithSums, but copies nothing if content has the capacity for the whole file.
-func AppendSums(name string, content []byte) []byte {
+// Sums returns what follows the content in a checked file.
+func Sums(name string, content []byte) []byte {
 	size := int64(len(content))
 	summer := NewSummer(sizedName(name, size))
-	file := slices.Grow(content, CheckedSize(len(content))-len(content))
+	sums := make([]byte, 0, (size/blockSize+1)*sumSize)
 	for at := int64(0); at <= size; at += blockSize {
-		file = binary.BigEndian.AppendUint32(file, summer.Sum(at, content[at:min(at+blockSize, size)]))
+		sums = binary.BigEndian.AppendUint32(sums, summer.Sum(at, content[at:min(at+blockSize, size)]))
 	}
-	return file
+	return sums
 }
 
 // WriteChecked replaces a checked file atomically.

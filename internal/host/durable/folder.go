@@ -21,6 +21,9 @@ type Folder interface {
 	// Write replaces a file atomically. A crash may leave a temporary file, whose
 	// name begins with this one.
 	Write(name string, data []byte) error
+	// Stream is Write for a large file that will not be read soon. Its data goes to the disk while fill
+	// produces it. If fill fails, the file stays as it was.
+	Stream(name string, fill func(io.Writer) error) error
 	// Append adds to a file that exists.
 	Append(name string, data []byte) error
 	Open(name string) (File, error)
@@ -99,11 +102,16 @@ func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
 // Write implements Folder.
 func (d Dir) Write(name string, data []byte) error {
+	return d.replace(name, func(f *os.File) error { return writeAndClose(f, data) })
+}
+
+// replace gives a temporary file the name, once write has synced and closed it.
+func (d Dir) replace(name string, write func(*os.File) error) error {
 	f, err := os.CreateTemp(string(d), name+".*.tmp")
 	if err != nil {
 		return err
 	}
-	err = writeAndClose(f, data)
+	err = write(f)
 	if err == nil {
 		err = Rename(f.Name(), d.path(name))
 	}

@@ -2,6 +2,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 )
 
@@ -10,7 +11,7 @@ import (
 // removes both.
 const spareSuffix = ".spare"
 
-// WithSpares returns a Folder whose Open and Write use a file's spare, if it has one. It is not for
+// WithSpares returns a Folder whose Open, Write and Stream use a file's spare, if it has one. It is not for
 // files that grow, or that are erased.
 func WithSpares(f Folder) Folder { return spared{f} }
 
@@ -23,12 +24,19 @@ func (s spared) Open(name string) (File, error) {
 	return s.Folder.Open(name)
 }
 
-func (s spared) Write(name string, data []byte) error {
+func (s spared) Write(name string, data []byte) error { return s.Folder.Write(s.current(name), data) }
+
+func (s spared) Stream(name string, fill func(io.Writer) error) error {
+	return s.Folder.Stream(s.current(name), fill)
+}
+
+// current returns the name of a file's spare, if it has one, and otherwise its own.
+func (s spared) current(name string) string {
 	if f, err := s.Folder.Open(name + spareSuffix); err == nil {
 		f.Close()
 		name += spareSuffix
 	}
-	return s.Folder.Write(name, data)
+	return name
 }
 
 // MayAddSpare reports whether a file is known to have no spare yet.

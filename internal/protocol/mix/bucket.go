@@ -2,6 +2,7 @@ package mix
 
 import (
 	"bytes"
+	"cmp"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/arena"
@@ -15,16 +16,23 @@ type Bucket struct {
 	Output []byte
 	// Board is the last position's part of the board: the knocks' boxes.
 	Board []byte
+	// Digester may be set before Return, to one that has been given the replies as they arrived.
+	Digester *Digester
 
 	memory *arena.Arena
 	shape  Shape
 	input  Manifest
-	// Slots are numbered through the cells, and cell i's begin at starts[i].
-	starts []int
-	// answers is, for each slot, the index of its answer: in the reply shard, or
-	// at the last position in swapped. It is -1 for the empty reply.
-	answers []int32
-	swapped []byte
+	routes []route  // in the order of Output
+	back   [][]byte // at the last position, which makes the answers itself
+}
+
+// An origin is where a slot came from, and so where its answer goes.
+type origin struct{ cell, slot int32 }
+
+// A route leads from an answer in the reply shard to a slot that it answers.
+type route struct {
+	origin
+	answer int32
 }
 
 // Gather merges one cell from each shard, if all were made from the logged
@@ -36,13 +44,12 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	if err := input.check(cells, s.Shards); err != nil {
 		return nil, err
 	}
-	b := &Bucket{memory: r.Memory, shape: s, input: input, starts: make([]int, 1, len(cells)+1)}
+	b := &Bucket{memory: r.Memory, shape: s, input: input}
 	slots := 0 // public, unlike the number that are used
 	for i, cell := range cells {
 		if len(cell) != s.CellSize(input[i].Len) || usedSlots(cell) > s.Slots(input[i].Len) {
 			return nil, errMalformed
 		}
-		b.starts = append(b.starts, b.starts[i]+usedSlots(cell))
 		slots += s.Slots(input[i].Len)
 	}
 
@@ -59,71 +66,73 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	}
 	sortByTag(b.memory, entries, s.Buckets)
 
-	contents := func(e entry) []byte {
-		at := origins[e.index]
-		return item(cells[at.cell][headerSize:], size, int(at.slot))[tagSize:]
-	}
-	b.answers = arena.Make[int32](b.memory, slots)
+	contents := func(at origin) []byte { return item(cells[at.cell][headerSize:], size, int(at.slot))[tagSize:] }
 	if s.Last() {
-		b.match(entries, contents)
+		b.match(entries, origins, contents)
 	} else {
-		b.merge(entries, contents, r.shuffleKey)
+		b.merge(entries, origins, contents, r.shuffleKey)
 	}
 	return b, nil
 }
 
-// An origin is where a slot came from.
-type origin struct{ cell, slot int32 }
-
-// merge makes the output, with one onion for each tag. It overwrites entries.
-func (b *Bucket) merge(entries []entry, contents func(entry) []byte, key ShuffleKey) {
-	distinct := entries[:0]
+// merge makes the output, with one onion for each tag.
+func (b *Bucket) merge(entries []entry, origins []origin, contents func(origin) []byte, key ShuffleKey) {
+	b.routes = arena.Make[route](b.memory, cap(entries))[:0]
+	var distinct int32
 	for run := range runs(entries) {
 		for _, e := range run {
-			b.answers[e.index] = int32(len(distinct))
+			b.routes = append(b.routes, route{origins[e.index], distinct})
 		}
-		distinct = append(distinct, run[0])
+		distinct++
 	}
 
 	size := b.shape.resultSize()
-	b.Output = arena.Make[byte](b.memory, OutputHeaderSize+len(distinct)*size)
+	b.Output = arena.Make[byte](b.memory, OutputHeaderSize+int(distinct)*size)
 	copy(b.Output, key[:])
-	parallel(len(distinct), 4096, func(from, to int) {
+	parallel(len(b.routes), 4096, func(from, to int) {
 		for k := from; k < to; k++ {
-			copy(item(b.Output[OutputHeaderSize:], size, k), contents(distinct[k]))
+			if r := b.routes[k]; k == 0 || r.answer != b.routes[k-1].answer {
+				copy(item(b.Output[OutputHeaderSize:], size, int(r.answer)), contents(r.origin))
+			}
 		}
 	})
 }
 
-// match swaps the bodies of each mailbox that holds exactly two distinct ones. Only a knock's own
-// duplicates have its tag, so it gets the empty reply. Its box is added to the board.
-func (b *Bucket) match(entries []entry, contents func(entry) []byte) {
-	b.swapped = arena.Make[byte](b.memory, len(b.answers)*onion.BodySize)[:0]
-	for run := range runs(entries) {
+// match swaps the bodies of each mailbox that holds exactly two distinct ones, into the back cells. Only
+// a knock's own duplicates have its tag, so it gets the empty reply. Its box is added to the board.
+func (b *Bucket) match(entries []entry, origins []origin, contents func(origin) []byte) {
+	b.back = b.emptyBackCells()
+	for run := range preloadedRuns(entries, func(k int32) []byte { return contents(origins[k]) }) {
 		var m mailbox
 		for _, e := range run {
-			m.add(contents(e)[:onion.BodySize])
-			m.overfull = m.overfull || contents(e)[onion.BodySize] == overfullMark
+			slot := contents(origins[e.index])
+			m.add(slot[:onion.BodySize])
+			m.overfull = m.overfull || slot[onion.BodySize] == overfullMark
 		}
-		if slot := contents(run[0]); slot[onion.BodySize] == knockMark {
+		if slot := contents(origins[run[0].index]); slot[onion.BodySize] == knockMark {
 			b.Board = append(b.Board, slot[:onion.BodySize]...)
 		}
-		first := int32(len(b.swapped) / onion.BodySize)
-		pair := m.n == 2 && !m.overfull
-		if pair {
-			b.swapped = append(append(b.swapped, m.items[0]...), m.items[1]...)
+		if m.n != 2 || m.overfull {
+			continue
 		}
+
 		for _, e := range run {
-			switch {
-			case !pair:
-				b.answers[e.index] = -1
-			case bytes.Equal(contents(e)[:onion.BodySize], m.items[0]):
-				b.answers[e.index] = first + 1
-			default:
-				b.answers[e.index] = first
+			at := origins[e.index]
+			other := m.items[0]
+			if bytes.Equal(contents(at)[:onion.BodySize], other) {
+				other = m.items[1]
 			}
+			copy(item(b.back[at.cell][headerSize:], onion.BodySize, int(at.slot)), other)
 		}
 	}
+}
+
+func (b *Bucket) emptyBackCells() [][]byte {
+	back := make([][]byte, b.shape.Shards)
+	for i := range back {
+		back[i] = arena.Make[byte](b.memory, b.shape.BackCellSize(b.input[i].Len))
+	}
+	return back
 }
 
 // RepliesSize is the length of the reply shard that answers Output.
@@ -141,21 +150,19 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	if len(replies) != b.RepliesSize() {
 		return nil, errMalformed
 	}
-	var from Source
-	var hashing sync.WaitGroup
 	if s.Last() {
-		replies = b.swapped
-	} else {
-		hashing.Go(func() { from = SourceOf(replies, s.answerSize()) })
+		return b.back, nil
 	}
 
-	back := make([][]byte, s.Shards)
-	s.overSecrets(s.Shards, 1, func(i, _ int) {
-		back[i] = arena.Make[byte](b.memory, s.BackCellSize(b.input[i].Len))
-		for k, answer := range b.answers[b.starts[i]:b.starts[i+1]] {
-			if answer >= 0 {
-				copy(item(back[i][headerSize:], s.answerSize(), k), item(replies, s.answerSize(), int(answer)))
-			}
+	size := s.answerSize()
+	var from Source
+	var hashing sync.WaitGroup
+	hashing.Go(func() { from = cmp.Or(b.Digester, new(Digester)).SourceOf(replies, size) })
+
+	back := b.emptyBackCells()
+	parallel(len(b.routes), 4096, func(from, to int) {
+		for _, r := range b.routes[from:to] {
+			copy(item(back[r.cell][headerSize:], size, int(r.slot)), item(replies, size, int(r.answer)))
 		}
 	})
 
@@ -167,8 +174,4 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 }
 
 // Erase forgets the bucket's part of the permutation. Only Output and Board may be used afterwards.
-func (b *Bucket) Erase() {
-	arena.Free(b.memory, &b.answers)
-	arena.Free(b.memory, &b.swapped)
-	b.starts = nil
-}
+func (b *Bucket) Erase() { arena.Free(b.memory, &b.routes) }

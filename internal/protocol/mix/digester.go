@@ -15,8 +15,8 @@ type Digester struct {
 	state  hash.Hash
 }
 
-// advance hashes a prefix of the input, unless more than that has been hashed already.
-func (d *Digester) advance(prefix []byte) {
+// Advance hashes a prefix of the input, unless more than that has been hashed already.
+func (d *Digester) Advance(prefix []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !bytes.HasPrefix(d.hashed, prefix) {

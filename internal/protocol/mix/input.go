@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -103,7 +104,30 @@ func (s *Shard) checkLogged(onions []byte, logged Input) error {
 	if r.Position == 1 {
 		return nil // an onion opens only in the shard that it names
 	}
-	return r.checkSorted(s.index, onions, logged.UpstreamKey)
+	return s.CheckOrder(onions, logged.UpstreamKey)
+}
+
+// An orderCheck is a prefix of an input that has passed checkSorted under some key.
+type orderCheck struct {
+	key    ShuffleKey
+	onions []byte
+}
+
+// CheckOrder returns ErrUnsorted unless an input, or as much of it as has arrived, is in the order of the previous position's
+// key. It uses no secret. Scatter calls it too, and then skips a prefix that has passed, which must not have changed since.
+func (s *Shard) CheckOrder(input []byte, key ShuffleKey) error {
+	size := s.round.inputSize()
+	input = input[:len(input)-len(input)%size]
+
+	from := 0
+	if key == s.order.key && bytes.HasPrefix(input, s.order.onions) {
+		from = max(0, len(s.order.onions)-size)
+	}
+	err := s.round.checkSorted(s.index, input[from:], key)
+	if err == nil {
+		s.order = orderCheck{key, input}
+	}
+	return err
 }
 
 // checkSorted verifies that onions could be one bucket of the previous position:

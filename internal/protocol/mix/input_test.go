@@ -48,11 +48,31 @@ func TestOnlyAShardInUpstreamsOrderIsScattered(t *testing.T) {
 			"an onion of shard 1 too": {append(slices.Clone(sound), inputs[1][:size]), upstream, ErrUnsorted},
 		} {
 			shard := slices.Concat(tc.onions...)
-			_, err := r.NewShard(0).Scatter(shard, logOf(r, ShuffleKey(tc.key), shard, inputs[1]))
+			s := r.NewShard(0)
+			for n := 0; n < len(shard); n += 2048 * size { // what passed as it arrived must not excuse the rest
+				s.CheckOrder(shard[:n], ShuffleKey(upstream))
+			}
+			_, err := s.Scatter(shard, logOf(r, ShuffleKey(tc.key), shard, inputs[1]))
 			if !errors.Is(err, tc.want) {
 				t.Errorf("position %d, %s: got %v, want %v", position, name, err, tc.want)
 			}
 		}
+	}
+}
+
+func TestAnOrderThatPassedCountsOnlyForItsKeyAndBytes(t *testing.T) {
+	r := newChain([3]int{1, 1, 1}).rounds[1]
+	upstream := mixtest.Upstream{7}
+	sound := upstream.Arrange(randomOnions(50, r.inputSize()), 1)[0]
+	repeated := slices.Clone(sound)
+	copy(repeated, item(sound, r.inputSize(), 1))
+
+	s := r.NewShard(0)
+	if err := s.CheckOrder(sound, ShuffleKey(upstream)); err != nil {
+		t.Fatal(err)
+	}
+	if s.CheckOrder(sound, ShuffleKey{8}) == nil || s.CheckOrder(repeated, ShuffleKey(upstream)) == nil {
+		t.Error("another key or another input passed too")
 	}
 }
 

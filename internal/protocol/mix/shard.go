@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -38,6 +37,7 @@ type Shard struct {
 	// show, in milliseconds, whether they share a mailbox.
 	original []int32
 	seen     DuplicateTable
+	order    orderCheck
 }
 
 // NewShard makes the shard's part of the noise, so that no shard can exist without it.
@@ -82,7 +82,7 @@ func (s *Shard) Peel(input []byte) {
 	input = input[:len(input)-len(input)%s.round.inputSize()]
 
 	var hashing sync.WaitGroup
-	hashing.Go(func() { s.Digester.advance(input) })
+	hashing.Go(func() { s.Digester.Advance(input) })
 	s.openNew(input)
 	hashing.Wait()
 }
@@ -321,14 +321,7 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 	n := len(s.keys)
 	p.Cells[j] = arena.Make[byte](s.memory, r.CellSize(n))
 	slots := r.Slots(n)
-	done, preloaded := 0, 0
-	for run := range runs(entries) {
-		if done >= preloaded {
-			preloaded = min(done+preloadGroup, len(entries))
-			s.preload(entries[done:preloaded])
-		}
-		done += len(run)
-
+	for run := range preloadedRuns(entries, s.result) {
 		// A run holds the duplicates of one result, which share one slot. At the last
 		// position it holds all accesses to one mailbox, which take two slots at most.
 		var kept mailbox
@@ -365,23 +358,6 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 		}
 	}
 	return used
-}
-
-const preloadGroup = 32
-
-// preload brings some entries' results into the processor's cache. They lie all over
-// memory, and reads that follow each other closely wait for it together.
-func (s *Shard) preload(entries []entry) {
-	const cacheLine = 64
-	var sum byte
-	for _, e := range entries {
-		result := s.result(e.index)
-		for at := 0; at < len(result); at += cacheLine {
-			sum += result[at]
-		}
-		sum += result[len(result)-1]
-	}
-	runtime.KeepAlive(sum)
 }
 
 // Erase forgets the opened onions and the noise, whether or not they were scattered.
@@ -424,6 +400,14 @@ func (m *mailbox) add(body []byte) {
 // The answers to this position's noise are dropped. replies is the replies record. The last
 // position has no such record, because it makes the answers itself.
 func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
+	if p.shape.Last() {
+		seal, err := p.Answer(back)
+		if err != nil {
+			return nil, err
+		}
+		return seal(), nil
+	}
+
 	size := onion.ReplySizeAt(p.shape.Position)
 	out := arena.Make[byte](p.memory, len(p.keys)*size)
 	if err := p.RepliesInto(func(k int) []byte { return item(out, size, k) }, back, replies); err != nil {
@@ -432,46 +416,80 @@ func (p *Peeled) Replies(back [][]byte, replies Manifest) ([]byte, error) {
 	return out, nil
 }
 
-// RepliesInto is Replies, but copies the reply to onion k to where(k). It calls that once for each onion, concurrently.
+// RepliesInto is Replies for positions 1 and 2, but copies the reply to onion k to where(k). It calls that once for each onion, concurrently.
 func (p *Peeled) RepliesInto(where func(k int) []byte, back [][]byte, replies Manifest) error {
-	s := p.shape
-	n := len(p.keys)
-	if p.source == (Source{}) {
-		return errors.New("the shard's keys have been erased")
+	answer, err := p.answersIn(back, replies)
+	if err == nil {
+		p.seal(where, answer)
 	}
-	if s.Last() {
-		replies = make(Manifest, s.Buckets)
+	return err
+}
+
+// Answer is the first half of Replies at the last position. It takes each onion's answer from the back cells, on one core.
+// The second half, seal, uses all cores, and its time depends only on the number of onions. It must be called once, before Erase.
+func (p *Peeled) Answer(back [][]byte) (seal func() []byte, err error) {
+	answer, err := p.answersIn(back, make(Manifest, p.shape.Buckets))
+	if err != nil {
+		return nil, err
+	}
+
+	size := onion.ReplySizeAt(p.shape.Position)
+	out := arena.Make[byte](p.memory, len(p.keys)*size)
+	reply := func(k int) []byte { return item(out, size, k) }
+	var group [preloadGroup][]byte
+	for from := 0; from < len(p.keys); from += len(group) {
+		answers := group[:min(len(group), len(p.keys)-from)]
+		for k := range answers {
+			answers[k] = answer(from + k)
+		}
+		preload(answers)
+		for k, body := range answers {
+			copy(reply(from+k), body)
+		}
+	}
+	return func() []byte {
+		p.seal(reply, func(k int) []byte { return reply(k)[:onion.BodySize] })
+		return out
+	}, nil
+}
+
+// answersIn checks the back cells, and returns a function that finds the answer to onion k in them.
+func (p *Peeled) answersIn(back [][]byte, replies Manifest) (answer func(k int) []byte, err error) {
+	s := p.shape
+	if p.source == (Source{}) {
+		return nil, errors.New("the shard's keys have been erased")
 	}
 	if err := replies.check(back, s.Buckets); err != nil {
-		return err
+		return nil, err
 	}
 	for _, cell := range back {
-		if len(cell) != s.BackCellSize(n) {
-			return errMalformed
+		if len(cell) != s.BackCellSize(len(p.keys)) {
+			return nil, errMalformed
 		}
 	}
 
-	size := onion.ReplySizeAt(s.Position)
 	empty := make([]byte, s.answerSize())
-	answer := func(k int) []byte {
+	return func(k int) []byte {
 		if at := p.places[k]; at != nowhere {
-			return item(back[at.bucket][headerSize:], s.answerSize(), int(at.slot))
+			return item(back[at.bucket][headerSize:], len(empty), int(at.slot))
 		}
 		return empty
-	}
+	}, nil
+}
 
-	s.overSecrets(n, 4096, func(from, to int) {
+func (p *Peeled) seal(where, answer func(k int) []byte) {
+	size := onion.ReplySizeAt(p.shape.Position)
+	parallel(len(p.keys), 4096, func(from, to int) {
 		var sealed [onion.Batch * onion.ReplySize]byte
 		for ; from < to; from += onion.Batch {
 			keys := p.keys[from:min(from+onion.Batch, to)]
-			onion.SealReplies(sealed[:], s.Position, keys, func(k int) []byte { return answer(from + k) })
+			onion.SealReplies(sealed[:], p.shape.Position, keys, func(k int) []byte { return answer(from + k) })
 			for k := range keys {
 				copy(where(from+k), item(sealed[:], size, k))
 			}
 		}
 		clear(sealed[:])
 	})
-	return nil
 }
 
 // Erase forgets the reply keys and the shard's part of the permutation. Cells

@@ -1,9 +1,13 @@
 package entry
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"iter"
 	"slices"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
@@ -60,8 +64,7 @@ func (r *round) NewTable(i int) (table []byte, where func(k int) []byte, err err
 	if err != nil {
 		return nil, nil, err
 	}
-	size := index.TableSize()
-	table = arena.Make[byte](r.Lasting, durable.CheckedSize(size))[:size] // this worker may store it too
+	table = arena.Make[byte](r.Lasting, index.TableSize())
 	return table, func(k int) []byte { return index.BeginRow(table, k) }, nil
 }
 
@@ -79,39 +82,94 @@ func (s *store) serveKeep(ctx context.Context, req rpc.Request, args api.ShardAr
 	r.MarkLate(worker.Step{Name: "page", Index: step.Index}, req.Late)
 	kept := worker.Once(r.Round, step, func() ([]byte, error) {
 		page := r.storePage(step.Index)
-		order, err := r.ShardOrder(step.Index)
-		if err != nil {
+		if err := r.storeTable(step.Index, r.Late(step)); err != nil {
 			return nil, err
 		}
-		if !r.Lasting.Hold() {
-			return nil, rpc.ErrGone
-		}
-		defer r.Lasting.Release()
-
-		call := s.tableCall(api.Table, r.Number, step.Index)
-		call.Memory = worker.ReceiveInto(r.Lasting, durable.CheckedSize)
-		table, err := r.Client.First(r.Ctx, rpc.Hedge{Calls: call.Each(order), Late: r.Late(step)})
-		if err != nil {
-			return nil, err
-		}
-
-		r.MarkLate(worker.Step{Name: "page", Index: step.Index}, true) // its path is shorter, so it should have come by now
-		name := durable.Name(RepliesFile, r.Number, step.Index)
-		if err := s.Disk.Write(name, durable.AppendSums(name, table)); err != nil {
-			return nil, err
-		}
-
-		// Answering the gateways any sooner would flood the network while other tables are still on it.
-		fetched := r.table(step.Index)
-		fetched.Table, err = intake.NewTable(table)
-		if err != nil {
-			return nil, err
-		}
-		close(fetched.ready)
-
 		return page.Wait(r.Ctx)
 	})
 	return kept.Wait(ctx)
+}
+
+// storeTable fetches shard i's table, and writes it while it arrives.
+func (r *round) storeTable(i int, late <-chan struct{}) error {
+	if !r.Lasting.Hold() {
+		return rpc.ErrGone
+	}
+	defer r.Lasting.Release()
+
+	arrival := worker.NewArrival()
+	fetch := sync.OnceValues(func() ([]byte, error) { return r.fetchTable(i, arrival, late) })
+	go fetch()
+	return writeArriving(r.store.Disk, durable.Name(RepliesFile, r.Number, i), arrival.Prefixes(r.Ctx), fetch)
+}
+
+// fetchTable gets shard i's table, and lets the gateways prefetch from it.
+func (r *round) fetchTable(i int, arrival *worker.Arrival, late <-chan struct{}) (table []byte, err error) {
+	order, err := r.ShardOrder(i)
+	if err == nil {
+		call := r.store.tableCall(api.Table, r.Number, i)
+		call.Memory = worker.ReceiveInto(r.Lasting)
+		call.Arriving = arrival.Grow
+		table, err = r.Client.First(r.Ctx, rpc.Hedge{Calls: call.Each(order), Late: late})
+	}
+	arrival.Finish(table)
+	if err != nil {
+		return nil, err
+	}
+
+	r.MarkLate(worker.Step{Name: "page", Index: i}, true) // its path is shorter, so it should have come by now
+	fetched := r.table(i)
+	if fetched.Table, err = intake.NewTable(table); err != nil {
+		return nil, err
+	}
+	close(fetched.ready)
+	return table, nil
+}
+
+var errOtherAnswer = errors.New("another answer finished first")
+
+// writeArriving stores the result of whole as a checked file, and always waits for that result. It writes
+// the prefixes meanwhile, and starts again if they turn out to be of something else.
+func writeArriving(disk durable.Folder, name string, prefixes iter.Seq[[]byte], whole func() ([]byte, error)) error {
+	next, stop := iter.Pull(prefixes)
+	defer stop()
+	prefix, ok := next() // a crash during the long wait for it leaves no file
+
+	err := disk.Stream(name, func(file io.Writer) error {
+		var written []byte
+		extend := func(prefix []byte) error {
+			more, extends := bytes.CutPrefix(prefix, written)
+			if !extends {
+				return errOtherAnswer
+			}
+			written = prefix
+			_, err := file.Write(more)
+			return err
+		}
+		for ; ok; prefix, ok = next() {
+			if err := extend(prefix); err != nil {
+				return err
+			}
+		}
+
+		content, err := whole()
+		if err == nil {
+			err = extend(content)
+		}
+		if err == nil {
+			_, err = file.Write(durable.Sums(name, content))
+		}
+		return err
+	})
+
+	switch content, failed := whole(); {
+	case failed != nil:
+		return failed
+	case errors.Is(err, errOtherAnswer):
+		return durable.WriteChecked(disk, name, content)
+	default:
+		return err
+	}
 }
 
 func (s *store) tableCall(endpoint api.Endpoint[api.ShardArgs], round uint64, i int) rpc.Call {
@@ -133,7 +191,7 @@ func (r *round) table(shard int) *fetchedTable {
 	return t.(*fetchedTable)
 }
 
-// lookUpInMemory reports false unless this process has stored the table, and still has it in memory.
+// lookUpInMemory reports false unless this process has fetched the table, and still has it in memory.
 func (r *round) lookUpInMemory(req rpc.Request, shard int) (answers []byte, ok bool, err error) {
 	if shard >= r.Edition.Positions[0].Shards || !r.Lasting.Hold() {
 		return nil, false, nil
@@ -223,6 +281,11 @@ func lookUpOnDisk(disk durable.Folder, name string, ids []byte) ([]byte, error) 
 		return nil, err
 	}
 	defer file.Close()
+
+	// A table is written past the page cache. So many IDs would read much of it, one block at a time.
+	if file.Size() > 1<<20 && int64(len(ids)/intake.IDSize) > file.Size()/(64<<10) {
+		durable.Verify(disk, name)
+	}
 	return intake.Lookup(file, file.Size(), ids)
 }
 

@@ -1,7 +1,10 @@
 package entry
 
 import (
+	"errors"
+	"io"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -59,4 +62,31 @@ func TestLookupsInColdRoundsHaveALimitOfTheirOwn(t *testing.T) {
 			t.Errorf("%d of %d lookups had their turn", got, cold+1)
 		}
 	})
+}
+
+func TestOnlyTheAnswerThatWonIsStored(t *testing.T) {
+	for name, tc := range map[string]struct {
+		prefixes []string
+		err      error
+	}{
+		"one answer":                  {prefixes: []string{"ta", "tab", "table"}},
+		"the round ended meanwhile":   {prefixes: []string{"ta"}},
+		"a longer answer began first": {prefixes: []string{"tablecloth", "table"}},
+		"another answer began first":  {prefixes: []string{"ch", "table"}},
+		"no answer finished":          {prefixes: []string{"ta", ""}, err: io.ErrUnexpectedEOF},
+	} {
+		var prefixes [][]byte
+		for _, prefix := range tc.prefixes {
+			prefixes = append(prefixes, []byte(prefix))
+		}
+		dir := durable.Dir(t.TempDir())
+		err := writeArriving(dir, "file", slices.Values(prefixes), func() ([]byte, error) { return []byte("table"), tc.err })
+
+		got, _ := durable.ReadChecked(dir, "file")
+		names, _ := dir.List()
+		stored := string(got) == "table" && len(names) == 1
+		if !errors.Is(err, tc.err) || (err == nil && !stored) || (err != nil && len(names) > 0) {
+			t.Errorf("%s: %v, and %q in %v", name, err, got, names)
+		}
+	}
 }

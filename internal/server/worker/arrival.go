@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"context"
+	"iter"
 	"sync"
 	"time"
 
@@ -8,75 +10,89 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 )
 
-// An arrival is an input shard that is still being received from the previous position. It is
-// peeled as it arrives, so that the transfer and the computation overlap.
+// An Arrival is the answer to a hedged request while it is being received, so that the transfer and the work on it overlap.
 //
-// This is only a head start. Scatter is given the answer that finished first, and discards
-// work that was done on other bytes. Only the first answer to begin is followed, because two
-// different answers could otherwise make the shard start again at every step.
-type arrival struct {
-	grown    chan struct{}
-	digester mix.Digester // shared with the shard that peels it
-	memory   *arena.Arena
-	free     func() // ends the round's hold on memory, and may be called again
+// This is only a head start. The answer that finishes first counts, and work that was done on other bytes must be discarded.
+// Only the first answer to begin is followed, because two different answers could otherwise make the work start again at every step.
+type Arrival struct {
+	grown chan struct{}
 
 	mu       sync.Mutex
-	onions   []byte // a prefix of the shard, until finished is set
+	answer   []byte // a prefix, until finished is set
 	finished bool
 }
 
-// grow is the Arriving function of the call that fetches the shard.
-func (a *arrival) grow(output []byte) {
-	if len(output) <= mix.OutputHeaderSize {
-		return
-	}
-	onions := output[mix.OutputHeaderSize:]
+// NewArrival returns an Arrival of which nothing has come.
+func NewArrival() *Arrival { return &Arrival{grown: make(chan struct{}, 1)} }
 
+// Grow is the Arriving function of the request's calls.
+func (a *Arrival) Grow(prefix []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.finished {
-		return
-	}
-	if a.onions == nil || &a.onions[0] == &onions[0] {
-		a.set(onions)
+	if !a.finished && (a.answer == nil || &a.answer[0] == &prefix[0]) {
+		a.set(prefix)
 	}
 }
 
-// finish supplies the whole shard, from the answer that won.
-func (a *arrival) finish(onions []byte) {
+// Finish supplies the answer that won, or nil if the request failed.
+func (a *Arrival) Finish(answer []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.set(onions)
+	a.set(answer)
 	a.finished = true
 }
 
-func (a *arrival) set(onions []byte) {
-	a.onions = onions
+func (a *Arrival) set(answer []byte) {
+	a.answer = answer
 	select {
 	case a.grown <- struct{}{}:
 	default:
 	}
 }
 
-// peel opens onions of the given size as they arrive, until done is closed. It returns all the
-// onions, which the arrival then no longer keeps in memory, and the time that it spent peeling.
-func (a *arrival) peel(shard *mix.Shard, size int, done <-chan struct{}) (onions []byte, spent time.Duration) {
-	for last := false; !last; {
-		select {
-		case <-a.grown:
-		case <-done:
-			last = true
-		}
+// Prefixes yields what has arrived whenever that has grown, and last what Finish was given. It is for one
+// user, and ends early if ctx does.
+func (a *Arrival) Prefixes(ctx context.Context) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for {
+			select {
+			case <-a.grown:
+			case <-ctx.Done():
+				return
+			}
 
-		a.mu.Lock()
-		onions = a.onions
-		if last {
-			a.onions = nil
-			a.finished = true
+			a.mu.Lock()
+			answer, finished := a.answer, a.finished
+			if finished {
+				a.answer = nil
+			}
+			a.mu.Unlock()
+			if !yield(answer) || finished {
+				return
+			}
 		}
-		a.mu.Unlock()
+	}
+}
+
+// An incoming is an input shard on its way from the previous position.
+type incoming struct {
+	*Arrival
+	digester mix.Digester // shared with the shard that peels it
+	memory   *arena.Arena
+	free     func() // ends the round's hold on memory, and may be called again
+}
+
+// peel opens onions of the given size as they arrive. It returns the last that it saw, and the time that it spent peeling.
+func (in *incoming) peel(ctx context.Context, shard *mix.Shard, size int) (onions []byte, spent time.Duration) {
+	sorted := true
+	for output := range in.Prefixes(ctx) {
+		if len(output) < mix.OutputHeaderSize {
+			continue
+		}
+		onions = output[mix.OutputHeaderSize:]
 
 		start := time.Now()
+		sorted = sorted && shard.CheckOrder(onions, mix.ShuffleKey(output)) == nil // Scatter has the last word
 		shard.Reserve(cap(onions) / size)
 		shard.Peel(onions)
 		spent += time.Since(start)

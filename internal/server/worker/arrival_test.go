@@ -14,15 +14,13 @@ import (
 )
 
 func TestAnArrivalFollowsOneAnswer(t *testing.T) {
-	const header = mix.OutputHeaderSize
-	a := &arrival{grown: make(chan struct{}, 1)}
-	first := append(make([]byte, header), "first"...)
-	second := append(make([]byte, header), "second"...)
-	a.grow(first[:header+1])
-	a.grow(second)
-	a.grow(first[:header+3])
-	if string(a.onions) != "fir" {
-		t.Errorf("it holds %q", a.onions)
+	a := NewArrival()
+	first, second := []byte("first"), []byte("second")
+	a.Grow(first[:1])
+	a.Grow(second)
+	a.Grow(first[:3])
+	if string(a.answer) != "fir" {
+		t.Errorf("it holds %q", a.answer)
 	}
 }
 
@@ -39,15 +37,14 @@ func TestAnArrivalIsPeeledBeforeItIsComplete(t *testing.T) {
 		size := onion.SizeAt(2)
 		output := make([]byte, mix.OutputHeaderSize+4*size)
 		shard := mixer.NewShard(0)
-		a := &arrival{grown: make(chan struct{}, 1)}
-		done := make(chan struct{})
+		a := &incoming{Arrival: NewArrival()}
 		result := make(chan []byte)
 		go func() {
-			onions, _ := a.peel(shard, size, done)
+			onions, _ := a.peel(t.Context(), shard, size)
 			result <- onions
 		}()
 
-		a.grow(output[:mix.OutputHeaderSize+2*size])
+		a.Grow(output[:mix.OutputHeaderSize+2*size])
 		synctest.Wait()
 		// Shard exports no count, because nothing but this test needs one.
 		if peeled := reflect.ValueOf(shard).Elem().FieldByName("keys").Len(); peeled != 2 {
@@ -55,8 +52,7 @@ func TestAnArrivalIsPeeledBeforeItIsComplete(t *testing.T) {
 		}
 
 		winner := bytes.Repeat([]byte{1}, 3*size)
-		a.finish(winner)
-		close(done)
+		a.Finish(append(make([]byte, mix.OutputHeaderSize), winner...))
 		if !bytes.Equal(<-result, winner) {
 			t.Error("the result is not the answer that finished first")
 		}

@@ -29,18 +29,15 @@ func (r *Round) Lend(req rpc.Request, from *arena.Arena, answer []byte) ([]byte,
 	return answer, nil
 }
 
-// ReceiveInto returns an rpc.Call's Memory. If room is not nil, it gives the capacity for an answer's length.
+// ReceiveInto returns an rpc.Call's Memory.
 //
 // Only the first answer to begin gets memory from the arena, and any other uses Go's heap. A failed answer may
 // still be being peeled, so it cannot be freed, and a peer could otherwise fill the arena with them.
-func ReceiveInto(a *arena.Arena, room func(n int) int) func(n int) ([]byte, func()) {
+func ReceiveInto(a *arena.Arena) func(n int) ([]byte, func()) {
 	var taken atomic.Bool
 	return func(n int) ([]byte, func()) {
 		if taken.Swap(true) || !a.Hold() {
 			return make([]byte, n), func() {}
-		}
-		if room != nil {
-			n = room(n)
 		}
 		return arena.Make[byte](a, n), a.Release
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -103,16 +104,16 @@ func (r *Round) received(shape mix.Shape, i int) *Future[record.ReceivedShard] {
 
 		limit := mix.OutputHeaderSize + r.Edition.ShardLimit(shape.Position)*onion.SizeAt(shape.Position)
 		call := api.Output.CallUpTo(limit, api.BucketArgs{Round: r.Number, Bucket: i}, nil)
-		call.Arriving = r.arrival(i).grow
-		call.Memory = ReceiveInto(r.arrival(i).memory, nil)
+		call.Arriving = r.arrival(i).Grow
+		call.Memory = ReceiveInto(r.arrival(i).memory)
 		call.Check = func(output []byte) error { return r.checkOutput(shape, i, output) }
 		output, err := r.AskPosition(shape.Position-1, i, call, r.Late(s))
+		r.arrival(i).Finish(output)
 		if err != nil {
 			return record.ReceivedShard{}, err
 		}
 
 		key, onions, _ := shape.SplitOutput(output) // checkOutput has tried it
-		r.arrival(i).finish(onions)
 		return record.ReceivedShard{Source: r.arrival(i).digester.SourceOf(onions, onion.SizeAt(shape.Position)), UpstreamKey: key}, nil
 	})
 }
@@ -133,12 +134,12 @@ func (r *Round) checkOutput(shape mix.Shape, i int, output []byte) error {
 	return nil
 }
 
-func (r *Round) arrival(i int) *arrival {
+func (r *Round) arrival(i int) *incoming {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.arrivals[i] == nil {
 		memory := r.Pool.NewArena()
-		r.arrivals[i] = &arrival{grown: make(chan struct{}, 1), memory: memory, free: sync.OnceFunc(memory.Release)}
+		r.arrivals[i] = &incoming{Arrival: NewArrival(), memory: memory, free: sync.OnceFunc(memory.Release)}
 		r.erasers = append(r.erasers, r.arrivals[i].free)
 	}
 	return r.arrivals[i]
@@ -193,8 +194,9 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 		shard = mixer.NewShard(i)
 		shard.Digester = &r.arrival(i).digester
 		shard.AfterInput = r.arrival(i).free
-		input, spent = r.arrival(i).peel(shard, onion.SizeAt(r.Self.Position), received.Done)
+		input, spent = r.arrival(i).peel(r.Ctx, shard, onion.SizeAt(r.Self.Position))
 		_, err = received.Wait(r.Ctx)
+		err = cmp.Or(err, r.Ctx.Err())
 	}
 	if err == nil {
 		r.noteShard(i)
@@ -210,7 +212,7 @@ func (r *Round) pullAll(into *arena.Arena, n int, hedgeDelay time.Duration, call
 		if hedges[k].Calls, err = calls(k); err != nil {
 			return nil, err
 		}
-		memory := ReceiveInto(into, nil)
+		memory := ReceiveInto(into)
 		for c := range hedges[k].Calls {
 			hedges[k].Calls[c].Memory = memory
 		}
@@ -236,7 +238,7 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 		// The longer peeling takes, the more the finishing times of healthy workers differ.
 		hedgeDelay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
 		fetched := r.Pool.NewArena()
-		defer fetched.Release()
+		defer r.mixing.Go(fetched.Release)
 		cells, err := r.pullAll(fetched, shape.Shards, hedgeDelay, func(i int) ([]rpc.Call, error) {
 			order, err := r.ShardOrder(i)
 			limit := shape.CellSize(r.Edition.ShardLimit(shape.Position))
@@ -270,52 +272,82 @@ func (r *Round) returned(shape mix.Shape, j int) *Future[[][]byte] {
 	return jittered(r, s, func() (_ [][]byte, err error) {
 		gathered := r.gathered(shape, j)
 		fetched := r.Pool.NewArena()
-		defer fetched.Release()
+		defer r.mixing.Go(fetched.Release)
 		var replies []byte
-		if next := r.Self.Position + 1; !shape.Last() {
-			limit := r.Edition.ShardLimit(next) * onion.ReplySizeAt(next)
-			call := api.Reply.CallUpTo(limit, api.ShardArgs{Round: r.Number, Shard: j}, nil)
-			call.Memory = ReceiveInto(fetched, nil)
-			replies, err = r.AskPosition(next, j, call, r.Late(s))
-			if err != nil {
+		var digester mix.Digester
+		if !shape.Last() {
+			if replies, err = r.fetchReplies(j, fetched, &digester, r.Late(s)); err != nil {
 				return nil, err
 			}
 		}
+
 		bucket, err := gathered.Wait(r.Ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer bucket.Erase()
+		bucket.Digester = &digester
 		return bucket.Return(replies)
+	})
+}
+
+// fetchReplies gets the next position's replies to bucket j, and hashes them as they arrive.
+func (r *Round) fetchReplies(j int, into *arena.Arena, digester *mix.Digester, late <-chan struct{}) ([]byte, error) {
+	arrival := NewArrival()
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	defer arrival.Finish(nil) // Return hashes the rest while it works
+	hashing.Go(func() {
+		for prefix := range arrival.Prefixes(r.Ctx) {
+			digester.Advance(prefix)
+		}
+	})
+
+	next := r.Self.Position + 1
+	limit := r.Edition.ShardLimit(next) * onion.ReplySizeAt(next)
+	call := api.Reply.CallUpTo(limit, api.ShardArgs{Round: r.Number, Shard: j}, nil)
+	call.Memory = ReceiveInto(into)
+	call.Arriving = arrival.Grow
+	return r.AskPosition(next, j, call, late)
+}
+
+// backCells fetches shard i's back cell from every bucket.
+func (r *Round) backCells(shape mix.Shape, i int, into *arena.Arena) ([][]byte, error) {
+	return r.pullAll(into, shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
+		limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))
+		call := api.Back.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
+		order, err := r.order(r.Self.Position, j)
+		return call.Each(order), err
 	})
 }
 
 // Replies returns the replies to an input shard, in the order of its onions. At position 1 it returns their table.
 func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
-	return jittered(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
+	return Mixing(r, Step{Name: "reply", Index: i}, func() ([]byte, error) {
+		if shape.Last() {
+			seal, err := r.answered(shape, i).Wait(r.Ctx)
+			if err != nil {
+				return nil, err
+			}
+			return seal(), nil
+		}
+
 		pending := r.peeled(i)
 		fetched := r.Pool.NewArena()
-		defer fetched.Release()
-		back, err := r.pullAll(fetched, shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
-			limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))
-			call := api.Back.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
-			order, err := r.order(r.Self.Position, j)
-			return call.Each(order), err
-		})
+		defer r.mixing.Go(fetched.Release)
+		back, err := r.backCells(shape, i, fetched)
 		if err != nil {
 			return nil, err
 		}
-		var replies mix.Manifest
-		if !shape.Last() {
-			proposal, err := mix.Sources(back)
-			if err != nil {
-				return nil, err
-			}
-			replies, err = replicaclient.Propose(r.Ctx, r.Records, record.Replies, r.Number, proposal)
-			if err != nil {
-				return nil, err
-			}
+		proposal, err := mix.Sources(back)
+		if err != nil {
+			return nil, err
 		}
+		replies, err := replicaclient.Propose(r.Ctx, r.Records, record.Replies, r.Number, proposal)
+		if err != nil {
+			return nil, err
+		}
+
 		peeled, err := pending.Wait(r.Ctx)
 		if err != nil {
 			return nil, err
@@ -324,11 +356,34 @@ func (r *Round) Replies(shape mix.Shape, i int) *Future[[]byte] {
 		if r.Store == nil {
 			return peeled.Replies(back, replies)
 		}
-
 		table, where, err := r.Store.NewTable(i)
 		if err != nil {
 			return nil, err
 		}
 		return table, peeled.RepliesInto(where, back, replies)
+	})
+}
+
+// answered puts the last position's answers in the order of shard i. It returns the function that seals them.
+// That keeps all cores busy, which a neighbour can notice, so it must come after the jitter.
+func (r *Round) answered(shape mix.Shape, i int) *Future[func() []byte] {
+	return jittered(r, Step{Name: "answer", Index: i}, func() (func() []byte, error) {
+		pending := r.peeled(i)
+		fetched := r.Pool.NewArena()
+		defer r.mixing.Go(fetched.Release)
+		back, err := r.backCells(shape, i, fetched)
+		if err != nil {
+			return nil, err
+		}
+		peeled, err := pending.Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+
+		seal, err := peeled.Answer(back)
+		return func() []byte {
+			defer peeled.Erase()
+			return seal()
+		}, err
 	})
 }

@@ -28,7 +28,7 @@ type Round struct {
 	futures  map[Step]any
 	late     map[Step]chan struct{}
 	duties   map[Duty][]int
-	arrivals map[int]*arrival
+	arrivals map[int]*incoming
 	erasers  []func()
 	erased   bool
 }
@@ -52,7 +52,7 @@ func newRound(ctx context.Context, w *Worker, number uint64) *Round {
 		futures:  map[Step]any{},
 		late:     map[Step]chan struct{}{},
 		duties:   map[Duty][]int{},
-		arrivals: map[int]*arrival{},
+		arrivals: map[int]*incoming{},
 	}
 	r.Ctx, r.End = context.WithCancel(ctx)
 	return r

@@ -107,7 +107,7 @@ func (r *Round) warmConnections(shape mix.Shape, assignments []assignment) {
 				discarded := r.Pool.NewArena()
 				defer discarded.Release()
 				call := filler.At(source)
-				call.Memory = ReceiveInto(discarded, nil)
+				call.Memory = ReceiveInto(discarded)
 				r.Client.Warm(ctx, call)
 			})
 		}
