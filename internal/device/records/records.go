@@ -19,7 +19,7 @@ import (
 type Store interface {
 	Get(name string) []byte
 	HalfFull() bool
-	Put(name string, data []byte) error
+	PutPadded(name string, data []byte, size int) error
 	Delete(name string) error
 	Reserve(name string, size int) error
 	Undo(name string) error
@@ -48,10 +48,13 @@ func NewWriter(s Store) *Writer {
 
 // Put writes a record, after waiting for its turn. A write that fails is undone. If that fails too,
 // the error says so, and UndoAll tries again.
-func (w *Writer) Put(name string, data []byte) error {
+func (w *Writer) Put(name string, data []byte) error { return w.PutPadded(name, data, 0) }
+
+// PutPadded is Put with a write of at least the given size. The padding takes no room in the store.
+func (w *Writer) PutPadded(name string, data []byte, size int) error {
 	w.writers <- struct{}{}
 	defer func() { <-w.writers }()
-	if err := w.PutNow(name, data); err != nil {
+	if err := w.put(name, data, size); err != nil {
 		return cmp.Or(w.Undo(name), err)
 	}
 	return nil
@@ -59,10 +62,12 @@ func (w *Writer) Put(name string, data []byte) error {
 
 // PutNow is for a line's own record, which waits for no other and is never undone. It tries a few
 // times, so that a transient fault does not cost a round.
-func (w *Writer) PutNow(name string, data []byte) (err error) {
+func (w *Writer) PutNow(name string, data []byte) error { return w.put(name, data, 0) }
+
+func (w *Writer) put(name string, data []byte, size int) (err error) {
 	defer w.Begin()()
 	for range 3 {
-		if err = w.store.Put(name, data); err == nil {
+		if err = w.store.PutPadded(name, data, size); err == nil {
 			return nil
 		}
 	}

@@ -157,11 +157,28 @@ func (v *Store) deleted(r *record, name string) bool {
 }
 
 // Put replaces a record. The data must not be empty.
-func (v *Store) Put(name string, data []byte) error {
+func (v *Store) Put(name string, data []byte) error { return v.PutPadded(name, data, 0) }
+
+// PutPadded is Put with as many page writes as a record of the given size needs. The pages that the data
+// does not fill are free again afterwards. A store that has no room for them writes only the data.
+func (v *Store) PutPadded(name string, data []byte, size int) error {
 	r := v.record(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return v.put(r, name, data)
+	kept := len(r.pages)
+	if size > len(data) && v.reserve(r, pagesFor(size)) == nil {
+		r.dirty = max(r.dirty, pagesFor(size))
+	}
+	if err := v.put(r, name, data); err != nil {
+		return err
+	}
+
+	kept = max(kept, r.dirty)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.free = append(v.free, r.pages[kept:]...)
+	r.pages = r.pages[:kept]
+	return nil
 }
 
 func (v *Store) put(r *record, name string, data []byte) error {
