@@ -23,6 +23,9 @@ type Entry struct {
 	// Body names the record that holds one of our files or long texts. That is written once, and the
 	// entry's JSON leaves the text out.
 	Body string `json:",omitzero"`
+	// Packed is a text as it came in a row or a post. The entry's JSON has that in place of the text,
+	// so the partner cannot enlarge a write by sending something that expands.
+	Packed []byte `json:",omitzero"`
 
 	// These are about one of our own. Only Log.Fate gives them a meaning for the user.
 	Item           uint64        `json:",omitzero"` // its number in the queue for delivery, until it has left that
@@ -51,7 +54,7 @@ type File struct {
 // MarshalJSON implements json.Marshaler.
 func (e Entry) MarshalJSON() ([]byte, error) {
 	type plain Entry
-	if e.Body != "" {
+	if e.Body != "" || e.Packed != nil {
 		e.Text = ""
 	}
 	return json.Marshal(plain(e))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 // PartSize is how many bytes of finished messages move from the head to the archive at a time. The
@@ -74,11 +75,13 @@ func (l *Log) Deduplicate() bool {
 	return len(l.Recent) < before
 }
 
-// LoadTexts gives the entries that have a Body their texts. Call it after LoadPart.
+// LoadTexts gives the entries that have a Body, or are Packed, their texts. Call it after LoadPart.
 func (l *Log) LoadTexts(textOf func(body string) string) {
 	for e := range l.Backward() {
 		if e.Body != "" {
 			e.Text = textOf(e.Body)
+		} else if e.Packed != nil {
+			e.Text, _ = convo.Unpack(e.Packed) // it was unpacked when it arrived
 		}
 	}
 }
@@ -253,6 +256,9 @@ func (l *Log) finished(limit int) (entries []Entry, texts, files int) {
 		}
 		data, _ := e.MarshalJSON() // a short message takes far more room than its text
 		size := max(e.size(), len(data)+1)
+		if e.Packed != nil {
+			size = len(data) + 1
+		}
 		clear(data)
 		if texts+files+size > limit {
 			break
