@@ -153,7 +153,7 @@ func (m *Messenger) add(name, otherwise string, s contact.Snapshot, desk *convo.
 		s.Talk = t
 		c := contact.New(&m.env, m.localID(t.ID()), s)
 		if desk != nil {
-			c.KeepCard(desk.SpareKeys(m.clock.Round()))
+			c.KeepCard(desk.Keys())
 		}
 		if err := m.move(c, freeLine(m.lines), nil); err != nil {
 			c.Erase()
@@ -180,7 +180,11 @@ func (m *Messenger) Dismiss(id ID) error { return m.DismissShown(id, "") }
 // DismissShown is like Dismiss, but fails if it would clear something that is not in shown, the
 // Problem that the user has read. An empty text stands for whatever the Problem is now.
 func (m *Messenger) DismissShown(id ID, shown string) error {
-	return m.edit(id, func(s *contact.Snapshot) error { return s.Dismiss(shown) })
+	return m.with(id, func(c *contact.Contact) error {
+		err := c.Update(func(s *contact.Snapshot) error { return s.Dismiss(shown) })
+		m.pruneKnocks() // if this fails, a repeated knock may be shown once more
+		return err
+	})
 }
 
 // Rename changes a contact's name, which only this store knows.
@@ -274,12 +278,18 @@ func (m *Messenger) removalTime(s *contact.Snapshot) time.Time {
 
 // Park takes a contact's line away; the line goes on sending. The network sees
 // nothing. The contact sees us go offline, and two contacts who compare notes
-// can tell that one's line went to the other.
+// can tell that one's line went to the other. A post that is under way keeps the line until it ends.
 func (m *Messenger) Park(id ID) error {
 	return m.doExclusive(func() error {
 		c, err := m.find(id)
 		if err != nil {
 			return err
+		}
+		if s := c.Now(); s.Line > 0 && s.Posting() {
+			return c.Update(func(s *contact.Snapshot) error {
+				s.Borrows = true
+				return nil
+			})
 		}
 		return m.move(c, nil, nil)
 	})
@@ -289,8 +299,14 @@ func (m *Messenger) Park(id ID) error {
 func (m *Messenger) Resume(id ID) error {
 	return m.doExclusive(func() error {
 		c, err := m.find(id)
-		if err != nil || c.Now().Line > 0 {
+		if err != nil || !c.Now().Parked() {
 			return err
+		}
+		if c.Now().Line > 0 {
+			return c.Update(func(s *contact.Snapshot) error {
+				s.Borrows = false
+				return nil
+			})
 		}
 		if err := c.Now().Usable(); err != nil {
 			return err

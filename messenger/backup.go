@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/clock"
 	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk"
 	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/store"
 )
@@ -109,6 +110,9 @@ func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) er
 	}
 	first.upgrade(set)
 	contact.MarkRestored(set)
+	if n, _, err := loadNetwork(first, set); err == nil { // otherwise Open says why the store cannot be used
+		desk.MarkRestored(set, n, time.Now())
+	}
 
 	var s settings
 	if json.Unmarshal(set[settingsRecord], &s) == nil {

@@ -24,7 +24,7 @@ func (m *Messenger) loadDesk(set records.Set) {
 	}
 
 	m.desk = desk.Load(desk.Config{
-		Network: m.net, Clock: m.clock, Storage: m.writer, Inbox: inbox{m}, Changed: m.notify,
+		Network: m.net, Clock: m.clock, Storage: m.writer, Inbox: inbox{m}, Contacts: &m.env, Changed: m.notify,
 		Folder: m.dir, SpoolKey: []byte(m.origin.Salt),
 	}, set)
 	if m.desk == nil {
@@ -43,6 +43,16 @@ func (in inbox) LocalID(id convo.ID) string { return string(in.m.localID(id)) }
 
 func (in inbox) Requests() int { return len(in.m.requests()) }
 
+func (in inbox) Contact(id string) *contact.Contact {
+	in.m.mu.Lock()
+	defer in.m.mu.Unlock()
+	return in.m.contacts[ID(id)]
+}
+
+func (in inbox) Sources() []*contact.Contact {
+	return slices.DeleteFunc(in.m.all(), func(c *contact.Contact) bool { return !c.Now().IsSource() })
+}
+
 func (in inbox) Standing(id string) (st desk.Standing) {
 	in.m.mu.Lock()
 	defer in.m.mu.Unlock()
@@ -58,15 +68,13 @@ func (in inbox) Standing(id string) (st desk.Standing) {
 }
 
 func (in inbox) AddRequest(k desk.Knock) {
-	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, tipOfKnock(k), k.Text))
+	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, tipOfKnock(k), contentOfKnock(k)))
 	in.m.notify()
 }
 
 func (in inbox) ShowTip(k desk.Knock) bool {
-	in.m.mu.Lock()
-	c := in.m.contacts[ID(k.ID)]
-	in.m.mu.Unlock()
-	return c == nil || c.ShowTip(tipOfKnock(k), k.Text)
+	c := in.Contact(k.ID)
+	return c == nil || c.ShowTip(tipOfKnock(k), contentOfKnock(k))
 }
 
 var tipStates = map[knocklog.Kind]TipState{
@@ -77,11 +85,16 @@ func tipOfKnock(k desk.Knock) contact.Tip {
 	return contact.Tip{State: tipStates[k.Kind], Pieces: k.Pieces, Total: k.Total}
 }
 
-// pruneKnocks erases what an action of the user has made unnecessary in a desk's log.
+func contentOfKnock(k desk.Knock) contact.TipContent {
+	return contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: ID(k.Continues)}
+}
+
+// pruneKnocks erases what an action of the user has made unnecessary in a desk's log, and gives away any row that it has freed.
 func (m *Messenger) pruneKnocks() error {
 	if m.desk == nil {
 		return nil
 	}
+	m.desk.AssignRows()
 	return m.desk.Prune()
 }
 
@@ -109,7 +122,12 @@ func (m *Messenger) Card() (string, error) {
 
 // Accept turns a request into a contact, on a free line or else parked. An empty
 // name keeps the request's.
-func (m *Messenger) Accept(id ID, name string) error {
+func (m *Messenger) Accept(id ID, name string) error { return m.accept(id, name, true) }
+
+// AcceptParked is like Accept, but takes no line. A listed desk still answers the source, and hears its posts.
+func (m *Messenger) AcceptParked(id ID, name string) error { return m.accept(id, name, false) }
+
+func (m *Messenger) accept(id ID, name string, wantsLine bool) error {
 	return m.doExclusive(func() error {
 		keys, err := m.deskKeys()
 		c, missing := m.find(id)
@@ -118,19 +136,24 @@ func (m *Messenger) Accept(id ID, name string) error {
 		} else if m.atContactLimit() {
 			return errContactLimit
 		}
-		err = m.move(c, freeLine(m.lines), func(s *contact.Snapshot) (err error) {
+
+		var to *line
+		if wantsLine {
+			to = freeLine(m.lines)
+		}
+		var last uint64
+		for _, other := range (inbox{m}).Sources() {
+			last = max(last, other.Now().Place)
+		}
+		err = m.move(c, to, func(s *contact.Snapshot) (err error) {
 			if s.Note == nil {
 				return errNotRequest
 			}
 			s.Name, err = cleanName(name, s.Name)
 			if err == nil {
-				s.Talk, err = keys.Accept(*s.Note, nil) // a contact's ID prevents a note from being accepted twice
+				err = s.Accept(keys)
 			}
-			if err == nil && s.Tip.State == TipWhole {
-				s.Talk.ConfirmTip()
-			}
-			s.Note = nil
-			s.Accepted = true
+			s.Place = last + 1
 			s.Notice.FromBackup = s.Added.Before(m.settings.RestoredAt)
 			return err
 		})

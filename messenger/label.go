@@ -29,6 +29,7 @@ var labels = map[MessageState]string{
 	Held:      "held until you confirm it, but it may already have arrived",
 	Sending:   "sending",
 	Posted:    "posted, and not yet confirmed by the newsroom",
+	Published: "published, and not yet confirmed by the source",
 	Delivered: "delivered",
 	Failed:    "failed, and never confirmed",
 	Cancelled: "cancelled",

@@ -86,6 +86,12 @@ func (l *line) contact() *contact.Contact {
 	return l.serves
 }
 
+// free reports whether the line can be given to a contact.
+func (l *line) free() bool {
+	c := l.contact()
+	return c == nil || !c.Now().UsesLine()
+}
+
 func (l *line) assign(c *contact.Contact) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -222,7 +228,7 @@ func (l *line) halt() {
 // fixed order would let two contacts count who was added between them. The caller must hold
 // m.admin.
 func freeLine(lines []*line) *line {
-	free := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.contact() != nil })
+	free := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.free() })
 	if len(free) == 0 {
 		return nil
 	}
@@ -233,12 +239,19 @@ func freeLine(lines []*line) *line {
 // move assigns a contact to a free line, or to none, and saves that together with any other
 // change. The caller must hold m.admin.
 func (m *Messenger) move(c *contact.Contact, to *line, change func(*contact.Snapshot) error) error {
+	if to != nil && to.contact() != nil { // it has finished the post for which it borrowed the line
+		if err := m.move(to.contact(), nil, nil); err != nil {
+			return err
+		}
+	}
+
 	was := c.Now().Line
 	err := c.Update(func(s *contact.Snapshot) error {
 		if was > 0 && s.Talk != nil && s.Talk.KnocksAllowed() > 0 {
 			s.LeftKnocking = true
 		}
 		s.Line = 0
+		s.Borrows = s.Borrows && to != nil
 		if to != nil {
 			to.mu.Lock()
 			from := max(m.clock.Round(), min(to.asked+1, m.clock.Round()+1))
@@ -267,6 +280,18 @@ func (m *Messenger) move(c *contact.Contact, to *line, change func(*contact.Snap
 		to.assign(c)
 	}
 	return nil
+}
+
+// borrowLine gives a parked contact a free line for the post that start begins. The caller must hold m.admin.
+func (m *Messenger) borrowLine(c *contact.Contact, start func(*contact.Snapshot) error) error {
+	l := freeLine(m.lines)
+	if l == nil {
+		return ErrNoLine
+	}
+	return m.move(c, l, func(s *contact.Snapshot) error {
+		s.Borrows = true
+		return start(s)
+	})
 }
 
 // SetLines changes the number of lines. An observer of the network sees the change, so choose
@@ -320,8 +345,12 @@ func (m *Messenger) dropLines(n int) error {
 		if c := l.contact(); c != nil {
 			// The old line must have stopped composing when the round is chosen. That is not saved,
 			// so the move is one write, and no crash or failure leaves the contact parked.
+			var to *line
+			if !l.free() {
+				to = freeLine(m.lines[:n])
+			}
 			l.assign(nil)
-			if err := m.move(c, freeLine(m.lines[:n]), nil); err != nil {
+			if err := m.move(c, to, nil); err != nil {
 				l.assign(c)
 				return err
 			}

@@ -19,7 +19,8 @@ const (
 	Queued    = history.Queued    // saved here, and waiting its turn or for the partner
 	Held      = history.Held      // it was queued in the backup that this store came from; Confirm or Cancel it
 	Sending   = history.Sending   // on its way
-	Posted    = history.Posted    // a tip that is on the boards, whether or not the desk has read it
+	Posted    = history.Posted    // a tip or a post that is on the boards, whether or not the desk has read it
+	Published = history.Published // a desk's answer that waits in the table, whether or not the source has read it
 	Delivered = history.Delivered // saved on the partner's disk
 	Failed    = history.Failed    // it will not be delivered; its Label or the contact's Problem says why
 	Cancelled = history.Cancelled // the user stopped it; see Message.MayHaveArrived
@@ -49,6 +50,10 @@ type Message struct {
 	Sent  int           `json:"sent"`
 	Total int           `json:"total"`
 	Left  time.Duration `json:"left"`
+	// CanPost says that a source could give it to Post now. NeedsLine says that it is too large for
+	// a post or for the table.
+	CanPost   bool `json:"canPost,omitempty"`
+	NeedsLine bool `json:"needsLine,omitempty"`
 	// MayBeMissing says that it was delivered, and that the partner's store has since been
 	// restored from a backup that may not have it.
 	MayBeMissing bool `json:"mayBeMissing,omitempty"`
@@ -73,7 +78,7 @@ func (m *Messenger) Messages(id ID) []Message {
 	if err != nil {
 		return []Message{}
 	}
-	return m.messages(c.Now())
+	return m.messages(c)
 }
 
 // Show is Messages, but first starts the lifetimes of all that it returns. They still count as unread.
@@ -86,16 +91,17 @@ func (m *Messenger) Show(id ID) ([]Message, error) {
 	if err := m.MarkShownTo(id, count); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(m.messages(c.Now()), func(v Message) bool { return v.Number > count }), nil
+	return slices.DeleteFunc(m.messages(c), func(v Message) bool { return v.Number > count }), nil
 }
 
-func (m *Messenger) messages(s *contact.Snapshot) []Message {
+func (m *Messenger) messages(c *contact.Contact) []Message {
+	s := c.Now()
 	now := m.clock.Now()
-	transits := s.Transits(m.clock.Round())
+	transits := c.Transits(s)
 	list := make([]Message, 0, s.Archived()+len(s.Recent))
 	for e := range s.Backward() {
 		if !e.Expired(now) {
-			list = append(list, m.message(s, e, transits).withContent(e))
+			list = append(list, m.message(c, s, e, transits).withContent(e))
 		}
 	}
 	slices.Reverse(list)
@@ -104,13 +110,13 @@ func (m *Messenger) messages(s *contact.Snapshot) []Message {
 
 // last returns a contact's newest message, or nil. It leaves out the content of a disappearing one whose
 // lifetime has not started, so that no list of contacts can show it.
-func (m *Messenger) last(s *contact.Snapshot) *Message {
+func (m *Messenger) last(c *contact.Contact, s *contact.Snapshot) *Message {
 	now := m.clock.Now()
 	for e := range s.Backward() {
 		if e.Expired(now) {
 			continue
 		}
-		v := m.describe(s, e)
+		v := m.describe(c, s, e)
 		if !s.Sealed(e) {
 			v = v.withContent(e)
 		}
@@ -120,20 +126,25 @@ func (m *Messenger) last(s *contact.Snapshot) *Message {
 }
 
 // describe is message for a single entry.
-func (m *Messenger) describe(s *contact.Snapshot, e *history.Entry) Message {
+func (m *Messenger) describe(c *contact.Contact, s *contact.Snapshot, e *history.Entry) Message {
 	if e.Item == 0 {
-		return m.message(s, e, nil)
+		return m.message(c, s, e, nil)
 	}
-	return m.message(s, e, s.Transits(m.clock.Round()))
+	return m.message(c, s, e, c.Transits(s))
 }
 
 // message describes an entry, without its content.
-func (m *Messenger) message(s *contact.Snapshot, e *history.Entry, transits map[uint64]history.Transit) Message {
+func (m *Messenger) message(c *contact.Contact, s *contact.Snapshot, e *history.Entry, transits map[uint64]history.Transit) Message {
 	f := s.Fate(e, transits[e.Item])
 	v := Message{
 		Number: e.Number, Mine: e.Mine, At: e.At, By: e.By, Stripped: e.Stripped, Lifetime: e.Keep, Expires: e.Expires,
 		State: f.State, MayBeMissing: f.MayBeMissing, MayHaveArrived: f.MayHaveArrived, refusal: f.Refusal,
 		Sent: f.Sent, Total: f.Total, Left: time.Duration(f.Rounds) * m.net.Period(),
+	}
+	v.NeedsLine = f.NeedsLine
+	if v.State == Queued && s.Fingerprint != "" {
+		_, err := c.PlanPost(s, contact.PostWish{Number: e.Number})
+		v.CanPost = err == nil
 	}
 	v.Label = v.label()
 	return v

@@ -4,7 +4,11 @@
 // Every message is shown once, despite aborted rounds, absences and crashes. Messages keep their
 // order, except that a short one overtakes a long one that is still on its way, and any text overtakes a file. A
 // message is on the disk when Send returns, and is marked delivered only once it is on the
-// partner's disk. Both ends must be online at the same time.
+// partner's disk. On a line, both ends must be online at the same time.
+//
+// A source and a desk also reach each other without a line, more slowly. A desk that the network lists publishes
+// all that it sends in a table, which every messenger reads on a fixed schedule. A source writes back with Post.
+// Messages that go different ways are shown in the order in which they arrive.
 //
 // If a store is restored from a backup, or copied, no message is shown cut, spliced
 // or twice, and none is called delivered falsely. The conversation resynchronises,
@@ -26,7 +30,8 @@ package messenger
 //	history   what was said in a conversation, and each message's state
 //	contact   one conversation: its history and its delivery (package convo), saved in one write
 //	filelog   the files that arrive, stored a piece at a time
-//	desk      the boards, the knocks that wait, and the journalists
+//	desk      the boards, the knocks and posts that wait, the blocks of answers, and the journalists
+//	lookup    the reads of the table, and a desk's uploads
 //	clock     what time has certainly passed
 //	records   how all of them write to the store
 //
@@ -156,6 +161,7 @@ type shared struct {
 	calls   sync.WaitGroup // calls in progress that may write
 	closing sync.Mutex
 
+	reads   atomic.Pointer[reads] // never changed, only replaced
 	changed atomic.Pointer[chan struct{}]
 
 	networkMu    sync.Mutex

@@ -24,16 +24,19 @@ type networkState struct {
 	Noise   int    // the lowest noise that it has been online under, or zero
 }
 
-func (m *Messenger) loadNetwork(set records.Set) error {
-	m.networkState.Edition = m.net.Edition()
-	if !set.Decode(networkRecords[0], &m.networkState) {
-		set.Decode(networkRecords[1], &m.networkState)
+// loadNetwork returns the newest configuration that a store's records hold.
+func loadNetwork(first origin, set records.Set) (n *client.Network, state networkState, err error) {
+	if n, err = client.ParseNetwork(first.Network); err != nil {
+		return nil, state, err
 	}
-	m.leastNoise.Store(int64(m.networkState.Noise))
-	if m.networkState.Text == nil {
-		return nil
+	state.Edition = n.Edition()
+	if !set.Decode(networkRecords[0], &state) {
+		set.Decode(networkRecords[1], &state)
 	}
-	return m.net.Adopt(m.networkState.Text)
+	if state.Text != nil {
+		err = n.Adopt(state.Text)
+	}
+	return n, state, err
 }
 
 // Adopt switches to the given configuration of the store's network, if it is newer. The messenger

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/spool"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 type (
@@ -82,4 +83,10 @@ func (f filer) fileBoard(round uint64, knocks []client.OpenedKnock, others []cli
 	f.Report(desk.Reach{Through: round})
 	f.TakeNews()
 	check(f.File(context.Background()))
+}
+
+func tipCost(packed []byte, noise int, period time.Duration) (TipCost, error) {
+	usual, most, err := convo.TipKnocks(packed)
+	check(err)
+	return costOfKnocks(usual, most, noise, period)
 }

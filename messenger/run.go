@@ -66,6 +66,7 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 			tasks.Go(func() { m.desk.Run(r.ctx, r.slots, r.dial) })
 		}
 		tasks.Go(func() { m.payLoop(r) })
+		tasks.Go(func() { m.useTable(r) })
 		m.maintain(r)
 		tasks.Wait()
 		m.keepNetwork() // if this fails, a gateway sends the edition again

@@ -20,9 +20,9 @@ type Match struct {
 // has not started.
 func (m *Messenger) Search(query string, limit int) []Match {
 	type hit struct {
-		id ID
-		s  *contact.Snapshot
-		e  *history.Entry
+		c *contact.Contact
+		s *contact.Snapshot
+		e *history.Entry
 	}
 	var hits []hit
 	now := m.clock.Now()
@@ -35,20 +35,20 @@ func (m *Messenger) Search(query string, limit int) []Match {
 				text = e.File.Name
 			}
 			if !e.Expired(now) && !s.Sealed(e) && finder.In(text) {
-				hits = append(hits, hit{c.ID(), s, e})
+				hits = append(hits, hit{c, s, e})
 			}
 		}
 	}
 
 	slices.SortFunc(hits, func(a, b hit) int {
-		return cmp.Or(b.e.At.Compare(a.e.At), cmp.Compare(a.id, b.id), cmp.Compare(b.e.Number, a.e.Number))
+		return cmp.Or(b.e.At.Compare(a.e.At), cmp.Compare(a.c.ID(), b.c.ID()), cmp.Compare(b.e.Number, a.e.Number))
 	})
 	if limit > 0 {
 		hits = hits[:min(len(hits), limit)]
 	}
 	matches := make([]Match, len(hits))
 	for i, h := range hits {
-		matches[i] = Match{h.id, m.describe(h.s, h.e).withContent(h.e)}
+		matches[i] = Match{h.c.ID(), m.describe(h.c, h.s, h.e).withContent(h.e)}
 	}
 	return matches
 }

@@ -124,10 +124,8 @@ func (m *Messenger) load(c store.Contents, machine clock.Machine) (err error) {
 	if !m.origin.readable() {
 		return fmt.Errorf("the store is in format %d; open it with the version of deaddrop that made it", m.origin.Format)
 	}
-	m.net, err = client.ParseNetwork(m.origin.Network)
-	if err == nil {
-		err = m.loadNetwork(set)
-	}
+	m.net, m.networkState, err = loadNetwork(m.origin, set)
+	m.leastNoise.Store(int64(m.networkState.Noise))
 	if err != nil {
 		return fmt.Errorf("the store's network cannot be used with this version of deaddrop: %w", err)
 	}
@@ -145,6 +143,8 @@ func (m *Messenger) load(c store.Contents, machine clock.Machine) (err error) {
 	m.env.Clock = m.clock
 	m.env.AtDesk = m.origin.Desk != ""
 
+	m.reads.Store(new(reads))
+	set.Decode(readsRecord, m.reads.Load())
 	m.loadSettings(set)
 	m.reportDamage(c)
 	m.loadLines(set)

@@ -70,32 +70,45 @@ func (m *Messenger) TipCost(text string) (TipCost, error) {
 	return m.affordableTip(packed)
 }
 
-// affordableTip is tipCost, but also refuses a tip whose worst case exceeds what is left of the
-// knock budget. The knocks that other contacts may still send count as spent.
 func (m *Messenger) affordableTip(packed []byte) (TipCost, error) {
-	cost, err := tipCost(packed, m.noise(), m.net.Period())
+	return m.affordableKnocks(convo.TipKnocks(packed))
+}
+
+// affordableKnocks is affordable for a tip, whose first knock must be paid for. It passes an error on.
+func (m *Messenger) affordableKnocks(usual, most int, err error) (cost TipCost, _ error) {
+	if err == nil {
+		cost, _, err = m.affordable(usual, most)
+	}
 	if err == nil {
 		cost.Time += m.payingTime()
 	}
+	return cost, err
+}
+
+// affordable is costOfKnocks, but also refuses a worst case that exceeds what is left of the
+// knock budget. The knocks that contacts may still send count as spent.
+func (m *Messenger) affordable(usual, most int) (cost TipCost, left int, err error) {
+	cost, err = costOfKnocks(usual, most, m.noise(), m.net.Period())
 	if err != nil || !cost.Hidden {
-		return cost, err
+		return cost, 0, err
 	}
 	_, budget, err := m.Budget()
 	if err != nil {
-		return TipCost{}, err
+		return TipCost{}, 0, err
 	}
 
 	// A knock that leaves meanwhile is counted twice in this order, and in the other not at all.
-	knocks := cost.MostKnocks
+	left = int(budget)
 	for _, c := range m.all() {
 		if t := c.Now().Talk; t != nil {
-			knocks += t.KnocksAllowed()
+			left -= t.KnocksAllowed()
 		}
 	}
-	if int64(knocks+m.Status().KnocksUsed) > budget {
-		return TipCost{}, ErrTipOverBudget
+	left -= m.Status().KnocksUsed
+	if most > left {
+		return TipCost{}, 0, ErrTipOverBudget
 	}
-	return cost, nil
+	return cost, left, nil
 }
 
 func (m *Messenger) prepareTip(text string) (clean string, packed []byte, err error) {
@@ -109,11 +122,7 @@ func (m *Messenger) prepareTip(text string) (clean string, packed []byte, err er
 	return clean, packed, err
 }
 
-func tipCost(packed []byte, noise int, period time.Duration) (TipCost, error) {
-	usual, most, err := convo.TipKnocks(packed)
-	if err != nil {
-		return TipCost{}, err
-	}
+func costOfKnocks(usual, most, noise int, period time.Duration) (TipCost, error) {
 	level, err := privacy.Describe(noise, period)
 	if err != nil {
 		return TipCost{}, err

@@ -35,7 +35,7 @@ type Contact struct {
 	ID       ID     `json:"id"`
 	Name     string `json:"name"`
 	State    State  `json:"state"`
-	Parked   bool   `json:"parked"` // it has no line, so nothing comes or goes
+	Parked   bool   `json:"parked"` // it has no line, so nothing comes or goes, except as Offline says
 	Verified bool   `json:"verified"`
 	// Invitation is the text to hand over, while the state is Invited.
 	Invitation   string `json:"invitation,omitempty"`
@@ -59,7 +59,7 @@ type Contact struct {
 	Added     time.Time `json:"added"`
 	LastHeard time.Time `json:"lastHeard,omitzero"`
 	// Present says that it was heard in the last few rounds, and is storing what we send.
-	// Messages move only while both ends are online.
+	// Messages move on a line only while both ends are online.
 	Present bool `json:"present"`
 	// Expiry is the lifetime of the messages that are written now; zero is for ever.
 	Expiry time.Duration `json:"expiry"`
@@ -78,6 +78,12 @@ type Contact struct {
 	IncomingFile *IncomingFile `json:"incomingFile,omitempty"`
 	// Tip is set at a desk if the source sent one, and at the source until the desk has answered.
 	Tip *Tip `json:"tip,omitempty"`
+	// Offline is set if the conversation is between a source and a desk.
+	Offline *Offline `json:"offline,omitempty"`
+	// KnockedAgain is the hour in which an accepted source knocked again, until it is heard or Dismiss is called.
+	KnockedAgain time.Time `json:"knockedAgain,omitzero"`
+	// Continues is the conversation that the source claims to continue; see Reconnect.
+	Continues ID `json:"continues,omitempty"`
 	// Problem is one or more sentences about what the user should know or fix.
 	Problem string `json:"problem,omitempty"`
 	// Dismissible says that some of Problem is about the past, and stays until Dismiss.
@@ -131,6 +137,8 @@ type Status struct {
 	// RoundsUsed and KnocksUsed are what has been spent of the privacy budgets.
 	RoundsUsed uint64 `json:"roundsUsed"`
 	KnocksUsed int    `json:"knocksUsed"`
+	// Table is set if the network lets desks' answers wait for their readers.
+	Table *TableStatus `json:"table,omitempty"`
 }
 
 // Contacts lists all contacts and requests, the most recently active first.
@@ -161,7 +169,7 @@ func (m *Messenger) Contact(id ID) (Contact, error) {
 func (m *Messenger) view(c *contact.Contact) Contact {
 	s := c.Now()
 	v := Contact{
-		ID: c.ID(), Name: s.Name, State: s.State(), Parked: s.Line == 0 && s.Note == nil, Verified: s.Verified,
+		ID: c.ID(), Name: s.Name, State: s.State(), Parked: s.Parked() && s.Note == nil, Verified: s.Verified,
 		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: s.Present(m.clock.Round()),
 	}
 	v.Problem = c.Problem(s)
@@ -187,8 +195,18 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 			v.Incoming = new(m.incoming(a, 0))
 		}
 	}
+	if s.Heard.After(v.LastHeard) {
+		v.LastHeard = s.Heard
+	}
+	if s.Continues != "" {
+		if _, err := m.find(s.Continues); err == nil {
+			v.Continues = s.Continues
+		}
+	}
+	v.Offline = m.offline(c, s)
+	v.KnockedAgain = s.Notice.KnockedAgain
 	v.IncomingFile = m.incomingFile(s)
-	v.Last = m.last(s)
+	v.Last = m.last(c, s)
 	return v
 }
 
@@ -208,6 +226,7 @@ func (m *Messenger) Status() Status {
 	s.Network = m.net.Fingerprint()
 	s.Edition = m.net.Edition()
 	s.Noise = m.noise()
+	s.Table = m.tableStatus()
 	s.NextDeadline = m.net.Deadline(s.Round)
 	m.mu.Lock()
 	lines := m.lines
@@ -242,10 +261,10 @@ func (m *Messenger) describeLines(s *Status, lines []*line) {
 	states := map[client.State]int{}
 	transports := map[client.Transport]int{}
 	for _, l := range lines {
-		l.mu.Lock()
-		if l.serves == nil {
+		if l.free() {
 			s.FreeLines++
 		}
+		l.mu.Lock()
 		if l.last.Round > last.Round {
 			last = l.last
 		}

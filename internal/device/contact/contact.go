@@ -3,8 +3,8 @@
 // arrives in the same write as the state that acknowledges it. While a contact has a line, that record has
 // a fixed size and is written once a round, whether or not anything is said.
 //
-// Readers and Compose see only snapshots that are on the disk, so nothing is shown, sent or acknowledged
-// that a crash could undo. They wait for no lock. One contact never waits for another.
+// Readers and Compose see only what is on the disk, in that record or in a desk's log, so nothing is shown,
+// sent or acknowledged that a crash could undo. They wait for no lock. One contact never waits for another.
 package contact
 
 import (
@@ -26,7 +26,8 @@ import (
 // ErrRemoved is the error for a contact that has been erased.
 var ErrRemoved = errors.New("there is no such contact")
 
-// ParkedLag is how many rounds of old keys a contact may keep while it gets no outcomes.
+// ParkedLag is how many rounds of old keys a contact may keep while it gets no outcomes. A desk
+// erases its sources' keys on a schedule of its own; see Tend.
 const ParkedLag = 20
 
 // An ID names a contact within one store.
@@ -37,6 +38,7 @@ type Storage interface {
 	Get(name string) []byte
 	HalfFull() bool
 	Put(name string, data []byte) error
+	PutPadded(name string, data []byte, size int) error
 	Delete(name string) error
 	Reserve(name string, size int)
 }
@@ -49,6 +51,8 @@ type Env struct {
 	Random  io.Reader // for message IDs and backoff
 	Changed func()    // is called after a change that no caller asked for
 	AtDesk  bool
+
+	publishing atomic.Pointer[Publishing]
 }
 
 // A Contact is one conversation, or a request for one. It is safe for concurrent use.
@@ -58,7 +62,7 @@ type Contact struct {
 	record  string
 	now     atomic.Pointer[Snapshot]
 	failing atomic.Bool // its last save failed
-	// card is set if we knocked, and the clock may have been days ahead. Its record stays as long as
+	// card is set if we knocked, for redating the knock and for adding to the tip. Its record stays as long as
 	// the contact, because deleting it after the knock would be a write that shows when that was.
 	card  *convo.CardKeys
 	purse purse
@@ -67,6 +71,8 @@ type Contact struct {
 	removed    bool
 	beforeSave func() error    // see BeforeNextSave
 	stale      bool            // its record holds something that the snapshot does not
+	repeats    bool            // its record also holds messages that have moved to the archive
+	overflows  bool            // its record is larger than its padding
 	erased     uint64          // the round up to which its keys were last erased
 	archived   *Snapshot       // the last one that had nothing to archive
 	bulk       map[string]bool // the names of its bodies and pages that may be in the store
@@ -93,13 +99,26 @@ type Snapshot struct {
 	Tip        Tip      `json:",omitzero"` // at a desk, the source's tip
 	// UnconfirmedTip is the message of a tip that an earlier version showed too late to confirm it.
 	UnconfirmedTip uint64 `json:",omitzero"`
+	// A request keeps these for its conversation.
+	TipSecret convo.TipSecret  `json:",omitzero"`
+	Additions []convo.RecordID `json:",omitzero"` // never changed, only replaced
+	// Continues is the conversation that its source claims to continue.
+	Continues ID     `json:",omitzero"`
+	Place     uint64 `json:",omitzero"` // rises with each request that the desk accepts
+	Tended    uint64 `json:",omitzero"` // the round of the last call of Tend
 
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
 	AssignedAt int64  `json:"Seated"` // when it was given the line, in nanoseconds
+	// Borrows says that it is parked, and has the line only for a post. It keeps the line afterwards, until
+	// another contact needs that, because giving it back would be a write that shows when the post ended.
+	Borrows bool `json:",omitzero"`
 	// LeftKnocking says that it left a line on which knocks may have been waiting for their results,
 	// and has had no result since.
 	LeftKnocking bool `json:",omitzero"`
+
+	// Heard is when a row or a post last opened, rounded down to the hour.
+	Heard time.Time `json:",omitzero"`
 
 	Notice  Notice  `json:",omitzero"`
 	Recheck recheck `json:",omitzero"`
@@ -112,6 +131,8 @@ type Snapshot struct {
 
 	// Unsaved says that some of it is not in the contact's record, but only in the desk's log.
 	Unsaved bool `json:"-"`
+
+	prepared bool // its queued texts have their places in the row
 }
 
 // New returns a contact that is saved with its first Update.
@@ -164,7 +185,10 @@ func (c *Contact) Update(change func(*Snapshot) error) error {
 	return c.update(change)
 }
 
-func (c *Contact) update(change func(*Snapshot) error) error {
+func (c *Contact) update(change func(*Snapshot) error) error { return c.updatePadded(0, change) }
+
+// updatePadded makes a write of at least the given size.
+func (c *Contact) updatePadded(size int, change func(*Snapshot) error) error {
 	if c.removed {
 		return ErrRemoved
 	}
@@ -177,15 +201,18 @@ func (c *Contact) update(change func(*Snapshot) error) error {
 	}
 	s.noteFailures()
 	s.Unsaved = false
+	c.prepareRow(s, c.env.Publishing().Built)
 
 	data := records.Encode(s)
 	if s.Line > 0 {
 		data = pad(data, PaddedSize)
+	} else if s.Fingerprint != "" { // rows change a source's record even while it is parked
+		size = max(size, PaddedSize)
 	}
 	defer clear(data)
 	err := c.prepareToSave()
 	if err == nil {
-		err = c.env.Storage.Put(c.record, data)
+		err = c.env.Storage.PutPadded(c.record, data, size)
 	}
 	c.stale = err != nil
 	c.failing.Store(err != nil)
@@ -193,6 +220,8 @@ func (c *Contact) update(change func(*Snapshot) error) error {
 		return err
 	}
 	c.now.Store(s)
+	c.repeats = false
+	c.overflows = len(data) > PaddedSize
 	if s.Line > 0 {
 		c.env.Storage.Reserve(c.record, len(data)+records.Spare)
 	}
@@ -272,7 +301,7 @@ func (c *Contact) CleanUp(erase time.Time) error {
 	log := s.Log
 	aged := log.Age(now, erase)
 	over := c.env.Clock.Over()
-	advance := s.Talk != nil && over >= c.erased+ParkedLag
+	advance := s.Talk != nil && !s.IsSource() && over >= c.erased+ParkedLag
 	next := max(c.env.Clock.Round(), c.env.Clock.LastEnded()) + 1 // no line has composed this round
 	c.sweepDue = c.sweepDue || aged
 	if !aged && !advance && s.From <= next && !c.stale {
@@ -299,16 +328,19 @@ func (c *Contact) ageArchive(now clock.Moment, erase time.Time) error {
 	changed, err := log.AgeArchive(now, erase, c.writePart)
 	if changed && err == nil {
 		c.sweepDue = true
+		c.stale = c.stale || c.repeats
 		c.replaceLog(log)
 		c.env.Changed()
 	}
 	return err
 }
 
-// archive writes the archive before it removes anything from the record.
+// archive writes the archive before it removes anything from the record. It leaves a desk's source to Tend
+// for as long as that hides anything.
 func (c *Contact) archive() error {
 	s := c.Now()
-	if s.Unsaved || s == c.archived {
+	waits := s.IsSource() && !c.overflows && !s.PartUncertain()
+	if s.Unsaved || s == c.archived || waits {
 		return nil
 	}
 

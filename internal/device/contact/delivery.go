@@ -115,7 +115,7 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 
 	net, now := c.env.Network, c.env.Clock.Now()
 	err := c.update(func(s *Snapshot) error {
-		if _, size := s.Unread(now); (size >= MaxUnread || len(s.Files.Tail) >= maxTail) && r.Outcome == client.Delivered {
+		if (!s.hasRoom(now) || len(s.Files.Tail) >= maxTail) && r.Outcome == client.Delivered {
 			s.Talk.ExposeAll()
 			r.Outcome = client.PartnerAbsent
 		}
@@ -130,10 +130,8 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 		s.Talk.FileRoom = func() int { return c.fileRoom(s) }
 		s.apply(s.Talk.HandleResult(r), now)
 		s.Talk.FileRoom = nil
-		if s.Talk.LastHeard() == r.Round && (s.Unheard || s.Notice.FromBackup) {
-			s.Unheard = false
-			s.Notice.FromBackup = false
-			s.Notice.Restored |= convo.RestoredHere // the histories also agree if both stores have lost the same
+		if s.Talk.LastHeard() == r.Round {
+			s.noteHeard()
 		}
 		s.Age(c.env.Clock.TimerStart(), time.Time{})
 		return nil
@@ -144,7 +142,30 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 	return true
 }
 
+// noteHeard takes any sign that the partner is there, and has our keys.
+func (s *Snapshot) noteHeard() {
+	s.Notice.KnockedAgain = time.Time{}
+	if s.Unheard || s.Notice.FromBackup {
+		s.Unheard = false
+		s.Notice.FromBackup = false
+		s.Notice.Restored |= convo.RestoredHere // the histories also agree if both stores have lost the same
+	}
+}
+
+func entryOf(item convo.Item) history.Entry {
+	e := history.Entry{Text: item.Text, Keep: item.Lifetime}
+	if item.Packed != "" {
+		e.Packed = []byte(item.Packed)
+	}
+	return e
+}
+
+// apply takes what a round, a row or a post has brought.
 func (s *Snapshot) apply(events convo.Events, now time.Time) {
+	if events.Heard {
+		s.Heard = now.UTC().Truncate(time.Hour)
+		s.noteHeard()
+	}
 	if events.Knocked {
 		s.Knocks = s.Talk.Knocks()
 		s.Knocked = now.UTC().Truncate(time.Hour).Add(time.Hour)
@@ -169,16 +190,17 @@ func (s *Snapshot) apply(events convo.Events, now time.Time) {
 		s.Doubt(func(e *history.Entry) bool { return !has.Covers(e.Receipt) })
 	}
 	s.recheckDelivered(events)
+	s.doubtMissing(events)
 
 	for _, item := range events.Arrived {
-		if s.Tip.State != TipWhole {
-			s.Tip = Tip{} // a tip that the boards did not bring comes as the first message
+		if s.Tip.State != TipWhole && !events.Heard {
+			s.Tip = Tip{} // a tip that the boards did not bring comes as the line's first message
 		}
 		if shown := s.Find(s.UnconfirmedTip); shown != nil && shown.Text == item.Text {
 			s.UnconfirmedTip = 0
 			continue
 		}
-		s.Add(history.Entry{Text: item.Text, Keep: item.Lifetime}, now)
+		s.Add(entryOf(item), now)
 	}
 	s.receiveFile(events.File, now)
 }
@@ -206,11 +228,11 @@ const PresentFor = 3
 
 // Present reports whether the partner was heard shortly before a round, and is storing what we send.
 func (s *Snapshot) Present(round uint64) bool {
-	return s.Line > 0 && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+PresentFor >= round && !s.Talk.Stalled()
+	return !s.Parked() && s.Talk.LastHeard() > 0 && s.Talk.LastHeard()+PresentFor >= round && !s.Talk.Stalled()
 }
 
-// Transits says how far each queued item has come by a round.
-func (s *Snapshot) Transits(round uint64) map[uint64]history.Transit {
+// Transits says how far each item that is queued in one of the contact's snapshots has come, by any way.
+func (c *Contact) Transits(s *Snapshot) map[uint64]history.Transit {
 	if s.Talk == nil {
 		return nil
 	}
@@ -218,13 +240,33 @@ func (s *Snapshot) Transits(round uint64) map[uint64]history.Transit {
 	transits := map[uint64]history.Transit{}
 	for _, p := range s.Talk.Pending() {
 		t := history.Transit{Held: p.Held, Unmet: s.State() != Active, Done: p.Bytes, Size: p.Size, Rounds: p.Rounds}
-		t.Moving = s.Present(round) && (p.Ahead == 0 || p.Sent > 0)
+		t.Moving = s.Present(c.env.Clock.Round()) && (p.Ahead == 0 || p.Sent > 0)
 		if p.Number == convo.TipItem {
 			s.followTip(&t)
 		}
+		c.followOffLine(s, p, &t)
 		transits[p.Number] = t
 	}
 	return transits
+}
+
+// followOffLine adds what has become of an item in a row or a post.
+func (c *Contact) followOffLine(s *Snapshot, p convo.Progress, t *history.Transit) {
+	t.NeedsLine = p.NeedsLine && (s.Accepted || s.Fingerprint != "")
+	t.Published = c.HasRow(s) && p.Entered != 0 && p.Entered <= c.env.Publishing().Uploaded
+
+	switch p.Post {
+	case convo.BeingPosted:
+		post, _ := s.Talk.Posting()
+		t.Moving = s.Line > 0
+		t.Done = post.Posted
+		t.Size = post.Pieces
+		t.Rounds = post.Pieces - post.Posted
+	case convo.OnBoards:
+		t.Posted = true
+		t.Done = t.Size
+		t.Rounds = 0
+	}
 }
 
 // followTip corrects the first item's transit, if that is a tip on the boards.
@@ -238,7 +280,7 @@ func (s *Snapshot) followTip(t *history.Transit) {
 	t.Done = p.Posted
 	t.Size = p.Pieces
 	t.Posted = left == 0
-	t.Moving = !p.Stuck && s.Line > 0 // or else it waits for the user to knock again, or to give it a line
+	t.Moving = !p.Stuck && !s.Parked() // or else it waits for the user to knock again, or to give it a line
 	t.Rounds = 0
 	if t.Moving {
 		t.Rounds = left

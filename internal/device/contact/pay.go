@@ -76,7 +76,7 @@ func (c *Contact) Paid(b Bill, key [32]byte) { c.purse.put(b, key) }
 // Compose returns the contact's message for a round on a line, or nil. It sends no knock that is unpaid.
 func (c *Contact) Compose(line int, round uint64) *client.Message {
 	s := c.Now()
-	if !s.Owns(line, round) {
+	if !s.Owns(line, round) || !s.UsesLine() {
 		return nil
 	}
 
@@ -90,6 +90,8 @@ func (c *Contact) Compose(line int, round uint64) *client.Message {
 	m := t.Compose(round)
 	if m != nil && m.Knock != nil {
 		m.Knock.Ephemeral = key
+	} else if s.Borrows {
+		return nil
 	}
 	return m
 }
@@ -103,7 +105,7 @@ func (c *Contact) NextBill() (b Bill, owed, knocking bool) {
 	next := max(c.env.Network.RoundAt(time.Now()), p.composed+1)
 	p.eraseBefore(next)
 
-	for round := next; round <= next+1 && s.Talk != nil; round++ {
+	for round := next; round <= next+1 && s.Talk != nil && s.UsesLine(); round++ {
 		b, wanted := c.billFor(s.Talk, round)
 		if wanted && p.keys[b] == nil {
 			return b, true, true

@@ -23,6 +23,8 @@ type Notice struct {
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
 	FailedToMeet   bool `json:",omitzero"`
+	// KnockedAgain is the hour in which an accepted source last knocked, if it has not been heard since.
+	KnockedAgain time.Time `json:",omitzero"`
 }
 
 var errNoticeChanged = errors.New("the notice has changed; read it again")
@@ -95,6 +97,9 @@ func (s *Snapshot) explain() string {
 	say := func(text string) { sentences = append(sentences, text) }
 
 	n := s.Notice
+	if !n.KnockedAgain.IsZero() {
+		say("This source has come back and knocked again, so they had not seen an answer then. Unless this desk is listed, they get one only while they have a line and you are both online.")
+	}
 	if n.FromBackup && s.State() != Active {
 		say("This conversation comes from a backup that was made before you were first both online. If that has happened since, it may be unable to go on.")
 	} else if n.FromBackup {
@@ -170,7 +175,7 @@ const neverAnswers = "Nothing has been heard from them for over a day. They may 
 // nothing heard from the partner in that time. The silence alone is enough, except at a desk,
 // whose sources are usually away.
 func (c *Contact) waitedLong(s *Snapshot) bool {
-	if s.Talk == nil || s.Line == 0 {
+	if s.Talk == nil || s.Parked() || (c.HasRow(s) && s.State() == Active) { // an answer in a row waits for any time
 		return false
 	}
 	long := func(t time.Time) bool { return c.env.Clock.Since(t) > LongSilence }
@@ -180,5 +185,5 @@ func (c *Contact) waitedLong(s *Snapshot) bool {
 
 	waiting := slices.ContainsFunc(s.Recent, func(e history.Entry) bool { return e.Item != 0 && long(e.At) })
 	missed := !s.Accepted && s.Talk.Absent()
-	return (waiting || missed) && long(c.env.Network.Deadline(s.Talk.LastHeard()))
+	return (waiting || missed) && long(s.Heard) && long(c.env.Network.Deadline(s.Talk.LastHeard()))
 }

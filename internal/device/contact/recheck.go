@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"math"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/device/history"
@@ -74,4 +75,23 @@ func (s *Snapshot) takeReport(report *convo.Report) {
 		s.Notice.Restored |= convo.RestoredSomewhere // the partner may only have forgotten the ID
 		s.Notice.PartnerLost = true
 	}
+}
+
+// doubtMissing marks the delivered messages that a row or a post shows the partner to lack.
+func (s *Snapshot) doubtMissing(events convo.Events) {
+	if events.Missing == nil {
+		return
+	}
+	named := func(e *history.Entry) bool { return e.Record.ID != 0 && slices.Contains(events.Missing, e.Record.ID) }
+	oldest := uint64(math.MaxUint64) // the round in which the first of those was delivered
+	for e := range s.Backward() {
+		if named(e) {
+			oldest = min(oldest, e.Receipt.Round)
+		}
+	}
+
+	s.Notice.PartnerLost = true
+	s.Doubt(func(e *history.Entry) bool {
+		return named(e) || (events.MissingEarlier && e.Record.ID != 0 && e.Receipt.Round <= oldest)
+	})
 }

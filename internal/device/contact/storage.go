@@ -25,7 +25,7 @@ import (
 
 // PaddedSize is the least size of the record of a contact that has a line. It is
 // exceeded only while a long text arrives, or many short ones wait.
-const PaddedSize = 11900
+const PaddedSize = 19900
 
 const (
 	contactPrefix = "contact/" // holds a Snapshot
@@ -39,7 +39,7 @@ const (
 // RecordName is the name of a contact's own record.
 func RecordName(id ID) string { return contactPrefix + string(id) }
 
-// CardRecordName is the name of the record with the spare keys of the card that a contact knocked with.
+// CardRecordName is the name of the record with the keys of the card that a contact knocked with.
 func CardRecordName(id ID) string { return cardPrefix + string(id) }
 
 func partName(id ID, part int) string { return fmt.Sprintf("%s%s/%d", historyPrefix, id, part) }
@@ -61,13 +61,17 @@ func pad(data []byte, size int) []byte {
 }
 
 func (c *Contact) writePart(part int, entries []history.Entry) error {
+	return c.writePaddedPart(part, entries, 0)
+}
+
+func (c *Contact) writePaddedPart(part int, entries []history.Entry, size int) error {
 	if len(entries) == 0 {
 		return c.env.Storage.Delete(partName(c.id, part))
 	}
-	return c.env.Storage.Put(partName(c.id, part), records.Encode(entries))
+	return c.env.Storage.PutPadded(partName(c.id, part), records.Encode(entries), size)
 }
 
-// KeepCard lets a knock be redated with a card's spare keys, which may be nil. Call it before the contact
+// KeepCard lets a knock be redated, and a tip be added to, with a card's keys. Call it before the contact
 // gets a line, and SaveCard once it has been saved.
 func (c *Contact) KeepCard(keys *convo.CardKeys) { c.card = keys }
 
@@ -132,14 +136,14 @@ func Load(env *Env, set records.Set, removed func(ID) bool) (map[ID]*Contact, er
 			env.Storage.Delete(name)
 		case prefix != cardPrefix:
 			c.bulk[name] = true
-		case c.Now().State() == Knocking:
-			set.Decode(name, &c.card) // without it, a knock cannot be redated
+		case c.Now().State() == Knocking || c.Now().State() == Waiting:
+			set.Decode(name, &c.card) // without it, a knock cannot be redated, nor a tip added to
 		}
 	}
 	for _, c := range found {
 		s := c.Now()
-		repeated := s.Deduplicate()
-		c.stale = c.loadBodies(set) || repeated
+		c.repeats = s.Deduplicate()
+		c.stale = c.loadBodies(set) || (c.repeats && !s.IsSource())
 		if s.Talk != nil {
 			s.Talk.Rand = env.Random
 			env.Clock.Recall(s.Talk.Erased())
@@ -200,6 +204,7 @@ func (c *Contact) Settle(keepsLine, lostResults bool) {
 	}
 	if !keepsLine {
 		s.Line = 0
+		s.Borrows = false
 		c.stale = true
 	}
 }

@@ -31,40 +31,53 @@ type Tip struct {
 	Total  int      `json:"total"`
 }
 
+// A TipContent is what a whole tip says.
+type TipContent struct {
+	Text      string
+	Secret    convo.TipSecret
+	Continues ID
+}
+
 // NewRequest returns a source's request, which has no record until the user changes it. The tip is zero if
-// there is none, and its text matters only if it is whole.
-func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, tip Tip, text string) *Contact {
+// there is none, and its content matters only if it is whole.
+func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, tip Tip, content TipContent) *Contact {
 	s := Snapshot{Name: "Source " + string(id[:6]), Added: posted, Note: &note}
-	s.showTip(tip, text)
+	s.showTip(tip, content)
 	return New(env, id, s)
 }
 
 // ShowTip brings an arriving tip up to date, without a write. It reports false, and does not wait, if the
 // contact is being saved.
-func (c *Contact) ShowTip(tip Tip, text string) bool {
+func (c *Contact) ShowTip(tip Tip, content TipContent) bool {
 	if !c.mu.TryLock() {
 		return false
 	}
 	defer c.mu.Unlock()
 
 	if c.Now().AwaitsTip() {
-		s := c.Now().clone()
-		s.showTip(tip, text)
-		c.now.Store(s)
+		c.showLocked(func(s *Snapshot) { s.showTip(tip, content) })
 	}
 	return true
 }
 
-func (s *Snapshot) showTip(tip Tip, text string) {
+func (s *Snapshot) showTip(tip Tip, content TipContent) {
 	s.Unsaved = true
 	s.Tip = tip
 	if tip.State != TipWhole {
 		return
 	}
-	s.Add(history.Entry{Text: text}, s.Added)
+	s.Add(history.Entry{Text: content.Text}, s.Added)
+	s.TipSecret = content.Secret
+	s.Continues = content.Continues
 	if s.Talk != nil {
-		s.Talk.ConfirmTip()
+		s.confirmTip()
 	}
+}
+
+func (s *Snapshot) confirmTip() {
+	s.Talk.ConfirmTip()
+	s.Talk.UseTipSecret(s.TipSecret)
+	s.TipSecret = convo.TipSecret{}
 }
 
 // AwaitsTip is false once the source has been met, because it then sends the text again.

@@ -119,10 +119,14 @@ func decodeBoard(data []byte) (b OpenedBoard) {
 	return b
 }
 
-// Run reads the boards through dial until ctx ends. Its work on secrets starts only when the slots allow.
+// Run reads the boards through dial, and saves the sources in turn, until ctx ends. Its work on secrets starts only when the slots allow.
 // It starts the pipeline again whenever the filer has found a damaged file, so that the reader
 // fetches that board again.
 func (d *Desk) Run(ctx context.Context, slots quiet.Slots, dial quiet.DialFunc) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tending.Go(func() { d.keepTending(ctx, slots) })
+
 	for ctx.Err() == nil {
 		waiting, err := d.OpenSpool()
 		d.spoolFails.Store(err != nil)

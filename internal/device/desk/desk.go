@@ -1,9 +1,9 @@
 // Package desk is a newsroom's public inbox. It reads every board, keeps the knocks and tips that are
-// for its keys, and hands them to an Inbox as requests. It also knows which journalists have access.
-// A source's messenger uses none of it.
+// for its keys, and hands them to an Inbox as requests. It finds what accepted sources post, and publishes
+// the answers to them. It also knows which journalists have access. A source's messenger uses none of it.
 //
-// What it fetches and writes depends only on the clock and the sizes of the boards, and never on who
-// has knocked. Nothing in it gives a contact a line.
+// What it fetches and writes depends only on the clock, the sizes of the boards and the number of accepted
+// sources, and never on who has knocked, posted or been answered. Nothing in it gives a contact a line.
 package desk
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/clock"
+	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
 	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
@@ -46,8 +47,9 @@ type Config struct {
 	Clock    *clock.Clock
 	Storage  Storage
 	Inbox    Inbox
-	Changed  func() // is called when a status or a tip may have changed
-	Folder   string // of the spool
+	Contacts *contact.Env // that of the Inbox's contacts
+	Changed  func()       // is called when a status or a tip may have changed
+	Folder   string       // of the spool
 	SpoolKey []byte
 }
 
@@ -86,9 +88,12 @@ type Desk struct {
 	Limits Limits
 	Knocks *knocklog.Log
 
-	keys     atomic.Pointer[convo.Desk]
-	progress atomic.Pointer[Progress] // as saved
-	counted  atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
+	keys         atomic.Pointer[convo.Desk]
+	progress     atomic.Pointer[Progress]  // as saved
+	counted      atomic.Uint64             // the next round to read, moved back by the number of boards that await a retry
+	shownThrough atomic.Uint64             // the round up to which the contacts have been shown every post
+	published    atomic.Pointer[published] // as saved
+	assigning    sync.Mutex                // held by assignRows
 
 	full            atomic.Bool // the inbox had no room when knocks were last moved to it
 	logFull         atomic.Bool // paid knocks wait in the spool
@@ -96,8 +101,10 @@ type Desk struct {
 	spoolFails      atomic.Bool // it cannot be opened or written
 	spoolUnreadable atomic.Bool
 
-	mu    sync.Mutex      // never held across a write
-	shown map[string]bool // the knocks that have left the log's queue, and are still in the log
+	mu         sync.Mutex        // never held across a write
+	shown      map[string]bool   // the knocks that have left the log's queue, and are still in the log
+	added      map[string]string // the additions that have been shown and are still in the log, with their contacts
+	publishErr error             // of the latest block
 }
 
 // Create adds the records of a new desk to a set, and returns its name as its cards give it.
@@ -124,6 +131,9 @@ func Load(c Config, set records.Set) *Desk {
 	}
 
 	d := &Desk{Config: c, Limits: Limits{unpaidRoom, paidRoom, maxSpool}, Knocks: knocklog.Load(c.Storage, set), shown: map[string]bool{}}
+	d.added = map[string]string{}
+	d.published.Store(new(published))
+	set.Decode(publishedRecord, d.published.Load()) // if it is lost, some renewals fail, and their sources repeat them
 	d.keys.Store(keys)
 	d.progress.Store(p)
 	d.counted.Store(p.Next)
@@ -131,8 +141,10 @@ func Load(c Config, set records.Set) *Desk {
 	for _, id := range d.Knocks.TakeKnown(d.known) {
 		d.markShown(id)
 	}
+	d.AssignRows()
 	d.showTips(func() {})
 	d.ShowRequests(func() {})
+	d.showPosts(func() {})
 	d.Prune() // a crash may have left answered knocks in the log
 	return d
 }
@@ -171,6 +183,12 @@ func (d *Desk) Warnings() (list []string) {
 	}
 	if d.Clock.Since(p.FullAt) < client.BoardsKept {
 		list = append(list, "Too many knocks came without a proof of work, and some of those were dropped. They come from a flood, or from sources whose deaddrop is out of date. Such sources must update it, and knock again.")
+	}
+	if _, err := d.LastUpload(); err != nil {
+		list = append(list, "The desk's latest answers are not published, so sources that hold no line see only earlier ones. It tries again by itself. The reason is: "+err.Error()+".")
+	}
+	if rowless := len(d.Contacts.Publishing().Rowless); rowless > 0 {
+		list = append(list, fmt.Sprintf("The desk has more sources than its listing has room for, so the newest %d get answers only on a line. Remove old conversations, or ask the operators for more rows.", rowless))
 	}
 	return list
 }

@@ -54,6 +54,7 @@ type Filer struct {
 
 	reach    Reach
 	reached  Progress // ahead of desk.progress until it is saved
+	shownAll bool     // the inbox has every tip and post that has been filed
 	searched map[spool.Entry]bool
 	resumeAt int // a full log takes knocks again once it has no more sources than this
 
@@ -99,7 +100,6 @@ func (f *Filer) TakeNews() {
 
 // run works in each slot until ctx ends, or it finds a damaged file.
 func (f *Filer) run(ctx context.Context, slots quiet.Slots) error {
-	tipsShown := true
 	for slots.Next(ctx) {
 		f.spoolFull.Store(f.spool.Size() >= f.Limits.Spool)
 		f.TakeNews()
@@ -112,19 +112,29 @@ func (f *Filer) run(ctx context.Context, slots quiet.Slots) error {
 			if err := f.File(ctx); errors.Is(err, spool.ErrDamaged) { // anything else is tried again
 				return err
 			}
-			tipsShown = false
 		}
-		if !f.unsaved {
-			tipsShown = tipsShown || f.showTips(f.pace)
-		}
-		f.ShowRequests(f.pace) // even if the store is full, because declining requests frees it
-		f.eraseKeys(0)         // if this fails, the next iteration tries again
+		f.Show()
+		f.eraseKeys(0) // if this fails, the next iteration tries again
 	}
 	return ctx.Err()
 }
 
+// Show gives the inbox what has been filed.
+func (f *Filer) Show() {
+	showsNews := !f.unsaved && !f.shownAll
+	if showsNews {
+		f.shownAll = f.showTips(f.pace)
+	}
+	f.ShowRequests(f.pace) // even if the store is full, because declining requests frees it
+	if showsNews && f.shownAll {
+		f.showPosts(f.pace)
+		f.Changed()
+	}
+}
+
 // File works through the spool, and saves what it has found.
 func (f *Filer) File(ctx context.Context) error {
+	f.shownAll = false
 	tips := f.Knocks.Arriving()
 	defer func() { clear(tips) }()
 
@@ -149,7 +159,9 @@ func (f *Filer) File(ctx context.Context) error {
 		clear(b.Knocks)
 		f.boxes += len(b.Contents)
 		f.pace()
-		f.addPieces(tips, convo.NewTipBoard(e.Round, b.Contents))
+		board := convo.NewTipBoard(e.Round, b.Contents)
+		f.addPieces(tips, board)
+		f.searchPosts(board)
 		f.searched[e] = true
 	}
 	return f.save(tips)
@@ -233,7 +245,13 @@ func (d *Desk) AddKnock(found client.OpenedKnock, round uint64) (k knocklog.Knoc
 	keys := d.keys.Load()
 	note, key, isTip := keys.SplitNote(found.Note)
 	name, usable := keys.Request(note)
+	if _, isAddition := convo.AdditionTo(note); isAddition {
+		usable = isTip
+	}
 	id, isNew := d.requestID(name, round)
+	if c := d.Inbox.Contact(id); c != nil && c.Now().IsSource() && d.Network.Deadline(round).After(c.Now().Added) {
+		d.Knocks.AddRepeatedKnock(id, round)
+	}
 	if !usable || !isNew {
 		return k, false
 	}

@@ -6,10 +6,12 @@ package desk
 
 import (
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
@@ -19,6 +21,10 @@ type Inbox interface {
 	// LocalID returns the ID, of knocklog.IDSize bytes in hexadecimal, that this store gives a conversation.
 	LocalID(convo.ID) string
 	Standing(id string) Standing
+	// Contact returns a contact or a request, or nil.
+	Contact(id string) *contact.Contact
+	// Sources lists the contacts that began as requests, in any order.
+	Sources() []*contact.Contact
 	// Requests counts the requests that have been neither accepted nor declined.
 	Requests() int
 	AddRequest(Knock)
@@ -44,8 +50,9 @@ type Knock struct {
 	Posted time.Time
 
 	Kind          knocklog.Kind
-	Pieces, Total int    // of its tip
-	Text          string // set if the tip is whole
+	Pieces, Total int              // of its tip
+	Content       convo.TipContent // set if the tip is whole
+	Continues     string           // the ID of the conversation that it claims to continue, if the desk has that
 }
 
 func (d *Desk) known(id string) bool {
@@ -61,9 +68,12 @@ func (d *Desk) unpack(k knocklog.Knock) Knock {
 	}
 	if k.Kind == knocklog.WholeTip {
 		var err error
-		if shown.Text, err = (*convo.TextKey)(&k.Key).Text(k.Pieces); err != nil { // part of the log was lost
+		if shown.Content, err = (*convo.TextKey)(&k.Key).Content(k.Pieces); err != nil { // part of the log was lost
 			shown.Kind = knocklog.DamagedTip
 		}
+	}
+	if old := shown.Content.Continues; old != "" {
+		shown.Continues = d.find(old)
 	}
 	return shown
 }
@@ -71,19 +81,28 @@ func (d *Desk) unpack(k knocklog.Knock) Knock {
 // maxDeclines is how often one source can be declined, while the inbox remembers that, and still be shown again.
 const maxDeclines = 16
 
-// requestID returns the ID for a source's knock in a round, and whether that is a new request. It is
-// not if the desk has the source already, or has removed it since that round. A removed ID stays
-// removed, because changing that would take a write. So each source has a series of IDs.
-func (d *Desk) requestID(name convo.ID, round uint64) (free string, isNew bool) {
-	for range maxDeclines + 1 {
-		id := d.Inbox.LocalID(name)
-		name = convo.ID(id)
+// localIDs yields the series of IDs that a source can have. A removed ID stays removed, because changing
+// that would take a write.
+func (d *Desk) localIDs(name convo.ID) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for range maxDeclines + 1 {
+			name = convo.ID(d.Inbox.LocalID(name))
+			if !yield(string(name)) {
+				return
+			}
+		}
+	}
+}
 
+// requestID returns the ID for a source's knock in a round, and whether that is a new request. It is
+// not if the desk has the source already, or has removed it since that round.
+func (d *Desk) requestID(name convo.ID, round uint64) (free string, isNew bool) {
+	for id := range d.localIDs(name) {
 		logged := d.Knocks.Has(id) // first, because a knock leaves the log only for the inbox
 		switch s := d.Inbox.Standing(id); {
 		case s.Removed && d.Network.Deadline(round).After(s.RemovedAt):
 		case s.Removed, logged, s.Exists:
-			return "", false
+			return id, false
 		case free == "":
 			free = id
 		}
@@ -147,6 +166,7 @@ func (d *Desk) showTips(pace func()) (done bool) {
 // prune erases from the log's memory what the contacts' own records hold, and what the user has
 // removed.
 func (d *Desk) prune() {
+	d.prunePosts()
 	for _, id := range d.shownIDs() {
 		s := d.Inbox.Standing(id)
 		if !s.Request {

@@ -17,6 +17,7 @@ const (
 	Held      State = "held"
 	Sending   State = "sending"
 	Posted    State = "posted"
+	Published State = "published"
 	Delivered State = "delivered"
 	Failed    State = "failed"
 	Cancelled State = "cancelled"
@@ -25,10 +26,12 @@ const (
 
 // A Transit is what the means of delivery knows about a message that it still has in its queue.
 type Transit struct {
-	Held   bool // it waits for the user's confirmation
-	Moving bool // pieces of it are leaving
-	Posted bool // all of it is where the partner can fetch it
-	Unmet  bool // the partner has never been heard, so cannot say what another copy of the store delivered
+	Held      bool // it waits for the user's confirmation
+	Moving    bool // pieces of it are leaving
+	Posted    bool // all of it is on the boards
+	Published bool // it is in a block that a table server has taken
+	NeedsLine bool // it is too large for the boards or a block
+	Unmet     bool // the partner has never been heard, so cannot say what another copy of the store delivered
 
 	Done, Size int // how much of it has left, in any unit
 	Rounds     int // until the rest has been acknowledged, if nothing is lost
@@ -39,6 +42,7 @@ type Fate struct {
 	State          State
 	MayHaveArrived bool
 	MayBeMissing   bool
+	NeedsLine      bool
 	Refusal        convo.Verdict
 	Sent, Total    int // bytes
 	Rounds         int
@@ -75,7 +79,10 @@ func (l *Log) Fate(e *Entry, t Transit) Fate {
 			f.State = Posted
 		} else if t.Moving {
 			f.State = Sending
+		} else if t.Published {
+			f.State = Published
 		}
+		f.NeedsLine = t.NeedsLine
 		f.Sent = int(int64(f.Total) * int64(t.Done) / int64(max(t.Size, 1)))
 		f.Rounds = t.Rounds
 		f.MayHaveArrived = t.Unmet && beforeRestore

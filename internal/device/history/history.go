@@ -89,6 +89,9 @@ func (l *Log) LoadTexts(textOf func(body string) string) {
 // Parts is the highest number that a stored part can have.
 func (l *Log) Parts() int { return l.parts + 1 }
 
+// PartUncertain reports whether a failed write of the next part may have reached the disk. Archive ends that.
+func (l *Log) PartUncertain() bool { return l.partUncertain }
+
 // Archived is how many messages have left the head.
 func (l *Log) Archived() int { return len(l.archived) }
 

@@ -1,4 +1,4 @@
-// Package knocklog stores the knocks and tips that a desk has read on the boards, with writes whose
+// Package knocklog stores the knocks, tips and posts that a desk has read on the boards, with writes whose
 // number and size do not show how many were for the desk.
 package knocklog
 
@@ -52,6 +52,8 @@ const (
 	IncompleteTip             // a note
 	DamagedTip                // a note
 	tipPiece                  // a convo.TipPiece; its round is not kept, because it shows when the source was online
+	postPiece                 // a convo.PostPiece
+	repeatedKnock             // nothing
 )
 
 // paidFlag is added to the stored kind of a knock that has paid the price.
@@ -128,14 +130,16 @@ type Log struct {
 	storage Storage
 	waiting atomic.Int64 // knocks that are not shown yet
 
-	mu      sync.Mutex          // held across its writes
-	parts   map[int][]*logEntry // by the number of their record
-	last    int                 // the part that is being filled
-	unused  int                 // the first part after those that have been written
-	grown   map[int]bool        // parts with entries that are not on the disk
-	dirty   map[int]bool        // parts with any other change
-	sources map[string]*source
-	queues  [2][]string // the paid and the unpaid ones that are not shown yet
+	mu        sync.Mutex          // held across its writes
+	parts     map[int][]*logEntry // by the number of their record
+	last      int                 // the part that is being filled
+	unused    int                 // the first part after those that have been written
+	grown     map[int]bool        // parts with entries that are not on the disk
+	dirty     map[int]bool        // parts with any other change
+	sources   map[string]*source
+	additions map[string]bool    // those of the sources that are additions to a tip
+	posts     map[string][]*post // by contact, oldest first
+	queues    [2][]string        // the paid and the unpaid ones that are not shown yet
 }
 
 // ErrBehind says that new entries are not on the disk yet.
@@ -151,6 +155,8 @@ func Load(storage Storage, records map[string][]byte) *Log {
 	l.grown = map[int]bool{}
 	l.dirty = map[int]bool{}
 	l.sources = map[string]*source{}
+	l.additions = map[string]bool{}
+	l.posts = map[string][]*post{}
 
 	var numbers []int
 	for name, data := range records {
@@ -181,6 +187,13 @@ func (l *Log) insert(e *logEntry) bool {
 	id := e.contact()
 	s := l.sources[id]
 	switch {
+	case e.kind == postPiece || e.kind == repeatedKnock:
+		if !l.addToPost(e) {
+			return false
+		}
+	case e.kind != tipPiece && s == nil && e.isAddition():
+		l.sources[id] = &source{head: e}
+		l.additions[id] = true
 	case e.kind != tipPiece && s == nil:
 		l.sources[id] = &source{head: e}
 		queue := &l.queues[1]
@@ -357,13 +370,18 @@ func (l *Log) EraseNote(id string) {
 // Erase removes a knock that has been shown, with its tip.
 func (l *Log) Erase(id string) {
 	l.change(id, func(s *source) {
-		for _, e := range append(s.pieces, s.head) {
-			l.dirty[e.part] = true
-			l.parts[e.part] = slices.DeleteFunc(l.parts[e.part], func(other *logEntry) bool { return other == e })
-			*e = logEntry{}
-		}
+		l.erase(append(s.pieces, s.head))
 		delete(l.sources, id)
+		delete(l.additions, id)
 	})
+}
+
+func (l *Log) erase(entries []*logEntry) {
+	for _, e := range entries {
+		l.dirty[e.part] = true
+		l.parts[e.part] = slices.DeleteFunc(l.parts[e.part], func(other *logEntry) bool { return other == e })
+		*e = logEntry{}
+	}
 }
 
 // Save writes exactly the given number of records. It fails unless every entry is then on the

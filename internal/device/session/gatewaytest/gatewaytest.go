@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -71,6 +72,8 @@ type World struct {
 	ScriptBoards func(*Download) bool
 	// Takes says how long after its deadline a round ends, and whether it aborts.
 	Takes func(round uint64) (latency time.Duration, aborts bool)
+	// DialOther, if set, takes the dials of every address that is not a gateway's.
+	DialOther func(ctx context.Context, network, address string) (net.Conn, error)
 	// WithholdEditions makes the gateways act as if the network had its first edition.
 	WithholdEditions bool
 	// CertificatesAhead moves the dates of the certificates that are issued from now on.
@@ -112,6 +115,9 @@ func Describe(gateways int, genesis time.Time) netconf.Configuration {
 
 // New makes a world that lasts as long as the test.
 func New(t *testing.T, gateways int) *World { return NewWithPeriod(t, gateways, Period) }
+
+// Founders holds the network's root keys, for starting other servers.
+func (w *World) Founders() *netconftest.Founders { return w.founders }
 
 // NewWithPeriod is like New, for rounds of another length.
 func NewWithPeriod(t *testing.T, gateways int, period time.Duration) *World {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +34,10 @@ func (w *World) gatewayAt(address string) int {
 }
 
 // Dial can be used in place of net.Dialer's DialContext.
-func (w *World) Dial(_ context.Context, _, address string) (net.Conn, error) {
+func (w *World) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if w.DialOther != nil && !strings.HasPrefix(address, "gateway") {
+		return w.DialOther(ctx, network, address)
+	}
 	g := w.gatewayAt(address)
 	s := &stream{gateway: g, serial: newSerial(), dial: w.record(Event{Gateway: g, dial: true}), out: make(chan []byte, 4096)}
 	if g < 0 || w.Mode(g) == Down || w.ctx.Err() != nil {

@@ -1,0 +1,153 @@
+package desk
+
+// This file takes what sources send to a conversation that the desk knows: posts, repeated knocks and
+// additions to tips. Like a tip, each is shown from the log, and leaves that once its contact has been saved.
+// The sources are saved in turn, whether or not anything has come.
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
+	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+)
+
+// TendEvery is in how many rounds a running desk saves each of its sources, and erases their old keys.
+const TendEvery = 120
+
+// postLife is for how many rounds an unfinished post waits for its next piece. A source gives up by then.
+const postLife = 2 * 2880
+
+// searchPosts moves the pieces that sources have on a board to the log.
+func (f *Filer) searchPosts(board convo.TipBoard) {
+	if board.Len() == 0 {
+		return
+	}
+	for some := range slices.Chunk(f.Inbox.Sources(), 100) {
+		f.pace()
+		for _, c := range some {
+			for _, piece := range c.Now().Talk.FindPieces(board) {
+				f.Knocks.AddPostPiece(string(c.ID()), board.Round(), piece)
+			}
+		}
+	}
+}
+
+// find returns the ID under which the desk holds a conversation, as a contact, a request or a knock
+// in its log. It is empty if there is none.
+func (d *Desk) find(name convo.ID) string {
+	for id := range d.localIDs(name) {
+		if d.Knocks.Has(id) && !d.Inbox.Standing(id).Removed { // first, because a knock leaves the log only for the inbox
+			return id
+		}
+		if d.Inbox.Contact(id) != nil {
+			return id
+		}
+	}
+	return ""
+}
+
+// showPosts gives the contacts all that is whole in the log. Only the filer calls it, or Load, and only
+// while all of the log is on the disk.
+func (d *Desk) showPosts(pace func()) {
+	through := max(d.progress.Load().Next, 1) - 1
+	d.showAdditions(through, pace)
+
+	for _, p := range d.Knocks.Posts() {
+		c := d.Inbox.Contact(p.Contact)
+		switch {
+		case c == nil || (!p.Whole && through >= p.Round+postLife):
+			d.Knocks.ErasePost(p)
+		case p.Whole && !p.Shown:
+			pace()
+			if p.Pieces == nil {
+				c.ShowKnock(p.Round)
+			} else {
+				c.ShowPost(p.Pieces, p.Round, d.published.Load().Offers)
+			}
+			d.Knocks.MarkShown(p)
+		}
+	}
+	d.shownThrough.Store(through)
+}
+
+// showAdditions gives each addition to its request or contact. One whose request still waits in the log waits too.
+func (d *Desk) showAdditions(through uint64, pace func()) {
+	shown := d.shownAdditions()
+	for _, k := range d.Knocks.Additions() {
+		if shown[k.ID] != "" {
+			continue
+		}
+		pace()
+		name, _ := convo.AdditionTo(k.Note)
+		id := d.find(name)
+		if k.Kind != knocklog.WholeTip || (id == "" && through >= k.Round) {
+			d.Knocks.Erase(k.ID)
+		}
+
+		c := d.Inbox.Contact(id)
+		if c == nil {
+			continue
+		}
+		k, _ = d.Knocks.Get(k.ID)
+		if addition := d.unpack(k); addition.Kind == knocklog.WholeTip {
+			c.ShowAddition(addition.Content, k.Round)
+		}
+		d.mu.Lock()
+		d.added[k.ID] = id
+		d.mu.Unlock()
+	}
+}
+
+// shownAdditions returns a copy of d.added.
+func (d *Desk) shownAdditions() map[string]string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return maps.Clone(d.added)
+}
+
+// prunePosts erases from the log's memory the posts and additions whose contacts have been saved since, or removed.
+func (d *Desk) prunePosts() {
+	for _, p := range d.Knocks.Posts() {
+		if s := d.Inbox.Standing(p.Contact); !s.Exists || (p.Shown && !s.Unsaved) {
+			d.Knocks.ErasePost(p)
+		}
+	}
+
+	for addition, id := range d.shownAdditions() {
+		if !d.Inbox.Standing(id).Unsaved {
+			d.Knocks.Erase(addition)
+			d.mu.Lock()
+			delete(d.added, addition)
+			d.mu.Unlock()
+		}
+	}
+}
+
+// keepTending calls Tend once a round, until ctx ends.
+func (d *Desk) keepTending(ctx context.Context, slots quiet.Slots) {
+	n := d.Network
+	for sleep.For(ctx, time.Until(n.Deadline(n.RoundAt(time.Now())))+n.Period()/3) { // when the lines write least
+		d.Tend(func() { slots.Await(ctx) })
+	}
+}
+
+// Tend saves one round's share of the sources: those that have waited longest. One that cannot be saved
+// tells the user, and is the first in the next round.
+func (d *Desk) Tend(pace func()) {
+	pace()
+	sources := d.Inbox.Sources()
+	slices.SortFunc(sources, func(a, b *contact.Contact) int {
+		return cmp.Or(cmp.Compare(a.Now().Tended, b.Now().Tended), cmp.Compare(a.ID(), b.ID()))
+	})
+	for _, c := range sources[:(len(sources)+TendEvery-1)/TendEvery] {
+		pace()
+		c.Tend(d.shownThrough.Load())
+	}
+}

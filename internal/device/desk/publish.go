@@ -1,0 +1,212 @@
+package desk
+
+// A listed desk builds a block for every issue of the table, and uploads it at a fixed time, whether or not it
+// has answered anybody. A build reads the contacts' snapshots, and writes none of them.
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/lookup"
+	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/records"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
+	"github.com/harborline/deaddrop/internal/protocol/table"
+)
+
+const (
+	publishedRecord = "published" // holds a published
+	publishedSize   = 15_000      // with every offer
+)
+
+var errDateUnconfirmed = errors.New("the network has not confirmed the date; check this machine's clock and its connection")
+
+// published is what the store remembers of a desk's blocks.
+type published struct {
+	Built      uint64 // the latest issue whose build has begun
+	Uploaded   uint64 // the latest issue whose block a server has taken
+	UploadedAt time.Time
+	Offers     convo.Offers
+}
+
+// MarkRestored changes the records of a backup. The original may have built every block that has been due since, and
+// its sources have then erased their keys for those issues.
+func MarkRestored(set records.Set, n *client.Network, now time.Time) {
+	if set[KeysRecord] == nil || !n.Configuration().Newest().HasTable() {
+		return
+	}
+	var p published
+	set.Decode(publishedRecord, &p)
+	times := table.TimetableOf(n.Configuration())
+	p.Built = nextBuild(times, now) - times.Rounds
+	set[publishedRecord] = records.Encode(p)
+}
+
+// nextBuild returns the first issue whose build is still to come.
+func nextBuild(times table.Timetable, now time.Time) uint64 {
+	issue := times.IssueAt(now) + times.Rounds
+	if !now.Before(times.Build(issue)) {
+		issue += times.Rounds
+	}
+	return issue
+}
+
+// Key is the identity key by which the network lists the desk.
+func (d *Desk) Key() ed25519.PublicKey { return d.Keys().Signer().Public().(ed25519.PublicKey) }
+
+// Rows is the size of the desk's block in the newest edition, or zero if that does not list the desk.
+func (d *Desk) Rows() int {
+	listed, _ := d.Network.Configuration().Newest().Desk(d.Key())
+	return listed.Rows
+}
+
+// LastUpload returns when a server last took a block, and why the latest attempt has failed, if it has.
+func (d *Desk) LastUpload() (time.Time, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.published.Load().UploadedAt, d.publishErr
+}
+
+// AssignRows tells the contacts which of them have rows. Call it after one has been accepted or removed.
+func (d *Desk) AssignRows() { d.assignRows(d.Rows()) }
+
+// assignRows returns the sources that fit in a block. Those that were accepted first keep their rows.
+func (d *Desk) assignRows(rows int) []*contact.Contact {
+	d.assigning.Lock()
+	defer d.assigning.Unlock()
+	sources := d.Inbox.Sources()
+	room := min(len(sources), table.Capacity(rows))
+	p := d.published.Load()
+	state := contact.Publishing{Listed: rows > 0, Rowless: map[contact.ID]bool{}, Built: p.Built, Uploaded: p.Uploaded}
+
+	if state.Listed && room < len(sources) {
+		slices.SortFunc(sources, func(a, b *contact.Contact) int {
+			return cmp.Or(cmp.Compare(a.Now().Place, b.Now().Place), a.Now().Added.Compare(b.Now().Added), cmp.Compare(a.ID(), b.ID()))
+		})
+		for _, c := range sources[room:] {
+			state.Rowless[c.ID()] = true
+		}
+	}
+	d.Contacts.SetPublishing(state)
+	return sources[:room]
+}
+
+// Publish builds and uploads the desk's blocks until ctx ends.
+func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.Client) {
+	n := d.Network.Configuration()
+	for ctx.Err() == nil {
+		times := table.TimetableOf(n)
+		issue := nextBuild(times, d.Clock.Now())
+		wait := times.Build(issue).Sub(d.Clock.Now())
+		if !sleep.For(ctx, min(wait, n.Period)) { // no longer, because the clock or the edition may change
+			return
+		}
+
+		slots.Await(ctx)
+		d.AssignRows()
+		listed, ok := n.At(issue).Desk(d.Key())
+		if wait > n.Period {
+			continue
+		}
+		var err error
+		if ok {
+			err = d.publish(ctx, slots, servers, issue, listed.Rows)
+		}
+		if ctx.Err() == nil {
+			d.mu.Lock()
+			d.publishErr = err
+			d.mu.Unlock()
+			d.Changed()
+		}
+	}
+}
+
+func (d *Desk) publish(ctx context.Context, slots quiet.Slots, servers *lookup.Client, issue uint64, rows int) error {
+	if !d.Clock.Agrees() {
+		return errDateUnconfirmed
+	}
+	block, err := d.Build(issue, rows, func() { slots.Await(ctx) })
+	if err != nil {
+		return err
+	}
+
+	times := table.TimetableOf(d.Network.Configuration())
+	sleep.For(ctx, times.Upload(issue).Sub(d.Clock.Now()))
+	if err := servers.Upload(ctx, d.Keys().Signer(), block); err != nil {
+		return err
+	}
+
+	p := *d.published.Load()
+	p.Uploaded = issue
+	p.UploadedAt = d.Clock.Now().UTC().Truncate(time.Second)
+	slots.Await(ctx)
+	defer d.AssignRows()
+	return d.savePublished(p)
+}
+
+// Build makes the block for an issue. It must be called only once for each, because a source that has read one block
+// could not open an answer that only the other has. Publish sees to that by starting a build only at its fixed time.
+func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) {
+	p := *d.published.Load()
+	previous := min(p.Built, issue-1) // a restore goes by the machine's clock
+	if p.Built == issue {
+		return nil, errors.New("this store, or the one that it was restored from, has built the block already")
+	}
+	b := convo.Build{Issue: issue, Searched: d.shownThrough.Load()}
+	b.Offers, _ = p.Offers.For(issue, d.savedThrough())
+	p.Offers = b.Offers
+	p.Built = issue
+	if err := d.savePublished(p); err != nil {
+		return nil, err
+	}
+
+	pace()
+	var talks []*convo.Conversation
+	var ids [][]byte
+	for _, c := range d.assignRows(rows) {
+		pace()
+		if t := c.RowState(previous); t != nil {
+			talks = append(talks, t)
+			ids = append(ids, []byte(t.ID()))
+		}
+	}
+
+	return table.Build(d.Network.ID(), d.Keys().Signer(), issue, rows, ids, func(i int, salt table.Salt, cell *table.Cell) {
+		b.Salt = salt
+		if i < len(talks) {
+			talks[i].Cell(b, cell)
+		} else {
+			convo.DummyCell(b, cell)
+		}
+	}, pace)
+}
+
+// savedThrough returns a round up to which every post is in its contact's record. A later one may be shown again after
+// a crash, and then needs the offer that it answers.
+func (d *Desk) savedThrough() uint64 {
+	round := d.shownThrough.Load()
+	for _, p := range d.Knocks.Posts() {
+		if p.Whole {
+			round = min(round, p.Round-1)
+		}
+	}
+	return round
+}
+
+func (d *Desk) savePublished(p published) error {
+	data := records.Encode(p)
+	defer clear(data)
+	d.Storage.Reserve(publishedRecord, publishedSize)
+	if err := d.Storage.Put(publishedRecord, data); err != nil {
+		return err
+	}
+	d.published.Store(&p)
+	return nil
+}
