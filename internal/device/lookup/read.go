@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"encoding/binary"
@@ -8,8 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/table"
@@ -97,21 +97,31 @@ func (a *attempt) connect(ctx context.Context, used *servers) error {
 		return err
 	}
 
-	var g errgroup.Group
-	for p := range a.links {
-		order := a.order(a.reads, p+1, used[p])
-		g.Go(func() error {
-			l, err := a.first(ctx, order, greet)
-			if err != nil {
-				return fmt.Errorf("reach a table server of position %d: %w", p+1, err)
-			}
-			used[p] = l.id
-			a.links[p] = l
-			a.manifests[p] = l.manifest
-			return nil
-		})
+	var orders [table.Servers][]server
+	for p := range orders {
+		orders[p] = a.order(a.reads, p+1, used[p])
 	}
-	return g.Wait()
+	return inEachPosition(func(p int) error {
+		l, err := a.first(ctx, orders[p], greet)
+		if err != nil {
+			return fmt.Errorf("reach a table server of position %d: %w", p+1, err)
+		}
+		used[p] = l.id
+		a.links[p] = l
+		a.manifests[p] = l.manifest
+		return nil
+	})
+}
+
+// inEachPosition runs three calls at once, waits for all, and returns one of their errors.
+func inEachPosition(call func(p int) error) error {
+	var errs [table.Servers]error
+	var calls sync.WaitGroup
+	for p := range errs {
+		calls.Go(func() { errs[p] = call(p) })
+	}
+	calls.Wait()
+	return cmp.Or(errs[:]...)
 }
 
 // commonHeads returns the heads of table.Common's blocks, in that order.
@@ -140,20 +150,17 @@ func (a *attempt) commonHeads() ([]table.Head, error) {
 
 // ask sends the shares and waits for every answer.
 func (a *attempt) ask(shares [table.Servers]table.Share) (answers [table.Servers]*table.Row, err error) {
-	var g errgroup.Group
-	for p, l := range a.links {
-		g.Go(func() error {
-			answer, err := l.call(table.KindShare, shares[p], table.RowSize)
-			if err == nil && len(answer) != table.RowSize {
-				err = errors.New("its answer is too short")
-			}
-			if err != nil {
-				return fmt.Errorf("read the table at %v: %w", l.id, err)
-			}
-			answers[p] = (*table.Row)(answer)
-			return nil
-		})
-	}
-	err = g.Wait()
+	err = inEachPosition(func(p int) error {
+		l := a.links[p]
+		answer, err := l.call(table.KindShare, shares[p], table.RowSize)
+		if err == nil && len(answer) != table.RowSize {
+			err = errors.New("its answer is too short")
+		}
+		if err != nil {
+			return fmt.Errorf("read the table at %v: %w", l.id, err)
+		}
+		answers[p] = (*table.Row)(answer)
+		return nil
+	})
 	return answers, err
 }
