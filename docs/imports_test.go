@@ -29,7 +29,7 @@ var importRules = []struct {
 	{"messenger", "client device protocol host/sleep", ""},
 	{"client", "device/quiet device/session device/fetch protocol host/durable host/lockfile", ""},
 	{"device/contact", "client device/clock device/filelog device/history device/records protocol", "net os"},
-	{"device/desk", "client device/clock device/quiet device/records device/spool protocol host/sleep", ""},
+	{"device/desk", "client device/clock device/contact device/lookup device/quiet device/records device/spool protocol host/sleep", ""},
 	{"device/history", "device/clock device/filelog protocol", "net os"},
 	{"device", "protocol host", ""},
 	{"ops", "server protocol host", ""},

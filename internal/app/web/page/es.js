@@ -73,6 +73,7 @@ export default {
     "received": "recibido",
     "cancelled": "cancelado",
     "delivered": "entregado",
+    "published, and not yet confirmed by the source": "publicado, y aún sin confirmar por la fuente",
     "posted, and not yet confirmed by the newsroom": "depositada, y aún sin confirmar por la redacción",
     "sending": "enviando",
     "held until you confirm it, but it may already have arrived": "retenido hasta que usted lo confirme, pero puede que ya haya llegado",
