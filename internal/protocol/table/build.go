@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 )
@@ -20,6 +21,11 @@ const maxSalts = 16
 //
 // pace, unless it is nil, is called before each short piece of work, and may block.
 func Build(network Hash, identity ed25519.PrivateKey, issue uint64, rows int, ids [][]byte, fill func(i int, salt Salt, cell *Cell), pace func()) (*Block, error) {
+	return BuildFrom(rand.Reader, network, identity, issue, rows, ids, fill, pace)
+}
+
+// BuildFrom is Build with a given source of randomness, which must never fail. It is for test vectors and test beds.
+func BuildFrom(random io.Reader, network Hash, identity ed25519.PrivateKey, issue uint64, rows int, ids [][]byte, fill func(int, Salt, *Cell), pace func()) (*Block, error) {
 	if !ValidRows(rows) || len(ids) > Capacity(rows) {
 		return nil, fmt.Errorf("a block cannot have %d rows and %d contacts", rows, len(ids))
 	}
@@ -30,7 +36,8 @@ func Build(network Hash, identity ed25519.PrivateKey, issue uint64, rows int, id
 	pace()
 	padded := make([][]byte, Capacity(rows))
 	for i := range padded {
-		padded[i] = []byte(rand.Text())
+		padded[i] = make([]byte, 32)
+		random.Read(padded[i])
 	}
 	copy(padded, ids)
 
@@ -39,14 +46,14 @@ func Build(network Hash, identity ed25519.PrivateKey, issue uint64, rows int, id
 		if try == maxSalts {
 			return nil, errors.New("build a block: two contacts have the same ID")
 		}
-		rand.Read(head.Salt[:])
+		random.Read(head.Salt[:])
 		head.Pilots = findPilots(padded, head.Salt, rows, pace)
 	}
 
 	cells := make([]Cell, rows)
 	for i := range cells {
 		pace()
-		rand.Read(cells[i][:])
+		random.Read(cells[i][:])
 	}
 	for i, id := range padded {
 		pace()

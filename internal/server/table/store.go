@@ -71,7 +71,8 @@ func newStore(cfg Config) *store {
 	return &store{Config: cfg, blocks: map[table.Hash]*table.Block{}, issues: map[uint64]*issue{}, taken: map[origin]int{}}
 }
 
-func fileName(hash table.Hash) string { return fmt.Sprintf("%s%x", filePrefix, hash) }
+// FileName is where in its data folder a server keeps the block whose head has that hash.
+func FileName(hash table.Hash) string { return fmt.Sprintf("%s%x", filePrefix, hash) }
 
 // load reads the blocks on the disk, and deletes those that are damaged or half written.
 func (s *store) load() {
@@ -85,7 +86,7 @@ func (s *store) load() {
 			continue
 		}
 		b, err := s.read(name)
-		if err != nil || name != fileName(b.Hash()) {
+		if err != nil || name != FileName(b.Hash()) {
 			s.Log.Warn("a block is unreadable, and will be copied again", "file", name, "err", err)
 			s.Disk.Remove(name)
 			continue
@@ -116,7 +117,7 @@ func encode(b *table.Block) []byte {
 
 // add keeps a block. If the disk fails it returns an error, but still serves the block from memory.
 func (s *store) add(b *table.Block) error {
-	err := s.Disk.Write(fileName(b.Hash()), encode(b))
+	err := s.Disk.Write(FileName(b.Hash()), encode(b))
 	if err != nil {
 		s.Log.Warn("could not save a block", "err", err)
 	}
@@ -240,7 +241,7 @@ func (s *store) prune(newest, length uint64) {
 	for hash, b := range s.blocks {
 		if !s.named(hash) && next[b.Desk].hash != hash {
 			delete(s.blocks, hash)
-			unused = append(unused, fileName(hash))
+			unused = append(unused, FileName(hash))
 		}
 	}
 	s.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/lookup"
+	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -56,11 +57,16 @@ func (w world) skipIssue()             { time.Sleep(time.Until(w.times().Begins(
 
 // client reaches only the given servers, or all if none is given.
 func (w world) client(only ...netconf.ID) *lookup.Client {
-	return lookup.New(lookup.Config{Net: w.Net, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if id, _ := w.At(address); only != nil && !slices.Contains(only, id) {
+	return limitedClient(w.Net, w.Dial, only)
+}
+
+func limitedClient(n *netconf.Network, dial quiet.DialFunc, only []netconf.ID) *lookup.Client {
+	return lookup.New(lookup.Config{Net: n, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		isThere := func(id netconf.ID) bool { node, _ := n.Node(id); return node.Address == address }
+		if only != nil && !slices.ContainsFunc(only, isThere) {
 			return nil, errors.New("no route")
 		}
-		return w.Dial(ctx, network, address)
+		return dial(ctx, network, address)
 	}})
 }
 
