@@ -25,6 +25,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/lab/readers"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -99,6 +100,8 @@ func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
 	cfg.Zones = w.Zones
 	cfg.Replicas = w.Replicas
 	cfg.Shards = w.Shards
+	cfg.Tables = w.TableServers()
+	cfg.Desks = readers.Desks(w)
 	return cfg
 }
 
@@ -161,6 +164,9 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		}
 		defer b.injector.Close()
 	}
+	if err := b.installTable(); err != nil {
+		return nil, err
+	}
 	fmt.Fprintf(progress, "starting %d nodes\n", len(c.Nodes()))
 	if err := c.Start(ctx); err != nil {
 		return nil, err
@@ -183,6 +189,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		w.Clients, b.generators, measured, spec.Last(), time.Until(c.Net.Deadline(spec.Last())).Round(time.Second))
 
 	var cost Costs
+	var table TableCosts
 	var launch time.Duration
 	var growth *Growth
 	var generator *GeneratorCost
@@ -207,11 +214,13 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	group.Go(func() error { launch = measureLaunch(running, c, firstUpload); return nil })
 	group.Go(func() (err error) { growth, err = followGrowth(running, c, measured, spec.Last()); return err })
 	group.Go(func() error { generator = b.loads.measure(running, c.Net, spec); return nil })
+	group.Go(func() error { table = b.readTable(running, spec); return nil })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	c.Stop()
 	cost.Launch = launch
+	cost.Table = table
 
 	stopped := time.Now()
 	result, err := b.evaluate(spec, cost, growth, ledgers, progress)

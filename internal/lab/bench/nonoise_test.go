@@ -37,7 +37,7 @@ func TestAPlainRunFailsWithoutNoise(t *testing.T) {
 	overlay := write("overlay.json", nt.Must(json.Marshal(map[string]any{"Replace": map[string]string{source: broken}})))
 	binary := testnet.Build(t, testnet.Lab, "-overlay", overlay)
 
-	run := exec.Command(binary, "bench", "--clients", "60", "--rounds", "2", "--period", "4s", "--noise", "300")
+	run := exec.Command(binary, "bench", "--tables", "0", "--clients", "60", "--rounds", "2", "--period", "4s", "--noise", "300")
 	run.Env = append(os.Environ(), "TMPDIR="+dir) // a failed run keeps its folder
 	out, err := run.CombinedOutput()
 	if err == nil || !strings.Contains(string(out), tap.ShortOfNoise) {

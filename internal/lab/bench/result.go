@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/load"
-	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 )
@@ -87,6 +86,7 @@ type Result struct {
 	Calls          int64        `json:"server_calls_per_round"`
 	Handshakes     float64      `json:"server_handshakes_per_round"`
 	Growth         *Growth      `json:"growth,omitempty"`
+	TableFigures
 
 	FaultReport
 }
@@ -119,6 +119,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 	if spec.Covers(n).MayDuplicate && report.Unpaid > 0 {
 		r.NotRun = append(r.NotRun, fmt.Sprintf("amplified: %d datagrams came that no request had paid for, but the network may have copied them", report.Unpaid))
 	}
+	r.addTable(w, cost.Table)
 	r.addClientFigures(spec, n, report.Counters)
 	for i, round := range report.Rounds[w.Warmup:] {
 		switch {
@@ -183,6 +184,7 @@ func (r *Result) String() string {
 			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
 		s.WriteString(r.GatewayEach.lines())
 	}
+	s.WriteString(r.TableFigures.lines())
 	s.WriteString(r.Growth.lines())
 	s.WriteString(r.Generator.lines())
 	s.WriteString(r.FaultReport.lines())
@@ -203,6 +205,8 @@ type Costs struct {
 	PeakRSS, GatewayPeakRSS int64
 
 	Traffic api.Traffic // between the servers
+
+	Table TableCosts
 }
 
 // CPUTime is the processor time of all the servers, and the gateways' part of it.
@@ -222,22 +226,11 @@ func (c Costs) totalCPU() (total CPUTime) {
 	return total
 }
 
-func gatewayUsage(c *cluster.Cluster) (sum proc.Usage) {
-	for _, n := range c.Position(1) {
-		if n.ID.Role == netconf.Gateway {
-			u := n.Usage()
-			sum.CPU += u.CPU
-			sum.PeakRSS += u.PeakRSS
-		}
-	}
-	return sum
-}
-
 // measureLaunch returns the gateways' processor time from now until the first upload is due.
 func measureLaunch(ctx context.Context, c *cluster.Cluster, firstUpload time.Time) time.Duration {
-	before := gatewayUsage(c).CPU
+	before := c.Usage(netconf.Gateway).CPU
 	sleep.For(ctx, time.Until(firstUpload))
-	return gatewayUsage(c).CPU - before
+	return c.Usage(netconf.Gateway).CPU - before
 }
 
 // measure covers whole periods, from just before the servers start on the first round's noise, so that
@@ -251,8 +244,8 @@ func measure(ctx context.Context, c *cluster.Cluster, first, last uint64) (Costs
 			return Costs{}, ctx.Err()
 		}
 
-		all := c.Usage()
-		gateways := gatewayUsage(c)
+		all := c.Usage(netconf.Replica, netconf.Worker, netconf.Gateway)
+		gateways := c.Usage(netconf.Gateway)
 		cost.PeakRSS = all.PeakRSS
 		cost.GatewayPeakRSS = gateways.PeakRSS
 

@@ -39,7 +39,7 @@ func TestBenchFailsWhenCommittedRoundsAreCalledStalled(t *testing.T) {
 	overlay := write("overlay.json", nt.Must(json.Marshal(map[string]any{"Replace": map[string]string{source: broken}})))
 	binary := testnet.Build(t, testnet.Lab, "-overlay", overlay)
 
-	run := exec.Command(binary, "bench", "--clients", "60", "--rounds", "2", "--period", "4s", "--noise", "300", "--knocks", "0", "--json")
+	run := exec.Command(binary, "bench", "--tables", "0", "--clients", "60", "--rounds", "2", "--period", "4s", "--noise", "300", "--knocks", "0", "--json")
 	run.Env = append(os.Environ(), "TMPDIR="+dir) // a failed run keeps its folder
 	out, err := run.Output()
 	var result struct {

@@ -161,12 +161,14 @@ func (c *Cluster) Connect(id netconf.ID) (*rpc.Client, error) {
 	return rpc.Connect(&config.Node{ID: id, Net: c.Net, TLS: cert}), nil
 }
 
-// Usage adds up what the nodes have cost since they first started.
-func (c *Cluster) Usage() (sum proc.Usage) {
+// Usage adds up what the nodes of some roles have cost since they first started.
+func (c *Cluster) Usage(roles ...netconf.Role) (sum proc.Usage) {
 	for _, n := range c.Nodes() {
-		u := n.Usage()
-		sum.CPU += u.CPU
-		sum.PeakRSS += u.PeakRSS
+		if slices.Contains(roles, n.ID.Role) {
+			u := n.Usage()
+			sum.CPU += u.CPU
+			sum.PeakRSS += u.PeakRSS
+		}
 	}
 	return sum
 }

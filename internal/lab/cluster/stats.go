@@ -11,14 +11,14 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 )
 
-// Traffic is what has passed between the servers so far, by their own count. A
+// Traffic is what has passed between the servers of rounds so far, by their own count. A
 // node that is down or has restarted counts for what it last reported.
 func (c *Cluster) Traffic(ctx context.Context) (total api.Traffic) {
 	nodes := c.Nodes()
 	counts := make([]api.Traffic, len(nodes))
 	var wg sync.WaitGroup
 	for i, n := range nodes {
-		if n.ID.Role != netconf.Gateway {
+		if n.ID.Role != netconf.Gateway && n.ID.Role != netconf.Table {
 			wg.Go(func() { counts[i] = n.traffic(ctx) })
 		}
 	}

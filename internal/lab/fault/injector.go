@@ -107,13 +107,13 @@ func (b *Injector) interpose(ctx context.Context) error {
 	callers := map[string]netconf.ID{}
 	var servers []*cluster.Node
 	for p := 1; p <= onion.Positions; p++ {
-		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway} {
+		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Table} {
 			for _, id := range b.cluster.Net.All(p, role) {
 				n := b.cluster.Node(id)
 				k := len(callers)
 				n.File.Source = net.IPv4(127, 2, byte(k/250), byte(k%250+1)).String()
 				callers[n.File.Source] = id
-				if role != netconf.Gateway {
+				if role == netconf.Replica || role == netconf.Worker {
 					servers = append(servers, n)
 				} else if err := n.Save(); err != nil { // an external gateway is never started
 					return err

@@ -120,11 +120,8 @@ func TestOnlyAFirstStartInTimeFoundsALedger(t *testing.T) {
 	}
 }
 
-func TestLoadHostsIssueTicketsAndCountBytes(t *testing.T) {
-	binary, dir, h, w := build(t), t.TempDir(), hosts(3, 2), workload.Default()
-	w.Clients = 200
-	w.Rounds = 1
-	w.RealHandshakes = 0.1
+func runWhole(t *testing.T, w workload.Workload) *Result {
+	binary, dir, h := build(t), t.TempDir(), hosts(3, 2)
 	plan := filepath.Join(dir, "plan")
 	_, err := Plan(h, w, plan, 3*time.Second)
 	must(t, err)
@@ -139,10 +136,31 @@ func TestLoadHostsIssueTicketsAndCountBytes(t *testing.T) {
 
 	r, err := Judge(plan, filepath.Join(dir, "out"))
 	must(t, err)
+	return r
+}
+
+func TestLoadHostsIssueTicketsAndCountBytes(t *testing.T) {
+	w := workload.Default()
+	w.Clients = 200
+	w.Rounds = 1
+	w.RealHandshakes = 0.1
+	r := runWhole(t, w)
 	if r.Violations > 0 || r.RepliesChecked != w.Clients || r.RealShare < 0.15 || r.RealShare > 0.25 {
 		t.Errorf("every client must get its reply, and about a fifth must make a handshake:\n%v", r)
 	}
 	if int(r.Bytes.Datagram) < wire.LongDatagram4 || int(r.Bytes.Datagram) > 5*wire.LongDatagram4 || r.Bytes.TLS == 0 {
 		t.Errorf("the clients' bytes are %+v", r.Bytes)
+	}
+}
+
+func TestLoadHostsReadTheTable(t *testing.T) {
+	w := workload.Default()
+	w.Clients = 20
+	w.Noise = 60
+	w.Rounds = 2
+	w.Table = workload.Table{Servers: new(2), Rows: 256, Readers: 2000}
+	r := runWhole(t, w)
+	if reads := r.TableReads; r.Violations > 0 || reads.Steady.Checked == 0 || reads.Cold.Reads != 1 || reads.PeakRSS == 0 || r.TableCPU == 0 {
+		t.Errorf("%v\n%+v", r, reads)
 	}
 }

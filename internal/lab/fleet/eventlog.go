@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/lab/readers"
 	"github.com/harborline/deaddrop/internal/server/api"
 )
 
@@ -25,10 +26,11 @@ type entry struct {
 	Network string // the run's name
 	Host    string
 
-	Started  bool   `json:",omitempty"`
-	Finished bool   `json:",omitempty"` // the load has written its whole record
-	Bytes    int64  `json:",omitempty"` // and that is its size
-	Died     string `json:",omitempty"` // how a node exited unexpectedly
+	Started  bool           `json:",omitempty"`
+	Finished bool           `json:",omitempty"` // the load has written its whole record
+	Bytes    int64          `json:",omitempty"` // and that is its size
+	Reads    readers.Record `json:",omitzero"`  // and these were its reads of the table
+	Died     string         `json:",omitempty"` // how a node exited unexpectedly
 
 	// What the host's nodes used in the period of one round.
 	Round    uint64        `json:",omitempty"`
@@ -36,6 +38,7 @@ type entry struct {
 	Traffic  api.Traffic   `json:",omitzero"`
 	PeakRSS  int64         `json:",omitempty"`
 	Gateways proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
+	Tables   proc.Usage    `json:",omitzero"` // which those leave out
 
 	Clock  *offset       `json:",omitempty"` // a load host's clock, during the intake of Round
 	Output *bench.Output `json:",omitempty"` // the input that the host's position logged

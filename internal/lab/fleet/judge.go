@@ -43,6 +43,8 @@ type hostReports struct {
 	traffic api.Traffic
 
 	gatewayRSS map[string]int64 // by host
+	tableRSS   map[string]int64
+	table      bench.TableCosts
 }
 
 // Judge finds the hosts' output anywhere under gathered, and checks it against
@@ -57,7 +59,7 @@ func Judge(dir, gathered string) (*Result, error) {
 		return nil, err
 	}
 	r := &Result{FirstDeadline: n.Deadline(p.Spec.Measured()), Deaths: ev.deaths}
-	cost := bench.Costs{CPU: ev.cpu, Traffic: ev.traffic}
+	cost := bench.Costs{CPU: ev.cpu, Traffic: ev.traffic, Table: ev.table}
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
 		case len(p.Hosts[host].Loads) > 0 && ev.records[host] == "":
@@ -68,6 +70,7 @@ func Judge(dir, gathered string) (*Result, error) {
 			r.Restarts += ev.starts[host] - 1
 			cost.PeakRSS += ev.peakRSS[host]
 			cost.GatewayPeakRSS += ev.gatewayRSS[host]
+			cost.Table.PeakRSS += ev.tableRSS[host]
 		}
 	}
 	w := p.Spec.Workload
@@ -107,6 +110,7 @@ func Judge(dir, gathered string) (*Result, error) {
 
 func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 	ev := &hostReports{starts: map[string]int{}, records: map[string]string{}, clocks: map[string]offsets{}, peakRSS: map[string]int64{}, gatewayRSS: map[string]int64{}}
+	ev.tableRSS = map[string]int64{}
 	ev.cpu = map[uint64]bench.CPUTime{}
 	return ev, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.Name() != eventLogFile {
@@ -124,6 +128,7 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 			case e.Finished:
 				ev.records[e.Host] = filepath.Join(filepath.Dir(path), recordDir)
 				err = checkComplete(ev.records[e.Host], e.Bytes)
+				ev.table.Reads.Add(e.Reads)
 			case e.Clock != nil:
 				if ev.clocks[e.Host] == nil {
 					ev.clocks[e.Host] = offsets{}
@@ -140,6 +145,10 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 				ev.gatewayRSS[e.Host] = max(ev.gatewayRSS[e.Host], e.Gateways.PeakRSS)
 				ev.traffic = ev.traffic.Plus(e.Traffic)
 				ev.peakRSS[e.Host] = max(ev.peakRSS[e.Host], e.PeakRSS)
+				ev.table.CPU += e.Tables.CPU
+				ev.tableRSS[e.Host] = max(ev.tableRSS[e.Host], e.Tables.PeakRSS)
+			case p.Spec.First <= e.Round && e.Round < p.Spec.Measured():
+				ev.table.ColdCPU += e.Tables.CPU
 			}
 		}
 		return err

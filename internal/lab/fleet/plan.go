@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -110,6 +111,10 @@ type plan struct {
 type part struct {
 	Nodes []netconf.ID `json:",omitempty"`
 	Loads [][2]int     `json:",omitempty"`
+}
+
+func (p *plan) loadHosts() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Hosts)), func(host string) bool { return len(p.Hosts[host].Loads) == 0 })
 }
 
 // begins is when the first round may be opened. Before it, a ledger has nothing to lose.

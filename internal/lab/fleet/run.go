@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/lab/readers"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -126,6 +128,12 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	measuring.Go(func() { h.followClock(loading, client) })
 
 	group, ctx := errgroup.WithContext(ctx)
+	var reads readers.Record
+	group.Go(func() error {
+		hosts := h.loadHosts()
+		reads = readers.Run(ctx, h.Spec, h.net, slices.Index(hosts, h.name), len(hosts), nil)
+		return nil
+	})
 	for k, clients := range ranges {
 		spec, name := spec, fmt.Sprint("load", k)
 		spec.From, spec.To = clients[0], clients[1]
@@ -144,7 +152,7 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	if err != nil {
 		return err
 	}
-	return h.note(entry{Finished: true, Bytes: written})
+	return h.note(entry{Finished: true, Bytes: written, Reads: reads})
 }
 
 func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err error) {
@@ -162,6 +170,9 @@ func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err e
 		file, err := h.configure(ctx, id)
 		if err == nil && found && id.Role == netconf.Replica {
 			err = h.complete(ctx, id.String(), "ledger", "init", file)
+		}
+		if err == nil && found && id.Role == netconf.Table {
+			err = readers.Install(h.Spec.Workload, h.net, filepath.Join(h.Data, id.String()))
 		}
 		if err != nil {
 			return err
@@ -297,6 +308,11 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 			u := p.Usage()
 			used := u.CPU - cpu[id]
 			cpu[id] = u.CPU
+			if id.Role == netconf.Table {
+				e.Tables.CPU += used
+				e.Tables.PeakRSS += u.PeakRSS
+				continue
+			}
 			e.CPU += used
 			e.PeakRSS += u.PeakRSS
 			if id.Role == netconf.Gateway {

@@ -3,6 +3,7 @@
 package labcmd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ type benchCommand struct {
 	Noise    *int           `placeholder:"M" help:"Mean noise onions a position (3000)."`
 	Knocks   *float64       `placeholder:"S" help:"Share of clients that knock in each round (0.001, or what the file says)."`
 	TLSShare *float64       `name:"tls-share" placeholder:"S" help:"Share of clients that use TLS; the others use datagrams (0.1)."`
+	Tables   *int           `placeholder:"N" help:"Table servers a position, from which the clients read waiting answers (3)."`
 	// Direct saves the gateways' and the clients' share of one machine. It is off by default, because it
 	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
 	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
@@ -60,6 +62,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	cli.Override(&w.Knock.Share, c.Knocks)
 	cli.Override(&w.TLSShare, c.TLSShare)
 	cli.Override(&w.Direct, c.Direct)
+	w.Table.Servers = cmp.Or(c.Tables, w.Table.Servers)
 
 	binary, err := os.Executable()
 	if err != nil {
@@ -69,7 +72,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	b, err := bench.New(w, binary, dir)
+	b, err := bench.New(w.WithTable(), binary, dir)
 	if err != nil {
 		os.RemoveAll(dir)
 		return err

@@ -44,7 +44,7 @@ func (c fleetPlanCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	t, err := fleet.Plan(hosts, w, c.Dir, c.Within)
+	t, err := fleet.Plan(hosts, w.WithTable(), c.Dir, c.Within)
 	if err != nil {
 		return err
 	}

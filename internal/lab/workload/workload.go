@@ -38,7 +38,8 @@ type Workload struct {
 	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
 	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
 	// journal/earlier-runs.md and journal/datagram-load.md.
-	Direct bool `toml:"direct"` // the generator plays the gateways
+	Direct bool  `toml:"direct"` // the generator plays the gateways
+	Table  Table `toml:"table"`
 	Traffic
 	Disruptions
 	Phases []Phase `toml:"-"`
@@ -125,6 +126,9 @@ func (w Workload) Validate() error {
 		if err := p.validate(); err != nil {
 			return fmt.Errorf("phase %d: %w", i+1, err)
 		}
+	}
+	if err := w.validateTable(); err != nil {
+		return err
 	}
 	if err := w.validateDisruptions(); err != nil {
 		return err
