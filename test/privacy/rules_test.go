@@ -33,9 +33,9 @@ import (
 // talks and however the noise is split.
 var (
 	// The length of a JSON body follows its values, so all must be public.
-	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment roster working freeze received input replies outcome commits expiry")
+	jsonEndpoints = strings.Fields("plan offer keys announcement intake reassignment roster working prefix early freeze received input replies outcome commits expiry")
 	publicFields  = strings.Fields(`Format Edition Secret Offer Key Shards Network Round Offers Noise Keys
-		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds Absent Before Signature PageDigests PageBoxes Kept Logs UpstreamKey`)
+		Signatures Worker Boot Len Digest State Committed Empty ReplyReplicas From Below Rounds Absent Before Signature PageDigests PageBoxes Kept Logs UpstreamKey Early`)
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
 	syncFields = strings.Fields("Edition Digest Renewals Version")
 	// These have one length of request and of answer; a share has two, and a share of a ticket key three.

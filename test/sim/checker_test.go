@@ -71,7 +71,7 @@ func (w *world) value(position int, round uint64, kind string) []byte {
 // pieceGuards lists the ledger records that fix the content of each kind of piece.
 var pieceGuards = map[string][]string{
 	"offer": {"plan"}, "signature": {"keys"}, "cell": {"plan", "keys", "roster", "input"}, "output": {"roster", "input"}, "back": {"roster", "input"}, "board": {"roster", "input"},
-	"reply": {"input", "replies"}, "table": {"input", "replies"},
+	"reply": {"input", "replies"}, "table": {"input", "replies"}, "earlycell": {"plan", "keys", "roster", "early"},
 }
 
 // emitted checks that a piece has only one version, and that it is sent only after the

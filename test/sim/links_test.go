@@ -193,7 +193,7 @@ func TestCorruptNeighboursThatFailTheLinkTestMoveNoUpload(t *testing.T) {
 
 // pieceIn returns the shard or bucket whose worker serves a path, if the path asks for a piece of the mixing.
 func pieceIn(path string) (piece int, isPiece bool) {
-	place, isPiece := map[string]int{"cell": 3, "output": 3, "board": 3, "back": 4, "reply": 3}[routeOf(path)]
+	place, isPiece := map[string]int{"cell": 3, "earlycell": 3, "output": 3, "board": 3, "back": 4, "reply": 3}[routeOf(path)]
 	if !isPiece {
 		return 0, false
 	}

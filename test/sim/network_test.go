@@ -97,7 +97,7 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 // workSteps is how long each kind of piece takes to compute, in steps of up to 30 ms.
-var workSteps = map[string]int{"cell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}
+var workSteps = map[string]int{"cell": 8, "earlycell": 8, "output": 2, "board": 2, "back": 2, "reply": 2, "table": 2}
 
 // headers are written by handlers, and read by nobody.
 var headers = sync.Pool{New: func() any { return http.Header{} }}

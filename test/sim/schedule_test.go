@@ -29,6 +29,7 @@ type schedule struct {
 	capacity    int // 100 if zero
 	replicas    int // in each position; three if zero
 	flood       int // further clients, which begin in round 2
+	earlyFrom   int // see replica.Config
 	commitsKept int // by the ledger; a day's worth if zero
 	// zones has a letter for each machine of a position, which names its zone, or for each of
 	// equal runs of machines. If it is empty, each machine is its own zone.

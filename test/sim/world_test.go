@@ -51,6 +51,7 @@ type world struct {
 	boardCalls  int
 	gateways    gatewayLimits
 	commitsKept int
+	earlyFrom   int
 	flooded     bool // the schedule has a flood
 	udp         datagramNetwork
 	pingsPass   bool // answers to pings are never held up by a cut
@@ -145,6 +146,7 @@ func newWorld(ctx context.Context, s schedule) *world {
 		udp: newDatagramNetwork(s.datagrams), commitsKept: s.commitsKept, seed: s.seed, streams: map[string]int{},
 	}
 	w.flooded = s.flood > 0
+	w.earlyFrom = s.earlyFrom
 	for i := range w.ledgers {
 		w.ledgers[i].values = map[key][]byte{}
 	}
@@ -242,7 +244,7 @@ func (w *world) start(n *node) {
 	case netconf.Replica:
 		r := replica.New(replica.Config{
 			Net: n.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
-			Disk: diskOf{p}, Random: w.randomness(n.id), Wall: p.wall, Log: log, CatchUp: p.catchUp,
+			Disk: diskOf{p}, Random: w.randomness(n.id), Wall: p.wall, Log: log, CatchUp: p.catchUp, EarlyFrom: w.earlyFrom,
 		})
 		p.handler = r
 		w.running.Go(func() { r.Run(p.ctx) })

@@ -21,7 +21,7 @@ type Bucket struct {
 
 	memory *arena.Arena
 	shape  Shape
-	input  Manifest
+	slots  []int    // in each cell
 	routes []route  // in the order of Output
 	back   [][]byte // at the last position, which makes the answers itself
 }
@@ -35,22 +35,24 @@ type route struct {
 	answer int32
 }
 
-// Gather merges one cell from each shard, if all were made from the logged
-// input. An honest onion is in one shard only, but a dishonest client can upload several
+// Gather merges one cell from each shard, if all were made from the logged input. If that names an early
+// record, one early cell from each shard comes before them.
+//
+// An honest onion is in one shard only, but a dishonest client can upload several
 // onions that are identical once peeled. Those duplicates meet here, and leave as one.
 func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	s := r.Shape
-	input := logged.sources()
-	if err := input.check(cells, s.Shards); err != nil {
+	slotsOf, err := s.slotsOf(cells, logged)
+	if err != nil {
 		return nil, err
 	}
-	b := &Bucket{memory: r.Memory, shape: s, input: input}
+	b := &Bucket{memory: r.Memory, shape: s, slots: slotsOf}
 	slots := 0 // public, unlike the number that are used
 	for i, cell := range cells {
-		if len(cell) != s.CellSize(input[i].Len) || usedSlots(cell) > s.Slots(input[i].Len) {
+		if len(cell) != headerSize+slotsOf[i]*s.slotSize() || usedSlots(cell) > slotsOf[i] {
 			return nil, errMalformed
 		}
-		slots += s.Slots(input[i].Len)
+		slots += slotsOf[i]
 	}
 
 	entries := arena.Make[entry](b.memory, slots)[:0]
@@ -101,7 +103,8 @@ func (b *Bucket) merge(entries []entry, origins []origin, contents func(origin) 
 // match swaps the bodies of each mailbox that holds exactly two distinct ones, into the back cells. Only
 // a knock's own duplicates have its tag, so it gets the empty reply. Its box is added to the board.
 func (b *Bucket) match(entries []entry, origins []origin, contents func(origin) []byte) {
-	b.back = b.emptyBackCells()
+	var answers [][]byte
+	b.back, answers = b.emptyBackCells()
 	for run := range preloadedRuns(entries, func(k int32) []byte { return contents(origins[k]) }) {
 		var m mailbox
 		for _, e := range run {
@@ -122,17 +125,31 @@ func (b *Bucket) match(entries []entry, origins []origin, contents func(origin) 
 			if bytes.Equal(contents(at)[:onion.BodySize], other) {
 				other = m.items[1]
 			}
-			copy(item(b.back[at.cell][headerSize:], onion.BodySize, int(at.slot)), other)
+			copy(item(answers[at.cell], onion.BodySize, int(at.slot)), other)
 		}
 	}
 }
 
-func (b *Bucket) emptyBackCells() [][]byte {
-	back := make([][]byte, b.shape.Shards)
+// emptyBackCells returns a back cell for each shard, and the slots in them that answer each cell.
+// A late cell's follow those of its shard's early cell.
+func (b *Bucket) emptyBackCells() (back, answers [][]byte) {
+	size := b.shape.answerSize()
+	back = make([][]byte, b.shape.Shards)
+	answers = make([][]byte, len(b.slots))
 	for i := range back {
-		back[i] = arena.Make[byte](b.memory, b.shape.BackCellSize(b.input[i].Len))
+		slots := 0
+		for c := i; c < len(b.slots); c += len(back) {
+			slots += b.slots[c]
+		}
+		back[i] = arena.Make[byte](b.memory, headerSize+slots*size)
+
+		rest := back[i][headerSize:]
+		for c := i; c < len(b.slots); c += len(back) {
+			answers[c] = rest[:b.slots[c]*size]
+			rest = rest[len(answers[c]):]
+		}
 	}
-	return back
+	return back, answers
 }
 
 // RepliesSize is the length of the reply shard that answers Output.
@@ -159,10 +176,10 @@ func (b *Bucket) Return(replies []byte) ([][]byte, error) {
 	var hashing sync.WaitGroup
 	hashing.Go(func() { from = cmp.Or(b.Digester, new(Digester)).SourceOf(replies, size) })
 
-	back := b.emptyBackCells()
+	back, answers := b.emptyBackCells()
 	parallel(len(b.routes), 4096, func(from, to int) {
 		for _, r := range b.routes[from:to] {
-			copy(item(back[r.cell][headerSize:], size, int(r.slot)), item(replies, size, int(r.answer)))
+			copy(item(answers[r.cell], size, int(r.slot)), item(replies, size, int(r.answer)))
 		}
 	})
 

@@ -48,15 +48,20 @@ type Input struct {
 	// There is one key for all shards: with a key for each, the previous position
 	// could search for keys that put one onion in the range of every shard.
 	UpstreamKey ShuffleKey `json:",omitzero"`
+	// Early is the Digest of position 1's early record.
+	Early Digest `json:",omitzero"`
 }
 
-// Source names a whole input shard, by the digests of its parts.
+// Source names a whole input shard, by the digests of its parts, and where it was cut.
 func (in Input) Source(shard int) Source {
 	var source Source
 	digests := sha256.New()
 	for _, part := range in.Shards[shard] {
 		source.Len += part.Len
 		digests.Write(part.Digest[:])
+	}
+	if in.Early != (Digest{}) {
+		digests.Write(in.Early[:])
 	}
 	source.Digest = Digest(digests.Sum(nil))
 	return source
@@ -80,6 +85,9 @@ func (s *Shard) checkLogged(onions []byte, logged Input) error {
 		return fmt.Errorf("the input record has %d shards, not %d", len(logged.Shards), r.Shards)
 	}
 	if len(onions) != logged.Source(s.index).Len*size {
+		return ErrChanged
+	}
+	if logged.Early != s.early.record || !bytes.HasPrefix(onions, s.early.onions) {
 		return ErrChanged
 	}
 

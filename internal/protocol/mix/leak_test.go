@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -32,16 +33,21 @@ const (
 type placement struct {
 	name             string
 	shards, perShard int
+	only             part // the part that has the targets
 }
 
 // placements lists the worst that the rules allow at a position, and two that they
 // forbid, to show that the measurement can see a leak.
 func placements(position int) []placement {
-	allowed := placement{"allowed: once", 1, 1}
+	allowed := placement{"allowed: once", 1, 1, wholeShard}
 	if position == 1 {
-		allowed = placement{"allowed: 60 times in its assigned shard", 1, 60}
+		allowed = placement{"allowed: 60 times in its assigned shard", 1, 60, wholeShard}
 	}
-	return []placement{{"forbidden: in all 60 shards", leakShards, 1}, {"forbidden: in two shards", 2, 1}, allowed}
+	all := []placement{{"forbidden: in all 60 shards", leakShards, 1, wholeShard}, {"forbidden: in two shards", 2, 1, wholeShard}, allowed}
+	if position == 1 {
+		all = append(all, placement{"allowed: alone in the early part", 1, 60, earlyPart}, placement{"allowed: alone in the late part", 1, 60, latePart})
+	}
+	return all
 }
 
 // A scattered round is ready to be gathered.
@@ -51,7 +57,7 @@ type scattered struct {
 }
 
 // scatterTargets drops everyone but the targets. It deals the shards without
-// Scatter's checks, since those would refuse the forbidden placements.
+// Scatter's checks, since those would refuse the forbidden placements. The targets name shard 0, so every shard opens as that one.
 func scatterTargets(r *Round, noiseOnly []*Shard, targets [][]byte, p placement) (s scattered) {
 	inputs := make([][]byte, leakShards)
 	for _, o := range targets {
@@ -62,10 +68,21 @@ func scatterTargets(r *Round, noiseOnly []*Shard, targets [][]byte, p placement)
 		}
 	}
 	s.logged = logOf(r, ShuffleKey{}, inputs...)
-	for i, made := range noiseOnly {
-		shard := &Shard{round: r, index: i, noise: made.noise, noiseTags: made.noiseTags}
-		s.cells = append(s.cells, must(shard.scatter(inputs[i], s.logged.Source(i))).Cells)
+	var early Manifest
+	for i := 0; i < leakShards && p.only != wholeShard; i++ {
+		early = append(early, SourceOf(map[part][]byte{earlyPart: inputs[i]}[p.only], onion.Size))
 	}
+	s.logged.Early = early.Digest()
+
+	var late [][][]byte
+	for i, made := range noiseOnly {
+		shard := &Shard{round: r, index: i, opener: noiseOnly[0].opener, Digester: new(Digester), noise: made.noise, noiseTags: made.noiseTags}
+		if early != nil {
+			s.cells = append(s.cells, must(shard.ScatterEarly(inputs[i], early)))
+		}
+		late = append(late, must(shard.scatter(inputs[i], s.logged.Source(i))).Cells)
+	}
+	s.cells = append(s.cells, late...)
 	return s
 }
 
@@ -205,6 +222,13 @@ func fitSlope(views []bucketView, placement int) float64 {
 
 func median(x []float64) float64 { return slices.Sorted(slices.Values(x))[len(x)/2] }
 
+// medianAndMargin also returns half the width of the median's 95% interval.
+func medianAndMargin(x []float64) (middle, margin float64) {
+	x = slices.Sorted(slices.Values(x))
+	reach := min(int(math.Sqrt(float64(len(x)))), (len(x)-1)/2)
+	return median(x), (x[len(x)/2+reach] - x[len(x)/2-reach]) / 2
+}
+
 func meanAndDeviation(x []float64) (mean, deviation float64) {
 	for _, v := range x {
 		mean += v / float64(len(x))
@@ -249,6 +273,47 @@ func TestLeakOfBucketTimes(t *testing.T) {
 				t.Logf("%-38s %+.4f ± %.4f standard deviations a round (z = %.1f)", p.name, shift, 2*standardError, shift/standardError)
 			}
 		})
+	}
+}
+
+// Does the time of either part's scatter tell whether Alice, alone in it, went to its fullest cell or to its emptiest?
+// Run it with several processors too, since they share out the cells.
+func TestLeakOfScatterTimes(t *testing.T) {
+	until := measuring(t)
+	differences := map[part][]float64{}
+	for time.Now().Before(until) {
+		r, _ := leakRound(1, must(noise.ForMean(300_000)))
+		r.Memory = new(arena.Pool).NewArena()
+		s := openShard(r, 0, 1)
+		runtime.GC()
+
+		for _, p := range []part{earlyPart, latePart} {
+			var used []int
+			for _, cell := range must(s.distribute(p, Source{})) {
+				used = append(used, usedSlots(cell))
+			}
+			buckets := [...]int{slices.Index(used, slices.Min(used)), slices.Index(used, slices.Max(used))}
+
+			for range 50 {
+				var took [2]float64
+				for _, k := range mrand.Perm(2) {
+					for s.tags[0].bucket(r.Buckets) != buckets[k] {
+						s.tags[0].hi = mrand.Uint64()
+					}
+					var cells [][]byte
+					took[k] = nanoseconds(func() { cells = must(s.distribute(p, Source{})) })
+					for j := range cells {
+						arena.Free(r.Memory, &cells[j])
+					}
+				}
+				differences[p] = append(differences[p], took[1]-took[0])
+			}
+		}
+	}
+
+	for p, name := range map[part]string{earlyPart: "early", latePart: "late"} {
+		effect, margin := medianAndMargin(differences[p])
+		t.Logf("%-5s part, %d trials: the fullest cell adds %+.0f ± %.0f ns", name, len(differences[p]), effect, margin)
 	}
 }
 

@@ -84,10 +84,15 @@ func gather(r *Round, cells [][][]byte, logged Input) (buckets []*Bucket, key Sh
 func (c *chain) run(position int, upstream ShuffleKey, inputs [][]byte) (replies [][]byte) {
 	r := c.rounds[position-1]
 	peeled, cells, input := scatter(r, upstream, inputs)
+	return c.finish(r, peeled, cells, input)
+}
+
+// finish is the rest of run, after the scatter.
+func (c *chain) finish(r *Round, peeled []*Peeled, cells [][][]byte, input Input) (replies [][]byte) {
 	buckets, key, outputs := gather(r, cells, input)
 	answers := make([][]byte, r.Buckets)
 	if !r.Last() {
-		answers = c.run(position+1, key, outputs)
+		answers = c.run(r.Position+1, key, outputs)
 	}
 	var back [][][]byte
 	for j, b := range buckets {
@@ -256,7 +261,7 @@ func TestDuplicatesAreRemovedBeforeTheyAreOpened(t *testing.T) {
 	c := newChain([3]int{1, 2, 2})
 	s := c.rounds[0].NewShard(0)
 	s.Peel(bytes.Repeat(c.idle(2), 500))
-	if got, want := len(s.tagged()), 2+c.rounds[0].counts.Total(); got != want {
+	if got, want := len(s.tagged(wholeShard)), 2+c.rounds[0].counts.Total(); got != want {
 		t.Errorf("%d results were tagged, want %d", got, want)
 	}
 }
@@ -316,6 +321,10 @@ func TestOverflowIsUnder2ToTheMinus50(t *testing.T) {
 				cell := log2Tail((n+clump-1)/clump, s.Slots(n)/clump, 1/float64(shards))
 				if round := cell + math.Log2(float64(onion.Positions*shards*shards)); round > -50 {
 					t.Errorf("%d onions, %d shards, clumps of %d: overflow 2^%.1f", total, shards, clump, round)
+				}
+				half := log2Tail(n, s.Half().Slots(n), 1/float64(shards)) + math.Log2(float64(2*shards*shards))
+				if position == 1 && half > -overflowBits {
+					t.Errorf("%d onions in each part, %d shards: overflow 2^%.1f", total, shards, half)
 				}
 				if total == 2_600_000 {
 					t.Logf("%d shards, clumps of %d: %.0f%% padding", shards, clump, 100*(float64(s.Slots(n)*shards)/float64(n)-1))

@@ -3,7 +3,6 @@ package mix
 import (
 	"crypto/rand"
 	"fmt"
-	"math"
 	mrand "math/rand/v2"
 	"runtime"
 	"slices"
@@ -64,7 +63,7 @@ func (p *lastPosition) run(measure func(step func()) float64) (cost [len(lastSte
 	var back [][]byte
 	cost[0] = measure(func() { peeled = must(shard.scatter(shard.input, p.input.Source(0))) })
 	cost[1] = measure(func() { back = must(must(p.round.Gather(peeled.Cells, p.input)).Return(nil)) })
-	cost[2] = measure(func() { must(peeled.Replies(back, nil)) })
+	cost[2] = measure(func() { must(peeled.Answer(back)) })
 	return cost
 }
 
@@ -147,11 +146,8 @@ func (p *lastPosition) pairEffects(couples int, duration time.Duration) (took, e
 	}
 
 	for step, d := range differences {
-		slices.Sort(d)
-		reach := min(int(math.Sqrt(float64(len(d)))), (len(d)-1)/2)
 		took[step] = median(times[step])
-		effect[step] = median(d)
-		margin[step] = (d[len(d)/2+reach] - d[len(d)/2-reach]) / 2
+		effect[step], margin[step] = medianAndMargin(d)
 	}
 	return took, effect, margin
 }

@@ -14,14 +14,15 @@ type Shape struct {
 	Shards   int
 	// Buckets is the next position's Shards, or the last position's own.
 	Buckets  int
-	maxNoise int // the largest that one shard's part can be
+	maxNoise int  // the largest that one shard's part can be
+	halved   bool // see Half
 }
 
 // NewShape computes a position's shape from public values only.
 func NewShape(position int, keys onion.KeySet, dist noise.Distribution) Shape {
 	shards := int(keys.Offers[position-1].Shards)
 	buckets := int(keys.Offers[min(position, onion.Positions-1)].Shards)
-	return Shape{position, shards, buckets, 2 * ((dist.Max() + 2*shards - 1) / (2 * shards))}
+	return Shape{Position: position, Shards: shards, Buckets: buckets, maxNoise: 2 * ((dist.Max() + 2*shards - 1) / (2 * shards))}
 }
 
 // Last reports whether this is the last position, which matches mailboxes.
@@ -46,6 +47,17 @@ func (s Shape) CellSize(n int) int { return headerSize + s.Slots(n)*s.slotSize()
 // BackCellSize is the length of every back cell to a shard of n onions.
 func (s Shape) BackCellSize(n int) int { return headerSize + s.Slots(n)*s.answerSize() }
 
+// CellLimit bounds the cells from a shard of up to n onions, whether it has one part or two.
+func (s Shape) CellLimit(n int) int { return max(s.CellSize(n), s.Half().CellSize(n)) }
+
+// BackCellLimit is CellLimit for back cells, each of which has the slots of both parts.
+func (s Shape) BackCellLimit(n int) int {
+	if s.Position == 1 {
+		return 2 * s.Half().BackCellSize(n)
+	}
+	return s.BackCellSize(n)
+}
+
 // overflowBits sets the probability that any cell of a position overflows in a round
 // to 2^-52, and so that of all three positions to under 2^-50.
 const overflowBits = 52
@@ -67,6 +79,9 @@ func (s Shape) Slots(n int) int {
 		w = 2
 	}
 	cells := uint(s.Shards * s.Buckets)
+	if s.halved {
+		cells *= 2
+	}
 	lambda := ceilDiv(int64(overflowBits+bits.Len(cells-1))*6932, 10000) // ln 2 < 0.6932
 	m := ceilDiv(total, int64(s.Buckets))
 	a := ceilDiv(w*lambda, 3)

@@ -28,7 +28,7 @@ type Shard struct {
 	noiseTags []tag
 
 	input   []byte // what has been peeled so far
-	results []byte // what was inside each onion's layer
+	results []byte // what was inside each onion's layer, after the early part
 	keys    []onion.ReplyKey
 	tags    []tag
 	opened  []bool
@@ -38,6 +38,9 @@ type Shard struct {
 	original []int32
 	seen     DuplicateTable
 	order    orderCheck
+
+	early  prefix
+	places []place // of the onions that have been scattered
 }
 
 // NewShard makes the shard's part of the noise, so that no shard can exist without it.
@@ -56,7 +59,7 @@ func (r *Round) NewShard(index int) *Shard {
 
 // Reserve makes room for an input of n onions that will come in parts.
 func (s *Shard) Reserve(n int) {
-	s.results = reserve(s.memory, s.results, n*s.round.resultSize())
+	s.results = reserve(s.memory, s.results, (n-s.early.len)*s.round.resultSize())
 	s.keys = reserve(s.memory, s.keys, n)
 	s.tags = reserve(s.memory, s.tags, n)
 	s.opened = reserve(s.memory, s.opened, n)
@@ -80,6 +83,9 @@ func reserve[T any](memory *arena.Arena, s []T, n int) []T {
 // whatever it holds and whichever bucket it will go to.
 func (s *Shard) Peel(input []byte) {
 	input = input[:len(input)-len(input)%s.round.inputSize()]
+	if !bytes.HasPrefix(input, s.early.onions) {
+		return
+	}
 
 	var hashing sync.WaitGroup
 	hashing.Go(func() { s.Digester.Advance(input) })
@@ -87,13 +93,13 @@ func (s *Shard) Peel(input []byte) {
 	hashing.Wait()
 }
 
-// openNew opens the onions of input that have not been opened yet.
+// openNew opens the onions of input that have not been opened yet. It must begin with the early part.
 func (s *Shard) openNew(input []byte) {
 	r := s.round
 	n := len(input) / r.inputSize()
 	done := min(n, len(s.keys))
 	if same := done * r.inputSize(); !bytes.Equal(input[:same], s.input[:same]) {
-		done = 0
+		done = s.early.len
 	}
 	if done < len(s.keys) {
 		s.seen.forget(done)
@@ -102,7 +108,7 @@ func (s *Shard) openNew(input []byte) {
 
 	s.Reserve(n)
 	s.input = input
-	s.results = s.results[:n*r.resultSize()]
+	s.results = s.results[:(n-s.early.len)*r.resultSize()]
 	s.keys = s.keys[:n]
 	s.tags = s.tags[:n]
 	s.opened = s.opened[:n]
@@ -129,8 +135,9 @@ func (s *Shard) open(from, to int) {
 	}
 	in := r.inputSize()
 	out := r.resultSize()
-	s.opener.OpenBatch(s.results[from*out:to*out], s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
-	r.tag(s.tags[from:to], s.results[from*out:], func(k int) bool { return s.opened[from+k] })
+	results := s.results[(from-s.early.len)*out:][:(to-from)*out]
+	s.opener.OpenBatch(results, s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
+	r.tag(s.tags[from:to], results, func(k int) bool { return s.opened[from+k] })
 
 	var junk hmac16.MAC
 	defer junk.Erase()
@@ -219,21 +226,23 @@ func (s *Shard) result(k int32) []byte {
 	if n := len(s.keys); int(k) >= n {
 		return item(s.noise, s.round.resultSize(), int(k)-n)
 	}
-	return item(s.results, s.round.resultSize(), int(k))
+	return item(s.results, s.round.resultSize(), int(k)-s.early.len)
 }
 
 func (s *Shard) body(e entry) []byte { return s.result(e.index)[onion.MailboxSize:] }
 
-// tagged returns an entry for each opened onion and each noise onion, in order of tag.
-func (s *Shard) tagged() []entry {
-	entries := arena.Make[entry](s.memory, len(s.tags)+len(s.noiseTags))[:0]
-	for k, t := range s.tags {
+// tagged returns an entry for each of a part's opened onions and noise onions, in order of tag.
+func (s *Shard) tagged(p part) []entry {
+	entries := arena.Make[entry](s.memory, len(s.tags)-s.early.len+len(s.noiseTags))[:0]
+	for k := s.early.len; k < len(s.tags); k++ {
 		if s.opened[k] {
-			entries = append(entries, entry{t, int32(k)})
+			entries = append(entries, entry{s.tags[k], int32(k)})
 		}
 	}
 	for k, t := range s.noiseTags {
-		entries = append(entries, entry{t, int32(len(s.tags) + k)})
+		if p.hasNoise(k) {
+			entries = append(entries, entry{t, int32(len(s.tags) + k)})
+		}
 	}
 	sortByTag(s.memory, entries, 1)
 	return entries
@@ -249,6 +258,7 @@ type Peeled struct {
 	source Source
 	keys   []onion.ReplyKey
 	places []place // where each onion's answer will be
+	slots  int     // in each back cell
 }
 
 type place struct{ bucket, slot int32 }
@@ -257,7 +267,7 @@ type place struct{ bucket, slot int32 }
 var nowhere = place{-1, -1}
 
 // Scatter peels the whole input, and distributes it and the noise into padded cells.
-// Only Erase may follow.
+// It leaves out what ScatterEarly took. Only Erase may follow.
 //
 // It refuses any input but the logged one before it sorts anything. Whether a cell
 // overflows, and how long the sorting takes, depend on the shuffle. A neighbour who
@@ -276,34 +286,66 @@ func (s *Shard) scatter(input []byte, source Source) (*Peeled, error) {
 		s.AfterInput()
 	}
 
-	p := &Peeled{
-		Cells: make([][]byte, r.Buckets), shape: r.Shape, source: source,
-		keys: s.keys, places: arena.Make[place](s.memory, len(s.keys)), memory: s.memory,
+	part := wholeShard
+	if s.early.record != (Digest{}) {
+		part = latePart
 	}
-	for k := range p.places {
-		p.places[k] = nowhere
-	}
-
-	entries := s.tagged()
-	used := make([]int, r.Buckets)
-	start := func(j int) int {
-		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
-	}
-	defer arena.Free(s.memory, &entries)
-	r.overSecrets(r.Buckets, 1, func(j, _ int) { used[j] = s.fillCell(p, j, entries[start(j):start(j+1)]) })
-	if slices.Contains(used, overflow) {
-		return nil, ErrOverflow
+	cells, err := s.distribute(part, source)
+	if err != nil {
+		return nil, err
 	}
 
-	for j, cell := range p.Cells {
-		putHeader(cell, p.source, used[j])
-	}
+	_, slots := s.backSlots(part)
+	p := &Peeled{Cells: cells, memory: s.memory, shape: r.Shape, source: source, keys: s.keys, places: s.places, slots: slots}
 	for k, first := range s.original {
 		p.keys[k] = p.keys[first]
 		p.places[k] = p.places[first]
 	}
-	s.keys = nil // they are p's now
+	s.keys, s.places = nil, nil // they are p's now
 	return p, nil
+}
+
+// backSlots returns the range of slots that answer a part, in each back cell. The part ends with the last onion that was peeled.
+func (s *Shard) backSlots(p part) (from, to int) {
+	if p == wholeShard {
+		return 0, s.round.Slots(len(s.keys))
+	}
+	half := s.round.Half()
+	if p == latePart {
+		from = half.Slots(s.early.len)
+	}
+	return from, from + half.Slots(len(s.keys)-s.early.len)
+}
+
+// distribute makes a part's cells, and notes the places of its onions.
+func (s *Shard) distribute(p part, source Source) ([][]byte, error) {
+	r := s.round
+	s.places = reserve(s.memory, s.places, cap(s.keys))
+	for len(s.places) < len(s.keys) {
+		s.places = append(s.places, nowhere)
+	}
+
+	entries := s.tagged(p)
+	defer arena.Free(s.memory, &entries)
+	start := func(j int) int {
+		return sort.Search(len(entries), func(k int) bool { return entries[k].bucket(r.Buckets) >= j })
+	}
+
+	from, to := s.backSlots(p)
+	cells := make([][]byte, r.Buckets)
+	used := make([]int, r.Buckets)
+	r.overSecrets(r.Buckets, 1, func(j, _ int) {
+		cells[j] = arena.Make[byte](s.memory, headerSize+(to-from)*r.slotSize())
+		used[j] = s.fillCell(cells[j][headerSize:], place{int32(j), int32(from)}, entries[start(j):start(j+1)])
+	})
+	if slices.Contains(used, overflow) {
+		return nil, ErrOverflow
+	}
+
+	for j, cell := range cells {
+		putHeader(cell, source, used[j])
+	}
+	return cells, nil
 }
 
 const overflow = -1
@@ -314,13 +356,12 @@ const (
 	knockMark    = 2
 )
 
-// fillCell makes cell j from its sorted entries. It returns the number of slots that they take,
-// or the constant overflow if they do not fit.
-func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
+// fillCell puts a bucket's sorted entries into a cell's slots, of which the first will be answered at the given place.
+// It returns the number of slots that they take, or the constant overflow if they do not fit.
+func (s *Shard) fillCell(cell []byte, first place, entries []entry) (used int) {
 	r := s.round
 	n := len(s.keys)
-	p.Cells[j] = arena.Make[byte](s.memory, r.CellSize(n))
-	slots := r.Slots(n)
+	slots := len(cell) / r.slotSize()
 	for run := range preloadedRuns(entries, s.result) {
 		// A run holds the duplicates of one result, which share one slot. At the last
 		// position it holds all accesses to one mailbox, which take two slots at most.
@@ -336,15 +377,15 @@ func (s *Shard) fillCell(p *Peeled, j int, entries []entry) (used int) {
 			return overflow
 		}
 		for _, e := range run {
-			if at := (place{int32(j), int32(used)}); int(e.index) < n {
+			if at := (place{first.bucket, first.slot + int32(used)}); int(e.index) < n {
 				if kept.n == 2 && bytes.Equal(s.body(e), kept.items[1]) {
 					at.slot++
 				}
-				p.places[e.index] = at
+				s.places[e.index] = at
 			}
 		}
 		for _, content := range kept.items[:kept.n] {
-			slot := item(p.Cells[j][headerSize:], r.slotSize(), used)
+			slot := item(cell, r.slotSize(), used)
 			run[0].put(slot)
 			if kept.overfull { // the bodies in an overfull mailbox are never used
 				slot[len(slot)-1] = overfullMark
@@ -369,6 +410,7 @@ func (s *Shard) Erase() {
 	arena.Free(s.memory, &s.noiseTags)
 	arena.Free(s.memory, &s.opened)
 	arena.Free(s.memory, &s.original)
+	arena.Free(s.memory, &s.places)
 	s.seen.Free()
 	*s = Shard{}
 }
@@ -463,7 +505,7 @@ func (p *Peeled) answersIn(back [][]byte, replies Manifest) (answer func(k int) 
 		return nil, err
 	}
 	for _, cell := range back {
-		if len(cell) != s.BackCellSize(len(p.keys)) {
+		if len(cell) != headerSize+p.slots*s.answerSize() {
 			return nil, errMalformed
 		}
 	}

@@ -9,7 +9,8 @@
 //	intake        any onion is accepted (position 1)
 //	reassignment  any onion is accepted into a reserve log, or intake is frozen (position 1)
 //	roster        any piece is computed
-//	input         any shard is scattered
+//	early         any prefix of a shard is scattered, or intake is frozen (position 1)
+//	input         any whole shard is scattered
 //	replies       any reply leaves (positions 1 and 2)
 //	outcome       any client is told (position 1)
 //
@@ -44,6 +45,7 @@ const (
 	Intake       Kind[Assignment]           = "intake"
 	Reassignment Kind[Reserve]              = "reassignment"
 	Roster       Kind[Working]              = "roster"
+	Early        Kind[mix.Manifest]         = "early"
 	Input        Kind[mix.Input]            = "input"
 	Replies      Kind[mix.Manifest]         = "replies"
 	Outcome      Kind[Ended]                = "outcome"

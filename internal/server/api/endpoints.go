@@ -30,6 +30,7 @@ var (
 	Boot   = define[None]("/boot", 0, 9, replicas)
 	Append = define[LogArgs]("/append/{round}/{log}", intake.MaxBatch*onion.Size, 4, gateways)
 	Copy   = define[CopyArgs]("/copy/{round}/{log}/{offset}", intake.MaxBacklog*onion.Size, 0, workers)
+	Prefix = define[LogArgs]("/prefix/{round}/{log}", 0, 512, replicas)
 	Freeze = define[LogArgs]("/freeze/{round}/{log}", 0, 512, replicas, workers)
 	Onions = define[OnionsArgs]("/onions/{round}/{log}/{count}", 0, Varies, workers)
 )
@@ -40,12 +41,13 @@ const BootDiskFull = 1
 // Served by workers, in package worker: the mixing. A call between positions carries the
 // hash of the round's key set.
 var (
-	Received = define[ShardArgs]("/received/{round}/{shard}", 0, 512, replicas)
-	Cell     = define[CellArgs]("/cell/{round}/{shard}/{bucket}", 0, Varies, workers)
-	Output   = define[BucketArgs]("/output/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, Next})
-	Board    = define[BucketArgs]("/board/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, First})
-	Back     = define[CellArgs]("/back/{round}/{shard}/{bucket}", 0, Varies, workers)
-	Reply    = define[ShardArgs]("/reply/{round}/{shard}", sha256.Size, Varies, Caller{netconf.Worker, Previous})
+	Received  = define[ShardArgs]("/received/{round}/{shard}", 0, 512, replicas)
+	Cell      = define[CellArgs]("/cell/{round}/{shard}/{bucket}", 0, Varies, workers)
+	EarlyCell = define[CellArgs]("/earlycell/{round}/{shard}/{bucket}", 0, Varies, workers)
+	Output    = define[BucketArgs]("/output/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, Next})
+	Board     = define[BucketArgs]("/board/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, First})
+	Back      = define[CellArgs]("/back/{round}/{shard}/{bucket}", 0, Varies, workers)
+	Reply     = define[ShardArgs]("/reply/{round}/{shard}", sha256.Size, Varies, Caller{netconf.Worker, Previous})
 )
 
 // Filler is as many zero bytes as its argument says, up to MaxFiller. Workers serve it, so that their
@@ -104,6 +106,7 @@ var (
 		string(record.Intake):       define[uint64]("/intake/{round}", 0, record.MaxSize, workers, gateways),
 		string(record.Reassignment): define[uint64]("/reassignment/{round}", 0, record.MaxSize, workers, gateways),
 		string(record.Roster):       define[uint64]("/roster/{round}", 0, record.MaxSize, workers),
+		string(record.Early):        define[uint64]("/early/{round}", 0, record.MaxSize, workers),
 		string(record.Input):        define[uint64]("/input/{round}", 0, record.MaxSize, workers),
 		string(record.Replies):      define[uint64]("/replies/{round}", record.MaxSize, record.MaxSize, workers),
 		string(record.Outcome):      define[uint64]("/outcome/{round}", 0, record.MaxSize, workers, gateways, operators),

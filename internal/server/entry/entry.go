@@ -90,6 +90,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Boot.Serve(w.Mux, s.serveBoot)
 	api.Append.Serve(w.Mux, s.serveAppend)
 	api.Copy.Serve(w.Mux, s.serveCopy)
+	api.Prefix.Serve(w.Mux, s.servePrefix)
 	api.Freeze.Serve(w.Mux, s.serveFreeze)
 	api.Onions.Serve(w.Mux, s.serveOnions)
 

@@ -247,6 +247,18 @@ func (s *store) serveCopy(ctx context.Context, req rpc.Request, args api.CopyArg
 	return nil, local.Copy(r.Ctx, args.Offset, req.Body)
 }
 
+// servePrefix names what both of a log's workers have synced so far. Whichever copy is frozen will begin with that.
+func (s *store) servePrefix(ctx context.Context, _ rpc.Request, args api.LogArgs) ([]byte, error) {
+	r, local, err := s.findLog(ctx, args.Round, args.Log)
+	if err != nil {
+		return nil, err
+	}
+	if local.head != r.Self || !local.isOriginal {
+		return nil, rpc.ErrConflict // only the head knows what both have, and only until it restarts
+	}
+	return json.Marshal(local.ConfirmedSource())
+}
+
 // serveFreeze lets the gateways finish forwarding the uploads that reached them in time. After
 // the deadline it waits until no batch has come for quietTime, but never past LastFreeze.
 func (s *store) serveFreeze(ctx context.Context, req rpc.Request, args api.LogArgs) ([]byte, error) {
@@ -285,7 +297,7 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 
 // PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker is
 // its head, so that little is left for after the deadline. The first log has the shard's number.
-func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
+func (r *round) PeelEarly(shard *mix.Shard, i int, stop <-chan struct{}) []byte {
 	copies, _ := r.logs().Wait(r.Ctx)
 	for local, ok := copies[i]; ok; {
 		onions := local.All()
@@ -294,10 +306,11 @@ func (r *round) PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{}) {
 		r.indexer(i).Update(onions)
 		select {
 		case <-time.After(100 * time.Millisecond):
-		case <-frozen:
-			return
+		case <-stop:
+			return local.All()
 		}
 	}
+	return nil
 }
 
 // Input returns an input shard of position 1: its logs, concatenated, each cut to the length

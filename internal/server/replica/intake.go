@@ -181,9 +181,15 @@ func (r round) hasDeadShard(assignment record.Assignment) bool {
 	return false
 }
 
-// closeIntake logs the reassignment, and then the input. So no log can accept an onion
+// closeIntake logs the early record and the reassignment, and then the input. So no log can accept an onion
 // without being frozen and counted.
 func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		decide(ctx, r, record.Early, func(ctx context.Context) (mix.Manifest, error) { return r.cutEarly(ctx, assignment) })
+	})
+
 	reserve, err := decide(ctx, r, record.Reassignment, func(ctx context.Context) (record.Reserve, error) { return r.reassign(ctx, assignment) })
 	if err != nil {
 		return

@@ -75,6 +75,8 @@ type Config struct {
 	Sync     replicaclient.Subscriber
 	Describe func(caller netconf.ID) (digest []byte, stale bool)
 	Recorder *health.Recorder // may be nil
+	// EarlyFrom, if set, is the fewest onions that are scattered before the deadline. It lets a small test do that.
+	EarlyFrom int
 }
 
 // A Replica serves calls from New on, and drives rounds while Run runs.
@@ -118,6 +120,7 @@ func New(cfg Config) *Replica {
 		serveRecord(r, record.Announcement)
 		serveRecord(r, record.Intake)
 		r.serve(api.Record(record.Reassignment), r.serveReassignment)
+		serveRecord(r, record.Early)
 		serveRecord(r, record.Outcome)
 		r.serve(api.Commits, r.serveCommits)
 		r.serve(api.Summary, r.serveSummary)

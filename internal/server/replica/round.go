@@ -258,7 +258,12 @@ func (r round) freeze(ctx context.Context, assignment record.Assignment, reserve
 		return mix.Input{}, err
 	}
 
-	input := mix.Input{Shards: make([]mix.Manifest, assignment.Shards())}
+	early, err := wait(ctx, r.Replica, record.Early, r.number)
+	if err != nil {
+		return mix.Input{}, err
+	}
+
+	input := mix.Input{Shards: make([]mix.Manifest, assignment.Shards()), Early: early.Digest()}
 	var g errgroup.Group
 	for shard := range input.Shards {
 		logs := assignment.AllLogsOf(shard, reserve)
@@ -271,7 +276,10 @@ func (r round) freeze(ctx context.Context, assignment record.Assignment, reserve
 			})
 		}
 	}
-	return input, g.Wait()
+	if err := g.Wait(); err != nil {
+		return mix.Input{}, err
+	}
+	return input, checkPrefixes(input, early)
 }
 
 // collectInput makes the input record of position 2 or 3. It asks the workers what

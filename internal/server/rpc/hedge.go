@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -40,6 +41,10 @@ type Hedge struct {
 	Late  <-chan struct{}
 	Delay time.Duration
 	Eager bool // the answer is overdue from the start
+	// Due, if set, must be closed too before Late counts.
+	Due <-chan struct{}
+	// After is how long HedgeGroup waits before it begins this request.
+	After time.Duration
 
 	Once  bool  // give up when every call has failed, instead of starting again
 	Final error // give up as soon as a call fails with this error
@@ -83,6 +88,9 @@ func (c *Client) HedgeGroup(ctx context.Context, hedges []Hedge) ([][]Answer, er
 	for i, h := range hedges {
 		h.Late = late
 		g.Go(func() (err error) {
+			if h.After > 0 && !sleep.For(ctx, h.After) {
+				return ctx.Err()
+			}
 			answers[i], err = c.Hedge(ctx, h)
 			left := int(unfinished.Add(-1))
 			if left <= max(1, len(hedges)/3) {
@@ -369,8 +377,11 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 			retry = nil
 			f.cursor = 0
 		case <-f.Late:
-			f.Late = nil
-			addBackup = time.After(f.hedgeDelay())
+			f.Late = f.Due
+			f.Due = nil
+			if f.Late == nil {
+				addBackup = time.After(f.hedgeDelay())
+			}
 		case <-addBackup:
 			if f.blameNext() {
 				addBackup = time.After(3 * f.hedgeDelay())

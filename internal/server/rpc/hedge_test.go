@@ -133,6 +133,30 @@ func TestHedgeAndBroadcast(t *testing.T) {
 	}
 }
 
+func TestARequestOfAGroupWaitsItsTurnAndIsNotLateBeforeItIsDue(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := NewClient(&peers{list: []peer{{after: time.Minute}, {}}})
+		calls := Call{Path: "/"}.Each(someWorkers(2))
+		took := func(h Hedge) time.Duration {
+			start := time.Now()
+			if _, err := c.HedgeGroup(t.Context(), []Hedge{{Calls: calls[1:]}, h}); err != nil {
+				t.Error(err)
+			}
+			return time.Since(start)
+		}
+
+		if got := took(Hedge{Calls: calls[1:], After: time.Second}); got != time.Second {
+			t.Errorf("a request that was to wait for a second took %v", got)
+		}
+		due := make(chan struct{})
+		time.AfterFunc(2*time.Second, func() { close(due) })
+		if got := took(Hedge{Calls: calls, Due: due}); got != 2*time.Second+MinHedgeDelay {
+			t.Errorf("a busy node's answer was due after two seconds, and its backup's came after %v", got)
+		}
+		time.Sleep(2 * linger)
+	})
+}
+
 func TestAWatchedNodeIsNotWaitedForTwice(t *testing.T) {
 	for name, c := range map[string]struct {
 		first peer

@@ -43,6 +43,7 @@ func newLone(n *netconf.Network, position int, folder durable.Folder, piece []by
 		"/plan/1":         record.Plan.Encode(record.Planned{Format: mix.Format, Edition: n.At(1).Digest, Secret: secret.Hash()}),
 		"/keys/1":         record.Keys.Encode(keys),
 		"/roster/1":       record.Roster.Encode(nil),
+		"/early/1":        record.Early.Encode(nil),
 		"/secret/1":       secret[:],
 		"/reassignment/1": record.Reassignment.Encode(record.Reserve{}),
 		"/intake/1":       record.Intake.Encode(nt.Must(record.NewAssignment(n.At(1), []record.IntakeReplica{{Worker: 0}, {Worker: 1}}))),
@@ -131,7 +132,7 @@ func TestALoneWorkerHasPiecesToGiveAway(t *testing.T) {
 func FuzzEndpoints(f *testing.F) {
 	n, _ := nt.Found()
 	for _, call := range [][2]string{
-		{"worker1.p1", "/cell/1/1/1"}, {"worker1.p1", "/onions/1/0/0"}, {"worker1.p1", "/kept/1/0"},
+		{"worker1.p1", "/cell/1/1/1"}, {"worker1.p1", "/earlycell/1/1/1"}, {"worker1.p1", "/onions/1/0/0"}, {"worker1.p1", "/kept/1/0"},
 		{"replica0.p1", "/freeze/1/0"}, {"replica0.p1", "/keep/1/0"}, {"replica0.p1", "/boot"}, {"worker0.p2", "/output/1/1"},
 	} {
 		f.Add(uint8(0), call[0], call[1], []byte{}, []byte{})

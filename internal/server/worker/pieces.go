@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"golang.org/x/sync/errgroup"
 )
 
 // These are the steps of a round, for shard i and bucket j. Each is a method of Round that
@@ -25,8 +26,9 @@ import (
 //	returned  gathered j, the next position's replies   a back cell for each shard
 //	Replies   peeled i, a back cell from each bucket    the replies to shard i
 //
-// At position 1, the input comes from the entry store and not from received. At positions
-// 1 and 2, Replies has the replies record logged before it yields anything.
+// At position 1, the input comes from the entry store and not from received, and most of it may be
+// scattered before the deadline (early.go). At positions 1 and 2, Replies has the replies record logged
+// before it yields anything.
 //
 // Each step makes its calls before it waits for anything else. So when a worker dies, the
 // callers that are already waiting for its replies turn to its backup worker at once. That
@@ -154,7 +156,9 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 			return nil, err
 		}
 		shard, input, spent, err := r.peelInput(mixer, i)
-		defer r.mixing.Go(shard.Erase) // the cells need not wait for it
+		if shard != nil {
+			defer r.mixing.Go(shard.Erase) // the cells need not wait for it
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -181,14 +185,10 @@ func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 
 // peelInput makes a shard's noise, and decrypts its input as that arrives. It also
 // returns how long the decryption took after the deadline. The caller must erase the
-// shard, even after an error.
+// shard if there is one, even after an error.
 func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []byte, spent time.Duration, err error) {
 	if r.Self.Position == 1 {
-		frozen := r.Store.Input(i)
-		shard = mixer.NewShard(i)
-		shard.AfterInput = func() { r.Store.DoneWithInput(i) }
-		r.Store.PeelEarly(shard, i, frozen.Done)
-		input, err = frozen.Wait(r.Ctx)
+		shard, input, err = r.peelUploads(i)
 	} else {
 		received := r.received(mixer.Shape, i)
 		shard = mixer.NewShard(i)
@@ -204,19 +204,18 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 	return shard, input, spent, err
 }
 
-// pullAll gets one piece from each of n shards or buckets.
-func (r *Round) pullAll(into *arena.Arena, n int, hedgeDelay time.Duration, calls func(k int) ([]rpc.Call, error)) ([][]byte, error) {
+// pullAll gets one piece from each of n shards or buckets. request returns the hedged request for one.
+func (r *Round) pullAll(into *arena.Arena, n int, request func(k int) (rpc.Hedge, error)) ([][]byte, error) {
 	hedges := make([]rpc.Hedge, n)
 	for k := range hedges {
 		var err error
-		if hedges[k].Calls, err = calls(k); err != nil {
+		if hedges[k], err = request(k); err != nil {
 			return nil, err
 		}
 		memory := ReceiveInto(into)
 		for c := range hedges[k].Calls {
 			hedges[k].Calls[c].Memory = memory
 		}
-		hedges[k].Delay = hedgeDelay
 	}
 	answers, err := r.Client.HedgeGroup(r.Ctx, hedges)
 	if err != nil {
@@ -229,25 +228,39 @@ func (r *Round) pullAll(into *arena.Arena, n int, hedgeDelay time.Duration, call
 	return pieces, nil
 }
 
+// cellRequest asks shard i for its cell, or its early cell, for bucket j.
+func (r *Round) cellRequest(endpoint api.Endpoint[api.CellArgs], shape mix.Shape, i, j int) (rpc.Hedge, error) {
+	order, err := r.ShardOrder(i)
+	limit := shape.CellLimit(r.Edition.ShardLimit(shape.Position))
+	call := endpoint.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
+
+	// The longer peeling takes, the more the finishing times of healthy workers differ.
+	delay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
+	return rpc.Hedge{Calls: call.Each(order), Delay: delay}, err
+}
+
 // gathered fetches bucket j's cell from every shard, and sorts their onions by tag. At the last
 // position, the jitter of the step returned hides this step's duration too. So nothing from this
 // step may be served there until returned has ended.
 func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 	return Mixing(r, Step{Name: "gather", Index: j}, func() (*mix.Bucket, error) {
 		pending := r.mixer()
-		// The longer peeling takes, the more the finishing times of healthy workers differ.
-		hedgeDelay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
 		fetched := r.Pool.NewArena()
 		defer r.mixing.Go(fetched.Release)
-		cells, err := r.pullAll(fetched, shape.Shards, hedgeDelay, func(i int) ([]rpc.Call, error) {
-			order, err := r.ShardOrder(i)
-			limit := shape.CellSize(r.Edition.ShardLimit(shape.Position))
-			call := api.Cell.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
-			return call.Each(order), err
+		var early, cells [][]byte
+		var g errgroup.Group
+		g.Go(func() (err error) {
+			early, err = r.pullEarlyCells(shape, j, fetched)
+			return err
 		})
-		if err != nil {
+		g.Go(func() (err error) {
+			cells, err = r.pullAll(fetched, shape.Shards, func(i int) (rpc.Hedge, error) { return r.cellRequest(api.Cell, shape, i, j) })
+			return err
+		})
+		if err := g.Wait(); err != nil {
 			return nil, err
 		}
+
 		input, err := r.inputRecord().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
@@ -257,7 +270,7 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 			return nil, err
 		}
 
-		bucket, err := mixer.Gather(cells, input)
+		bucket, err := mixer.Gather(append(early, cells...), input)
 		if err == nil {
 			r.AtEnd(bucket.Erase)
 		}
@@ -313,11 +326,11 @@ func (r *Round) fetchReplies(j int, into *arena.Arena, digester *mix.Digester, l
 
 // backCells fetches shard i's back cell from every bucket.
 func (r *Round) backCells(shape mix.Shape, i int, into *arena.Arena) ([][]byte, error) {
-	return r.pullAll(into, shape.Buckets, rpc.MinHedgeDelay, func(j int) ([]rpc.Call, error) {
-		limit := shape.BackCellSize(r.Edition.ShardLimit(shape.Position))
+	return r.pullAll(into, shape.Buckets, func(j int) (rpc.Hedge, error) {
+		limit := shape.BackCellLimit(r.Edition.ShardLimit(shape.Position))
 		call := api.Back.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
 		order, err := r.order(r.Self.Position, j)
-		return call.Each(order), err
+		return rpc.Hedge{Calls: call.Each(order)}, err
 	})
 }
 

@@ -68,8 +68,9 @@ type Store interface {
 type RoundStore interface {
 	// Input returns the frozen onions of shard i.
 	Input(i int) *Future[[]byte]
-	// PeelEarly opens the onions of shard i as they are uploaded, until frozen is closed.
-	PeelEarly(shard *mix.Shard, i int, frozen <-chan struct{})
+	// PeelEarly opens the onions of shard i as they are uploaded, until stop is closed. It returns
+	// those that it then has in memory.
+	PeelEarly(shard *mix.Shard, i int, stop <-chan struct{}) []byte
 	// DoneWithInput says that the mixing will not read that Input again.
 	DoneWithInput(i int)
 	// NewTable returns an empty reply table for shard i, and the place in it for the reply to each onion.
@@ -136,6 +137,7 @@ func New(cfg Config) *Worker {
 		api.Reply.Serve(w.Mux, Timed(w, health.Replied, w.serveReplies))
 		api.Received.Serve(w.Mux, w.serveReceived)
 	} else {
+		api.EarlyCell.Serve(w.Mux, w.serveEarlyCell)
 		w.store = cfg.OpenStore(w)
 	}
 

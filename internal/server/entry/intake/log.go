@@ -377,6 +377,13 @@ func (l *Log) Confirmed() int {
 	return l.confirmed / onion.Size
 }
 
+// ConfirmedSource names those onions.
+func (l *Log) ConfirmedSource() mix.Source {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.source()
+}
+
 // All returns every onion that is in memory, confirmed or not. Its capacity is the space that
 // the log has for them, and must not be written.
 func (l *Log) All() []byte {
