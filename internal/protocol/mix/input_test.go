@@ -76,6 +76,23 @@ func TestAnOrderThatPassedCountsOnlyForItsKeyAndBytes(t *testing.T) {
 	}
 }
 
+// A corrupt neighbour sends a sound start, and then copies of it.
+func TestCopiesAfterASortedStartAreNotOpened(t *testing.T) {
+	r := newChain([3]int{1, 1, 1}).rounds[1]
+	upstream := mixtest.Upstream{7}
+	sound := upstream.Arrange(randomOnions(3, r.inputSize()), 1)[0]
+
+	s := r.NewShard(0)
+	for copies := 1; copies <= 3; copies++ {
+		input := slices.Repeat(sound, copies)
+		s.CheckOrder(input, ShuffleKey(upstream))
+		s.Peel(input)
+		if want := slices.Repeat([]int32{0, 1, 2}, copies); !slices.Equal(s.original, want) {
+			t.Errorf("the originals are %v, want %v", s.original, want)
+		}
+	}
+}
+
 func TestEachPartOfAShardMustBeTheLoggedOne(t *testing.T) {
 	c := newChain([3]int{1, 2, 2})
 	r := c.rounds[0]

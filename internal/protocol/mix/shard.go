@@ -37,6 +37,7 @@ type Shard struct {
 	// show, in milliseconds, whether they share a mailbox.
 	original []int32
 	seen     DuplicateTable
+	compared int // how many onions seen has been given
 	order    orderCheck
 
 	early  prefix
@@ -64,7 +65,6 @@ func (s *Shard) Reserve(n int) {
 	s.tags = reserve(s.memory, s.tags, n)
 	s.opened = reserve(s.memory, s.opened, n)
 	s.original = reserve(s.memory, s.original, n)
-	s.seen.Reserve(n)
 }
 
 // reserve leaves no secrets behind in a buffer that it replaces.
@@ -103,6 +103,7 @@ func (s *Shard) openNew(input []byte) {
 	}
 	if done < len(s.keys) {
 		s.seen.forget(done)
+		s.compared = min(s.compared, done)
 		clear(s.keys[done:]) // Erase will not reach them if the input has shrunk
 	}
 
@@ -114,17 +115,30 @@ func (s *Shard) openNew(input []byte) {
 	s.opened = s.opened[:n]
 	s.original = s.original[:n]
 
-	k := done
-	for sealed, hash := range s.seen.Hashed(input[done*r.inputSize():n*r.inputSize()], r.inputSize()) {
-		first, found := s.seen.Find(input, sealed, hash)
-		if !found {
-			first = k
-			s.seen.Add(hash, k)
-		}
-		s.original[k] = int32(first)
-		k++
-	}
+	s.findOriginals(done)
 	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
+}
+
+// findOriginals sets original, for the onions from an index on.
+func (s *Shard) findOriginals(from int) {
+	if bytes.HasPrefix(s.order.onions, s.input) { // onions whose tags increase all differ
+		for k := from; k < len(s.original); k++ {
+			s.original[k] = int32(k)
+		}
+		return
+	}
+
+	size := s.round.inputSize()
+	s.seen.Reserve(cap(s.original))
+	for sealed, hash := range s.seen.Hashed(s.input[s.compared*size:len(s.original)*size], size) {
+		first, found := s.seen.Find(s.input, sealed, hash)
+		if !found {
+			first = s.compared
+			s.seen.Add(hash, first)
+		}
+		s.original[s.compared] = int32(first)
+		s.compared++
+	}
 }
 
 // open peels and tags a range of the input, except for the duplicates in it.
