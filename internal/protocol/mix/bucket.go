@@ -62,19 +62,49 @@ func (r *Round) Gather(cells [][]byte, logged Input) (*Bucket, error) {
 	size := s.slotSize()
 	for i, cell := range cells {
 		for k := range usedSlots(cell) {
-			entries = append(entries, entry{readTag(item(cell[headerSize:], size, k)), int32(len(entries))})
+			entries = append(entries, entry{s.readKey(item(cell[headerSize:], size, k)), int32(len(entries))})
 			origins = append(origins, origin{int32(i), int32(k)})
 		}
 	}
-	sortByTag(b.memory, entries, s.Buckets)
+	sortByTag(b.memory, entries)
 
-	contents := func(at origin) []byte { return item(cells[at.cell][headerSize:], size, int(at.slot))[tagSize:] }
+	contents := func(at origin) []byte { return item(cells[at.cell][headerSize:], size, int(at.slot))[s.keySize():] }
 	if s.Last() {
 		b.match(entries, origins, contents)
 	} else {
+		r.settleTies(entries, func(e entry) []byte { return contents(origins[e.index]) })
 		b.merge(entries, origins, contents, r.shuffleKey)
 	}
 	return b, nil
+}
+
+// settleTies completes the tags of sorted entries that share a rank, and sorts those. They are a sender's own duplicates,
+// and about a dozen couples among 300,000 onions, which the output shows anyway.
+func (r *Round) settleTies(entries []entry, result func(entry) []byte) {
+	tied := arena.Make[bool](r.Memory, cap(entries))
+	defer arena.Free(r.Memory, &tied)
+	for k := 1; k < len(entries); k++ {
+		if entries[k].hi == entries[k-1].hi {
+			tied[k-1], tied[k] = true, true
+		}
+	}
+
+	const chunk = 2048
+	parallel(len(entries), chunk, func(from, to int) {
+		var tags [chunk]tag
+		tagAll(tags[:to-from], r.shuffleKey, func(k, _ int) []byte {
+			if !tied[from+k] {
+				return nil
+			}
+			return result(entries[from+k])
+		})
+		for k := from; k < to; k++ {
+			if tied[k] {
+				entries[k].tag = tags[k-from].within(r.Buckets)
+			}
+		}
+	})
+	sortEqualRanks(entries)
 }
 
 // merge makes the output, with one onion for each tag.

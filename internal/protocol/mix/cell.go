@@ -122,8 +122,28 @@ func (t tag) compare(u tag) int {
 // one after another, are in order of tag too.
 func (t tag) bucket(buckets int) int { return scale(t.hi, buckets) }
 
+// within stretches a bucket's tags over the whole range. They stay distinct, and keep their order.
+func (t tag) within(buckets int) tag { return tag{t.hi * uint64(buckets), t.lo} }
+
 // rank is the first 32 bits of where a tag lies within its bucket.
-func (t tag) rank(buckets int) uint32 { return uint32(t.hi * uint64(buckets) >> 32) }
+func (t tag) rank(buckets int) uint32 { return uint32(t.within(buckets).hi >> 32) }
+
+// putKey begins a slot.
+func (s Shape) putKey(slot []byte, t tag) {
+	if s.Last() {
+		t.put(slot)
+	} else {
+		binary.BigEndian.PutUint32(slot, t.rank(s.Buckets))
+	}
+}
+
+// readKey returns a slot's tag, or as much of it as the slot has, as tag.within does.
+func (s Shape) readKey(slot []byte) tag {
+	if s.Last() {
+		return readTag(slot).within(s.Buckets)
+	}
+	return tag{hi: uint64(binary.BigEndian.Uint32(slot)) << 32}
+}
 
 // scale maps the range of a uint64 onto [0, n), in order.
 func scale(x uint64, n int) int {

@@ -42,7 +42,7 @@ func TestTheBytesOfThisFormat(t *testing.T) {
 		_, key, inputs = gather(r, cells, input)
 		all = slices.Concat(all, slices.Concat(slices.Concat(cells...)...), key[:], slices.Concat(inputs...))
 	}
-	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "6 9c2a08d93887bc6e92a8d73371e49475c0cc928c52ae60fc341515cd7161cf5a" {
+	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "7 be4966371224ceaab9ba0dbc9a568c98b74ca69d3f76d1a8f3a0b09c2eba80b3" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -388,7 +388,7 @@ func TestLeakOfRepeatedTags(t *testing.T) {
 			input[0].tag = tag{repeated.hi + [...]uint64{1 << 63, 1 << 30}[k], mrand.Uint64()}
 			runtime.GC()
 			start := time.Now()
-			sortByTag(nil, input, 1)
+			sortByTag(nil, input)
 			took[k] = append(took[k], float64(time.Since(start).Microseconds()))
 		}
 	}

@@ -32,13 +32,25 @@ func (s Shape) inputSize() int  { return onion.SizeAt(s.Position) }
 func (s Shape) resultSize() int { return onion.SizeAt(s.Position + 1) }
 func (s Shape) answerSize() int { return onion.ReplySizeAt(s.Position + 1) }
 
-// slotSize is the size of a tag and a result. At the last position the tag identifies the
+// rankSize is the size of a tag's rank.
+const rankSize = 4
+
+// keySize is the size of what a slot is sorted by. At positions 1 and 2 that is only the tag's rank, since
+// the bucket can compute the tag in the few cases where it needs more.
+func (s Shape) keySize() int {
+	if s.Last() {
+		return tagSize
+	}
+	return rankSize
+}
+
+// slotSize is the size of a key and a result. At the last position the tag identifies the
 // mailbox, so a slot holds a tag, a body and a one-byte mark.
 func (s Shape) slotSize() int {
 	if s.Last() {
 		return tagSize + onion.BodySize + 1
 	}
-	return tagSize + s.resultSize()
+	return rankSize + s.resultSize()
 }
 
 // CellSize is the length of every cell from a shard of n onions.

@@ -258,7 +258,7 @@ func (s *Shard) tagged(p part) []entry {
 			entries = append(entries, entry{t, int32(len(s.tags) + k)})
 		}
 	}
-	sortByTag(s.memory, entries, 1)
+	sortByTag(s.memory, entries)
 	return entries
 }
 
@@ -400,11 +400,11 @@ func (s *Shard) fillCell(cell []byte, first place, entries []entry) (used int) {
 		}
 		for _, content := range kept.items[:kept.n] {
 			slot := item(cell, r.slotSize(), used)
-			run[0].put(slot)
+			r.putKey(slot, run[0].tag)
 			if kept.overfull { // the bodies in an overfull mailbox are never used
 				slot[len(slot)-1] = overfullMark
 			} else {
-				copy(slot[tagSize:], content)
+				copy(slot[r.keySize():], content)
 				if r.Last() {
 					slot[len(slot)-1] = knockMark * byte(r.isKnock(s.result(run[0].index)))
 				}

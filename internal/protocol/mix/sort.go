@@ -12,14 +12,13 @@ type entry struct {
 	index int32
 }
 
-// sortByTag sorts entries in place. Their tags must all be in one of the given number of buckets; pass 1 for
-// tags from the whole range. It is a radix sort on the first 32 bits of each tag's place in that range.
+// sortByTag sorts entries in place. It is a radix sort on the first 32 bits of each tag.
 //
 // The number of entries may be secret. So every table is sized by their capacity, which must be public.
 //
 // A sender can repeat a tag of its own 100,000 times. The time to sort those must not show whether Alice's
 // tag lies next to it, because the output then shows which onion that is. A radix sort does the same work for any keys.
-func sortByTag(memory *arena.Arena, entries []entry, buckets int) {
+func sortByTag(memory *arena.Arena, entries []entry) {
 	n := len(entries)
 	space := arena.Make[uint64](memory, 2*cap(entries))
 	defer arena.Free(memory, &space)
@@ -27,17 +26,23 @@ func sortByTag(memory *arena.Arena, entries []entry, buckets int) {
 	defer arena.Free(memory, &unsorted)
 
 	for k, e := range entries {
-		space[k] = uint64(e.rank(buckets))<<32 | uint64(k)
+		space[k] = e.hi>>32<<32 | uint64(k)
 		unsorted[k] = e
 	}
 	keys := radixSort(space[:n], space[cap(entries):][:n])
 	for k, key := range keys {
 		entries[k] = unsorted[uint32(key)]
 	}
+	sortEqualRanks(entries)
+}
 
-	for from, to := 0, 1; to <= n; to++ {
-		if to == n || keys[to]>>32 != keys[from]>>32 {
-			sortTies(entries[from:to])
+// sortEqualRanks finishes the sort of entries that are in order of their tags' first 32 bits.
+func sortEqualRanks(entries []entry) {
+	for from, to := 0, 1; to <= len(entries); to++ {
+		if to == len(entries) || entries[to].hi>>32 != entries[from].hi>>32 {
+			if to-from > 1 {
+				sortTies(entries[from:to])
+			}
 			from = to
 		}
 	}
