@@ -47,9 +47,6 @@ func SourceOf(shard []byte, size int) Source {
 	return Source{len(shard) / size, sha256.Sum256(shard)}
 }
 
-// A Manifest identifies several shards, or the parts of one. The replies record is a Manifest.
-type Manifest []Source
-
 // A cell, forward or back, is a header followed by slots. Unused slots are zero. The header
 // holds the Source that the cell was made from. A forward cell's header also holds the number
 // of used slots, which is secret and is hidden only by the connection's encryption.

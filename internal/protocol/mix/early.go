@@ -2,7 +2,6 @@ package mix
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 
 	"github.com/harborline/deaddrop/internal/protocol/arena"
@@ -44,11 +43,7 @@ func (m Manifest) Digest() Digest {
 	if len(m) == 0 {
 		return Digest{}
 	}
-	var all []byte
-	for _, source := range m {
-		all = binary.BigEndian.AppendUint64(append(all, source.Digest[:]...), uint64(source.Len))
-	}
-	return sha256.Sum256(all)
+	return sha256.Sum256(m.appendBinary(nil))
 }
 
 // A prefix is the early part of a shard, once it has been scattered.
