@@ -39,7 +39,7 @@ func (s *Server) serveRead(c *conn, secure *connlimit.Conn, number uint64) error
 		s.refused.Add(1)
 		return table.ErrNotReady
 	}
-	c.slot.Protect()
+	c.slot.Progressed()
 	if err := table.WriteMessage(secure, table.KindManifest, issue.permitted); err != nil {
 		return err
 	}
@@ -58,6 +58,8 @@ func (s *Server) serveRead(c *conn, secure *connlimit.Conn, number uint64) error
 		return table.ErrInvalid
 	}
 
+	// Only now is the wait the server's doing. If it were protected sooner, an idle client could keep its slot.
+	c.slot.Protect()
 	answer := make(chan *table.Row, 1)
 	select {
 	case s.shares <- waitingShare{issue, share, answer}:

@@ -406,15 +406,20 @@ func TestAServerRefusesWhatTheProtocolDoesNotAllow(t *testing.T) {
 	})
 }
 
+// smallServer gives one server room for only a few connections, and has desk 0 say "before".
+func (w world) smallServer() netconf.ID {
+	id := server(1, 0)
+	w.Stop(id)
+	w.MaxConns = 16
+	w.Start(id)
+	w.publish(0, "before")
+	w.skipIssue()
+	return id
+}
+
 func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
 	inWorld(t, func(t *testing.T, w world) {
-		id := server(1, 0)
-		w.Stop(id)
-		w.MaxConns = 16
-		w.Start(id)
-		w.publish(0, "before")
-		w.skipIssue()
-
+		id := w.smallServer()
 		var flood []net.Conn
 		for range 30 {
 			conn := w.secure(id)
@@ -431,5 +436,15 @@ func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
 		w.publish(0, "during", id)
 		w.skipIssue()
 		w.expect(0, "during")
+	})
+}
+
+func TestIdleReadersFromManyAddressesKeepNobodyOut(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		id := w.smallServer()
+		for source := range byte(w.MaxConns) {
+			nt.Must(w.askManifest(tls.Client(w.dial(id, source), table.Secure(w.Net.DialTLS(id)))))
+		}
+		w.expect(0, "before", zone(0)...)
 	})
 }
