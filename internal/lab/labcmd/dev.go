@@ -4,6 +4,7 @@ package labcmd
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,8 +38,9 @@ type devCommand struct {
 
 func (*devCommand) Help() string {
 	return `Every node is a process of its own, with its own keys, ports and folder. A source
-and a desk are on the network from the start, each with a chat page. All is new
-each time, and is deleted when it stops. It keeps running until Ctrl-C.
+and a desk are on the network from the start, each with a chat page. The desk is
+listed, and deaddrop-lab list lists others. All is new each time,
+and is deleted when it stops. It keeps running until Ctrl-C.
 
 Example:
 
@@ -78,6 +80,9 @@ func (c *devCommand) Run(ctx context.Context) error {
 func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	dir := filepath.Dir(nodes.NetworkFile)
 	fmt.Printf("Starting three positions, %d processes in all, in %s\n", len(nodes.Nodes()), dir)
+	if err := createDesk(filepath.Join(dir, "desk"), nodes); err != nil {
+		return fmt.Errorf("create the desk: %w", err)
+	}
 	if err := nodes.Start(ctx); err != nil {
 		return err
 	}
@@ -99,7 +104,7 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 		tasks.Go(func() { ended <- server.Wait() })
 		return server.URL(), nil
 	}
-	desk, err := start("desk", web.Config{Options: messenger.Options{Desk: "The Harbor Times", Lines: 4}})
+	desk, err := start("desk", web.Config{})
 	if err != nil {
 		return err
 	}
@@ -126,6 +131,28 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	case err := <-nodes.Failed():
 		return err
 	}
+}
+
+// createDesk makes the desk's store, and lists the desk on a network that has yet to start.
+func createDesk(dir string, nodes *cluster.Cluster) error {
+	options := messenger.Options{Network: nodes.Net.Text(), Desk: "The Harbor Times", Lines: 4}
+	if err := messenger.Create(dir, []byte(devPassphrase), options); err != nil {
+		return err
+	}
+	desk, err := messenger.Open(dir, []byte(devPassphrase))
+	if err != nil {
+		return err
+	}
+	listing, err := desk.Listing()
+	if err := errors.Join(err, desk.Close()); err != nil {
+		return err
+	}
+
+	key, err := hex.DecodeString(listing.Key)
+	if err != nil {
+		return err
+	}
+	return nodes.ListFromTheStart(netconf.Desk{Key: key, Rows: listing.WantedRows})
 }
 
 // fetchCard returns the card of the desk whose chat page is at url.
