@@ -6,8 +6,10 @@ package web
 //	GET    api/state?open=ID&find=TEXT&seen=VERSION&brief=1  State, once it differs from VERSION; all four are optional,
 //	                                                         and brief shortens the last message of the other contacts
 //	GET    api/card                                          {"card","fingerprint"}
+//	GET    api/listing                                       Listing
 //	GET    api/drafts                                        {ID: {"text","origin","revision"}}
-//	POST   api/drafts/ID      {"text","copy","origin"}       {"rounds"} that it would take to send, and the draft's {"revision"}
+//	POST   api/drafts/ID      {"text","copy","origin"}       {"rounds"} that it would take to send, and the draft's {"revision"};
+//	                                                         also whether it {"needsLine"}, and any {"post"}, a PostCost
 //	POST   api/closing        sealed drafts; see closing.go  {}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
@@ -15,7 +17,7 @@ package web
 //	GET    api/contacts/ID/messages                          [Message]
 //	GET    api/contacts/ID/qr                                the invitation as a PNG
 //	POST   api/contacts/ID/send        {"text","draft"}      {"number"}; if draft is true, the user's draft is dropped
-//	POST   api/contacts/ID/accept      {"name"}
+//	POST   api/contacts/ID/accept      {"name","parked"}
 //	POST   api/contacts/ID/assign      {"name"}              a journalist's, or none
 //	POST   api/contacts/ID/rename      {"name"}
 //	POST   api/contacts/ID/verify      {"verified"}
@@ -43,6 +45,10 @@ package web
 //	POST   api/tipcost                 {"text"}              TipCost
 //	POST   api/drafts/tip     {"text","copy","origin"}       {"tip"}, a TipCost, and {"revision"}; or {"refusal"}
 //	POST   api/contacts/ID/knock
+//	POST   api/contacts/ID/postcost    {"number"}, {"text"} or {"renew"}: PostCost; with none, that of a bare confirmation
+//	POST   api/contacts/ID/post        {"number"} or {"renew"}, with the most {"knocks"} that the user has agreed to
+//	POST   api/reconnectcost                                 TipCost
+//	POST   api/contacts/ID/reconnect   {"card"}              the new Contact
 //	POST   api/lines                   {"lines"}
 //	POST   api/journalists/add         {"name"}              {"token"}
 //	POST   api/journalists/revoke      {"name"}
@@ -108,6 +114,9 @@ type Request struct {
 	Once       bool   `json:"once,omitempty"`   // see duplicates.go
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
+	Parked     bool   `json:"parked,omitempty"`
+	Renew      bool   `json:"renew,omitempty"`
+	Knocks     int    `json:"knocks,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
 	Lines      int    `json:"lines,omitempty"`
 	Passphrase string `json:"passphrase,omitempty"`
@@ -178,6 +187,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 			card, err := a.as(r).CardFile()
 			return map[string]string{"card": card, "fingerprint": a.as(r).Status().Fingerprint}, err
 		},
+		"GET /api/listing":      func(r Request) (any, error) { return a.as(r).Listing() },
 		"GET /api/drafts":       func(r Request) (any, error) { return a.drafts.of(r.journalist), nil },
 		"POST /api/drafts/{id}": a.saveDraft,
 		"POST /api/inspect":     func(r Request) (any, error) { return a.as(r).Inspect(r.Card) },
@@ -233,12 +243,16 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 func (a *api) ownerEndpoints() map[string]endpoint {
 	m := a.m
 	return map[string]endpoint{
-		"POST /api/knock":               a.knock,
-		"POST /api/tipcost":             func(r Request) (any, error) { return m.TipCost(r.Text) },
-		"POST /api/contacts/{id}/knock": func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
-		"POST /api/drafts/tip":          a.saveTip,
-		"POST /api/lines":               func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
-		"POST /api/wipe":                func(Request) (any, error) { return nil, m.Wipe() },
+		"POST /api/knock":                   a.knock,
+		"POST /api/tipcost":                 func(r Request) (any, error) { return m.TipCost(r.Text) },
+		"POST /api/contacts/{id}/knock":     func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
+		"POST /api/contacts/{id}/postcost":  a.postCost,
+		"POST /api/contacts/{id}/post":      a.post,
+		"POST /api/reconnectcost":           func(Request) (any, error) { return m.ReconnectCost() },
+		"POST /api/contacts/{id}/reconnect": a.reconnect,
+		"POST /api/drafts/tip":              a.saveTip,
+		"POST /api/lines":                   func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
+		"POST /api/wipe":                    func(Request) (any, error) { return nil, m.Wipe() },
 		"POST /api/journalists/add": func(r Request) (any, error) {
 			token, err := m.AddJournalist(r.Name)
 			return map[string]string{"token": token}, err
@@ -285,7 +299,11 @@ func (a *api) made(id messenger.ID, err error) (any, error) {
 
 // accept also assigns the conversation to the journalist who accepts it, unless it has an assignee.
 func (a *api) accept(r Request) (any, error) {
-	if err := a.as(r).Accept(r.id, r.Name); err != nil {
+	accept := a.as(r).Accept
+	if r.Parked {
+		accept = a.as(r).AcceptParked
+	}
+	if err := accept(r.id, r.Name); err != nil {
 		return nil, err
 	}
 	if c, _ := a.as(r).Contact(r.id); r.journalist != "" && c.Assignee == "" {

@@ -53,7 +53,8 @@ type draftKey struct {
 }
 
 func (a *api) saveDraft(r Request) (any, error) {
-	if _, err := a.as(r).Contact(r.id); err != nil {
+	c, err := a.as(r).Contact(r.id)
+	if err != nil {
 		return nil, err
 	}
 	if len(r.Text) > maxDraft {
@@ -62,7 +63,18 @@ func (a *api) saveDraft(r Request) (any, error) {
 	revision := a.drafts.put(draftKey{r.journalist, r.id}, r)
 
 	rounds, _ := a.as(r).Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
-	return map[string]any{"rounds": rounds, "revision": revision}, nil
+	answer := map[string]any{"rounds": rounds, "revision": revision}
+	if c.Offline == nil || !c.Offline.Answered {
+		return answer, nil
+	}
+
+	answer["needsLine"] = a.as(r).NeedsLine(r.id, r.Text)
+	if c.Offline.CanPost {
+		if cost, err := a.as(r).PostCostOf(r.id, r.Text); err == nil {
+			answer["post"] = cost
+		}
+	}
+	return answer, nil
 }
 
 // saveTip keeps the draft of a tip, which has no contact yet, and answers with what it would cost.

@@ -37,6 +37,7 @@ type State struct {
 	Contacts    []messenger.Contact    `json:"contacts"`
 	Journalists []messenger.Journalist `json:"journalists"`
 	Period      time.Duration          `json:"period"`
+	Listing     *messenger.Listing     `json:"listing,omitempty"` // of a desk
 
 	// These three belong to the contact that was asked for. Writing lists the other journalists
 	// who have a draft for it.
@@ -172,6 +173,9 @@ func (a *api) state(r *http.Request) State {
 		Period:      m.Network().Period(),
 		Messages:    append([]messenger.Message{}, m.Messages(open)...),
 		Sent:        a.drafts.sentBy(userOf(r).journalist),
+	}
+	if listing, err := m.Listing(); err == nil {
+		s.Listing = &listing
 	}
 	s.Messages = slices.DeleteFunc(s.Messages, newerThan(s.Contacts, open))
 	if _, err := m.Contact(open); err == nil {

@@ -78,6 +78,7 @@ function drawApp() {
   $("#app").classList.toggle("inside", open || atHome);
   if ((open || atHome) && narrow.matches && !history.state?.inside) history.pushState({ inside: true }, "");
   drawOffers();
+  drawListing();
   drawList();
   drawThread();
   drawJournalists();
@@ -94,6 +95,12 @@ function drawOffers() {
     put($("b", button), name ? t("Write to {name}", { name }) : t("Write to a newsroom"));
     button.onclick = () => openDialog("knock", { card });
   });
+}
+
+function drawListing() {
+  const { listing } = model.state;
+  $("#show-listing").hidden = !listing || listing.state === "no table";
+  put($("#show-listing span"), listing ? words.listing(listing) : "");
 }
 
 function drawStatus() {

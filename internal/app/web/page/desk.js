@@ -1,7 +1,7 @@
-// A desk's dialogs: private notes, who can read a conversation, and declining several requests.
+// A desk's dialogs: private notes, who can read a conversation, its listing, and declining several requests.
 
 import { $, $$, clone, put, reconcile } from "./dom.js";
-import { t } from "./language.js";
+import { fromProgram, t } from "./language.js";
 import { model, post, tell } from "./model.js";
 import * as words from "./words.js";
 
@@ -33,6 +33,16 @@ export const deskDialogs = {
     async submit({ number }, c) {
       await tell(c.id, "unnote", { number: +number });
       return { next: "notes" };
+    },
+  },
+
+  listing: {
+    fill() {
+      const { listing } = model.state;
+      put($("#listing-state"), words.listing(listing));
+      put($("#listing-text"), `${listing.key}:${listing.wantedRows}`);
+      put($("#listing-error"), listing.err ? t("The last answers were not published: {reason}", { reason: fromProgram(listing.err) }) : "");
+      $("#listing-error").hidden = !listing.err;
     },
   },
 

@@ -8,6 +8,7 @@ import { $, $$, announce, clone, complain, idleFromNow, onSubmit, put, saveFile 
 import { fetchFile, fileDialogs } from "./files.js";
 import { fromProgram, t } from "./language.js";
 import { current, get, model, post, select, tell } from "./model.js";
+import { postDialogs } from "./post.js";
 import { settingsDialogs } from "./settings.js";
 import { tipDialogs } from "./tip.js";
 import * as words from "./words.js";
@@ -26,13 +27,14 @@ $("#save-card").addEventListener("click", () => saveFile("newsroom.card", cardFi
 const dialogs = {
   ...deskDialogs,
   ...fileDialogs,
+  ...postDialogs,
   ...settingsDialogs,
   ...tipDialogs,
 
   invite: { submit: start("invite") },
   join: { submit: start("join") },
   reknock: { submit: (_, c) => tell(c.id, "knock") },
-  park: { submit: (_, c) => tell(c.id, "park") },
+  park: { fill: (_, c) => put($("#park-effect"), words.parking(c)), submit: (_, c) => tell(c.id, "park") },
   decline: { submit: end("decline") },
   remove: { submit: end("remove") },
   delete: { submit: ({ number }, c) => tell(c.id, "delete", { number: +number }) },
@@ -76,6 +78,8 @@ const dialogs = {
       $("#safety").hidden = !c.safetyNumber;
       put($("#their-fingerprint"), c.fingerprint ?? "");
       $("#their-card").hidden = !c.fingerprint;
+      $("#expiry-slow").hidden = !words.answered(c) || !c.accepted;
+      $("#renew-button").hidden = !words.mustPost(c) || c.state !== "active";
       $("#park-button").hidden = c.parked || c.state === "request";
     },
     async submit({ name, verified, seconds }, c) {

@@ -2,6 +2,7 @@
 
 import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
 import { drawNotes } from "./desk.js";
+import { openDialog } from "./dialogs.js";
 import { t } from "./language.js";
 import { current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
@@ -38,22 +39,26 @@ export function drawThread() {
   drawNotes(c);
   drawStage(c);
   markRead(c);
-  const moving = (c.present || c.tip?.state === "sending") && !c.parked && !model.silent && ["connected", "slow"].includes(status.state);
+  const carried = !!c.offline?.posting || ((c.present || c.tip?.state === "sending") && !c.parked);
+  const moving = carried && !model.silent && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));
   drawIncoming(c, moving);
   drawIncomingFile(c, moving);
+  drawPace(c);
 
-  const notice = words.notice(c, status, messages.some(words.unfinished));
+  const notice = words.notice(c, status, messages, model.state.contacts);
   put($("#notice-text"), notice);
   $("#notice").hidden = !notice;
   problem = c.problem ?? "";
   $("#dismiss").hidden = !c.dismissible;
-  $("#start-again").hidden = !c.restored || !!c.accepted;
+  $("#receipt").hidden = !c.offline?.confirmDue || !!c.offline.posting || c.present;
+  $("#reconnect-button").hidden = !c.offline?.reconnectDue;
+  $("#start-again").hidden = !c.restored || !!c.accepted || !!c.offline?.reconnectDue;
   $("#start-again").dataset.open = c.fingerprint ? "knock" : "invite";
   const wasHidden = composer.hidden;
   composer.hidden = c.state === "request" || c.state === "expired";
-  $("#resume").hidden = !c.parked || composer.hidden;
+  $("#resume").hidden = !c.parked || composer.hidden || (words.answered(c) && !words.waitsForLine(c) && !words.lacksLine(c, messages));
 
   const reading = c.state === "request" && messages.length > 0; // a tip is read from its beginning
   if (reading && !wasReading) $("#scroll").scrollTop = -$("#scroll").scrollHeight;
@@ -90,6 +95,13 @@ function revealMatch() {
   revealed = key;
 }
 
+function drawPace(c) {
+  const pace = words.pace(c, model.state);
+  $("#pace").hidden = !pace;
+  put($("#pace span"), pace);
+  $("#faster").hidden = !c.parked;
+}
+
 function drawAssignment(c) {
   const names = model.state.journalists.filter(j => !j.revoked).map(j => j.name);
   $("#assignment").hidden = !names.length;
@@ -117,7 +129,7 @@ function switchTo(id) {
 }
 
 function drawStage(c) {
-  const [title, text] = words.stage(c, model.state.status);
+  const [title, text] = words.stage(c, model.state);
   $("#stage").hidden = !title;
   put($("#stage-title"), title);
   put($("#stage-text"), text);
@@ -125,6 +137,7 @@ function drawStage(c) {
   const arriving = c.tip?.state === "arriving" && c.tip.total > 0;
   Object.assign($("#tip-progress"), { hidden: !arriving, max: c.tip?.total || 1, value: c.tip?.pieces ?? 0 });
   $("#request").hidden = c.state !== "request";
+  $("#give-line").hidden = !words.hasRoom(model.state.listing) || !model.state.status.freeLines;
   const tipIsGone = !!c.tip?.keptUntil && new Date(c.tip.keptUntil) < new Date();
   $("#knock-again").hidden = c.state !== "waiting" || c.tip?.state === "held" || (!!c.tip && !c.problem && !tipIsGone);
   $("#invitation").hidden = !c.invitation;
@@ -158,6 +171,7 @@ function drawBubble(item, m, before, c, moving) {
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
   $("[data-open=cancel]", item).hidden = !words.unfinished(m);
+  $("[data-open=post]", item).hidden = !m.canPost || c.present;
   $("[data-open=release]", item).hidden = m.state !== "held";
   $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted";
   put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
@@ -166,7 +180,7 @@ function drawBubble(item, m, before, c, moving) {
   $("[data-open=save]", item).hidden = !m.file || withheld;
   put($(".stripped", item), words.stripped(m.stripped));
   put($(".meta span", item), words.progress(m, moving));
-  $(".meta use", item).setAttribute("href", { delivered: "#i-check", posted: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
+  $(".meta use", item).setAttribute("href", { delivered: "#i-check", posted: "#i-check", published: "#i-check", failed: "#i-close", cancelled: "#i-close" }[m.state] ?? "#i-clock");
   Object.assign($("progress", item), { hidden: m.state !== "sending", max: m.total || 1, value: m.sent });
 }
 
@@ -179,8 +193,8 @@ function fit() {
 
 function drawCost() {
   const over = [...field.value].length - model.setup.maxMessage;
-  const rounds = field.value && model.costs.get(shown)?.rounds;
-  const cost = rounds ? t("About {time} to send", { time: words.span(rounds * words.seconds(model.state.period)) }) : "";
+  const c = current();
+  const cost = field.value && c ? words.draftCost(c, model.costs.get(shown) ?? {}, model.state) : "";
   put($("#cost"), over > 0 ? t("Too long by {n} character. Send it in parts.|Too long by {n} characters. Send it in parts.", { n: over }) : cost);
   $("#cost").classList.toggle("over", over > 0);
 }
@@ -215,11 +229,13 @@ field.addEventListener("keydown", event => {
 onSubmit(composer, async () => {
   const [id, text] = [shown, field.value];
   if (!text.trim()) return;
-  await sendDraft(id, `contacts/${encodeURIComponent(id)}/send`, { text });
+  const idle = idleFromNow();
+  const { number } = await sendDraft(id, `contacts/${encodeURIComponent(id)}/send`, { text });
   if (id !== shown) return;
   if (field.value.startsWith(text)) field.value = field.value.slice(text.length);
   fit();
   $("#scroll").scrollTop = 0;
+  if (idle() && !model.setup.journalist && current() && words.mustPost(current())) await openDialog("post", { number });
 });
 
 $("#dismiss").addEventListener("click", () => {
@@ -228,7 +244,7 @@ $("#dismiss").addEventListener("click", () => {
   field.focus(); // the button is about to be hidden
 });
 
-onSubmit($("#request"), ({ name }) => {
+onSubmit($("#request"), ({ name, line }) => {
   model.mayFocus = idleFromNow();
-  return tell(shown, "accept", { name });
+  return tell(shown, "accept", { name, parked: !line });
 });

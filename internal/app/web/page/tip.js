@@ -91,12 +91,12 @@ export function drawTip() {
   $("#tip-cost").classList.toggle("over", !!cost?.refusal);
 }
 
-function describeCost({ knocks, mostKnocks, time, hidden, epsilon }) {
-  const left = Math.max(0, model.setup.level.knocks - model.state.status.knocksUsed);
+export function describeCost({ knocks, mostKnocks, time, hidden, epsilon, budgetLeft }) {
+  const left = budgetLeft ?? Math.max(0, model.setup.level.knocks - model.state.status.knocksUsed);
   const loss = epsilon?.toLocaleString(locale, { maximumSignificantDigits: 2 });
   return [
     t("Posting it takes about {time}.", { time: words.span(words.seconds(time)) }),
-    t("It counts as {knocks} knocks, or up to {mostKnocks} if rounds fail.", { knocks, mostKnocks }),
+    t("It counts as {n} knock, or up to {mostKnocks} if rounds fail.|It counts as {n} knocks, or up to {mostKnocks} if rounds fail.", { n: knocks, mostKnocks }),
     hidden
       ? t("Your privacy budget has {left} knocks left. The privacy loss is ε = {loss}.", { left, loss })
       : t("This network does not hide that you sent it."),

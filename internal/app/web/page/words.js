@@ -85,13 +85,63 @@ export const stay = until => (isToday(until)
   ? t("Leave deaddrop running until {time}, whatever happens.", { time: clock(until) })
   : t("Leave deaddrop running until {date}, {time}, whatever happens.", { date: date(until), time: clock(until) }));
 
+// answered is true of a conversation between a source and a listed desk, which goes on without a line.
+export const answered = c => !!c.offline?.answered;
+const cutOff = c => c.parked && !answered(c);
+
+// mustPost is true if the source's next message would wait, perhaps for ever, unless it is posted.
+export const mustPost = c => answered(c) && !!c.offline.canPost && !c.present;
+
+export const hasRoom = listing => !!listing && listing.used < listing.room && !listing.from;
+
+export function listing({ state, from, servedSince, used, room }) {
+  if (!room) return t("This desk is not listed, so only sources that have a line get answers.");
+  const moment = at => ({ date: date(at), time: clock(at) });
+  return [
+    state === "served" && t("Answers have been served since {date}, {time}.", moment(servedSince)),
+    state === "listed" && (from ? t("This desk is listed from {date}, {time}.", moment(from)) : t("This desk is listed, and has not seen its answers served yet.")),
+    t("It uses {used} of its {room} places for sources.", { used, room }),
+    used >= room && t("Further sources get answers only on a line."),
+  ].filter(Boolean).join(" ");
+}
+
+const delays = ({ minDelay, maxDelay }) => ({ least: span(seconds(minDelay)), most: span(seconds(maxDelay)) });
+
+// pace says how slowly answers move while the two sides are not online together.
+export function pace(c, { status: { table }, contacts }) {
+  if (!answered(c) || c.present || !table || c.offline.reconnectDue || c.offline.posting || c.tip?.state === "sending") return "";
+  if (c.accepted) {
+    return t("They need not be online. Your answer is ready for them after {least} to {most}. They get it when they next start deaddrop, or about every {every} if it keeps running.", { ...delays(table), every: span(seconds(table.readEvery)) });
+  }
+  const turns = contacts.filter(other => answered(other) && other.fingerprint).length;
+  return t("An answer waits for you, from {least} to {most} after it is written. deaddrop looks for answers when it starts, and then every {every}.", { ...delays(table), every: span(turns * seconds(table.readEvery)) });
+}
+
+// draftCost says what sending a draft would take, given the server's answer about it.
+export function draftCost(c, { rounds, post, needsLine }, { status, period }) {
+  if (!rounds) return "";
+  if (!answered(c) || c.present || !status.table) return t("About {time} to send", { time: span(rounds * seconds(period)) });
+  if (needsLine) return t("This is so long that it needs a line. Send it in parts.");
+  if (c.accepted) return t("Ready for them in {least} to {most}", delays(status.table));
+  return post ? t("About {time} and {n} knock to post|About {time} and {n} knocks to post", { time: span(seconds(post.time)), n: post.knocks }) : "";
+}
+
+export function parking(c) {
+  if (!answered(c)) return t("Its line becomes free for another. Nothing comes or goes until you give it a line again, and no message is lost.");
+  return [
+    t("Its line becomes free for another. You can still exchange messages, more slowly, but no files."),
+    c.fingerprint && t("Someone who seizes the newsroom's computer then cannot find you by cutting off connections, as long as you only read."),
+  ].filter(Boolean).join(" ");
+}
+
 export function presence(c) {
-  if (c.restored && c.state === "active" && !c.parked) return t("Restored, and not heard from since");
+  if (c.offline?.posting && !c.present) return t("Posting…");
+  if (c.restored && c.state === "active" && !cutOff(c)) return t("Restored, and not heard from since");
   if (waitsForLine(c)) return t("Parked");
   if (c.tip?.state === "sending" && !tipIsStuck(c)) return t("Posting your tip…");
   if (c.state === "request" && c.tip?.state === "arriving") return t("A tip is on its way");
   if (c.state === "request" && c.tip?.state === "whole") return t("Has sent a tip");
-  if (c.state === "joining" && c.accepted) return c.parked ? t("Parked") : t("Accepted, and not heard from yet");
+  if (c.state === "joining" && c.accepted) return cutOff(c) ? t("Parked") : t("Accepted, and not heard from yet");
   if (c.state !== "active") {
     return {
       invited: t("Invitation not used yet"),
@@ -102,7 +152,7 @@ export function presence(c) {
       expired: t("Expired"),
     }[c.state];
   }
-  if (c.parked) return t("Parked");
+  if (cutOff(c)) return t("Parked");
   if (c.present) return t("Online");
   if (!c.lastHeard) return t("Not heard from yet");
   const time = clock(c.lastHeard);
@@ -133,13 +183,16 @@ export function preview(c, draft, journalist) {
   if (c.incoming && !c.unread) return t("A message is on its way");
   if (c.incomingFile && !c.unread) return t("A file is on its way");
   const text = c.last && (unstarted(c.last) ? t("A disappearing message") : isolate(summary(c.last).slice(0, 120)));
-  const last = c.last && (c.last.mine ? `${heading(c.last, journalist)}: ` : "") + text;
+  // Most of a listed desk's rows end with a published answer, whose whole label would leave no room for its text.
+  const from = m => (m.state === "published" ? `${author(m, journalist)} (${t("published")})` : heading(m, journalist));
+  const last = c.last && (c.last.mine ? `${from(c.last)}: ` : "") + text;
   if (!last || (c.state !== "active" && c.state !== "request" && !c.accepted)) return presence(c);
-  return c.parked ? `${t("Parked")} · ${last}` : last;
+  return cutOff(c) ? `${t("Parked")} · ${last}` : last;
 }
 
 // stage explains each state before a conversation is under way, with a title and a text.
-export function stage(c, status) {
+export function stage(c, { status, listing }) {
+  if (c.offline?.posting) return ["", ""];
   if (waitsForLine(c)) return [t("Parked"), t("This conversation is parked: it has no line, so nothing comes or goes.")];
   if (c.tip?.state === "sending" && !tipIsStuck(c)) {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
@@ -152,15 +205,17 @@ export function stage(c, status) {
     case "invited":
       return [t("Hand over this invitation"), t("In person is best: sending it by mail or chat shows that you two know each other. It works once, and you meet when you are both online.")];
     case "joining":
+      if (answered(c) && c.last?.mine) break;
       if (c.accepted) return [t("You have accepted"), t("You can write now. The desk delivers it when the source is next online, which may be days from now.")];
       return [t("Waiting to meet"), t("You meet when you are both online. If they are and nothing happens, the invitation may have been used already: ask for a new one.")];
     case "knocking":
       return [t("Knocking…"), t("Your knock goes out in a coming round, and looks like any other packet. You can write your message now.")];
     case "waiting":
       if (c.problem) return [t("Your knock may not have arrived"), t("If the desk does not answer, knock again.")];
+      if (answered(c)) return [t("Your knock is out"), t("Someone at the desk has to accept it, which may take hours or days.")];
       return [t("Your knock is out"), t("Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer.")];
     case "request":
-      return [c.tip?.state === "whole" ? t("Answer this source?") : t("Someone has knocked"), accepting(status)];
+      return [c.tip?.state === "whole" ? t("Answer this source?") : t("Someone has knocked"), hasRoom(listing) ? t("If you accept, you can answer them, and they can write back.") : accepting(status)];
   }
   return ["", ""];
 }
@@ -173,14 +228,36 @@ const accepting = ({ freeLines }) => (freeLines
 const tipIsStuck = c => c.state === "waiting" && c.problem;
 
 // waitsForLine is true of a knock or a tip that has yet to go out, and has no line to go on.
-const waitsForLine = c => c.parked && (c.state === "knocking" || c.tip?.state === "sending");
+export const waitsForLine = c => c.parked && (c.state === "knocking" || c.tip?.state === "sending");
 
-export const unfinished = m => ["queued", "held", "sending"].includes(m.state);
+export const unfinished = m => ["queued", "held", "sending", "published"].includes(m.state);
+
+// lacksLine is true if something in the conversation is too large to go without a line.
+export const lacksLine = (c, messages) => !c.present && (c.offline.needLine > 0 || messages.some(m => m.needsLine && unfinished(m)));
+
+// advice says what holds up a conversation that needs no line.
+function advice(c, messages) {
+  if (!answered(c) || c.present) return "";
+  const { reconnectDue, posting, confirmDue } = c.offline;
+  if (reconnectDue) return t("This newsroom's answers can no longer be read, probably because one of you has restored a backup.");
+  if (posting) return t("Posting, with about {time} left. Leave deaddrop running for your usual hours.", { time: span(seconds(posting.left)) });
+  if (confirmDue) return t("Further answers wait until you post a message, or confirm what you have received.");
+  if (messages.some(m => m.canPost)) return t("A message is waiting here. Press Post under it to send it now.");
+  return lacksLine(c, messages) ? t("A file or a very long message is waiting. It moves only while the conversation has a line on both sides, and you are both online.") : "";
+}
+
+// claim warns a desk of a source that says it has written before.
+function claim(c, contacts) {
+  const earlier = c.state === "request" && contacts.find(({ id }) => id === c.continues);
+  return earlier ? t("This request claims to continue your conversation with {name}. Anyone with an old copy of either side's store could claim that, so check it as you would a new source.", { name: isolate(earlier.name) }) : "";
+}
 
 // notice says why messages are not moving, if they are not.
-export function notice(c, status, waiting) {
-  if (c.problem) return fromProgram(c.problem);
-  if (c.state === "request" || c.state === "expired") return "";
+export function notice(c, status, messages, contacts) {
+  const urgent = [c.problem && fromProgram(c.problem), advice(c, messages), claim(c, contacts)].filter(Boolean).join(" ");
+  if (urgent || c.state === "request" || c.state === "expired") return urgent;
+  if (answered(c) && !c.present && !waitsForLine(c)) return "";
+  const waiting = messages.some(unfinished);
   if (c.parked) return t("This conversation is parked: it has no line, so nothing comes or goes.");
   if (!waiting) return "";
   if (lastRound(status) || c.state !== "active" || c.present || status.state !== "connected") return lastRound(status);
