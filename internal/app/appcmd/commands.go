@@ -12,6 +12,8 @@ type commands struct {
 	Join      joinCommand      `cmd:"" group:"Messenger" help:"Take up an invitation."`
 	Knock     knockCommand     `cmd:"" group:"Messenger" help:"Ask a desk, by its card, to talk to you."`
 	Send      sendCommand      `cmd:"" group:"Messenger" help:"Send a message or a file."`
+	Post      postCommand      `cmd:"" group:"Messenger" help:"Send a queued message to a desk that is not online for you."`
+	Reconnect reconnectCommand `cmd:"" group:"Messenger" help:"Start again with a desk whose answers can no longer be read."`
 	Save      saveCommand      `cmd:"" group:"Messenger" help:"Write a message's file to the disk."`
 	Inbox     inboxCommand     `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
 	Search    searchCommand    `cmd:"" group:"Messenger" help:"Find messages."`
@@ -41,6 +43,7 @@ type commands struct {
 	Restrict   restrictCommand   `cmd:"" group:"Desk" help:"Let only some journalists read a conversation."`
 	Note       noteCommand       `cmd:"" group:"Desk" help:"Add, list or delete private notes on a source."`
 	Card       cardCommand       `cmd:"" group:"Desk" help:"Print the desk's card, for sources to knock with."`
+	Listing    listingCommand    `cmd:"" group:"Desk" help:"Print what the operators need to let answers wait for sources."`
 	Accept     acceptCommand     `cmd:"" group:"Desk" help:"Answer a source's knock."`
 	Decline    declineCommand    `cmd:"" group:"Desk" help:"Drop the knocks of one or more sources."`
 

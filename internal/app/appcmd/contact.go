@@ -171,14 +171,14 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		if err == nil && tip != "" {
 			checked.Tip = new(messenger.TipCost)
 			err = s.post("tipcost", web.Request{Text: tip}, checked.Tip)
-			text += "\n" + describeCost(*checked.Tip)
+			text += "\n" + describeCost("tip", *checked.Tip)
 		}
 		if err != nil || c.Check {
 			return cli.Answer{Value: checked, Text: text}, err
 		}
 
 		cli.Notice("%s", text)
-		if cli.IsTerminal(os.Stdin) && !c.JSON && !cli.Confirm(ctx, "Does the newsroom give the same fingerprint?") {
+		if c.canAsk() && !cli.Confirm(ctx, "Does the newsroom give the same fingerprint?") {
 			return cli.Answer{}, errors.New("no knock was sent")
 		}
 		made, err := s.add("knock", web.Request{Name: c.Name, Card: card, Text: tip})
@@ -246,11 +246,12 @@ func (c *disappearCommand) Run(ctx context.Context) error {
 
 type acceptCommand struct {
 	contactArgs
-	Name string `help:"What to call the source from now on."`
+	Name   string `help:"What to call the source from now on."`
+	Parked bool   `help:"Give it no line, even if one is free."`
 }
 
 func (*acceptCommand) Help() string {
-	return `The source takes one of the desk's lines, until you park or remove it. If none is free it starts parked, and nothing comes or goes until you free one and resume it.
+	return `The source takes one of the desk's lines, until you park or remove it. If none is free it starts parked. A listed desk still answers and hears a parked source, only more slowly; see deaddrop listing.
 
 Example:
 
@@ -259,7 +260,7 @@ Example:
 }
 
 func (c *acceptCommand) Run(ctx context.Context) error {
-	return c.do(ctx, "accept", web.Request{Name: c.Name})
+	return c.do(ctx, "accept", web.Request{Name: c.Name, Parked: c.Parked})
 }
 
 type declineCommand struct {
@@ -303,6 +304,8 @@ type parkCommand struct{ contactArgs }
 
 func (*parkCommand) Help() string {
 	return `The line goes on sending, so the network sees no change. But the contact sees that you have gone, and whoever gets the line sees when it came free. Never park someone because they fell silent just now: an attacker can make them.
+
+A source and a listed desk can still exchange texts while either has parked the other.
 
 Example:
 

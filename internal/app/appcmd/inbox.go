@@ -162,6 +162,7 @@ func (box inbox) String() string {
 		if slices.ContainsFunc(c.Messages, func(m messenger.Message) bool { return m.State == messenger.Held }) {
 			lines = append(lines, "  To send a held message, run: deaddrop confirm "+string(c.ID)+" NUMBER")
 		}
+		lines = append(lines, adviseOffline(c, box.Status.Table)...)
 		for _, m := range c.Messages {
 			lines = append(lines, describeMessage(m))
 		}
@@ -219,6 +220,8 @@ func describe(c messenger.Contact) string {
 		text += "; accept or decline"
 	case c.Parked:
 		text += ", parked"
+	case c.State == messenger.Active && !c.Present && answered(c):
+		text += ", not online now"
 	case c.State == messenger.Active && !c.Present:
 		text += ", not online now, so messages wait"
 	}

@@ -60,10 +60,21 @@ type privacyAnswer struct {
 	TipEpsilon        bound `json:"tip_epsilon"`
 	LongestTipKnocks  int64 `json:"longest_tip_knocks"` // with every retry
 	LongestTipEpsilon bound `json:"longest_tip_epsilon"`
+
+	PostKnocks     int64 `json:"post_knocks"` // of a post of 1,000 characters
+	PostEpsilon    bound `json:"post_epsilon"`
+	RenewalKnocks  int64 `json:"renewal_knocks"` // added to a post once a week
+	RenewalEpsilon bound `json:"renewal_epsilon"`
 }
 
 // typicalTip is the most knocks that 1,000 characters of English take, if every round commits.
 const typicalTip = 40
+
+// typicalPost is the usual number of knocks for as long a post. A renewal of the keys takes at most renewalPost.
+const (
+	typicalPost = 11
+	renewalPost = 26
+)
 
 // A bound is an ε. JSON has no infinity, so where none was found it is null.
 type bound float64
@@ -95,6 +106,10 @@ func (a *privacyAnswer) addKnocks(talk *privacy.Accountant, knocks *int64) error
 	a.TipEpsilon = bound(board.Epsilon(a.TipKnocks, a.Delta))
 	a.LongestTipKnocks = convo.MostTipKnocks
 	a.LongestTipEpsilon = bound(board.Epsilon(a.LongestTipKnocks, a.Delta))
+	a.PostKnocks = typicalPost
+	a.PostEpsilon = bound(board.Epsilon(a.PostKnocks, a.Delta))
+	a.RenewalKnocks = renewalPost
+	a.RenewalEpsilon = bound(board.Epsilon(a.RenewalKnocks, a.Delta))
 	return nil
 }
 
@@ -104,9 +119,14 @@ func (a privacyAnswer) knocking() string {
 	}
 	return fmt.Sprintf(`Knocks have their own, much smaller budget. At the same δ, ε is %s for %s of them alone,
 and %s for those and all that talk together. A tip of 1,000 characters takes up to %d knocks,
-and costs ε = %s. The longest tip, with every retry, takes %d and costs ε = %s.`,
+and costs ε = %s. The longest tip, with every retry, takes %d and costs ε = %s.
+
+Reading a desk's waiting answers costs nothing. Writing back without a line is a post: 1,000
+characters take about %d knocks, and cost ε = %s. Once a week a post also renews the keys,
+which takes %d more and costs ε = %s.`,
 		showEpsilon(float64(a.KnockEpsilon)), privacy.Commas(a.Knocks), showEpsilon(float64(a.BothEpsilon)),
-		a.TipKnocks, showEpsilon(float64(a.TipEpsilon)), a.LongestTipKnocks, showEpsilon(float64(a.LongestTipEpsilon)))
+		a.TipKnocks, showEpsilon(float64(a.TipEpsilon)), a.LongestTipKnocks, showEpsilon(float64(a.LongestTipEpsilon)),
+		a.PostKnocks, showEpsilon(float64(a.PostEpsilon)), a.RenewalKnocks, showEpsilon(float64(a.RenewalEpsilon)))
 }
 
 func (c *privacyCommand) Run() error {

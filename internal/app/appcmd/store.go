@@ -310,7 +310,7 @@ func (s *store) await(open messenger.ID, limit time.Duration, ready func(web.Sta
 
 // warnIfOffline tells the user when a change will have no effect yet.
 func (s *store) warnIfOffline(c messenger.Contact) {
-	if c.Parked {
+	if c.Parked && !answered(c) {
 		cli.Notice("%s is parked, with no line, so nothing comes or goes. Park or remove another contact, and resume this one.", c.Name)
 	}
 	if s.own != nil {
@@ -318,6 +318,9 @@ func (s *store) warnIfOffline(c messenger.Contact) {
 	}
 	s.warnOfExpiry()
 }
+
+// answered reports whether a conversation goes on without a line.
+func answered(c messenger.Contact) bool { return c.Offline != nil && c.Offline.Answered }
 
 // warnOfExpiry tells the user if the network's configuration has expired, or soon will.
 func (s *store) warnOfExpiry() {

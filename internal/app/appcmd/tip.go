@@ -44,9 +44,9 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 	return text, nil
 }
 
-func describeCost(cost messenger.TipCost) string {
-	text := fmt.Sprintf("The tip takes %d knocks and about %v online, or up to %d knocks if rounds fail.",
-		cost.Knocks, cost.Time.Round(time.Second), cost.MostKnocks)
+func describeCost(what string, cost messenger.TipCost) string {
+	text := fmt.Sprintf("The %s takes %d knocks and about %v online, or up to %d knocks if rounds fail.",
+		what, cost.Knocks, cost.Time.Round(time.Second), cost.MostKnocks)
 	if !cost.Hidden {
 		return text + " This network has too little cover traffic to hide that you sent it."
 	}
