@@ -54,6 +54,8 @@ func TestTheOperatorsScriptFollowsTheGuide(t *testing.T) {
 
 func TestOperatorsRefuseBadInput(t *testing.T) { runParties(t, "testdata/operators/refusals.txt") }
 
+func TestOperatorsListADesk(t *testing.T) { runParties(t, "testdata/operators/desks.txt") }
+
 // shapes lists the commands in a text, each with the names of its flags.
 func shapes(pattern, text string) (all []string) {
 	for _, m := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {

@@ -79,7 +79,10 @@ func TestTwoJournalistsShareADesk(t *testing.T) {
 	}
 
 	// A journalist can do nothing that shows on the network, and nothing to the store as a whole.
-	forbidden := "knock tipcost drafts/tip lines wipe lock unlock create restore backup passphrase journalists/add journalists/revoke " + conversation + "knock"
+	forbidden := "knock tipcost drafts/tip lines wipe lock unlock create restore backup passphrase journalists/add journalists/revoke reconnectcost"
+	for _, verb := range []string{"knock", "postcost", "post", "reconnect"} {
+		forbidden += " " + conversation + verb
+	}
 	for path := range strings.FieldsSeq(forbidden) {
 		ana.expect(403, "POST", path, Request{Name: "Ben", Lines: 1, Passphrase: passphrase})
 	}
