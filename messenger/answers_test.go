@@ -43,7 +43,7 @@ func withTable(t *testing.T, tip string, f func(*tableFixture)) {
 // listAndAccept gives the source a row, and no line.
 func (b *tableFixture) listAndAccept() {
 	check(b.desk.AcceptParked(b.toSource, ""))
-	tabletest.List(b.World, must(b.desk.Listing()).Key, table.RowStep)
+	tabletest.List(b.World, table.RowStep, must(b.desk.Listing()).Key)
 	b.rounds(5)
 }
 
@@ -93,7 +93,8 @@ func TestAnAnswerWaitsAndAPostIsHeard(t *testing.T) {
 	withTable(t, "a tip", func(b *tableFixture) {
 		check(b.desk.AcceptParked(b.toSource, ""))
 		must(b.desk.Send(b.toSource, "written before the listing"))
-		tabletest.List(b.World, must(b.desk.Listing()).Key, table.RowStep)
+		check(b.source.Close())
+		tabletest.List(b.World, table.RowStep, must(b.desk.Listing()).Key)
 		b.rounds(5)
 		b.comeBack()
 		b.wantTexts(b.source, b.toDesk, "written before the listing")

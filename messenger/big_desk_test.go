@@ -15,12 +15,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/clock"
 	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/records"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 var keepDesk = flag.String("keep-desk", "", "the folder in which BenchmarkBigDesk makes its store")
@@ -36,8 +39,10 @@ func makeBigDesk(dir string) {
 	defer m.Close()
 
 	set := records.Set(must(m.store.Snapshot(func(string) bool { return true })))
-	talk, text := m.lines[0].dummy.Now().Talk, prose()
-	for i := range MaxContacts {
+	text := prose()
+	for i, note := range randomNotes(MaxContacts) {
+		note[len(note)-1] &= 0x7f
+		talk := must(m.desk.Keys().Accept(note, nil))
 		id := ID(fmt.Sprintf("%012x", i))
 		s := contact.Snapshot{Name: fmt.Sprint("Source ", i), Added: time.Now(), Talk: talk, Accepted: true}
 		for k := range 4 + 10_000/(i+1) {
@@ -60,6 +65,8 @@ func BenchmarkBigDesk(b *testing.B) {
 	}
 	m := must(Open(dir, passphrase))
 	defer func() { m.Close() }()
+	issue := m.clock.Round()
+	board := convo.NewTipBoard(issue, make([]client.BoxContent, 1))
 
 	for _, c := range []struct {
 		name string
@@ -79,6 +86,14 @@ func BenchmarkBigDesk(b *testing.B) {
 			}
 		}},
 		{"Backup", func() { must(m.Backup(passphrase)) }},
+		{"Status", func() { m.Status() }},
+		{"Block", func() { issue++; must(m.desk.Build(issue, table.MaxBlockRows, func() {})) }},
+		{"SearchForPosts", func() {
+			for _, c := range m.all() {
+				c.Now().Talk.FindPieces(board)
+			}
+		}},
+		{"Tend", func() { m.desk.Tend(func() {}) }},
 		{"CleanUp", func() { m.cleanUp(time.Now()) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {

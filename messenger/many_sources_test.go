@@ -197,7 +197,7 @@ func TestADeskHoldsTwoThousandSources(t *testing.T) {
 		servers.Close()
 		w := &crowd{fixture: fixture{World: world, T: t}, rng: rand.New(rand.NewPCG(1, 2)), rows: rows, stored: map[string]bool{}}
 		w.useDesk(w.create(Options{Desk: "Desk", Lines: 2}))
-		tabletest.List(world, must(w.desk.Listing()).Key, rows)
+		tabletest.List(world, rows, must(w.desk.Listing()).Key)
 		check(w.desk.Adopt(world.Net.Text()))
 
 		card := must(w.desk.Card())

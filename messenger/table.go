@@ -181,8 +181,13 @@ func fingerprints(heads []table.Head) (list []string) {
 // readers lists the conversations that take turns, in a fixed order. One that has been reconnected drops
 // out once the new one has opened a row.
 func (m *Messenger) readers() []*contact.Contact {
+	list := slices.DeleteFunc(m.all(), func(c *contact.Contact) bool { return c.Now().Usable() != nil || c.Now().Fingerprint == "" })
+	listed := slices.DeleteFunc(slices.Clone(list), func(c *contact.Contact) bool { return !m.listed(c.Now().Fingerprint) })
+	if len(listed) > 0 { // otherwise all do, since the first read comes before any edition that the store has missed
+		list = listed
+	}
+
 	replaced := map[ID]bool{}
-	list := slices.DeleteFunc(m.all(), func(c *contact.Contact) bool { return c.Now().Usable() != nil || !m.listed(c.Now().Fingerprint) })
 	for _, c := range list {
 		if s := c.Now(); s.Talk.Row().Issue > 0 {
 			replaced[s.Continues] = true

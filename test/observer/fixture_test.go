@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/table/tabletest"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -156,7 +157,7 @@ func (b fixture) twin(dir string) *user {
 
 func (b fixture) open(dir string) *user {
 	u := &user{fixture: b, random: &scriptedRand{t: b.t}, halt: func() {}}
-	u.Messenger = nt.Must(messenger.OpenWithRand(dir, []byte(passphrase), u.random))
+	u.Messenger = nt.Must(messenger.OpenWithRand(dir, []byte(passphrase), tabletest.SameSchedule{Reader: u.random}))
 	b.t.Cleanup(u.close)
 	return u
 }

@@ -105,18 +105,21 @@ func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 		times := table.TimetableOf(n)
 		issue := nextBuild(times, d.Clock.Now())
 		wait := times.Build(issue).Sub(d.Clock.Now())
-		if !sleep.For(ctx, min(wait, n.Period)) { // no longer, because the clock or the edition may change
+		due := wait < 2*n.Period
+		if !due {
+			wait = n.Period // no longer, because the clock or the edition may change
+		}
+		if !sleep.For(ctx, wait) {
 			return
 		}
 
 		slots.Await(ctx)
 		d.AssignRows()
-		listed, ok := n.At(issue).Desk(d.Key())
-		if wait > n.Period {
+		if !due {
 			continue
 		}
 		var err error
-		if ok {
+		if listed, ok := n.At(issue).Desk(d.Key()); ok {
 			err = d.publish(ctx, slots, servers, issue, listed.Rows)
 		}
 		if ctx.Err() == nil {
