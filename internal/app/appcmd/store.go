@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
@@ -79,8 +80,8 @@ func (f *storeFlags) runOn(s *store, command func(*store) (cli.Answer, error)) e
 
 	// Nothing fails the command from here on. A script would discard the output, although some
 	// of its messages are marked.
-	for _, m := range s.marks {
-		if err := s.post("contacts/"+string(m.contact.ID)+"/"+m.verb, web.Request{Number: m.upTo}, nil); err != nil {
+	for i, err := range s.saveMarks() {
+		if m := s.marks[i]; err != nil {
 			cli.Notice("The messages of %s could not be marked as %s, so they may be printed again, and will not disappear yet: %v.", m.contact.Name, m.verb, err)
 		}
 	}
@@ -174,6 +175,25 @@ func (s *store) markOncePrinted(c messenger.Contact, verb string, messages []mes
 	if len(messages) > 0 {
 		s.marks = append(s.marks, mark{c, verb, messages[len(messages)-1].Number})
 	}
+}
+
+// marksAtOnce is how many marks are saved at a time. Each is a write of its own, and those that overlap share their syncs.
+const marksAtOnce = 8
+
+// saveMarks returns the error of each mark.
+func (s *store) saveMarks() []error {
+	errs := make([]error, len(s.marks))
+	var saving sync.WaitGroup
+	for first := range marksAtOnce {
+		saving.Go(func() {
+			for i := first; i < len(s.marks); i += marksAtOnce {
+				m := s.marks[i]
+				errs[i] = s.post("contacts/"+string(m.contact.ID)+"/"+m.verb, web.Request{Number: m.upTo}, nil)
+			}
+		})
+	}
+	saving.Wait()
+	return errs
 }
 
 // lockUnread keeps another inbox --new from printing what this one has yet to mark, until the store is
