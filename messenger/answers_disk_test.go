@@ -179,10 +179,9 @@ func TestADeskWritesTheSameWhetherOrNotItsSourcesPost(t *testing.T) {
 			b.until("the posts end", func() bool { return !sources[0].all()[0].Now().Posting() && !sources[1].all()[0].Now().Posting() })
 			if i == 0 {
 				tabletest.List(b.World, table.RowStep, must(busy.Listing()).Key, must(quiet.Listing()).Key)
-				b.rounds(7 * issueRounds)
 			}
+			b.rounds(7 * issueRounds) // each source reads the next answer, which its next post delivers
 		}
-		b.rounds(others + 4)
 
 		b.wantSameWrites("the busy desk", got(), want())
 		for _, u := range sources {

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/clock"
 	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk"
 	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -259,6 +260,62 @@ func TestADeskHoldsTwoThousandSources(t *testing.T) {
 		answers, replies, tips := 4*count+count/10, 4*count-count/3, count-(count+7)/8
 		if want := answers + replies + tips; len(w.stored) != want {
 			t.Errorf("%d texts arrived, not %d", len(w.stored), want)
+		}
+	})
+}
+
+// acceptMany gives a desk that is not running some parked sources, and returns them in that order.
+func (u *user) acceptMany(count int) (ids []ID) {
+	for _, note := range randomNotes(count) {
+		k, _ := u.desk.AddKnock(client.OpenedKnock{Note: note, Paid: true}, u.round())
+		ids = append(ids, ID(k.ID))
+	}
+	check(u.desk.Prune())
+	u.desk.ShowRequests(func() {})
+	for _, id := range ids {
+		check(u.AcceptParked(id, ""))
+	}
+	return ids
+}
+
+func TestANewSourceTakesNobodysRow(t *testing.T) {
+	withEmptyTable(t, func(b fixture) {
+		u := b.create(Options{Desk: "Desk"})
+		tabletest.List(b.World, table.RowStep, must(u.Listing()).Key)
+		ids := u.acceptMany(table.Capacity(table.RowStep) + 1)
+		fits, extra := ids[len(ids)-2], ids[len(ids)-1]
+		must(u.Send(fits, "an answer"))
+		must(u.Send(extra, "an answer"))
+
+		u.reopen().start()
+		b.rounds(2 * issueRounds)
+		b.wantStates(u, fits, Published)
+		b.wantStates(u, extra, Queued)
+		if l := must(u.Listing()); u.sees(extra).Offline.Answered || !u.warned("more sources") || l.WantedRows <= l.Rows {
+			b.Errorf("the desk is not told that it is full: %+v", l)
+		}
+
+		check(u.Remove(ids[0]))
+		b.rounds(2 * issueRounds)
+		b.wantStates(u, extra, Published)
+	})
+}
+
+func TestADeskErasesEverySourcesKeysWithinAnHour(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		u := b.create(Options{Desk: "Desk"})
+		u.acceptMany(2 * desk.TendEvery)
+		b.rounds(10)
+		began := u.round()
+		for range 3 { // a restart does not begin the turns again
+			u.reopen().start()
+			b.rounds(desk.TendEvery/3 + 2)
+		}
+		for _, c := range u.all() {
+			if erased := c.Now().Talk.Erased(); erased+5 < began {
+				b.Fatalf("a source's keys are erased up to round %d, and the desk has run since %d", erased, began)
+			}
 		}
 	})
 }
