@@ -122,6 +122,7 @@ translates them.
 |---|---|
 | [messenger-split](messenger-split.md) | History, delivery, storage, the clock and the desk are separate packages, and a journalist's access is checked in one place. Stores have format 4 |
 | [file-transfers](file-transfers.md) | A verdict in the acknowledgement replaces offers and receipts, and a spare write in every eighth round hides the receiver's. Twenty pages take 100 minutes |
+| [answers-on-the-device](answers-on-the-device.md) | Posts are shown from the desk's padded log, and a read makes three fixed writes. A desk holds 2,000 sources, and builds a full block in 0.3 s |
 | [big-desk](big-desk.md) | With 5,000 conversations, a restore takes 2 s where it took 10, and `inbox` 3 s where it took 6.5. Syncs were the cost |
 | [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |
 | [messenger-trial](messenger-trial.md) | Restores, wrong clocks, text and kills on real processes: six faults fixed, one of which lost tips, and three left |

@@ -32,7 +32,6 @@ Profiling the slowest test showed that a desk derived its public key twice for e
 
 `TestEveryMessageArrivesOrItsSenderIsTold` has no such hot spot. `TestAChangeOfPassphraseSurvivesACrash` spends its time in the race detector's checks of page buffers, and reusing those gained nothing that we could measure.
 
-## What is left
+## What was left
 
-- `inbox --new` still writes one record for each conversation that it marks as read.
-- A running desk erases each parked contact's old keys every 20 rounds, with one write each. With 5,000 that is 5,000 writes in ten minutes, most of them together.
+`inbox --new` wrote one record after another, and a running desk rewrote all 5,000 parked contacts every ten minutes. [answers-on-the-device](answers-on-the-device.md#a-desk-at-its-limit) deals with both.
