@@ -13,6 +13,11 @@ import (
 // Writes, deletions and undoing itself fail at random. A snapshot then has no failed Put in it, and
 // once UndoAll has succeeded, neither has the next opening.
 func TestFailedWritesAreUndone(t *testing.T) {
+	testFailedWritesAreUndone(t, 0)
+	testFailedWritesAreUndone(t, 6*pieceSize) // the padding's pages pass from record to record
+}
+
+func testFailedWritesAreUndone(t *testing.T, padding int) {
 	base, start := started(t)
 	for seed := range uint64(effort.Pick(30, 400)) {
 		rng := rand.New(rand.NewPCG(seed, 2))
@@ -32,7 +37,7 @@ func TestFailedWritesAreUndone(t *testing.T) {
 				v.Delete(name)
 				delete(want, name)
 			default:
-				if v.Put(name, data) == nil {
+				if v.PutPadded(name, data, padding) == nil {
 					want[name] = data
 				}
 			}
