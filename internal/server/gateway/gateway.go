@@ -108,6 +108,7 @@ type Gateway struct {
 	// Responses.
 	timing       timing
 	owing        atomic.Int32 // rounds that have ended, and whose outcomes have not all been sent
+	hurrying     atomic.Int32 // goroutines that are sending urgent responses, by either transport
 	outboxes     sync.Pool    // of *outbox
 	nextSocket   atomic.Uint32
 	streamPace   *pace

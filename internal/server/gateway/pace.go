@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,7 +17,6 @@ type pace struct {
 	limiter *rate.Limiter
 	answers *rate.Limiter // limits how much of limiter's rate immediate answers can take
 	step    int           // how many responses wait for the limiter together
-	urgent  atomic.Int64  // how many goroutines are sending urgent responses
 }
 
 // paceInterval is the longest time whose packets may be sent together.
@@ -79,14 +77,14 @@ func (g *Gateway) sendMany(u urgency, rows []*row, send func(out *outbox, k int)
 
 func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outbox, k int)) {
 	if u == urgent {
-		p.urgent.Add(1)
-		defer p.urgent.Add(-1)
+		g.hurrying.Add(1)
+		defer g.hurrying.Add(-1)
 	}
 	out := g.outbox()
 	defer out.release()
 
 	for some := range slices.Chunk(all, p.step) {
-		for u == background && p.urgent.Load() > 0 && sleep.For(g.ctx, paceInterval) {
+		for u == background && g.hurrying.Load() > 0 && sleep.For(g.ctx, paceInterval) {
 		}
 		if p.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
