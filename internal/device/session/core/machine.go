@@ -13,6 +13,7 @@
 //	1/4, 1/2, 2/3, 5/6, 11/12 of the way to D upload again   the same, then the next each time
 //	  or 1/2, 3/4, D − P/20 and D − P/40     if entered     the same while it answers
 //	in the max(E/4, 4 S) before D + E/2      hedged claim   a gateway in another zone
+//	  or in the 2 S before D, if S is over E/8
 //	in the W after D + E                     claim          the same
 //	in the next 2 W, the next 4 W, ...       claim          the next each time
 //	  but P/15 apart until D + P/2, if the onion was accepted and E is at most P/10

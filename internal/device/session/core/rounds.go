@@ -218,9 +218,13 @@ func (m *Machine) repeatAt(o *owed) instant {
 }
 
 // hedgeAt is as late as it can be while the claim still arrives before the round ends, so that few
-// clients change their address in between.
+// clients change their address in between. But where everybody's claims would take over an eighth
+// of the round's time, they would delay it, so they go before the deadline; see journal/packets.md.
 func (m *Machine) hedgeAt(o *owed) instant {
 	deadline := m.deadline(o.round)
+	if m.expected != 0 && m.spreadTime() > m.expectedTime()/8 {
+		return deadline - m.draw(deadline, 2*m.spreadTime(), saltHedge)
+	}
 	window := max(m.expectedTime()/4, 4*m.spreadTime())
 	return deadline + m.knownTime()/2 - m.draw(deadline, window, saltHedge)
 }

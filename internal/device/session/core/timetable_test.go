@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -110,8 +111,10 @@ func TestLossCostsFewRoundsAndLittleTime(t *testing.T) {
 
 // This is moving.toml. One round is slower than the gateways expect.
 func TestChangingAddressesAddsLittleTime(t *testing.T) {
-	play := func(moving float64) time.Duration {
+	play := func(moving float64, expected, spread time.Duration) time.Duration {
 		w := newCrowd(network(period, 6, 3))
+		w.expected = cmp.Or(expected, w.expected)
+		w.spread = spread
 		w.delay = 40 * time.Millisecond
 		w.loss = 0.005
 		w.latency = func(round uint64) time.Duration { return w.expected + time.Duration(round-3)*200*time.Millisecond }
@@ -129,8 +132,32 @@ func TestChangingAddressesAddsLittleTime(t *testing.T) {
 		_, latency := w.worst(2, 4)
 		return latency
 	}
-	if added := play(0.01) - play(0); added > 700*time.Millisecond {
-		t.Errorf("moving added %v", added)
+	// The second case is a million clients on one machine, which hedge before the deadline.
+	for expected, spread := range map[time.Duration]time.Duration{0: 0, 3500 * time.Millisecond: 800 * time.Millisecond} {
+		if added := play(0.01, expected, spread) - play(0, expected, spread); added > 700*time.Millisecond {
+			t.Errorf("with a spread of %v, moving added %v", spread, added)
+		}
+	}
+}
+
+func TestTheClientsOfFullGatewaysSendNothingDuringTheMixing(t *testing.T) {
+	w := newCrowd(network(period, 6, 3))
+	w.spread = time.Second
+	w.latency = func(uint64) time.Duration { return w.expected * 3 / 4 }
+	w.add(200, core.Config{Gateway: -1}, true, 0)
+	w.fail(w.net.Deadline(2).Add(2*w.delay), silent, inFirstZone)
+	w.play(2, 2)
+
+	r := w.round(2)
+	if len(r.included) < len(w.members) || r.percentile(1000) > r.latency+2*w.delay {
+		t.Errorf("a client of the silent zone needed a timeout: %s", w.report(2, 2))
+	}
+	for _, m := range w.members {
+		for _, a := range m.did(core.Send, 0) {
+			if after := a.at.Sub(w.net.Deadline(2)); after > 0 && after < r.latency {
+				t.Fatalf("%v after the deadline, a client did %+v", after, a)
+			}
+		}
 	}
 }
 
