@@ -62,7 +62,11 @@ func (w *world) travel(ctx context.Context, from, to netconf.ID) error {
 func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 	w := p.w
 	var to netconf.ID
-	w.do(func() { to = w.hosts[req.Host] })
+	route := routeOf(req.URL.Path)
+	w.do(func() {
+		to = w.hosts[req.Host]
+		w.count(route, traffic{calls: 1, bytes: int(req.ContentLength)})
+	})
 	if err := w.await(req.Context(), func() bool { return p.paused == 0 }); err != nil || p.ctx.Err() != nil {
 		return nil, errReset
 	}
@@ -90,6 +94,7 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 		if r == nil || (to.Role == netconf.Replica && p.missesReplicas.Load()) {
 			return nil, errReset
 		}
+		w.do(func() { w.count(route, traffic{bytes: r.Len()}) })
 		return &http.Response{StatusCode: r.status, ContentLength: int64(r.Len()), Body: io.NopCloser(r)}, nil
 	case <-req.Context().Done():
 		return nil, req.Context().Err()

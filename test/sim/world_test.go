@@ -47,6 +47,7 @@ type world struct {
 	cuts    map[*cut]bool
 	ledgers [onion.Positions]records
 	trace   []string
+	traffic map[string]traffic // by route; nil unless a test is counting
 	// boardCalls counts the calls for leaves and past outcomes that gateways have made.
 	boardCalls  int
 	gateways    gatewayLimits
