@@ -114,8 +114,7 @@ func (s Schedule) Overdue(round uint64) time.Time { return s.Deadline(round).Add
 // WorkerBegins is when workers start to follow a round, in time to open its intake logs.
 func (s Schedule) WorkerBegins(round uint64) time.Time { return s.Opens(round).Add(-s.period / 4) }
 
-// WatchEnds is when replicas and backup workers stop pinging in advance. Positions 2 and 3 never learn that a
-// round has committed, and nearly every round has by then.
+// WatchEnds is when backup workers stop taking over unasked. Nearly every round has committed by then.
 func (s Schedule) WatchEnds(round uint64) time.Time {
 	return s.Deadline(round).Add(max(s.period/4, 5*time.Second))
 }

@@ -32,7 +32,8 @@ type Vitals [Awaited + 1]byte
 const (
 	LedgerTest = 0
 	TimerTest  = onion.Positions + 1
-	// Awaited is Passing if another worker has just pinged this one, and so depends on it. It is never Failing.
+	// Awaited is Passing while a call for one of this worker's pieces is open, which anybody on its link can see too.
+	// It is never Failing, and decides only for how long the workers are pinged.
 	Awaited = TimerTest + 1
 )
 

@@ -31,6 +31,10 @@ const (
 	choiceLead = 4500 * time.Millisecond
 	// mixingLead is how long they are monitored before they begin to wait for each other.
 	mixingLead = time.Second
+
+	// surveyPause lengthens the failure detector's interval to a second, which is within rpc.FindingLife.
+	surveyPause     = 800 * time.Millisecond
+	awaitedInterval = 100 * time.Millisecond
 )
 
 // A monitor is safe for concurrent use.
@@ -58,22 +62,35 @@ func newMonitor(cfg Config) *monitor {
 	return m
 }
 
-// monitorWorkers pings the round's workers between two times, and then for as long as other workers depend on them.
-func (r round) monitorWorkers(ctx context.Context, from, until time.Time) {
+// surveyWorkers pings the round's workers between two times: once a second while all is well, and otherwise at the full rate.
+func (r round) surveyWorkers(ctx context.Context, from, until time.Time) {
 	if r.clock.SleepUntil(ctx, from) != nil {
 		return
 	}
-
-	var watches sync.WaitGroup
-	defer watches.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for _, id := range r.Net.At(r.number).Serving(r.Self.Position, netconf.Worker) {
-		watches.Go(func() { r.Client.Watch(ctx, id) })
-	}
-
+	defer r.watchWorkers(ctx, r.Client.WatchUnlessVouched)()
 	r.clock.SleepUntil(ctx, until)
-	for r.monitor.anyIsAwaited() && sleep.For(ctx, time.Second) {
+}
+
+// monitorMixing pings the round's workers at the full rate, from just before the deadline until nobody waits for any of them.
+func (r round) monitorMixing(ctx context.Context) {
+	if r.clock.SleepUntil(ctx, r.Net.Deadline(r.number).Add(-mixingLead)) != nil {
+		return
+	}
+	defer r.watchWorkers(ctx, r.Client.Watch)()
+	for pause := mixingLead; sleep.For(ctx, pause) && r.monitor.anyIsAwaited(); {
+		pause = awaitedInterval
+	}
+}
+
+func (r round) watchWorkers(ctx context.Context, watch func(context.Context, netconf.ID)) (stop func()) {
+	var watches sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	for _, id := range r.Net.At(r.number).Serving(r.Self.Position, netconf.Worker) {
+		watches.Go(func() { watch(ctx, id) })
+	}
+	return func() {
+		cancel()
+		watches.Wait()
 	}
 }
 
@@ -89,10 +106,14 @@ func (m *monitor) anyIsAwaited() bool {
 }
 
 func (m *monitor) ping(id netconf.ID) rpc.Call {
-	call := api.Check.Call(api.None{}, m.news()).At(id)
+	news := m.news()
+	call := api.Check.Call(api.None{}, news).At(id)
 	call.Check = func(answer []byte) error {
 		if len(answer) != len(api.Vitals{}) {
 			return errors.New("the answer is not a worker's vitals")
+		}
+		if slices.Max(news) < api.CannotMix && !slices.Contains(answer, api.Failing) {
+			m.client.Vouch(id, surveyPause)
 		}
 
 		m.mu.Lock()

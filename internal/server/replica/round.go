@@ -71,9 +71,10 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	}
 
 	rollCall := r.Net.RollCall(r.number)
-	wg.Go(func() { r.monitorWorkers(ctx, rollCall.Add(-choiceLead), rollCall) })
+	wg.Go(func() { r.surveyWorkers(ctx, rollCall.Add(-choiceLead), rollCall) })
 	wg.Go(func() { decide(ctx, r, record.Roster, r.callRoll) })
-	wg.Go(func() { r.monitorWorkers(ctx, r.Net.Start(r.number).Add(-mixingLead), r.Net.WatchEnds(r.number)) })
+	wg.Go(func() { r.surveyWorkers(ctx, r.Net.Start(r.number).Add(-mixingLead), r.Net.Deadline(r.number)) })
+	wg.Go(func() { r.monitorMixing(ctx) })
 
 	if r.Self.Position > 1 {
 		_, err = decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) {
@@ -86,7 +87,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	wg.Go(func() { r.monitorWorkers(ctx, r.Net.Assign(r.number).Add(-choiceLead), r.Net.Opens(r.number)) })
+	wg.Go(func() { r.surveyWorkers(ctx, r.Net.Assign(r.number).Add(-choiceLead), r.Net.Opens(r.number)) })
 	wg.Go(func() { r.noteHeard(ctx) })
 
 	assignment, err := decide(ctx, r, record.Intake, func(ctx context.Context) (record.Assignment, error) {

@@ -47,6 +47,21 @@ func (c *Client) Adopt(id netconf.ID, f Finding) {
 	}
 }
 
+// Vouch puts off the next ping of a peer by d, unless the peer is watched by Watch or AwaitSuspicion.
+func (c *Client) Vouch(id netconf.ID, d time.Duration) {
+	c.detector.mu.Lock()
+	defer c.detector.mu.Unlock()
+	p := c.detector.peer(id)
+	p.adopted = Finding{}
+	p.adoptedUntil = time.Now().Add(d)
+}
+
+// WatchUnlessVouched is Watch without the pings of a peer that somebody vouches for.
+func (c *Client) WatchUnlessVouched(ctx context.Context, id netconf.ID) {
+	defer c.detector.watch(ctx, id, nil)()
+	<-ctx.Done()
+}
+
 // standing returns the adopted finding, or the zero Finding if that has lapsed. The caller holds the detector's lock.
 func (p *peerState) standing() Finding {
 	if time.Now().Before(p.adoptedUntil) {
@@ -55,8 +70,8 @@ func (p *peerState) standing() Finding {
 	return Finding{}
 }
 
-// sharedPingSpacing replaces pingSpacing at a node that pings for others, so that up to 100 peers are all found at once.
-const sharedPingSpacing = 2 * time.Millisecond
+// sharedPingSpacing replaces pingSpacing at a node that pings for others, so that up to 400 peers are all found at once.
+const sharedPingSpacing = 500 * time.Microsecond
 
 // PingWith is for a node that monitors a group of nodes for others. Its failure detector then sends
 // the given call in place of each ping of that group.

@@ -32,6 +32,7 @@ func (w *Worker) Admit(ctx context.Context, duty Duty, piece api.CellArgs) (*Rou
 	if err := w.Clock.SleepUntil(ctx, w.Net.Start(piece.Round)); err != nil {
 		return nil, mix.Shape{}, err
 	}
+	w.tests.noteAwaited(ctx)
 	shape, err := r.shape().Wait(ctx)
 	if err != nil {
 		return nil, shape, err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -62,7 +63,7 @@ func (r *Round) firstTwo(position, piece int) []netconf.ID {
 	return order[:min(len(order), 2)]
 }
 
-// standBy returns when the round has ended, or at WatchEnds.
+// standBy returns when the position has served all its pieces, or at WatchEnds.
 func (r *Round) standBy(shape mix.Shape) {
 	assignments := r.assignments(shape)
 	r.warmConnections(shape, assignments)
@@ -89,6 +90,11 @@ func (r *Round) standBy(shape mix.Shape) {
 			watches.Go(func() { r.Client.Watch(ctx, a.sources[0]) })
 		}
 	}
+
+	r.Clock.SleepUntil(ctx, r.Net.Deadline(r.Number))
+	for !r.tests.positionIsIdle() && sleep.For(ctx, idleAfter/4) {
+	}
+	cancel()
 	watches.Wait()
 }
 

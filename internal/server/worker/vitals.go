@@ -26,6 +26,8 @@ const (
 	testInterval = 750 * time.Millisecond
 	// testsWantedFor is how long the tests go on after a ping.
 	testsWantedFor = 2 * time.Second
+	// idleAfter is several of the replicas' intervals, and lets the last piece cross a long link.
+	idleAfter = 700 * time.Millisecond
 
 	// A link's test calls one worker. If that has not answered after linkPatience, the fault may be its own,
 	// so the test also calls morePeers others. The calls stay open for linkTimeout.
@@ -52,6 +54,7 @@ type selfTests struct {
 	mu      sync.Mutex
 	pinged  time.Time // by a worker
 	checked time.Time // by a replica
+	awaited int       // open calls for pieces
 	// ejected is whether the replicas' latest word was that this worker is not working.
 	ejected bool
 	links   map[int]*link // by position
@@ -87,6 +90,20 @@ func (t *selfTests) do(f func()) {
 	f()
 }
 
+// noteAwaited counts a call for a piece until its context ends.
+func (t *selfTests) noteAwaited(call context.Context) {
+	t.do(func() { t.awaited++ })
+	context.AfterFunc(call, func() { t.do(func() { t.awaited-- }) })
+}
+
+// positionIsIdle reports whether nobody waits for this worker, and the replicas have stopped their pings.
+// After a deadline, they do that once nobody waits for any worker.
+func (t *selfTests) positionIsIdle() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.awaited == 0 && time.Since(t.checked) > idleAfter
+}
+
 func result(passing, failing bool) byte {
 	switch {
 	case failing:
@@ -113,7 +130,7 @@ func (w *Worker) vitals() (v api.Vitals, ejected bool) {
 		v[position] = result(time.Since(l.answered) < testInterval+linkPatience, !l.asking.IsZero() && time.Since(l.asking) > limit)
 	}
 	v[api.TimerTest] = result(time.Since(t.timersTested) < punctualFor && time.Since(t.timerLate) > punctualFor, t.timersFail)
-	v[api.Awaited] = result(time.Since(t.pinged) < testsWantedFor, false)
+	v[api.Awaited] = result(t.awaited > 0, false)
 	return v, t.ejected
 }
 
