@@ -171,7 +171,7 @@ func (d Configuration) KeptFor() time.Duration { return cmp.Or(d.Retention, Defa
 // in a period, so they last for KeptFor after a round has stopped being recent. A stall is reported as aborted for as long.
 func (d Configuration) CommitsKept() int { return int(d.KeptFor()/d.Period) + RecentRounds + 3 }
 
-// GatewaySyncInterval is how often a gateway polls each replica, and checks whether it is cut off.
+// GatewaySyncInterval is how often a gateway polls the replicas, and checks whether it is cut off.
 func (s Schedule) GatewaySyncInterval() time.Duration { return max(s.period/60, 250*time.Millisecond) }
 
 // RequestInterval is how often a gateway lets a client repeat one request, after the first few.
