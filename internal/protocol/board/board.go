@@ -27,9 +27,17 @@ func Pages(e *netconf.Edition) int { return e.Positions[0].Shards }
 
 func parts(e *netconf.Edition) int { return e.Positions[onion.Positions-1].Shards }
 
+// Every gateway fetches every page that has parts, so a wide position puts them into only some of its pages:
+// minFilledPages, or one for each uploadsPerPage of its capacity. That bounds a page in a flood of knocks.
+const (
+	minFilledPages = 10
+	uploadsPerPage = 100_000
+)
+
 // Parts is the range of parts that make a page. It may be empty.
 func Parts(e *netconf.Edition, page int) (from, to int) {
-	return page * parts(e) / Pages(e), (page + 1) * parts(e) / Pages(e)
+	filled := min(Pages(e), max(minFilledPages, e.Capacity/uploadsPerPage))
+	return min(page, filled) * parts(e) / filled, min(page+1, filled) * parts(e) / filled
 }
 
 // maxBoxes is the size of the board if all that intake can take is knocks.

@@ -36,6 +36,10 @@ func (r *Relay) Summary(ctx context.Context, round uint64) (board.Summary, error
 // It calls awaitTurn before each leaf. It returns rpc.ErrGone if each of the page's holders
 // says that it does not have it.
 func (r *Relay) Page(ctx context.Context, end Ending, summary board.Summary, page int, awaitTurn func(context.Context) error) ([]byte, error) {
+	if from, to := board.Parts(r.net.At(end.Round), page); from == to && summary.Matches(page, nil) {
+		return nil, nil
+	}
+
 	storedBy := record.Holders(r.net, end.Round, end.storedBy[page])
 	if len(storedBy) == 0 {
 		return nil, rpc.ErrGone
