@@ -129,7 +129,8 @@ func runOnce(stop context.Context, cfg *config.Node, pool *arena.Pool, log *slog
 	background.Go(func() { follower.Run(ctx) })
 
 	client := rpc.Connect(cfg)
-	defer client.KeepConnected(func() []netconf.ID { return peersOf(cfg) })()
+	neighbours := &worker.Neighbours{Self: cfg.ID}
+	defer client.KeepConnected(func() []netconf.ID { return peersOf(cfg, neighbours) })()
 	return run(server{cfg, l, client, follower, recorder, log, pool}, stop)
 }
 

@@ -51,6 +51,8 @@ const (
 
 // selfTests is the state of a worker's tests of itself.
 type selfTests struct {
+	neighbours Neighbours
+
 	mu      sync.Mutex
 	pinged  time.Time // by a worker
 	checked time.Time // by a replica
@@ -76,9 +78,9 @@ func sources(position int) []int {
 	return [onion.Positions][]int{{1, 2, 3}, {1, 2, 3}, {2, 3}}[position-1]
 }
 
-func newSelfTests(position int) *selfTests {
-	t := &selfTests{links: map[int]*link{}}
-	for _, p := range sources(position) {
+func newSelfTests(self netconf.ID) *selfTests {
+	t := &selfTests{neighbours: Neighbours{Self: self}, links: map[int]*link{}}
+	for _, p := range sources(self.Position) {
 		t.links[p] = new(link)
 	}
 	return t
@@ -225,7 +227,7 @@ func (t *selfTests) rest() {
 }
 
 func (w *Worker) testLink(ctx context.Context, position int) {
-	peers := slices.DeleteFunc(w.Net.Current().Serving(position, netconf.Worker), func(id netconf.ID) bool { return id == w.Self })
+	peers := slices.DeleteFunc(w.tests.neighbours.in(w.Net.Current(), position), func(id netconf.ID) bool { return id == w.Self })
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 
 	t := w.tests

@@ -113,7 +113,7 @@ func New(cfg Config) *Worker {
 		Clock:       clock.New(cfg.Net, p),
 		Records:     replicaclient.New(cfg.Net, p, cfg.Client),
 		started:     time.Now(),
-		tests:       newSelfTests(p),
+		tests:       newSelfTests(cfg.Self),
 		bulletins:   replicaclient.NewBulletins(cfg.Net, p),
 		serveFiller: newFillerHandler(cfg.Net.Period),
 		rounds:      map[uint64]*Round{},
