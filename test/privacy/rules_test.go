@@ -134,7 +134,7 @@ func (v *view) checkBodies(t *testing.T) {
 		case x.endpoint == "accepted": // the logs' lengths
 			ok = json.Unmarshal(x.request.body, new([]int)) == nil && got == 0
 		case x.endpoint == "check": // a byte for each worker, and one for each of its vitals
-			ok = asked == len(v.net.All(x.server.Position, netconf.Worker)) && got == 6
+			ok = asked == len(v.net.All(x.server.Position, netconf.Worker)) && got == 7
 		case x.endpoint == "reached": // a byte for each worker
 			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
 		case x.endpoint == "copy":

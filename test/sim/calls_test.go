@@ -45,7 +45,7 @@ func TestCallsOfACalmRound(t *testing.T) {
 			total += counted[route].calls
 		}
 		t.Logf("%-14s %8d calls", "all", total)
-		if least, most := 6*n*(n-1), 7*n*n+1270*n+3000; total < least || total > most {
+		if least, most := 6*n*(n-1), 7*n*n+1280*n+4000; total < least || total > most {
 			t.Errorf("a round made %d calls; want %d to %d", total, least, most)
 		}
 	})

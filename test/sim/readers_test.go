@@ -29,10 +29,10 @@ import (
 func TestHostileReadersCannotStarveADesk(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	const pages, readersEach = 60, 400
+	const pages, parts, readersEach = 60, 2, 400
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{pages, 2, 2}, gateways: gatewayLimits{connections: 1000}})
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{pages, 2, parts}, gateways: gatewayLimits{connections: 1000}})
 		gateways := len(w.net.All(1, netconf.Gateway))
 		w.knockInBulk(1, 10)
 		w.sleepUntil(period + period/3)
@@ -53,8 +53,8 @@ func TestHostileReadersCannotStarveADesk(t *testing.T) {
 		stopAttack()
 
 		w.do(func() {
-			if w.boardCalls != gateways*pages {
-				t.Errorf("the gateways called workers %d times; want %d, once for each page", w.boardCalls, gateways*pages)
+			if w.boardCalls != gateways*parts {
+				t.Errorf("the gateways called workers %d times; want %d, once for each page that has a part", w.boardCalls, gateways*parts)
 			}
 		})
 		w.finish(t, cancel)

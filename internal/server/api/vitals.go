@@ -26,7 +26,7 @@ const LinkTestSize = 10 << 10
 
 // Vitals holds the latest result of each of a worker's tests of itself. Test p, for p from 1
 // to 3, is of its link to the workers of position p.
-type Vitals [Awaited + 1]byte
+type Vitals [Pinged + 1]byte
 
 // The other places in Vitals.
 const (
@@ -35,6 +35,8 @@ const (
 	// Awaited is Passing while a call for one of this worker's pieces is open, which anybody on its link can see too.
 	// It is never Failing, and decides only for how long the workers are pinged.
 	Awaited = TimerTest + 1
+	// Pinged is Passing if another worker has just pinged this one, and so depends on it. It is never Failing.
+	Pinged = Awaited + 1
 )
 
 // The results in Vitals.
@@ -42,6 +44,7 @@ const (
 	Undecided byte = iota
 	Passing
 	Failing
+	Overdue // the test has yet to fail, but an answer is late
 )
 
 // A Bulletin is what a replica has found out about its position's workers. It has one byte for each index

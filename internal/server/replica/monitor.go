@@ -29,12 +29,15 @@ const (
 
 	// choiceLead is how long the workers are monitored before some are chosen. A test takes that long to fail.
 	choiceLead = 4500 * time.Millisecond
-	// mixingLead is how long they are monitored before they begin to wait for each other.
+	// startLead lets a bulletin with news reach them before they begin to wait for each other.
+	startLead = 1500 * time.Millisecond
+	// mixingLead is the time in which a worker that has just fallen silent is found.
 	mixingLead = time.Second
 
 	// surveyPause lengthens the failure detector's interval to a second, which is within rpc.FindingLife.
-	surveyPause     = 800 * time.Millisecond
-	awaitedInterval = 100 * time.Millisecond
+	surveyPause = 800 * time.Millisecond
+	// lookInterval is how often a replica looks whether it can stop pinging.
+	lookInterval = 100 * time.Millisecond
 )
 
 // A monitor is safe for concurrent use.
@@ -62,13 +65,16 @@ func newMonitor(cfg Config) *monitor {
 	return m
 }
 
-// surveyWorkers pings the round's workers between two times: once a second while all is well, and otherwise at the full rate.
+// surveyWorkers pings the round's workers between two times, and then for as long as other workers ping them.
+// It does so once a second while all is well, and otherwise at the full rate.
 func (r round) surveyWorkers(ctx context.Context, from, until time.Time) {
 	if r.clock.SleepUntil(ctx, from) != nil {
 		return
 	}
 	defer r.watchWorkers(ctx, r.Client.WatchUnlessVouched)()
 	r.clock.SleepUntil(ctx, until)
+	for r.monitor.anyIs(api.Pinged) && sleep.For(ctx, lookInterval) {
+	}
 }
 
 // monitorMixing pings the round's workers at the full rate, from just before the deadline until nobody waits for any of them.
@@ -77,8 +83,8 @@ func (r round) monitorMixing(ctx context.Context) {
 		return
 	}
 	defer r.watchWorkers(ctx, r.Client.Watch)()
-	for pause := mixingLead; sleep.For(ctx, pause) && r.monitor.anyIsAwaited(); {
-		pause = awaitedInterval
+	for pause := mixingLead; sleep.For(ctx, pause) && r.monitor.anyIs(api.Awaited); {
+		pause = lookInterval
 	}
 }
 
@@ -94,11 +100,11 @@ func (r round) watchWorkers(ctx context.Context, watch func(context.Context, net
 	}
 }
 
-func (m *monitor) anyIsAwaited() bool {
+func (m *monitor) anyIs(vital int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, w := range m.workers {
-		if w.vitals[api.Awaited] == api.Passing && time.Since(w.received) < vitalsLife {
+		if w.vitals[vital] == api.Passing && time.Since(w.received) < vitalsLife {
 			return true
 		}
 	}
@@ -112,7 +118,7 @@ func (m *monitor) ping(id netconf.ID) rpc.Call {
 		if len(answer) != len(api.Vitals{}) {
 			return errors.New("the answer is not a worker's vitals")
 		}
-		if slices.Max(news) < api.CannotMix && !slices.Contains(answer, api.Failing) {
+		if slices.Max(news) < api.CannotMix && slices.Max(answer) <= api.Passing {
 			m.client.Vouch(id, surveyPause)
 		}
 

@@ -73,7 +73,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	rollCall := r.Net.RollCall(r.number)
 	wg.Go(func() { r.surveyWorkers(ctx, rollCall.Add(-choiceLead), rollCall) })
 	wg.Go(func() { decide(ctx, r, record.Roster, r.callRoll) })
-	wg.Go(func() { r.surveyWorkers(ctx, r.Net.Start(r.number).Add(-mixingLead), r.Net.Deadline(r.number)) })
+	wg.Go(func() { r.surveyWorkers(ctx, r.Net.Start(r.number).Add(-startLead), r.Net.Deadline(r.number)) })
 	wg.Go(func() { r.monitorMixing(ctx) })
 
 	if r.Self.Position > 1 {

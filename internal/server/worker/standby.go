@@ -92,7 +92,7 @@ func (r *Round) standBy(shape mix.Shape) {
 	}
 
 	r.Clock.SleepUntil(ctx, r.Net.Deadline(r.Number))
-	for !r.tests.positionIsIdle() && sleep.For(ctx, idleAfter/4) {
+	for !r.tests.positionIsIdle() && sleep.For(ctx, idleAfter/6) {
 	}
 	cancel()
 	watches.Wait()

@@ -26,8 +26,8 @@ const (
 	testInterval = 750 * time.Millisecond
 	// testsWantedFor is how long the tests go on after a ping.
 	testsWantedFor = 2 * time.Second
-	// idleAfter is several of the replicas' intervals, and lets the last piece cross a long link.
-	idleAfter = 700 * time.Millisecond
+	// idleAfter is three of the failure detector's intervals, and lets the last piece cross a long link.
+	idleAfter = 600 * time.Millisecond
 
 	// A link's test calls one worker. If that has not answered after linkPatience, the fault may be its own,
 	// so the test also calls morePeers others. The calls stay open for linkTimeout.
@@ -98,7 +98,7 @@ func (t *selfTests) noteAwaited(call context.Context) {
 	context.AfterFunc(call, func() { t.do(func() { t.awaited-- }) })
 }
 
-// positionIsIdle reports whether nobody waits for this worker, and the replicas have stopped their pings.
+// positionIsIdle reports whether nobody waits for this worker, and the replicas have slowed or stopped their pings.
 // After a deadline, they do that once nobody waits for any worker.
 func (t *selfTests) positionIsIdle() bool {
 	t.mu.Lock()
@@ -130,9 +130,13 @@ func (w *Worker) vitals() (v api.Vitals, ejected bool) {
 			limit = ownLinkLimit
 		}
 		v[position] = result(time.Since(l.answered) < testInterval+linkPatience, !l.asking.IsZero() && time.Since(l.asking) > limit)
+		if v[position] == api.Undecided && !l.asking.IsZero() && time.Since(l.asking) > linkPatience {
+			v[position] = api.Overdue
+		}
 	}
 	v[api.TimerTest] = result(time.Since(t.timersTested) < punctualFor && time.Since(t.timerLate) > punctualFor, t.timersFail)
 	v[api.Awaited] = result(t.awaited > 0, false)
+	v[api.Pinged] = result(time.Since(t.pinged) < idleAfter, false)
 	return v, t.ejected
 }
 
