@@ -48,6 +48,7 @@ type connection struct {
 
 // open makes a new connection.
 func (p *pool) open(ctx context.Context, to netconf.ID, onSilence func(context.Context, *connection)) (*connection, error) {
+	began := time.Now()
 	raw, err := connectPromptly(ctx, p.dialer, to)
 	if err != nil {
 		return nil, err
@@ -59,6 +60,8 @@ func (p *pool) open(ctx context.Context, to netconf.ID, onSilence func(context.C
 	if err != nil {
 		return nil, err
 	}
+
+	p.lastDial.Store(int64(time.Since(began)))
 
 	c := &connection{Conn: secure, onSilence: onSilence}
 	c.allowance.Store(framingAllowance)

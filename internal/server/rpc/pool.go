@@ -34,7 +34,8 @@ type dialer interface {
 type pool struct {
 	dialer   dialer
 	schedule netconf.Schedule
-	keeping  atomic.Bool // idle connections stay open
+	keeping  atomic.Bool  // idle connections stay open
+	lastDial atomic.Int64 // how long the last successful dial took, as a time.Duration
 
 	mu    sync.Mutex
 	links map[route]*link
@@ -95,8 +96,9 @@ func (p *pool) openMissing(ctx context.Context, peers []netconf.ID) {
 				continue
 			}
 			opening.Go(func() error {
-				// A silent peer must not hold up the others. Its dial goes on without us.
-				waiting, cancel := context.WithTimeout(ctx, keepInterval)
+				// A silent peer must not hold up the others. Its dial goes on without us. But if all dials
+				// are slow, to begin more would only make them time out.
+				waiting, cancel := context.WithTimeout(ctx, keepInterval+2*time.Duration(p.lastDial.Load()))
 				defer cancel()
 				if conn, _, err := l.await(waiting); err == nil {
 					conn.ping(waiting) // the peer finishes its half of the handshake after we do
