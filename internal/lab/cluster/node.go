@@ -59,12 +59,18 @@ func (n *Node) Route(to netconf.ID, address string) {
 	n.File.Routes[to.String()] = address
 }
 
+// crowdedHost is the size of a position from which no node can use more than two of one host's cores.
+const crowdedHost = 64
+
 func (n *Node) launch(args ...string) (*proc.Process, error) {
 	if err := n.Save(); err != nil {
 		return nil, err
 	}
 	cmd := exec.Command(cmp.Or(n.Binary, n.cluster.cfg.Binary), args...)
-	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
+	if n.cluster.cfg.Machines >= crowdedHost {
+		cmd.Env = []string{"GOMAXPROCS=2"} // a later setting wins
+	}
+	cmd.Env = append(append(cmd.Env, os.Environ()...), n.cluster.cfg.Env...)
 	var cores []int
 	if each := n.cluster.cfg.Cores; each > 0 {
 		cores = proc.Cores()[(n.ID.Position-1)*each:][:each]
