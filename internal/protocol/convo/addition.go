@@ -36,6 +36,7 @@ func (c *Conversation) knocks(round uint64) bool {
 }
 
 func (s *saved) stopKnocking() {
+	s.CutShort = true
 	s.Tries = 0
 	s.Meeting.Tip.finish()
 }

@@ -29,7 +29,7 @@ const (
 	namedDelivered = 16
 
 	settingSize   = 4 + 8
-	entryRoom     = rowBodySize - (8 + settingSize + 2 + 2 + offerSize) - (1 + 2*namedStored*idSize) - (1 + namedDelivered*idSize) - 1
+	entryRoom     = rowBodySize - (8 + 8 + settingSize + 2 + 2 + 4*maxGenerations + offerSize) - (1 + 2*namedStored*idSize) - 2*(1+namedDelivered*idSize) - 1
 	entryOverhead = idSize + 8 + 2 + 8 + sealOverhead
 
 	// MaxRowBody is the size of the longest message that fits in a row, once it is packed.
@@ -62,16 +62,19 @@ type rowBody struct {
 	rowStart
 	stored    idList // the latest of the source's records
 	delivered idList // the latest of the desk's own
+	doubted   idList // the latest of its own that the source has reported as lost
 	entries   []sealedEntry
 }
 
 // A rowStart is the part of a body that has a fixed size.
 type rowStart struct {
-	Searched uint64 // the body accounts for every post up to this round
-	Setting  setting
-	Unfit    uint16 // texts that wait for room in the row
-	NeedLine uint16 // items that wait for a line
-	Offer    [offerSize]byte
+	Searched  uint64 // the body accounts for every post up to this round
+	Forgotten uint64 // see inbox.forgotten
+	Setting   setting
+	Unfit     uint16                 // texts that wait for room in the row
+	NeedLine  uint16                 // items that wait for a line
+	Held      [maxGenerations]uint32 // the tags of the desk's generations, and zeros
+	Offer     [offerSize]byte
 }
 
 // A sealedEntry holds the first round in which a record can have been sent, and the record's body.
@@ -85,6 +88,7 @@ func (r *rowBody) encode() []byte {
 	b := cryptobyte.NewFixedBuilder(must(binary.Append(make([]byte, 0, rowBodySize), binary.BigEndian, &r.rowStart)))
 	r.stored.encode(b)
 	r.delivered.encode(b)
+	r.doubted.encode(b)
 	b.AddUint8(uint8(len(r.entries)))
 	for _, e := range r.entries {
 		b.AddBytes(e.id)
@@ -99,7 +103,8 @@ func decodeRowBody(data []byte) (r rowBody, ok bool) {
 	size, err := binary.Decode(data, binary.BigEndian, &r.rowStart)
 	s := cryptobyte.String(data[size:])
 	var count uint8
-	if err != nil || !r.stored.decode(&s, 2*namedStored) || !r.delivered.decode(&s, namedDelivered) || !s.ReadUint8(&count) || count > maxEntries {
+	ok = r.stored.decode(&s, 2*namedStored) && r.delivered.decode(&s, namedDelivered) && r.doubted.decode(&s, namedDelivered)
+	if err != nil || !ok || !s.ReadUint8(&count) || count > maxEntries {
 		return r, false
 	}
 

@@ -89,7 +89,8 @@ type saved struct {
 	Tries   int    `json:",omitzero"` // knocks still allowed
 	Knocks  int    `json:",omitzero"` // knocks made
 
-	TipNeeded int `json:",omitzero"` // how many pieces give our tip, if we sent one
+	TipNeeded int  `json:",omitzero"` // how many pieces give our tip, if we sent one
+	CutShort  bool `json:",omitzero"` // a tip or a post was stopped, and results of its boxes may be outstanding
 
 	Meeting *meeting `json:",omitzero"` // nil once met or expired
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
@@ -131,7 +132,8 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 
 	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
 	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || (!s.Met && s.Meeting.valid()))
-	consistent = consistent && s.Row.valid() && s.Post.valid() && s.In.OffLine.valid() && (s.Keys != nil || s.Generations == nil)
+	consistent = consistent && s.Row.valid() && s.Post.valid() && s.In.OffLine.valid()
+	consistent = consistent && (s.Keys != nil || s.Generations == nil) && len(s.Generations) <= maxGenerations
 	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() || len(s.In.File.Head) > maxFileHead {
 		return errors.New("the conversation's state is damaged")
 	}
@@ -255,6 +257,9 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 			f.piece, f.follows = s.Turn.frame()
 			step.turnPiece = f.Control != typeNone
 			step.turnLabel = f.follows
+			if !step.turnPiece && s.lineIsStale() {
+				f.Data = []byte{wantsTurn}
+			}
 		}
 	case s.Meeting != nil && s.Meeting.open(round) && (s.Host || guestVisitsRendezvous(round)):
 		keys = &s.Meeting.Keys

@@ -148,7 +148,7 @@ func (s *saved) eraseSendingKeys(round uint64) {
 	}
 
 	if p := s.Post; p != nil && round >= p.Until {
-		s.Post = nil
+		s.stopPost()
 	} else if p != nil {
 		p.Up.erase(round)
 	}

@@ -20,7 +20,7 @@ var errTipHeld = errors.New("no knock leaves while the tip is held; confirm the 
 
 // HoldAll sends no more of any queued item, a tip included, until Release. It ends any post or addition. It changes c.
 func (c *Conversation) HoldAll() {
-	c.s.Post = nil
+	c.s.stopPost()
 	c.s.stopAddition()
 
 	o := &c.s.Out

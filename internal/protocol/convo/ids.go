@@ -55,16 +55,21 @@ func (l *idList) decode(s *cryptobyte.String, most int) bool {
 // holds reports whether we remember storing a record, by either way.
 func (in *inbox) holds(id []byte) bool { return in.Seen.has(id) || in.OffLine.has(id) }
 
+// forgotten is the last round in which a record can have come whose ID we do not remember, or 0.
+func (in *inbox) forgotten() uint64 { return max(in.Seen.Forgotten, in.OffLine.Forgotten) }
+
 // latestStored is what a row names.
 func (in *inbox) latestStored() idList {
 	return slices.Concat(in.Seen.list().last(namedStored), in.OffLine.list().last(namedStored))
 }
 
+func mayBeForgotten(earliest, forgotten uint64) bool { return forgotten > 0 && earliest <= forgotten }
+
 // admit takes the ID of a record that has come off the line, by a round, and was not sent before another. It
 // refuses a record that we could have stored and forgotten, which might be shown twice.
 func (in *inbox) admit(id []byte, notBefore, round uint64) (isNew, ok bool) {
 	isNew = !in.holds(id)
-	if forgotten := max(in.Seen.Forgotten, in.OffLine.Forgotten); isNew && forgotten > 0 && notBefore <= forgotten {
+	if isNew && mayBeForgotten(notBefore, in.forgotten()) {
 		return false, false
 	}
 
@@ -133,9 +138,14 @@ func (s *saved) deliverNamed(ids idList, round uint64, events *Events) {
 
 // deliveries are the latest records that the partner has stored. A partner that is restored may lose them.
 type deliveries struct {
-	IDs  idList
-	By   uint64 // a round by which it had stored them all
-	More bool   `json:",omitzero"` // there were earlier ones
+	IDs     idList
+	By      uint64 // a desk that has searched up to this round has stored them all
+	More    bool   `json:",omitzero"` // there were earlier ones
+	Doubted idList `json:",omitzero"` // the latest that it has lost
+}
+
+func (d *deliveries) valid() bool {
+	return d.IDs.valid(namedDelivered) && d.Doubted.valid(namedDelivered)
 }
 
 func (d *deliveries) add(id []byte, round uint64) {
@@ -144,17 +154,16 @@ func (d *deliveries) add(id []byte, round uint64) {
 	d.By = max(d.By, round)
 }
 
-// doubt reports and forgets those of the records that the partner has lost.
+// doubt reports records that the partner has lost, each once.
 func (d *deliveries) doubt(lost idList, events *Events) {
-	for id := range d.IDs.all() {
-		if lost.has(id) {
-			events.Restored |= RestoredThere
-			events.Missing = append(events.Missing, RecordID(binary.BigEndian.Uint32(id)))
-		}
+	allButOldest := d.IDs.last(max(d.IDs.count()-1, 0))
+	for id := range lost.without(d.Doubted.has).all() {
+		events.Restored |= RestoredThere
+		events.Missing = append(events.Missing, RecordID(binary.BigEndian.Uint32(id)))
+		events.MissingEarlier = events.MissingEarlier || (d.More && !allButOldest.has(id))
 	}
-	if d.More && len(d.IDs) > 0 && lost.has(d.IDs[:idSize]) {
-		events.MissingEarlier = true
-		d.More = false
+	for id := range lost.all() {
+		d.Doubted = d.Doubted.with(id).last(namedDelivered)
 	}
 	d.IDs = d.IDs.without(lost.has)
 }

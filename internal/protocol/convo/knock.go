@@ -185,8 +185,11 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 			pieces++
 		} else if tipping || s.Tries > 0 {
 			knock = true
+		} else if s.CutShort {
+			pieces++
 		}
 	}
+	s.CutShort = s.CutShort && (!known || step.knock)
 
 	if tipping && step.tip && onBoard(r) {
 		s.notePostedShard(step.piece, r.Round)

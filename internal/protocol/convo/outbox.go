@@ -42,7 +42,7 @@ type outgoing struct {
 
 	OffLine  bool   `json:",omitzero"` // it has been given to a row, a post or an addition
 	Added    bool   `json:",omitzero"` // it has been an addition
-	PostedBy uint64 `json:",omitzero"` // the round in which its last post or addition became whole
+	PostedBy uint64 `json:",omitzero"` // a round by which it was last whole on the boards
 	Entry    entry  `json:",omitzero"` // see row.go
 	Named    bool   `json:",omitzero"` // it was delivered off the line, and so is cancelled on it
 
@@ -171,6 +171,7 @@ type outbox struct {
 	Count uint64     // items so far
 
 	Delivered deliveries `json:",omitzero"`
+	Forgotten uint64     `json:",omitzero"` // the partner takes no record off the line that can have been sent by this round
 
 	Acked  position // what the partner has stored
 	Window []slot   `json:",omitzero"` // the pieces that follow Acked
@@ -193,7 +194,7 @@ func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
 func (o *outbox) valid() bool {
 	overcut := func(r outgoing) bool { return r.Cut < 0 || r.Cut > r.pieces() }
 	inWindow := len(o.Window) <= window && o.Acked.Count <= o.Next && o.Next <= o.end()
-	return !slices.ContainsFunc(o.Queue, overcut) && inWindow && o.Delivered.IDs.valid(namedDelivered)
+	return !slices.ContainsFunc(o.Queue, overcut) && inWindow && o.Delivered.valid()
 }
 
 func (o *outbox) add(body []byte, earliest uint64, random io.Reader) (uint64, error) {
@@ -305,7 +306,7 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	r := &o.Queue[i]
 	certain = !r.OffLine
 	if p := c.s.Post; p != nil && p.Item == number {
-		c.s.Post = nil
+		c.s.stopPost()
 	}
 	if !c.s.Met {
 		c.s.withdrawUnsent(number)
@@ -339,6 +340,7 @@ func (s *saved) withdrawUnsent(number uint64) {
 	case m.Tip.Item == number:
 		s.stopAddition()
 	case m.Tip.Item == 0 && number == TipItem:
+		s.CutShort = true
 		m.Tip.finish()
 	}
 	s.removeUnsent(number)
@@ -534,7 +536,7 @@ type Progress struct {
 	Rounds      int  // until it is acknowledged, if the partner stays and nothing is lost
 	Held        bool // see HoldAll
 
-	NeedsLine bool      // it is a file, or too long for a row or a post
+	NeedsLine bool      // it is a file, or too long or too old for a row or a post
 	Entered   uint64    // at a desk: it is in the row of every issue from this round on; 0 if it is in none
 	Post      PostState // at a source
 }

@@ -18,7 +18,7 @@ const maxUnconfirmed = namedStored - namedDelivered
 var (
 	ErrNoRow       = errors.New("nothing can be posted until the desk has published an answer or a receipt; try again later")
 	ErrPosting     = errors.New("something is still being posted to this desk; wait until that has finished")
-	ErrNeedsLine   = errors.New("this is too large to post; it is sent once the desk gives you a line and you are both online")
+	ErrNeedsLine   = errors.New("this is too large or too old to post; it is sent once the desk gives you a line and you are both online")
 	ErrUnconfirmed = errors.New("16 posted messages are waiting for the desk to confirm them; try again once it has")
 	ErrRenewFirst  = errors.New("this tip can be posted again only under stronger keys; renew the keys, and wait for the desk's next answer or receipt")
 	ErrCannotRenew = errors.New("the keys cannot be renewed now, because a renewal is under way or the desk has published nothing usable for a day")
@@ -96,7 +96,7 @@ func (c *Conversation) contents(p Post, round uint64) ([]postContent, error) {
 		return nil, ErrCannotRenew
 	}
 
-	first := postContent{stored: s.Row.Stored, unopened: s.Row.Unopened > 0}
+	first := postContent{stored: s.Row.Stored, unopened: s.Row.Unopened > 0, forgotten: s.In.forgotten()}
 	if p.Missing {
 		first.lacking = s.Row.Lacking
 	}
@@ -186,6 +186,12 @@ func (o *outbox) notePosted(item, round uint64) {
 	}
 }
 
+// stopPost ends a post before all of it is on the boards.
+func (s *saved) stopPost() {
+	s.CutShort = s.CutShort || s.Post != nil
+	s.Post = nil
+}
+
 // posts reports whether a round may be used for a post.
 func (s *saved) posts(round uint64) bool { return s.Post != nil && round <= s.Post.Until }
 
@@ -260,8 +266,10 @@ const (
 )
 
 func (c *Conversation) postState(r *outgoing) PostState {
+	tip, _ := c.Tip()
+	finishedTip := c.s.wasTip(r) && c.s.Row.Issue != 0 && !tip.Sending // until a row comes, Tip describes it
 	switch p, _ := c.Posting(); {
-	case !c.s.Host || !r.OffLine:
+	case !c.s.Host || !(r.OffLine || finishedTip):
 		return NotPosted
 	case p.Item == r.Number:
 		return BeingPosted

@@ -28,13 +28,13 @@ const (
 	postHeaderSize = postNumberSize + 2
 	postDataSize   = TipPieceSize - postHeaderSize
 
-	maxPostContent = 1 + (1 + maxEntries*idSize) + (1 + namedDelivered*idSize) + settingSize + (idSize + 8 + 2 + MaxPostBody)
+	maxPostContent = 1 + (1 + maxEntries*idSize) + 8 + (1 + namedDelivered*idSize) + settingSize + (idSize + 8 + 2 + MaxPostBody)
 
 	// MaxPostPieces is how many pieces the longest post has.
 	MaxPostPieces = (maxPostContent + postDataSize - 1) / postDataSize
 )
 
-// The flags in a content's first byte. All but the first say which parts follow.
+// The flags in a content's first byte. They say which parts follow.
 const (
 	postUnopened = 1 << iota
 	postLacking
@@ -45,8 +45,9 @@ const (
 
 // A postContent always has the first two fields, which are about the newest row that the source has opened.
 type postContent struct {
-	stored   idList // the entries that the source holds
-	unopened bool   // it could not open another
+	stored    idList // the entries that the source holds
+	unopened  bool   // it could not take another
+	forgotten uint64 // only in that case; see inbox.forgotten
 
 	lacking idList // the records that the desk calls delivered, and that the source does not hold
 	setting []byte
@@ -68,6 +69,9 @@ func (p *postContent) encode() []byte {
 
 	b := cryptobyte.NewBuilder([]byte{flags})
 	p.stored.encode(b)
+	if p.unopened {
+		b.AddUint64(p.forgotten)
+	}
 	if p.lacking != nil {
 		p.lacking.encode(b)
 	}
@@ -86,6 +90,9 @@ func decodePost(s cryptobyte.String) (p postContent, ok bool) {
 	var flags uint8
 	ok = s.ReadUint8(&flags) && p.stored.decode(&s, maxEntries)
 	p.unopened = flags&postUnopened != 0
+	if p.unopened {
+		ok = ok && s.ReadUint64(&p.forgotten)
+	}
 	if flags&postLacking != 0 {
 		ok = ok && p.lacking.decode(&s, namedDelivered)
 	}

@@ -22,7 +22,7 @@ type lastRow struct {
 	Unfit, NeedLine int    `json:",omitzero"`
 	Stored          idList `json:",omitzero"` // the entries that we hold
 	Unopened        int    `json:",omitzero"` // the other entries
-	Lacking         idList `json:",omitzero"` // what the desk calls delivered, and we do not hold
+	Lacking         idList `json:",omitzero"` // see lacking
 
 	// These are about the issues since then.
 	AbsentSince uint64 `json:",omitzero"` // the first of those that had no row for us
@@ -107,17 +107,19 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 	if body.Setting.replaces(s.Setting) {
 		s.Setting = body.Setting
 	}
-	if d := &s.Out.Delivered; d.By <= body.Searched { // so the row was made after all of those
+
+	d := &s.Out.Delivered
+	by := d.By
+	if by <= body.Searched { // so the row was made after all of those
 		d.doubt(d.IDs.without(body.stored.has), events)
 	}
 	s.deliverNamed(body.stored, issue, events)
+	d.By = max(by, min(d.By, body.Searched))
+	s.Out.Forgotten = body.Forgotten
 
 	row := lastRow{
 		Issue: issue, Searched: body.Searched, Setting: body.Setting, Offer: slices.Clone(body.Offer[:]),
-		Unfit: int(body.Unfit), NeedLine: int(body.NeedLine), Lacking: body.delivered.without(s.In.holds),
-	}
-	if row.Lacking.without(s.Row.Lacking.has) != nil {
-		events.Restored |= RestoredHere
+		Unfit: int(body.Unfit), NeedLine: int(body.NeedLine),
 	}
 	for _, e := range body.entries {
 		if s.takeEntry(e, issue, &g, events) {
@@ -126,6 +128,7 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 			row.Unopened++
 		}
 	}
+	row.Lacking = s.lacking(body, events)
 	s.Row = row
 
 	// The desk sends under no lower generation again, and takes no renewal from a board that it has searched.
@@ -136,6 +139,22 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 	g.Until = 0
 	g.Down.erase(issue)
 	s.Generations.add(g)
+
+	// A desk that is restored from before the last turn can still be read, but cannot read us.
+	afterTurn := body.Searched+renewEvery >= s.Turn.Due
+	if afterTurn && !slices.Contains(body.Held[:], s.Generations.sending().tag()) {
+		s.Row.Advice = AdviseReconnect
+	}
+}
+
+// lacking returns the delivered records that we do not hold, until the desk shows that it knows.
+func (s *saved) lacking(body *rowBody, events *Events) idList {
+	noticed := body.delivered.without(s.In.holds).without(s.Row.Lacking.has)
+	if noticed != nil {
+		events.Restored |= RestoredHere
+	}
+	settled := func(id []byte) bool { return s.In.holds(id) || (body.doubted.has(id) && !body.delivered.has(id)) }
+	return slices.Concat(s.Row.Lacking, noticed).without(settled).last(namedDelivered)
 }
 
 // takeEntry reports whether we now hold an entry's record.

@@ -20,18 +20,19 @@ type entry struct {
 	Generation uint32 // the tag of the one that gave the key
 }
 
-// tag tells a conversation's generations apart. It is never sent.
+// tag tells a conversation's generations apart.
 func (g *generation) tag() uint32 {
 	sum := child(g.Chain, 0)
 	return binary.BigEndian.Uint32(sum[:])
 }
 
-// needsLine reports whether a record is too large for a row or a post, whichever this side would use.
+// needsLine reports whether a record is too large or too old for a row or a post, whichever this side would use.
 func (s *saved) needsLine(r *outgoing) bool {
+	most := MaxRowBody
 	if s.Host {
-		return r.File || r.size() > MaxPostBody
+		most = MaxPostBody
 	}
-	return r.File || r.size() > MaxRowBody
+	return r.File || r.size() > most || mayBeForgotten(r.Earliest, s.Out.Forgotten)
 }
 
 // wanted lists the records that the user wants to be sent, in the order of writing.
@@ -99,11 +100,15 @@ func (c *Conversation) Cell(b Build, cell *table.Cell) {
 	}
 
 	body := rowBody{
-		rowStart:  rowStart{Searched: b.Searched, Setting: s.Setting, Offer: b.Offers.newest()},
+		rowStart:  rowStart{Searched: b.Searched, Forgotten: s.In.forgotten(), Setting: s.Setting, Offer: b.Offers.newest()},
 		stored:    s.In.latestStored(),
 		delivered: s.Out.Delivered.IDs,
+		doubted:   s.Out.Delivered.Doubted,
 	}
 	s.addEntries(&body)
+	for i := range s.Generations {
+		body.Held[i] = s.Generations[i].tag()
+	}
 
 	down := random() // if we have no key, nobody can open the body
 	if g := s.Generations.sending(); g != nil {

@@ -55,6 +55,7 @@ func (c *Conversation) HandlePost(pieces []PostPiece, round uint64, offers Offer
 	s.Out.Delivered.doubt(p.lacking, &events)
 	s.deliverNamed(p.stored, round, &events)
 	if p.unopened {
+		s.Out.Forgotten = p.forgotten
 		s.Out.dropEntries()
 	}
 	if p.id != nil {

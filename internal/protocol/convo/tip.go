@@ -118,8 +118,12 @@ func (s *saved) notePostedShard(index, round uint64) {
 		return
 	}
 	t.Posted |= 1 << index
-	if t.posted() == t.Pieces {
+	switch first := s.Out.pointerTo(TipItem); {
+	case t.posted() < t.Pieces:
+	case t.Item != 0:
 		s.Out.notePosted(t.Item, round)
+	case first != nil:
+		first.PostedBy = roundUp(round)
 	}
 }
 

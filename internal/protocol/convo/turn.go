@@ -31,6 +31,10 @@ const (
 	ciphertextSize = 1088 + 32
 	confirmSize    = 16
 	answerSize     = ciphertextSize + confirmSize
+
+	// wantsTurn is the data of an acknowledgement whose sender holds its text back until the next turn. The offerer
+	// may have entered the epoch months later, if the line was parked in between.
+	wantsTurn = 1
 )
 
 // A turn is the key exchange that will end the present epoch. Its slices are never changed, only
@@ -206,7 +210,8 @@ func (s *saved) actAsOfferer(f frame, round uint64) {
 	tag, _ := splitLabel(f.follows)
 	switch {
 	case t.Private == nil:
-		if round >= t.Due {
+		wanted := f.Control == typeNone && slices.Equal(f.Data, []byte{wantsTurn})
+		if round >= t.Due || wanted {
 			t.offer()
 		}
 	case f.Control == typeAnswer && tag == t.Tag:
