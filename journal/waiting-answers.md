@@ -1,6 +1,6 @@
 # Answers that wait for their reader
 
-This is a design on paper. Nothing of it is built. Its author has attacked it, and so has a second reader, whose [findings](#what-a-second-attack-found) are worked in. Nobody else has checked those corrections. D, the ratchet, turns, records and tips are defined in [messenger.md](../docs/messenger.md). `seal` is ChaCha20-Poly1305, with a nonce of zeros unless one is given.
+This is the design as it stood on paper. It has since been built: [answers.md](../docs/answers.md) specifies what runs, and [rows-and-posts](rows-and-posts.md) says where the conversation differs from this page. Its author attacked the paper, and so did a second reader, whose [findings](#what-a-second-attack-found) are worked in. D, the ratchet, turns, records and tips are defined in [messenger.md](../docs/messenger.md). `seal` is ChaCha20-Poly1305, with a nonce of zeros unless one is given.
 
 ## The problem
 
