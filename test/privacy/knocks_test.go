@@ -15,6 +15,7 @@ import (
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 // A real network's noise has 145 pairs for each knock. This noise is mostly knocks, so
@@ -98,12 +99,33 @@ func TestATipsBoxesLookLikeFakeKnocks(t *testing.T) {
 	source.Compose(1)
 	source.HandleResult(client.Result{Round: 1, Outcome: client.Posted, Talked: true})
 
+	compareBoxesWithFakeKnocks(t, func(uint64) *convo.Conversation { return source })
+}
+
+// Promise: nor from a box of a post. Every box of one post here holds the same piece, which is mostly zeros.
+func TestAPostsBoxesLookLikeFakeKnocks(t *testing.T) {
+	desk := nt.Must(convo.NewDesk(tipNetwork{}, "desk"))
+	source := nt.Must(convo.Knock(tipNetwork{}, desk.Card(1), 1))
+	var cell table.Cell
+	nt.Must(desk.Accept(source.Compose(1).Knock.Note, nil)).Cell(convo.Build{Issue: 1}, &cell)
+	source.HandleResult(client.Result{Round: 1, Outcome: client.Posted, Talked: true})
+	source.HandleCell(1, table.Salt{}, &cell)
+
+	compareBoxesWithFakeKnocks(t, func(round uint64) *convo.Conversation {
+		source.StartPost(convo.Post{}, round) // which does nothing until the last one has run out
+		return source
+	})
+}
+
+// compareBoxesWithFakeKnocks takes one box in each round after the first, and lets none reach a board.
+func compareBoxesWithFakeKnocks(t *testing.T, sourceIn func(round uint64) *convo.Conversation) {
 	var mu sync.Mutex
 	round := uint64(1)
 	compareWithFakeKnocks(t, func(core *onion.Core) {
 		mu.Lock()
 		defer mu.Unlock()
 		round++
+		source := sourceIn(round)
 		copy(core[onion.MailboxSize+onion.KeySize:], source.Compose(round).Knock.Content[:]) // as a line does
 		source.HandleResult(client.Result{Round: round, Outcome: client.Missed})
 	})

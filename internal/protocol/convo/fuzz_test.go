@@ -93,9 +93,21 @@ func FuzzState(f *testing.F) {
 		w.sides[0].say("queued")
 		f.Add(must(json.Marshal(w.sides[0].change().C)))
 	}
+	w := answeredTip(f)
+	w.say(w.desk, 10)
+	must(0, w.startPost(Post{Item: w.say(w.source, 10)}))
+	for _, p := range w.parties() {
+		f.Add(must(json.Marshal(p.c)))
+	}
+	b := w.nextBlock()
+
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := new(Conversation)
 		if json.Unmarshal(data, c) == nil {
+			c.Prepare(b.Issue)
+			c.Cell(b.Build, new(b.cell))
+			c.HandleCell(b.Issue, b.Salt, &b.cell)
+			c.Clone().StartPost(Post{Item: 2, Missing: true}, b.Issue)
 			tellPiece(c, textPiece("hi"))
 			at := c.s.Out.Acked
 			for _, s := range c.s.Out.Window {

@@ -1,0 +1,326 @@
+package convo
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
+)
+
+// A story is one random history. A tableWorld checks all along that no text is invented, shown twice, or called
+// delivered before the partner has stored it.
+type story struct {
+	*tableWorld
+	*rand.Rand
+	restores bool
+	backups  map[*party][]disk
+	outdated bool // a restore may have gone back past a change of keys
+	allowed  int  // boxes that the source's user has agreed to
+}
+
+func newStory(t *rapid.T, restores bool) *story {
+	seed := rand.NewChaCha8([32]byte(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "seed")))
+	s := &story{Rand: rand.New(seed), restores: restores, backups: map[*party][]disk{}}
+	switch _, card := sharedDesk(); s.IntN(5) {
+	case 0:
+		s.tableWorld = newTableWorld(t, must(Knock(net, card, firstRound)), nil, firstRound)
+	case 1:
+		s.tableWorld = oneOf(s, releasedPairs()...).upgraded(t)
+	case 2:
+		s.tableWorld = answeredTip(t)
+	default:
+		s.tableWorld = tipped(t)
+	}
+	s.random = seed
+	s.boxes = s.source.c.Knocks()
+	s.allowed = s.boxes + s.source.c.KnocksAllowed()
+	return s
+}
+
+func oneOf[T any](s *story, choices ...T) T { return choices[s.IntN(len(choices))] }
+
+func (s *story) chance(percent int) bool { return s.IntN(100) < percent }
+
+// tell plays scenes of random lengths, so that turns, tips and posts are cut off at every step.
+func (s *story) tell() {
+	trouble, parking := oneOf(s, 0, 3, 10, 30), oneOf(s, 0, 20, 50, 90)
+	for range oneOf(s, 3, 10, 30) {
+		s.fate = func() fate {
+			if s.chance(trouble) {
+				return oneOf(s, exchange.Aborted, exchange.NotIncluded, exchange.Missed, exchange.Expired, exchange.Garbled)
+			}
+			return faultFree
+		}
+		s.dropsBox = func() bool { return s.chance(trouble / 10) }
+		backlog := oneOf(s, 0, 0, 50, 98)
+		s.keepsPost = func() bool { return s.chance(backlog) }
+		s.blind = s.chance(trouble)
+		s.mute = s.chance(trouble)
+		s.round += oneOf[uint64](s, 0, 0, 0, 0, 0, 0, blur, day, day, 3*day, 30*day) * uint64(s.IntN(2))
+		for _, p := range s.parties() {
+			p.offline = s.chance(trouble)
+			p.late = s.chance(trouble)
+			p.parked = s.chance(parking)
+		}
+
+		busy := oneOf(s, 0, 5, 30)
+		for range s.IntN(2 * turnRounds) {
+			s.play()
+			for _, p := range s.parties() {
+				if p.c != nil && s.chance(busy) {
+					s.act(p)
+				}
+			}
+			if served := s.served(); len(served) > 0 && !s.source.offline && s.chance(5) {
+				s.read(oneOf(s, served[len(served)-1], served[len(served)-1], oneOf(s, served...)))
+			}
+			if s.chance(5) {
+				s.accept()
+			}
+			if s.chance(8) {
+				s.postSomething()
+			}
+		}
+	}
+}
+
+// act is one thing that a user does, or that befalls a machine.
+func (s *story) act(p *party) {
+	pending := p.c.Pending()
+	switch n := s.IntN(20); {
+	case n < 9 && len(pending) < 24:
+		s.say(p, oneOf(s, 1, 1, 1, 40, 70, 70, 150, 290, 600, 600, 2500))
+	case n < 11 && len(pending) > 0:
+		s.cancel(p, oneOf(s, pending...).Number)
+	case n == 11:
+		s.change(p, func(c *Conversation) { c.SetLifetime(time.Duration(s.IntN(3))*time.Hour, s.round) })
+	case n == 12:
+		p.disk = p.backup() // a crash
+	case n == 13:
+		s.checkClone(p)
+	case !s.restores:
+	case n < 16:
+		s.backups[p] = append(s.backups[p], p.backup())
+	case n == 16 && s.backups[p] != nil:
+		old := s.backups[p][len(s.backups[p])-1]
+		if s.chance(20) {
+			old = oneOf(s, s.backups[p]...)
+		}
+		same := sameKeys(old.c, p.c)
+		if same || s.chance(20) {
+			s.outdated = s.outdated || !same
+			s.restore(p, old, s.chance(50))
+		}
+	case n > 16:
+		s.releaseAll(p)
+	}
+}
+
+// sameKeys reports whether a backup has every generation that the present state has.
+func sameKeys(old, now *Conversation) bool {
+	lacks := func(g generation) bool {
+		return !slices.ContainsFunc(old.s.Generations, func(o generation) bool { return o.Chain == g.Chain })
+	}
+	return old.Epoch() == now.Epoch() && !slices.ContainsFunc(now.s.Generations, lacks)
+}
+
+// checkClone checks that a saved state stays as it is while its clones change.
+func (s *story) checkClone(p *party) {
+	old, stored := p.c, must(json.Marshal(p.c))
+	s.play()
+	if served := s.served(); len(served) > 0 {
+		s.read(served[len(served)-1])
+	}
+	if !bytes.Equal(stored, must(json.Marshal(old))) {
+		s.t.Fatalf("round %d: a clone has changed its original", s.round)
+	}
+}
+
+func (s *story) postSomething() {
+	c := s.source.c
+	p := Post{Renew: c.RenewalDue(s.round) || s.chance(25), Missing: s.chance(50)}
+	if pending := c.Pending(); len(pending) > 0 && s.chance(80) {
+		p.Item = oneOf(s, pending...).Number
+	}
+
+	if _, most, err := c.PostCost(p, s.round); err == nil {
+		must(0, s.startPost(p))
+		s.allowed += most
+	} else if _, most, err := c.AdditionCost(p.Item); err == nil && s.addToTip(p.Item) == nil {
+		s.allowed += most
+	}
+}
+
+// settle ends the faults, and reports whether the desk has a conversation.
+func (s *story) settle() bool {
+	s.calm()
+	s.source.parked = false
+	s.desk.parked = true
+	s.releaseAll(s.source)
+	s.play()
+	s.finishPost()
+	s.accept()
+	if s.desk.c != nil {
+		s.releaseAll(s.desk)
+	}
+	return s.desk.c != nil
+}
+
+// undelivered lists the items that a user is still waiting for.
+func (p *party) undelivered() []Progress {
+	return slices.DeleteFunc(p.c.Pending(), func(item Progress) bool { return slices.Contains(p.cancelled, p.said[item.Number]) })
+}
+
+// drainByTable does what the page offers, with no line, until it offers nothing more or advises reconnecting.
+func (s *story) drainByTable() {
+	s.desk.parked = true
+	s.source.parked = s.chance(50)
+	for range 150 {
+		heard := s.readNext().Heard
+		c := s.source.c
+		row, waiting := c.Row(), s.source.undelivered()
+		agreed := c.Lifetime() == s.desk.c.Lifetime() && c.s.Out.Delivered.By <= c.s.Row.Searched
+		if row.Advice == AdviseReconnect || (heard && agreed && row == RowStatus{Issue: row.Issue} && len(waiting) == 0) {
+			return
+		}
+
+		p := Post{Missing: true, Renew: c.RenewalDue(s.round)}
+		if len(waiting) > 0 && heard {
+			p.Item = waiting[0].Number
+			if waiting[0].Post == OnBoards {
+				s.t.Fatalf("a text is neither delivered nor offered again")
+			}
+		}
+		err := s.startPost(p)
+		if errors.Is(err, ErrUnconfirmed) {
+			lost := slices.DeleteFunc(waiting, func(item Progress) bool { return item.Post != PostLost })
+			p.Item = lost[len(lost)-1].Number
+			err = s.startPost(p)
+		}
+		if errors.Is(err, ErrRenewFirst) {
+			err = s.startPost(Post{Renew: true})
+		}
+		if errors.Is(err, ErrCannotRenew) { // one that was cut off is outstanding
+			s.round += postLife
+		}
+		s.finishPost()
+	}
+	s.t.Fatalf("rows and posts never settle: %+v, with %+v", s.source.c.Row(), s.source.undelivered())
+}
+
+// drainByLine gives both sides a line, until all that they have to send there is acknowledged.
+func (s *story) drainByLine() {
+	busy := func(p *party) bool {
+		o := &p.c.s.Out
+		return len(o.Queue) > 0 || len(o.Window) > 0 || o.Diverged || p.c.LastHeard() != s.round
+	}
+	limit := 5*turnRounds + 2*crowdLapse
+	for _, p := range s.parties() {
+		p.parked = false
+		for _, r := range p.c.s.Out.Queue {
+			limit += r.pieces()
+		}
+	}
+
+	for n := 0; busy(s.source) || busy(s.desk); n++ {
+		if n == limit && s.outdated {
+			return
+		} else if n == limit {
+			s.t.Fatalf("the line never settles: %+v and %+v are left", s.source.c.Pending(), s.desk.c.Pending())
+		}
+		s.play()
+	}
+}
+
+// checkNothingLost is for a story without restores.
+func (s *story) checkNothingLost() {
+	for _, p := range s.parties() {
+		partner := s.partnerOf(p)
+		for _, text := range p.said {
+			if !slices.Contains(p.delivered, text) && !slices.Contains(p.cancelled, text) {
+				s.t.Fatalf("%.20q was never delivered", text)
+			}
+			if slices.Contains(p.withdrawn, text) && partner.everShown[text] {
+				s.t.Fatalf("%.20q was certain not to arrive, and did", text)
+			}
+		}
+		if p.restored != 0 || p.missing != nil || p.c.Row().Advice != AdviseNothing {
+			s.t.Fatalf("without a restore, a user is told of %d, %.20q and %+v", p.restored, p.missing, p.c.Row())
+		}
+		if p.c.SafetyNumber() == "" || p.c.SafetyNumber() != partner.c.SafetyNumber() || p.c.Lifetime() != partner.c.Lifetime() {
+			s.t.Fatalf("the safety numbers or the settings differ")
+		}
+	}
+}
+
+// Whatever fails, and however the two ways are mixed, each way alone then delivers every text once. Nobody is
+// told of a restore, and the source sends only the boxes that its user has agreed to, and counts them all.
+func TestRowsPostsAndALineDeliverExactlyOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newStory(t, false)
+		s.tell()
+		if row := s.source.c.Row(); row.Unopened > 0 || row.Advice == AdviseReconnect {
+			t.Fatalf("without a restore, the row is %+v", row)
+		}
+		accepted := s.settle()
+		if counted := s.source.c.Knocks(); s.boxes > s.allowed || s.boxes > counted {
+			t.Fatalf("%d boxes were sent, %d allowed and %d counted", s.boxes, s.allowed, counted)
+		}
+		if !accepted {
+			return
+		}
+
+		ways := []func(){s.drainByTable, s.drainByLine, s.drainByTable, s.drainByLine}
+		for _, drain := range ways[s.IntN(2):][:3] {
+			s.say(s.source, 1)
+			s.say(s.desk, 1)
+			drain()
+			s.checkNothingLost()
+		}
+	})
+}
+
+// After any restores, a conversation either goes on by rows and posts, or else a backup was from before a change
+// of keys, and the source is advised to reconnect. If it goes on, each of the last 16 delivered texts that the partner
+// lacks is marked.
+func TestRowsAndPostsSurviveRestores(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newStory(t, true)
+		s.tell()
+		if !s.settle() {
+			return
+		}
+
+		last := map[*party]uint64{s.source: s.say(s.source, 1), s.desk: s.say(s.desk, 1)}
+		checkedFrom := map[*party]int{}
+		for _, p := range s.parties() {
+			checkedFrom[p] = max(len(p.delivered)-namedDelivered, 0)
+		}
+		s.drainByTable()
+		if s.source.c.Row().Advice == AdviseReconnect {
+			if !s.outdated {
+				t.Fatalf("the source must reconnect, although no backup was too old")
+			}
+			return
+		}
+
+		for _, p := range s.parties() {
+			if !slices.Contains(p.delivered, p.said[last[p]]) || len(p.undelivered()) > 0 {
+				t.Fatalf("a new text was not delivered, or these: %+v", p.undelivered())
+			}
+			for _, text := range p.delivered[checkedFrom[p]:] {
+				if !slices.Contains(s.partnerOf(p).shown, text) && !slices.Contains(p.missing, text) {
+					t.Fatalf("the partner has lost %.20q, and its sender is not told", text)
+				}
+			}
+		}
+		s.drainByLine()
+	})
+}
