@@ -35,6 +35,7 @@ A history has up to 30 scenes of up to 71 rounds. Each scene draws who is parked
 | about 1,500 | A restored source saw that it lacked an answer, but 16 more were delivered before its user reported that. The desk was never told | The source keeps the loss until a row shows that the desk knows |
 
 The last test first claimed that every loss is marked. That is false by design, since a row names only 16 deliveries, so it now checks those. `TestALossIsReportedHoweverLateAndHoweverLarge` covers the fault that it found.
+It also demanded that a lost tip be offered again at once. The source stores only the hour of its tip, on purpose, so the test now allows the rest of that hour.
 The histories have no files, and never run two copies of one store at once.
 
 ## Each rule's test fails without it

@@ -182,6 +182,7 @@ func (p *party) undelivered() []Progress {
 func (s *story) drainByTable() {
 	s.desk.parked = true
 	s.source.parked = s.chance(50)
+	tipEnded := roundUp(s.round) // the source stores only the hour, so a lost tip is offered that much later
 	for range 150 {
 		heard := s.readNext().Heard
 		c := s.source.c
@@ -194,7 +195,8 @@ func (s *story) drainByTable() {
 		p := Post{Missing: true, Renew: c.RenewalDue(s.round)}
 		if len(waiting) > 0 && heard {
 			p.Item = waiting[0].Number
-			if waiting[0].Post == OnBoards {
+			recentTip := c.s.tipQueued() && p.Item == TipItem && c.s.Row.Searched < tipEnded
+			if waiting[0].Post == OnBoards && !recentTip {
 				s.t.Fatalf("a text is neither delivered nor offered again")
 			}
 		}
