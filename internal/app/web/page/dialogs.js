@@ -169,14 +169,14 @@ for (const [name, { submit }] of Object.entries(dialogs)) {
 }
 
 // leaveDetails saves what was just typed in a conversation's options, and then opens the button's dialog.
-async function leaveDetails({ form, dataset }) {
+async function leaveDetails(form, open, values) {
   const idle = idleFromNow();
   try {
     await dialogs.details.submit(Object.fromEntries(new FormData(form)), subject);
   } catch (error) {
-    if (dataset.open !== "remove") return complain(form, error.message); // a full disk must not prevent a removal
+    if (open !== "remove") return complain(form, error.message); // a full disk must not prevent a removal
   }
-  if (idle() && model.state) await openDialog(dataset.open);
+  if (idle() && model.state) await openDialog(open, values);
 }
 
 async function copy(button) {
@@ -192,7 +192,7 @@ async function copy(button) {
 document.addEventListener("click", event => {
   const button = event.target.closest("button");
   const { open, ...values } = button?.dataset ?? {};
-  if (open && button.form?.matches("#details form")) leaveDetails(button);
+  if (open && button.form?.matches("#details form")) leaveDetails(button.form, open, values);
   else if (open) openDialog(open, values);
   if (button?.dataset.copy) copy(button);
 });
