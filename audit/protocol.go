@@ -81,7 +81,7 @@ type ticket struct {
 func (t *ticket) chain() int { return number(t.serial[2:]) }
 
 func draw(serial []byte, round int) int {
-	return int(sum([]byte("deaddrop/6 draw"), serial, u64(round/4))[0])
+	return min(int(sum([]byte("deaddrop/6 draw"), serial, u64(round/4))[0]), 254)
 }
 
 // span converts an Answer's E or S to periods.

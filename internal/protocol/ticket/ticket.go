@@ -52,12 +52,15 @@ type Serial uint64
 // BlockRounds is how many rounds in a row have the same draw.
 const BlockRounds = 4
 
+// HighestDraw leaves one share that lets everybody in, and still tells clients to spare the gateways.
+const HighestDraw = 254
+
 // Draw is the chain's number in the block of rounds that holds round. Under overload, a client
 // takes part in a block only if its draw is at most the share that the gateways announce.
 func (s Serial) Draw(round uint64) uint8 {
 	b := append(make([]byte, 0, 32), "deaddrop/6 draw"...)
 	b = be.AppendUint64(be.AppendUint64(b, uint64(s)), round/BlockRounds)
-	return sha256.Sum256(b)[0]
+	return min(sha256.Sum256(b)[0], HighestDraw)
 }
 
 // A Prefix is a block of IP addresses that counts as one source in a flood: an IPv4 /24

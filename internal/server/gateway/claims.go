@@ -199,7 +199,7 @@ func (in *inbox) sayPending(req *request) {
 	if req.conn == nil {
 		return
 	}
-	if g.load.starved() || (g.load.overloaded() && in.lag > g.Net.Period/2) {
+	if g.load.starved() || (g.load.overloaded() && in.lag > tolerableLag(g.Net.Period)) {
 		return // it would come too late to reassure, cost as much as the Outcome, and let the client ask again sooner
 	}
 	status := g.status()
@@ -213,11 +213,11 @@ func (in *inbox) sayPending(req *request) {
 func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
 	outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID)
 	unproved := outcome.Status == wire.NotIncluded && outcome.Proof == netconf.Signature{}
-	if ok && !(unproved && in.gateway.load.overloaded()) { // see deliver
+	if ok && !(unproved && in.gateway.load.provesDenials()) { // see deliver
 		in.out.outcome(&req.requester, &outcome)
 		return false
 	}
-	if in.gateway.load.starved() && queue.has(req.Round, req.ticket.Serial) {
+	if in.gateway.load.overloaded() && queue.has(req.Round, req.ticket.Serial) {
 		return true // a second Outcome would cost another client its first
 	}
 	claim := req.row(req.ID)

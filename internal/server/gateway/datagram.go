@@ -155,7 +155,7 @@ func (in *inbox) waited(age time.Duration) {
 	g := in.gateway
 	wasBehind := in.lag >= behindAfter
 	in.lag = age - max(in.paused-longReadPause, 0)
-	g.load.waited(in.lag, wasBehind, in.lag > 0 && g.isUploadTime(in.now.Add(-age)))
+	g.load.waited(in.lag, wasBehind)
 }
 
 // afterBatch pauses if the reader has caught up. One that is behind would keep its processor for 10 ms at a time,
@@ -181,7 +181,7 @@ func (in *inbox) afterBatch(more bool) {
 func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	in.begin()
 	starved := g.load.starved()
-	uploadsFirst := g.load.overloaded() && !starved
+	uploadsFirst := g.load.overloaded() && !starved && g.isUploadTime(in.now)
 	in.waited(datagrams[0].Age)
 
 	for k := range datagrams {

@@ -2,19 +2,21 @@ package gateway
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// A gateway can carry the share at which it uses a certain part of the processor time that it could have. It finds that
-// share by Newton's method, from the last round that had no queues. Uploads come in a third of the period,
-// so the usable part is under 1, and it is corrected by how long they wait.
+// A gateway learns what its clients cost from rounds without queues, and how many cores it has from rounds with them.
+// It can carry the share at which they take a fixed part of those cores.
 //
-// Strangers can make uploads wait, and can make clients seem costly, but they cannot take cores away. So the share has a
-// floor, which follows from the cores and the gateway's quota alone. If the cores are enough for the quota, the floor is Everybody.
+//   - It begins to ask for fewer clients only after it has fallen short: uploads were still queueing at a deadline.
+//   - While it goes on falling short, it asks for fewer still, so that it can tell those whom it has left out.
+//   - If a probe finds far more cores, the share grows with them at once.
+//
+// Strangers can make uploads wait, but they cannot take cores away. So the share has a floor, which follows from the
+// cores and the gateway's quota alone. If the cores are enough for the quota, the floor is Everybody.
 
 const (
 	// quotaCost is the processor time in each period that counts as enough for one place of a quota. A datagram client
@@ -24,31 +26,33 @@ const (
 	// gateway's own calls, and shedding them would not help.
 	smallQuota = 1000
 
-	// These are the usable part of the time: at first, at most and at least.
-	usualUsable = 0.8
-	mostUsable  = 0.9
-	leastUsable = 0.1
-	// usableRise is its growth in each round without a queue.
-	usableRise = 1.03
+	// usable is the part of a period that a gateway plans to work. It has little to do between the uploads and the commit.
+	usable = 0.8
+	// peakWeight lets it work a little more than that in the half in which clients upload.
+	peakWeight = 0.9
+	// baseCost is about what a gateway needs when all its clients are silent, as a part of what it needs when none is.
+	// An error in it changes only how soon the share settles.
+	baseCost = 0.12
 
+	// debtCut multiplies the share for as long as queues last, which leaves time for the claims of those who were left out.
+	debtCut = 0.85
+	// lastingCut multiplies it for good, in each round that falls short once queues have lasted for debtRounds.
+	// A new share takes two rounds to act, and one that is too low takes six to undo.
+	lastingCut = 0.9
+	debtRounds = 3
+
+	// creep is the growth of the cores that a gateway takes itself to have, in each round without queues.
+	creep = 1.01
+	// shrink multiplies the share in a round whose queues ended in time. It is also the most by which the number of clients
+	// is taken to fall in a round while some are silent, since those may only have been slow to come back.
+	shrink = 0.97
+	// farMore is how many times those cores a probe must find. A probe is short, and so it is rough.
+	farMore = 1.5
 	// hedgeCost is how much more clients cost when everybody is let in, since they then send hedged claims.
-	hedgeCost = 1.4
-	// backlogShare is the part of its estimate that a gateway asks for after each round with a backlog. Each client that was
-	// left out must claim at two gateways, and the share takes a round to act, so the estimate itself would never clear that.
-	backlogShare = 0.65
-	// mostBacklogs limits those cuts. Later backlogs are of claims, which no share lessens, and a low share is slow to undo.
-	mostBacklogs = 2
-	// costLife is for how many rounds a measurement of the cost is believed.
-	costLife = 4
-	// uploadWindow is the part of the period in which clients upload.
-	uploadWindow = 0.35
-
-	// shortProbe spans two periods of the kernel's bandwidth control, which hands out processor time every 100 ms.
-	shortProbe = 200 * time.Millisecond
+	hedgeCost = 1.2
+	// arrivalRounds is for how many rounds in a row new clients' handshakes excuse falling short.
+	arrivalRounds = 4
 )
-
-// longProbe is for a gateway that is known to be short of time. It uses only time that would be idle.
-func longProbe(period time.Duration) time.Duration { return min(period/5, time.Second) }
 
 // tolerableLag is the longest wait of an upload that makes few clients repeat theirs.
 func tolerableLag(period time.Duration) time.Duration { return max(period/20, 2*behindAfter) }
@@ -68,144 +72,155 @@ func shareOf(fraction float64) uint8 {
 	return uint8(min(max(fraction*(wire.Everybody+1)-1, 0), wire.Everybody))
 }
 
-// A measurement describes one round at one gateway.
+// A strain says how a gateway coped with a round's uploads.
+type strain int
+
+const (
+	atEase    strain = iota
+	stretched        // they queued, but not until the deadline
+	fellShort
+)
+
+// A measurement describes one round's intake at one gateway. Processor time is in cores.
 type measurement struct {
-	share uint8         // that its clients went by
-	used  time.Duration // processor time
-	lag   time.Duration // the longest wait of an upload
-	cores float64       // that the gateway could have had; zero if there was no reason to find out
-	quota int
-
-	asked      uint8 // the share that the gateway last asked for
+	share      uint8 // the position's, when the uploads began
+	strain     strain
+	taken      int // uploads
 	handshakes int
+	used       float64 // on average
+	peak       float64 // the same, in the upload time
+	cores      float64 // while uploads queued
+	probed     float64 // what the gateway could have had at the deadline, if it has only just fallen short
+	enough     float64 // see enoughCores
 }
 
-// An estimate turns measurements into shares. It has no clock, and counts processor time in cores.
+// An estimate turns measurements into shares. It has no clock.
 type estimate struct {
-	period time.Duration
-	cores  float64 // a moving average of the probes, during an overload
-	usable float64
+	// These are zero unless the gateway asks for fewer clients.
+	cores   float64 // that it has
+	carried float64 // the part of the clients that those can serve
+	short   int     // rounds in a row that had queues
 
-	// In the last round without queues, this part of the clients took so many cores. All of them would take slope more than none.
-	present, cost, slope float64
-	queued               int       // rounds since then
-	full                 []float64 // the costs of the last three such rounds that had all clients
-	backlogs             int       // rounds in a row that have ended with one
-	storms               int       // rounds in a row in which handshakes took much of the time
-
-	// recent holds the shares of the last rounds. A silent client hears of a higher share within about so many.
-	recent [ticket.BlockRounds]float64
-	// settled counts the rounds in a row whose share was no higher than the estimate.
-	settled int
+	clients  float64 // how many would upload here if everybody were let in
+	cost     float64 // the cores that they would take; zero if that is not known
+	arrivals int     // rounds in a row with many handshakes
+	// shed has the part that was left out of each of the last rounds, the latest first.
+	shed [ticket.BlockRounds]float64
 }
 
-func newEstimate(period time.Duration) *estimate {
-	e := &estimate{period: period, usable: usualUsable, queued: costLife}
-	for k := range e.recent {
-		e.recent[k] = 1
+// present is about the part of the clients that took part in the latest round. A silent client
+// takes about a block of rounds to hear of a higher share.
+func (e *estimate) present() (part float64) {
+	for _, shed := range e.shed {
+		part += (1 - max(shed, e.shed[0])) / float64(len(e.shed))
 	}
-	return e
+	return part
 }
 
-// update takes a round, and returns the share that the gateway can carry.
-func (e *estimate) update(m measurement) uint8 {
-	// A probe is short, and so it is rough, but a large change must act at once.
-	grew := e.cores > 0 && m.cores >= 1.25*e.cores
-	if m.cores > 0.8*e.cores && !grew && e.cores > 0 {
-		m.cores = (m.cores + e.cores) / 2
-	}
-	e.cores = m.cores
+func (e *estimate) update(m measurement) {
+	before := e.present()
+	copy(e.shed[1:], e.shed[:])
+	e.shed[0] = 1 - fraction(m.share)
 
-	copy(e.recent[1:], e.recent[:])
-	e.recent[0] = fraction(m.share)
-	var present float64
-	for _, share := range e.recent {
-		present += min(share, e.recent[0]) / float64(len(e.recent))
+	// Those who took part in the round before have not heard of a lower share.
+	taken := float64(max(m.taken, 1))
+	clients := taken / max(e.present(), before)
+	e.arrivals++
+	if m.handshakes <= m.taken/10 || e.cores > 0 {
+		e.arrivals = 0
 	}
+	arriving := e.arrivals > 0 && e.arrivals <= arrivalRounds
 
-	// A round with queues is full of repeats, so it does not show what clients cost.
-	tolerable := tolerableLag(e.period)
-	e.queued++
-	if m.lag <= tolerable {
-		e.queued = 0
-	}
-	e.storms++
-	if time.Duration(m.handshakes)*helloCost < m.used/10 {
-		e.storms = 0
-	}
-	switch cost := m.used.Seconds() / e.period.Seconds(); {
-	case e.storms > 0 && e.storms <= costLife: // nor does one in which clients arrive, as they all do after a start
-	case m.lag <= tolerable || e.cost == 0:
-		e.noteCost(present, cost)
-	case e.queued > costLife && present == 1: // there are more clients than there were
-		e.full = nil
-		e.noteCost(present, cost)
-	}
-
-	e.backlogs++
-	if m.lag <= 3*tolerable {
-		e.backlogs = 0
-	}
-	if m.cores == 0 || m.cores >= enoughCores(m.quota, e.period) {
-		e.usable = usualUsable
-		e.cores = 0
-		e.backlogs = 0
-		return wire.Everybody
-	}
-	e.noteLag(present, m)
-
-	share := e.share(m.cores, m.quota, e.backlogs)
-	if e.queued == 1 && !grew { // more clients would prolong the queues that have just begun
-		share = min(share, max(m.asked, shareOf(m.cores/enoughCores(m.quota, e.period))))
-	}
-	return share
-}
-
-func (e *estimate) noteCost(present, cost float64) {
-	if present == 1 {
-		// One round may seem cheap because its work has spilt into the next, and another dear because of handshakes.
-		e.full = append(e.full[max(len(e.full)-2, 0):], cost)
-		cost = slices.Sorted(slices.Values(e.full))[(len(e.full)-1)/2]
-		e.slope = cost
-	}
-	e.present = present
-	e.cost = cost
-	e.slope = max(e.slope, cost)
-}
-
-// noteLag corrects the estimate. A round's queues count against it only if that round and the one before, whose
-// backlog it had, kept to it. They then show that less of the time is usable, unless the cost is out of date.
-func (e *estimate) noteLag(present float64, m measurement) {
-	e.settled++
-	if e.recent[0] > 1.1*fraction(e.share(m.cores, m.quota, 0)) {
-		e.settled = 0
-	}
-
-	switch tolerable := tolerableLag(e.period); {
-	case m.lag <= tolerable/2:
-		e.usable = min(e.usable*usableRise, mostUsable)
-	case m.lag > tolerable && e.settled >= 2:
-		e.settled = 0
-		excess := (m.lag - tolerable/2).Seconds() / (uploadWindow * e.period.Seconds())
-		tooMuch := e.slope * present * (1 - 1/min(1+excess, 2))
-		if e.queued <= costLife {
-			e.usable = max(e.usable-tooMuch/m.cores, leastUsable)
-		} else {
-			e.cost += tooMuch
+	switch {
+	case arriving:
+	case m.strain == atEase:
+		if e.present() < 1 {
+			clients = max(clients, shrink*e.clients)
 		}
+		e.clients = clients
+		e.cost = max(m.used, peakWeight*m.peak) / workOf(taken/clients)
+		e.cores *= creep
+		e.carried = max(e.carried, e.capacity())
+		e.short = 0
+	case m.strain == stretched:
+		e.queued(m.cores)
+		e.carried *= shrink
+		if e.cores > 0 {
+			e.short++
+		}
+	case m.probed < min(farMore*m.cores, m.enough):
+		e.cut(m.cores, taken/max(clients, e.clients))
+	}
+	e.endIfEnough(m.enough)
+}
+
+// workOf is the part of the full cost that a part of the clients makes, and partFor is the reverse.
+func workOf(part float64) float64  { return baseCost + (1-baseCost)*part }
+func partFor(work float64) float64 { return max((work-baseCost)/(1-baseCost), 0) }
+
+// capacity is the part of the clients for which the cores are enough, by what they last cost.
+func (e *estimate) capacity() float64 {
+	if e.cost == 0 {
+		return e.carried
+	}
+	return partFor(usable * e.cores / e.cost)
+}
+
+// rescale takes another number of cores, and changes the share to match.
+func (e *estimate) rescale(cores float64) {
+	if e.carried > 0 {
+		e.carried = partFor(workOf(e.carried) * cores / e.cores)
+	}
+	e.cores = cores
+}
+
+// cut follows a round in which the gateway fell short, and took the given part of its clients.
+func (e *estimate) cut(cores, taken float64) {
+	if e.cores == 0 {
+		e.cores = cores
+		e.carried = usable * taken // they may have become more, or dearer
+		e.carried = min(e.carried, e.capacity())
+	}
+	e.rescale(cores)
+	e.short++
+	if e.short > debtRounds {
+		e.carried *= lastingCut
 	}
 }
 
-// share is what the gateway can carry on so many cores, while it also catches up with so many rounds of backlog.
-func (e *estimate) share(cores float64, quota int, backlogs int) uint8 {
-	if e.cost == 0 {
+// queued takes the cores that a gateway has had while uploads waited. It does nothing unless the gateway asks for fewer clients.
+func (e *estimate) queued(cores float64) {
+	if cores < e.cores {
+		e.rescale(cores)
+	}
+}
+
+// probed takes the cores that a gateway could have had. The same holds.
+func (e *estimate) probed(cores, enough float64) {
+	if e.cores > 0 && cores >= min(farMore*e.cores, enough) {
+		e.rescale(cores)
+		e.carried = max(e.carried, e.capacity())
+		e.short = 0
+		e.endIfEnough(enough)
+	}
+}
+
+func (e *estimate) endIfEnough(enough float64) {
+	if e.cores >= enough || e.carried >= hedgeCost {
+		e.cores = 0
+		e.carried = 0
+		e.short = 0
+	}
+}
+
+// share is what the gateway asks for.
+func (e *estimate) share(enough float64) uint8 {
+	if e.cores == 0 {
 		return wire.Everybody
 	}
-
-	part := e.present + (e.usable*cores-e.cost)/e.slope
-	part *= math.Pow(backlogShare, float64(min(backlogs, mostBacklogs)))
-	if e.recent[0] < 1 && part < hedgeCost {
-		part = min(part, fraction(wire.Everybody-1))
+	part := e.carried
+	if e.short > 0 {
+		part *= debtCut
 	}
-	return shareOf(max(part, cores/enoughCores(quota, e.period)))
+	return min(shareOf(max(part, e.cores/enough)), ticket.HighestDraw)
 }

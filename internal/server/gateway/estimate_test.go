@@ -11,19 +11,22 @@ import (
 
 // A model is a gateway whose clients all together take one core on average.
 type model struct {
-	estimate *estimate
+	estimate estimate
 	// peak is the part of that work which has to be done in the window for uploads. The higher it is, the sooner they wait.
 	peak   float64
 	shares []uint8 // of each round so far, and of the next two
 }
 
 const (
-	modelPeriod = 30 * time.Second
-	modelQuota  = 5_000_000 // 20 cores are enough
+	modelPeriod  = 30 * time.Second
+	modelEnough  = 20 // cores
+	modelClients = 100_000
+	// uploadWindow is the part of the period in which first uploads come.
+	uploadWindow = 0.35
 )
 
 func newModel(peak float64) *model {
-	return &model{newEstimate(modelPeriod), peak, slices.Repeat([]uint8{wire.Everybody}, ticket.BlockRounds+1)}
+	return &model{peak: peak, shares: slices.Repeat([]uint8{wire.Everybody}, ticket.BlockRounds+1)}
 }
 
 // run plays rounds with so many cores. It returns the mean part of the clients that took part in the last eight,
@@ -40,11 +43,17 @@ func (m *model) run(rounds int, cores float64) (goodput float64, worst time.Dura
 
 		work := fixed + silent + (1-fixed-silent)*present
 		lag := time.Duration(max(m.peak*present/cores-uploadWindow, 0) * float64(modelPeriod))
-		seen := measurement{share: share, used: time.Duration(min(work, cores) * float64(modelPeriod)), lag: lag, quota: modelQuota, asked: m.shares[len(m.shares)-1]}
-		if lag > tolerableLag(modelPeriod) || m.shares[len(m.shares)-1] < wire.Everybody {
-			seen.cores = cores
+		seen := measurement{share: share, used: min(work, cores), cores: cores, probed: cores, enough: modelEnough}
+		seen.peak = min(2*m.peak*present, cores)
+		seen.taken = int(modelClients * min(present, cores/2/m.peak))
+		if lag > modelPeriod*15/100 {
+			seen.strain = fellShort
+		} else if lag > behindAfter {
+			seen.strain = stretched
 		}
-		m.shares = append(m.shares, m.estimate.update(seen))
+		m.estimate.probed(cores, modelEnough)
+		m.estimate.update(seen)
+		m.shares = append(m.shares, m.estimate.share(modelEnough))
 
 		if left <= 8 {
 			goodput += present / 8
@@ -83,11 +92,10 @@ func TestAGatewayThatStartsOverloadedFindsItsShare(t *testing.T) {
 
 // Strangers take all the processor time, and keep uploads waiting for ever.
 func TestAFloodCannotPushTheEstimateBelowItsFloor(t *testing.T) {
-	e := newEstimate(modelPeriod)
-	share := uint8(wire.Everybody)
+	var e estimate
 	for range 100 {
-		share = e.update(measurement{share: share, used: 10 * modelPeriod, lag: modelPeriod, cores: 10, quota: modelQuota, asked: share})
-		if fraction(share) < 0.5 {
+		e.update(measurement{share: e.share(modelEnough), strain: fellShort, used: 10, cores: 10, probed: 10, enough: modelEnough})
+		if share := e.share(modelEnough); fraction(share) < 0.5 {
 			t.Fatalf("with half the cores that its quota needs, the share is %d", share)
 		}
 	}
@@ -95,16 +103,17 @@ func TestAFloodCannotPushTheEstimateBelowItsFloor(t *testing.T) {
 
 // All clients make their handshakes when a gateway starts. That is no reason to shed any, however long it keeps uploads waiting.
 func TestHandshakesAreNotTakenForWhatClientsCost(t *testing.T) {
-	e := newEstimate(modelPeriod)
-	storm := measurement{share: wire.Everybody, asked: wire.Everybody, used: 5 * modelPeriod, lag: modelPeriod, cores: 5, quota: modelQuota, handshakes: 500_000}
-	if share := e.update(storm); share != wire.Everybody {
+	var e estimate
+	storm := measurement{share: wire.Everybody, strain: fellShort, taken: 1000, handshakes: modelClients, used: 5, cores: 5, probed: 5, enough: modelEnough}
+	e.update(storm)
+	if share := e.share(modelEnough); share != wire.Everybody {
 		t.Errorf("after the handshakes, the share is %d", share)
 	}
 
-	for range costLife + 1 {
-		storm.asked = e.update(storm)
+	for range arrivalRounds {
+		e.update(storm)
 	}
-	if storm.asked == wire.Everybody {
+	if e.share(modelEnough) == wire.Everybody {
 		t.Error("handshakes that never end hid an overload")
 	}
 }
@@ -113,7 +122,7 @@ func TestHandshakesAreNotTakenForWhatClientsCost(t *testing.T) {
 func TestAGatewayThatWasIdleFindsItsShare(t *testing.T) {
 	m := newModel(0.45)
 	for range 4 {
-		m.estimate.update(measurement{share: wire.Everybody, used: modelPeriod / 1000, quota: modelQuota})
+		m.estimate.update(measurement{share: wire.Everybody, used: 0.001, enough: modelEnough})
 	}
 	if goodput, lag := m.run(32, 1.0/3); goodput < 0.15 || lag > 2*tolerableLag(modelPeriod) {
 		t.Errorf("%.2f of the clients took part, and waited %v", goodput, lag)

@@ -150,7 +150,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.Relay.SetStarved(g.load.starved)
 	g.streams = streams.New[connection](streams.Config{
 		TLS: g.TLS, Period: g.Net.Period, MaxConns: g.MaxConns - files.Share(g.MaxConns), Handshakes: g.Handshakes, Log: g.Log,
-		Files: g.serveFiles().Accept, Behind: g.load.sparing,
+		Files: g.serveFiles().Accept, Behind: g.load.sparing, Overloaded: g.load.overloaded,
 	})
 	g.Recorder.SetServer(g.Relay.Now, g.report)
 

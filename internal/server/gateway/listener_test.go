@@ -39,8 +39,7 @@ func TestAReaderGetsPastTheDialsAtAnOverloadedGateway(t *testing.T) {
 		dial(handshake)
 	}
 	dial('G')
-	r := reporter{Gateway: b.Gateway}
-	r.report(100, 0.005)
+	b.setCores(0.005)
 	passed := 0
 	for accept() != 'G' {
 		passed++
@@ -49,7 +48,7 @@ func TestAReaderGetsPastTheDialsAtAnOverloadedGateway(t *testing.T) {
 		t.Fatalf("the reader waited for %d of %d handshakes", passed, dials)
 	}
 
-	r.report(255, 1)
+	b.setCores(0)
 	for range dials - passed {
 		if first := accept(); first != handshake {
 			t.Fatalf("after the overload, a connection that had waited began with %d", first)

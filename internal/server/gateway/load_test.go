@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"encoding/json"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,30 +11,71 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
-// A machine is a gateway.Processors that has used a tenth of a core ever since it began.
+// A machine is a gateway.Processors that uses a tenth of a core, or as much of that as it can have.
 type machine struct {
-	began    time.Time
 	percent  atomic.Int64 // of a core that it could have
 	reported atomic.Int32 // the gateway's last report
+	dropped  atomic.Uint64
+	kept     atomic.Int32
+
+	mu   sync.Mutex
+	at   time.Time
+	used time.Duration // by then
 }
 
-func (m *machine) Used() time.Duration { return time.Since(m.began) / 10 }
+func (m *machine) Used() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.used += time.Since(m.at) * time.Duration(min(m.percent.Load(), 10)) / 100
+	m.at = time.Now()
+	return m.used
+}
 
-func (m *machine) Probe(_ context.Context, d time.Duration, _ float64) (float64, time.Duration) {
+func (m *machine) limit(percent int64) {
+	m.Used()
+	m.percent.Store(percent)
+}
+
+// A crowdedSocket has a queue that overflows on request, and notes the length that it is told to keep.
+type crowdedSocket struct {
+	gateway.Socket
+	*machine
+}
+
+func (s crowdedSocket) Dropped() uint64     { return s.dropped.Load() }
+func (crowdedSocket) LimitQueue(int)        {}
+func (s crowdedSocket) KeepOnly(length int) { s.kept.Store(int32(length)) }
+
+// overflow keeps the gateway's queue full for a time.
+func (m *machine) overflow(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(period / 100) {
+		m.dropped.Add(1)
+	}
+}
+
+// fallShort leaves the gateway so little of a core from the start of a round's uploads, and returns after its deadline.
+func (m *machine) fallShort(s *server, round uint64, percent int64) {
+	m.limit(percent)
+	m.overflow(time.Until(s.net.Deadline(round)))
+	s.sleepUntil(round, period/10)
+}
+
+func (m *machine) Probe(_ context.Context, d time.Duration, _ float64) float64 {
 	time.Sleep(d)
-	return float64(m.percent.Load()) / 100, 0
+	return float64(m.percent.Load()) / 100
 }
 
 // withMachine starts a gateway for which half a core is enough.
 func withMachine(t *testing.T, test func(*server, *machine), configure ...func(*gateway.Config)) {
 	withFixture(t, 1, 125_000, func(f *fixture) {
-		m := &machine{began: time.Now()}
+		m := &machine{at: time.Now()}
 		m.percent.Store(100)
 		position := rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
 			if at == api.Load.Pattern {
@@ -42,7 +84,10 @@ func withMachine(t *testing.T, test func(*server, *machine), configure ...func(*
 			}
 			return f.answer(ctx, at, body)
 		})
-		configure = append(configure, through(position), func(cfg *gateway.Config) { cfg.Processors = m })
+		configure = append(configure, through(position), func(cfg *gateway.Config) {
+			cfg.Processors = m
+			cfg.Sockets[0] = crowdedSocket{cfg.Sockets[0], m}
+		})
 		test(f.start(0, configure...), m)
 	})
 }
@@ -52,7 +97,6 @@ func (s *server) lag() {
 	s.in <- gateway.Datagram{Peer: addressOf(9), Data: make([]byte, wire.LongDatagram4), Age: 5 * time.Second}
 }
 
-// The report must come while the round's uploads are being answered, or the next round would be overloaded too.
 func TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)
@@ -60,14 +104,24 @@ func TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers(t *testing.T) {
 			s.Fatalf("a gateway that keeps up reported %d", share)
 		}
 
-		m.percent.Store(5)
-		s.lag()
-		time.Sleep(period / 10)
-		if share := m.reported.Load(); share < 256/6 || share > 256/2 {
-			s.Errorf("with half the time that it needs, it reported %d", share)
+		m.fallShort(s, 3, 5)
+		half := m.reported.Load()
+		if half < 256/6 || half > 256/2 {
+			s.Errorf("with half the time that it needs, it reported %d", half)
+		}
+		if got := s.newClient(0).ask(s, keysOf(4)); int32(got[0].answer.Share) != half {
+			s.Errorf("before the position had followed, a client was told the share %d", got[0].answer.Share)
 		}
 
-		m.percent.Store(100)
+		// This report must come while the round's uploads are being answered, or the next round would fall short too.
+		s.sleepUntil(4, -period/2)
+		m.limit(3)
+		m.overflow(period / 6)
+		if share := m.reported.Load(); share > half*6/10 {
+			s.Errorf("after a second fall, it reported %d", share)
+		}
+
+		m.limit(100)
 		time.Sleep(period)
 		if share := m.reported.Load(); share != wire.Everybody {
 			s.Errorf("a period after the overload, it reported %d", share)
@@ -75,14 +129,59 @@ func TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers(t *testing.T) {
 	})
 }
 
+// In each case the gateway has a fifth of its need for a part of every round, and its queue is then full.
+func TestAShortageThatPassesLeavesNobodyOut(t *testing.T) {
+	for name, c := range map[string]struct{ from, until time.Duration }{
+		"while rounds are mixed":         {-period, -period * 6 / 10},
+		"until just before the deadline": {-period / 2, -period / 15},
+		"until the deadline":             {-period / 2, 0},
+		"at the deadline":                {-period / 12, period / 4},
+	} {
+		withMachine(t, func(s *server, m *machine) {
+			for round := uint64(3); round < 6; round++ {
+				s.sleepUntil(round, c.from)
+				m.limit(2)
+				m.overflow(c.until - c.from)
+				m.limit(40) // which is still too little for its quota
+				for range 10 {
+					got := s.newClient(0).ask(s, keysOf(s.net.RoundAt(time.Now())))
+					if share := min(got[0].answer.Share, uint8(m.reported.Load())); share < ticket.HighestDraw {
+						s.Fatalf("%s: the share is %d", name, share)
+					}
+				}
+			}
+		})
+	}
+}
+
+// Without hedged claims it may have enough.
+func TestAGatewayWithLittleToSpareSaysSoAndLetsEverybodyIn(t *testing.T) {
+	withMachine(t, func(s *server, m *machine) {
+		share := func() uint8 { return s.newClient(0).ask(s, keysOf(s.net.RoundAt(time.Now())))[0].answer.Share }
+		s.sleepUntil(3, -period/2)
+		m.limit(11)
+		m.overflow(period / 4)
+		time.Sleep(3 * period)
+		if got := share(); got != ticket.HighestDraw {
+			s.Errorf("with a tenth to spare, the share is %d", got)
+		}
+
+		m.limit(20)
+		time.Sleep(period)
+		if got := share(); got != wire.Everybody {
+			s.Errorf("with twice its need, the share is %d", got)
+		}
+	})
+}
+
 // However long a flood keeps uploads waiting, a gateway that has the cores for its quota turns nobody away.
 func TestAFloodDoesNotMakeAGatewayShedClients(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
-		m.percent.Store(50)
-		s.sleepUntil(2, -period/2)
+		m.limit(50)
+		s.sleepUntil(3, -period/2)
 		for range 100 {
 			s.lag()
-			time.Sleep(period / 10)
+			m.overflow(period / 10)
 			if share := m.reported.Load(); share != wire.Everybody {
 				s.Fatalf("it reported %d", share)
 			}
@@ -96,10 +195,9 @@ func TestAnOverloadedGatewayKeepsItsClientsAndPutsUploadsFirst(t *testing.T) {
 		s.sleepUntil(3, -period/2)
 		u := upload(3)
 		s.newClient(0).ask(s, u)
-		m.percent.Store(5)
-		s.lag()
-		s.sleepUntil(3, period/10)
+		m.fallShort(s, 3, 5)
 
+		s.sleepUntil(4, -period*45/100)
 		c := s.newClient(1)
 		for _, r := range []wire.Request{upload(4), claimOf(u)} {
 			s.in <- gateway.Datagram{Peer: c.address, Data: c.seal(s, r), Age: period / 10}
@@ -125,9 +223,7 @@ func TestAnOverloadedGatewayProvesItsDenials(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)
 		s.newClient(0).ask(s, upload(3))
-		m.percent.Store(5)
-		s.lag()
-		s.sleepUntil(3, period/10)
+		m.fallShort(s, 3, 5)
 
 		c := s.newClient(1)
 		absent := claimOf(upload(3))
@@ -145,27 +241,12 @@ func TestAnOverloadedGatewayProvesItsDenials(t *testing.T) {
 	})
 }
 
-// A filteringSocket notes the length that it is told to keep.
-type filteringSocket struct {
-	gateway.Socket
-	kept *atomic.Int32
-}
-
-func (filteringSocket) Dropped() uint64       { return 0 }
-func (filteringSocket) LimitQueue(int)        {}
-func (s filteringSocket) KeepOnly(length int) { s.kept.Store(int32(length)) }
-
 func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
-	var kept atomic.Int32
-	filtering := func(cfg *gateway.Config) { cfg.Sockets[0] = filteringSocket{cfg.Sockets[0], &kept} }
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)
 		clients := s.newClients(20, 0, 100)
 		uploads := uploadAll(s, 3, clients)
-		s.sleepUntil(3, period/10)
-		m.percent.Store(1)
-		s.lag()
-		time.Sleep(time.Second)
+		m.fallShort(s, 3, 1)
 
 		s.lag()
 		synctest.Wait() // the reader now pauses, so that the claims gather
@@ -179,16 +260,16 @@ func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
 				s.Fatalf("a claim that had waited got %v", got)
 			}
 		}
-		if length := kept.Load(); length != wire.ShortDatagram {
+		if length := m.kept.Load(); length != wire.ShortDatagram {
 			s.Errorf("with many claims, the socket keeps the length %d", length)
 		}
 
 		s.lag()
 		time.Sleep(time.Second)
-		if length := kept.Load(); length != 0 {
+		if length := m.kept.Load(); length != 0 {
 			s.Errorf("without claims, the socket keeps the length %d", length)
 		}
-	}, filtering)
+	})
 }
 
 func TestAGatewayAnnouncesTheShareAndThenEnforcesIt(t *testing.T) {

@@ -83,7 +83,7 @@ func (in *inbox) handleColdClaim(req *request) {
 			in.out.outcome(&req.requester, &wire.Outcome{Status: denial, Proof: end.Proof, Before: end.Before})
 			return
 		}
-	} else if list.IsEmpty(req.Round) && !g.load.overloaded() { // or it gets a proof; see deliver
+	} else if list.IsEmpty(req.Round) && !g.load.provesDenials() { // or it gets a proof; see deliver
 		in.out.outcome(&req.requester, &wire.Outcome{Status: wire.NotIncluded})
 		return
 	}

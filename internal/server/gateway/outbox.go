@@ -116,6 +116,10 @@ func (o *outbox) answer(to *requester, key *keyring.Key, status wire.Status, key
 func (g *Gateway) describe(a *wire.Answer) {
 	a.Share = g.load.announced()
 	a.Expected, a.Spread = g.timing.spans(g.Net.Period)
+	if a.Share < wire.Everybody && g.load.overloaded() {
+		// If its outcomes were only a little later than expected, every client would claim, and they would be later still.
+		a.Expected = wire.SpanOf(2*a.Expected.AsExpected(g.Net.Period), g.Net.Period)
+	}
 	a.Edition = uint8(g.Net.Newest().Edition)
 }
 

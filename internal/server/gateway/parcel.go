@@ -180,8 +180,15 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 
 	// A denial without a proof makes its client ask a second gateway, which an overloaded position cannot afford.
 	// The call's failure may then show only this gateway's own delays, so the client is left to ask again.
-	overloaded := g.load.overloaded()
+	overloaded := g.load.provesDenials()
 	ready, unproved := p.divide(&answers, overloaded)
+	if p.urgency == background && g.load.surprised() {
+		// Nearly all of these are second copies, and clients claim the others again.
+		for _, k := range ready {
+			atomic.StoreUint32(&p.rows[k].sent, 1)
+		}
+		ready = nil
+	}
 	send(ready, nil)
 	for some := range slices.Chunk(unproved, api.MaxExclusions) {
 		ids := make([]onion.ID, len(some))

@@ -205,8 +205,8 @@ func (g *Gateway) renewIn(key *keyring.Key, serial ticket.Serial) time.Duration 
 
 func (in *inbox) handleKeys(req *request) {
 	g := in.gateway
-	if req.conn != nil && req.Round < in.open && g.load.starved() {
-		return // it has waited for periods, and the connection's claims are behind it
+	if req.conn != nil && req.Round < in.open && g.load.overloaded() && (g.load.starved() || in.lag > tolerableLag(g.Net.Period)) {
+		return // its round has closed while it waited, and the connection's later requests are behind it
 	}
 
 	// Positions plan a round when the one two before it is open.

@@ -248,13 +248,6 @@ func (r *round) deliver(p *parcel) {
 	if p.urgency == background {
 		sleep.For(r.kept, hedgeDelay)
 	}
-	if p.urgency == background && g.load.surprised() {
-		// Nearly all of these are second copies, and clients claim the others again.
-		for _, row := range p.rows {
-			atomic.StoreUint32(&row.sent, 1)
-		}
-		return
-	}
 	fetching, cancel := context.WithCancel(r.kept)
 	defer cancel()
 	watch := time.AfterFunc(lookupOverdue, func() { r.countOverdue(fetching) })

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
@@ -32,7 +32,9 @@ func (g *Gateway) report(r *health.Report) {
 
 	r.Clients = g.streams.Len()
 	r.Slots = g.MaxConns - files.Share(g.MaxConns)
-	r.Shed = float64(wire.Everybody-g.load.announced()) / (wire.Everybody + 1)
+	if share := g.load.announced(); share < ticket.HighestDraw {
+		r.Shed = 1 - fraction(share)
+	}
 
 	last := g.timing.last()
 	r.DatagramUploads = last.datagram

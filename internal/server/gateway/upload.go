@@ -44,7 +44,7 @@ func (in *inbox) handleUpload(req *request) {
 		req.age = min(max(age-g.Relay.Now().Sub(in.now), 0), maxAge)
 	}
 
-	if req.conn == nil && in.lag > tolerableLag(g.Net.Period) && g.load.overloaded() && !g.isHome(req.Round, req.Shard) {
+	if req.conn == nil && in.lag > g.Net.Period/6 && g.load.overloaded() && !g.isHome(req.Round, req.Shard) {
 		return // it is a repeat of one that waits at another gateway, and serving those would double the work
 	}
 
@@ -265,6 +265,7 @@ func (r *round) enqueue(upload *row, o *onion.Onion) {
 		r.submitting.Go(func() { r.submit(shard, b) })
 	}
 	g.unconfirmed.Add(1)
+	g.load.taken.Add(1)
 	in.onions.add(o)
 	in.filling.chains = append(in.filling.chains, first)
 	if in.onions.len%chunkLen == 0 {

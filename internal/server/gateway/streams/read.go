@@ -4,6 +4,9 @@ package streams
 // joins the first queue when input arrives. It goes to the second if it has more than one message, or has
 // already sent more in this period than a client needs to. So however much a flood sends on each of its
 // connections, a client's one message waits for about one message of each.
+//
+// At an overloaded gateway honest clients have several messages waiting too, and only the last is still of use.
+// So a connection's turns then follow each other, until it has sent more than a client needs to.
 
 import (
 	"bytes"
@@ -58,12 +61,18 @@ func (s *Server[S]) Read(ctx context.Context) (batch []Message[S], more bool) {
 		watching := s.poller.Poll()
 
 		s.batch = s.batch[:0]
+		whole := s.cfg.Overloaded != nil && s.cfg.Overloaded()
 		for range BatchSize {
 			c := s.ready.pop()
 			if c == nil {
 				break
 			}
-			s.takeTurn(c)
+			switch hasMore := s.takeTurn(c); {
+			case hasMore && whole && !c.heavy.Load():
+				s.ready.pushFront(c)
+			case hasMore:
+				s.ready.push(c, true)
+			}
 		}
 
 		more = !s.ready.empty()
@@ -93,7 +102,7 @@ func (s *Server[S]) await(ctx context.Context, watching bool) {
 }
 
 // takeTurn adds a connection's next message to the batch, if all of it has arrived.
-func (s *Server[S]) takeTurn(c *conn[S]) {
+func (s *Server[S]) takeTurn(c *conn[S]) (hasMore bool) {
 	if period := s.period.Load(); c.usage.period != period {
 		c.usage = usage{period: period}
 	}
@@ -107,7 +116,7 @@ func (s *Server[S]) takeTurn(c *conn[S]) {
 	failed := err != nil && err != tcp.ErrNoInput
 	if invalid != nil || (failed && message == nil) || c.usage.messages > maxMessages || c.usage.pieces > maxPieces {
 		c.slot.Close()
-		return
+		return false
 	}
 
 	c.partial = nil
@@ -118,9 +127,7 @@ func (s *Server[S]) takeTurn(c *conn[S]) {
 		c.heardIn.Store(c.usage.period)
 		s.batch = append(s.batch, Message[S]{c.id, c.prefix, &c.state, message})
 	}
-	if err != tcp.ErrNoInput || (message != nil && len(rest) > 0) {
-		s.ready.push(c, true)
-	}
+	return err != tcp.ErrNoInput || (message != nil && len(rest) > 0)
 }
 
 // fill returns as much of a connection's input as fits in a buffer. The buffer is a byte longer than any
@@ -182,6 +189,21 @@ func (q *readyQueues[S]) push(c *conn[S], toSecond bool) {
 		q.append(&q.second, c)
 	default:
 		q.append(&q.first, c)
+	}
+}
+
+// pushFront gives a connection the next turn, and leaves Lag as it is.
+func (q *readyQueues[S]) pushFront(c *conn[S]) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch head := q.first.head; {
+	case !c.queuedAt.IsZero():
+	case head == nil:
+		q.append(&q.first, c)
+	default:
+		c.queuedAt = head.queuedAt
+		c.next = head
+		q.first.head = c
 	}
 }
 

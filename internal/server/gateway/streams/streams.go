@@ -43,6 +43,8 @@ type Config struct {
 	// Behind, if set, reports whether datagrams are waiting to be read. It must not block.
 	// Handshakes then get only a small part of the processors' time.
 	Behind func() bool
+	// Overloaded, if set, reports whether the process is short of processor time. It must not block.
+	Overloaded func() bool
 	// Files, if set, takes over a connection that asks for files. It may wait until ctx ends.
 	Files func(ctx context.Context, conn net.Conn)
 	Log   *slog.Logger

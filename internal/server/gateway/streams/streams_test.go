@@ -551,3 +551,26 @@ func TestTheProtocolDecidesWhatAConnectionIsFor(t *testing.T) {
 		}
 	})
 }
+
+// In the second queue, each connection's latest message would wait for several rounds of turns, and so be stale too.
+func TestAnOverloadedServerReadsAClientsMessagesTogetherAndNotAFloods(t *testing.T) {
+	withFixture(t, func(cfg *Config) { cfg.Overloaded = func() bool { return true } }, func(f *fixture) {
+		counts := []int{maxMessages - 1, 3, 3}
+		for k, count := range counts {
+			go f.dial(k).Write(framedRequests(count, byte(k)))
+			synctest.Wait()
+		}
+
+		var order []byte
+		for len(order) < counts[0]+6 {
+			batch, _ := f.Read(f.ctx)
+			for _, m := range batch {
+				order = append(order, m.Bytes[0])
+			}
+			synctest.Wait()
+		}
+		if at := bytes.Index(order, []byte{1, 1, 1, 2, 2, 2}); at < 0 || at > usualPieces+4 {
+			f.Errorf("the messages came from the connections %v", order)
+		}
+	})
+}
