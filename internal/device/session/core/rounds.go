@@ -263,6 +263,9 @@ func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
 }
 
 func (m *Machine) claimAt(o *owed) instant {
+	if m.overloaded() && o.uploads > 0 && !o.accepted && !o.entered {
+		return m.leftOutClaimAt(o)
+	}
 	if o.claims > 0 || o.lastDenier() >= 0 {
 		return o.due
 	}
@@ -276,6 +279,19 @@ func (m *Machine) claimAt(o *owed) instant {
 		wait = min(wait, m.net.Period/6+place/2)
 	}
 	return max(m.deadline(o.round)+wait, o.due)
+}
+
+// leftOutClaimAt is claimAt for an onion that an overload has probably left out. Such claims keep to the first half
+// of each round. In the second they would displace uploads, whose clients would then have to claim too.
+func (m *Machine) leftOutClaimAt(o *owed) instant {
+	at := o.due
+	if _, place := m.claimWindow(o); o.claims == 0 {
+		at = max(at, m.deadline(o.round)+place)
+	}
+	if half := m.net.Period / 2; at%m.net.Period >= half {
+		at += half
+	}
+	return at
 }
 
 // scheduleClaim doubles the gap between claims. At half a period, the round queues behind the other old
