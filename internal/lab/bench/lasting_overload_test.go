@@ -55,6 +55,7 @@ type overloadRound struct {
 	lost          int     // accepted onions that were told expired, or nothing
 	uninformed    int     // the same, for the other onions that were sent
 	boardWasFound bool
+	boardWasLate  bool // it was found over a period after the deadline
 
 	// These are of all onions that were sent, accepted or not.
 	expired int           // their senders were told so
@@ -109,13 +110,13 @@ func (th *throttle) run(ctx context.Context) {
 // overloadRun plays freeRounds rounds, in which the three gateways share one core, and then so many more.
 // In each of those, counted from 0, they get the part of their need that grant returns. The last part
 // holds until the run ends. Everything else has the other cores. It returns the last free round, and the others.
-func overloadRun(t *testing.T, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (free overloadRound, limited []overloadRound) {
+func overloadRun(t testing.TB, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (free overloadRound, limited []overloadRound) {
 	before, limited := wholeOverloadRun(t, rounds, grant, edits...)
 	return before[len(before)-1], limited
 }
 
 // wholeOverloadRun is overloadRun, and returns every round before the overload, from the first of the warm-up.
-func wholeOverloadRun(t *testing.T, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (before, limited []overloadRound) {
+func wholeOverloadRun(t testing.TB, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (before, limited []overloadRound) {
 	cores := proc.Cores()
 	if len(cores) < 3 {
 		t.Fatal("this test needs three cores")
@@ -224,7 +225,7 @@ esac
 }
 
 // count reads a round's record. The run ended with the round last.
-func (r *overloadRound) count(t *testing.T, record check.Record, round, last uint64, n *netconf.Network, clients int) {
+func (r *overloadRound) count(t testing.TB, record check.Record, round, last uint64, n *netconf.Network, clients int) {
 	type fate struct {
 		uploads      int
 		accepted     bool
@@ -254,6 +255,7 @@ func (r *overloadRound) count(t *testing.T, record check.Record, round, last uin
 			f.status, f.at = e.Status, e.At
 		case check.BoardRead:
 			r.boardWasFound = true
+			r.boardWasLate = time.Unix(0, e.At).After(n.Deadline(round + 1))
 		}
 		if e.Status == wire.Expired {
 			fates[e.Client].expired = true
@@ -311,7 +313,7 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 	})
 }
 
-// The same as the first, with a tenth. Boards that are not read, and outcomes that are late, are open bugs, and
+// The same as the first, with a tenth. Boards and outcomes that are late are open bugs, and
 // each has its own mark. Whatever else goes wrong fails the test.
 func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
 	before, limited := wholeOverloadRun(t, judgedRounds+netconf.RecentRounds+2, func(int) float64 { return 0.1 })
@@ -341,7 +343,7 @@ func judgeDeepOverload(judged, recent []overloadRound) (v deepVerdict) {
 		sum.uninformed += r.uninformed
 		sum.late += r.late
 		sum.longest = max(sum.longest, r.longest)
-		if !r.boardWasFound {
+		if !r.boardWasFound || r.boardWasLate {
 			unread++
 		}
 	}
@@ -355,7 +357,7 @@ func judgeDeepOverload(judged, recent []overloadRound) (v deepVerdict) {
 			sum.lost, sum.expired, sum.gaveUp)
 	}
 	if unread > 0 {
-		v.boards = fmt.Errorf("the desk could not read %d of %d boards", unread, len(judged))
+		v.boards = fmt.Errorf("the desk could not read %d of %d boards within a period", unread, len(judged))
 	}
 	if sum.late+sum.uninformed > 0 {
 		v.delays = fmt.Errorf("%d outcomes were over a period late, the last by %v, and %d more were missing at the end",
@@ -433,7 +435,7 @@ func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*w
 	requireOutcomes(t, rounds[:judgedRounds])
 }
 
-func requireOutcomes(t *testing.T, rounds []overloadRound) {
+func requireOutcomes(t testing.TB, rounds []overloadRound) {
 	var lost, uninformed, boards int
 	for _, r := range rounds {
 		lost += r.lost
