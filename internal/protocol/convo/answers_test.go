@@ -205,6 +205,27 @@ func TestALossIsReportedHoweverLateAndHoweverLarge(t *testing.T) {
 	}
 }
 
+// A source that went back to epoch 0 would erase the only generation that it has.
+func TestASourceThatHasPostedDoesNotUndoTheFirstTurn(t *testing.T) {
+	w := answeredTip(t)
+	w.desk.parked = false
+	for w.source.c.Epoch() == 0 {
+		w.play()
+	}
+	w.desk.late = true
+	w.play()
+	w.desk.results = nil // so only the source has heard its partner in epoch 1
+	w.calm()
+	w.desk.parked = true
+	if !w.source.c.s.mayLookBack() || w.desk.c.Epoch() != 0 {
+		t.Fatal("the turn was not cut off at its last step")
+	}
+
+	if w.post(Post{}); w.source.c.s.mayLookBack() {
+		t.Error("the source still looks for the desk in epoch 0")
+	}
+}
+
 // A restored desk does not know of the block that its other copy has built.
 func TestAnEntryWhoseKeyIsErasedIsSealedAgain(t *testing.T) {
 	w := answeredTip(t)

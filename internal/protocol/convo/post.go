@@ -155,10 +155,10 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 		return err
 	}
 
-	g := s.Generations.sending()
+	g := *s.Generations.sending()
 	post := &posting{Item: p.Item, Renews: p.Renew, Up: g.Up, Until: max(round, g.Up.From) + postLife}
 	if p.Renew {
-		renewal, next := s.answerOffer(g, round)
+		renewal, next := s.answerOffer(&g, round)
 		if renewal == nil {
 			return ErrCannotRenew
 		}
@@ -171,6 +171,9 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 	post.Tries = post.count() + tipRetries
 	for i := range post.count() {
 		post.Left = append(post.Left, byte(i))
+	}
+	if g.Epoch > 0 {
+		s.First = nil // the desk may now send under g while its line is still in epoch 0, and going back would erase g
 	}
 	s.Post = post
 	s.Out.notePosted(p.Item, 0)
