@@ -151,6 +151,7 @@ func (d *deliveries) valid() bool {
 func (d *deliveries) add(id []byte, round uint64) {
 	d.More = d.More || d.IDs.count() == namedDelivered
 	d.IDs = d.IDs.with(id).last(namedDelivered)
+	d.Doubted = d.Doubted.without(idList(id).has) // a restored side can deliver it again
 	d.By = max(d.By, round)
 }
 
