@@ -394,6 +394,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		s.goBack()
 	case s.Keys != nil && s.followEpoch(step):
 		s.hear(r.Round)
+		s.Row.withdrawAdvice()
 		s.HeardAt = r.Round
 		s.retireBelow(rank{Epoch: step.epoch}, r.Round)
 		step.fileRoom = c.FileRoom

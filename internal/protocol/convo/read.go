@@ -33,6 +33,13 @@ type lastRow struct {
 
 func (r *lastRow) valid() bool { return r.Stored.valid(maxEntries) && r.Lacking.valid(namedDelivered) }
 
+// withdrawAdvice is for a source that hears its desk on the line, and so has keys in common with it.
+func (r *lastRow) withdrawAdvice() {
+	r.LockedSince = 0
+	r.ConfirmedBy = 0
+	r.Advice = AdviseNothing
+}
+
 // Advice is what to offer a user whose rows no longer open. It is stored.
 type Advice uint8
 
