@@ -193,7 +193,7 @@ translates them.
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
 | [edition-format-3](edition-format-3.md) | New fields are named extensions, so old signatures hold. The parser stays: a library takes 31 to 316 MB |
 | [waiting-answers](waiting-answers.md) | On paper: desks publish answers in a table that every client reads by authenticated PIR, and sources reply on the boards. About 13% more processor time, and 11.9 MB a month |
-| [rows-and-posts](rows-and-posts.md) | Fourteen changes to that design in the conversation, seven faults that random histories found, and the test that fails without each rule |
+| [rows-and-posts](rows-and-posts.md) | Fourteen changes to that design in the conversation, eight faults that random histories found, and the test that fails without each rule |
 | [answers-for-users-and-operators](answers-for-users-and-operators.md) | A message is saved first, and posted only after its cost was shown. One flag of a draft lists a desk |
 | [table-servers](table-servers.md) | That table as built: a scan of 0.28 ms a share, 6% more processor time and 11.2 MB a month at two million clients, and what changed from the paper |
 | [every-revocation](every-revocation.md) | 768 of 1,024 revoked keys still worked. The list now has room for every node, and a revocation without room is refused |

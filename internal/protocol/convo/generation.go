@@ -48,6 +48,8 @@ type generation struct {
 	// Until, unless it is zero, is the last round whose board can matter. A desk sets it once the source has a higher
 	// generation. At a source it marks a renewal that no row has confirmed yet.
 	Until uint64 `json:",omitzero"`
+	// Lapsed marks a source's last renewal that the desk has searched past. A restored desk may still take it.
+	Lapsed bool `json:",omitzero"`
 }
 
 func newGeneration(r rank, seed [32]byte) generation {
