@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/table"
@@ -296,6 +297,62 @@ func TestASourceReconnectsAfterARestoreFromBeforeARenewal(t *testing.T) {
 		if got := b.source.readers(); len(got) != 1 || got[0].ID() != again {
 			b.Errorf("%d conversations still take turns", len(got))
 		}
+	})
+}
+
+func TestAConversationGoesOnWhenItLosesItsLine(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withTable(t, "", func(b *tableFixture) {
+		check(b.desk.Accept(b.toSource, ""))
+		b.until("the keys are renewed", func() bool { return b.desk.sees(b.toSource).Renewals+b.source.sees(b.toDesk).Renewals == 2 })
+		must(b.desk.Send(b.toSource, longAnswer(0)))
+		number := must(b.source.Send(b.toDesk, tipOf(2000)))
+		tabletest.List(b.World, table.RowStep, must(b.desk.Listing()).Key)
+		b.rounds(5)
+		b.wantStates(b.desk, b.toSource, Sending)
+		b.wantStates(b.source, b.toDesk, Sending)
+
+		check(b.desk.Park(b.toSource))
+		b.comeBack()
+		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
+		b.until("the post ends", func() bool { return b.source.sees(b.toDesk).Offline.Posting == nil })
+		b.wantStates(b.desk, b.toSource, Delivered)
+
+		check(b.desk.Resume(b.toSource)) // the line still has half of each
+		b.until("the line confirms the post", func() bool { return b.source.Messages(b.toDesk)[0].State == Delivered })
+		b.wantTexts(b.source, b.toDesk, longAnswer(0))
+		b.wantTexts(b.desk, b.toSource, tipOf(2000))
+	})
+}
+
+func TestATipThatTheDeskLacksCanBePosted(t *testing.T) {
+	withEmptyTable(t, func(f fixture) {
+		f.ScriptBoards = func(d *gw.Download) bool {
+			withheld := d.Round >= 10 && d.Round <= 12
+			if withheld {
+				d.SendAbort()
+			}
+			return withheld
+		}
+		b := &tableFixture{fixture: f, desk: f.create(Options{Desk: "Desk"}).start()}
+		b.source, b.toDesk = b.sendTip(b.desk, shortTip)
+		b.until("it is posted", func() bool { return b.source.tipState(b.toDesk) == TipPosted })
+		b.toSource = b.desk.requests()[0]
+		b.listAndAccept()
+		b.comeBack()
+		b.wantStates(b.source, b.toDesk, Queued)
+		b.want(errorOf(b.source.PostCost(b.toDesk, 1)), ErrRenewFirst)
+		if problem := b.source.sees(b.toDesk).Problem; !strings.Contains(problem, "without confirming") {
+			b.Errorf("the source is told %q", problem)
+		}
+
+		b.post("did you get it?")
+		b.comeBack()
+		check(b.source.Post(b.toDesk, 1, must(b.source.PostCost(b.toDesk, 1))))
+		b.until("the post ends", func() bool { return b.source.sees(b.toDesk).Offline.Posting == nil })
+		b.comeBack()
+		b.wantTexts(b.desk, b.toSource, "did you get it?", shortTip)
+		b.wantStates(b.source, b.toDesk, Delivered, Delivered)
 	})
 }
 

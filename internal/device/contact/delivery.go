@@ -279,8 +279,8 @@ func (s *Snapshot) followTip(t *history.Transit) {
 
 	t.Done = p.Posted
 	t.Size = p.Pieces
-	t.Posted = left == 0
-	t.Moving = !p.Stuck && !s.Parked() // or else it waits for the user to knock again, or to give it a line
+	t.Posted = left == 0 && s.State() != Active    // or else a row has failed to confirm it
+	t.Moving = left > 0 && !p.Stuck && !s.Parked() // or else it waits for the user to knock again, or to give it a line
 	t.Rounds = 0
 	if t.Moving {
 		t.Rounds = left

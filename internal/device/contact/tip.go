@@ -134,6 +134,8 @@ func (s *Snapshot) explainTip() string {
 	}
 
 	switch {
+	case (t.State == TipPosted || t.State == TipFailed) && s.State() == Active:
+		return "The desk has answered without confirming your tip, so it may lack it. Post any message, which renews your keys. If the tip is still queued after the desk's next answer, post it too."
 	case t.State == TipFailed:
 		return "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online."
 	case t.State == TipDamaged:

@@ -701,6 +701,7 @@ export default {
     "The source's messenger sends it again while you are both online, unless the source has cancelled it.": "El programa de la fuente la enviará de nuevo mientras ambos estén conectados, salvo que la fuente la haya cancelado.",
     "None of its pieces has come.": "No ha llegado ninguno de sus fragmentos.",
     "%s of its %s pieces have come.": "Han llegado %s de sus %s fragmentos.",
+    "The desk has answered without confirming your tip, so it may lack it. Post any message, which renews your keys. If the tip is still queued after the desk's next answer, post it too.": "La mesa ha respondido sin confirmar su pista, así que puede que no la tenga. Deposite cualquier mensaje, lo que renueva sus claves. Si la pista sigue en cola tras la próxima respuesta de la mesa, deposítela también.",
     "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online.": "La pista no se pudo depositar entera, así que quizá la mesa aún no pueda leerla. Se enviará como su primer mensaje cuando la mesa haya aceptado y ambos estén conectados.",
     "This source's tip is damaged or forged, and cannot be read.": "La pista de esta fuente está dañada o falsificada, y no se puede leer.",
     "A tip from this source is on its way, and can be read once it is whole.": "Hay una pista de esta fuente en camino, y se podrá leer cuando esté completa.",
