@@ -123,13 +123,28 @@ func (c *Client) Run(ctx context.Context, hooks Hooks) {
 		for !next.After(time.Now()) {
 			next = next.Add(interval)
 		}
+		date := c.cfg.Now().Add(time.Until(next)).Round(0) // by the wall clock alone
 
 		if hooks.Begin != nil {
 			hooks.Begin()
 		}
 		c.persist(ctx, hooks.Choose, next, results)
-		sleep.For(ctx, time.Until(next))
+		if c.oversleeps(ctx, next, date) {
+			next = time.Time{} // as at a start
+		}
 	}
+}
+
+// oversleeps waits until the next read is due. It returns true at once if that read's date passes first,
+// because timers stand still while the machine is suspended.
+func (c *Client) oversleeps(ctx context.Context, next, date time.Time) bool {
+	period := c.cfg.Net.Period
+	for sleep.For(ctx, min(time.Until(next), period)) && time.Now().Before(next) {
+		if c.cfg.Now().After(date.Add(period)) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitTable waits until an edition with table servers is in force. It reports whether ctx is still live.

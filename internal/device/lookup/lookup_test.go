@@ -330,12 +330,46 @@ func TestAClientReadsAtItsStartAndThenOnceAnInterval(t *testing.T) {
 	})
 }
 
+// Timers stand still while a laptop is suspended, and only the date moves on.
+func TestAClientThatSleptThroughItsReadMakesItOnWaking(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := found(netconf.MaxTableRounds)
+		wakes := time.Now().Add(200 * period)
+		now := func() time.Time {
+			if time.Now().Before(wakes) {
+				return time.Now()
+			}
+			return time.Now().Add(3 * table.TimetableOf(n).ReadInterval())
+		}
+		ctx, stop := context.WithDeadline(t.Context(), wakes.Add(2*period))
+		defer stop()
+		reads := 0
+		New(Config{Net: n, Dial: refuse, Now: now, Random: rand.NewChaCha8([32]byte{})}).Run(ctx, Hooks{Begin: func() { reads++ }, Got: func(Result) {}})
+		if reads != 2 {
+			t.Errorf("it made %d reads, and not one at its start and one on waking", reads)
+		}
+	})
+}
+
+// Otherwise one position could silence every desk, with no retry and no warning.
+func TestAReadFailsIfThePositionsHaveNoBlockInCommon(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		c := New(Config{Net: w.Net, Dial: w.through(w.serving(nil, table.KindManifest))})
+		for _, choose := range []Choose{idle, contact(0, 7)} {
+			if r := c.Read(t.Context(), choose); r.Err == nil {
+				t.Error("the read counts as good")
+			}
+		}
+	})
+}
+
+func refuse(context.Context, string, string) (net.Conn, error) { return nil, errors.New("refused") }
+
 func TestAFailedReadIsTriedSixTimesAsOneTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := found(netconf.MaxTableRounds)
 		ctx, stop := context.WithTimeout(t.Context(), 300*period)
 		defer stop()
-		refuse := func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("refused") }
 		turns := 0
 		var failures []time.Time
 		New(Config{Net: n, Dial: refuse, Random: rand.NewChaCha8([32]byte{})}).Run(ctx, Hooks{

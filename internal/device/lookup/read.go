@@ -124,11 +124,14 @@ func inEachPosition(call func(p int) error) error {
 	return cmp.Or(errs[:]...)
 }
 
-// commonHeads returns the heads of table.Common's blocks, in that order.
+// commonHeads returns the heads of table.Common's blocks, in that order. There are none if no desk has published.
 func (a *attempt) commonHeads() ([]table.Head, error) {
 	common := table.Common(a.manifests)
-	if len(common) == 0 {
+	if !slices.ContainsFunc(a.manifests[:], func(m table.Manifest) bool { return len(m.Blocks) > 0 }) {
 		return nil, nil
+	}
+	if len(common) == 0 {
+		return nil, errors.New("the three positions serve no block in common")
 	}
 	l := a.links[a.reads.IntN(table.Servers)]
 	answer, err := l.call(table.KindHeads, nil, table.MaxHeadsSize)
