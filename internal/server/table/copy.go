@@ -19,6 +19,9 @@ import (
 )
 
 const (
+	// A server that has just started asks again after firstPause, and then ever less often. Its peers may be starting too.
+	firstPause = 250 * time.Millisecond
+
 	headsTimeout = 10 * time.Second
 	// blockTimeout is enough for the largest block at 5 Mbit/s.
 	blockTimeout = time.Minute
@@ -59,6 +62,7 @@ func newCopier(cfg Config, s *store) *copier {
 func (c *copier) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	pause := firstPause
 	for ctx.Err() == nil {
 		c.mu.Lock()
 		for p := 1; p <= onion.Positions; p++ {
@@ -70,7 +74,13 @@ func (c *copier) run(ctx context.Context) {
 			}
 		}
 		c.mu.Unlock()
-		sleep.UntilTick(ctx, table.TimetableOf(c.Net).Step())
+
+		if step := table.TimetableOf(c.Net).Step(); pause < step {
+			sleep.For(ctx, pause)
+			pause += pause / 2
+		} else {
+			sleep.UntilTick(ctx, step)
+		}
 	}
 }
 

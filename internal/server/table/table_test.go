@@ -17,7 +17,9 @@ import (
 	"github.com/harborline/deaddrop/internal/device/lookup"
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/table"
@@ -34,11 +36,21 @@ type world struct {
 	founders *nt.Founders
 }
 
+const realPeriod, shortPeriod = 30 * time.Second, 2 * time.Second
+
+// inWorld runs a test at the real period, and in a full run also at that of a development network.
 func inWorld(t *testing.T, test func(*testing.T, world)) {
+	inWorldOf(t, realPeriod, test)
+	if effort.Full && !effort.Racing {
+		inWorldOf(t, shortPeriod, test)
+	}
+}
+
+func inWorldOf(t *testing.T, period time.Duration, test func(*testing.T, world)) {
 	bubble.Test(t, func(t *testing.T) {
 		first, _ := nt.DeskKey(0)
 		second, _ := nt.DeskKey(1)
-		n, f := nt.Found(nt.Tables(2, issueRounds), nt.Listed(first, 256), nt.Listed(second, 256), func(d *netconf.Configuration) { d.Period = 30 * time.Second })
+		n, f := nt.Found(nt.Tables(2, issueRounds), nt.Listed(first, 256), nt.Listed(second, 256), func(d *netconf.Configuration) { d.Period = period })
 		w := world{tabletest.Start(n, f), t, f}
 		defer w.Close()
 		w.skipIssue()
@@ -241,8 +253,9 @@ func TestARevokedServerAnswersNobodyAfterItsIssue(t *testing.T) {
 	})
 }
 
+// An issue of short rounds would be over before a server that starts alone proposes anything.
 func TestADeskThatSendsTwoBlocksHarmsNoOtherDesk(t *testing.T) {
-	inWorld(t, func(t *testing.T, w world) {
+	inWorldOf(t, realPeriod, func(t *testing.T, w world) {
 		w.publish(1, "honest")
 		w.publish(0, "one", server(1, 0))
 		w.publish(0, "two", server(3, 1))
@@ -270,6 +283,40 @@ func TestADeskThatSendsTwoBlocksHarmsNoOtherDesk(t *testing.T) {
 		w.expect(1, "honest")
 		w.skipIssue()
 		w.expect(0, "three")
+	})
+}
+
+func TestPositionsThatCannotCopyDifferForOnlyThatIssue(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		w.publish(0, "old")
+		w.publish(1, "unchanged")
+		w.skipIssue()
+		w.CutOff(3)
+		w.publish(0, "new", server(3, 0))
+		w.skipIssue()
+		w.expect(0, "no block")
+		w.expect(1, "unchanged")
+
+		w.CutOff(0)
+		w.skipIssue()
+		w.expect(0, "new")
+	})
+}
+
+func TestAServerThatStartsBeforeItsPeersDoesNotWaitAWholeStep(t *testing.T) {
+	inWorldOf(t, realPeriod, func(t *testing.T, w world) {
+		w.publish(0, "text")
+		w.skipIssue()
+		w.Close()
+		w.skipIssue()
+		sleep.UntilTick(t.Context(), w.times().Step())
+		for p := 1; p <= table.Servers; p++ {
+			w.Start(server(p, 0))
+			w.Start(server(p, 1))
+			time.Sleep(time.Second / 2)
+		}
+		time.Sleep(2 * time.Second)
+		w.expect(0, "text")
 	})
 }
 

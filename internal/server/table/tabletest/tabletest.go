@@ -32,6 +32,7 @@ type Servers struct {
 	replicas [onion.Positions]*rpc.Mux
 	nodes    map[netconf.ID]*node
 	mu       sync.Mutex
+	cutOff   int // a position, or 0
 }
 
 type node struct {
@@ -128,6 +129,13 @@ func (s *Servers) Revoke(id netconf.ID) {
 	s.nodes[id].revoked = true
 }
 
+// CutOff keeps one position's servers from copying blocks to or from the others. Zero ends that.
+func (s *Servers) CutOff(position int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cutOff = position
+}
+
 // Disk returns a server's disk.
 func (s *Servers) Disk(id netconf.ID) *Disk { return s.nodes[id].disk }
 
@@ -149,6 +157,7 @@ func (s *Servers) Call(ctx context.Context, from netconf.ID, call rpc.Call) []by
 	s.mu.Lock()
 	switch to := s.nodes[call.To]; {
 	case s.nodes[from] != nil && s.nodes[from].revoked:
+	case (from.Position == s.cutOff) != (call.To.Position == s.cutOff):
 	case call.To.Role == netconf.Replica:
 		handler = s.replicas[call.To.Position-1]
 	case to != nil && to.server != nil:
