@@ -15,6 +15,8 @@ import (
 // ErrOtherDesk is an error of AddToTip.
 var ErrOtherDesk = errors.New("this needs a current card of the desk that you wrote to")
 
+var errKnockFirst = errors.New("your knock may not have reached the desk; knock again before you add to it")
+
 // additionMark ends the note of an addition, once the tip's flag is cleared. The note then ends in a number that no
 // X25519 public key is, except with a chance of 2⁻¹²⁷.
 const additionMark = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f"
@@ -51,6 +53,8 @@ func (c *Conversation) addition(item uint64) (tipPlain, error) {
 		return tipPlain{}, errTipHeld
 	case c.knocks(0):
 		return tipPlain{}, ErrPosting
+	case s.Meeting.Tip.Item == 0 && !s.Meeting.Posted: // the desk discards an addition to nothing
+		return tipPlain{}, errKnockFirst
 	case s.TipNeeded > 0 && item == TipItem:
 		return tipPlain{}, ErrNoRow
 	}

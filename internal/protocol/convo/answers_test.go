@@ -359,3 +359,25 @@ func BenchmarkFindPieces(b *testing.B) {
 		w.desk.c.FindPieces(board)
 	}
 }
+
+// The desk would discard the addition, while the source called it posted and gave up its tip.
+func TestNothingIsAddedToATipWhoseKnockIsOnNoBoard(t *testing.T) {
+	w := tipped(t)
+	w.fate = func() fate { return exchange.Aborted }
+	w.finishPost()
+	w.calm()
+	item := w.say(w.source, 10)
+	if err := w.addToTip(item); err == nil {
+		t.Fatal("the addition was allowed")
+	}
+
+	w.change(w.source, func(c *Conversation) { must(0, c.KnockAgain(w.round)) })
+	w.finishPost()
+	must(0, w.addToTip(item))
+	w.finishPost()
+	w.accept()
+	w.readNext()
+	if left := w.source.c.Pending(); len(left) > 0 {
+		t.Errorf("the desk has not confirmed %+v", left)
+	}
+}

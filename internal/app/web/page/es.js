@@ -456,6 +456,7 @@ export default {
     "something is still being posted to this desk; wait until that has finished": "aún se está depositando algo para esta mesa; espere a que termine",
     "this is too large to post; it is sent once the desk gives you a line and you are both online": "es demasiado grande para depositarlo; se enviará cuando la mesa le dé una línea y ambos estén conectados",
     "16 posted messages are waiting for the desk to confirm them; try again once it has": "hay 16 mensajes depositados a la espera de que la mesa los confirme; inténtelo cuando lo haya hecho",
+    "your knock may not have reached the desk; knock again before you add to it": "puede que su llamada no haya llegado a la mesa; vuelva a llamar antes de añadir algo",
     "this tip can be posted again only under stronger keys; renew the keys, and wait for the desk's next answer or receipt": "esta pista solo se puede volver a depositar con claves más fuertes; renueve las claves, y espere la siguiente respuesta o acuse de recibo de la mesa",
     "the keys cannot be renewed now, because a renewal is under way or the desk has published nothing usable for a day": "ahora no se pueden renovar las claves, porque hay una renovación en curso o la mesa lleva un día sin publicar nada utilizable",
     "this message is held, because it comes from a backup; confirm it first": "este mensaje está retenido porque viene de una copia de seguridad; confírmelo primero",
