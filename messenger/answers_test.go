@@ -52,7 +52,9 @@ func (b *tableFixture) listAndAccept() {
 func (b *tableFixture) comeBack() {
 	check(b.source.Close())
 	b.rounds(issueRounds + 4)
-	b.source.reopen().start()
+	b.source.reopen()
+	b.source.env.Random = tabletest.SameSchedule{Reader: b.source.env.Random} // or stopping could cut off a second read, and waste its turn
+	b.source.start()
 	b.rounds(1)
 }
 
