@@ -62,8 +62,10 @@ type Config struct {
 	// Datagrams, if not zero, is the most outcomes and Answers to uploads a second by datagram.
 	// Outcomes over TLS count against it too.
 	Datagrams int
-	Log       *slog.Logger
-	Recorder  *health.Recorder // may be nil
+	// Dropped, if not nil, is how many outgoing packets the machine has dropped so far.
+	Dropped  func() uint64
+	Log      *slog.Logger
+	Recorder *health.Recorder // may be nil
 	// Self is this gateway's name, which decides its home shards and boards.
 	Self netconf.ID
 	// Disk holds the gateway's copies of the boards. If it is nil, readers are turned away.
@@ -113,6 +115,7 @@ type Gateway struct {
 	nextSocket   atomic.Uint32
 	streamPace   *pace
 	datagramPace *pace
+	backoff      *backoff
 
 	streams *streams.Server[connection]
 	mirror  *mirror.Mirror // nil without a Disk
@@ -132,6 +135,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		claims:       newClaimQueue(),
 		cold:         newColdRounds(),
 		streamPace:   newPace(cfg.Writes, 1),
+		backoff:      newBackoff(cfg.Dropped),
 		datagramPace: newPace(cfg.Datagrams, batchSize),
 		rounds:       map[uint64]*round{},
 	}

@@ -86,6 +86,7 @@ func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outb
 	for some := range slices.Chunk(all, p.step) {
 		for u == background && g.hurrying.Load() > 0 && sleep.For(g.ctx, paceInterval) {
 		}
+		g.backoff.wait(g.ctx)
 		if p.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
 		}

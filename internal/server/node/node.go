@@ -232,6 +232,7 @@ func (s server) runGateway(stop context.Context) error {
 		Sockets:        sockets,
 		Writes:         int(s.cfg.PaceWrites),
 		Datagrams:      int(s.cfg.PaceDatagrams),
+		Dropped:        interfaceDrops(s.cfg.PaceDatagrams > 0),
 		Self:           s.cfg.ID,
 		Disk:           durable.Dir(s.cfg.Data),
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
