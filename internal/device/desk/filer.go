@@ -289,6 +289,9 @@ func (f *Filer) save(tips []knocklog.Knock) error {
 	read := f.finishedBy(f.lastRead())
 	finished := max(read, f.finishedBy(f.lastGone()))
 	f.endTips(tips, finished)
+	if f.logFull.Load() {
+		f.dropStrayAdditions()
+	}
 	f.pace()
 	f.prune()
 	if err := f.Knocks.Save(1 + boxes/(8*knocklog.EntriesPerPart)); err != nil {

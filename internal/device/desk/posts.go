@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -103,6 +104,31 @@ func (d *Desk) showAdditions(through uint64, pace func()) {
 		d.added[k.ID] = id
 		d.mu.Unlock()
 	}
+}
+
+// maxArriving is how many unfinished additions to one conversation a full log keeps. A source makes no more without cancelling some.
+const maxArriving = 16
+
+// dropStrayAdditions makes room in a full log. Nobody can decline an addition, and none expires while the boards
+// wait, so a flood of them would otherwise keep every new source out for ever. If an honest one is lost, because
+// the board with its request is late, its source learns that from its row.
+func (f *Filer) dropStrayAdditions() {
+	drop := func(knocks []knocklog.Knock, limit int) {
+		defer clear(knocks)
+		count := map[convo.ID]int{}
+		for _, k := range knocks {
+			name, isAddition := convo.AdditionTo(k.Note)
+			if !isAddition {
+				continue
+			}
+			f.pace()
+			if count[name]++; count[name] > limit || f.find(name) == "" {
+				f.Knocks.Erase(k.ID)
+			}
+		}
+	}
+	drop(f.Knocks.Arriving(), maxArriving)
+	drop(f.Knocks.Additions(), math.MaxInt) // these leave with their request, or when their contact is saved
 }
 
 // shownAdditions returns a copy of d.added.
