@@ -23,7 +23,7 @@ func (w *world) count(route string, more traffic) {
 	}
 }
 
-// With n machines in each position, only cells, back cells and the gateways' tests of their links may grow with n².
+// With n machines in each position, only cells and back cells may grow with n².
 // With -v, the test lists one period's calls by endpoint.
 func TestCallsOfACalmRound(t *testing.T) {
 	effort.SkipUnlessFull(t)
@@ -45,7 +45,7 @@ func TestCallsOfACalmRound(t *testing.T) {
 			total += counted[route].calls
 		}
 		t.Logf("%-14s %8d calls", "all", total)
-		if least, most := 6*n*(n-1), 7*n*n+1280*n+4000; total < least || total > most {
+		if least, most := 6*n*(n-1), 6*n*n+1300*n+4000; total < least || total > most {
 			t.Errorf("a round made %d calls; want %d to %d", total, least, most)
 		}
 	})

@@ -50,6 +50,8 @@ type Relay struct {
 	// intakes holds two rounds, because the next round's intake is logged while this one is open.
 	intakes [2]openIntake
 	homes   [2]*netconf.Homes // likewise; see shards.go
+
+	reached sync.Map // holds the workers that answered their last ping by ReportReached
 }
 
 // An openIntake says where one round's onions go.

@@ -23,6 +23,8 @@ const (
 	workerPingTimeout = 5 * time.Second
 	// minFailedPings is how many times in a row no worker must have answered.
 	minFailedPings = 3
+	// linksPerRound is about the most links that a gateway tests in a round, of those that worked when last tested.
+	linksPerRound = 32
 )
 
 // WatchWorkers runs until ctx ends. It begins with the worker in place next of the list. A failure does not
@@ -90,9 +92,10 @@ func isAnswer(err error) bool {
 	return err == nil || refused
 }
 
-// ReportReached pings every worker, and tells the replicas which ones answered (replica/reach.go). Call it
+// ReportReached pings the workers, and tells the replicas which ones answered (replica/reach.go). Call it
 // once in each round, at netconf.Schedule.CheckLinks. A silence proves nothing while busy reports true.
-// The report has the value answered for each worker that answers.
+// The report has the value answered for each worker that answers. In a large position they take turns,
+// and one that answered last time is reported so until its next turn.
 func (r *Relay) ReportReached(ctx context.Context, round uint64, answered byte, busy func() bool) {
 	if r.client.Starved() {
 		return // its pings would only add to its work
@@ -101,14 +104,25 @@ func (r *Relay) ReportReached(ctx context.Context, round uint64, answered byte, 
 	late := r.Now().After(r.net.Assign(round))
 
 	workers := r.net.All(1, netconf.Worker)
+	report := make([]byte, workers[len(workers)-1].Index+1)
+	turns := uint64(1 + (len(workers)-1)/linksPerRound)
+	var due []netconf.ID
+	for _, id := range workers {
+		if _, worked := r.reached.Load(id); worked && (round+uint64(id.Index))%turns != 0 {
+			report[id.Index] = answered
+		} else {
+			due = append(due, id)
+		}
+	}
+
 	pinging, cancel := context.WithTimeout(ctx, r.net.AssignTimeout())
 	defer cancel()
-	_, errs := r.client.BroadcastAll(pinging, rpc.Call{Path: rpc.PingPath}.Each(workers))
-
-	report := make([]byte, workers[len(workers)-1].Index+1)
-	for i, id := range workers {
+	_, errs := r.client.BroadcastAll(pinging, rpc.Call{Path: rpc.PingPath}.Each(due))
+	for i, id := range due {
+		r.reached.Delete(id)
 		switch {
 		case isAnswer(errs[i]):
+			r.reached.Store(id, true)
 			report[id.Index] = answered
 		case !late && !busy():
 			report[id.Index] = api.WorkerSilent
