@@ -19,7 +19,8 @@ const manyLoopbacks = true
 // It is polled, and is not registered with Go's network poller. On loopback the sender
 // pays for waking a waiting reader, so a registered socket would add to the gateways'
 // measured CPU time for every reply. The kernel stamps each packet as it arrives, so
-// polling does not affect the measured latency.
+// polling does not affect the measured latency. Calls that do not wait are hidden from Go's
+// scheduler, which would otherwise hand the processor to another thread during each.
 type udpSocket struct {
 	fd   int
 	ipv6 bool
@@ -68,6 +69,8 @@ func openUDP(ipv6, manyAddresses bool, scratch *udpScratch) (*udpSocket, error) 
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, udpBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, udpBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		// Requests are too short to need fragments, so the kernel need not number them.
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
 		unix.Bind(fd, local),
 	)
 	if err == nil && manyAddresses {
@@ -120,7 +123,7 @@ func (s *udpSocket) receive(handle func(packet)) {
 			h.Control = (*byte)(unsafe.Pointer(&s.in.controls[k]))
 			h.SetControllen(int(unsafe.Sizeof(s.in.controls[k])))
 		}
-		n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), uintptr(want), unix.MSG_DONTWAIT, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), uintptr(want), unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 {
 			return
 		}
@@ -161,7 +164,10 @@ func (s *udpSocket) send(packets []packet) {
 			}
 		}
 
-		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.out.headers)), uintptr(len(batch)), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.out.headers)), uintptr(len(batch)), unix.MSG_DONTWAIT, 0, 0)
+		if errno == unix.EAGAIN {
+			n, _, errno = unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.out.headers)), uintptr(len(batch)), 0, 0, 0)
+		}
 		switch errno {
 		case 0:
 			packets = packets[n:]
