@@ -205,12 +205,11 @@ func TestMemoryIsErasedBeforeItIsUsedAgain(t *testing.T) {
 		p.add(&full)
 	}
 	used := p.chunks
-	if len(p.last(3)) != 3 || &p.last(3)[0] != p.at(2*chunkLen) {
-		t.Error("the last values are not those that were added last")
-	}
+	batch := p.from.get()
 
 	p.release()
-	for _, chunk := range used {
+	p.from.put(append(batch[:0], full, full))
+	for _, chunk := range append(used, batch) {
 		if *chunk != [chunkLen]onion.Onion{} {
 			t.Fatal("a chunk still holds onions")
 		}

@@ -19,6 +19,19 @@ type memory struct {
 
 type chunks[T any] struct{ pool sync.Pool }
 
+func (c *chunks[T]) get() *[chunkLen]T {
+	if chunk, ok := c.pool.Get().(*[chunkLen]T); ok {
+		return chunk
+	}
+	return new([chunkLen]T)
+}
+
+// put takes a chunk back, given the part of it that was used, and erases that.
+func (c *chunks[T]) put(used []T) {
+	clear(used)
+	c.pool.Put((*[chunkLen]T)(used[:chunkLen]))
+}
+
 // A pile is an array that grows by chunks, so a value never moves, and growing takes no pause and leaves no garbage.
 type pile[T any] struct {
 	from   *chunks[T]
@@ -29,11 +42,7 @@ type pile[T any] struct {
 // add appends a value, and returns its index.
 func (p *pile[T]) add(v *T) int32 {
 	if p.len%chunkLen == 0 {
-		chunk, _ := p.from.pool.Get().(*[chunkLen]T)
-		if chunk == nil {
-			chunk = new([chunkLen]T)
-		}
-		p.chunks = append(p.chunks, chunk)
+		p.chunks = append(p.chunks, p.from.get())
 	}
 	p.len++
 	*p.at(p.len - 1) = *v
@@ -44,17 +53,10 @@ func (p *pile[T]) at(index int32) *T {
 	return &p.chunks[uint32(index)/chunkLen][uint32(index)%chunkLen]
 }
 
-// last returns the last n values, which must be in one chunk.
-func (p *pile[T]) last(n int) []T {
-	end := int(p.len-1)%chunkLen + 1
-	return p.chunks[len(p.chunks)-1][end-n : end]
-}
-
 // release erases the values, and gives their memory back. Nothing may point to them any more.
 func (p *pile[T]) release() {
 	for k, chunk := range p.chunks {
-		clear(chunk[:min(chunkLen, int(p.len)-k*chunkLen)])
-		p.from.pool.Put(chunk)
+		p.from.put(chunk[:min(chunkLen, int(p.len)-k*chunkLen)])
 	}
 	*p = pile[T]{from: p.from}
 }

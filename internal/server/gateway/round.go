@@ -34,7 +34,7 @@ type round struct {
 	kept   context.Context
 	expire context.CancelFunc
 
-	submitting  sync.WaitGroup               // the goroutines that use intakes and the entrants
+	submitting  sync.WaitGroup               // the goroutines that use the batches and the entrants
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
 	lastSent    atomic.Int64                 // how long after the deadline the table's latest outcomes were sent
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
@@ -49,7 +49,7 @@ type round struct {
 	mu        sync.Mutex
 	table     *table     // nil once the round has ended
 	admission *admission // nil once nothing more is submitted
-	intakes   []intake   // by shard; likewise
+	filling   []*batch   // by shard; nil where all onions are on their way
 	admitted  bool       // it has admitted an onion
 	uploads   counts
 	answering *table // the table, from the round's end until its rows have been answered
@@ -74,10 +74,7 @@ func (g *Gateway) round(number uint64) *round {
 		table:      g.memory.newTable(edition.GatewayQuota()),
 		admission:  newAdmission(g.Net, number, g.Self.Index, &g.memory),
 	}
-	r.intakes = make([]intake, len(r.admission.forDraw.byShard))
-	for shard := range r.intakes {
-		r.intakes[shard].onions.from = &g.memory.onions
-	}
+	r.filling = make([]*batch, len(r.admission.forDraw.byShard))
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
 	return r
@@ -207,7 +204,7 @@ func (r *round) answerTable(ctx context.Context) {
 	r.reportLeftOut(ctx)
 }
 
-// releaseIntake erases the onions of a round that has ended, once no call can be reading them.
+// releaseIntake erases the entrants of a round that has ended.
 func (r *round) releaseIntake(ctx context.Context) {
 	g := r.gateway
 	r.submitting.Wait()
@@ -215,11 +212,7 @@ func (r *round) releaseIntake(ctx context.Context) {
 		return
 	}
 
-	for shard := range r.intakes {
-		r.intakes[shard].onions.release()
-	}
 	r.admission.entrants.release()
-	r.intakes = nil
 	r.admission = nil
 }
 

@@ -24,15 +24,9 @@ const (
 	answerLater wire.Status = 0
 )
 
-// An intake is the onions that a round has admitted for one shard. They stay until the round has ended.
-type intake struct {
-	onions  pile[onion.Onion]
-	filling *batch // its onions are the last of the pile; nil if all are on their way
-}
-
 // A batch is uploads that are submitted together.
 type batch struct {
-	onions []onion.Onion // set when it is closed
+	onions []onion.Onion // the start of a chunk, which is erased once they have been submitted
 	chains []int32       // for each onion, the index of its chain's first row in the table
 	full   chan struct{} // closed if it has reached the end of a chunk
 }
@@ -257,26 +251,22 @@ func (r *round) enqueue(upload *row, o *onion.Onion) {
 		r.uploads.tls++
 	}
 
-	in := &r.intakes[upload.shard]
-	if in.filling == nil {
-		b := &batch{full: make(chan struct{})}
-		shard := int(upload.shard)
-		in.filling = b
+	shard := int(upload.shard)
+	if r.filling[shard] == nil {
+		b := &batch{onions: g.memory.onions.get()[:0], full: make(chan struct{})}
+		r.filling[shard] = b
 		r.submitting.Go(func() { r.submit(shard, b) })
 	}
 	g.unconfirmed.Add(1)
 	g.load.taken.Add(1)
-	in.onions.add(o)
-	in.filling.chains = append(in.filling.chains, first)
-	if in.onions.len%chunkLen == 0 {
-		close(in.filling.full)
-		in.closeBatch()
-	}
-}
 
-func (in *intake) closeBatch() {
-	in.filling.onions = in.onions.last(len(in.filling.chains))
-	in.filling = nil
+	b := r.filling[shard]
+	b.onions = append(b.onions, *o)
+	b.chains = append(b.chains, first)
+	if len(b.onions) == chunkLen {
+		close(b.full)
+		r.filling[shard] = nil
+	}
 }
 
 // linger is how long a batch waits to fill. Each batch costs a call and two syncs, so the wait is long, but
@@ -298,10 +288,11 @@ func (r *round) submit(shard int, b *batch) {
 	}
 
 	r.mu.Lock()
-	if in := &r.intakes[shard]; in.filling == b {
-		in.closeBatch()
+	if r.filling[shard] == b {
+		r.filling[shard] = nil
 	}
 	r.mu.Unlock()
+	defer g.memory.onions.put(b.onions)
 
 	// After an error the onions may still be in the round, so their clients are not refused.
 	// They learn the result from the round's outcome.

@@ -51,6 +51,8 @@ type Hedge struct {
 	// GoneAfter, with Once, is how many nodes must answer ErrMissing for the request
 	// to fail with ErrGone.
 	GoneAfter int
+	// Settle makes the request return only when all its calls have, so that their bodies can be used again.
+	Settle bool
 }
 
 // An Answer is the body that Calls[Index] returned.
@@ -127,6 +129,7 @@ type fanOutState struct {
 	lingering context.Context // ends linger after the request
 	events    chan event
 	suspicion chan struct{}
+	underWay  sync.WaitGroup
 
 	width   int // calls to keep running, not counting backups
 	states  []callState
@@ -243,7 +246,7 @@ func (f *fanOutState) start(i int, state callState) {
 		unwatch = f.client.detector.watch(f.lingering, call.To, f.suspicion)
 	}
 
-	go func() {
+	f.underWay.Go(func() {
 		e := event{Answer: Answer{Index: i}}
 		if state == probing {
 			e.err = f.client.probe(f.ctx, call.To)
@@ -257,7 +260,7 @@ func (f *fanOutState) start(i int, state callState) {
 			unwatch()
 		}
 		f.events <- e
-	}()
+	})
 }
 
 // probe returns nil once a node has answered a ping in time.
@@ -336,6 +339,9 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 		Hedge: h, client: c, ctx: lingering, lingering: lingering, width: max(width, h.Need), states: make([]callState, len(h.Calls)),
 		events:    make(chan event, len(h.Calls)), // each call runs once at a time, so no send blocks
 		suspicion: make(chan struct{}, 1),
+	}
+	if f.Settle {
+		defer f.underWay.Wait()
 	}
 	if f.hedged() {
 		var cancel context.CancelFunc

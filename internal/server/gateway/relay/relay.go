@@ -138,6 +138,7 @@ func (r *Relay) DisksAreFull(round uint64) bool {
 //
 // held, unless it is nil, is called a few times a period while the workers answer, but none of the
 // shard's logs accepts anything. Another gateway would do no better.
+// Nothing reads the onions after it has returned.
 func (r *Relay) Submit(ctx context.Context, round uint64, shard int, onions []onion.Onion, held func()) error {
 	ctx, cancel := r.Until(ctx, r.net.SubmitEnds(round))
 	defer cancel()
@@ -188,7 +189,7 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log.Number}, body).At(head)
 		}
 		attempt, stop := r.untilReserve(ctx, intake, calls, more)
-		answers, err := r.client.Hedge(attempt, rpc.Hedge{Calls: calls, Once: true, Eager: true, Delay: r.net.HedgeDelay()})
+		answers, err := r.client.Hedge(attempt, rpc.Hedge{Calls: calls, Once: true, Eager: true, Settle: true, Delay: r.net.HedgeDelay()})
 		stop()
 		if err == nil {
 			// A process that starts before intake opens relies on this: nothing has been accepted yet.
