@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 )
@@ -238,6 +239,9 @@ func (r *round) reportLeftOut(ctx context.Context) {
 // slow because this gateway is, and a fresh attempt would then only be as slow again.
 func (r *round) deliver(p *parcel) {
 	g := r.gateway
+	if p.urgency == background && r.homeHasFailed(p.shard) {
+		p.urgency = urgent
+	}
 	if p.urgency == background {
 		sleep.For(r.kept, hedgeDelay)
 	}
@@ -249,6 +253,15 @@ func (r *round) deliver(p *parcel) {
 	if g.deliver(fetching, *r.ending.Load(), p, r.noteNotIncluded) && !p.late {
 		r.lastSent.Store(int64(g.Relay.Now().Sub(g.Net.Deadline(r.number))))
 	}
+}
+
+// homeHasFailed reports whether a round committed without a shard's own worker. The gateways on that
+// worker's machine have probably failed too, and their clients then depend on their hedged claims.
+func (r *round) homeHasFailed(shard int) bool {
+	end := r.ending.Load()
+	workers := r.gateway.Net.At(r.number).Serving(1, netconf.Worker)
+	stored := end.StoredBy(shard)
+	return shard < end.Shards() && !slices.Contains(stored[:], workers[shard%len(workers)].Index)
 }
 
 func (r *round) noteNotIncluded(left *row) {
