@@ -106,6 +106,7 @@ translates them.
 | [test-bed-6](test-bed-6.md) | A response is matched with a request that is still owed one, which also shows amplification. The rules of the checker for version 6, and its first runs under faults |
 | [calm-round](calm-round.md) | Retention, zones, the roster and HTTP/2 add 0.8 s to the median round of 2,000,000 clients on one machine, probably through bulk transfers. No healthy worker was ejected |
 | [version-6-at-full-size](version-6-at-full-size.md) | With 2,000,000 clients, 0.80 of cadb7796's CPU time and 0.62 of its memory. A slow warm-up hid that, and X25519 and the kernel are what is left |
+| [packets](packets.md) | None of a client's five packets can go. Full gateways' clients hedge before the deadline, and second copies wait for all first ones |
 | [load-in-floods](load-in-floods.md) | Event loops that own their clients on both transports, and handshakes paced by the run queue: 0.29 s behind schedule in a flood of five times the capacity |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
 | [client-second-pass](client-second-pass.md) | One kind of request, one backoff and a shuffled list of gateways. A dead gateway costs a datagram client nothing, and a TLS client under 3 s |
