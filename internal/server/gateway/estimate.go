@@ -178,7 +178,8 @@ func (e *estimate) rescale(cores float64) {
 func (e *estimate) cut(cores, taken float64) {
 	if e.cores == 0 {
 		e.cores = cores
-		e.carried = usable * taken // they may have become more, or dearer
+		// Its clients may have become more, or dearer. But a round that is full of claims takes far fewer than it could.
+		e.carried = usable * max(taken, usable)
 		e.carried = min(e.carried, e.capacity())
 	}
 	e.rescale(cores)
