@@ -446,6 +446,7 @@ export default {
     "Answer this source?": "¿Responder a esta fuente?"
   },
   "program": {
+    "this is too large or too old to post; it is sent once the desk gives you a line and you are both online": "es demasiado grande o demasiado antiguo para depositarlo; se enviará cuando la mesa le dé una línea y ambos estén conectados",
     "this post now costs more than was shown; look at its cost again": "este depósito cuesta ahora más de lo que se mostró; vuelva a mirar su coste",
     "what is left of this store's knock budget cannot hide this post; shorten it, or leave it to be sent when the desk gives you a line": "lo que queda del presupuesto de llamadas de este almacén no basta para ocultar este depósito; acórtelo, o deje que se envíe cuando la mesa le dé una línea",
     "this card is of another desk than the one that you wrote to": "esta tarjeta es de una mesa distinta de aquella a la que escribió",
@@ -454,7 +455,6 @@ export default {
     "this needs a current card of the desk that you wrote to": "para esto hace falta una tarjeta vigente de la mesa a la que escribió",
     "nothing can be posted until the desk has published an answer or a receipt; try again later": "no se puede depositar nada hasta que la mesa publique una respuesta o un acuse de recibo; inténtelo más tarde",
     "something is still being posted to this desk; wait until that has finished": "aún se está depositando algo para esta mesa; espere a que termine",
-    "this is too large to post; it is sent once the desk gives you a line and you are both online": "es demasiado grande para depositarlo; se enviará cuando la mesa le dé una línea y ambos estén conectados",
     "16 posted messages are waiting for the desk to confirm them; try again once it has": "hay 16 mensajes depositados a la espera de que la mesa los confirme; inténtelo cuando lo haya hecho",
     "your knock may not have reached the desk; knock again before you add to it": "puede que su llamada no haya llegado a la mesa; vuelva a llamar antes de añadir algo",
     "this tip can be posted again only under stronger keys; renew the keys, and wait for the desk's next answer or receipt": "esta pista solo se puede volver a depositar con claves más fuertes; renueve las claves, y espere la siguiente respuesta o acuse de recibo de la mesa",
