@@ -31,7 +31,8 @@ Every earlier alert that pages follows from rounds, which do not need the table.
 
 ## The development network
 
-A desk's key exists only once its network does, and a source binds its tip's key into the table's keys only if the desk is listed when it knocks. An ordinary second edition would come five rounds late. So `dev` signs one that replaces the first before any node starts.
+A desk's key exists only once its network does, and a source binds its tip's key into the table's keys only if the desk is listed when it knocks. An ordinary second edition would come five rounds late. We first replaced edition 1 before any node started, but `dev` then no longer had its first edition, and the independent client's conformance test failed.
+Now the desk is created from a provisional edition 0, and edition 1 lists it.
 
 With its defaults, on two cores, one run of 36 s took 0.72 of a core. The six table servers took 0.03 of that, and 130 MB.
 

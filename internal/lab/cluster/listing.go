@@ -13,6 +13,42 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
+// addFirstDesk gives Config.NewDesk an edition 0, because a desk gets its key only once its network exists.
+func (c *Cluster) addFirstDesk(terms *operator.Terms, now time.Time) error {
+	if c.cfg.NewDesk == nil {
+		return nil
+	}
+	d, err := c.draft(*terms, now)
+	if err != nil {
+		return err
+	}
+	d.Edition = 0
+	if err := c.signUnreviewed(&d); err != nil {
+		return err
+	}
+	text, err := d.Marshal()
+	if err != nil {
+		return err
+	}
+
+	desk, err := c.cfg.NewDesk(text)
+	terms.Desks = append(slices.Clip(terms.Desks), desk)
+	return err
+}
+
+// signUnreviewed signs an edition that the operators' tools would refuse.
+func (c *Cluster) signUnreviewed(d *netconf.Configuration) error {
+	d.Signatures = nil
+	for _, o := range c.Operators {
+		root, err := o.Root()
+		if err != nil {
+			return err
+		}
+		d.Signatures = append(d.Signatures, root.Sign(*d))
+	}
+	return nil
+}
+
 // ListFromTheStart lists desks from the first round, and must come before Start. A desk gets its key
 // only once its network exists, so this signs an edition that takes the place of the first one.
 // The desk's store should then adopt c.Net.Text().
@@ -20,13 +56,8 @@ func (c *Cluster) ListFromTheStart(desks ...netconf.Desk) error {
 	d := c.Net.Newest().Configuration
 	d.Edition++
 	d.Desks = slices.Concat(d.Desks, desks)
-	d.Signatures = nil
-	for _, o := range c.Operators {
-		root, err := o.Root()
-		if err != nil {
-			return err
-		}
-		d.Signatures = append(d.Signatures, root.Sign(d))
+	if err := c.signUnreviewed(&d); err != nil {
+		return err
 	}
 	if err := c.accept(d, time.Now()); err != nil {
 		return err

@@ -62,6 +62,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	nodes, err := cluster.New(cluster.Config{
 		Binary: binary, Dir: dir, Period: c.Period, Noise: c.Noise, Clients: c.Clients,
 		Tables: netconf.MinTableServers, TableRounds: netconf.MinTableRounds,
+		NewDesk: func(network []byte) (netconf.Desk, error) { return createDesk(filepath.Join(dir, "desk"), network) },
 	})
 	if err != nil {
 		os.RemoveAll(dir)
@@ -80,9 +81,6 @@ func (c *devCommand) Run(ctx context.Context) error {
 func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	dir := filepath.Dir(nodes.NetworkFile)
 	fmt.Printf("Starting three positions, %d processes in all, in %s\n", len(nodes.Nodes()), dir)
-	if err := createDesk(filepath.Join(dir, "desk"), nodes); err != nil {
-		return fmt.Errorf("create the desk: %w", err)
-	}
 	if err := nodes.Start(ctx); err != nil {
 		return err
 	}
@@ -133,26 +131,23 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	}
 }
 
-// createDesk makes the desk's store, and lists the desk on a network that has yet to start.
-func createDesk(dir string, nodes *cluster.Cluster) error {
-	options := messenger.Options{Network: nodes.Net.Text(), Desk: "The Harbor Times", Lines: 4}
+// createDesk makes the desk's store, and returns its listing.
+func createDesk(dir string, network []byte) (netconf.Desk, error) {
+	options := messenger.Options{Network: network, Desk: "The Harbor Times", Lines: 4}
 	if err := messenger.Create(dir, []byte(devPassphrase), options); err != nil {
-		return err
+		return netconf.Desk{}, err
 	}
 	desk, err := messenger.Open(dir, []byte(devPassphrase))
 	if err != nil {
-		return err
+		return netconf.Desk{}, err
 	}
 	listing, err := desk.Listing()
 	if err := errors.Join(err, desk.Close()); err != nil {
-		return err
+		return netconf.Desk{}, err
 	}
 
 	key, err := hex.DecodeString(listing.Key)
-	if err != nil {
-		return err
-	}
-	return nodes.ListFromTheStart(netconf.Desk{Key: key, Rows: listing.WantedRows})
+	return netconf.Desk{Key: key, Rows: listing.WantedRows}, err
 }
 
 // fetchCard returns the card of the desk whose chat page is at url.
