@@ -96,7 +96,7 @@ func noiseShards(r *Round) (shards []*Shard) {
 // timeBuckets returns the least time that each bucket of each round took to gather.
 func timeBuckets(r *Round, rounds []scattered) (took [][leakShards]float64, outputs [leakShards][]byte) {
 	took = make([][leakShards]float64, len(rounds))
-	received := make([][]byte, leakShards)
+	received := make([][]byte, 2*leakShards)
 	for range leakLooks {
 		runtime.GC()
 		for _, at := range mrand.Perm(len(rounds) * leakShards) {
@@ -105,7 +105,7 @@ func timeBuckets(r *Round, rounds []scattered) (took [][leakShards]float64, outp
 				received[i] = append(received[i][:0], cell...)
 			}
 			start := time.Now()
-			bucket := must(r.Gather(received, rounds[k].logged))
+			bucket := must(r.Gather(received[:len(rounds[k].cells)], rounds[k].logged))
 			if d := float64(time.Since(start)); took[k][j] == 0 || d < took[k][j] {
 				took[k][j] = d
 			}
