@@ -34,7 +34,6 @@ func (p part) hasNoise(k int) bool { return p == wholeShard || (k/2%2 == 0) == (
 // Half returns the shape that gives the size of each part's cells, from the length of that part.
 func (s Shape) Half() Shape {
 	s.maxNoise = 2 * ((s.maxNoise + 3) / 4)
-	s.halved = true
 	return s
 }
 

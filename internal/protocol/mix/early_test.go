@@ -132,7 +132,7 @@ func TestThePartsSizesFollowFromTheirLengths(t *testing.T) {
 		for j, b := range buckets {
 			got := [...]int{len(cells[0][j]), len(cells[1][j]), len(must(b.Return(make([]byte, b.RepliesSize())))[0])}
 			want := [...]int{half.CellSize(early), half.CellSize(late), half.BackCellSize(early) + half.BackCellSize(late) - headerSize}
-			if got != want || got[0] > r.CellLimit(early) || got[2] > r.BackCellLimit(early+late) {
+			if got != want || got[0] > r.CellSize(early) || got[2] > r.BackCellLimit(early+late) {
 				t.Errorf("bucket %d has pieces of %v bytes, want %v, within their limits", j, got, want)
 			}
 		}

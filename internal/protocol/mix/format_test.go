@@ -42,7 +42,7 @@ func TestTheBytesOfThisFormat(t *testing.T) {
 		_, key, inputs = gather(r, cells, input)
 		all = slices.Concat(all, slices.Concat(slices.Concat(cells...)...), key[:], slices.Concat(inputs...))
 	}
-	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "7 be4966371224ceaab9ba0dbc9a568c98b74ca69d3f76d1a8f3a0b09c2eba80b3" {
+	if got := fmt.Sprintf("%d %x", Format, sha256.Sum256(all)); got != "8 14cc5c34c9fad2e1578707f16c3b37fe232b31b8609b0d670c5366ae88f38dcf" {
 		t.Errorf("got %s", got)
 	}
 }

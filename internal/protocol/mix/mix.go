@@ -37,7 +37,7 @@ import (
 
 // Format changes whenever the same secret and input would give different bytes. A
 // worker stays out of a round whose plan names another format.
-const Format = 7
+const Format = 8
 
 const seedSize = 32
 

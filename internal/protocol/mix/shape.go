@@ -9,13 +9,14 @@ import (
 )
 
 // A Shape is the public numbers that fix the size of every piece of a round.
+//
+// With more than four fields, the compiler would copy it through memory for each inlined method, in the innermost loops.
 type Shape struct {
 	Position int
 	Shards   int
 	// Buckets is the next position's Shards, or the last position's own.
 	Buckets  int
-	maxNoise int  // the largest that one shard's part can be
-	halved   bool // see Half
+	maxNoise int // the largest that one shard's part can be
 }
 
 // NewShape computes a position's shape from public values only.
@@ -59,10 +60,7 @@ func (s Shape) CellSize(n int) int { return headerSize + s.Slots(n)*s.slotSize()
 // BackCellSize is the length of every back cell to a shard of n onions.
 func (s Shape) BackCellSize(n int) int { return headerSize + s.Slots(n)*s.answerSize() }
 
-// CellLimit bounds the cells from a shard of up to n onions, whether it has one part or two.
-func (s Shape) CellLimit(n int) int { return max(s.CellSize(n), s.Half().CellSize(n)) }
-
-// BackCellLimit is CellLimit for back cells, each of which has the slots of both parts.
+// BackCellLimit bounds the back cells to a shard of up to n onions. Each may have the slots of two parts.
 func (s Shape) BackCellLimit(n int) int {
 	if s.Position == 1 {
 		return 2 * s.Half().BackCellSize(n)
@@ -91,8 +89,8 @@ func (s Shape) Slots(n int) int {
 		w = 2
 	}
 	cells := uint(s.Shards * s.Buckets)
-	if s.halved {
-		cells *= 2
+	if s.Position == 1 {
+		cells *= 2 // its shards may have two parts
 	}
 	lambda := ceilDiv(int64(overflowBits+bits.Len(cells-1))*6932, 10000) // ln 2 < 0.6932
 	m := ceilDiv(total, int64(s.Buckets))

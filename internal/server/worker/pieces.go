@@ -231,7 +231,7 @@ func (r *Round) pullAll(into *arena.Arena, n int, request func(k int) (rpc.Hedge
 // cellRequest asks shard i for its cell, or its early cell, for bucket j.
 func (r *Round) cellRequest(endpoint api.Endpoint[api.CellArgs], shape mix.Shape, i, j int) (rpc.Hedge, error) {
 	order, err := r.ShardOrder(i)
-	limit := shape.CellLimit(r.Edition.ShardLimit(shape.Position))
+	limit := shape.CellSize(r.Edition.ShardLimit(shape.Position))
 	call := endpoint.CallUpTo(limit, api.CellArgs{Round: r.Number, Shard: i, Bucket: j}, nil)
 
 	// The longer peeling takes, the more the finishing times of healthy workers differ.
