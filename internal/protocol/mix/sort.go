@@ -40,7 +40,8 @@ func sortByTag(memory *arena.Arena, entries []entry) {
 func sortEqualRanks(entries []entry) {
 	for from, to := 0, 1; to <= len(entries); to++ {
 		if to == len(entries) || entries[to].hi>>32 != entries[from].hi>>32 {
-			if to-from > 1 {
+			// A talking pair must cost as little as it can.
+			if to-from > 2 || entries[from].tag != entries[to-1].tag {
 				sortTies(entries[from:to])
 			}
 			from = to
