@@ -67,6 +67,8 @@ translates them.
 | [round-memory](round-memory.md) | Workers keep, reuse and erase their buffers, and leave intake logs on disk: a sixth less processor time and a third less memory. Fresh huge pages were the dearest of all |
 | [frames-and-memory-reviewed](frames-and-memory-reviewed.md) | A second reader found no wrong answer in the frames or the pool, two buffers that kept secrets, and three looser tests |
 | [bytes-after-the-deadline](bytes-after-the-deadline.md) | On paper only: floors of 1.8 and 5.5 s at 1 Gbit/s, a design for scattering before the deadline, and 192,000 calls for 100 machines a position. Larger savings of bytes break privacy |
+| [early-scatter](early-scatter.md) | Position 1 scatters what it has 3 s before the deadline, with half of its noise. Two coarse timing attacks found no leak |
+| [between-the-transfers](between-the-transfers.md) | A radix sort, work during transfers, shorter cells and direct I/O shorten the steps between transfers. Processor time and memory did not fall |
 | [six-machines](six-machines.md) | Runs on separate machines, with the load on each that 10,000,000 clients put on the reference cluster |
 | [hedge-budget](hedge-budget.md) | Ask backups for at most half of a position at once. Ten silent neighbours cost 3 s, not 16 |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |

@@ -2,6 +2,8 @@
 
 **Nothing on this page has been built or run. Every figure is calculated from the code,** unless it is called measured or assumed. A second reader has attacked these designs on paper, and [the findings](#what-a-second-attack-found) are worked in.
 
+*Later:* [early-scatter](early-scatter.md) and [between-the-transfers](between-the-transfers.md) say what was built of options 2, 3, 4 and 6.
+
 ## The problem
 
 The reference cluster has 30 machines of 4 cores in each position, 80 ms between positions, and 300,000 noise onions for each position. It should serve 2,000,000 clients within 2.5 s of the deadline,
