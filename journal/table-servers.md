@@ -48,7 +48,7 @@ This shows only that reads do not reach the round through the replicas. On a sha
 | Servers say which issue they serve, and the client checks that they agree | The client names the issue, by its own clock. Servers keep the last one for two more rounds | Reads failed at every boundary, and the adversary could choose between two issues |
 | A share names its manifest's hash | A connection is tied to the manifest that it was sent | The same rule, with nothing to compare |
 | Each server asks three random ones, and all of its own before it proposes | Each asks all the others at every step, and no peer waits for another | One mechanism in place of two. It is eight short calls in 50 s, or 191 at the most servers |
-| A server that finds no record proposes one | It must first have caught up with all three positions, or be late and have something to name or somebody's answer | Otherwise an empty disk logs an empty table |
+| A server that finds no record proposes one | It must first have caught up with all three positions, or be late and have started with blocks or [caught up with the other two](waiting-answers-attacked.md) | Otherwise an empty disk logs an empty table |
 | A new kind of record in the ledger | An ordinary record of the last round in which the issue can be read | The ledger did not change. It already keeps that round open for just long enough |
 | A block has exactly the listed rows | It has at most that many | Growing a desk would have withdrawn its answers until its next upload |
 | Copying uses the clients' protocol | It uses the calls between servers, on the same port, and the hello's ALPN tells them apart | Revocation, the limits on other organisations and `status` then work unchanged |

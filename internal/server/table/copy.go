@@ -149,8 +149,8 @@ func (v version) admit(h table.Head) error {
 	return nil
 }
 
-// positionsCopied counts the positions of which some server has had nothing more to give, at or after a time.
-func (c *copier) positionsCopied(since time.Time) int {
+// positionsCopied returns the positions of which some server has had nothing more to give, at or after a time.
+func (c *copier) positionsCopied(since time.Time) map[int]bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	positions := map[int]bool{}
@@ -159,7 +159,7 @@ func (c *copier) positionsCopied(since time.Time) int {
 			positions[peer.Position] = true
 		}
 	}
-	return len(positions)
+	return positions
 }
 
 // elsewhere returns the blocks that this position's servers in other zones have had, at or after a time.

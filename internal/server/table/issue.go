@@ -47,12 +47,15 @@ func (s *Server) followIssues(ctx context.Context) {
 }
 
 // propose returns nil if this server may lack blocks that others have. It must have caught up with a server of
-// every position. When the manifest is overdue, it must only have something to name, or have caught up with anybody.
+// every position. When the manifest is overdue, it must only have started with blocks on its disk, or have caught up with
+// both other positions at some time. Its own position's servers may all have lost their disks together.
 func (s *Server) propose(times table.Timetable, issue uint64, overdue bool) []byte {
 	lately := s.Now().Add(-2 * times.Step())
 	m := s.store.proposal(issue, s.copier.elsewhere(lately))
-	knowsSomething := len(m.Blocks) > 0 || s.copier.positionsCopied(time.Time{}) > 0
-	if s.copier.positionsCopied(lately) == onion.Positions || (overdue && knowsSomething) {
+	others := s.copier.positionsCopied(time.Time{})
+	delete(others, s.Self.Position)
+	knowsSomething := s.hadBlocks || len(others) == onion.Positions-1
+	if len(s.copier.positionsCopied(lately)) == onion.Positions || (overdue && knowsSomething) {
 		return m.Encode()
 	}
 	return nil

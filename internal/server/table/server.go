@@ -60,6 +60,7 @@ type Server struct {
 	secure *connlimit.Server
 	shares chan waitingShare
 
+	hadBlocks         bool // on its disk when it started; only Run uses this
 	answered, refused atomic.Uint64
 }
 
@@ -81,7 +82,7 @@ func New(cfg Config) *Server {
 
 // Run keeps the table up to date, and scans it, until ctx ends. Now must be the position's time by then.
 func (s *Server) Run(ctx context.Context) {
-	s.store.load()
+	s.hadBlocks = s.store.load() > 0
 
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -74,8 +74,8 @@ func newStore(cfg Config) *store {
 // FileName is where in its data folder a server keeps the block whose head has that hash.
 func FileName(hash table.Hash) string { return fmt.Sprintf("%s%x", filePrefix, hash) }
 
-// load reads the blocks on the disk, and deletes those that are damaged or half written.
-func (s *store) load() {
+// load reads the blocks on the disk, and deletes those that are damaged or half written. It returns how many are left.
+func (s *store) load() int {
 	names, err := s.Disk.List()
 	if err != nil {
 		s.Log.Warn("could not list the table's blocks", "err", err)
@@ -98,6 +98,7 @@ func (s *store) load() {
 	defer s.mu.Unlock()
 	s.blocks = blocks
 	s.loaded = true
+	return len(blocks)
 }
 
 func (s *store) read(name string) (*table.Block, error) {

@@ -232,6 +232,24 @@ func TestAServerWithAnEmptyOrDamagedDiskCatchesUpBeforeItAnswersOrProposes(t *te
 	}
 }
 
+func TestTwoEmptyServersDoNotCatchUpWithEachOther(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		w.publish(0, "kept")
+		w.skipIssue()
+		w.Close()
+		w.Disk(server(1, 0)).Wipe()
+		w.Disk(server(1, 1)).Wipe()
+		w.CutOff(1)
+		w.Resume()
+		w.skipIssue()
+		w.skipIssue()
+
+		w.CutOff(0)
+		time.Sleep(3 * w.times().Step())
+		w.expect(0, "kept")
+	})
+}
+
 func TestARevokedServerAnswersNobodyAfterItsIssue(t *testing.T) {
 	inWorld(t, func(t *testing.T, w world) {
 		w.publish(0, "text")
