@@ -23,7 +23,7 @@ const (
 	maxGenerations = 5
 )
 
-// A rank orders generations. A source can hold two of one rank, of which its desk holds at most one.
+// A rank orders generations. A source can hold several of one rank, of which its desk holds at most one.
 type rank struct {
 	Epoch    uint64 `json:",omitzero"`
 	Renewals uint64 `json:",omitzero"`
@@ -48,7 +48,7 @@ type generation struct {
 	// Until, unless it is zero, is the last round whose board can matter. A desk sets it once the source has a higher
 	// generation. At a source it marks a renewal that no row has confirmed yet.
 	Until uint64 `json:",omitzero"`
-	// Lapsed marks a source's last renewal that the desk has searched past. A restored desk may still take it.
+	// Lapsed marks a source's renewal that the desk has searched past. A restored desk may still take it.
 	Lapsed bool `json:",omitzero"`
 }
 
@@ -71,10 +71,14 @@ func (g *generation) renewed(secret []byte, round uint64) generation {
 // generations are in the order of their ranks, lowest first.
 type generations []generation
 
+// add makes room by erasing the first renewal that has lapsed, or else the lowest generation.
 func (list *generations) add(g generation) {
 	*list = append(*list, g)
 	slices.SortStableFunc(*list, func(a, b generation) int { return a.compare(b.rank) })
-	*list = slices.Delete(*list, 0, max(len(*list)-maxGenerations, 0))
+	if len(*list) > maxGenerations {
+		i := max(slices.IndexFunc(*list, func(g generation) bool { return g.Lapsed }), 0)
+		*list = slices.Delete(*list, i, i+1)
+	}
 }
 
 func (list *generations) drop(unwanted func(generation) bool) {

@@ -138,14 +138,13 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 	row.Lacking = s.lacking(body, events)
 	s.Row = row
 
-	// The desk sends under no lower generation again. We keep one renewal that it has searched past.
-	lapses := func(other generation) bool { return other.Until != 0 && other.Until <= body.Searched }
+	// The desk sends under no lower generation again. We keep the renewals that it has searched past.
 	s.Generations.drop(func(other generation) bool { return other.compare(g.rank) <= 0 })
-	if slices.ContainsFunc(s.Generations, lapses) {
-		s.Generations.drop(func(other generation) bool { return other.Lapsed && !lapses(other) })
-		renewal := &s.Generations[slices.IndexFunc(s.Generations, lapses)]
-		renewal.Until = 0
-		renewal.Lapsed = true
+	for i := range s.Generations {
+		if renewal := &s.Generations[i]; renewal.Until != 0 && renewal.Until <= body.Searched {
+			renewal.Until = 0
+			renewal.Lapsed = true
+		}
 	}
 	g.Lapsed = false
 	g.Shared = true
