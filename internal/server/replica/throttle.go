@@ -40,6 +40,7 @@ const (
 type throttle struct {
 	mu       sync.Mutex
 	gateways map[netconf.ID]reportedLoad
+	first    time.Time                   // when the first report came
 	shed     float64                     // the part of the clients that the workers cannot take
 	recent   [ticket.BlockRounds]float64 // the part that was shed for any reason in each of the last rounds, the latest first
 	late     int                         // rounds in a row
@@ -58,6 +59,7 @@ func (t *throttle) serveLoad(_ context.Context, req rpc.Request, _ api.None) ([]
 	defer t.mu.Unlock()
 	if t.gateways == nil {
 		t.gateways = map[netconf.ID]reportedLoad{}
+		t.first = time.Now()
 	}
 	t.gateways[req.From] = reportedLoad{req.Body[0], time.Now()}
 	return nil, nil
@@ -75,7 +77,8 @@ func (t *throttle) share(period time.Duration) uint8 {
 			reported = append(reported, load.share)
 		}
 	}
-	if len(reported) > 0 {
+	// A lone report counts only once the other gateways have had time to send theirs.
+	if len(reported) > 1 || (len(reported) == 1 && time.Since(t.first) >= api.LoadPeriods*period) {
 		slices.Sort(reported)
 		share = min(share, reported[len(reported)/2])
 	}

@@ -37,6 +37,27 @@ func TestTheShareIsTheMedianOfTheGatewaysRecentReports(t *testing.T) {
 	})
 }
 
+// Honest gateways report once in a period, so a stolen one can be the first that restarted replicas hear.
+func TestTheFirstGatewayToReportCannotSetTheShareAlone(t *testing.T) {
+	const period = 30 * time.Second
+	bubble.Test(t, func(t *testing.T) {
+		var th throttle
+		shareAfterReport := func() uint8 {
+			th.serveLoad(t.Context(), rpc.Request{From: netconf.ID{Position: 1, Role: netconf.Gateway}, Body: []byte{0}}, api.None{})
+			return th.share(period)
+		}
+		for k := range api.LoadPeriods {
+			if got := shareAfterReport(); got != wire.Everybody {
+				t.Errorf("after %d periods, the share is %d", k, got)
+			}
+			time.Sleep(period)
+		}
+		if got := shareAfterReport(); got != 0 {
+			t.Errorf("once the others count as failed, the share is %d", got)
+		}
+	})
+}
+
 // Workers mix rounds in a time that grows with the uploads. A share acts two rounds later.
 type workers struct {
 	throttle
