@@ -143,6 +143,12 @@ func (s Schedule) IntakeSyncInterval() time.Duration { return min(s.period/300, 
 // MaxPeelSpread is the most that a bucket adds to its hedge delay because peeling is slow.
 func (s Schedule) MaxPeelSpread() time.Duration { return s.period / 20 }
 
+// WorkOn is about how long a worker takes to fetch so many onions, or to peel them, up to MaxPeelSpread. Hedge delays
+// include it, because a backup that is asked sooner only competes for the same links and cores.
+func (s Schedule) WorkOn(onions int) time.Duration {
+	return min(time.Duration(onions)*2*time.Microsecond, s.MaxPeelSpread())
+}
+
 // HeldInterval is the shortest time between two reports that no intake log is accepting a batch.
 func (s Schedule) HeldInterval() time.Duration { return s.period / 6 }
 

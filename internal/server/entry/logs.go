@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -283,11 +284,23 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 	if err != nil {
 		return nil, err
 	}
-	if onions, ok := local.Recall(args.Count); ok {
+
+	var memory *arena.Arena // an answer to this worker itself outlasts the call, so it is on Go's heap
+	if req.From != s.Self {
+		memory = s.Pool.NewArena()
+		req.AfterAnswer(memory.Release)
+	}
+	if onions, ok := local.Recall(memory, args.Count); ok {
 		return onions, nil
 	}
 
-	read := func() ([]byte, error) { return local.Read(args.Count) }
+	read := func() ([]byte, error) {
+		if !memory.Hold() { // a read that hangs outlasts the request
+			return nil, rpc.ErrGone
+		}
+		defer memory.Release()
+		return local.Read(memory, args.Count)
+	}
 	onions, err := s.copies.read(durable.Name(IntakeFile, args.Round, args.Log), s.Net.Period, read)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, rpc.ErrMissing
@@ -345,12 +358,12 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 			return nil, err
 		}
 
-		// All logs but the first are normally empty, so this normally copies nothing.
-		onions := parts[0]
-		for _, part := range parts[1:] {
-			onions = append(onions, part...)
+		// All logs but one are normally empty, so this normally copies nothing.
+		parts = slices.DeleteFunc(parts, func(part []byte) bool { return len(part) == 0 })
+		if len(parts) == 1 {
+			return parts[0], nil
 		}
-		return onions, nil
+		return slices.Concat(parts...), nil
 	})
 }
 

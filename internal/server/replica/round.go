@@ -283,6 +283,11 @@ func (r round) freeze(ctx context.Context, assignment record.Assignment, reserve
 	return input, checkPrefixes(input, early)
 }
 
+// shardHedgeDelay is how long an overdue answer is waited for, if it needs the transfer of a whole shard.
+func (r round) shardHedgeDelay(shards int) time.Duration {
+	return r.Net.HedgeDelay() + r.Net.WorkOn(r.Net.At(r.number).Capacity/shards)
+}
+
 // collectInput makes the input record of position 2 or 3. It asks the workers what
 // they have received. If one is late or silent it asks a backup worker, which then
 // fetches that shard itself.
@@ -299,7 +304,7 @@ func (r round) collectInput(ctx context.Context, shards int) (mix.Input, error) 
 	hedges := make([]rpc.Hedge, shards)
 	for i := range hedges {
 		call := api.Received.Call(api.ShardArgs{Round: r.number, Shard: i}, nil)
-		hedges[i] = rpc.Hedge{Calls: call.Each(orders[i].Allowed()), Delay: r.Net.HedgeDelay()}
+		hedges[i] = rpc.Hedge{Calls: call.Each(orders[i].Allowed()), Delay: r.shardHedgeDelay(shards)}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {
@@ -369,7 +374,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	hedges := make([]rpc.Hedge, assignment.Shards())
 	for i, order := range assignment.Orders(edition, working) {
 		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
-		hedges[i] = rpc.Hedge{Calls: oneForEachZone(edition, calls), Need: 2, Delay: r.Net.HedgeDelay()}
+		hedges[i] = rpc.Hedge{Calls: oneForEachZone(edition, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges))}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {

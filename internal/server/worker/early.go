@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -81,10 +82,21 @@ func (w *Worker) serveEarlyCell(ctx context.Context, req rpc.Request, args api.C
 	return r.Lend(req, r.Memory, early.cells[args.Bucket])
 }
 
+// cellsDue ends when shard i's cells, early or not, may be overdue. That is once the input is logged, and
+// the shard's worker has had time to fetch and peel any onions that are not in its first log.
+func (r *Round) cellsDue(i int) *Future[any] {
+	return Once(r, Step{Name: "cells due", Index: i}, func() (any, error) {
+		input, err := r.inputRecord().Wait(r.Ctx)
+		if err == nil && i < len(input.Shards) && len(input.Shards[i]) > 0 {
+			sleep.For(r.Ctx, 2*r.Net.WorkOn(input.Source(i).Len-input.Shards[i][0].Len))
+		}
+		return nil, nil
+	})
+}
+
 // pullEarlyCells fetches bucket j's early cells, if there are any. It must not look into them.
 //
 // Late uploads share the links, so until the deadline it asks the shards in turn, each bucket starting with another one.
-// No cell is overdue before the input is logged.
 func (r *Round) pullEarlyCells(shape mix.Shape, j int, into *arena.Arena) ([][]byte, error) {
 	if shape.Position != 1 {
 		return nil, nil
@@ -98,7 +110,6 @@ func (r *Round) pullEarlyCells(shape mix.Shape, j int, into *arena.Arena) ([][]b
 	return r.pullAll(into, shape.Shards, func(i int) (rpc.Hedge, error) {
 		request, err := r.cellRequest(api.EarlyCell, shape, i, j)
 		request.After = time.Duration((i+j)%shape.Shards) * interval
-		request.Due = r.inputRecord().Done
 		return request, err
 	})
 }

@@ -236,7 +236,13 @@ func (r *Round) cellRequest(endpoint api.Endpoint[api.CellArgs], shape mix.Shape
 
 	// The longer peeling takes, the more the finishing times of healthy workers differ.
 	delay := rpc.MinHedgeDelay + min(time.Duration(r.lastPeel.Load())/2, r.Net.MaxPeelSpread())
-	return rpc.Hedge{Calls: call.Each(order), Delay: delay}, err
+	request := rpc.Hedge{Calls: call.Each(order), Delay: delay}
+	if shape.Position == 1 {
+		// Peeling normally ends before the deadline, so lastPeel does not say how long a backup worker needs.
+		request.Delay += r.Net.WorkOn(r.Edition.Capacity/shape.Shards) / 2
+		request.Due = r.cellsDue(i).Done
+	}
+	return request, err
 }
 
 // gathered fetches bucket j's cell from every shard, and sorts their onions by tag. At the last

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"testing"
@@ -46,9 +47,9 @@ func (index Index) Table(replies []byte) []byte {
 
 // first returns a log's first n onions, as a worker serves them.
 func (l *Log) first(n int) []byte {
-	onions, ok := l.Recall(n)
+	onions, ok := l.Recall(nil, n)
 	if !ok {
-		onions, _ = l.Read(n)
+		onions, _ = l.Read(nil, n)
 	}
 	return onions
 }
@@ -326,5 +327,29 @@ func TestALogThatCannotBeReadIsNotOverwritten(t *testing.T) {
 	log.CatchUp(data[:onion.Size])
 	if log, err = Recover(folder, "log"); err != nil || !bytes.Equal(log.All(), data) {
 		t.Errorf("the file has changed: %v", err)
+	}
+}
+
+func TestALongLogIsReadUpToItsFirstDamage(t *testing.T) {
+	const n = MaxBatch + 3
+	onions := make([]byte, n*onion.Size)
+	for k := range onions {
+		onions[k] = byte(k % 251)
+	}
+	file := appendEncoded(nil, "log", onions, 0)
+	file[len(file)-1] ^= 1
+
+	folder := durable.Dir(t.TempDir())
+	l := Create(folder, "log", n)
+	if err := folder.Write("log", file); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := l.Read(nil, n-1); err != nil || !bytes.Equal(got, onions[:(n-1)*onion.Size]) {
+		t.Errorf("the sound onions gave %d bytes, %v", len(got), err)
+	}
+	for _, count := range []int{n, n + 1} {
+		if _, err := l.Read(nil, count); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%d onions: %v", count, err)
+		}
 	}
 }

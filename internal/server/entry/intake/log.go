@@ -82,7 +82,11 @@ func appendEncoded(file []byte, name string, onions []byte, offset int) []byte {
 // decode stops at the first onion that is torn or damaged. So a damaged copy is a prefix of the
 // log, as an old one is.
 func decode(name string, file []byte) []byte {
-	data := make([]byte, 0, len(file)/StoredSize*onion.Size)
+	return appendDecoded(make([]byte, 0, len(file)/StoredSize*onion.Size), name, file)
+}
+
+// appendDecoded is decode for the part of a file that follows data.
+func appendDecoded(data []byte, name string, file []byte) []byte {
 	summer := durable.NewSummer(name)
 	for ; len(file) >= StoredSize; file = file[StoredSize:] {
 		o := file[:onion.Size]
@@ -331,26 +335,42 @@ func (l *Log) Close() {
 }
 
 // Recall returns a copy of the first n onions, if they are in memory.
-func (l *Log) Recall(n int) ([]byte, bool) {
+func (l *Log) Recall(into *arena.Arena, n int) ([]byte, bool) {
 	data, _, release := l.borrow()
 	defer release()
 	if n > len(data)/onion.Size {
 		return nil, false
 	}
-	return bytes.Clone(data[:n*onion.Size]), true
+	return append(arena.Make[byte](into, n*onion.Size)[:0], data[:n*onion.Size]...), true
 }
 
+var errTooShort = fmt.Errorf("the intake log is too short: %w", fs.ErrNotExist)
+
 // Read returns the first n onions from the disk. The error wraps fs.ErrNotExist if the file has fewer.
-func (l *Log) Read(n int) ([]byte, error) {
-	file, err := durable.Read(l.folder, l.name)
+func (l *Log) Read(into *arena.Arena, n int) ([]byte, error) {
+	file, err := l.folder.Open(l.name)
 	if err != nil {
 		return nil, err
 	}
-	data := decode(l.name, file)
-	if n > len(data)/onion.Size {
-		return nil, fmt.Errorf("the intake log is too short: %w", fs.ErrNotExist)
+	defer file.Close()
+	if int64(n) > file.Size()/StoredSize {
+		return nil, errTooShort
 	}
-	return data[:n*onion.Size], nil
+
+	data := arena.Make[byte](into, n*onion.Size)[:0]
+	buffer := make([]byte, min(n, MaxBatch)*StoredSize)
+	for from := 0; from < n; from += MaxBatch {
+		to := min(from+MaxBatch, n)
+		part := buffer[:(to-from)*StoredSize]
+		if got, err := file.ReadAt(part, int64(from)*StoredSize); got < len(part) {
+			return nil, err
+		}
+		data = appendDecoded(data, l.name, part)
+		if len(data) < to*onion.Size {
+			return nil, errTooShort
+		}
+	}
+	return data, nil
 }
 
 // Prefix returns the first want.Len onions, if that many are in memory and they have the wanted digest.
