@@ -130,6 +130,18 @@ func (m *Machine) next(gateway uint16) uint16 {
 	return m.order[(slices.Index(m.order, gateway)+1)%len(m.order)]
 }
 
+// outsideZoneOf returns the first serving gateway, from first on, that is not in avoided's zone. If there is none, it returns first.
+func (m *Machine) outsideZoneOf(avoided, first uint16) uint16 {
+	gateway := first
+	for range m.order {
+		if m.serves(gateway) && m.zone(gateway) != m.zone(avoided) {
+			return gateway
+		}
+		gateway = m.next(gateway)
+	}
+	return first
+}
+
 // backupOf returns where to hedge an onion that a gateway has. That is the edition's choice, which sits beside
 // the reply's second copy, unless that has left two hedged claims in a row unanswered.
 func (m *Machine) backupOf(gateway uint16, round uint64) uint16 {

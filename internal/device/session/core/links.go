@@ -125,7 +125,7 @@ func (m *Machine) awaitedFor(round uint64) (p paths) {
 func (m *Machine) write(path uint8, what Message, round uint64) Action {
 	l := &m.links[path]
 	l.usedAt = m.now
-	l.silentAt = min(l.silentAt, m.now+m.answerTimeout(what))
+	l.silentAt = min(l.silentAt, m.now+m.answerTimeout(what, round))
 	if what == Upload || what == Claim {
 		l.round = max(l.round, uint32(round))
 	}
@@ -139,8 +139,13 @@ func (m *Machine) write(path uint8, what Message, round uint64) Action {
 
 // answerTimeout allows for one retransmission by TCP, and for a gateway that batches uploads for a sixtieth of
 // a period. A false alarm costs a handshake, so each doubles the timeout for a while.
-func (m *Machine) answerTimeout(what Message) time.Duration {
-	d := m.rtt*3/2 + 3*minGap + m.spreadTime()
+//
+// It also allows S for a queue, which is seconds at a full gateway. Two requests that come before the crowd's
+// claims and outcomes cannot afford that; see journal/silent-gateways.md.
+func (m *Machine) answerTimeout(what Message, round uint64) time.Duration {
+	onPath := m.rtt*3/2 + 3*minGap
+	left := m.deadline(round) - m.now
+	d := onPath + m.spreadTime()
 	switch {
 	case m.overloaded():
 		d = max(d, overloadPeriods*m.net.Period)
@@ -148,6 +153,12 @@ func (m *Machine) answerTimeout(what Message) time.Duration {
 		d += 2 * time.Second // a gateway that has just started waits for its keys
 	case what == Upload:
 		d += minGap + m.net.Period/60
+		// If a dial can still save the round, a long S must not use up the time for it.
+		if least := onPath + minGap; left > least+minGap && m.spreadTime() > 3*minGap {
+			d = min(d, max(left/3, least))
+		}
+	case what == Claim && m.waitsLong() && left.Abs() < m.expectedTime()/2: // see checksLink
+		d = onPath + m.spreadTime()/4
 	}
 	if m.proxied {
 		d = max(d, proxyAnswerTimeout)
@@ -363,6 +374,10 @@ func (m *Machine) hangUp(path uint8, why error) Action {
 	return Action{Kind: HangUp, Link: path, Gateway: int(l.gateway), Err: why}
 }
 
+// dialsElsewhere is how many dials avoid the zone of a silent connection. When a zone fails, dials to the
+// others may time out in their queues, and one to the failed zone would then be given a long time.
+const dialsElsewhere = 4
+
 // dial tries the next gateway, once the pause is over. An onion that is waiting shortens that.
 func (m *Machine) dial(path uint8) Action {
 	if m.any(func(o *owed) bool { return o.onion != nil }) && m.slowDials == 0 {
@@ -386,6 +401,9 @@ func (m *Machine) dial(path uint8) Action {
 	gateway := m.nextDial
 	if other := &m.links[1-path]; other.state != closed && other.gateway == gateway {
 		gateway = m.next(gateway)
+	}
+	if other := &m.links[1-path]; other.state == open && m.now >= other.silentAt && m.dials < dialsElsewhere {
+		gateway = m.outsideZoneOf(other.gateway, gateway)
 	}
 	m.nextDial = m.next(gateway)
 	increment(&m.dials)

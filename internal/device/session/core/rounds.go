@@ -12,7 +12,7 @@ import (
 // repeats are the moments of an upload's repeats, in twelfths of the time from the first to the deadline.
 var repeats = [...]time.Duration{3, 6, 8, 10, 11}
 
-// longWait is the expected delivery time above which a TLS client checks that its gateway is alive. It is
+// longWait is the E + S above which a TLS client checks that its gateway is alive. It is
 // above that of a large network's calm rounds, and keeps the cost of a silent gateway to about 3 s.
 const longWait = 4500 * time.Millisecond
 
@@ -244,8 +244,11 @@ func (m *Machine) checksLink(o *owed) bool {
 	ready := m.usesTLS() && (m.paths() &^ m.awaited()).has(m.main)
 	// One slow round both makes a client wary and raises E, so the claim is left out for only half of that time.
 	congested := m.overloaded() || m.deadline(o.round) < m.waryUntil-overloadPeriods/2*m.net.Period
-	return ready && !congested && o.accepted && !o.hedged && o.claims == 0 && m.expectedTime() > longWait
+	return ready && !congested && o.accepted && !o.hedged && o.claims == 0 && m.waitsLong()
 }
+
+// waitsLong counts S too, since that delays the first ordinary claim.
+func (m *Machine) waitsLong() bool { return m.expectedTime()+m.spreadTime() > longWait }
 
 // checkAt comes before the crowd's hedged claims, which could delay the response on a narrow link, and so cause dials.
 func (m *Machine) checkAt(o *owed) instant {
