@@ -45,6 +45,15 @@ So all five stay, and only their times changed.
 | A batch's onions are erased once it is submitted. The hedged request now waits for its cancelled calls. | They were 30 of a gateway's 155 MB of live heap, with 111,000 clients. | |
 | The generator's datagram calls bypass Go's scheduler, and its packets have no IP identifier. | Not timed. The identifiers were 1.3 of its 140 s, and the monitor thread 4.4. | |
 
+We did not time these changes at 2,000,000 clients on one machine. These runs alternated on six cores of a busy one, with 333,000 mixed clients, noise of 45,000 and a period of 15 s. All uploads got in, with no violation.
+
+| | worst round, s | gateways' CPU, s | their memory, MB | generator's CPU, s |
+|---|---|---|---|---|
+| without the changes | 2.33, 2.75 | 9.3, 10.3 | 874, 829 | 22.9, 24.1 |
+| with them | 2.35, 2.33 | 9.1, 10.0 | 783, 745 | 21.5, 24.2 |
+
+**Only the gain in memory, a tenth, is larger than the runs differ.** Six cores that also run the clients may not send all the hedged claims before the deadline.
+
 ## What is left
 
 - The rest of that heap is 61 MB in `crypto/tls` for 11,000 connections, 33 MB of rows and 12 MB of rate limits. A round adds 28 MB of replies, and about as much in maps and lists. The program's own pages are 33 MB.
