@@ -43,22 +43,22 @@ The last run was lucky: its two free rounds cost 0.81 and 0.61 s, so its need wa
 
 ## The final runs
 
-Each had three cores to itself, on a machine whose other cores were busy. A is c867c3b9. B also limits the first cut, because in A one slow round took the uploads down to 20%. In B they fell to 74%.
+Each had three cores to itself, on a machine whose other cores were busy. A is c867c3b9. B is 6b9bf643, which also limits the first cut, because in A one slow round took the uploads down to 20%. In B they fell to 74%.
 
 | test | runs | margin |
 |---|---|---|
-| two thirds, only TLS | A passed twice, and B once. | Every board was read within 1.3 periods, and every outcome came within 4.6. The test allows 26. |
-| two thirds, mixed | A passed. | 0.9 and 4.6 periods, of 26. |
+| two thirds, only TLS | A passed twice, and B four times. | Every board was read within 1.4 periods, and every outcome came within 4.6. The test allows 26. |
+| two thirds, mixed | A and B passed. | 1.6 and 6.6 periods, of 26. |
 | one slow round | A and B passed. | 99% or more got into every judged round, where 80% is demanded. Work that became over half as costly again after the need was measured would probably fail it. |
-| 1.14 | A draft passed. | Every upload got in, where a third is demanded. |
-| deepening | A passed, with 52%, 34% and 7%, and 5.8 periods. | Everybody was back two rounds before the limit. |
-| a tenth | A passed. | Accepted onions had their replies within 6.1 periods, of 36. |
+| 1.14 | A draft and B passed. | Every upload got in, where a third is demanded. |
+| deepening | A passed, with 52%, 34% and 7%, and 5.8 periods. B passed, with 68%, 40% and 8%, and 7.5 periods, which is slower than the old code. | Everybody was back two rounds before the limit. |
+| a tenth | A and B passed. | Accepted onions had their replies within 6.2 periods, of 36. Other outcomes missing at the end: 165 and 45. |
 | a tenth, and then plenty | A draft passed. | Everybody was back in the seventh of 14 rounds. |
 
 ## Why the targets are missed
 
 - **At a third, silent clients and the gateway's own work take about four fifths of the time.** Of 60 ms in a period, their requests for keys took about 27, and polls, boards, the scheduler and being paused about 22.
-- **Waiting for a shortfall costs a second bad round,** since the clients of the first have their keys by then. Telling both rounds' clients their outcomes takes four to six periods. An earlier cut would shorten that, and would make passing shortages cost uploads again.
+- **Waiting for a shortfall costs a second bad round,** since the clients of the first have their keys by then. Telling both rounds' clients their outcomes takes four to eight periods. An earlier cut would shorten that, and would make passing shortages cost uploads again.
 - **With only TLS clients, next to no upload gets in for about five rounds after the fall.** A connection's messages are served in order, and a client that is left out costs more than one that is served.
 
 The runs of 2,000,000 and 5,000,000 clients were not repeated for this page.
