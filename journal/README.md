@@ -70,6 +70,7 @@ translates them.
 | [early-scatter](early-scatter.md) | Position 1 scatters what it has 3 s before the deadline, with half of its noise. Two coarse timing attacks found no leak |
 | [between-the-transfers](between-the-transfers.md) | A radix sort, work during transfers, shorter cells and direct I/O shorten the steps between transfers. Processor time and memory did not fall |
 | [six-machines](six-machines.md) | Runs on separate machines, with the load on each that 10,000,000 clients put on the reference cluster |
+| [large-shard-hedging](large-shard-hedging.md) | Fixed hedge delays made three workers peel one large shard. They now grow with the capacity. Two other causes of slow failovers remain |
 | [hedge-budget](hedge-budget.md) | Ask backups for at most half of a position at once. Ten silent neighbours cost 3 s, not 16 |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |
 | [fast-failover](fast-failover.md) | Backups take over by themselves, on connections that are already at full speed, and a suspected leader is replaced at once. Three failed machines cost 1 to 2 s where they cost 3.5 to 4, in a small network |
