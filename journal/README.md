@@ -29,6 +29,7 @@ translates them.
 | [stand-ins](stand-ins.md) | Pull each piece, and ask the next worker after 1.5 s of silence. No coordinator |
 | [placement](placement.md) | Both copies in different zones, by a ring and not a hash. A lost zone costs one round about a second |
 | [roster](roster.md) | The replicas log who is working, and ping the workers for everybody. One rule replaces three verdicts, in more lines |
+| [wide-networks](wide-networks.md) | 100 machines a position make 192,000 calls a round in place of 354,000. The workloads with failing zones, run again |
 | [clocks](clocks.md) | Every server goes by the median of three replicas. With the fastest, 39 of 200 schedules failed |
 | [board](board.md) | Position 1 pulls knocks straight from position 3, and keeps them for a day. About 0.01 s more a round, at 20,000 clients |
 | [hostile-readers](hostile-readers.md) | Each gateway copies each board once, and serves it by itself. Against 15,360 hostile sockets a desk had its board in 14 s |
