@@ -175,18 +175,7 @@ const (
 )
 
 // divide says how much of the draw's quota a stage gives out, and how much it keeps entrants for.
-//
-// A failed gateway's clients all name its shard, and have no connection here. So where a shard's limit
-// could turn entrants away, each draw first takes up to half of the room that connections have left in that shard.
 func (a *admission) divide(s stage) (now, later quota) {
-	if s != thinning {
-		for shard, room := range a.forDraw.byShard {
-			moved := min(a.forConnections.byShard[shard]/2, max(a.forDraw.total-room, 0))
-			a.forConnections.byShard[shard] -= moved
-			a.forDraw.byShard[shard] += moved
-		}
-	}
-
 	quarters := [...]int{thinning: 4, firstDraw: 1, lastDraw: 0}
 	later = a.forDraw.part(quarters[s], 4)
 	now = a.forDraw.part(1, 1)
