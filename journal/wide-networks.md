@@ -82,5 +82,9 @@ They ran at 29952594 with `--tables 0` and `GOMAXPROCS=2`, on cores of their own
 
 **Why round 9 failed.** Zone 2 had returned, but most of its clients were still at zone 1, which had 57,000 when it failed. Their onions named zone 1's shards, and 70% of them turned to zone 0.
 Each gateway there got about 4,850 for each of those shards, and had room for 4,688, on arrival and by the draw. Another 2,344 places were kept for connections, and stayed empty.
-Each draw now takes half of what connections have left in a shard. A shard's limit and a gateway's total are as before.
-The room for a foreign shard is still fixed, so more uneven clients could exceed it. We did not find out why zone 2's clients were nearly all at one zone.
+
+**This is not fixed.** We let each draw take half of what connections had left in a shard ("gateway: let the draw use the room that connections leave in a shard"), and took that out again.
+`TestAFloodThatNamesOneShardFitsItsLogsAndDisplacesNobody` failed, since a flood could then take room from Tor users. The change also lacked the round's lock. We stopped its run of `zones` before the first round.
+
+The unevenness follows from a client's order of gateways, which takes the zones in turn: one that has left zone 2 for zone 1 goes on to zone 0, even if its home is back.
+Spread evenly, each gateway would have got 3,200 for each shard. We did not find out why zone 2's clients were nearly all at one zone, or why so few had gone home.
