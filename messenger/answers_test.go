@@ -342,11 +342,19 @@ func TestATipThatTheDeskLacksCanBePosted(t *testing.T) {
 		b.toSource = b.desk.requests()[0]
 		b.listAndAccept()
 		b.comeBack()
+		wantWarning := func() {
+			if problem := b.source.sees(b.toDesk).Problem; !strings.Contains(problem, "without confirming") {
+				b.Errorf("the source is told %q", problem)
+			}
+		}
+		wantWarning()
+
+		// The source stores only the hour of its tip, so only a row from after that hour proves the loss.
+		b.until("the hour is over", func() bool { return b.source.round() > uint64(time.Hour/b.Net.Period) })
+		b.comeBack()
+		wantWarning()
 		b.wantStates(b.source, b.toDesk, Queued)
 		b.want(errorOf(b.source.PostCost(b.toDesk, 1)), ErrRenewFirst)
-		if problem := b.source.sees(b.toDesk).Problem; !strings.Contains(problem, "without confirming") {
-			b.Errorf("the source is told %q", problem)
-		}
 
 		b.post("did you get it?")
 		b.comeBack()
