@@ -43,6 +43,11 @@ The test bed does not wait for the table before it starts its rounds, and the sl
 `TestASourceReconnectsAfterARestoreFromBeforeARenewal` could stop its source during a second, scheduled read, and so waste a turn. We estimate one run in a thousand. Its schedule is now fixed.
 `TestADeskHearsSourcesThatHoldNoLine` has a limit of 4 s of wall time, which is the requirement. The slowest of its 20 sources took 0.49 s.
 
+**`TestNetworkScripts/answers` depends on the machine's speed.** It failed twice while a second network shared its two cores, and then passed alone. Its rounds last 1 s, and a knock has only three tries. The other network had 58 and 66 rounds abort in those runs. We did not change it.
+That other network repeated the real commands above after the last fix, in part. Its addition failed, and stayed *queued*, and every later text came. The real servers' own fault test passed again too.
+
+The lookup tests passed 12 times each, and five of the servers' tests 25 times after the fix. The conversation's random histories passed 1,500 cases. Two longer runs of those with restores were stopped at our time limit, with no failure.
+
 ## What is left
 
 [known-issues.md](../docs/known-issues.md) has the limits that users meet. These are smaller, and were found by reading:
