@@ -35,7 +35,7 @@ func TestLateUploadsLeaveAFullGatewayThatIsSilent(t *testing.T) {
 }
 
 func TestTLSClientsSoonNoticeThatAFullGatewayIsSilent(t *testing.T) {
-	for _, expected := range []time.Duration{4 * time.Second, 5 * time.Second} {
+	for _, expected := range []time.Duration{2 * time.Second, 4 * time.Second, 5 * time.Second} {
 		w := onFullGateways(expected)
 		w.fail(w.net.Deadline(2), silent, inFirstZone)
 		w.play(2, 2)

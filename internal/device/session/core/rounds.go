@@ -247,8 +247,11 @@ func (m *Machine) checksLink(o *owed) bool {
 	return ready && !congested && o.accepted && !o.hedged && o.claims == 0 && m.waitsLong()
 }
 
-// waitsLong counts S too, since that delays the first ordinary claim.
-func (m *Machine) waitsLong() bool { return m.expectedTime()+m.spreadTime() > longWait }
+// waitsLong counts S too. That delays both the first ordinary claim and its timeout, so with
+// over a second of it a silent gateway would add more than 3 s, however short E is.
+func (m *Machine) waitsLong() bool {
+	return m.expectedTime()+m.spreadTime() > longWait || m.spreadTime() > time.Second
+}
 
 // checkAt comes before the crowd's hedged claims, which could delay the response on a narrow link, and so cause dials.
 func (m *Machine) checkAt(o *owed) instant {
