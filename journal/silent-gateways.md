@@ -14,7 +14,7 @@ On six machines of four cores a position, with 18 gateways and 1,000,000 clients
 **Every timeout on a connection included S.** A gateway with 55,000 clients and a pace of 56,000 datagrams a second announces 2 s. So an upload's timeout was 3.6 s, and those of the last 3.8 s had no time for another gateway.
 By calculation that is 0.9% of all uploads. The first claim waited up to S too, and then S more for its response. No model of a silent gateway's TLS clients had set S, and gateways on one machine are not paced.
 
-**The load generators set the tail.** About 67,000 clients needed handshakes, and 24 cores made all their ends. Each of the twelve machines had under a tenth of its time idle, from 3.6 s until between 12.4 and 17.6 s.
+**The load generators set the tail.** About 67,000 clients needed handshakes, and 24 cores made all their ends. Each of the twelve machines had on average under a tenth of its time idle, from 3.6 s until between 12.4 and 17.6 s.
 The gateways' machine that we looked at had about one core idle from 8 s on, and two from 12 s. So the run does not show what the gateways can do. We believe that the same shortage delayed the last datagram clients, since every gateway had sent its outcomes by 8.4 s.
 
 ## The changes
