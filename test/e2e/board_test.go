@@ -150,7 +150,7 @@ func (b *fixture) tapBoard(change func(tap.Answer) []byte) {
 }
 
 // Promise: a round with two versions of its board aborts. An aborted round has no
-// board, even though its pages were on the reply replicas' disks.
+// board, even though its pages were on the holders' disks.
 func TestTwoVersionsOfABoardAbortTheRound(t *testing.T) {
 	t.Parallel()
 	b := newFixtureOf(t, 30*time.Second, 100)

@@ -162,7 +162,7 @@ func TestWhatNodesShow(t *testing.T) {
 	})
 	b.checkPublic()
 
-	// The open round's intake replicas were chosen before the worker restarted.
+	// The open round's intake logs were assigned before the worker restarted.
 	holder := b.node("worker2.p1")
 	holder.Kill()
 	open := b.Net.RoundAt(time.Now())

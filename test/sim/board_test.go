@@ -124,7 +124,7 @@ func TestABoardLastsADay(t *testing.T) {
 		// The gateways may have copied the board before the machine was lost.
 		w.wipeGateways()
 		time.Sleep(period + period/3)
-		check("from the one reply replica that is left", 1, nil)
+		check("from the one holder that is left", 1, nil)
 		check("aborted long ago, with a machine down", 2, nil)
 
 		w.each(w.stop)

@@ -248,7 +248,7 @@ func (w *world) delivered(round uint64, u *upload, outcome wire.Outcome) {
 
 // caughtUp checks, soon after the last repair, that every copy is restored. Each
 // replica must have its share of each open round, and each reply table and page must
-// be on both of its reply replicas.
+// be on both of its holders.
 func (w *world) caughtUp(inMemory map[key]bool) {
 	want := func(id netconf.ID, name string) {
 		if !w.nodes[id].has(name) {

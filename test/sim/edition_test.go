@@ -178,7 +178,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		}
 		state("after its last round", next, true, false)
 		w.change(func() { w.stop(removed) })
-		read("with one reply replica drained and the other removed", 1, 2, 3)
+		read("with one holder drained and the other removed", 1, 2, 3)
 
 		// Evict a page whose other replica is gone for good, as a flood of knocks would. Nobody needs
 		// to fetch an empty page, so if no knock fell on that one, evict both copies of the next.
@@ -201,7 +201,7 @@ func TestBoardsOutliveTheirEdition(t *testing.T) {
 		w.publish(8, func(d *netconf.Configuration) { d.Positions[0].Workers[1].Address = "new:1" })
 		w.each(w.inform)
 		time.Sleep(period / 3)
-		state("while the other reply replica is down", w.nodes[removed.id], false, true)
+		state("while the other holder is down", w.nodes[removed.id], false, true)
 		w.change(func() { w.start(third) })
 		time.Sleep(period / 3)
 		state("when it is back", w.nodes[removed.id], true, true)

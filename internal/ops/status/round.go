@@ -171,7 +171,7 @@ func failureReason(p int, seen observations, replicas int) string {
 	case !logged(string(record.Intake)):
 		return "fewer than two zones had workers that could hold uploads"
 	case p == 1 && !logged(string(record.Input)):
-		return "an intake shard could not be frozen: both its intake replicas were down"
+		return "an intake shard could not be frozen: both its workers were down"
 	case p > 1 && !seen.has(health.Received):
 		return fmt.Sprintf("no batch came from position %d", p-1)
 	case !logged(string(record.Input)):

@@ -20,8 +20,8 @@ import (
 // A shard's replies are stored as a table on two workers. A replica's call to /keep starts
 // the requests that pull the replies back through all three positions.
 //
-//	the shard's worker ─ /table ─ two reply replicas ─┬─ /prefetch, before the commit ─ gateway
-//	                                                  └─ /lookup, after the commit ─ gateway
+//	the shard's worker ─ /table ─ two holders ─┬─ /prefetch, before the commit ─ gateway
+//	                                           └─ /lookup, after the commit ─ gateway
 
 // RepliesFile holds a shard's table while its replies can be claimed. Nothing in it can be
 // decrypted without a client's keys. It is a checked file (durable.WithSums), and the name includes
