@@ -67,7 +67,7 @@ clients could have failed. It is fixed, with a test of all 128 bits, of which 33
 ## Knocks under faults
 
 The two fault workloads as they are, but with `--clients 10000 --knocks 0.2`, on 3 cores each, once. The checker's rules for boards are in
-[docs/bench.md](../docs/bench.md#knocks).
+[docs/bench.md](../workloads/README.md#knocks).
 
 | | faults | committed | aborted | knocks found | violations |
 |---|---|---|---|---|---|

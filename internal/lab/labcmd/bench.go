@@ -18,7 +18,7 @@ import (
 )
 
 type benchCommand struct {
-	File     string         `arg:"" optional:"" placeholder:"FILE.toml" help:"A workload file; see docs/bench.md. Flags override it."`
+	File     string         `arg:"" optional:"" placeholder:"FILE.toml" help:"A workload file; see workloads/README.md. Flags override it."`
 	Clients  *int           `placeholder:"N" help:"Simulated clients (5000)."`
 	Rounds   *int           `placeholder:"R" help:"Rounds to measure, after the warm-up (4)."`
 	Period   *time.Duration `placeholder:"D" help:"Time between deadlines (6s)."`

@@ -63,7 +63,7 @@ type Fault struct {
 	DiskAge *Span  `toml:"disk_age"`
 }
 
-// The enumerated keys of a fault. docs/bench.md explains each value.
+// The enumerated keys of a fault. workloads/README.md explains each value.
 type (
 	Who   string
 	What  string

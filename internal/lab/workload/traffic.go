@@ -10,7 +10,7 @@ import (
 )
 
 // Traffic is the settings that a phase can change. Shares are of all clients,
-// and times are in periods from the deadline. docs/bench.md describes each.
+// and times are in periods from the deadline. workloads/README.md describes each.
 type Traffic struct {
 	Connected float64 `toml:"connected"` // the share of clients that are there at all
 	Sending   float64 `toml:"sending"`   // the share of those that upload

@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
-// A Workload is a workload file. docs/bench.md describes it for its writers.
+// A Workload is a workload file. workloads/README.md describes it for its writers.
 type Workload struct {
 	Seed     uint64        `toml:"seed"` // never reaches the servers
 	Clients  int           `toml:"clients"`
