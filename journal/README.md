@@ -114,6 +114,7 @@ translates them.
 | [calm-round](calm-round.md) | Retention, zones, the roster and HTTP/2 add 0.8 s to the median round of 2,000,000 clients on one machine, probably through bulk transfers. No healthy worker was ejected |
 | [version-6-at-full-size](version-6-at-full-size.md) | With 2,000,000 clients, 0.80 of cadb7796's CPU time and 0.62 of its memory. A slow warm-up hid that, and X25519 and the kernel are what is left |
 | [packets](packets.md) | None of a client's five packets can go. Full gateways' clients hedge before the deadline, and second copies wait for all first ones |
+| [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. They now take about a sixth, and a client that loses both copies waits longer |
 | [load-in-floods](load-in-floods.md) | Event loops that own their clients on both transports, and handshakes paced by the run queue: 0.29 s behind schedule in a flood of five times the capacity |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
 | [client-second-pass](client-second-pass.md) | One kind of request, one backoff and a shuffled list of gateways. A dead gateway costs a datagram client nothing, and a TLS client under 3 s |
