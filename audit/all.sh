@@ -10,7 +10,7 @@ set -eu
 cores=$1 folder=$2
 shift 2
 [ $# -gt 0 ] || set -- long calls disks messenger rough damage clocks split hung halves zones device \
-	standard library three rough3 pauses messenger:9602 power flicker commands
+	standard library three rough3 pauses messenger:9602 power early flicker commands answers
 mkdir "$folder"
 folder=$(cd "$folder" && pwd)
 bin=$folder/bin
@@ -43,6 +43,7 @@ one() {
 	long) lines 9613 -plan long -clients 2000 ;;
 	calls) lines 9614 -plan calls -clients 800 -period 10s ;;
 	power) lines 9704 -plan power -clients 1000 -period 10s -begin 15s ;;
+	early) lines 9902 -plan power -shards 2 -clients 4800 -period 10s -begin 15s ;;
 	flicker) servers 9707 -plan flicker -period 3s -replicas 3 -clients 800 ;;
 	damage) lines 9801 -plan damage -replicas 3 -clients 800 ;;
 	clocks) lines 9802 -plan clocks -replicas 3 -clients 800 -deaddrop "$bin/wrong/deaddrop-server" ;;
@@ -51,6 +52,7 @@ one() {
 	halves) lines 9805 -plan halves -replicas 3 -clients 800 -period 10s ;;
 	zones) lines 9807 -plan zones -clients 800 -period 10s ;;
 	messenger) script 9523 messenger.py deaddrop ;;
+	answers) script 9901 answers.py deaddrop ;;
 	device) script 9806 device.py wrong ;;
 	commands) seed=1 && start python3 "$bin/power.py" "$bin" "$folder/$name-$seed" ;;
 	*) echo "no run $name" >&2 && exit 2 ;;
