@@ -180,6 +180,7 @@ translates them.
 | [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
 | [gateways-on-real-machines](gateways-on-real-machines.md) | 2,000,000 mixed clients on 57 machines, with a burst at the deadline and with new addresses. Needless repeats lost uploads at first; after a fix every on-time upload got in |
 | [independent-check](independent-check.md) | Another's client, faults and checker: the promises held on 1,605,411 onions. The time limits need processors to spare |
+| [the first list of promises](first-promise-list.md) | Where each promise came from, its first verdict, and where the documents then weakened it |
 | [the audit](audit-runs.md) | Every run of the independent check, with the failed and void ones, and the changes to its rules |
 | [attacks](attacks.md) | Two corrupt positions against an honest one. Each defence was taken out in turn, and a test failed |
 | [statistics](statistics.md) | Tests of shuffle and noise with false alarms under 10⁻⁹, and the timing channel behind a random delay of up to 80 ms |

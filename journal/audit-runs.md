@@ -110,7 +110,7 @@ Runs 61, 62, 65 and 69 are of commit 28a14909, so they lack the last change to t
 The verdicts below are still those of 50e1f409, except that P14, P33 and P40 are now marked as broken by bugs that were found later.
 
 - *Broken* means that a run or an open bug breaks the promise. An open bug counts even if the promise held in the named runs. Those bugs need faults that these runs do not have, or have only in a milder form.
-- *Held* means that no open bug is known to break it, and that none of the named runs did, as far as their checks can see. The limits that [the journal](limits.md) accepts are not counted as bugs, although they [weaken some promises](../docs/promise-list.md#where-the-documents-weaken-a-promise) (W1 to W10).
+- *Held* means that no open bug is known to break it, and that none of the named runs did, as far as their checks can see. The limits that [the journal](limits.md) accepts are not counted as bugs, although they [weaken some promises](first-promise-list.md#where-the-documents-weaken-a-promise) (W1 to W10).
 - *Not checked* means that no run checks it. Other tests and scripts [cover parts of those promises](#the-promises-that-the-audit-does-not-check).
 
 | | promise | verdict | runs that check it | remarks |
@@ -635,7 +635,7 @@ Its check of a client's traffic now expects a sealed Upload, and a Claim after t
 |---|---|---|
 | 1 | A replica that came back with an empty or an old disk crashed, when a heartbeat from before its return reached it. | Fixed in 5dee417. |
 | 2 | While a machine is silent, and just after, nodes open 400 to 1,700 connections to one another in a period, where 55 is usual. The audit's proxy multiplies the cost of each. With little spare processor time, the handshakes then cost rounds, and keep restarted replicas from rejoining. | Unanswered dials are now limited ([bug 36](bug-36-dials-to-a-silent-peer.md)). It was not new: in one short trial each, two cuts on 4 cores cost version 2 six rounds, and version 3 two. The audit of a88a2bf had spare processor time, and did not count these connections. |
-| 3 | Boards were lost when one machine's disk was emptied and another's was rolled back, at most 10 s after the first had restarted. The nodes were starved of processor time, so the first had probably not been repaired. | **Open.** [The promise](../docs/promises.md#knocks-and-the-messenger) covers one lost disk at a time, and the boards were reported as *expired*. |
+| 3 | Boards were lost when one machine's disk was emptied and another's was rolled back, at most 10 s after the first had restarted. The nodes were starved of processor time, so the first had probably not been repaired. | **Open.** [The promise](../test/README.md#knocks-and-the-messenger) covers one lost disk at a time, and the boards were reported as *expired*. |
 | 4 | Honest uploads were left out of two flooded rounds, and 29 clients sent nothing. Probably the audit was at fault: its own clients waited up to two periods for its recorder, after an upload had been timed and before it was sent. So late uploads looked punctual. | The recorder no longer makes them wait. No rule, limit, workload or seed changed. The three runs at a88a2bf had no such violation. |
 | 5 | With 500 clients the capacity is 1,000, so a gateway's draw has 334 places. The flood still has 256 prefixes, and two gateways also had about 110 and 160 honest entrants, so there were more prefixes than places. All 87 onions were refused as *full*, and told *not included*. | No promise was broken: protocol.md says that [a flood with enough prefixes](../docs/protocol.md#what-a-flood-can-still-do) keeps anyone out. The checker is unchanged, and the audit's README now warns of such small runs. |
 

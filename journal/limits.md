@@ -1,6 +1,6 @@
 # Which limits are bugs, and why the others stay
 
-At 4cd39cd the documents listed many limits under "None of the following breaks a promise". A review named [ten places](../docs/promise-list.md#where-the-documents-weaken-a-promise), W1 to W10, where they did weaken one,
+At 4cd39cd the documents listed many limits under "None of the following breaks a promise". A review named [ten places](first-promise-list.md#where-the-documents-weaken-a-promise), W1 to W10, where they did weaken one,
 and the history showed several promises that had been narrowed after a test failed. This page says what became of each. The reasons are arguments, and not measurements, unless they give figures.
 
 ## Fixed, or now counted as bugs
