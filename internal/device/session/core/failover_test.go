@@ -65,3 +65,45 @@ func TestATLSClientDoesNotSoonDialItsSilentZoneAgain(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// As in workloads/zones.toml, the zones fail one after another, each just after the last has returned. The onions
+// of the last one's clients name its shards, for which each other zone has room for a third of the capacity.
+func TestAZonesClientsSpreadEvenlyAfterEarlierFailures(t *testing.T) {
+	const clients = 900
+	const capacity = clients * 5 / 4 // as in the test bed
+	for _, tlsOnly := range []bool{false, true} {
+		w := newCrowd(network(period, 9, 3))
+		w.add(clients, core.Config{Gateway: -1, TLSOnly: tlsOnly}, true, 0)
+		w.health = func(_ *member, gateway int, _ bool) health {
+			since := w.now.Sub(w.net.Deadline([...]uint64{2, 8, 5}[gateway%3]))
+			return map[bool]health{true: silent}[0 < since && since < 84*time.Second]
+		}
+
+		// A datagram client that has gone home before its upload names its home's shard.
+		stranded := map[*member]bool{}
+		for _, m := range w.members {
+			at := w.net.Opens(9)
+			if !tlsOnly {
+				at = at.Add(m.phase)
+			}
+			w.at(at, func() {
+				if m.Status(w.now).Gateway%3 == 1 {
+					stranded[m] = true
+				}
+			})
+		}
+		var went [3]int
+		w.script = func(r *request) bool {
+			if r.Message == core.Upload && r.Round == 9 && stranded[r.member] && !w.round(9).included[r.member] {
+				went[r.Gateway%3]++
+			}
+			return false
+		}
+		w.play(2, 9)
+
+		t.Logf("TLS %v: the %d clients of zone 1 went to zones %v, and lost up to %d rounds", tlsOnly, len(stranded), went, w.mostLost(2, 9))
+		if most := max(went[0], went[2]); most > len(stranded)*55/100 || most > capacity/3 || went[1] > 0 || w.mostLost(2, 9) > 0 {
+			t.Fail()
+		}
+	}
+}

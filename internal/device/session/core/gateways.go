@@ -26,7 +26,9 @@ type gateways struct {
 	returnAt   instant // when to try home; never while the client is there
 	ranking    uint32  // salts the ranks
 	departures uint8   // tries at home since it last delivered a reply
+	reversed   bool    // the order runs backwards from home; see settle
 	backup     backup
+	settledAt  witness
 }
 
 type backup struct {
@@ -106,6 +108,8 @@ func (m *Machine) listGateways() {
 
 // sortGateways fills each place with the best gateway of the zone that has waited longest for its turn.
 func (m *Machine) sortGateways() {
+	m.reversed = false
+	m.settledAt = 0
 	slices.SortFunc(m.order, m.byRank)
 	for place := 1; place < len(m.order); place++ {
 		best, longest := place, 0
@@ -123,6 +127,38 @@ func (m *Machine) sortGateways() {
 		copy(m.order[place+1:], m.order[place:best])
 		m.order[place] = chosen
 	}
+}
+
+// settle is called when the gateway in use has served a round. At each new one but home, the client draws the
+// direction in which it will go on. If it kept its direction, zones that fail one after another would drive half of
+// all clients before them, and the next zone would lack room for their shards; see journal/wide-networks.md.
+//
+// A search never turns round, since it ends before this call. So it still reaches every gateway, and zones take turns.
+func (m *Machine) settle(round uint64) {
+	gateway := m.gatewayInUse()
+	if m.settledAt == witness(gateway+1) {
+		return
+	}
+	m.settledAt = witness(gateway + 1)
+
+	reversed := gateway != m.home() && m.mayReverse() && m.random(m.deadline(round), saltDirection)%2 == 1
+	if reversed == m.reversed {
+		return
+	}
+	m.reversed = reversed
+	slices.Reverse(m.order[1:])
+	if m.usesTLS() {
+		m.nextDial = m.next(gateway)
+	}
+}
+
+// mayReverse reports whether there are three zones or more, and no drained gateway that must stay last.
+func (m *Machine) mayReverse() bool {
+	if len(m.order) < 3 || !m.serves(m.order[len(m.order)-1]) {
+		return false
+	}
+	third := m.zone(m.order[2])
+	return third != m.zone(m.order[0]) && third != m.zone(m.order[1])
 }
 
 // next returns the gateway that follows the given one, or home if that one is unknown.

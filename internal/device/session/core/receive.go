@@ -340,6 +340,11 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	if status == wire.Replied && gateway == m.home() && gateway == m.gatewayInUse() {
 		m.departures = 0
 	}
+	// By datagram, the hedged claim's copy may come first.
+	works := gateway == m.gatewayInUse() || (!m.usesTLS() && o.accepted && m.misses == 0)
+	if status == wire.Replied && works && len(m.rounds) == 1 {
+		m.settle(o.round)
+	}
 	// A gateway that the client has left is not held against the present one, or the blame could lead back to it.
 	elsewhere := !m.usesTLS() && o.sentTo != several && o.sentTo != witness(m.gateway+1)
 	if status != wire.NotIncluded {

@@ -75,7 +75,8 @@ func increment(counter *uint8) { *counter = min(*counter+1, 100) }
 
 // Salts keep apart the random draws that can be made for one instant.
 const (
-	saltJitter = iota + 1
+	saltDirection = iota
+	saltJitter
 	saltDelay
 	saltHedge
 	saltClaim
