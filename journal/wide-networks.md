@@ -53,6 +53,8 @@ The test's bound of 6n² + 1,300n + 4,000 gives 1,090,000 calls, or 1,100 for ea
 
 **One limit remains, found by reading.** A worker spaces its pings by 15 ms for each peer that it waits for, even those that it does not ping. So it pings another position every 0.45 s at 30 machines, 1.5 s at 100 and 5 s at 330.
 Counting only the peers that it pings would find those failures sooner, for about 10,000 more calls at 100.
+That does delay failover, since no bulletin covers another position. The first ping leaves 0.5 to 1.5 intervals into a silence. Compared with 200 ms, a caller suspects the peer on average 0.25 s later at 30 machines, and 1.3 s later at 100 (2 s at most).
+We left it. The set of pinged peers changes whenever a finding lapses, so it is no simple count, and the extra calls would take a round past 200,000.
 
 ## The operator's commands
 
@@ -83,8 +85,35 @@ They ran at 29952594 with `--tables 0` and `GOMAXPROCS=2`, on cores of their own
 **Why round 9 failed.** Zone 2 had returned, but most of its clients were still at zone 1, which had 57,000 when it failed. Their onions named zone 1's shards, and 70% of them turned to zone 0.
 Each gateway there got about 4,850 for each of those shards, and had room for 4,688, on arrival and by the draw. Another 2,344 places were kept for connections, and stayed empty.
 
-**This is not fixed.** We let each draw take half of what connections had left in a shard ("gateway: let the draw use the room that connections leave in a shard"), and took that out again.
+**A change to admission failed.** We let each draw take half of what connections had left in a shard ("gateway: let the draw use the room that connections leave in a shard"), and took that out again.
 `TestAFloodThatNamesOneShardFitsItsLogsAndDisplacesNobody` failed, since a flood could then take room from Tor users. The change also lacked the round's lock. We stopped its run of `zones` before the first round.
 
-The unevenness follows from a client's order of gateways, which takes the zones in turn: one that has left zone 2 for zone 1 goes on to zone 0, even if its home is back.
-Spread evenly, each gateway would have got 3,200 for each shard. We did not find out why zone 2's clients were nearly all at one zone, or why so few had gone home.
+## Spreading a failed zone's clients
+
+**The cause.** A client's order takes three zones in turn, so half of all clients go round them as 0, 2, 1. The workload fails the zones in that order, which gathered that half at zone 1, and then sent it all to zone 0.
+Few had gone home. By reading, a client that needs a third datagram is wary for four periods, and tries home only one or two periods after that. We did not change that rule, which protects narrow links.
+
+**The fix.** When a gateway away from home first serves a round, the client tosses a coin for its direction. Zones take turns either way, and a search never turns round, so it still reaches every gateway.
+The coin depends on the client's seed and the round, and is tossed for idle onions too. No message is added.
+
+`TestAZonesClientsSpreadEvenlyAfterEarlierFailures` plays the workload's three failures to 900 clients, on a fake clock. It counts where zone 1's clients upload in round 9. A zone has room for 375 of them.
+
+| to zone 0, and to zone 2 | before | after |
+|---|---|---|
+| by datagram | 467, 195 | 309, 283 |
+| over TLS | 306, 167 | 239, 234 |
+
+Its first draft counted where clients were at the round's end, and showed 401 and 283 after the fix. That included 92 clients that had simply gone home, and named their home's shard.
+
+We considered two other rules, and built neither. A random order of zones would let two tries in three go to one zone. Always trying home first would send every such client to a gateway that may still be dead.
+
+**The quotas, calculated.** Take a capacity of 2,500,000, with 2,000,000 clients, 90 gateways and 30 shards. A gateway's quota is 41,667. For another machine's shard it has 1,399 places on arrival, and as many by the draw.
+
+| the failed zone had | a survivor gets, for each of its shards | of 2,798 |
+|---|--:|---|
+| a third of the clients | 1,111 | fits, with no draw |
+| half, after one earlier failure | 1,667 | fits |
+| three quarters, after two, if nobody went home | 2,500 | fits |
+| five sixths, with the old order, at the fuller zone | 4,444 | does not fit |
+
+With three equal zones of any size, the survivors have room for two thirds of the capacity. So the third row fits up to 89% of the capacity. While a gateway is drained, clients keep one direction, so that it stays last.
