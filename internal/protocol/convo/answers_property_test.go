@@ -2,6 +2,7 @@ package convo
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
@@ -26,7 +27,11 @@ type story struct {
 }
 
 func newStory(t *rapid.T, restores bool) *story {
-	seed := rand.NewChaCha8([32]byte(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "seed")))
+	return storyOf(t, [32]byte(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "seed")), restores)
+}
+
+func storyOf(t failer, key [32]byte, restores bool) *story {
+	seed := rand.NewChaCha8(key)
 	s := &story{Rand: rand.New(seed), restores: restores, backups: map[*party][]disk{}}
 	switch _, card := sharedDesk(); s.IntN(5) {
 	case 0:
@@ -325,4 +330,13 @@ func TestRowsAndPostsSurviveRestores(t *testing.T) {
 		}
 		s.drainByLine()
 	})
+}
+
+// In this history, the source gets a result of epoch 0 just after it has left that epoch. Then the desk follows, and the line is parked.
+func TestALateResultDoesNotUndoTheFirstTurn(t *testing.T) {
+	s := storyOf(t, [32]byte(must(hex.DecodeString("85391d015e02bb23030184290003ac07ac717e323c2c0057190402e10108614a"))), true)
+	s.tell()
+	if s.source.c.Row().Advice == AdviseReconnect {
+		t.Errorf("the source must reconnect; it is in epoch %d, and the desk in %d", s.source.c.Epoch(), s.desk.c.Epoch())
+	}
 }

@@ -395,7 +395,9 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 	case s.Keys != nil && s.followEpoch(step):
 		s.hear(r.Round)
 		s.Row.withdrawAdvice()
-		s.HeardAt = r.Round
+		if !s.Host || s.First == nil || step.epoch > 0 { // a late result of epoch 0 must not satisfy mayLookBack
+			s.HeardAt = r.Round
+		}
 		s.retireBelow(rank{Epoch: step.epoch}, r.Round)
 		step.fileRoom = c.FileRoom
 		s.receive(decodeFrame(&payload), step, &events)
