@@ -69,6 +69,7 @@ translates them.
 | [frames-and-memory-reviewed](frames-and-memory-reviewed.md) | A second reader found no wrong answer in the frames or the pool, two buffers that kept secrets, and three looser tests |
 | [bytes-after-the-deadline](bytes-after-the-deadline.md) | On paper only: floors of 1.8 and 5.5 s at 1 Gbit/s, a design for scattering before the deadline, and 192,000 calls for 100 machines a position. Larger savings of bytes break privacy |
 | [early-scatter](early-scatter.md) | Position 1 scatters what it has 3 s before the deadline, with half of its noise. Two coarse timing attacks found no leak |
+| [early-scatter-attacked](early-scatter-attacked.md) | An independent review, 76 rounds with faults and no violation, and a verdict on each changed test |
 | [between-the-transfers](between-the-transfers.md) | A radix sort, work during transfers, shorter cells and direct I/O shorten the steps between transfers. Processor time and memory did not fall |
 | [six-machines](six-machines.md) | Runs on separate machines, with the load on each that 10,000,000 clients put on the reference cluster |
 | [large-shard-hedging](large-shard-hedging.md) | Fixed hedge delays made three workers peel one large shard. They now grow with the capacity. Two other causes of slow failovers remain |

@@ -36,7 +36,7 @@ A history has up to 30 scenes of up to 71 rounds. Each scene draws who is parked
 | about 6,500 | The desk missed the end of the first turn. The source posted under epoch 1, later found the desk still in epoch 0, and went back. That used to cost only a turn, and now erased its only generation | Such a post erases epoch 0. We first blamed a late result, wrongly |
 | about 7,000 | A restored desk was told of a loss, and then delivered that text again. It ignored the report when the source lost it a second time | A delivery clears the report |
 | about 9,000 | The advice to confirm stayed after the line had finished a turn that the old release left half done | Hearing the desk withdraws any advice |
-| about 14,000 | One copy of a desk missed a renewal, so the source erased it. A restored copy then accepted it | The source keeps its last such renewal. If two lapse before the restore, it must still reconnect |
+| about 14,000 | One copy of a desk missed a renewal, so the source erased it. A restored copy then accepted it | The source keeps [up to four](early-scatter-attacked.md#what-was-wrong) such renewals |
 
 The test of restores first claimed that every loss is marked. That is false by design, since a row names only 16 deliveries, so it now checks those. `TestALossIsReportedHoweverLateAndHoweverLarge` covers the fault that it found.
 It also demanded that a lost tip be offered again at once. The source stores only the hour of its tip, on purpose, so the test now allows the rest of that hour.
