@@ -65,4 +65,4 @@ We repeated the new tests of seven packages: `messenger` 4 times, `lookup`, `ser
 Two new tests depend on speed. `TestADeskHearsSourcesThatHoldNoLine` allows an answer 4 s, and the slowest of 20 took 0.9 s on two shared cores. `TestAFloodOfReadsCostsNoRoundAndNoHonestRead` gives its last read 10 s, and we did not run it.
 
 `TestRowsAndPostsSurviveRestores` passed 6,000 new histories before the change to renewals. After it, one of 7,940 failed, with the late result above, and `TestRowsPostsAndALineDeliverExactlyOnce` passed 9,000.
-**So the histories have not converged:** the last fault came once in about 14,000.
+With that fault mended, they passed only 600 and 800 more. **So the histories have not converged:** the last fault came once in about 14,000.
