@@ -134,7 +134,7 @@ type Config struct {
 	//
 	// It gains a conversation that goes on after about 13 minutes, and not after a day; that was not
 	// measured. It is off by default, because a program that does not resend would lose the message. Turn
-	// it on only in one that does. See journal/bug-82-replies-lost-while-both-workers-are-down.md.
+	// it on only in one that does. See journal/bugs/bug-82-replies-lost-while-both-workers-are-down.md.
 	Resends bool
 
 	// By default a line sends UDP datagrams. It uses TLS while those are blocked, and plain HTTP on

@@ -103,7 +103,7 @@ These checks were changed, in ad92ec72.
 At commit 50e1f409, **26 of the 78 promises are broken,** 40 held, and 12 were not checked. [promise-list.md](../docs/promise-list.md) has their full text, and says how the audit checks each.
 The verdicts rest on the [known issues](../docs/known-issues.md#open-bugs), and on [runs 59 to 80](#runs-since-4cd39cd), which are the whole check, with every node as its own process.
 Of those 22 runs, 19 passed. **Three failed, and were not repeated:** runs 71 and 73 lost rounds, and in run 72 rounds did not resume after a partition, and 1,897 onions had no outcome by its end.
-Each had three cores, which were fully used at the time. They were later traced to [bug 172](bug-172-refused-handshakes-take-the-processors.md), [bug 183](bug-183-overload-after-a-partition.md) and [bug 184](bug-184-hung-disks-on-busy-processors.md). No run doubled or misdelivered a message.
+Each had three cores, which were fully used at the time. They were later traced to [bug 172](bugs/bug-172-refused-handshakes-take-the-processors.md), [bug 183](bugs/bug-183-overload-after-a-partition.md) and [bug 184](bugs/bug-184-hung-disks-on-busy-processors.md). No run doubled or misdelivered a message.
 Runs 61, 62, 65 and 69 are of commit 28a14909, so they lack the last change to the product, 9528a652, which is in how the client remembers a request's attempts.
 
 **The product has changed since, with the fixes of bugs 172 and later, and the whole check was not repeated.** Only [runs 81 to 83](#runs-since-4cd39cd) are newer. They passed, and lack the fixes of bugs 187 and later.
@@ -117,51 +117,51 @@ The verdicts below are still those of 50e1f409, except that P14, P33 and P40 are
 |---|---|---|---|---|
 | P1 | Noise and shuffle are logged before any output. | held | 59 to 74 | By effect. Plans `power` and `flicker` drop unsynced writes. |
 | P2 | A restart replays the same output. | held | 59 to 62, 69 | |
-| P3 | An accepted message arrives, or the round aborts. | **broken** | 59 to 74 | By [bug 158](bug-158-replies-expire-without-a-handshake.md): in a long overload, a client can be told *expired* in place of its message. Also by [bug 97](bug-97-replaced-ledger-loses-boards.md), as P18 is. Run 72 broke it too. |
-| P4 | A round has one fate. | **broken** | 59 to 74 | By [bug 97](bug-97-replaced-ledger-loses-boards.md), as P18 is. |
+| P3 | An accepted message arrives, or the round aborts. | **broken** | 59 to 74 | By [bug 158](bugs/bug-158-replies-expire-without-a-handshake.md): in a long overload, a client can be told *expired* in place of its message. Also by [bug 97](bugs/bug-97-replaced-ledger-loses-boards.md), as P18 is. Run 72 broke it too. |
+| P4 | A round has one fate. | **broken** | 59 to 74 | By [bug 97](bugs/bug-97-replaced-ledger-loses-boards.md), as P18 is. |
 | P5 | No message is delivered twice. | held | 59 to 78 | |
 | P6 | No message reaches another round or mailbox. | held | 59 to 74 | |
-| P7 | Every client of a committed round gets one reply. | **broken** | 59 to 74 | By [bug 33](bug-33-overload.md): a deep overload leaves uploaders without an outcome for tens of periods, or longer. With [bug 158](bug-158-replies-expire-without-a-handshake.md), the reply can then expire. Run 72 broke it too. |
+| P7 | Every client of a committed round gets one reply. | **broken** | 59 to 74 | By [bug 33](bugs/bug-33-overload.md): a deep overload leaves uploaders without an outcome for tens of periods, or longer. With [bug 158](bugs/bug-158-replies-expire-without-a-handshake.md), the reply can then expire. Run 72 broke it too. |
 | P8 | Each hop's count includes the noise. | held | 59 to 74 | For positions 1 and 2. |
 | P9 | Each mailbox count includes the noise. | not checked | | Only the board's noise is checked. |
 | P10 | Late uploads are refused. | held | 59 to 74 | |
 | P11 | Without a majority, a position stalls. | held | 59, 61, 62, 67, 75 to 78 | |
 | P12 | The shuffle is secret, and spans a position. | not checked | | |
 | P13 | The chain keeps up with 2,000,000 clients. | not checked | | |
-| P14 | One slow worker does not hold back the round. | **broken** | 63 to 65, 68, 73, 74 | By [bug 188](bug-188-starved-worker-gets-intake-logs.md): a starved worker can keep punctual uploads out of a round. No run starves a single worker of processor time. |
-| P15 | A fault costs time, and never a right answer. | **broken** | 59 to 78 | By [bug 158](bug-158-replies-expire-without-a-handshake.md): a reply expires if overloaded gateways cannot reach it, or its client cannot reach them, for 48 rounds. |
+| P14 | One slow worker does not hold back the round. | **broken** | 63 to 65, 68, 73, 74 | By [bug 188](bugs/bug-188-starved-worker-gets-intake-logs.md): a starved worker can keep punctual uploads out of a round. No run starves a single worker of processor time. |
+| P15 | A fault costs time, and never a right answer. | **broken** | 59 to 78 | By [bug 158](bugs/bug-158-replies-expire-without-a-handshake.md): a reply expires if overloaded gateways cannot reach it, or its client cannot reach them, for 48 rounds. |
 | P16 | A node with an old or empty disk catches up first. | held | 59, 61, 62, 66, 70, 75 to 78 | By effect. |
-| P17 | Confirmed data is never lost. | **broken** | 59 to 80 | By [bug 158](bug-158-replies-expire-without-a-handshake.md), which deletes a reply that its client is still asking for. For disappearing messages, see P62. |
-| P18 | A round that never committed is reported as *aborted*. | **broken** | 59, 61, 62, 67 | By [bug 97](bug-97-replaced-ledger-loses-boards.md): `ledger replace` can keep a commit that a thief forged. That needs a stolen replica, which is outside the fault model. After any replacement, an earlier round that never committed is called *expired* (W7). |
-| P19 | Any gateway answers a Claim alike, for 25 periods. | **broken** | 59 to 74 | By [bug 33](bug-33-overload.md): in a deep overload, some Claims get no answer in that time. Run 72 broke it too. |
+| P17 | Confirmed data is never lost. | **broken** | 59 to 80 | By [bug 158](bugs/bug-158-replies-expire-without-a-handshake.md), which deletes a reply that its client is still asking for. For disappearing messages, see P62. |
+| P18 | A round that never committed is reported as *aborted*. | **broken** | 59, 61, 62, 67 | By [bug 97](bugs/bug-97-replaced-ledger-loses-boards.md): `ledger replace` can keep a commit that a thief forged. That needs a stolen replica, which is outside the fault model. After any replacement, an earlier round that never committed is called *expired* (W7). |
+| P19 | Any gateway answers a Claim alike, for 25 periods. | **broken** | 59 to 74 | By [bug 33](bugs/bug-33-overload.md): in a deep overload, some Claims get no answer in that time. Run 72 broke it too. |
 | P20 | *Accepted* means on two disks, and in the round. | held | 59 to 74 | |
 | P21 | A refusal is true. | held | 59 to 74 | |
 | P22 | A repeat is harmless, and a second onion is refused. | held | 59 to 74 | |
 | P23 | With no fault near, every punctual upload gets in. | **broken** | 59 to 74 | By [run 72](#runs-since-4cd39cd): lines could send nothing five to seven periods after a partition had healed. |
-| P24 | A round commits with one machine of each position out. | **broken** | 59 to 74 | By [bug 65](bug-65-two-of-three.md): with three replicas, one dead machine stops all rounds once another has restarted. Runs 71 to 73 also lost rounds. |
-| P25 | With five replicas, one can restart while another is down. | **broken** | 59, 61 | By [bug 184](bug-184-hung-disks-on-busy-processors.md): run 73 lost a round while disks hung and another replica restarted. |
-| P26 | Rounds resume by themselves. | **broken** | 59 to 78 | By [bug 65](bug-65-two-of-three.md): two of three replicas do not resume while the third is dead. Run 72 broke it too. |
+| P24 | A round commits with one machine of each position out. | **broken** | 59 to 74 | By [bug 65](bugs/bug-65-two-of-three.md): with three replicas, one dead machine stops all rounds once another has restarted. Runs 71 to 73 also lost rounds. |
+| P25 | With five replicas, one can restart while another is down. | **broken** | 59, 61 | By [bug 184](bugs/bug-184-hung-disks-on-busy-processors.md): run 73 lost a round while disks hung and another replica restarted. |
+| P26 | Rounds resume by themselves. | **broken** | 59 to 78 | By [bug 65](bugs/bug-65-two-of-three.md): two of three replicas do not resume while the third is dead. Run 72 broke it too. |
 | P27 | A round number is never used twice. | held | 59 to 74 | Without `ledger replace`. |
-| P28 | One wrong clock has no effect. | **broken** | 71 | By [bug 172](bug-172-refused-handshakes-take-the-processors.md): a replica whose clock is days wrong counts as down. In run 71 it also cost rounds. |
+| P28 | One wrong clock has no effect. | **broken** | 71 | By [bug 172](bugs/bug-172-refused-handshakes-take-the-processors.md): a replica whose clock is days wrong counts as down. In run 71 it also cost rounds. |
 | P29 | A round's secret is erased. | not checked | | |
 | P30 | No onion is in two shards. | not checked | | Only the totals are checked. |
-| P31 | No node crashes, hangs or sends a malformed frame. | **broken** | 59 to 78 | By [bug 129](bug-129-overwritten-database-crashes-a-replica.md): a replica can crash if its database is overwritten while it runs. A replica also exits on a full disk, on purpose. |
+| P31 | No node crashes, hangs or sends a malformed frame. | **broken** | 59 to 78 | By [bug 129](bugs/bug-129-overwritten-database-crashes-a-replica.md): a replica can crash if its database is overwritten while it runs. A replica also exits on a full disk, on purpose. |
 | P32 | A full disk takes only that node out. | held | 63, 64 | |
-| P33 | Any gateway honours any ticket. | **broken** | 59 to 74 | By [bug 185](bug-185-expired-revocation-and-ticket-keys.md): gateways can ignore valid tickets if every replica is emptied just after a revocation has expired. |
+| P33 | Any gateway honours any ticket. | **broken** | 59 to 74 | By [bug 185](bugs/bug-185-expired-revocation-and-ticket-keys.md): gateways can ignore valid tickets if every replica is emptied just after a revocation has expired. |
 | P34 | A lost, forged or replayed datagram costs nothing. | held | 59 to 74 | For loss, replay and a change of address. |
 | P35 | No address gets more bytes than it sent. | held | 59 to 74 | What a replay shows is not checked. |
-| P36 | A datagram client gets its outcome without a timeout. | **broken** | | By [bug 33](bug-33-overload.md): in a deep overload, outcomes come many periods late. The audit does not time answers. |
+| P36 | A datagram client gets its outcome without a timeout. | **broken** | | By [bug 33](bugs/bug-33-overload.md): in a deep overload, outcomes come many periods late. The audit does not time answers. |
 | P37 | Without a flood, nobody is refused as *full*. | held | 59 to 74 | With most gateways down, the others refuse some clients as *full* (W8). |
 | P38 | A flooded round commits, and displaces no sparse prefix. | held | 59, 61, 62 | |
 | P39 | No stranger has a cheap way to do harm. | not checked | | |
-| P40 | Ticket keys change, and are erased. | **broken** | | By [bug 185](bug-185-expired-revocation-and-ticket-keys.md): a replica that missed a whole revocation keeps the revoked node's ticket key. |
+| P40 | Ticket keys change, and are erased. | **broken** | | By [bug 185](bugs/bug-185-expired-revocation-and-ticket-keys.md): a replica that missed a whole revocation keeps the revoked node's ticket key. |
 | P41 | A knock is on its board exactly once. | held | 59 to 74 | |
 | P42 | A board has one version. | held | 59 to 74 | Plan `damage` harms pages. |
-| P43 | A board is kept for a day. | **broken** | 59 to 78 | By [run 72](#runs-since-4cd39cd), in which some readings of boards got no answer. For eleven minutes. A deep overload keeps readers from a board ([bug 33](bug-33-overload.md)), and a long flood of knocks evicts boards early (W6). |
-| P44 | A flood of knocks or readers aborts no round, and starves no desk. | **broken** | | By [bug 149](bug-149-boards-read-ahead-lose-pieces.md): in a flood of millions of knocks, a desk that falls behind misses pieces of tips, and warns its user. No run floods the boards. |
+| P43 | A board is kept for a day. | **broken** | 59 to 78 | By [run 72](#runs-since-4cd39cd), in which some readings of boards got no answer. For eleven minutes. A deep overload keeps readers from a board ([bug 33](bugs/bug-33-overload.md)), and a long flood of knocks evicts boards early (W6). |
+| P44 | A flood of knocks or readers aborts no round, and starves no desk. | **broken** | | By [bug 149](bugs/bug-149-boards-read-ahead-lose-pieces.md): in a flood of millions of knocks, a desk that falls behind misses pieces of tips, and warns its user. No run floods the boards. |
 | P45 | A line reports one result for each round. | **broken** | 61 to 74 | By [run 72](#runs-since-4cd39cd): lines had reported no result for some rounds when it ended. |
 | P46 | A line builds at most one onion for a round. | held | 61 to 74 | By effect. |
-| P47 | A right clock is not called wrong. | **broken** | 61 to 79 | By [bug 104](bug-104-expired-certificates.md): a corrupt gateway, or the thief of an old key, can make a right clock look wrong with an expired certificate. Honest gateways no longer do. |
+| P47 | A right clock is not called wrong. | **broken** | 61 to 79 | By [bug 104](bugs/bug-104-expired-certificates.md): a corrupt gateway, or the thief of an old key, can make a right clock look wrong with an expired certificate. Honest gateways no longer do. |
 | P48 | Idle, talking and knocking look alike. | held | 75 to 78 | Over TLS, in 12 calm rounds. |
 | P49 | A client sends nothing while it handles a reply. | held | 75 to 78 | In part, in the same rounds. |
 | P50 | A desk's traffic shows no knock. | not checked | | |
@@ -171,26 +171,26 @@ The verdicts below are still those of 50e1f409, except that P14, P33 and P40 are
 | P54 | Only the partner gets a message. | held | 75 to 78 | Forgery is not checked. |
 | P55 | *Queued* means saved. | held | 75 to 80 | For kills, power cuts and a full disk. |
 | P56 | *Delivered* means stored by the partner. | held | 75 to 79 | |
-| P57 | A tip is shown whole, and once. | held | 75 to 78 | With [bug 149](bug-149-boards-read-ahead-lose-pieces.md) a tip can stay incomplete, but none of it is shown, and it is not called *delivered*. |
+| P57 | A tip is shown whole, and once. | held | 75 to 78 | With [bug 149](bugs/bug-149-boards-read-ahead-lose-pieces.md) a tip can stay incomplete, but none of it is shown, and it is not called *delivered*. |
 | P58 | A desk keeps every knock that it has read. | held | 75 to 78 | For 16 knocks. |
-| P59 | A restore mangles nothing, and both users are told. | **broken** | 75 to 78 | By [bug 124](bug-124-two-stores-restored-together.md): if both partners put back folders from the same moment without `deaddrop restore`, nobody is told. Two running copies are not checked. |
+| P59 | A restore mangles nothing, and both users are told. | **broken** | 75 to 78 | By [bug 124](bugs/bug-124-two-stores-restored-together.md): if both partners put back folders from the same moment without `deaddrop restore`, nobody is told. Two running copies are not checked. |
 | P60 | Restoring one of a store's two files loses nothing. | not checked | | |
-| P61 | Keys are renewed without losing a message. | **broken** | 75 to 78 | By [bug 41](bug-41-desk-keeps-dated-keys.md): gateways can delay the erasure of old keys, so a thief can read tips that are older than the copy. The runs check only that a renewal loses no message. |
-| P62 | Messages disappear on time, and can be cancelled. | **broken** | 79 | By [bug 15](bug-15-wrong-clock-erases-early.md), which erases messages early, and [bug 43](bug-43-messages-kept-in-doubt.md), which erases them late. With [bug 124](bug-124-two-stores-restored-together.md), a message that was read can be called certainly cancelled, if the clock went back with the folder, or was ahead when the message was written. |
+| P61 | Keys are renewed without losing a message. | **broken** | 75 to 78 | By [bug 41](bugs/bug-41-desk-keeps-dated-keys.md): gateways can delay the erasure of old keys, so a thief can read tips that are older than the copy. The runs check only that a renewal loses no message. |
+| P62 | Messages disappear on time, and can be cancelled. | **broken** | 79 | By [bug 15](bugs/bug-15-wrong-clock-erases-early.md), which erases messages early, and [bug 43](bugs/bug-43-messages-kept-in-doubt.md), which erases them late. With [bug 124](bugs/bug-124-two-stores-restored-together.md), a message that was read can be called certainly cancelled, if the clock went back with the folder, or was ahead when the message was written. |
 | P63 | `inbox --new` shows each message once. | held | 75 to 78 | |
 | P64 | A store holds no plain text. | held | 75 to 78 | The page is not checked. |
 | P65 | `wipe` destroys everything. | held | 75 to 78, 80 | |
 | P66 | Revoking a journalist takes effect at once. | not checked | | |
-| P67 | An edition reaches everyone, and applies from its round. | held | 59, 61, 62, 69, 75 to 78, 80 | No run has a late edition and then removes a worker, as in [bug 160](bug-160-late-edition-left-no-successor.md), which has been fixed. |
+| P67 | An edition reaches everyone, and applies from its round. | held | 59, 61, 62, 69, 75 to 78, 80 | No run has a late edition and then removes a worker, as in [bug 160](bugs/bug-160-late-edition-left-no-successor.md), which has been fixed. |
 | P68 | Only signed configurations are taken, and harmful changes are refused. | held | 75 to 78 | |
 | P69 | Renewing certificates costs no round. | held | 59, 61, 62, 75 to 78 | |
-| P70 | A revoked node is shut out. | held | 69, 75 to 78, 80 | No run revokes from a restored folder, as in [bug 101](bug-101-restored-folder-revokes-an-old-key.md), which has been fixed. |
-| P71 | `status` and `/readyz` tell the truth. | held | 60, 63 to 78 | No run aims at the cases of [bug 161](bug-161-ready-before-successors-had-copied.md) and [bug 162](bug-162-status-called-served-rounds-failed.md), which have been fixed. |
+| P70 | A revoked node is shut out. | held | 69, 75 to 78, 80 | No run revokes from a restored folder, as in [bug 101](bugs/bug-101-restored-folder-revokes-an-old-key.md), which has been fixed. |
+| P71 | `status` and `/readyz` tell the truth. | held | 60, 63 to 78 | No run aims at the cases of [bug 161](bugs/bug-161-ready-before-successors-had-copied.md) and [bug 162](bugs/bug-162-status-called-served-rounds-failed.md), which have been fixed. |
 | P72 | Logs and metrics show no secret or address. | held | 75 to 78 | In part. |
 | P73 | Upgrades, draining and replacing a machine cost nothing. | not checked | | Only one drain is checked. |
 | P74 | Releases are reproducible. | not checked | | |
-| P75 | One damaged disk in each position does no harm. | **broken** | 70 | By [bug 129](bug-129-overwritten-database-crashes-a-replica.md). Plan `damage` harms the ledger only while its replica is stopped. |
-| P76 | A reply can be claimed until 24 later rounds have committed. | **broken** | 59, 61, 62, 67 | By [bug 33](bug-33-overload.md) and [bug 158](bug-158-replies-expire-without-a-handshake.md): a reply is kept for that long, but in an overload its client may be unable to claim it. |
+| P75 | One damaged disk in each position does no harm. | **broken** | 70 | By [bug 129](bugs/bug-129-overwritten-database-crashes-a-replica.md). Plan `damage` harms the ledger only while its replica is stopped. |
+| P76 | A reply can be claimed until 24 later rounds have committed. | **broken** | 59, 61, 62, 67 | By [bug 33](bugs/bug-33-overload.md) and [bug 158](bugs/bug-158-replies-expire-without-a-handshake.md): a reply is kept for that long, but in an overload its client may be unable to claim it. |
 | P77 | A gateway that is cut off costs at most nine rounds. | held | 72 | |
 | P78 | A wrong clock that stops messages is reported. | held | 79 | |
 
@@ -203,7 +203,7 @@ Eight auditors who wrote none of the product made these runs, except for runs 26
 All were on one machine, with their folders in memory, while other work or other runs used its other cores. Most of the first 17 had fewer cores than they should. The runs of the servers had the 240 real lines too, except for `standard` and `flicker`.
 
 **Every run is listed, except for some whose record was lost.** Another auditor made those on 2027-01-05, at commits between 6428c95 and 42405477, and the machine was shut down before they were written down.
-All that is known of them is in the page of [bug 75](bug-75-revocation-confirmed-before-it-was-stored.md), which one of them found, and in the messages of commits 62229d9d and 4fc4b614. None of them counts as passed.
+All that is known of them is in the page of [bug 75](bugs/bug-75-revocation-confirmed-before-it-was-stored.md), which one of them found, and in the messages of commits 62229d9d and 4fc4b614. None of them counts as passed.
 
 | | commit | run | seed | cores | onions | rounds that had to commit, and did | result |
 |---|---|---|---|---|---|---|---|
@@ -307,7 +307,7 @@ All that is known of them is in the page of [bug 75](bug-75-revocation-confirmed
   The round had about 3.5 s to spare, where promises.md asks for about 5 s. But P24 has no such condition, and the other one-way cuts cost no round. Run 33 has the same cut at a period of 10 s.
 - **Run 30.** A line that sends two onions on purpose had its second one delayed past a power cut. The restarted gateway took that one, and then refused a Claim for the first as *second*. That is what the protocol says, and the line had its outcome from another gateway.
   The rule was [replaced](#changes-to-the-checks), and the new one finds no violation in the same record. The run was not repeated.
-- **Runs 36 to 40** were each made once, from a clean checkout of what was then the newest commit. Run 36 is run 29 again, after the fix of [bug 114](bug-114-slow-self-test.md), and the round in which the cut *no calls* began now committed.
+- **Runs 36 to 40** were each made once, from a clean checkout of what was then the newest commit. Run 36 is run 29 again, after the fix of [bug 114](bugs/bug-114-slow-self-test.md), and the round in which the cut *no calls* began now committed.
   One run cannot show how much time that round has to spare. Run 37 has the seed that found bug 71. Run 38 is the first of `commands` on record since it was changed in 4fc4b614, and it takes no seed.
 - **Runs 41 to 49** were each made once, and none failed or was void. Runs 43 to 49 are from one clean checkout, and up to three of them ran at once, each on its own cores. They are the first with version 5 of the client protocol.
   They are not the whole check: `standard`, `library`, `three`, `rough`, `rough3`, `pauses`, `damage`, `power`, `flicker` and `device` were run at neither commit.
@@ -322,12 +322,12 @@ All that is known of them is in the page of [bug 75](bug-75-revocation-confirmed
 - **Runs 59 to 80** were each started once, from a clean checkout, with the flags of `all.sh` unchanged. The checkout moved from 28a14909 to 50e1f409 after the first four had been built. They add two earlier seeds of the messenger to its 20 runs. Several ran at once on a machine of 32 cores, each with its own cores and network namespace.
 - **Run 71** broke P28, and was not repeated. Two rounds aborted after one replica of each position had its clock set 30,000 periods ahead, and two after one had it set as far back. The fifth was lost four periods after all workers and gateways had restarted, while one replica was slow and another was down.
   At each of the two jumps, the run's use of its three cores doubled, to nearly all of them. So the wrong clock seems to cause that load, but the cause was not proved. The host took none of those cores' time during the first jump. Runs 6 and 47 passed with the same seed and as many cores.
-  The load has since been traced to refused handshakes ([bug 172](bug-172-refused-handshakes-take-the-processors.md)). The same run then lost three rounds without the fix, and none with it.
+  The load has since been traced to refused handshakes ([bug 172](bugs/bug-172-refused-handshakes-take-the-processors.md)). The same run then lost three rounds without the fix, and none with it.
 - **Run 72** had no round commit after the partition healed, and its three cores were fully used from then until it ended. Workers of all three positions failed their self-tests, and nodes lost contact with their replicas. Earlier in the run, the host took up to half a core. **Run 73** lost its round in the only 15 s in which its three cores were fully used.
   Too few cores may explain both, but runs 5, 11, 45 and 49 passed these plans on as many, so a regression has not been ruled out. Runs 71 to 73 overlapped in time, on different cores, and none of them was repeated.
-  Both have since been traced to handshakes between the servers. [Bug 183](bug-183-overload-after-a-partition.md), which is fixed, describes run 72, and [bug 184](bug-184-hung-disks-on-busy-processors.md), which is fixed too, a failure like that of run 73. Those pages list the further runs.
-- The authors of fixes made further runs of their own. [The latest are below](#runs-by-the-authors-of-fixes). Of the earlier ones, two of `long`, with fewer clients, failed in the overload before the second fix of [bug 33](bug-33-overload.md), and one with that fix had no violation.
-  One of the messenger, with seed 9521, failed, and so found [bug 71](bug-71-reader-waits-for-a-lost-reset.md). It held after that fix.
+  Both have since been traced to handshakes between the servers. [Bug 183](bugs/bug-183-overload-after-a-partition.md), which is fixed, describes run 72, and [bug 184](bugs/bug-184-hung-disks-on-busy-processors.md), which is fixed too, a failure like that of run 73. Those pages list the further runs.
+- The authors of fixes made further runs of their own. [The latest are below](#runs-by-the-authors-of-fixes). Of the earlier ones, two of `long`, with fewer clients, failed in the overload before the second fix of [bug 33](bugs/bug-33-overload.md), and one with that fix had no violation.
+  One of the messenger, with seed 9521, failed, and so found [bug 71](bugs/bug-71-reader-waits-for-a-lost-reset.md). It held after that fix.
 - Plans `damage`, `hung`, `clocks` and `halves` have not been run at 4cd39cd. They add faults and no rule, and the checker's tests plant violations of the rules that they use.
 
 ### The promises that the audit does not check
@@ -359,19 +359,19 @@ No verdict of *held* rests on these runs.
 A tester of the servers also checked its own records against the promises, at fa9b3e60, with its own fault schedules and its own checker.
 It found P3, P7, P14, P15, P17, P21, P31, P33, P75 and P76 broken, by bugs 82, 112, 113, 115 and 116, which have all been fixed; it also saw W7 break P18, and saw failures of P24, P26 and P38 that it could not trace to the product.
 
-Another tester did so at b2665df2, with an extension of the audit that is not in this repository, and mostly with 200 clients and 72 real lines. It found P3, P7 and P17 broken by two more cases of [bug 82](bug-82-replies-lost-while-both-workers-are-down.md), and P16 and P33 by [bug 143](bug-143-ticket-key-from-a-replaced-signing-key.md), which have been fixed, and P31 by [bug 129](bug-129-overwritten-database-crashes-a-replica.md).
+Another tester did so at b2665df2, with an extension of the audit that is not in this repository, and mostly with 200 clients and 72 real lines. It found P3, P7 and P17 broken by two more cases of [bug 82](bugs/bug-82-replies-lost-while-both-workers-are-down.md), and P16 and P33 by [bug 143](bugs/bug-143-ticket-key-from-a-replaced-signing-key.md), which have been fixed, and P31 by [bug 129](bugs/bug-129-overwritten-database-crashes-a-replica.md).
 It also reproduced bugs 65, 112 and 116, and W7. It saw no violation in one run each of the standard plan, of storms of faults across editions, and of moved machines, long stalls and full disks.
 Its run of `messenger.py` failed the rule for P52, because of the address that the tester had given the proxy, and was not repeated. Five more runs were void, and it stopped three. It did not check every promise, and no verdict of *held* rests on its runs.
 
 A tester of the core made further runs at b9e7f76a, with more plans for that extension, three replicas, and at most five cores. Its servers' runs had 80 to 300 clients and 72 real lines, and many had no tap, so they could not check P1, P2 or P8.
-Three runs showed [bug 159](bug-159-lookups-ignored-a-successor.md) and two showed [bug 160](bug-160-late-edition-left-no-successor.md), which broke P3, P7, P15, P17, P19, P41, P43, P45, P67, P71 and P73. Both have been fixed, and their three control runs lost nothing. Two more runs reproduced bugs 65 and 129, and W7.
+Three runs showed [bug 159](bugs/bug-159-lookups-ignored-a-successor.md) and two showed [bug 160](bugs/bug-160-late-edition-left-no-successor.md), which broke P3, P7, P15, P17, P19, P41, P43, P45, P67, P71 and P73. Both have been fixed, and their three control runs lost nothing. Two more runs reproduced bugs 65 and 129, and W7.
 **One run of the standard plan failed:** a round aborted as the cut of one machine healed, and the overload was *untested*. Probably its three cores were too few, but that was not proved. A run with that cut five times, and no tap, lost no round.
 **Three runs were void,** because their cores were or seemed overloaded. One of them reported lost rounds, missing outcomes and unread boards. Another lost three rounds, and had an announcement that failed its checks, for a reason that was not proved. **Two runs were aborted,** because they lacked cores of their own.
 The other runs lost nothing, although one left its check of tickets *untested*. They include `long`, `clocks`, `damage`, `power`, and the three scripts.
 
 ### Runs by the authors of fixes
 
-The authors of the fourth and fifth fixes of [bug 33](bug-33-overload.md) made these runs, each once. They are not independent, so no verdict of *held* rests on them. Run 41 is an auditor's run of `long` since those fixes.
+The authors of the fourth and fifth fixes of [bug 33](bugs/bug-33-overload.md) made these runs, each once. They are not independent, so no verdict of *held* rests on them. Run 41 is an auditor's run of `long` since those fixes.
 
 | commit | run | seed | onions | rounds that had to commit, and did | result |
 |---|---|---|---|---|---|
@@ -379,7 +379,7 @@ The authors of the fourth and fifth fixes of [bug 33](bug-33-overload.md) made t
 | 61be0686, with the fourth fix | long | 9613 | 77,187 | 9 of 9 | **Failed: in the overload, four onions had *no outcome*,** and were only told *expired*. None of them had seen Accepted. |
 | the fifth fix, before it was rebased to become 751f3821 | long | 9613 | 77,160 | 9 of 9 | no violation |
 
-The failure broke P7, P15 and P19. [The fifth fix](bug-33-overload.md#the-fifth-fix-lookups-that-outlast-their-connections) is for its cause. The plan also passed once without that fix, so one pass with it is weak evidence.
+The failure broke P7, P15 and P19. [The fifth fix](bugs/bug-33-overload.md#the-fifth-fix-lookups-that-outlast-their-connections) is for its cause. The plan also passed once without that fix, so one pass with it is weak evidence.
 
 The author of plan `zones` ran it once, on the servers of cee28ddd, with seed 9807, 800 clients and three cores. All 34 rounds committed, with 27,729 onions and no violation.
 
@@ -401,7 +401,7 @@ The third auditor reviewed the first three of these changes by reading, and wrot
 
 An auditor who wrote none of the product's code listed the promises again, and added five replicas, overload, tips, restores and key renewals to [audit/](../audit). A second such auditor checked those changes, and made the runs at dd474d7. A third made the runs at f617779, a fourth those at 6da5e89, and a fifth those at c4f39c1. A sixth reviewed the two changes that followed, 477b10c and c28ecb4, and made the runs at c28ecb4. The servers' audit of that commit (seed 9522) had not ended when this was written, and is the only run that is not listed. All six read some of the product's code, and this is not an outside review.
 **No run lost, doubled or misdelivered a message, or left an accepted onion without its outcome. Two of the three runs at c4f39c1 failed one check each, one of them by the checker's mistake, and neither was repeated. One of the two runs at c28ecb4 failed two checks. Three findings about the product were then open: a messenger once reported a correct clock as wrong (seed 9523); a client [sometimes claimed after its outcome](#claims-after-an-outcome); and withheld answers can [delay a handshake or restore an older ticket](#the-last-changes-to-the-client).**
-The first two have since been fixed, as bugs [28](bug-28-right-clock-called-wrong.md) and [53](bug-53-claim-a-hold-after-its-outcome.md).
+The first two have since been fixed, as bugs [28](bugs/bug-28-right-clock-called-wrong.md) and [53](bugs/bug-53-claim-a-hold-after-its-outcome.md).
 The simulator, and not this audit, found two of the last defects: a client that stayed on a lost ticket (seed 70090427, fixed in f617779 and 4f40a2e), and a worker's crash (seed 71090159, fixed in 6da5e89).
 All runs were on one machine, and every finished run is listed. The servers' audits from dd474d7 on used a real disk, whose syncs take about 1 ms. The other runs had their folders in memory.
 
@@ -447,7 +447,7 @@ The messenger's audit has three replicas, 47 messengers and about 130 faults.
 | **c28ecb4** | 9524 | All held, and the 20 planted violations were caught. |
 
 In run 9523, that messenger was paused for three rounds, and then read an announcement that had arrived during the pause. An announcement that old makes a client suspect its clock (`receiveAnnounce`), and only an answer to an upload ends the suspicion.
-Position 2 had just lost two disks, so the client got no keys and uploaded nothing for four more rounds. The user is told after two and a half. The warning went away after the next upload. This has [since been fixed](bug-28-right-clock-called-wrong.md).
+Position 2 had just lost two disks, so the client got no keys and uploaded nothing for four more rounds. The user is told after two and a half. The warning went away after the next upload. This has [since been fixed](bugs/bug-28-right-clock-called-wrong.md).
 This explanation comes from the record and the code, and was not reproduced.
 
 ### The last changes to the client
@@ -634,7 +634,7 @@ Its check of a client's traffic now expects a sealed Upload, and a Claim after t
 | | finding | state |
 |---|---|---|
 | 1 | A replica that came back with an empty or an old disk crashed, when a heartbeat from before its return reached it. | Fixed in 5dee417. |
-| 2 | While a machine is silent, and just after, nodes open 400 to 1,700 connections to one another in a period, where 55 is usual. The audit's proxy multiplies the cost of each. With little spare processor time, the handshakes then cost rounds, and keep restarted replicas from rejoining. | Unanswered dials are now limited ([bug 36](bug-36-dials-to-a-silent-peer.md)). It was not new: in one short trial each, two cuts on 4 cores cost version 2 six rounds, and version 3 two. The audit of a88a2bf had spare processor time, and did not count these connections. |
+| 2 | While a machine is silent, and just after, nodes open 400 to 1,700 connections to one another in a period, where 55 is usual. The audit's proxy multiplies the cost of each. With little spare processor time, the handshakes then cost rounds, and keep restarted replicas from rejoining. | Unanswered dials are now limited ([bug 36](bugs/bug-36-dials-to-a-silent-peer.md)). It was not new: in one short trial each, two cuts on 4 cores cost version 2 six rounds, and version 3 two. The audit of a88a2bf had spare processor time, and did not count these connections. |
 | 3 | Boards were lost when one machine's disk was emptied and another's was rolled back, at most 10 s after the first had restarted. The nodes were starved of processor time, so the first had probably not been repaired. | **Open.** [The promise](../test/README.md#knocks-and-the-messenger) covers one lost disk at a time, and the boards were reported as *expired*. |
 | 4 | Honest uploads were left out of two flooded rounds, and 29 clients sent nothing. Probably the audit was at fault: its own clients waited up to two periods for its recorder, after an upload had been timed and before it was sent. So late uploads looked punctual. | The recorder no longer makes them wait. No rule, limit, workload or seed changed. The three runs at a88a2bf had no such violation. |
 | 5 | With 500 clients the capacity is 1,000, so a gateway's draw has 334 places. The flood still has 256 prefixes, and two gateways also had about 110 and 160 honest entrants, so there were more prefixes than places. All 87 onions were refused as *full*, and told *not included*. | No promise was broken: protocol.md says that [a flood with enough prefixes](../docs/protocol.md#what-a-flood-can-still-do) keeps anyone out. The checker is unchanged, and the audit's README now warns of such small runs. |

@@ -4,7 +4,7 @@
 At commit cadb7796, `workloads/cold-start-5.toml` aborted two rounds and stalled the next ten.
 
 **The idea.** A committed record is on three disks. If one of those is silent and one is old, one is left. The difficulty is that the silent replica may still be running, as a leader or as a candidate,
-and may be counting an acknowledgement or a vote that the old disk has forgotten. [Bug 76](bug-76-a-term-led-twice.md) had survived 59,705 rounds of random faults, so we wrote a model before trusting any rule.
+and may be counting an acknowledgement or a vote that the old disk has forgotten. [Bug 76](bugs/bug-76-a-term-led-twice.md) had survived 59,705 rounds of random faults, so we wrote a model before trusting any rule.
 
 ## The model
 
@@ -65,7 +65,7 @@ That elects a leader without a committed record. The candidate must be paused th
 A setting would have stayed on, and a plain marker file could come back in a snapshot. So the statement names the four processes that answer, by random IDs, and is void once any of them restarts.
 
 **Not built.** With that statement, Raft alone would allow any majority to start, such as two of three. But a restarted replica must also hear of every revocation from a majority without itself, and the statement would have to override that too.
-[Bug 65](bug-65-two-of-three.md) is therefore a stated limit. Four of five need no such exception, since each hears three others.
+[Bug 65](bugs/bug-65-two-of-three.md) is therefore a stated limit. Four of five need no such exception, since each hears three others.
 
 **The cost.** Five replicas in five zones used to outlast two old disks in any cold start. They still do if all five answer, but not while one is silent. The fault model allows only one there.
 An operator who restores several machines together, for instance because they share storage, must give them one zone.

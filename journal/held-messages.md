@@ -42,7 +42,7 @@ An older backup cannot know whether the keys have been renewed since. So a resto
 ## The clock hides, and only proven time erases
 
 One command under a clock that was two hours ahead erased a message for good (bug 15). The messenger believed the clock unless it had a reason for doubt. Now it never erases by the clock, which deleted the state of doubt and the wait after a jump.
-This is a choice between two harms. Hidden text stays encrypted on the disk until the time is proved, by the network or by the machine's running time. That is the cost of [bug 43](bug-43-messages-kept-in-doubt.md), and it now applies to any device that was off and stays offline.
+This is a choice between two harms. Hidden text stays encrypted on the disk until the time is proved, by the network or by the machine's running time. That is the cost of [bug 43](bugs/bug-43-messages-kept-in-doubt.md), and it now applies to any device that was off and stays offline.
 One case remains. A clock that is behind while a message is first read offline, and is set before any gateway is heard, shortens the lifetime. No evidence gives an upper bound on the time, so that looks exactly like time that has passed.
 
 A certificate whose dates exclude the clock is now `datesDisagree`, and no longer `clockWrong` (bug 104). A user who obeyed the old advice and set the clock back would have made a stolen, expired certificate valid again.

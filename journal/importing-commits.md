@@ -1,6 +1,6 @@
 # Importing a replaced ledger's commits
 
-**The problem.** The fix for [bug 97](bug-97-replaced-ledger-loses-boards.md) kept a replaced ledger's commits in a file on each replica. Those files needed their own copying, checking, repair and quorum reads, in 961 lines beside Raft,
+**The problem.** The fix for [bug 97](bugs/bug-97-replaced-ledger-loses-boards.md) kept a replaced ledger's commits in a file on each replica. Those files needed their own copying, checking, repair and quorum reads, in 961 lines beside Raft,
 and that code caused bugs 136, 139, 150, 153, 174, 176 and 186. A thief's forged commit also survived a replacement, unless the operator remembered to delete a folder.
 
 **The design.** The new ledger's leader fetches what every replica has saved, writes it as ordinary outcome records, and then writes a mark. No replica answers anything before the mark, and each write is conditional on its absence.

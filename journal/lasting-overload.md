@@ -1,6 +1,6 @@
 # Gateways that stay short of CPU time
 
-This page records the first attempts. Some of its conclusions were wrong, and [bug 33](bug-33-overload.md) has the design that was built.
+This page records the first attempts. Some of its conclusions were wrong, and [bug 33](bugs/bug-33-overload.md) has the design that was built.
 
 ## The problem
 
@@ -24,7 +24,7 @@ So the 800 were probably *undelivered*: an outcome reached the client, and not i
 - **A defect in the client.** A gateway sends the outcome under the key of the latest request that reached it. These gateways read an upload seconds late, and dropped the requests that followed it.
   The client kept only six keys for a round, so it had discarded that one. It now keeps 32, which also replaced two exceptions to the old rule (d31185b).
 - **The load generator's own claims.** When an upload over TLS is finally refused, the client tells its application so, and ends the request. The generator then claims the onion anyway, to check the refusal.
-  An outcome for the ended request counts as undelivered if that further claim is never answered. All of the last row's cases had a refusal, and those that we read were of this kind. The checker [no longer counts them](bug-35-the-checker.md).
+  An outcome for the ended request counts as undelivered if that further claim is never answered. All of the last row's cases had a refusal, and those that we read were of this kind. The checker [no longer counts them](bugs/bug-35-the-checker.md).
 
 ## Getting more uploads in
 
@@ -46,7 +46,7 @@ We guessed that starving them made clients turn to TLS, and that this was the wh
 Those who got in had their replies sooner, but no more got in. In every run, a third or more of the onions were never sent, because their clients lacked the round's announcement or a connection.
 
 The announcement comes with Accepted, so a client that misses one round needs two answered requests to get into the next. A gateway that drops requests at random wastes most of its work on clients that get only one.
-**Next, we would shed whole clients, and not single requests:** answer only a share of the serials in each round, and ignore the others' requests before decrypting them. [Something like that](bug-33-overload.md) was built later.
+**Next, we would shed whole clients, and not single requests:** answer only a share of the serials in each round, and ignore the others' requests before decrypting them. [Something like that](bugs/bug-33-overload.md) was built later.
 
 ## Recovery
 

@@ -7,20 +7,20 @@ and the history showed several promises that had been narrowed after a test fail
 
 | | the limit | now |
 |---|---|---|
-| W1 | A reply was deleted after 25 periods, even in a stall. | Replies lapse only by rounds that committed with onions (bugs [1](bug-01-replies-lost-to-a-stall.md) and [69](bug-69-replies-lost-while-gateways-are-down.md)). |
-| W1, W3 | Overloaded gateways lost replies, and did not recover. | That is [bug 33](bug-33-overload.md), which is open in part. |
-| W3 | A position with a live majority could stall until every replica was back. | That is [bug 65](bug-65-two-of-three.md), which is open. |
-| W4 | Two old disks committed a round without an accepted onion. | The round aborts ([bug 9](bug-09-two-old-disks.md)). |
+| W1 | A reply was deleted after 25 periods, even in a stall. | Replies lapse only by rounds that committed with onions (bugs [1](bugs/bug-01-replies-lost-to-a-stall.md) and [69](bugs/bug-69-replies-lost-while-gateways-are-down.md)). |
+| W1, W3 | Overloaded gateways lost replies, and did not recover. | That is [bug 33](bugs/bug-33-overload.md), which is open in part. |
+| W3 | A position with a live majority could stall until every replica was back. | That is [bug 65](bugs/bug-65-two-of-three.md), which is open. |
+| W4 | Two old disks committed a round without an accepted onion. | The round aborts ([bug 9](bugs/bug-09-two-old-disks.md)). |
 | W5 | A TLS peer could make an upload look 0.2 s early. | The sentence described code that was already gone. A gateway goes by the kernel's time of the last data. |
-| W6 | A stored page was never checked. | It is checked whenever it is read, and about once an hour ([bug 7](bug-07-damaged-files.md)). |
+| W6 | A stored page was never checked. | It is checked whenever it is read, and about once an hour ([bug 7](bugs/bug-07-damaged-files.md)). |
 | W9 | A line gave up after 26 later onions, whether or not their rounds committed. | Rounds that aborted or left it out do not count (bug 1). |
-| W9 | A line dropped messages while its application was slow. | It idles instead ([bug 74](bug-74-slow-report-drops-messages.md)). |
-| | One slow disk kept a replica out. | See bugs [55](bug-55-former-leader.md) and [56](bug-56-slow-disk-admission.md). |
+| W9 | A line dropped messages while its application was slow. | It idles instead ([bug 74](bugs/bug-74-slow-report-drops-messages.md)). |
+| | One slow disk kept a replica out. | See bugs [55](bugs/bug-55-former-leader.md) and [56](bugs/bug-56-slow-disk-admission.md). |
 
 ## Still true, and why no fix is possible
 
 **A reply expires once 24 later rounds have committed (W1), and an abort is forgotten a day after its stall (W7).** A server cannot know whether a client will ever come back, and its disk is finite, so some limit must exist.
-A client meets it if it stays away for that long. Commits do not count while both workers that store its reply are down, but that too has limits: a day, and 48 rounds at once ([bug 82](bug-82-replies-lost-while-both-workers-are-down.md)). The client is told *expired*, which claims nothing about the round, and the messenger sends the message again.
+A client meets it if it stays away for that long. Commits do not count while both workers that store its reply are down, but that too has limits: a day, and 48 rounds at once ([bug 82](bugs/bug-82-replies-lost-while-both-workers-are-down.md)). The client is told *expired*, which claims nothing about the round, and the messenger sends the message again.
 
 **A punctual upload can be *not included* (W2).** Any link can lose an upload, so no protocol can promise that one which was sent is in the round. An intake log that fails, keys that come late and a gateway that sheds a client are such losses.
 The promises are therefore about *accepted* onions, and the sender of any other is told the truth. To abort the round instead would let one client with a bad link stop everybody's.

@@ -18,9 +18,9 @@ Each fix has a test that failed before it.
 
 ## What the trial left open
 
-All three have since been fixed: see [backups](bug-44-backup-holds-expired-messages.md), [drafts](users-text.md) and [boards](spool.md#boards-that-fail-slowly). Their expected failures are now ordinary tests.
+All three have since been fixed: see [backups](bugs/bug-44-backup-holds-expired-messages.md), [drafts](users-text.md) and [boards](spool.md#boards-that-fail-slowly). Their expected failures are now ordinary tests.
 
-- **A backup under a clock that is ahead lacks the disappearing messages that the clock hides.** The store keeps them. Putting them in would keep expired text for good in every backup of a store that has been offline, which was [bug 44](bug-44-backup-holds-expired-messages.md). An offline store cannot tell the two cases apart.
+- **A backup under a clock that is ahead lacks the disappearing messages that the clock hides.** The store keeps them. Putting them in would keep expired text for good in every backup of a store that has been offline, which was [bug 44](bugs/bug-44-backup-holds-expired-messages.md). An offline store cannot tell the two cases apart.
 - **A reload loses the keystrokes of the last 0.4 s.** A save as the page closes could not first check that the port has not changed hands.
 - **Boards that fail slowly within the retention delay newer ones.** The first release searched ahead. Its test allowed a new knock eight rounds, and the replacement allows a day.
 

@@ -4,8 +4,8 @@
 
 **The problem.** Servers called each other over HTTP/1.1. A call that waited had a TLS connection to itself, and cancelling a call closed it. The design is made of long polls and hedged requests,
 so lateness caused handshakes, and handshakes caused lateness. A cold start of 60 workers on six cores made 112,000 to 133,000 dials a round and never committed, although a build with
-timers twenty times as long ran the same rounds in a second. Bugs [36](bug-36-dials-to-a-silent-peer.md), [127](bug-127-starved-gateway-pings.md), [183](bug-183-overload-after-a-partition.md)
-and [184](bug-184-hung-disks-on-busy-processors.md) had this cause, and each fix had added a limit on dials.
+timers twenty times as long ran the same rounds in a second. Bugs [36](bugs/bug-36-dials-to-a-silent-peer.md), [127](bugs/bug-127-starved-gateway-pings.md), [183](bugs/bug-183-overload-after-a-partition.md)
+and [184](bugs/bug-184-hung-disks-on-busy-processors.md) had this cause, and each fix had added a limit on dials.
 
 **The decision.** Each node has two HTTP/2 connections to each peer, from `net/http`, and opens them when it starts. Endpoints whose messages can exceed 8 KiB use one, and pings and the rest use the other.
 A handshake happens only when a connection has closed or is silent, and then one at a time. The limit on unanswered dials, shared probes, the timer that forgave a late node, pings and calls

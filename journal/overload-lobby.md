@@ -24,7 +24,7 @@ Clients had dialled before the queue was shortened, and Linux keeps what it has.
 By itself (d63c4078), in one run, the kernel's queues held 1 to 4 connections when we looked, and all 38 boards were read. [Later runs](overload-by-shortfall.md#the-final-runs) are on the next page.
 
 In the first five periods of an overload with only TLS clients, the lobby took a quarter of the gateways' time. With a tenth of the clients on TLS it took 2% to 4%.
-A starved gateway gives it only a twentieth, because outcomes come first. So the kernel's queue still fills at a tenth of the need, and that part of [bug 33](bug-33-overload.md) stays open.
+A starved gateway gives it only a twentieth, because outcomes come first. So the kernel's queue still fills at a tenth of the need, and that part of [bug 33](bugs/bug-33-overload.md) stays open.
 
 A desk whose firewall passes only TLS still competes with the handshakes. The lobby is not fair among prefixes, and exists only on Linux.
 

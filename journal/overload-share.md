@@ -1,6 +1,6 @@
 # One share for an overloaded position
 
-**The targets are missed, and [bug 33](bug-33-overload.md) is still open.** The code is in `gateway/load.go`, `gateway/estimate.go` and `replica/throttle.go`.
+**The targets are missed, and [bug 33](bugs/bug-33-overload.md) is still open.** The code is in `gateway/load.go`, `gateway/estimate.go` and `replica/throttle.go`.
 [The estimate](overload-by-shortfall.md) and [the short queue of connections](overload-lobby.md) were replaced later.
 
 ## The problem

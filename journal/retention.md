@@ -54,7 +54,7 @@ One worker's verdict can be out of date, so the gateway first asks every possibl
 
 Commit 5abc838b also deleted two mechanisms that seemed to serve only pauses. Both are back.
 
-- **The socket filter,** which gives a starved gateway's queue to Claims. With a tenth of the processor time that gateways need, the last outcome used to come after 22 to 27 periods ([bug 33](bug-33-overload.md)). Without the filter, 62 of 20,000 were still missing after 38.
+- **The socket filter,** which gives a starved gateway's queue to Claims. With a tenth of the processor time that gateways need, the last outcome used to come after 22 to 27 periods ([bug 33](bugs/bug-33-overload.md)). Without the filter, 62 of 20,000 were still missing after 38.
   Once clients asked two gateways about each denial, 9,572 were. With the filter again, 14 of the datagram clients' were.
 - **The mark on a report from a gateway that has no uploads.** Without it, a worker that only an unused gateway reaches went on getting intake logs, so each round's replies waited for the repair of the link.
 

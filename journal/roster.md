@@ -14,7 +14,7 @@ The replicas log a roster before each round, and all orders of workers derive fr
 
 **When to log it.** Intake logs are assigned 35 s before the deadline, so a list from that moment would miss a failure during the round before. The roster is taken 20 s before, which is the last moment at which workers can still make their noise in advance.
 
-**A logged list is not enough.** We had hoped to delete the workers' tests of themselves. But a worker that loses its links after the roll call may cost a round only 5 s, and lateness alone took 13.5 s ([bug 70](bug-70-worker-cut-off-from-other-positions.md)).
+**A logged list is not enough.** We had hoped to delete the workers' tests of themselves. But a worker that loses its links after the roll call may cost a round only 5 s, and lateness alone took 13.5 s ([bug 70](bugs/bug-70-worker-cut-off-from-other-positions.md)).
 So the tests stay, and only the three ways of judging them became one. **The servers did not get smaller:** this change added about 990 lines and removed about 650.
 
 **Workers that are not on the roster come last, and are not dropped.** With three workers, one may return and another fail in the same round.

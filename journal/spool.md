@@ -1,6 +1,6 @@
 # A desk spools every board
 
-**The problem.** A desk lost tips in two ways while their sources saw *posted*. It marked boards as read that it had not searched for pieces ([bug 149](bug-149-boards-read-ahead-lose-pieces.md)), and it dropped every request after 101,000.
+**The problem.** A desk lost tips in two ways while their sources saw *posted*. It marked boards as read that it had not searched for pieces ([bug 149](bugs/bug-149-boards-read-ahead-lose-pieces.md)), and it dropped every request after 101,000.
 Both had one cause. The reader may not wait for work that depends on secrets, since a gateway can time it, and between the two there was only memory. Four mechanisms had grown around that: a buffer that dropped boards, a throttle that guessed how long a search takes,
 boards that were held in memory, and a queue for reading them again. A fifth, a binary search, looked for the oldest board that a flood had not evicted. Servers no longer evict.
 
@@ -67,7 +67,7 @@ So both sides are told the truth. The desk names the time that it missed. The so
 
 ## Bug 41
 
-Reading in order does not end the first row of [bug 41](bug-41-desk-keeps-dated-keys.md). The boards after a withheld one are opened and need no key, but the withheld one needs the key of its whole day, and that opens recorded copies of the others. Its expected failure still fails.
+Reading in order does not end the first row of [bug 41](bugs/bug-41-desk-keeps-dated-keys.md). The boards after a withheld one are opened and need no key, but the withheld one needs the key of its whole day, and that opens recorded copies of the others. Its expected failure still fails.
 
 ## Runs on real processes
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Any replica of position 1 could draw a ticket key, and the others copied it. Nothing ordered the keys but a *revocation level*, a number computed from the revocations in force.
-That number fell when an issuer expired ([bug 185](bug-185-expired-revocation-and-ticket-keys.md)), and each key derived from a signing key that an edition could change.
+That number fell when an issuer expired ([bug 185](bugs/bug-185-expired-revocation-and-ticket-keys.md)), and each key derived from a signing key that an edition could change.
 Version 6 also needs one key that all gateways agree on, because the handshake key derives from it, and a ticket has only one byte to name it.
 
 ## Where the epochs are logged

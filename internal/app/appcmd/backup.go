@@ -67,7 +67,7 @@ type restoreCommand struct {
 	File string `arg:"" help:"A file from deaddrop backup."`
 	// Direct saves one start with --direct, which a service cannot easily give; that gain was not measured.
 	// It is off by default, because a backup cannot know of a proxy that was first used after it was made.
-	// Turn it on if the original never used one. See journal/bug-96-restore-forgets-the-proxy.md.
+	// Turn it on if the original never used one. See journal/bugs/bug-96-restore-forgets-the-proxy.md.
 	Direct bool `help:"Say that the original was never used with --socks5. Otherwise the new store's first start needs --socks5 or --direct."`
 	storeFlags
 }

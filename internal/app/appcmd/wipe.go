@@ -17,7 +17,7 @@ const wipePatience = time.Second
 
 type wipeCommand struct {
 	// Yes saves the time that the question takes, which was not measured. It is off by default, because a
-	// wipe cannot be undone. Give it in a script, or in an emergency. See journal/bug-40-wipe.md.
+	// wipe cannot be undone. Give it in a script, or in an emergency. See journal/bugs/bug-40-wipe.md.
 	Yes bool `short:"y" help:"Do not ask first."`
 	storeFlags
 }

@@ -82,7 +82,7 @@ type Config struct {
 	//
 	// It is off by default, because a user at the page can open another store after a wipe. Turn it on for
 	// a desk that runs unattended. Its gain was not measured. See
-	// journal/bug-60-served-desk-after-a-wipe.md.
+	// journal/bugs/bug-60-served-desk-after-a-wipe.md.
 	Service bool
 }
 

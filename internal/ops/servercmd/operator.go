@@ -178,7 +178,7 @@ type operatorRekeyCommand struct {
 	// KeyLost lets a position get a new key when every copy of the present one is gone; that gain was not
 	// measured. It is off by default, because the new file would replace the replicas' copies of the key
 	// in force. Give it only if no replica has that key. See
-	// journal/bug-98-restored-folder-names-a-replaced-key.md.
+	// journal/bugs/bug-98-restored-folder-names-a-replaced-key.md.
 	KeyLost bool `help:"Go ahead although signing.pem lacks the key in force, because no replica has it either."`
 	folderFlags
 }

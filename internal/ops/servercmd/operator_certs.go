@@ -140,11 +140,11 @@ type operatorRevokeCommand struct {
 	Nodes []string `arg:"" optional:"" help:"Every node that was on the machine."`
 	// OldIssuers shuts out whoever has a copy of the operator's folder; that gain was not measured. It is
 	// off by default, because it needs the root key, and shuts out every node that has not been renewed
-	// too. Give it after a theft of the folder. See journal/bug-37-issuer-unknown-to-backup.md.
+	// too. Give it after a theft of the folder. See journal/bugs/bug-37-issuer-unknown-to-backup.md.
 	OldIssuers bool `help:"Revoke all issuers before the present one, and every certificate from them. Fails unless every node confirms it. Needs the root key."`
 	// Readmit brings back nodes that a thief has revoked, without new keys; that gain was not measured. It
 	// is off by default, because a revocation may be the operator's own. Name only nodes whose machines
-	// were not stolen. See journal/bug-39-readmit.md.
+	// were not stolen. See journal/bugs/bug-39-readmit.md.
 	Readmit []string `placeholder:"NODE" help:"With --old-issuers: the nodes that a thief has revoked with an old issuer, and whose keys may work again."`
 	rootFlag
 	folderFlags

@@ -12,6 +12,6 @@
 
 **Cost.** See bug 163.
 
-**A late warning, found by a tester of the fix.** [scripts.md](../docs/scripts.md) allows a script to repeat a command if `inbox` shows neither the change nor a warning. Only the periodic clean-up set that warning, up to a tenth of a period later, so a script that asked at once queued its tip twice. Now `Status` asks the store whether any write has yet to be undone. The test is `messenger.TestAWarningLastsFromAFailedWriteUntilItIsUndone`.
+**A late warning, found by a tester of the fix.** [scripts.md](../../docs/scripts.md) allows a script to repeat a command if `inbox` shows neither the change nor a warning. Only the periodic clean-up set that warning, up to a tenth of a period later, so a script that asked at once queued its tip twice. Now `Status` asks the store whether any write has yet to be undone. The test is `messenger.TestAWarningLastsFromAFailedWriteUntilItIsUndone`.
 
 **A contact left parked, found by the same tester.** `deaddrop lines` moves a contact off a line with two writes, of which the first parks it. If the second failed, the error was a plain one, and the contact stayed parked. Now the contact goes back to its old line, and may miss a round. If that write fails too, the error says that a conversation was left parked and must be resumed. The test is `messenger.TestAFailedSetLinesParksNobodySilently`.

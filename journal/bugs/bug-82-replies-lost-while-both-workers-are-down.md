@@ -31,7 +31,7 @@ In that run the gateways also answered Claims that were over 40 periods old. The
 Up to 48 more rounds' tables can be on the workers' disks, which makes 47 GB in place of 16 at full capacity, and `doctor` allows for that. A client whose reply is on workers that never return is told *expired* after a day, and not after 12 minutes, unless they are replaced or removed.
 Each replica makes one more small call to each worker in a round. The outcome record and the answer of `/commits` each have a new optional field.
 
-**What remains.** A pause ends when the ledger forgets the round, after a day's worth of commits. At most 48 rounds have one, which is enough for two outages at once. Disks are finite, so [some such limits must exist](limits.md#still-true-and-why-no-fix-is-possible).
+**What remains.** A pause ends when the ledger forgets the round, after a day's worth of commits. At most 48 rounds have one, which is enough for two outages at once. Disks are finite, so [some such limits must exist](../limits.md#still-true-and-why-no-fix-is-possible).
 
 **Rejected.** A third copy only changes the number of machines that must fail. Not counting a commit for any round while some worker is down would keep every later round's tables.
 Having the ledger spare a paused round's record would lift the limit of a day, but the ledger would then keep every later commit too.
@@ -136,4 +136,4 @@ In a network with very few clients, one gateway's broken links can pause rounds 
 **Cost.** Such a worker gets no intake logs, although some gateways could use it.
 
 **Versions.** The new reports and the longer list of pauses must be understood by every node of position 1. So the configuration sync message became version 6, a node refuses peers of an earlier release with a clear error,
-and [all three positions upgrade together](../docs/operating.md#when-two-releases-cannot-be-mixed). No stored file needs converting.
+and [all three positions upgrade together](../../docs/operating.md#when-two-releases-cannot-be-mixed). No stored file needs converting.

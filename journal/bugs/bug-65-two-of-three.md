@@ -2,7 +2,7 @@
 
 **Found by** the independent review of the servers at commit 4cd39cd.
 
-**This is a stated limit of three replicas.** The documents give a safe way out, but the position does not recover by itself. [Four of five now do](four-of-five.md).
+**This is a stated limit of three replicas.** The documents give a safe way out, but the position does not recover by itself. [Four of five now do](../four-of-five.md).
 
 **How it shows.** One machine of three dies for good. Later a second replica restarts, with its disk intact. No round commits until the third is back.
 
@@ -25,7 +25,7 @@ With the real programs the position still stalled, on the second rule. When that
 **Why no rule among three replicas can do it.** Replica B starts, hears from A, and hears nothing from C. Its disk says that C is long dead, and A agrees. There are two histories that B cannot tell apart:
 
 - C is dead, and B has restarted with its own disk. This is the bug, and B must go on with A.
-- C came back. A was stolen and revoked, and B and C stored the revocation. B then came back with a disk from the time when C was dead, and the thief blocks its links. B must not go on with A, because [a revocation holds even if the adversary blocks its distribution](../docs/privacy.md#stolen-machines).
+- C came back. A was stolen and revoked, and B and C stored the revocation. B then came back with a disk from the time when C was dead, and the thief blocks its links. B must not go on with A, because [a revocation holds even if the adversary blocks its distribution](../../docs/privacy.md#stolen-machines).
 
 The second history has one old disk and one stolen replica, and both are within what we promise. A thief who passed for B's partner would get B's shares of the round secrets, and a ledger of its own.
 A record that expires does not help, because B's clock may be the one wrong clock. Nor do the other positions, which may both be corrupt.
@@ -41,7 +41,7 @@ Only further machines of the same position that store every revocation could tel
 
 With five replicas, a power cut beside a dead one also stalls. Revocations are no obstacle there, since each of the four hears three others. A fence for five has not been tried: lifting it would need all four, so one more failure would keep the fifth out.
 
-**What was done.** The guide forbade the one safe way out, which is to give the dead replica a new machine during the stall. [It now describes that](../docs/operating.md#when-a-dead-replica-stalls-the-position), and says that `ledger replace` does not help.
+**What was done.** The guide forbade the one safe way out, which is to give the dead replica a new machine during the stall. [It now describes that](../../docs/operating.md#when-a-dead-replica-stalls-the-position), and says that `ledger replace` does not help.
 A first test of the procedure failed, because only another operator published the edition. A replica that has restarted asks no other position until it has heard a majority of its own, so the guide says to publish it yourself.
 
 **Tests.** `ledger.TestTwoOfThreeWaitForTheThirdAfterARestart` shows the stall, and that it loses nothing. `e2e.TestANewMachineEndsTheStallThatADeadReplicaCauses` follows the guide on real processes.

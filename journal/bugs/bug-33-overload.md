@@ -8,7 +8,7 @@
 
 **Cause.** This was congestion collapse. A client that is left out by chance costs far more than one that is served: it repeats its upload, claims, polls, probes, and then makes a handshake. Nothing told a client to stay away, and the sockets held seconds of a slow gateway's work, so most answers came too late. [Bug 2](bug-02-slow-lookups.md) made it worse.
 
-**Fix.** A gateway that does not keep up [sheds whole clients](../docs/protocol.md#overload) before they upload, by withholding the announcement, and tells them that it is *busy*. They then spare it. The code is in `gateway/overload.go` and `core/busy.go`.
+**Fix.** A gateway that does not keep up [sheds whole clients](../../docs/protocol.md#overload) before they upload, by withholding the announcement, and tells them that it is *busy*. They then spare it. The code is in `gateway/overload.go` and `core/busy.go`.
 
 - **Who is let in follows from a hash of the serial,** and not from who asks first. So a flood has no allowance to use up, and TLS clients are shed like any others.
 - **The share has a floor that a flood cannot move.** It follows from the rate at which the gateway reads while it is behind, and from its quota. At the reference size, a gateway that reads 46,000 to 95,000 requests a second (with 30 or 15 gateways) never sheds anyone.
@@ -245,7 +245,7 @@ That costs one datagram for each Claim on such a connection, whoever talks. `cor
 
 Only a gateway that is itself too slow refuses onions. A stolen one can take an onion in every round, and answer no Claim. If all the others are overloaded for 24 rounds, replies then expire before they are fetched.
 
-We count that as a limit, and not as a bug. A stolen machine is outside [the fault model](../docs/promises.md), and [one of position 1 can lie about outcomes](../docs/privacy.md#stolen-machines) until it is revoked.
+We count that as a limit, and not as a bug. A stolen machine is outside [the fault model](../../docs/promises.md), and [one of position 1 can lie about outcomes](../../docs/privacy.md#stolen-machines) until it is revoked.
 Keeping the replies for longer would not help either. A client that gets no answer asks each gateway in turn, and so reaches the thief, which can say *expired* at once. The client takes that as final (`core.TestOneGatewaysWordThatAReplyHasExpiredIsFinal`).
 Only outcomes that position 1 signs would prevent that, which would be a new protocol. The messenger sends a message again after *expired*.
 

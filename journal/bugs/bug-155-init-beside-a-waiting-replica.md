@@ -13,4 +13,4 @@ By our reading, the command could also remove the log of a replica that was join
 
 **Cost.** Such a replica lists its folder ten times a second.
 
-**What failed.** Taking the lock, as `ledger replace` does. [On Kubernetes](../deploy/README.md), the command runs in the replica's container, and so always beside it.
+**What failed.** Taking the lock, as `ledger replace` does. [On Kubernetes](../../deploy/README.md), the command runs in the replica's container, and so always beside it.

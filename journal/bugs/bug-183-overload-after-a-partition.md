@@ -1,6 +1,6 @@
 # Bug 183: after a partition healed, handshakes between the servers kept them overloaded
 
-**Found by** an auditor, in [run 72](audit-runs.md#runs-since-4cd39cd) of the audit: plan `split`, seed 9803, on three cores.
+**Found by** an auditor, in [run 72](../audit-runs.md#runs-since-4cd39cd) of the audit: plan `split`, seed 9803, on three cores.
 
 **How it showed.** Two gateways were cut off for 18 periods. After the partition healed, no round committed for eight periods, until the run ended, and 1,897 onions had no outcome.
 The load itself needs under half of the three cores, but they stayed fully used.
@@ -43,7 +43,7 @@ A call whose probe shared another's ping may have to open its own connection aft
 **What remains.** The backlog still costs several hundred handshakes at once, so on busy servers a few rounds abort when a partition begins or heals.
 
 **The tester of these fixes** found no regression, in runs with slow handshakes, hung dials, long round trips and floods. The runs with hung dials and with a round trip of 520 ms lost rounds both with and without the fixes.
-An earlier tester had seen all three positions stall when a long overload of the gateways ended (plan `long`, seed 5121, with a heavier load on three cores). With the fixes, rounds resumed in both runs of that case. One of them had [another violation](../docs/known-issues.md#open-bugs).
+An earlier tester had seen all three positions stall when a long overload of the gateways ended (plan `long`, seed 5121, with a heavier load on three cores). With the fixes, rounds resumed in both runs of that case. One of them had [another violation](../../docs/known-issues.md#open-bugs).
 
 `TestManyHedgedRequestsShareTheirProbes` failed about once in a hundred runs. Its client cut a ping short when the request that had sent it ended, which a client over TCP does not do, so the count depended on which request that was.
 Its client now behaves as one over TCP. It counted 23 pings in each of 2,000 runs, and 1,211 without the sharing.

@@ -1,6 +1,6 @@
 # Bug 187: with UDP blocked, a client dialled hung gateways again and again beside a healthy one
 
-[Version 6](timetable.md) fixed what this page leaves open: each transport now goes round the gateways by itself.
+[Version 6](../timetable.md) fixed what this page leaves open: each transport now goes round the gateways by itself.
 
 **Found by** a tester, on real processes.
 

@@ -12,4 +12,4 @@ The configuration sync message is now version 7, so that `/readyz`, the logs and
 
 **Test.** `ledger.TestAnEarlierReleaseBeginsNoLedger`.
 
-**Cost.** [All three positions upgrade together](../docs/operating.md#when-two-releases-cannot-be-mixed), from any earlier release. No stored file changes.
+**Cost.** [All three positions upgrade together](../../docs/operating.md#when-two-releases-cannot-be-mixed), from any earlier release. No stored file changes.

@@ -6,7 +6,7 @@
 
 **Cause.** Several places each had their own idea of the time. A failed handshake was no reason for doubt, signed keys were not used as evidence, and a doubt was forgotten at a restart, so the next command erased by the wrong clock.
 
-**Fix.** `messenger/clock.go` now owns the question, for bugs 29, 41 and 43 too; [messenger.md](../docs/messenger.md#what-time-has-certainly-passed) has the rules. It keeps a lower bound on the true time, the total running time and the doubt in a new record, `clock`.
+**Fix.** `messenger/clock.go` now owns the question, for bugs 29, 41 and 43 too; [messenger.md](../../docs/messenger.md#what-time-has-certainly-passed) has the rules. It keeps a lower bound on the true time, the total running time and the doubt in a new record, `clock`.
 A certificate outside its dates disputes the clock, but only if its chain is genuine, its key is not revoked, and the server has finished the handshake with that key. Verifying the chain is not enough, because anyone can replay an old one.
 No timer starts from a clock that is behind, and timers that began since the clock was last seen to be right start again.
 

@@ -8,7 +8,7 @@ That run was not repeated. A randomised test showed the same in 15 of 200 histor
 **Cause.** A sender marked messages only if the partner's count of pieces had gone back. Here Bob is further on than Alice has ever been, but on another branch of the stream. Counts and rounds cannot tell two branches apart.
 The earlier property test excused every loss between two restored stores.
 
-**Fix.** The sender keeps each delivered message's ID. After every restart of its stream it asks the partner which of those it holds, and marks the others ([the protocol](../docs/messenger.md#restored-and-copied-stores)).
+**Fix.** The sender keeps each delivered message's ID. After every restart of its stream it asks the partner which of those it holds, and marks the others ([the protocol](../../docs/messenger.md#restored-and-copied-stores)).
 
 **Tests.** `messenger.TestALossIsMarkedAgainAfterTheSendersOwnRestore`, `TestRestoresOnBothSidesHideNoLoss`, and `TestARestoreMarksNoMessageThatThePartnerHasOnlyForgotten` against false marks.
 

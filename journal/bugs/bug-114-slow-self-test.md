@@ -8,7 +8,7 @@
 
 **Fix.** If the first test has no answer after 0.4 s, the second starts beside it. Both must still fail. The verdict now takes at most 2.9 s.
 
-**Test.** `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds`, in which it took 3.1 to 4.0 s before. [The audit](audit-runs.md) has the later runs of `rough`.
+**Test.** `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds`, in which it took 3.1 to 4.0 s before. [The audit](../audit-runs.md) has the later runs of `rough`.
 
 **Cost.** A worker whose neighbour takes over 0.4 s to answer fetches 40 KiB more for that test.
 

@@ -53,7 +53,7 @@ It also applies if nothing is known of any worker. A round with onions then show
 **Tests.** `replica.TestRepliesThatAreCutOffFromBusyGatewaysAreKept` and `replica.TestPausesForBusyGatewaysDoNotRunOut` both fail without the fix. They commit over 80 rounds through `pauses`, with reports that come directly and through another replica.
 The first replaces `TestABusyGatewayDoesNotHideAnothersBrokenLink`, which tested the old rule with reports of only one worker. Its cases *one is not busy* and *one has no answer in time* have the same verdicts on the table's workers.
 
-**Cost.** The configuration sync message is now version 7, so [all three positions upgrade together](../docs/operating.md#when-two-releases-cannot-be-mixed). No stored file changes.
+**Cost.** The configuration sync message is now version 7, so [all three positions upgrade together](../../docs/operating.md#when-two-releases-cannot-be-mixed). No stored file changes.
 If the only gateways that reach a table are short of handshakes, and another has a broken link to it, each round is now kept for 48 commits. Before, the first 48 such rounds were kept for a day, and the later ones for only 24 commits.
 A busy gateway's failed pings still move no intake logs. So a cut from busy gateways pauses the later rounds too, and the limit of 48 overdue rounds is reached after at most 72 commits.
 

@@ -6,7 +6,7 @@
 
 **Cause.** While the clock was in doubt, time stopped at the last confirmed round.
 
-**Fix.** The [lower bound on the time](../docs/messenger.md#what-time-has-certainly-passed) advances while the messenger runs. Each message also has a second timer, which counts the running time across restarts. That one needs no date, so it also works if the clock is never set.
+**Fix.** The [lower bound on the time](../../docs/messenger.md#what-time-has-certainly-passed) advances while the messenger runs. Each message also has a second timer, which counts the running time across restarts. That one needs no date, so it also works if the clock is never set.
 
 **Tests.** In `messenger`: `TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt`, `TestAPauseDoesNotKeepADisappearingMessageInTheStore`, `TestAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore` and `TestAClockThatStaysWrongKeepsNoMessageForEver`.
 

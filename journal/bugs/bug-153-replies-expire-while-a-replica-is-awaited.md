@@ -44,7 +44,7 @@ The test now drops that replica's requests for copies after the restart, and cau
 
 On real processes, both cases above then gave all ten lines their results in the first round after they asked. With a replica killed or its disk frozen as the new ledger started, as in bug 150, lines uploaded and had their results in each of the new ledger's rounds.
 
-**Its cost.** A new ledger's first start is later by the time that the copying takes, and by at least a few tenths of a second. A replica that dies, or cannot write to its disk, during that time stalls the position until it is back or [has a new machine](../docs/operating.md#when-a-dead-replica-stalls-the-position).
+**Its cost.** A new ledger's first start is later by the time that the copying takes, and by at least a few tenths of a second. A replica that dies, or cannot write to its disk, during that time stalls the position until it is back or [has a new machine](../../docs/operating.md#when-a-dead-replica-stalls-the-position).
 One that died a moment earlier always did. A replica's status has one more field. An earlier release does not send it, so all of a position's replicas must be upgraded before a new ledger begins, and those that wait log that.
 
 **Rejected.** Workers could keep an earlier ledger's tables for a day while a replica is uncopied, and repair later rounds from a partial list. Neither gives an outcome to the rounds that the old ledger left open.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's procedures, on real processes.
 
-**How it showed.** All of position 1's replicas' clocks were ten minutes ahead for 8 s. The operator put them right and replaced the ledger, as [the runbook](../docs/alerts.md#deaddropclockskew) says. The position stayed stalled.
+**How it showed.** All of position 1's replicas' clocks were ten minutes ahead for 8 s. The operator put them right and replaced the ledger, as [the runbook](../../docs/alerts.md#deaddropclockskew) says. The position stayed stalled.
 Once the workers and gateways had been restarted, rounds committed and sources were told *posted*, but every board read as empty, with no error.
 
 **Cause.** Workers and gateways follow the replicas' time, and never went back to an earlier round. Gateways had also stored signed summaries that called each round up to the wrong time aborted. They trusted those for good, although the new ledger ran the same rounds.

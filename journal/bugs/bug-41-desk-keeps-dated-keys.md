@@ -6,7 +6,7 @@
 
 **Cause.** All erasure waited for an outcome, which position 1 chooses. The same held for conversations' keys, and the key of an unfinished tip waited for a board.
 
-**Fix.** Keys are erased by the [lower bound on the time](../docs/messenger.md#what-time-has-certainly-passed), which signed keys raise and the running time advances. A contact that gets no outcomes erases its keys every 20 rounds, and a free line's dummy contact
+**Fix.** Keys are erased by the [lower bound on the time](../../docs/messenger.md#what-time-has-certainly-passed), which signed keys raise and the running time advances. A contact that gets no outcomes erases its keys every 20 rounds, and a free line's dummy contact
 does the same writes. Boards that expire unread end the tips that waited for them. The reader's progress counts only while the clock agrees with the bound, because the reader skips boards by the clock, and a read during which the clock was set back counts for nothing.
 
 **Tests.** In `messenger`: `TestAGatewayCannotMakeADeskKeepItsOldKeys`, `TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts`, `TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip`, `TestWithheldKeysKeepNoConversationKey`, `TestBoardsThatAWrongClockSkippedKeepTheirKey` and `TestADeskThatCannotLearnTheDateKeepsItsKeysAndSaysSo`.

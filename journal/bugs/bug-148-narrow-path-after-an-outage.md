@@ -7,7 +7,7 @@
 **Cause.** With no connection, Polls and Claims go by datagram, and they are short. The answer to any datagram counted as proof that datagrams work. It also restarted the count of misses, and ended any probe.
 
 **Fix.** While long datagrams are in doubt, only the answer to an Upload or a probe counts. They are in doubt if a probe has failed while a connection worked. They are also in doubt if it has happened twice, with no long datagram answered, that three long ones were lost and then a short one was answered.
-That second case starts a probe. [The protocol](../docs/protocol.md#choosing-a-transport) has the rules.
+That second case starts a probe. [The protocol](../../docs/protocol.md#choosing-a-transport) has the rules.
 
 **Tests.** `core.TestAPathThatLosesLongDatagramsLeadsToTLSAfterAnOutage` brings the link back at 60 moments of a round. Without the fix, it fails at 30 of them if the path was always narrow, and at 43 if it became narrow during the outage.
 `core.TestAnOutageOfAGoodPathSeldomCostsAHandshake` guards against the opposite mistake: 60 outages cost 6 handshakes, with the fix and without it.

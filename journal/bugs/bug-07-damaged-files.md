@@ -7,7 +7,7 @@ An accepted onion was left out of a round after both workers of its log restarte
 
 **Cause.** No stored file had a checksum. A page's digest was checked only while the page was copied, and the repair loop asked only whether a file existed.
 
-**Fix.** [Every file is checked as it is read](../docs/design.md#damaged-files), and a damaged copy counts as a missing one, so the existing repair replaces it.
+**Fix.** [Every file is checked as it is read](../../docs/design.md#damaged-files), and a damaged copy counts as a missing one, so the existing repair replaces it.
 The checksums cover the file's name and size, which catches truncated, emptied and misplaced files. Workers and gateways also scrub their files, so damage is found while the other copy is good.
 
 The other files that servers store had smaller faults:

@@ -1,6 +1,6 @@
 # Bug 172: a replica whose clock was days wrong made its peers repeat handshakes until rounds were lost
 
-**Found by** an auditor, in [run 71](audit-runs.md#runs-since-4cd39cd) of the audit (`audit/all.sh CORES FOLDER clocks`).
+**Found by** an auditor, in [run 71](../audit-runs.md#runs-since-4cd39cd) of the audit (`audit/all.sh CORES FOLDER clocks`).
 
 **How it showed.** One replica of each position had its clock set 30,000 periods, which is 42 hours, ahead and later as far back. Each time the whole run's use of its three cores doubled, and rounds aborted.
 

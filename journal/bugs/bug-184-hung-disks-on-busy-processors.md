@@ -1,6 +1,6 @@
 # Bug 184: hung disks cost rounds on servers with little processor time to spare
 
-**Found by** an auditor, in [run 73](audit-runs.md#runs-since-4cd39cd) of the audit: plan `hung`, seed 9804, on three cores. **It was fixed later,** when [calls began to share connections](multiplexed-connections.md). The rest of this page is from before that.
+**Found by** an auditor, in [run 73](../audit-runs.md#runs-since-4cd39cd) of the audit: plan `hung`, seed 9804, on three cores. **It was fixed later,** when [calls began to share connections](../multiplexed-connections.md). The rest of this page is from before that.
 
 **How it showed.** One machine of each position had a hung disk, and another replica of each restarted. A round aborted, in the only 15 s in which the cores were fully used. Its clients were told so.
 

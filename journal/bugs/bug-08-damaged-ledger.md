@@ -29,7 +29,7 @@ The audit's plan `damage` then found that a truncated `address` file passed for 
 
 - A database that has lost its latest write equals the others' of one revision earlier, and the replica chose the revision to compare. Now the other replica does (`TestAVanishedLatestWriteDoesNotPassForAnAbort`).
 - A damaged leader sent its database to a replica that had merely been down for long. The two then agreed, and the only sound disk was given up. A leader now sends no copy while another replica disputes its records (`TestADamagedDatabaseIsNotCopiedToAReplicaThatLags`).
-  The cost is a stall in that case, which [the guide](../docs/operating.md#when-two-replicas-disagree) says how to end.
+  The cost is a stall in that case, which [the guide](../../docs/operating.md#when-two-replicas-disagree) says how to end.
 - etcd compares each write with the stored mark of the closed rounds, unchecked. With that mark damaged while it ran, a replica alone refused a commit. The marks are now checked before each write enters the view, which costs one local read (`TestDamageWhileAReplicaRunsDoesNotPassForAnAbort`).
 - A follower applies entries while it still logs them. A replica with slow writes that was killed had a database ahead of its log, and counted as lost, which used up the one loss that three replicas can bear.
   A database is now damaged only if it is ahead of what is committed (`TestADatabaseAheadOfItsLogIsSound`).

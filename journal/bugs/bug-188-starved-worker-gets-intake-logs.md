@@ -26,8 +26,8 @@ That call has no version of its own. A replica without the fix refuses the longe
 
 **What was left.** A worker keeps the logs that it was given while it did not know that it was starved. That is so of the round in which the fault begins.
 The verdict can also lapse, for instance if the other workers' timers are late too. It had lapsed just before the later round in the table was assigned.
-Two later changes closed the bug. A shard's second log [no longer shares a worker](placement.md) with its first if there are four, which alone made `sim.TestAWorkerThatStarvesAfterItWasGivenLogsKeepsNoUploadOut` pass.
-And gateways now [hear from the replicas](roster.md) that a worker is starved, and pass over its logs at once. We have no case that needs this: `sim.TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs` passes without it too.
+Two later changes closed the bug. A shard's second log [no longer shares a worker](../placement.md) with its first if there are four, which alone made `sim.TestAWorkerThatStarvesAfterItWasGivenLogsKeepsNoUploadOut` pass.
+And gateways now [hear from the replicas](../roster.md) that a worker is starved, and pass over its logs at once. We have no case that needs this: `sim.TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs` passes without it too.
 The case was not run again with real processes.
 
 **Rejected, without being built.** If a starved worker simply refused `/boot`, a position with two workers, or with three of which one has a full disk, would run no round at all.

@@ -24,4 +24,4 @@ Gateways distrust the key for as long as they, or any replica, have its replacem
 **Rejected, without being built.** Accepting a key of a higher level lets a stolen replica plant one. Counting revocations after their issuer has expired gives that power to whoever holds the expired issuer's key,
 and only postpones the fall.
 
-**Later.** [Epochs](ticket-epochs.md) replaced the levels, and both expected failures now pass.
+**Later.** [Epochs](../ticket-epochs.md) replaced the levels, and both expected failures now pass.

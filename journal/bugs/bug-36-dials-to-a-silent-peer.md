@@ -2,7 +2,7 @@
 
 **Found by** the independent review of commit 4cd39cd that went through the defects which the project had recorded.
 
-**How it showed.** In [the audit](audit-runs.md), nodes opened 400 to 1,700 connections in a period around a silent machine, where 55 is usual. On busy cores the handshakes cost rounds.
+**How it showed.** In [the audit](../audit-runs.md), nodes opened 400 to 1,700 connections in a period around a silent machine, where 55 is usual. On busy cores the handshakes cost rounds.
 
 **Cause.** Each call needs a connection to itself. `net/http` dials for every call that finds no idle one, and finishes the handshake even if the call has ended or has got another connection.
 A call to a silent peer is cancelled after 5 s, and its retry dialled again.

@@ -1,0 +1,200 @@
+# The numbered bugs
+
+Independent reviews of commit 4cd39cd found bugs 1 to 67, and the later ones were found while those were being fixed. Each page says who found the bug, how it showed, its cause, the fix, its tests and its cost.
+Several pages also say what the fix leaves. The manual lists the [open ones](../../docs/known-issues.md#open-bugs), and [limits](../limits.md) says why the remaining limits have no fix.
+
+| | bug | state |
+|---|---|---|
+| 1 | [A stall that began at a commit destroyed that round's replies](bug-01-replies-lost-to-a-stall.md) | fixed |
+| 2 | [A gateway threw away replies that took over 5 s to fetch](bug-02-slow-lookups.md) | fixed |
+| 3 | [A client's own uploads and polls starved its Claims](bug-03-starved-claims.md) | fixed |
+| 4 | [A gateway on the small side of a partition kept its clients](bug-04-stalled-gateway-keeps-clients.md) | fixed |
+| 5 | [Invented Claims for a dead shard made other shards' replies expire](bug-05-claims-behind-a-dead-shard.md) | fixed |
+| 6 | [One wrong replica clock had effects](bug-06-one-wrong-clock.md) | fixed |
+| 7 | [Damaged configuration files were trusted](bug-07-configuration-files.md) | fixed |
+| 7 | [A damaged file was served as right, and hid the good copy](bug-07-damaged-files.md) | fixed |
+| 8 | [One damaged ledger database gave wrong answers, or stopped a position](bug-08-damaged-ledger.md) | fixed |
+| 9 | [Two old disks committed a round without an accepted onion](bug-09-two-old-disks.md) | fixed |
+| 10 | [Desks were told that a board had expired while three gateways had it](bug-10-board-called-expired.md) | fixed |
+| 11 | [An edition that was released late made committed boards unreadable](bug-11-late-edition.md) | fixed |
+| 12 | [One stolen gateway hid every board from a desk](bug-12-stolen-gateway-hides-boards.md) | fixed |
+| 13 | [The page moved the focus under a user who was typing](bug-13-focus-moves-under-typing.md) | fixed |
+| 14 | [`deaddrop passphrase` set a passphrase that the user did not have](bug-14-passphrase-encoding.md) | fixed |
+| 15 | [A wrong clock erased disappearing messages early](bug-15-wrong-clock-erases-early.md) | fixed, except for a case that has no fix |
+| 16 | [A tip that was written with the clock ahead was never sent](bug-16-tip-with-clock-ahead.md) | fixed |
+| 17 | [`inbox --new` marked what it had not printed, and printed old messages again](bug-17-inbox-new.md) | fixed |
+| 18 | [A page without the focus marked a disappearing message as read](bug-18-read-without-the-focus.md) | fixed |
+| 19 | [One writer's failed sync dropped another writer's confirmed record](bug-19-shared-sync.md) | fixed |
+| 20 | [A passing read error destroyed intact records](bug-20-read-errors.md) | fixed |
+| 21 | [A tip was *delivered* although the desk lacked it](bug-21-tip-confirmation.md) | fixed |
+| 22 | [A flood within the documented limit filled a desk's store](bug-22-flood-fills-store.md) | fixed |
+| 23 | [The page could neither save nor restore a flooded desk's backup](bug-23-large-backups-in-the-page.md) | fixed |
+| 24 | [A page that heard nothing went on saying "Connected"](bug-24-silent-server.md) | fixed |
+| 25 | [A restored store called a delivered message cancelled, and omitted a warning](bug-25-restored-store.md) | fixed |
+| 26 | [A deleted tip came back as a new message](bug-26-deleted-tip.md) | fixed |
+| 27 | [A sent message came back as a draft](bug-27-sent-message-as-draft.md) | fixed |
+| 28 | [A correct clock was called wrong after a pause](bug-28-right-clock-called-wrong.md) | fixed |
+| 29 | [A wrong clock that stopped messages was not reported](bug-29-wrong-clock-not-reported.md) | fixed |
+| 30 | [A round was reported as missed, and later as delivered](bug-30-missed-then-delivered.md) | fixed |
+| 31 | [A line that started with a fast clock discarded a reply](bug-31-fast-clock-discards-reply.md) | fixed |
+| 32 | [Two corrupt operators could make a client show more noise than its rounds had](bug-32-noise-shown.md) | fixed |
+| 33 | [Gateways that fell behind collapsed, and stayed so](bug-33-overload.md) | **open in part** |
+| 34 | [With a tenth of the datagrams lost, a reply could take 15 to 37 s](bug-34-late-replies-under-loss.md) | fixed |
+| 35 | [The checker passed runs that had shown nothing, and raised two false alarms](bug-35-the-checker.md) | fixed |
+| 36 | [Nodes opened many connections while a machine was silent](bug-36-dials-to-a-silent-peer.md) | fixed |
+| 37 | [A stolen issuer that the backup did not know stayed valid](bug-37-issuer-unknown-to-backup.md) | fixed |
+| 38 | [The thief of an issuer kept a node after the revocation](bug-38-thief-keeps-a-node.md) | fixed |
+| 39 | [`--readmit` left the network stalled](bug-39-readmit.md) | fixed |
+| 40 | [`wipe --yes` could destroy nothing](bug-40-wipe.md) | fixed |
+| 41 | [A corrupt position 1 could make a desk keep its dated keys](bug-41-desk-keeps-dated-keys.md) | **open in part** |
+| 42 | [A page that had stopped kept wiped and expired messages, and could not be locked](bug-42-stopped-page-keeps-messages.md) | fixed |
+| 43 | [Disappearing messages stayed in the store while the clock was in doubt](bug-43-messages-kept-in-doubt.md) | fixed, except for a case that has no fix |
+| 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | fixed |
+| 44 | [The list showed a disappearing message without starting its lifetime](bug-44-list-shows-disappearing-messages.md) | fixed |
+| 45 | [A corrupt position 1 could nearly triple the knocks of a tip](bug-45-uncounted-boxes.md) | fixed |
+| 46 | [A tip was called hidden after the knock budget was spent](bug-46-tip-budget.md) | fixed |
+| 47 | [A gateway that was cut off went on believing a revoked replica](bug-47-cut-off-gateway.md) | fixed |
+| 48 | [A thief kept or got the newest ticket key after a revocation](bug-48-ticket-key-after-revocation.md) | fixed |
+| 49 | [A stranger could write terminal escapes into the operator's commands](bug-49-terminal-escapes.md) | fixed |
+| 50 | [A DNS answer, or a backlog of results, made a client send while it worked on secrets](bug-50-lookups-and-backlogs.md) | fixed |
+| 51 | [A second reply, or a late timer, showed how long a client's work took](bug-51-second-reply-and-late-timers.md) | fixed |
+| 52 | [A line used round keys under a signing key that had been replaced](bug-52-keys-under-a-replaced-signing-key.md) | fixed |
+| 53 | [A Claim left one hold after its Outcome](bug-53-claim-a-hold-after-its-outcome.md) | fixed |
+| 54 | [The documented upgrade of half of the workers aborted every round](bug-54-upgrade-half.md) | the procedure is corrected |
+| 55 | [A former leader whose disk hangs kept restarted replicas out](bug-55-former-leader.md) | fixed |
+| 56 | [One slow disk kept a healthy replica out, and its attempts stalled the ledger](bug-56-slow-disk-admission.md) | fixed |
+| 57 | [A worker that answered pings but could not fetch pieces slowed every round](bug-57-half-working-workers.md) | fixed |
+| 58 | [With three workers, one that lost its replicas aborted the round](bug-58-worker-without-replicas.md) | fixed |
+| 59 | [A node with `routes` refused to start after an edition, or with an empty disk](bug-59-routes.md) | fixed |
+| 60 | [A served desk stayed up and offline after a wipe and a restore](bug-60-served-desk-after-a-wipe.md) | fixed |
+| 61 | [`doctor` crashed without a network configuration](bug-61-doctor-without-network.md) | fixed |
+| 62 | [A killed `operator enrol` stopped the renewal of the whole position](bug-62-killed-enrol.md) | fixed |
+| 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | fixed |
+| 64 | [A leader that could not send large packets stopped the ledger for 15 s](bug-64-leader-loses-large-packets.md) | fixed |
+| 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | a stated limit |
+| 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | fixed |
+| 67 | [An export said "not delivered" of messages that may have arrived](bug-67-export-not-delivered.md) | fixed |
+| 67 | [Usage errors, exports, and a sentence for sources](bug-67-messengers-small-ones.md) | fixed |
+| 67 | [Two small mistakes that stopped operators](bug-67-operators-small-ones.md) | fixed |
+| 68 | [Clients trusted a stolen issuer for up to a year after the recovery](bug-68-clients-trust-a-stolen-issuer.md) | fixed |
+| 69 | [Replies expired while every gateway was down](bug-69-replies-lost-while-gateways-are-down.md) | fixed |
+| 70 | [A worker that could not call the other positions slowed every round](bug-70-worker-cut-off-from-other-positions.md) | fixed |
+| 71 | [A desk waited 20 s for each board that a gateway lacked, if the gateway's reset was lost](bug-71-reader-waits-for-a-lost-reset.md) | fixed |
+| 72 | [One stolen replica could make another discard its ledger](bug-72-one-replica-names-a-later-ledger.md) | fixed |
+| 73 | [In a flood, one of two gateways can keep a desk behind](bug-73-one-of-two-gateways-slows-a-desk.md) | fixed |
+| 74 | [A line whose Report was slow dropped messages](bug-74-slow-report-drops-messages.md) | fixed |
+| 75 | [A revocation of old issuers was confirmed before the nodes had stored it](bug-75-revocation-confirmed-before-it-was-stored.md) | fixed |
+| 76 | [A replica with an old disk could lead one term twice, and a record changed](bug-76-a-term-led-twice.md) | fixed |
+| 77 | [Removing workers as the guide said could destroy replies that were still kept](bug-77-removal-loses-replies.md) | fixed |
+| 78 | [A gateway lost a board whose file it could not read](bug-78-unreadable-boards-on-gateways.md) | fixed |
+| 79 | [`deaddrop-lab dev` kept a core busy, and its crowd did not start](bug-79-dev-spins-and-has-no-crowd.md) | fixed |
+| 80 | [A stolen gateway could spoil every copy of a page that came slowly](bug-80-slow-page-spoiled.md) | fixed |
+| 81 | [A send in one tab destroyed another tab's draft](bug-81-send-destroys-another-draft.md) | fixed |
+| 82 | [Replies expired while both of their workers were down](bug-82-replies-lost-while-both-workers-are-down.md) | fixed |
+| 83 | [One press of Enter could send a message twice](bug-83-browser-repeats-a-send.md) | fixed |
+| 84 | [A journalist's page in a hidden tab marked a disappearing message as read](bug-84-hidden-tab-reads-a-message.md) | fixed |
+| 85 | [Two `inbox --new` that overlapped both printed a message](bug-85-overlapping-inboxes.md) | fixed |
+| 86 | [`send` silently changed an argument that was not UTF-8](bug-86-arguments-that-are-not-utf-8.md) | fixed |
+| 87 | [`park` printed an unread disappearing message without starting its lifetime](bug-87-park-prints-a-disappearing-message.md) | fixed |
+| 88 | [A node that was cut off while its replicas moved never came back](bug-88-running-node-misses-its-replicas-move.md) | fixed |
+| 89 | ["Decline all" destroyed a request that the user had never seen](bug-89-decline-all-takes-a-later-request.md) | fixed |
+| 90 | [A desk lost a tip because its retry waited behind evicted boards](bug-90-retry-waits-behind-evicted-boards.md) | fixed |
+| 91 | [A backup silently left out messages if one file of the store had gone back](bug-91-backup-believes-an-old-file.md) | fixed |
+| 92 | [A store whose files came from two copies dropped a queued message](bug-92-mixed-files-lose-a-message.md) | fixed |
+| 93 | [An export still said "not delivered" of a message that the partner had](bug-93-export-denies-a-queued-message.md) | fixed |
+| 94 | [Wiping a renamed store destroyed the one that had taken its place](bug-94-wipe-destroys-another-store.md) | fixed |
+| 95 | [`wipe --store ""` destroyed the default store](bug-95-empty-flags.md) | fixed |
+| 96 | [A restored store forgets that it needs a proxy](bug-96-restore-forgets-the-proxy.md) | fixed |
+| 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | fixed, with a stated limit |
+| 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
+| 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
+| 100 | [A partly upgraded position looked ready, and stopped at the next renewal](bug-100-mixed-releases-stop-at-a-renewal.md) | fixed |
+| 101 | [After a restore, `revoke` reported success and left the stolen node in](bug-101-restored-folder-revokes-an-old-key.md) | fixed |
+| 102 | [A message that a restored partner had read was called certainly cancelled](bug-102-cancelled-after-the-partners-restore.md) | fixed |
+| 103 | [A tip that could not move was shown as being posted](bug-103-stuck-tip-shown-as-sending.md) | fixed |
+| 104 | [Expired certificates cost a line its results, and a right clock is called wrong](bug-104-expired-certificates.md) | **open in part** |
+| 105 | [Draining a removed worker's successor took its copies away](bug-105-drained-successor.md) | fixed |
+| 106 | [A worker that had failed the tests of its links reported that it was ready](bug-106-ready-with-broken-links.md) | fixed |
+| 107 | [The recovery from a theft never ended if most replicas were newer than the backup](bug-107-recovery-with-replicas-enrolled-again.md) | fixed |
+| 108 | [A node that could not do its work reported that it was ready](bug-108-ready-without-disk-or-workers.md) | fixed |
+| 109 | [`status` did not show that a gateway reached no worker, or stored no board](bug-109-status-misses-a-gateways-trouble.md) | fixed |
+| 112 | [Many lost disks filled the list of ticket keys, and tickets were lost](bug-112-lost-disks-fill-the-ticket-keys.md) | fixed |
+| 113 | [After `ledger replace`, uploads were refused as late before their deadline](bug-113-late-before-the-deadline.md) | fixed |
+| 114 | [A worker took 4 s to find that it could not call, which cost a short round](bug-114-slow-self-test.md) | fixed |
+| 115 | [A worker that is very slow holds back every round](bug-115-starved-worker.md) | fixed |
+| 116 | [A running replica crashed if its database was emptied](bug-116-emptied-database-crashes-a-replica.md) | fixed |
+| 117 | [Replacing a healthy gateway in the guide's order cost clients a round](bug-117-gateway-revoked-before-it-stops.md) | fixed |
+| 118 | [A source was told that the desk could not read a tip that it had whole](bug-118-tip-without-its-spares.md) | fixed |
+| 119 | [A restarted line waited for two workers that did not have its reply](bug-119-zero-claim-waits-for-other-workers.md) | fixed |
+| 120 | [A node whose disk hung was ready, and a drained one stayed unready](bug-120-readiness-misses-a-hung-disk.md) | fixed |
+| 121 | [`inbox "" --new` marked every contact's messages as read](bug-121-empty-contact.md) | fixed |
+| 122 | [`send` reported a plain failure for a message that was then sent](bug-122-unanswered-command.md) | fixed |
+| 123 | [After both stores were restored, lost messages were shown as plainly delivered](bug-123-unmarked-loss-after-two-restores.md) | fixed |
+| 124 | [Two stores that went back to the same moment told nobody](bug-124-two-stores-restored-together.md) | **open in part** |
+| 125 | [An export said "not delivered" of a failed message that may have arrived](bug-125-export-denies-a-failed-message.md) | fixed |
+| 126 | [Losing a line's record refilled the budget of rounds](bug-126-lost-line-resets-the-rounds.md) | fixed |
+| 127 | [A starved gateway went on pinging the workers](bug-127-starved-gateway-pings.md) | fixed |
+| 128 | [A wait at the turnstile made an upload late](bug-128-turnstile-makes-uploads-late.md) | fixed |
+| 129 | [A running replica can crash if its database is overwritten](bug-129-overwritten-database-crashes-a-replica.md) | **open in part** |
+| 130 | [A path that lost only long datagrams kept a client out of every round](bug-130-long-datagrams.md) | fixed |
+| 131 | [A tip that had no line was shown as being posted](bug-131-parked-tip.md) | fixed |
+| 132 | [A desk that started on a full disk shut its owner out until it was restarted](bug-132-desk-started-on-a-full-disk.md) | fixed |
+| 133 | [A desk silently dropped a knock that it had sent to itself](bug-133-own-card.md) | fixed |
+| 134 | [`--wait 1h` gave up after a minute, and said that the hour had passed](bug-134-wait-gives-up-early.md) | fixed |
+| 135 | [After a long outage in a flood, a desk lost tips whose boards were still kept](bug-135-long-outage-loses-tip.md) | fixed |
+| 136 | [A late start of a new ledger deleted replies](bug-136-late-start-deletes-replies.md) | fixed |
+| 137 | [Boards read as empty after the recovery from clocks that were ahead](bug-137-boards-empty-after-clocks-were-ahead.md) | fixed |
+| 138 | [`ledger replace` ran beside a replica that was waiting](bug-138-replace-beside-a-waiting-replica.md) | fixed |
+| 139 | [A day of empty commits dropped the replies of an earlier ledger](bug-139-empty-commits-end-an-inheritance.md) | fixed |
+| 140 | [A restored issuer's revocation could end before the key that it revoked](bug-140-revocation-ends-before-the-key.md) | fixed |
+| 141 | [A replaced ledger made tickets lapse early](bug-141-new-ledger-makes-tickets-lapse.md) | fixed |
+| 142 | [A slow disk kept a half-cut leader in place, beside a healthy majority](bug-142-slow-disk-keeps-a-cut-leader.md) | fixed |
+| 143 | [After a rekey, a replica with an empty disk derived a wrong ticket key](bug-143-ticket-key-from-a-replaced-signing-key.md) | fixed |
+| 144 | [Adding many gateways at once got TLS clients refused as *full*](bug-144-many-new-gateways.md) | fixed |
+| 145 | [A contact's record outgrew its padding, so a write depended on talking](bug-145-record-outgrows-its-padding.md) | fixed |
+| 146 | [A change of passphrase failed with a plain error, although the new one was in force](bug-146-failed-change-of-passphrase.md) | fixed |
+| 147 | [A messenger whose disk hung said that all was well](bug-147-hung-disk-says-connected.md) | fixed |
+| 148 | [After an outage, a path that lost long datagrams kept a client out of every round](bug-148-narrow-path-after-an-outage.md) | fixed |
+| 149 | [In a flood, a desk lost pieces of tips from boards that it had read ahead](bug-149-boards-read-ahead-lose-pieces.md) | fixed by the [spool](../spool.md) |
+| 150 | [After a ledger was replaced, one dead replica stalled all clients](bug-150-no-round-closes-after-a-replacement.md) | fixed |
+| 151 | [After an outage, a client could go two periods without asking for keys](bug-151-claims-starve-polls.md) | fixed |
+| 152 | [A gateway that was stopped across a deadline made a TLS uploader hang up](bug-152-stop-across-a-deadline.md) | fixed |
+| 153 | [The replies of a replaced ledger expired while a dead replica was awaited](bug-153-replies-expire-while-a-replica-is-awaited.md) | fixed |
+| 154 | [A failed `revoke` of most replicas gave conflicting advice](bug-154-conflicting-advice-of-revoke.md) | fixed |
+| 155 | [`ledger init` ran beside a replica that was waiting](bug-155-init-beside-a-waiting-replica.md) | fixed |
+| 156 | [A removed line's record could be written while it was being deleted](bug-156-removed-line-written-again.md) | fixed |
+| 157 | [A desk that could not read the boards gave no warning](bug-157-desk-behind-without-a-warning.md) | fixed |
+| 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | **open in part** |
+| 159 | [Replies expired although a removed worker's successor had them](bug-159-lookups-ignored-a-successor.md) | fixed |
+| 160 | [After a late edition, a removed worker got no successor](bug-160-late-edition-left-no-successor.md) | fixed |
+| 161 | [Workers were ready before a lost worker's data had been copied](bug-161-ready-before-successors-had-copied.md) | fixed |
+| 162 | [After a rolling restart, `status` called served rounds failed](bug-162-status-called-served-rounds-failed.md) | fixed |
+| 163 | [A failed `remove` erased the conversation at the next start](bug-163-failed-remove-erased-later.md) | fixed |
+| 164 | [A `send` or `knock --tip` failed with a plain error, and was sent all the same](bug-164-failed-send-was-sent.md) | fixed |
+| 165 | [A chat whose files had left the disk confirmed messages into deleted files](bug-165-messages-into-deleted-files.md) | fixed |
+| 166 | [`knock --tip --wait` gave up at the first failed write](bug-166-knock-wait-gave-up.md) | fixed |
+| 167 | [A desk was told that a cancelled tip was being sent again](bug-167-cancelled-tip-promised.md) | fixed |
+| 168 | [Two refusals that the guide promises did not happen](bug-168-two-refusals-did-not-happen.md) | one refusal is added, and the guide is corrected for the other |
+| 169 | [The recovery from the loss of all replicas' disks left the network stalled](bug-169-recovery-left-out-the-renewal.md) | fixed |
+| 170 | [With five replicas, one that died as a new ledger began kept a healthy fourth out](bug-170-new-ledger-keeps-a-fourth-out.md) | fixed |
+| 171 | [A client that kept a silent connection sent no Claim by datagram](bug-171-silent-connection-stopped-claims-by-datagram.md) | fixed |
+| 172 | [A replica whose clock was days wrong made its peers repeat handshakes until rounds were lost](bug-172-refused-handshakes-take-the-processors.md) | fixed |
+| 173 | [A successor was ready before it had read the outcomes of earlier rounds](bug-173-successor-ready-before-reading-outcomes.md) | fixed |
+| 174 | [After `ledger replace`, an emptied replica called a committed round gone](bug-174-emptied-replica-calls-a-board-gone.md) | fixed |
+| 175 | [Two commands in one operator's folder could undo each other's writes](bug-175-operator-commands-overlap.md) | fixed |
+| 176 | [A replica of an earlier release could begin a ledger without the exchange of commits](bug-176-earlier-release-begins-a-ledger.md) | fixed |
+| 177 | [A kill during `deaddrop lines` left a contact parked](bug-177-kill-during-lines-parks-a-contact.md) | fixed |
+| 178 | [`dismiss` cleared a notice that the user had not seen](bug-178-dismiss-clears-an-unseen-notice.md) | fixed |
+| 179 | [The page exported a disappearing message without starting its lifetime](bug-179-export-starts-no-lifetime.md) | fixed |
+| 180 | [`chat` and `serve` died if their output was a closed pipe](bug-180-closed-output-ends-a-chat.md) | fixed |
+| 181 | [`doctor` passed a data folder on which the node would not start](bug-181-doctor-passes-old-files.md) | fixed |
+| 182 | [A late edition with a new signing key took away a ticket key that was in use](bug-182-late-rekey-drops-a-ticket-key.md) | fixed |
+| 183 | [After a partition healed, handshakes between the servers kept them overloaded](bug-183-overload-after-a-partition.md) | fixed |
+| 184 | [Hung disks cost rounds on servers with little processor time to spare](bug-184-hung-disks-on-busy-processors.md) | **open in part** |
+| 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | fixed |
+| 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
+| 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | fixed |
+| 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | fixed |
+| 189 | [Replies expired on workers that had not heard of their commit](bug-189-workers-that-missed-a-commit.md) | fixed |
+| 190 | [One worker's hung reads stopped another worker's repair loop](bug-190-a-hung-source-stops-repair.md) | fixed |
+| 191 | [Replies expired on a restarted worker whose reads failed slowly](bug-191-failing-reads-after-a-restart.md) | **open in part** |
