@@ -210,6 +210,7 @@ translates them.
 | [messenger-trial](messenger-trial.md) | Restores, wrong clocks, text and kills on real processes: six faults fixed, one of which lost tips, and three left |
 | [files-tried](files-tried.md) | An independent trial of files. The desk held against hostile ones; extraction kept much hidden text, so overlapping text in a PDF is now drawn in layers |
 | [waiting-answers-attacked](waiting-answers-attacked.md) | An independent attack on it as built. Six faults were fixed, among them a flood of additions that silenced a desk for ever |
+| [limits](limits.md) | Which of the stated limits were bugs, and why the others stay |
 | [new-user](new-user.md) | From a fresh clone on two cores: a message 15 s after the build, and the tests in 8 min 13 s, with four left to CI |
 | [new-maintainer](new-maintainer.md) | A first reader followed one onion and placed six changes. Seven statements were wrong or incomplete, and the table of changes misled twice |
 
