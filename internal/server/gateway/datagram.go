@@ -184,12 +184,8 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	uploadsFirst := g.load.overloaded() && !starved && g.isUploadTime(in.now)
 	in.waited(datagrams[0].Age)
 
-	claims := 0
 	for k := range datagrams {
 		d := &datagrams[k]
-		if len(d.Data) == wire.ShortDatagram && g.owing.Load() > 0 {
-			claims++ // the interface has to take them as well as the round's outcomes
-		}
 		message := wire.Unpad(d.Data, d.Peer.Addr())
 		switch {
 		case d.Peer.Port() == 0:
@@ -209,6 +205,6 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	}
 
 	in.run()
-	g.datagramPace.charge(in.out.sent + claims)
+	g.datagramPace.charge(in.out.sent)
 	in.out.sent = 0
 }

@@ -264,20 +264,9 @@ func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
 	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime(), m.knownTime()/4)
 	if m.overloaded() {
 		window = m.net.Period / 4
-	} else if m.awaitsTwoCopies(o) {
-		window = max(window, m.crowdWindow())
 	}
 	return window, m.draw(m.deadline(o.round), window, saltClaim)
 }
-
-// awaitsTwoCopies reports whether two gateways should send the outcome unasked. Silence then nearly always means a slow round.
-func (m *Machine) awaitsTwoCopies(o *owed) bool {
-	return !m.usesTLS() && o.uploads > 0 && o.hedged && o.lastDenier() < 0 && (o.accepted || (!o.refused && !o.entered))
-}
-
-// crowdWindow is a W in which everybody can claim without making a slow round slower. Claims within S would
-// take half of a gateway's packets, which matters only if it lasts for seconds; see journal/slow-rounds.md.
-func (m *Machine) crowdWindow() time.Duration { return 4*m.spreadTime() - 3*time.Second }
 
 func (m *Machine) claimAt(o *owed) instant {
 	if m.overloaded() && o.uploads > 0 && !o.accepted && !o.entered {
@@ -286,11 +275,8 @@ func (m *Machine) claimAt(o *owed) instant {
 	if o.claims > 0 || o.lastDenier() >= 0 {
 		return o.due
 	}
-	window, place := m.claimWindow(o)
+	_, place := m.claimWindow(o)
 	wait := m.expectedTime() + place
-	if m.expected == 0 && window == m.crowdWindow() {
-		wait += m.spreadTime() // a guess does not allow for sending so many outcomes
-	}
 	switch {
 	case o.accepted || m.overloaded():
 	case o.refused: // no gateway will send this outcome unasked
