@@ -106,7 +106,7 @@ translates them.
 | [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop. A second pass removed more wake-ups, and shared the intake logs' syncs |
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |
 | [packets](packets.md) | None of a client's five packets can go. Full gateways' clients hedge before the deadline, and second copies wait for all first ones |
-| [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. They now take about a sixth, and a client that loses both copies waits longer |
+| [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. A wider window for claims lost on separate machines, and was removed |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
 | [client-second-pass](client-second-pass.md) | One kind of request, one backoff and a shuffled list of gateways. A dead gateway costs a datagram client nothing, and a TLS client under 3 s |
 | [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |

@@ -1,5 +1,7 @@
 # A slow round made itself slower
 
+**This design lost, and is removed.** Its code is in 6a69b608 and 559e9c6b. [On separate machines](six-machines.md), it made a lost zone cost 31 s in place of 15, and the cold start was worse with it than without. The problem is still open. The rest of this page was written before those runs.
+
 ## The problem
 
 2,000,000 clients started cold on four machines of four cores a position. Each machine passes about 200,000 packets a second, in and out together.
