@@ -142,23 +142,35 @@ func TestFullDisksRefuseUploadsUntilOldRoundsHaveLapsed(t *testing.T) {
 		w.position1(netconf.Worker, func(n *node) { n.replyRoom = room })
 		first := w.sendOne(ctx, 1, false)
 
-		for round := uint64(2); round <= 3; round++ {
-			if got := w.knockAndCount(round, clients); got != clients {
-				t.Fatalf("round %d took %d of %d uploads, although there was room", round, got, clients)
+		// Clients fall into shards at random, so it takes two rounds or three until no two disks have room.
+		twoHaveRoom := func() bool {
+			roomy := 0
+			w.position1(netconf.Worker, func(n *node) {
+				if n.storedReplies(0) < room {
+					roomy++
+				}
+			})
+			return roomy >= 2
+		}
+		large := uint64(2)
+		for ; twoHaveRoom(); large++ {
+			if got := w.knockAndCount(large, clients); got != clients {
+				t.Fatalf("round %d took %d of %d uploads, although there was room", large, got, clients)
 			}
 		}
-		w.knockAndCount(4, clients) // it may have been assigned before the disks were full
-		for round := uint64(5); round <= fewCommits; round++ {
+		w.knockAndCount(large, clients) // it may have been assigned before the disks were full
+		for round := large + 1; round <= fewCommits; round++ {
 			if got := w.knockAndCount(round, 2*gateways); got < 1 || got > gateways {
 				t.Fatalf("with full disks, round %d committed with %d uploads, want at most one for each gateway", round, got)
 			}
 		}
 		wantStatus(t, "the oldest reply, while the disks are full", w.claimAnew(1, first.parcel), wire.Replied)
 
-		for round := uint64(fewCommits + 1); round < fewCommits+8; round++ {
+		recovered := large + fewCommits + 4
+		for round := uint64(fewCommits + 1); round < recovered; round++ {
 			w.knockAndCount(round, gateways)
 		}
-		if got := w.knockAndCount(fewCommits+8, clients); got != clients {
+		if got := w.knockAndCount(recovered, clients); got != clients {
 			t.Errorf("after the large rounds had lapsed, a round took %d of %d uploads", got, clients)
 		}
 	})
