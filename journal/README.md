@@ -186,7 +186,8 @@ translates them.
 | [baseline](baseline.md) | The first whole chain: 19 to 22 s for 2,000,000 onions on 32 cores. One run of six broke a promise |
 | [earlier-runs](earlier-runs.md) | The measurements of earlier versions, on one machine and on many, with their plots |
 | [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
-| [six-machines](six-machines.md) | Runs on separate machines, with the load on each that 10,000,000 clients put on the reference cluster |
+| [six-machines](six-machines.md) | With each machine loaded as by 10,000,000 clients, calm rounds take under 8 s. A failed machine takes 14 s, and a lost zone up to 38 |
+| [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |
 | [calm-round](calm-round.md) | Retention, zones, the roster and HTTP/2 add 0.8 s to the median round of 2,000,000 clients on one machine, probably through bulk transfers. No healthy worker was ejected |

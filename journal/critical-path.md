@@ -41,7 +41,7 @@ We blamed the script alone. A later run showed [a real defect](client-second-pas
 ## At full size
 
 With 30 machines a position the median transfer was as fast as at a fifth of the size, but the commit came at 2.7 to 3.2 s and not 1.9. Each step waits for the slowest of 30, and about a tenth of the long transfers were late by 0.05 to 0.9 s.
-The settings were changed during [the run](../docs/performance.md#on-separate-machines), so each row below includes those above it.
+The settings were changed during [the run](version-5-runs.md#on-separate-machines), so each row below includes those above it.
 
 | | rounds | commit: best, median, worst, s |
 |---|---|---|

@@ -319,7 +319,7 @@ No checked run lost, duplicated or misdelivered a message in a reply.
 
 ## The second gateways, without IFMA
 
-This is the benchmark of [performance.md](../docs/performance.md#on-one-machine), with 2,000,000 mixed clients.
+This is the benchmark of [performance.md](version-5-runs.md#on-one-machine), with 2,000,000 mixed clients.
 The machine had 32 AMD EPYC cores **without IFMA**, which also ran the clients, and its host was busy. The two versions ran alternately. Every round committed, and no promise was broken.
 
 | three runs of each | a4e442c | 09e2282 | goal, with IFMA |

@@ -4,7 +4,7 @@ This page records the first attempts. Some of its conclusions were wrong, and [b
 
 ## The problem
 
-A run with [too few machines](../docs/performance.md#fewer-machines) had reported 800 violations whose kind we failed to record. They might have been wrong answers, so we reproduced the overload on one machine.
+A run with [too few machines](version-5-runs.md#fewer-machines) had reported 800 violations whose kind we failed to record. They might have been wrong answers, so we reproduced the overload on one machine.
 
 The fault `slow` did not do that: at a factor of 30, every upload still got in. So we used `taskset` to put three gateways on one core, beside busy loops, from the first measured round to the end of the run.
 A tenth of the clients used TLS, their round trip was 40 ms, and each run had ten rounds. Every run below **failed**, because the overload never ended and some outcomes were still outstanding.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three runs with too few machines [failed](../docs/performance.md#fewer-machines). Clients' retries kept the gateways' network full, and TLS clients that had left a slow gateway could not connect again, so accepted onions got no outcome.
+Three runs with too few machines [failed](version-5-runs.md#fewer-machines). Clients' retries kept the gateways' network full, and TLS clients that had left a slow gateway could not connect again, so accepted onions got no outcome.
 The first fix, [caution](congestion.md), missed its own test, and [make-before-break](client-second-pass.md#make-before-break-an-open-fault) had been withdrawn because it made that test worse. The function that chose a timeout had three special cases by then.
 
 ## What filled the link
@@ -43,7 +43,7 @@ That needs no measurement, and so covers the first slow round too. With 2,000,00
 
 ## On real machines
 
-**The model was cured, and 24 cores a position still failed.** [performance.md](../docs/performance.md#fewer-machines) has every run. They showed four faults that the model lacks.
+**The model was cured, and 24 cores a position still failed.** [performance.md](version-5-runs.md#fewer-machines) has every run. They showed four faults that the model lacks.
 
 | what we saw | the change |
 |---|---|

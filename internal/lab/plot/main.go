@@ -1,6 +1,6 @@
 // Plot draws a CSV file as lines or bars, in SVG:
 //
-//	go run ./internal/lab/plot docs/data/full-size.csv > docs/full-size.svg
+//	go run ./internal/lab/plot docs/data/full-size.csv > journal/plots/version-5.svg
 //
 // The first column is x. Each other is named "panel: series", and those of one
 // panel share its axes, which start at zero. An empty cell is skipped. Where x
