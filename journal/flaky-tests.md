@@ -64,3 +64,24 @@ So the wall clock moved 31 s further than the monotonic clock, most likely becau
 | say that the clock jumped | Chosen: a job's line now says so, and its verdict stands. |
 
 The tests are unchanged, so **another such jump would fail CI again.** CI needs a machine that is not suspended while it runs.
+
+## An independent check of changed tests
+
+Someone who wrote none of these changes read them, and broke the code on purpose where the table says so.
+
+| change | finding |
+|---|---|
+| 81889690, full disks | Accepted. The test assumed that two rounds fill the disks, which depended on random shards. It now counts the stored replies, and keeps every assertion. The filling ends by round 4, so refusals are always checked. It fails if disks never report that they are full. |
+| a9b5db81, `TestATipThatTheDeskLacksCanBePosted` | Accepted. A source stores only its tip's hour, so it cannot know of the loss sooner. The warning is checked both at once and later. The tip's state during that hour is no longer checked. |
+| 7471642e, `comeBack` | Accepted. It fixes only the seeds of the reads' times and servers, and no assertion changed. The lookup tests cover the schedule. Every return now picks servers in the same order, and none is cut off during a second read. |
+| 53709886, `TestAZonesClientsSpreadEvenlyAfterEarlierFailures` | Accepted. Uploads are what take room, and the bound of 55% stands beside that of the room. Without the fix it fails on both transports, with 467 of 662 and 306 of 473 clients in one zone. Only the 55% catches the second. The earlier drafts were not committed, and so were not read. |
+| cf3a6457, the pause after drops | The first test fails without the pause. **`TestDropsThatNeverEndOnlyHalveThePace` passed without the limit on pauses.** It stays, and `TestPausesTakeHalfOfTheTimeWhileDropsNeverEnd` now fails without that limit. |
+| 1836a5fa, the removal of the wider window | All eight files are as they were before. One phrase about E was left in the protocol, and is restored. The commit's message blames the window for a wait of 31 s, which [a later run disproved](six-machines.md). |
+
+The pause after drops has two small costs, found by reading. Drops from before a burst, or from before the gateway started, cause one needless pause of 20 ms.
+And it counts drops on all interfaces, so steady drops on an unrelated one can hold back outcomes for a second, and then halve their pace, over TLS too.
+
+### A lost addition
+
+Until its keys are renewed, a conversation refuses to post anything that was a tip or an addition. `explainTip` tells the source so only for a tip. So a lost addition is *queued*, with no Post button and no notice.
+`TestBugASourceIsToldHowToPostALostAddition` shows that. It also shows that the text is kept, and can be posted once another post has renewed the keys. A fix would give the notice whenever a queued message fails with `ErrRenewFirst`.
