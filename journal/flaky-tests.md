@@ -85,3 +85,8 @@ And it counts drops on all interfaces, so steady drops on an unrelated one can h
 
 Until its keys are renewed, a conversation refuses to post anything that was a tip or an addition. `explainTip` tells the source so only for a tip. So a lost addition is *queued*, with no Post button and no notice.
 `TestBugASourceIsToldHowToPostALostAddition` shows that. It also shows that the text is kept, and can be posted once another post has renewed the keys. A fix would give the notice whenever a queued message fails with `ErrRenewFirst`.
+
+### A search for more failures by chance
+
+We repeated the 811 quick tests of 22 packages, among them the simulator, the gateway and the messenger, for five minutes on 14 crowded cores. None of 128,056 runs failed. But most were of tiny tests: the median test ran 22 times, and 108 ran fewer than ten times.
+Then 62 new or changed tests ran 1,993 more times, and the test of full disks 90 times, with no failure. This used no race detector, and would usually miss a test that fails once in a hundred runs.
