@@ -2,6 +2,39 @@
 
 [docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
+## Runs with waiting answers and the early scatter
+
+The auditor wrote none of the product. The seeds of runs 107, 109 and 111 to 114 had failed in earlier checks, and the others are new.
+Folders were in memory, two runs went at a time on separate cores, and other work used the machine's other cores. Short commands shared the runs' cores.
+
+| run | commit | plan | seed | cores | onions | rounds that had to commit, and did | result |
+|---|---|---|---|---|---|---|---|
+| 107 | a9b5db81 | standard | 76698 | 6 | 460,111 | 28 of 28 | no violation |
+| 108 | a9b5db81 | answers | 9901 | 2 | | | All held for 151 texts, and 7 of 7 plants were caught. |
+| 109 | 1228a234 | long | 39804 | 4 | 42,172 | 9 of 9 | no violation |
+| 110 | 1228a234 | early | 9902 | 4 | 299,491 | 17 of 17 | no violation |
+| 111 | 781b1ed1 | messenger | 12577 | 4 | | | All held, and 20 of 20 plants were caught. |
+| 112 | 58fa7655 | split | 32925 | 3 | 23,824 | 6 of 6 | no violation |
+| 113 | 58fa7655 | zones | 54173 | 5 | | | **Void.** No node started, because this seed picks the same loopback addresses as that of run 112, which was running. |
+| 114 | 58fa7655 | zones | 54173 | 5 | 28,004 | 34 of 34 | no violation |
+| 115 | 58fa7655 | damage | 28411 | 3 | 32,956 | 40 of 40 | no violation |
+| 116 | 512323e9 | answers | 47213 | 2 | | | All held for 159 texts, and 7 of 7 plants were caught. |
+| 117 | 512323e9 | library | 61937 | 6 | 436,028 | 26 of 26 | **Failed: *left out*,** in the flood's second round. No other violation. |
+
+`rough`, `pauses`, `disks`, `flicker`, `clocks`, `hung`, `calls`, `halves`, `three`, `device` and `commands` were not run, and `power` ran only as `early`. No rule, limit, timing or seed of an existing plan was changed.
+
+- **Run 117** was not repeated, and its cause is not established. Round 122 left out 123 punctual honest onions, and 49 lines could send nothing. The flood's four rounds had 28,089, 26,924, 18,481 and 11,509 onions built, where each of run 107's had about 28,100.
+  We traced three of the onions. Each was sent by datagram 1.5 s before the deadline, first answered with a refusal 0.6 to 2.2 s after it, and then told *not included*.
+  The audit's own client had taken 0.8 to 0.9 s between building and sending them, so the six cores were probably saturated. Their load was not measured, and other work was running on the machine's other cores.
+  A regression is not excluded: run 107 passed on the same cores, but without the 240 real lines, and before later changes to the gateway and the client.
+- **The early scatter.** No plan reached it: with four shards and three buckets it needs a capacity of 12,000, and the largest was 8,000. So `early` is plan `power` with `-shards 2` and 4,800 clients.
+  In run 110 the tap saw 98 early cells. Twenty were sent again after a power cut, with the same bytes. No run has an early scatter together with a flood, a lost zone or more than two shards.
+- **Waiting answers.** [answers.py](../audit/answers.py) is new, and nobody else has reviewed it. In each of ten failures of a zone in every position, an answer was written and then read while the zone was down.
+  The source had it within 0.3 s of starting, or once 1.7 s. The script does not cut the network or drop unsynced writes, puts no load on the table servers, and does not look at who reads when.
+- **Overload.** Run 109 left 4,801 punctual onions out in 32 periods of overload, and run 107 left out 9,229 in six. Every uploader learned its outcome, and the later rounds took everyone.
+  The seed of run 109 had failed on three cores, and had four here, so its pass does not show that this is cured.
+- **`TestConformance`** was reported to fail, with status 200 for `/edition`. It passed unchanged at a9b5db81. Commit 0a54e15e had made `deaddrop-lab dev` begin with edition 2, and 634fea64 had already undone that.
+
 ## Runs of version 6
 
 The auditor wrote none of version 6, and not the audit's port to it. The seeds of runs 101 and 105 are new. Each of the others had failed, or had been used, in the check before.
