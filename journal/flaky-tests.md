@@ -90,3 +90,11 @@ Until its keys are renewed, a conversation refuses to post anything that was a t
 
 We repeated the 811 quick tests of 22 packages, among them the simulator, the gateway and the messenger, for five minutes on 14 crowded cores. None of 128,056 runs failed. But most were of tiny tests: the median test ran 22 times, and 108 ran fewer than ten times.
 Then 62 new or changed tests ran 1,993 more times, and the test of full disks 90 times, with no failure. This used no race detector, and would usually miss a test that fails once in a hundred runs.
+
+## A whole run at 1228a234
+
+It had 24 cores, and two of its 3,818 jobs failed.
+
+- `sim.TestFullDisksRefuseUploadsUntilOldRoundsHaveLapsed` assumed that two rounds fill the disks. Clients fall into shards at random, and in about an eighth of the runs two disks still had room. The test now fills them first.
+- `bench.TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` failed its precondition. Its gateways reported a shortage as soon as they were given one core, and shed clients before the overload began.
+  Other tests were probably running on that core at the time. **We did not confirm that cause.** Five more runs passed, one of them beside three busy loops on that core. The test is unchanged.
