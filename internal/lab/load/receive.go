@@ -125,6 +125,11 @@ func (l *loop) receiveOn(t *connection, message []byte, at time.Time) {
 	if sealed {
 		id, _ = l.match(connectionPath(t, message[0]), kind, message)
 	}
+	if id == 0 && len(message) == wire.OutcomeSize {
+		// It cannot be recorded, so it must not end the machine's wait. That happens to the untagged reply of an onion
+		// that did not open, if the nonces of two requests begin alike. The machine claims it again, with another nonce.
+		return
+	}
 	if id == 0 {
 		l.unpark(c)
 		l.feed(c, t.link, message, at)
