@@ -27,8 +27,11 @@ func TestClientsWithIssuedTicketsBehaveAsTheOthers(t *testing.T) {
 	b.Meanwhile = func(_ context.Context, measured uint64) error { first = measured; return nil }
 	r := nt.Must(b.Run(t.Context(), t.Output()))
 	t.Log("\n", r)
-	if r.Violations > 0 || r.Uninformed > 0 || r.Committed != w.Rounds || r.FaultsInjected != len(w.Faults) {
-		t.Error("a promise was broken, a round was lost, or a fault was left out")
+	wantNoViolations(t, r)
+	wantAllInformed(t, r)
+	wantAllCommitted(t, r)
+	if r.FaultsInjected != len(w.Faults) {
+		t.Errorf("%d of %d faults were injected: %q", r.FaultsInjected, len(w.Faults), r.NotRun)
 	}
 	if math.Abs(r.RealShare-w.RealHandshakes) > 0.01 {
 		t.Errorf("a share of %.3f made a real handshake", r.RealShare)
@@ -121,7 +124,8 @@ func TestClientsWhoseDatagramsAreLostUseTLS(t *testing.T) {
 	w.RealHandshakes = 0.01
 	w.ClientsLink.Loss = 1
 	r := play(t, w)
-	if r.Violations > 0 || r.RepliesChecked != w.Clients*w.Rounds || r.RealShare < 1 {
+	wantNoViolations(t, r)
+	if r.RepliesChecked != w.Clients*w.Rounds || r.RealShare < 1 {
 		t.Error("every client must get its replies over TLS, and none may have an issued ticket")
 	}
 }

@@ -62,12 +62,34 @@ func play(t *testing.T, w workload.Workload) *bench.Result {
 	return r
 }
 
+// wantNoViolations names any violations on the line of the failure, since CI prints little else of a log.
+func wantNoViolations(t *testing.T, r *bench.Result) {
+	t.Helper()
+	if r.Violations > 0 {
+		t.Errorf("promises were broken: %v, such as %q", r.ByKind, r.Examples)
+	}
+}
+
+// wantAllInformed fails even if a stall explains why an accepted onion had no outcome.
+func wantAllInformed(t *testing.T, r *bench.Result) {
+	t.Helper()
+	if r.Uninformed > 0 {
+		t.Errorf("%d accepted onions had no outcome", r.Uninformed)
+	}
+}
+
+func wantAllCommitted(t *testing.T, r *bench.Result) {
+	t.Helper()
+	if r.Committed != r.Rounds {
+		t.Errorf("%d of %d rounds committed, %d aborted and %d stalled", r.Committed, r.Rounds, r.Aborted, r.Stalled)
+	}
+}
+
 // runFaults runs a workload, and holds it to what is promised however slow the machine is.
 func runFaults(t *testing.T, w workload.Workload) *bench.Result {
 	r := play(t, w)
-	if r.Violations > 0 || r.Uninformed > 0 {
-		t.Error("a promise was broken")
-	}
+	wantNoViolations(t, r)
+	wantAllInformed(t, r)
 	if r.FaultsInjected == 0 || fault.HasProxies && r.Watch.Repeats == 0 {
 		t.Error("the run tested nothing")
 	}
@@ -103,12 +125,13 @@ func TestFaultsInShortRounds(t *testing.T) {
 
 func TestMachinesFail(t *testing.T) {
 	eachTransport(t, func(t *testing.T, over transport) {
-		w, r := runEveryFault(t, "testdata/faults.toml", over)
+		_, r := runEveryFault(t, "testdata/faults.toml", over)
 		if !strings.Contains(strings.Join(r.NotRun, "\n"), string(workload.PowerLoss)) {
 			t.Error("a power loss passed for a real one")
 		}
-		if r.Committed != w.Rounds || r.LatencyP999 > 15 {
-			t.Error("every round must commit, with 99.9% of its replies within 15 s")
+		wantAllCommitted(t, r)
+		if r.LatencyP999 > 15 {
+			t.Errorf("99.9%% of a round's replies took %.1f s, want at most 15", r.LatencyP999)
 		}
 	})
 }

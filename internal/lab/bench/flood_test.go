@@ -18,13 +18,12 @@ func TestBothTransportsUnderLossAndFlood(t *testing.T) {
 	w.Clients = 4000
 
 	r := play(t, w)
-	if r.Violations > 0 {
-		t.Error("a promise was broken")
-	}
+	wantNoViolations(t, r)
 	if r.Transports.TLS == nil || r.Transports.Datagrams == nil || r.Hostile.Refused == 0 || r.Established == nil || len(r.NotRun) > 0 {
 		t.Fatal("the run did not test all that it should")
 	}
-	if r.Committed != w.Rounds || r.OnTime.Worst < 0.999 || r.Established.Worst < 0.999 {
-		t.Error("every round must commit, with 99.9% of the honest on-time uploads")
+	wantAllCommitted(t, r)
+	if r.OnTime.Worst < 0.999 || r.Established.Worst < 0.999 {
+		t.Errorf("a round had %.4f of the honest on-time uploads, and %.4f of the established clients'; want 0.999", r.OnTime.Worst, r.Established.Worst)
 	}
 }

@@ -22,8 +22,9 @@ func testNoGrowth(t *testing.T, over transport) {
 	w.Clients, w.Rounds, w.Period = w.Clients/10, 80, time.Second
 	w.Churn.Reconnect, w.Churn.Replace = 10*w.Churn.Reconnect, 10*w.Churn.Replace
 	r := play(t, w)
-	if r.Violations > 0 || r.Committed == 0 {
-		t.Error("a promise was broken, or nothing was tested")
+	wantNoViolations(t, r)
+	if r.Committed == 0 {
+		t.Error("no round committed")
 	}
 	// Every round's replies are kept for a day. This is a quarter more than two copies need, which allows for boards and intake logs.
 	limits := map[netconf.Role]int64{netconf.Worker: int64((w.Warmup + w.Rounds) * w.Clients * intake.RowSize * 5 / 2)}

@@ -11,7 +11,8 @@ func TestASteadyRoundMakesNoHandshakeBetweenServers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Committed != s.load.Rounds || r.Violations > 0 || r.Calls == 0 || r.Handshakes != 0 {
+	wantNoViolations(t, r)
+	if r.Committed != s.load.Rounds || r.Calls == 0 || r.Handshakes != 0 {
 		t.Errorf("want every round committed, with calls and without handshakes:\n%v", r)
 	}
 	if s.Traffic(t.Context()).Handshakes == 0 {

@@ -71,9 +71,9 @@ func (s *scenario) tell(changes func(context.Context) error) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	if s.t.Log("\n", r); r.Violations > 0 || r.Uninformed > 0 {
-		s.t.Error("a promise was broken")
-	}
+	s.t.Log("\n", r)
+	wantNoViolations(s.t, r)
+	wantAllInformed(s.t, r)
 	if all := s.load.Rounds * s.load.Clients; r.Committed != s.load.Rounds || r.RepliesChecked != all {
 		s.t.Errorf("%d of %d rounds committed, and clients had %d of %d replies", r.Committed, s.load.Rounds, r.RepliesChecked, all)
 	}

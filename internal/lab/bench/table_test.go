@@ -28,9 +28,9 @@ func TestAFloodOfReadsCostsNoRoundAndNoHonestRead(t *testing.T) {
 	}
 
 	t.Log("\n", r)
-	if r.Violations > 0 || r.Committed != w.Rounds || r.Uninformed > 0 {
-		t.Error("a round was lost, or a promise broken")
-	}
+	wantNoViolations(t, r)
+	wantAllInformed(t, r)
+	wantAllCommitted(t, r)
 	if reads := r.TableReads; reads.Flood == 0 || reads.Steady.Checked != reads.Steady.Reads || reads.ReadBytes < 3*8192 || r.TableCPU == 0 {
 		t.Errorf("the reads are %+v", reads)
 	}

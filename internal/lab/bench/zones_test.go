@@ -12,8 +12,9 @@ func TestZonesFail(t *testing.T) {
 		if want := len(w.Schedule()); r.FaultsInjected != want {
 			t.Errorf("%d of %d faults were injected", r.FaultsInjected, want)
 		}
-		if r.Committed != w.Rounds || r.LatencyP999 > 15 {
-			t.Error("every round must commit, with 99.9% of its replies within 15 s")
+		wantAllCommitted(t, r)
+		if r.LatencyP999 > 15 {
+			t.Errorf("99.9%% of a round's replies took %.1f s, want at most 15", r.LatencyP999)
 		}
 	})
 }
