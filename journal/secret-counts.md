@@ -56,3 +56,19 @@ Timing is too noisy for a regression test. `TestNoSizeDependsOnWhoSharesAMailbox
 ## What it costs
 
 Three waits in place of one. Each stage waits for the slowest of its pieces, about 65 ms with 60 shards, so a round is about 130 ms longer.
+
+## The jitter against the noise
+
+*Later:* these figures were measured after the sort became a radix sort.
+
+`mix.TestLeakOfOnePair` times each step with and without one pair, from 128 to 262,144 mailboxes. The table gives the largest effect that it resolved, with its 95% interval.
+The last column compares five timings of that effect, through the jitter, with what the noise reveals in a round at positions 1 and 2: `5 × (effect × L / 80 ms)²`. At position 3 nothing else uses that allowance.
+
+| step | one pair | average over many pairs | jitter | share of a round's allowance |
+|---|---|---|---|---|
+| scatter | 220 ± 20 ns | at most 80 ± 45 ns | up to 80 ms | 80% |
+| match | 79 ± 25 ns | at most 179 ± 18 ns | up to 80 ms | 53%, divided by the number of buckets, since the adversary does not know which bucket to time |
+| replies | none resolved | at most 39 ± 4 ns | up to 80 ms | 2.5% |
+
+With five or more buckets the sum is under 93%. This is an estimate from one machine, and not a proof. Above about 4,000 mailboxes a single pair is resolved only to between 3 µs and 1.7 ms, and no effect recurred in three runs.
+For those sizes we rely on the average, and on `mix.TestNoSizeDependsOnWhoSharesAMailbox`.
