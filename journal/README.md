@@ -63,7 +63,7 @@ translates them.
 | [critical-path](critical-path.md) | A round follows the load on each machine's network, so more and smaller machines are faster. Six kinds of tuning gained nothing |
 | [tail-loss](tail-loss.md) | Bytes of padding after each piece let TCP find a loss at its end. A second connection and more frequent pings lost |
 | [after-the-deadline](after-the-deadline.md) | A profile of one machine's round. Cheaper lookups and a postponed collection save about 0.4 s after the commit |
-| [multiplexed-connections](multiplexed-connections.md) | Two HTTP/2 connections to each peer, opened at start-up. A cold start of 60 workers commits on four cores, and a steady round makes no handshake |
+| [multiplexed-connections](multiplexed-connections.md) | Two HTTP/2 connections to each peer, opened at start-up. A cold start of 60 workers commits on four cores, and a steady round makes no handshake. Frames of our own have since replaced HTTP/2 |
 | [framed-calls](framed-calls.md) | Six kinds of frame replace HTTP/2. A byte costs 1.4 ns in place of 2.6, and a short call half as much. Busy cores delay both alike |
 | [round-memory](round-memory.md) | Workers keep, reuse and erase their buffers, and leave intake logs on disk: a sixth less processor time and a third less memory. Fresh huge pages were the dearest of all |
 | [bytes-after-the-deadline](bytes-after-the-deadline.md) | On paper only: floors of 1.8 and 5.5 s at 1 Gbit/s, a design for scattering before the deadline, and 192,000 calls for 100 machines a position. Larger savings of bytes break privacy |
@@ -85,7 +85,7 @@ translates them.
 
 | | |
 |---|---|
-| [protocol-6](protocol-6.md) | The next client protocol, on paper: one request on a fixed timetable, a handshake by datagram, and 1,483 bytes a round |
+| [protocol-6](protocol-6.md) | Today's client protocol, as designed: one request on a fixed timetable, a handshake by datagram, and 1,483 bytes a round |
 | [timetable](timetable.md) | What a client sends when, in a model of a crowd. The moments on paper collapsed under congestion. Signed exclusions, and a run through Tor |
 | [silent-gateways](silent-gateways.md) | Why a silent zone's TLS clients were late on separate machines: their timeouts included S, and the load generators were short of cores |
 | [named-shards](named-shards.md) | Which shard a gateway has its clients name, also while others are down, and quotas that fit the logs. The design's quotas were too small |
@@ -97,7 +97,7 @@ translates them.
 | [quic](quic.md) | Rejected: 400 to 495 µs a round and 67 KB for each client |
 | [cheap-tls](cheap-tls.md) | One event loop below `crypto/tls`, which reads in batches: about 55 µs and 10 KB, where goroutines took 210 µs and 22 KB |
 | [tcp-port](tcp-port.md) | One goroutine reads all TLS connections, and boards become files on plain HTTP. A TLS client costs about 0.4 of its time and memory |
-| [admission](admission.md) | Each gateway admits a share of the capacity, and reserves places for clients that were already sending |
+| [admission](admission.md) | Each gateway admits a share of the capacity, and reserves places for clients that were already sending. [fair-draw](fair-draw.md) replaced those places |
 | [batched-gateway](batched-gateway.md) | Requests run to completion in batches, and first tickets come by datagram. The kernel's work on packets is what is left |
 | [overload-share](overload-share.md) | The replicas set one share of the clients, from probes of the gateways' cores and from late commits. No collapse, but the targets are missed. Starved gateways showed that clients dropped their own late replies |
 | [overload-lobby](overload-lobby.md) | Stale dials in the kernel's queue kept desks out for minutes. An overloaded gateway now accepts them all, and serves readers first |
@@ -247,7 +247,7 @@ Each has a page in [bugs/](bugs/README.md).
 
 ## Old names
 
-The pages above are kept as they were written. The [glossary](../docs/glossary.md) defines the current terms, and [docs/design.md](../docs/design.md#packages) lists the current packages.
+The pages above are kept as they were written. The [glossary](../docs/glossary.md) and [docs/design.md](../docs/design.md) have the current terms and packages.
 
 | older pages say | it is now called |
 |---|---|

@@ -1,5 +1,7 @@
 # Waiting answers, as users and operators meet them
 
+The code was added in a1f3b7f9 (the page), f9355841 (the commands) and b7fb6390 (listing).
+
 **The problem.** [Waiting answers](waiting-answers.md) add a second way for messages, a fourth kind of server, and a list of desks. A source should not have to understand any of that, yet a post spends its privacy budget, so it must never start unasked.
 Operators should list a desk with the commands that they know. Except where a number is given, these choices were made by reasoning, and only the chosen option was built.
 

@@ -1,5 +1,7 @@
 # Waiting answers in the messenger
 
+The code was added in e8d75175.
+
 ## The problem
 
 [The design](waiting-answers.md) hides reads and posts on the network. But a messenger's writes share a disk with its lines, whose uploads a gateway can time, so the writes must not show an answer or a post either.

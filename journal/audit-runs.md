@@ -264,7 +264,7 @@ All that is known of them is in the page of [bug 75](bugs/bug-75-revocation-conf
 | 22 | f33c5b4 | messenger | 9531 | 9 | | | **In 21 of 3,916 views, a right clock was called wrong,** all before the network's first round. All else held, and 20 of 20 plants were caught. |
 | 23 | 7560c6d | standard | 9522 | 9 | 471,508 | 29 of 29 | **Five periods after the overload, 66 lines were still *left out*,** as in run 17. **Also *untested*:** no outcome took over a period. |
 | 24 | 7560c6d | long | 9613 | 9 | | | **Void:** stopped as it started, because this commit lacks the second fix of bug 33. |
-| 25 | a6615a0 | long | 9613 | 9 | 69,141 | 9 of 9 | **Failed as *untested*:** no outcome took over a period. No other violation. |
+| 25 | a6615a0 | long | 9613 | 9 | 69,141 | 9 of 9 | **Failed as *untested*:** no outcome took over a period. No other violation. This commit is not in the repository's history. |
 | 26 | 6c1693a | messenger | 9531 | 6 | | | All held, and 20 of 20 plants were caught. The author of 90b551b made this run. |
 | 27 | 9f14a635 | long | 9613 | 9 | 77,081 | 9 of 9 | No violation. In the overload, 1,965 accepted onions had their outcome over a period late. |
 | 28 | 9f14a635 | messenger | 9523 | 9 | | | All held, and 20 of 20 plants were caught. |

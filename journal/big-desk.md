@@ -1,5 +1,7 @@
 # A desk with 5,000 conversations
 
+The code was added in ead21b5e.
+
 Nobody had timed a desk at its limit. `BenchmarkBigDesk` makes one: conversation n has 4 + 10,000/n messages, 108,000 in all, with three unread in each. Each mirror has 128 MiB.
 
 These are whole commands, without a running chat, on four cores of a busy machine. The two versions ran alternately, three times each, on fresh copies of one store.

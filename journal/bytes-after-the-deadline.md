@@ -1,5 +1,7 @@
 # Bytes after the deadline, calls and memory: what to build next
 
+The code was added in f45abdbc (the early scatter) and 1c106124 (shorter cells).
+
 **Nothing on this page has been built or run. Every figure is calculated from the code,** unless it is called measured or assumed. A second reader has attacked these designs on paper, and [the findings](#what-a-second-attack-found) are worked in.
 
 *Later:* [early-scatter](early-scatter.md) and [between-the-transfers](between-the-transfers.md) say what was built of options 2, 3, 4 and 6.

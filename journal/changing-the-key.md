@@ -1,5 +1,7 @@
 # Changing the store's key, and holding the desk's port
 
+The code was added in f2d63358 (the key) and f600ef87 (the port).
+
 ## The key
 
 A change of passphrase only sealed the same master key again. So an old copy of the key file, with the old passphrase, opened every later copy of the store. The guide told the owner to back up, wipe and restore, which ends the journalists' access.

@@ -1,5 +1,7 @@
 # Format 3 of the network configuration
 
+The code was added in be062aa3.
+
 **The problem.** Zones and a retention had to go into the signed configuration. More is planned: a listener for boards on each gateway, table servers, a list of desks, and
 up to 330 machines in a position. The last change of format, from 1 to 2, made every network sign again. That cannot be repeated. Files of format 2 are in nodes' folders,
 operator folders and messengers' stores, they are valid for up to two years, and a file signs the digests of the editions before it. So the format had to change once, and leave every old digest as it is.

@@ -1,5 +1,7 @@
 # Enforcing every revocation
 
+The code was added in 6c9c1da3.
+
 **The problem.** A node kept the newest 256 revocations of each position, and dropped the rest in silence, while `revoke` reported success. The comment said that older certificates "have long expired", which is false when many are revoked together.
 One zone of a position of 330 machines has 222 nodes. In a test that revoked 1,024 keys, 768 still worked.
 

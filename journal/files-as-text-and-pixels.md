@@ -1,5 +1,7 @@
 # A file is sent as its text or its pixels
 
+The code was added in 70b836e0.
+
 ## The problem
 
 A line carries 71 bytes a round, or 8.5 KB an hour. A one-page DOCX of 8 KB holds 500 bytes of text, and the rest includes its author, its

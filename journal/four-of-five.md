@@ -1,5 +1,7 @@
 # A cold start with four replicas of five
 
+The code was added in fa7ff6dd.
+
 **The problem.** A cold start compared the logs of all the replicas, because any one disk may be old. With one machine of five dead, a power cut of 5 s therefore stalled the whole network until a person acted.
 At commit cadb7796, `workloads/cold-start-5.toml` aborted two rounds and stalled the next ten.
 

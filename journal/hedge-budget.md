@@ -1,5 +1,7 @@
 # A budget for hedging that counts peers
 
+The code was added in 0cfed778.
+
 **The problem** had two sides. In an overload every peer seems slow, and workers then made 46,362 calls for cells where 3,666 were needed. And when a zone really was lost, a request found its silent
 machines one after another, and kept at most four calls open to them. In the simulator, rounds took 11 to 18 s while 10 neighbours of 30 were down.
 

@@ -1,5 +1,7 @@
 # What a restored store sends, and what the messenger claims
 
+The code was added in b40effb1, 0194960e and f454861e.
+
 ## Queued messages are held
 
 After `send`, `backup`, `cancel` and `restore`, the partner received the cancelled text. A backup cannot know of a later cancellation, so the restored store must ask.

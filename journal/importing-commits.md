@@ -1,5 +1,7 @@
 # Importing a replaced ledger's commits
 
+The code was added in e955b24f, and the check of Raft's senders in ec4c341b.
+
 **The problem.** The fix for [bug 97](bugs/bug-97-replaced-ledger-loses-boards.md) kept a replaced ledger's commits in a file on each replica. Those files needed their own copying, checking, repair and quorum reads, in 961 lines beside Raft,
 and that code caused bugs 136, 139, 150, 153, 174, 176 and 186. A thief's forged commit also survived a replacement, unless the operator remembered to delete a folder.
 

@@ -1,5 +1,7 @@
 # Reserve logs came too late when the first upload did
 
+The code was added in 986e1121.
+
 **How it showed.** `sim.TestReserveLogsReplaceASilentZoneInTime` failed once in CI, with no log. On 3a81626d it failed in 6 of 35 runs, on a busy machine.
 
 **Cause.** It was not the machine's speed. The test's four clients choose their gateways at random. When all four began at a gateway of the silent zone, the first batch reached a live one 1.7 s before the deadline.

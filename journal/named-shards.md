@@ -1,5 +1,7 @@
 # Clients name their shards
 
+The code was added in 97be8692.
+
 [The design](protocol-6.md#two-changes-for-the-servers-sake) says why a client names its shard, and why replies have two tags. This page records what it left open.
 
 ## Which shard a gateway names

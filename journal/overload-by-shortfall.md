@@ -1,5 +1,7 @@
 # Shedding clients only after a shortfall
 
+The code was added in 10c84da7.
+
 This replaces the estimate of [the share](overload-share.md). The code is in `gateway/estimate.go` and `gateway/report.go`. **The goodput's targets are still missed.**
 
 ## The problem

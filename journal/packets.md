@@ -1,5 +1,7 @@
 # A client's five packets, and when they travel
 
+The code was added in df91943e and 7d50990b.
+
 ## The problem
 
 A datagram client exchanges five packets in a calm round: its upload, the Answer, a hedged claim, and two copies of the Outcome. A rented machine passes about 200,000 small packets a second, and is to serve 333,000 clients.

@@ -1,5 +1,7 @@
 # Placing copies and backup workers across zones
 
+The code was added in 72ebb237.
+
 ## The problem
 
 Piece *k* went to workers *k* and *k*+1, and so did both copies of every intake log, reply table and page of a board. Operators number machines rack by rack.

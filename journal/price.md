@@ -1,5 +1,7 @@
 # The price of a knock
 
+The code was added in 6014d4f2.
+
 **The problem.** A knock cost only a client's round. A desk dropped every request after 101,000, which is a twentieth of one full round, and their sources still saw *posted*.
 [limits.md](limits.md) said that no fix was possible, because a price would end anonymity. A review pointed out that a proof of work is an anonymous price.
 

@@ -1,5 +1,7 @@
 # Version 6 of the client protocol, on paper
 
+The code was added in 64f2e309 (the messages), 831b1e37 (the client) and 9a0a2134 (the gateway).
+
 This page was written before version 6 was built. [The last section](#what-changed-when-it-was-built) says what changed. It settles what version 6 must contain, so that the wire changes once. Every figure is calculated, unless it is called measured.
 The design below includes the corrections from [an independent review](#what-a-review-found).
 

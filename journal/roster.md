@@ -1,5 +1,7 @@
 # One logged list of working workers, and one monitor
 
+The code was added in 1c7afb45.
+
 ## The problem
 
 Every node found out for itself which workers were dead, again in every round, by pinging each that it waited for. Position 3's five workers for a piece were fixed by the edition, so five dead ones stopped the network.

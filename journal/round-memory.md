@@ -1,5 +1,7 @@
 # A round's memory is kept, reused and erased
 
+The code was added in 83aa14ce.
+
 ## The problem
 
 At 2,000,000 clients an onion held 2,300, 1,000 and 750 bytes at the three positions. Each round took its buffers fresh from Go's heap, which gave the pages back between rounds. In a profile of 300,000 clients,

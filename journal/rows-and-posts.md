@@ -1,5 +1,7 @@
 # Rows and posts in the conversation
 
+The code was added in a6eeac3a and fb995430.
+
 [waiting-answers](waiting-answers.md) is the design on paper, and [answers.md](../docs/answers.md) the result. This page says what changed while `convo` was built, and why. The changes have been tested, but not reviewed.
 
 ## What differs from the paper

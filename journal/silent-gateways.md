@@ -1,5 +1,7 @@
 # Leaving a full gateway that is silent
 
+The code was added in e1ba93b6 and 7889115b.
+
 ## The problem
 
 On six machines of four cores a position, with 18 gateways and 1,000,000 clients, a fifth of them on TLS, we paused one zone's gateways.

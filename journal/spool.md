@@ -1,5 +1,7 @@
 # A desk spools every board
 
+The code was added in 0a59810e and 6014d4f2.
+
 **The problem.** A desk lost tips in two ways while their sources saw *posted*. It marked boards as read that it had not searched for pieces ([bug 149](bugs/bug-149-boards-read-ahead-lose-pieces.md)), and it dropped every request after 101,000.
 Both had one cause. The reader may not wait for work that depends on secrets, since a gateway can time it, and between the two there was only memory. Four mechanisms had grown around that: a buffer that dropped boards, a throttle that guessed how long a search takes,
 boards that were held in memory, and a queue for reading them again. A fifth, a binary search, looked for the oldest board that a flood had not evicted. Servers no longer evict.

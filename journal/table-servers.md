@@ -1,5 +1,7 @@
 # Building the table of answers
 
+The code was added in 511966f2 and 41a660e9.
+
 [waiting-answers](waiting-answers.md) designed the table on paper. This page records what changed when its formats, servers and readers were built, and what they cost. [answers.md](../docs/answers.md) is the specification.
 Every figure is from two cores of a shared AMD EPYC (Zen 5, nominally 2.6 GHz), while other work ran on the rest of it.
 

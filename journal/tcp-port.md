@@ -1,5 +1,7 @@
 # A gateway's TCP port in version 6
 
+The code was added in c2c2391f.
+
 **The problem.** At cadb7796 a TLS client cost the gateways 160 µs a round and 27 KB, and the targets were 0.55 of that time and 10 KB. Each connection had a goroutine.
 An overloaded gateway could then run none of its own work, which took a turnstile and a paced poller to repair. Desks needed a handshake, so [a deep overload](bugs/bug-33-overload.md) kept their boards from them.
 

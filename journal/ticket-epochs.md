@@ -1,5 +1,7 @@
 # One logged ticket key for each epoch
 
+The code was added in 97be8692.
+
 ## The problem
 
 Any replica of position 1 could draw a ticket key, and the others copied it. Nothing ordered the keys but a *revocation level*, a number computed from the revocations in force.

@@ -1,5 +1,7 @@
 # The client's timetable
 
+The code was added in c289904b and f01d0a67.
+
 [Version 6](protocol-6.md) replaces polls, probes, the retry budget and the handover with fixed moments. This page says what a model did to the moments on paper.
 Unless it says otherwise, a figure comes from `go test -tags full -v ./internal/device/session/core`. That is a deterministic discrete-event model: real state machines and real sealing, with TCP and the gateways reduced to their packets.
 

@@ -1,5 +1,7 @@
 # Users' text: what is kept, removed and refused
 
+The code was added in a93c3972 and f2c81cb4.
+
 ## The problem
 
 One function, `convo.Clean`, dropped every control character and direction mark, at both ends, and told nobody. Scripts that used the first release as its users would showed five kinds of harm.

@@ -1,5 +1,7 @@
 # Answers that wait for their reader
 
+The code was added in 41a660e9 (the servers), a6eeac3a (the conversation) and e8d75175 (the messenger).
+
 This is the design as it stood on paper. It has since been built: [answers.md](../docs/answers.md) specifies what runs, and [rows-and-posts](rows-and-posts.md) says where the conversation differs from this page. Its author attacked the paper, and so did a second reader, whose [findings](#what-a-second-attack-found) are worked in. D, the ratchet, turns, records and tips are defined in [messenger.md](../docs/messenger.md). `seal` is ChaCha20-Poly1305, with a nonce of zeros unless one is given.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Zones in the tools, the quotas and the client
 
+The code was added in 3e47805e (the tools), 26fa4376 (the quotas) and e94d8f39 (the client).
+
 **The problem.** Each position must survive the loss of a whole zone. Placing copies by zone is not enough: three replicas of five in one rack, quotas that allow for one dead gateway, or a client that tries the
 dead zone twice each lose rounds too. Nothing told an operator any of this.
 
