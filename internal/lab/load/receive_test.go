@@ -7,9 +7,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -20,7 +20,7 @@ import (
 // The reply to an onion that did not open has no tag. If the nonces of two requests begin alike, nothing
 // says which of them it answers. The client must then ask again, and not end its wait behind the record's back.
 func TestAnUntaggedReplyIsRecordedAlthoughTwoNoncesBeginAlike(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const round = 1
 		n, _ := nt.Found()
 		spec := Spec{Workload: workload.Default(), Records: t.TempDir(), To: 1, First: round}
