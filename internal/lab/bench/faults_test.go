@@ -3,6 +3,7 @@
 package bench_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // A transport says how a workload's clients connect.
@@ -47,10 +49,10 @@ func loadWorkload(t *testing.T, path string, over transport) workload.Workload {
 	return w
 }
 
-// play runs a workload to its verdict.
+// play runs a workload to its verdict. With -artifacts, the record and the nodes' logs are kept.
 func play(t *testing.T, w workload.Workload) *bench.Result {
 	binary := testnet.Path(t, testnet.Lab)
-	b, err := bench.New(w, binary, t.TempDir())
+	b, err := bench.New(w, binary, nt.Must(os.MkdirTemp(t.ArtifactDir(), "run")))
 	if err != nil {
 		t.Fatal(err)
 	}
