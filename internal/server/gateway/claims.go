@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -212,8 +211,7 @@ func (in *inbox) sayPending(req *request) {
 // queueClaim answers a claim at once if its outcome is cached, and otherwise leaves it to a queue.
 func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
 	outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID)
-	unproved := outcome.Status == wire.NotIncluded && outcome.Proof == netconf.Signature{}
-	if ok && !(unproved && in.gateway.load.provesDenials()) { // see deliver
+	if ok && !(lacksProof(outcome.Status, outcome.Proof) && in.gateway.load.provesDenials()) { // see deliver
 		in.out.outcome(&req.requester, &outcome)
 		return false
 	}

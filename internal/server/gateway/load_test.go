@@ -241,6 +241,29 @@ func TestAnOverloadedGatewayProvesItsDenials(t *testing.T) {
 	})
 }
 
+// Such a gateway's call for the proof, when it learns of the abort, is apt to time out.
+func TestAnOverloadedGatewayProvesThatARoundAborted(t *testing.T) {
+	withMachine(t, func(s *server, m *machine) {
+		s.change(func() {
+			s.aborts = true
+			s.override = func(endpoint string, _ uint64) ([]byte, bool) { return nil, endpoint == "summary" }
+		})
+		s.sleepUntil(3, -period/2)
+		c, u := s.newClient(0), upload(3)
+		c.ask(s, u)
+		m.fallShort(s, 3, 5)
+		if got := c.receive(s); len(got) != 0 {
+			s.Errorf("while the replicas gave no proof, an upload got %v", got)
+		}
+
+		s.change(func() { s.override = nil })
+		time.Sleep(period / 4)
+		if got := c.ask(s, claimOf(u)); len(got) == 0 || got[0].Status != wire.Aborted || got[0].outcome.Proof == (netconf.Signature{}) {
+			s.Errorf("once they gave it, a claim got %v, without a proof", got)
+		}
+	})
+}
+
 func TestAStarvedGatewayKeepsItsQueueForClaims(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
 		s.sleepUntil(3, -period/2)

@@ -148,7 +148,17 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 
 // deliver fetches a parcel's outcomes, sends them, and reports whether it could. It calls
 // notIncluded, unless that is nil, for each row whose onion a committed round lacks.
+//
+// A denial without a proof makes its client ask a second gateway, which an overloaded position cannot afford.
+// A failed call for the proof may then show only this gateway's own delays, so the client is left to ask again.
 func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notIncluded func(*row)) bool {
+	if lacksProof(end.Status, end.Proof) && g.load.provesDenials() {
+		end = g.Relay.SlowDenial(ctx, end.Round, end.Status)
+		if lacksProof(end.Status, end.Proof) {
+			return false
+		}
+	}
+
 	answers, err := g.Relay.Lookup(ctx, end, p.shard, p.ids, p.early)
 	if err != nil {
 		return false
@@ -178,8 +188,6 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 		})
 	}
 
-	// A denial without a proof makes its client ask a second gateway, which an overloaded position cannot afford.
-	// The call's failure may then show only this gateway's own delays, so the client is left to ask again.
 	overloaded := g.load.provesDenials()
 	ready, unproved := p.divide(&answers, overloaded)
 	if p.urgency == background && g.load.surprised() {
@@ -207,6 +215,11 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 		send(chosen, proofs)
 	}
 	return true
+}
+
+// lacksProof is false for "expired", which cannot always be proved.
+func lacksProof(status wire.Status, proof netconf.Signature) bool {
+	return (status == wire.NotIncluded || status == wire.Aborted) && proof == netconf.Signature{}
 }
 
 // divide returns the indexes of the rows, and separately those whose "not included" should have a proof, grouped by ID. Those

@@ -41,12 +41,21 @@ type proofCache struct {
 // Denial returns the Ending of a round that is known to be Aborted or Expired, with a proof if one can be had.
 // It blocks for half a second at most, and not at all if the proof is cached or the limit on calls is reached.
 func (r *Relay) Denial(ctx context.Context, round uint64, status wire.Status) Ending {
+	return r.denial(ctx, round, status, proofTimeout)
+}
+
+// SlowDenial is Denial for a gateway that is short of processor time. It may block for several periods.
+func (r *Relay) SlowDenial(ctx context.Context, round uint64, status wire.Status) Ending {
+	return r.denial(ctx, round, status, proofTimeout+slowProofPeriods*r.net.Period)
+}
+
+func (r *Relay) denial(ctx context.Context, round uint64, status wire.Status, timeout time.Duration) Ending {
 	end := r.KnownDenial(round, status)
 	if end.Proof != (netconf.Signature{}) || !r.proofs.calls.Allow() {
 		return end
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if status == wire.Aborted {
 		r.fetchAbortProof(ctx, round)
@@ -80,8 +89,8 @@ func (r *Relay) KnownDenial(round uint64, status wire.Status) Ending {
 const (
 	// exclusionTimeout is longer than proofTimeout, because a handshake is the alternative.
 	exclusionTimeout = 2 * time.Second
-	// slowExclusionPeriods is added for a gateway that is short of processor time.
-	slowExclusionPeriods = 4
+	// slowProofPeriods is added to either for a gateway that is short of processor time.
+	slowProofPeriods = 4
 )
 
 // Exclusions returns position 1's signature of a wire.Exclusion for each of up to api.MaxExclusions IDs that a
@@ -89,7 +98,7 @@ const (
 func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []onion.ID, slow bool) []netconf.Signature {
 	timeout := exclusionTimeout
 	if slow {
-		timeout += slowExclusionPeriods * r.net.Period
+		timeout += slowProofPeriods * r.net.Period
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
