@@ -55,7 +55,8 @@ type overloadRound struct {
 	lost          int     // accepted onions that were told expired, or nothing
 	uninformed    int     // the same, for the other onions that were sent
 	boardWasFound bool
-	boardWasLate  bool // it was found over a period after the deadline
+	boardWasLate  bool          // it was found over a period after the deadline
+	boardTook     time.Duration // from the deadline
 
 	// These are of all onions that were sent, accepted or not.
 	expired int           // their senders were told so
@@ -209,8 +210,9 @@ esac
 	for k := range result {
 		r := &result[k]
 		r.count(t, record, first+uint64(k), last, c.Net, w.Clients)
-		t.Logf("round %2d: gateways used %.2f s of %.2f; %5d sent, %5d in, %5d accepted; slowest outcome %5.2f periods; no reply or expired: %d accepted, %d others; board read: %v",
-			k+1, r.cpu.Seconds(), r.granted.Seconds(), r.sent, r.in, r.accepted, r.slowest, r.lost, r.uninformed, r.boardWasFound)
+		t.Logf("round %2d: gateways used %.2f s of %.2f; %5d sent, %5d in, %5d accepted; slowest reply %5.2f periods, and outcome %5.2f; no reply or expired: %d accepted, %d others; board read: %v, after %.1f periods",
+			k+1, r.cpu.Seconds(), r.granted.Seconds(), r.sent, r.in, r.accepted, r.slowest, r.longest.Seconds()/w.Period.Seconds(),
+			r.lost, r.uninformed, r.boardWasFound, r.boardTook.Seconds()/w.Period.Seconds())
 	}
 
 	for kind, n := range summary.ByKind {
@@ -255,6 +257,7 @@ func (r *overloadRound) count(t testing.TB, record check.Record, round, last uin
 			f.status, f.at = e.Status, e.At
 		case check.BoardRead:
 			r.boardWasFound = true
+			r.boardTook = time.Unix(0, e.At).Sub(n.Deadline(round))
 			r.boardWasLate = time.Unix(0, e.At).After(n.Deadline(round + 1))
 		}
 		if e.Status == wire.Expired {
