@@ -164,6 +164,9 @@ func TestPlantedViolations(t *testing.T) {
 		{"no stall", func(r record) { r["half"].Who = "worker0.p2" }},
 		{"no stall", func(r record) { r["outcome carol"].Status, r["outcome dan"].Status = replied, replied }},
 		{"left out", func(r record) { delete(r, "accepted bob"); without(r["outcome bob"], notIncluded) }},
+		{"left out", func(r record) { r["upload tardy"].Time, r["upload tardy"].Written = 2700, 2890 }},
+		{"", func(r record) { r["upload tardy"].Time, r["upload tardy"].Written = 2700, 3020 }}, // the client was held up
+		{"", func(r record) { r["accepted bob"].Time = r["upload bob"].Time }},                  // and is first in the record
 		{"round lost", func(r record) { maps.DeleteFunc(r, func(_ string, e *Event) bool { return e.Round == 3 }) }},
 		{"misbehaved", func(r record) { r["outcome dan"].Hash = "not zeros" }},
 		{"misbehaved", func(r record) { again(r, "fault").Kind = "wrong" }},

@@ -81,8 +81,12 @@ func (e *endpoint) later(periods float64, f func()) {
 	time.AfterFunc(time.Duration(periods*float64(e.Period)), f)
 }
 
-// recordRequest is called just before a write. conn is 0 for a datagram.
-func (e *endpoint) recordRequest(r *request, conn int) {
+// recordRequest calls write, and records the times between which the request left. conn is 0 for a datagram.
+func (e *endpoint) recordRequest(r *request, conn int, write func()) {
+	before := time.Now().UnixMilli()
+	write()
+	after := time.Now().UnixMilli()
+
 	if r.onion == nil {
 		return
 	}
@@ -90,7 +94,7 @@ func (e *endpoint) recordRequest(r *request, conn int) {
 	if r.kind == upload {
 		kind = "upload"
 	}
-	e.rec.add(Event{Kind: kind, Round: r.round, Conn: conn, Gateway: r.gateway, Onion: r.onion.name, Chain: r.ticket.chain()})
+	e.rec.add(Event{Time: before, Written: after, Kind: kind, Round: r.round, Conn: conn, Gateway: r.gateway, Onion: r.onion.name, Chain: r.ticket.chain()})
 }
 
 // seal returns a request's bytes. Its nonce begins with its round's low byte, unlike a real client's.
@@ -354,8 +358,9 @@ func (e *endpoint) write(s *socket, r *request, datagram []byte) {
 	s.sent[r.gateway] += len(datagram) + headerSize
 	s.mu.Unlock()
 
-	e.recordRequest(r, 0)
-	_, _ = s.WriteToUDP(datagram, e.addresses[r.gateway]) // a failure is one more lost datagram
+	e.recordRequest(r, 0, func() {
+		_, _ = s.WriteToUDP(datagram, e.addresses[r.gateway]) // a failure is one more lost datagram
+	})
 }
 
 func (e *endpoint) receiveDatagram(s *socket, from *net.UDPAddr, datagram []byte) {
@@ -448,9 +453,8 @@ func (e *endpoint) writeStream(s *stream, gateway int) {
 		}
 		r.ticket = cmp.Or(r.ticket, welcomed)
 		b := e.seal(r)
-		e.recordRequest(r, cn.id)
 		_ = cn.SetWriteDeadline(time.Now().Add(e.Period))
-		_, _ = cn.Write(framed(b))
+		e.recordRequest(r, cn.id, func() { _, _ = cn.Write(framed(b)) })
 	}
 }
 
