@@ -77,25 +77,42 @@ func bindToAddress(dir, address string) error {
 // A peerTransport sends each of etcd's requests to the replica that its placeholder address names.
 type peerTransport struct {
 	ledger *Ledger
-	pools  []*http.Transport
+	pools  []peerPools
+}
+
+// peerPools holds the connections to one replica.
+type peerPools struct {
+	raft *http.Transport
+	// Every 4 s etcd probes a peer twice, and a leader also asks for its version. These polls take turns on one
+	// connection. Otherwise each new way in which they happened to overlap would cost a handshake, at any time.
+	polls *http.Transport
+}
+
+func (p peerPools) forPath(path string) *http.Transport {
+	if path == rafthttp.ProbingPrefix || path == "/version" {
+		return p.polls
+	}
+	return p.raft
 }
 
 func (l *Ledger) dialPeers() *peerTransport {
-	c := &peerTransport{ledger: l, pools: make([]*http.Transport, l.cfg.replicas())}
+	c := &peerTransport{ledger: l, pools: make([]peerPools, l.cfg.replicas())}
 	for i := range c.pools {
-		c.pools[i] = &http.Transport{
-			MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute, DisableCompression: true,
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return rpc.Dial(ctx, l.cfg.Node, l.cfg.id(i), address)
-			},
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+			return rpc.Dial(ctx, l.cfg.Node, l.cfg.id(i), address)
+		}
+		c.pools[i] = peerPools{
+			raft:  &http.Transport{DialContext: dial, IdleConnTimeout: time.Minute, DisableCompression: true, MaxIdleConnsPerHost: 16},
+			polls: &http.Transport{DialContext: dial, IdleConnTimeout: time.Minute, DisableCompression: true, MaxConnsPerHost: 1, ResponseHeaderTimeout: streamTimeout},
 		}
 	}
 	return c
 }
 
 func (c *peerTransport) CloseIdleConnections() {
-	for _, pool := range c.pools {
-		pool.CloseIdleConnections()
+	for _, p := range c.pools {
+		p.raft.CloseIdleConnections()
+		p.polls.CloseIdleConnections()
 	}
 }
 
@@ -117,7 +134,7 @@ func (c *peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		r.URL.Host = address
 		r.Header.Set(addressHeader, c.ledger.address)
-		resp, err := c.pools[i].RoundTrip(r)
+		resp, err := c.pools[i].forPath(r.URL.Path).RoundTrip(r)
 		if err == nil {
 			resp.Body = responseBody{resp.Body, func() bool { return cfg.peers()[i] == address }}
 		}
