@@ -10,6 +10,8 @@ before:
     - mkdir -p bin/notices
     - sh -c 'deploy/notices deaddrop >bin/notices/deaddrop'
     - sh -c 'deploy/notices deaddrop-server >bin/notices/deaddrop-server'
+    - rm -rf bin/manual
+    - deploy/manual bin/manual {{ .FullCommit }}
 
 builds:
   - &program
@@ -36,13 +38,13 @@ archives:
     format_overrides: [{goos: windows, formats: [zip]}]
     builds_info: {owner: root, group: root, mode: 0755, mtime: "{{ .CommitDate }}"}
     files:
-      - &licence {src: LICENSE, info: &archived {owner: root, group: root, mode: 0644, mtime: "{{ .CommitDate }}"}}
+      - &manual {src: bin/manual, dst: ., info: &archived {owner: root, group: root, mode: 0644, mtime: "{{ .CommitDate }}"}}
       - {src: bin/notices/deaddrop, dst: NOTICES.txt, info: *archived}
   - <<: *archive
     id: deaddrop-server
     ids: [deaddrop-server]
     files:
-      - *licence
+      - *manual
       - {src: bin/notices/deaddrop-server, dst: NOTICES.txt, info: *archived}
 
 # The packages have no maintainer scripts. Nodes must be restarted one at a time, and a desk's restart is
@@ -66,6 +68,7 @@ nfpms:
     contents:
       - {src: LICENSE, dst: /usr/share/doc/deaddrop/copyright, file_info: &text {mode: 0644, mtime: "{{ .CommitDate }}"}}
       - {src: bin/notices/deaddrop, dst: /usr/share/doc/deaddrop/NOTICES.txt, file_info: *text}
+      - {src: bin/manual/, dst: /usr/share/doc/deaddrop, file_info: *text}
       - {src: deploy/systemd/deaddrop-desk.socket, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-desk.service, dst: /usr/lib/systemd/system/, file_info: *text}
   - <<: *package
@@ -78,6 +81,7 @@ nfpms:
     contents:
       - {src: LICENSE, dst: /usr/share/doc/deaddrop-server/copyright, file_info: *text}
       - {src: bin/notices/deaddrop-server, dst: /usr/share/doc/deaddrop-server/NOTICES.txt, file_info: *text}
+      - {src: bin/manual/, dst: /usr/share/doc/deaddrop-server, file_info: *text}
       - {src: deploy/systemd/deaddrop@.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.timer, dst: /usr/lib/systemd/system/, file_info: *text}

@@ -36,14 +36,14 @@ var (
 	fileAndName = regexp.MustCompile("`([\\w/]+\\.go)`: `(\\w+)`")
 )
 
-// filesNamed lists the repository's files whose names end with suffix.
-func filesNamed(t *testing.T, suffix string) []string {
+// filesNamed lists the files whose names end with suffix, except those that a release writes.
+func filesNamed(t *testing.T, tree fs.FS, suffix string) []string {
 	var names []string
-	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
-		if entry.IsDir() && name == ".git" {
+		if entry.IsDir() && slices.Contains([]string{".git", "bin", "dist"}, name) {
 			return fs.SkipDir
 		}
 		if !entry.IsDir() && strings.HasSuffix(name, suffix) {
@@ -60,8 +60,8 @@ func filesNamed(t *testing.T, suffix string) []string {
 	return names
 }
 
-func readFile(t *testing.T, name string) string {
-	text, err := fs.ReadFile(repository, name)
+func readFile(t *testing.T, tree fs.FS, name string) string {
+	text, err := fs.ReadFile(tree, name)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,23 +69,25 @@ func readFile(t *testing.T, name string) string {
 }
 
 // prose returns a Markdown file without its fenced code blocks.
-func prose(t *testing.T, page string) string {
-	return codeBlock.ReplaceAllString(readFile(t, page), "")
+func prose(t *testing.T, tree fs.FS, page string) string {
+	return codeBlock.ReplaceAllString(readFile(t, tree, page), "")
 }
 
 // anchors returns the link fragments that GitHub makes from a page's headings.
-func anchors(t *testing.T, page string) []string {
+func anchors(t *testing.T, tree fs.FS, page string) []string {
 	var slugs []string
-	for _, match := range heading.FindAllStringSubmatch(prose(t, page), -1) {
+	for _, match := range heading.FindAllStringSubmatch(prose(t, tree, page), -1) {
 		slug := notInSlugs.ReplaceAllString(strings.ToLower(match[1]), "")
 		slugs = append(slugs, strings.ReplaceAll(slug, " ", "-"))
 	}
 	return slugs
 }
 
-func TestLinksResolve(t *testing.T) {
-	for _, page := range filesNamed(t, ".md") {
-		text := codeSpan.ReplaceAllString(prose(t, page), "")
+func TestLinksResolve(t *testing.T) { wantLinksToResolve(t, repository) }
+
+func wantLinksToResolve(t *testing.T, tree fs.FS) {
+	for _, page := range filesNamed(t, tree, ".md") {
+		text := codeSpan.ReplaceAllString(prose(t, tree, page), "")
 		for _, match := range link.FindAllStringSubmatch(text, -1) {
 			if strings.Contains(match[1], "://") {
 				continue
@@ -97,12 +99,17 @@ func TestLinksResolve(t *testing.T) {
 				target = path.Join(path.Dir(page), file)
 			}
 
-			if _, err := fs.Stat(repository, target); err != nil {
-				t.Errorf("%s links to %s, which does not exist", page, match[1])
-			} else if fragment != "" && !slices.Contains(anchors(t, target), fragment) {
-				t.Errorf("%s links to %s, but that page has no such heading", page, match[1])
-			}
+			wantTarget(t, tree, page, target, fragment)
 		}
+	}
+}
+
+// wantTarget checks that a file exists, and has the heading if one is given.
+func wantTarget(t *testing.T, tree fs.FS, from, target, fragment string) {
+	if _, err := fs.Stat(tree, target); err != nil {
+		t.Errorf("%s refers to %s, which does not exist", from, target)
+	} else if fragment != "" && !slices.Contains(anchors(t, tree, target), fragment) {
+		t.Errorf("%s refers to %s#%s, but that page has no such heading", from, target, fragment)
 	}
 }
 
@@ -111,8 +118,8 @@ type declarations map[string][]string
 
 func parseDeclarations(t *testing.T) declarations {
 	all := declarations{}
-	for _, name := range filesNamed(t, ".go") {
-		file, err := parser.ParseFile(token.NewFileSet(), name, readFile(t, name), parser.SkipObjectResolution)
+	for _, name := range filesNamed(t, repository, ".go") {
+		file, err := parser.ParseFile(token.NewFileSet(), name, readFile(t, repository, name), parser.SkipObjectResolution)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -179,12 +186,12 @@ func (d declarations) exists(span string) bool {
 // The journal is exempt, because each of its pages describes the code as it was then.
 func TestDocumentsNameOnlyCodeThatExists(t *testing.T) {
 	code := parseDeclarations(t)
-	for _, page := range filesNamed(t, ".md") {
+	for _, page := range filesNamed(t, repository, ".md") {
 		if strings.HasPrefix(page, "journal/") {
 			continue
 		}
 
-		text := prose(t, page)
+		text := prose(t, repository, page)
 		for _, match := range codeSpan.FindAllStringSubmatch(text, -1) {
 			if !code.exists(match[1]) {
 				t.Errorf("%s names %s, which does not exist", page, match[1])

@@ -53,5 +53,5 @@ type commands struct {
 
 // Main runs the command that the process's arguments name.
 func Main() {
-	cli.Run("deaddrop", "A messenger in which nobody learns who talks to whom.", new(commands))
+	cli.Run("deaddrop", "A messenger in which nobody learns who talks to whom."+cli.WhereTheManualIs("deaddrop"), new(commands))
 }

@@ -50,6 +50,11 @@ func Run(program, description string, commands any) {
 	}
 }
 
+// WhereTheManualIs returns a paragraph that ends a released program's description.
+func WhereTheManualIs(program string) string {
+	return "\n\nThe folders docs and deploy, which its messages refer to, are in the program's archive, or in /usr/share/doc/" + program + "."
+}
+
 // checkEncoding refuses an argument that is not UTF-8, in which the parser silently replaces bytes.
 func checkEncoding(args []string) error {
 	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {

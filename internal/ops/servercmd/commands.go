@@ -16,5 +16,5 @@ type commands struct {
 
 // Main runs the command that the process's arguments name.
 func Main() {
-	cli.Run("deaddrop-server", "The servers of a deaddrop network, and their operators' tools.", new(commands))
+	cli.Run("deaddrop-server", "The servers of a deaddrop network, and their operators' tools."+cli.WhereTheManualIs("deaddrop-server"), new(commands))
 }
