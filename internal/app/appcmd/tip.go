@@ -45,8 +45,12 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 }
 
 func describeCost(what string, cost messenger.TipCost) string {
-	text := fmt.Sprintf("The %s takes %d knocks and about %v online, or up to %d knocks if rounds fail.",
-		what, cost.Knocks, cost.Time.Round(time.Second), cost.MostKnocks)
+	knocks := "knocks"
+	if cost.Knocks == 1 {
+		knocks = "knock"
+	}
+	text := fmt.Sprintf("The %s takes %d %s and about %v online, or up to %d knocks if rounds fail.",
+		what, cost.Knocks, knocks, cost.Time.Round(time.Second), cost.MostKnocks)
 	if !cost.Hidden {
 		return text + " This network has too little cover traffic to hide that you sent it."
 	}
