@@ -1,18 +1,16 @@
 package messenger
 
 import (
-	"errors"
 	"math"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
-// Like a lost tip, a lost addition can be posted only under renewed keys. But nothing tells its source so.
-func TestBugASourceIsToldHowToPostALostAddition(t *testing.T) {
+// Like a lost tip, a lost addition can be posted only under renewed keys. Its source must be told so.
+func TestASourceIsToldHowToPostALostAddition(t *testing.T) {
 	withEmptyTable(t, func(f fixture) {
 		var firstWithheld, endWithheld atomic.Uint64
 		f.ScriptBoards = func(d *gw.Download) bool {
@@ -39,14 +37,16 @@ func TestBugASourceIsToldHowToPostALostAddition(t *testing.T) {
 		b.wantTexts(b.desk, b.toSource)
 		b.wantStates(b.source, b.toDesk, Queued)
 
-		var failure error
-		if !b.source.Messages(b.toDesk)[0].CanPost && b.source.sees(b.toDesk).Problem == "" {
-			failure = errors.New("the addition cannot be posted, and the source is told nothing")
+		b.want(errorOf(b.source.PostCost(b.toDesk, number)), ErrRenewFirst)
+		if !b.source.told(b.toDesk, "Post any other message") {
+			b.Errorf("the addition cannot be posted, and the source is told %q", b.source.sees(b.toDesk).Problem)
 		}
-		knownbug.FailsWith(b.T, failure)
 
 		b.post("did you get it?")
 		b.comeBack()
+		if problem := b.source.sees(b.toDesk).Problem; problem != "" || !b.source.Messages(b.toDesk)[0].CanPost {
+			b.Errorf("after the renewal the addition is not offered, or the source is still told %q", problem)
+		}
 		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
 		b.until("the post ends", func() bool { return b.source.sees(b.toDesk).Offline.Posting == nil })
 		b.comeBack()

@@ -88,6 +88,23 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 	return p, err
 }
 
+// explainLostAddition says what to do about an addition to a tip that cannot be posted again until the keys are renewed.
+func (c *Contact) explainLostAddition(s *Snapshot) string {
+	if s.Fingerprint == "" || s.State() != Active {
+		return ""
+	}
+	for _, p := range s.Talk.Pending() {
+		if p.Post != convo.PostLost {
+			continue
+		}
+		if _, _, err := s.Talk.PostCost(convo.Post{Item: p.Number}, c.env.Clock.Round()); errors.Is(err, convo.ErrRenewFirst) {
+			return "The desk has answered without confirming something that you added to your tip, so it may lack it. Post any other message, which renews your keys. " +
+				"If the addition is still queued after the desk's next answer or receipt, post it too."
+		}
+	}
+	return ""
+}
+
 // StartPost carries out a plan that was made from the same snapshot. Call it within Update.
 func (c *Contact) StartPost(s *Snapshot, p PostPlan) error {
 	if p.Addition {

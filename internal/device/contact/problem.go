@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -31,7 +32,8 @@ var errNoticeChanged = errors.New("the notice has changed; read it again")
 
 // Problem is what the user should know or fix about one of the contact's snapshots, in sentences.
 func (c *Contact) Problem(s *Snapshot) string {
-	return strings.Join(strings.Fields(c.problem(s)+" "+s.explainTip()+" "+s.explain()), " ")
+	tip := cmp.Or(s.explainTip(), c.explainLostAddition(s)) // if both are lost, the advice is the same
+	return strings.Join(strings.Fields(c.problem(s)+" "+tip+" "+s.explain()), " ")
 }
 
 // Dismissible reports whether some of the Problem is about the past.
