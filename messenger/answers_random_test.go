@@ -59,7 +59,8 @@ func (b *tableFixture) postWhatIsOffered() {
 
 func TestRandomUseWithoutALineLosesAndDoublesNothing(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	for seed := range uint64(2) {
+	for i := range 2 {
+		seed := uint64(*firstHistory + i)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withTable(t, []string{"a tip", ""}[seed%2], func(b *tableFixture) { b.useAtRandom(rand.New(rand.NewPCG(seed, 1))) })
 		})

@@ -400,7 +400,8 @@ func TestAQueuedTextIsWrittenOnce(t *testing.T) {
 // kinds, a file arrives whole and at most once. It is called delivered only if the partner has had it, and one
 // that the partner lacks in the end is marked.
 func TestEveryFileArrivesWholeAndOnceOrItsSenderIsTold(t *testing.T) {
-	for seed := range uint64(*fileHistories) {
+	for i := range *fileHistories {
+		seed := uint64(*firstHistory + i)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) { playFiles(t, seed) })

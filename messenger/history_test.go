@@ -28,7 +28,7 @@ import (
 
 var (
 	quickHistories = flag.Int("quick-histories", effort.Pick(8, 100), "random histories in TestEveryMessageArrivesOrItsSenderIsTold")
-	firstHistory   = flag.Int("first-history", 0, "the seed of the first of those")
+	firstHistory   = flag.Int("first-history", 0, "the first seed of those, and of the histories with files and with a table")
 )
 
 const day = 24 * time.Hour

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/lab/property"
 )
 
 // A oneRegion is a System that notes how much it has been given back.
@@ -26,7 +28,7 @@ func (s *oneRegion) Discard(b []byte) {
 func isAll(b []byte, value byte) bool { return bytes.Count(b, []byte{value}) == len(b) }
 
 func TestBuffersBeginAsZerosNeverOverlapAndEndErased(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		system := &oneRegion{memory: make([]byte, 64<<10)}
 		pool := &Pool{System: system}
 		a := pool.NewArena()

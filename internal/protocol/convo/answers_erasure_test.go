@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/lab/property"
 )
 
 // bytesIn returns every string of bytes in a stored state.
@@ -105,7 +107,7 @@ func TestALadderAgreesAndForgets(t *testing.T) {
 	}
 
 	gap := rapid.Uint64Range(0, 1<<(depth-4))
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		l := newLadder(root)
 		for range 8 {
 			l.erase(l.From + gap.Draw(t, "gap"))

@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -270,7 +271,7 @@ func (s *story) checkNothingLost() {
 // Whatever fails, and however the two ways are mixed, each way alone then delivers every text once. Nobody is
 // told of a restore, and the source sends only the boxes that its user has agreed to, and counts them all.
 func TestRowsPostsAndALineDeliverExactlyOnce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		s := newStory(t, false)
 		s.tell()
 		if row := s.source.c.Row(); row.Unopened > 0 || row.Advice == AdviseReconnect {
@@ -298,7 +299,7 @@ func TestRowsPostsAndALineDeliverExactlyOnce(t *testing.T) {
 // of keys, and the source is advised to reconnect. If it goes on, each of the last 16 delivered texts that the partner
 // lacks is marked.
 func TestRowsAndPostsSurviveRestores(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		s := newStory(t, true)
 		s.tell()
 		if !s.settle() {

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -71,7 +72,7 @@ func TestCancellingTooLate(t *testing.T) {
 // crash. Each ends either delivered or withdrawn, and the partner has exactly the delivered ones.
 // No cancelling passes for a restore.
 func TestCancellingIsExact(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := newForkedWorld(t)
 		chance := sampler(t)
 		trouble := rapid.SampledFrom([]int{0, 10, 40}).Draw(t, "percent")

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -21,7 +22,7 @@ func (w *forkedWorld) restore(side int, backup *machine) *machine {
 // A backup is made with messages on their way, and the original goes on for a while. After the restore the user
 // releases, cancels or ignores each, at any moment, and writes more. The world checks that none is shown twice.
 func TestARestoredStateSendsOnlyWhatIsReleased(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := newForkedWorld(t)
 		side := rapid.IntRange(0, 1).Draw(t, "side")
 		partner := w.machines[1-side][0]

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -16,7 +17,7 @@ import (
 // thief of the note is never believed. Then fault-free rounds deliver the rest.
 func TestExactlyOnceInOrder(t *testing.T) {
 	for name, meet := range waysToMeet {
-		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
+		play := func(t *rapid.T) {
 			w := meet(t)
 			w.thief = rapid.Bool().Draw(t, "thief")
 			trouble := rapid.SampledFrom([]int{3, 10, 30, 60}).Draw(t, "percent")
@@ -55,7 +56,8 @@ func TestExactlyOnceInOrder(t *testing.T) {
 			if a, b := host.saved.C.SafetyNumber(), w.sides[1].saved.C.SafetyNumber(); a != b || len(a) != 29 {
 				t.Fatalf("safety numbers %q and %q", a, b)
 			}
-		}))
+		}
+		t.Run(name, func(t *testing.T) { property.Check(t, play) })
 	}
 }
 
@@ -126,7 +128,7 @@ func disturb(t *rapid.T, w *world, s *side, chance func(int) bool, trouble int) 
 }
 
 func TestRatchetAgreesAndForgets(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		root := [32]byte{1}
 		r := newRatchet(root)
 		for range 8 {

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -199,7 +200,7 @@ func (w *forkedWorld) drained() bool {
 // unless the machine that acknowledged it has it. Once each side is down to one machine,
 // all that is queued arrives, and if their histories differ both have been told.
 func TestRollbacksAndForks(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := newForkedWorld(t)
 		chance := sampler(t)
 		trouble := rapid.SampledFrom([]int{0, 3, 10, 40}).Draw(t, "percent")

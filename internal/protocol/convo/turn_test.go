@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -288,7 +289,7 @@ func TestAnUnfinishedTurnDoesNotSlowAMessage(t *testing.T) {
 // Turns go on while stores are forked and rolled back, and messages are cancelled. Some copies
 // are then left behind, but none is shown a wrong message, or told of a false delivery.
 func TestForksDuringTurns(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := newForkedWorldAt(t, 0)
 		chance := sampler(t)
 		backups := [2][]*machine{{w.machines[0][0].backup()}, {w.machines[1][0].backup()}}

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/lab/property"
 )
 
 func TestADigesterNamesItsInputWhateverItSawBefore(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var d Digester
 		inputs := rapid.SliceOfN(rapid.ByteRange(0, 1), 0, 4) // so that many are prefixes of each other
 		for range 10 {

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -40,7 +41,7 @@ func scatterInParts(r *Round, inputs [][]byte, early Manifest) (peeled []*Peeled
 
 // The inputs have pairs, copies, onions that do not open, and different onions with one result.
 func TestTheCutChangesNoOutputAndNoReply(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		c := newChain([3]int{rapid.IntRange(1, 3).Draw(t, "shards"), rapid.IntRange(1, 3).Draw(t, "buckets"), 1})
 		r := c.rounds[0]
 		r.Memory = new(arena.Pool).NewArena()

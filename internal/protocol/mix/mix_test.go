@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -112,7 +113,7 @@ func core(mailbox, body int) (c onion.Core) {
 // Promise: exactly two distinct bodies swap, every other mailbox gets empty
 // replies, and every copy of an onion in its own shard gets the reply. One in another shard changes nothing.
 func TestMailboxRule(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var shards [onion.Positions]int
 		for i := range shards {
 			shards[i] = rapid.IntRange(1, 4).Draw(t, "shards")
@@ -165,7 +166,7 @@ func TestMailboxRule(t *testing.T) {
 
 // With position 2 corrupt, copies of one core reach the match in many shards.
 func TestMatchDeduplicatesAcrossShards(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		c := newChain([3]int{1, 1, 3})
 		var upstream mixtest.Upstream
 		var onions [][]byte

@@ -9,13 +9,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
 	"pgregory.net/rapid"
 )
 
 // Real tags seldom agree in 32 bits without being equal, so these are made to.
 func TestSortByTagOrdersWholeTags(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		few := rapid.Uint64Range(0, 3)
 		var entries []entry
 		for k := range rapid.IntRange(0, 200).Draw(t, "entries") {

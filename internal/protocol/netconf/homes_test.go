@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -63,7 +64,7 @@ func TestAGatewayNamesOnlyTheShardOnItsMachine(t *testing.T) {
 
 // Promise: in any layout the shards are even, and the calls do not grow as the square of the machines.
 func TestShardsAreEvenInAnyLayoutWhicheverGatewaysAreAbsent(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		some := rapid.SliceOfNDistinct(rapid.IntRange(0, 20), 2, 12, rapid.ID)
 		gateways := some.Draw(t, "gateways")
 		e := layout(gateways, some.Draw(t, "workers"), rapid.IntRange(1, 25).Draw(t, "shards"))
@@ -117,7 +118,7 @@ func TestTheRingOfGatewaysIsMadeOnceForEachEdition(t *testing.T) {
 // have room for the capacity, with half as much again for chance, whichever shards their new clients name.
 func TestShardQuotasFitTwoLogsAndCarryHalfTheGatewaysClients(t *testing.T) {
 	const from = 20
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		capacity := rapid.SampledFrom([]int{48, 5000, 10_000_000}).Draw(t, "capacity")
 		gateways := rapid.IntRange(1, 40).Draw(t, "gateways")
 		n, founders := nt.Found(func(d *netconf.Configuration) {

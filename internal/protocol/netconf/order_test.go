@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -21,7 +22,7 @@ func outside(e *netconf.Edition, ids []netconf.ID, zone string) []netconf.ID {
 
 // Whoever controls the links chooses the list, and a corrupt position can invent its own.
 func TestOrdersAreSoundForAnyZonesAndAnyList(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		e := nt.Zoned(rapid.StringMatching("[abcd.]{2,16}").Draw(t, "zones"), rapid.IntRange(1, 40).Draw(t, "shards"))
 		serving := e.Serving(3, netconf.Worker)
 		var list, working []netconf.ID

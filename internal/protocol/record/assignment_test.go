@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -53,7 +54,7 @@ func TestAShardsLogsShareAsFewWorkersAsPossible(t *testing.T) {
 
 // Promise: accepted means synced in two zones, and a shard still accepts uploads after any zone is lost.
 func TestLogsAreInTwoZonesAndOneOutlastsAnyZone(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		e := nt.Zoned(rapid.StringMatching("[abcd.]{2,16}").Draw(t, "zones"), rapid.IntRange(1, 40).Draw(t, "shards"))
 		var live []record.IntakeReplica
 		zones := map[string]bool{}

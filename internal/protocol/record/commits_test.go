@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/harborline/deaddrop/internal/lab/property"
 )
 
 // A follower's list calls a round aborted exactly if the round was closed without a commit, and the
 // ledger has not forgotten it. The follower asks at random times, and some answers are from the past.
 func TestAFollowersListOfCommits(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		first := rapid.Uint64Range(0, 5).Draw(t, "first") // above 0 in a replaced ledger
 		states := []Commits{{From: first, Below: first}}
 		committed := map[uint64]bool{}

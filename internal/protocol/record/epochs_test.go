@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -14,7 +15,7 @@ import (
 // A ticket has only its epoch's low byte. And a burst of revocations must not push out the epoch that most tickets have.
 func TestListedEpochsHaveDifferentLowBytesAndRisingNumbers(t *testing.T) {
 	n, _ := nt.Found()
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var epochs record.Epochs
 		open := uint64(1)
 		for _, gap := range rapid.SliceOfN(rapid.SampledFrom([]uint64{0, 0, 0, 1, 255, 256}), 1, 60).Draw(t, "gaps") {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -58,7 +59,7 @@ func (l *Log) first(n int) []byte {
 // holds every batch that was confirmed, before or after the choice.
 func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 	ctx, root := t.Context(), t
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		folders := [2]durable.Dir{durable.Dir(root.TempDir()), durable.Dir(root.TempDir())}
 		logs := [2]*Log{Create(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
 		logs[0].Expect(4, new(arena.Pool))
