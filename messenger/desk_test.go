@@ -8,22 +8,45 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/crypto/curve25519"
+
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/price"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// knock puts valid knocks into the open round.
-func (b fixture) knock(desk *user, notes ...convo.Note) {
+// knock puts valid knocks into the open round. None of them has paid.
+func (b fixture) knock(desk *user, notes ...convo.Note) { b.knockWith(desk, tryNotToPay, notes) }
+
+// knockAndPay is like knock, and pays for each note.
+func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
+	b.knockWith(desk, (*price.Bill).Try, notes)
+}
+
+// tryNotToPay is the opposite of Bill.Try. On the tests' network, one random key in 8,000 pays by chance.
+func tryNotToPay(bill *price.Bill, to [32]byte) (ephemeral [32]byte, found bool) {
+	rand.Read(ephemeral[:])
+	shared := must(curve25519.X25519(ephemeral[:], to[:]))
+	return ephemeral, !bill.PaidBy((*[32]byte)(shared))
+}
+
+// knockWith seals each note with the first key that try finds.
+func (b fixture) knockWith(desk *user, try func(*price.Bill, [32]byte) ([32]byte, bool), notes []convo.Note) {
 	round := desk.round()
 	route := must(b.Net.Route(b.Announce(round)))
 	private, _ := desk.desk.Keys().Key(round)
 	to := (*onion.PrivateKey)(&private).Public()
 	for _, note := range notes {
-		core := must(route.SealKnock(to, &note, []byte(rand.Text() + rand.Text())[:32]))
+		bill := price.Bill{Price: price.Price(desk.net.KnockPrice(round)), Round: round, Note: note}
+		key, found := try(&bill, to)
+		for !found {
+			key, found = try(&bill, to)
+		}
+		core := must(route.SealKnock(to, &note, key[:]))
 		o, _, err := route.Wrap(&core, 0, rand.Reader)
 		check(err)
 		b.Take(wire.Request{Round: round, Onion: &o})

@@ -2,7 +2,6 @@ package messenger
 
 import (
 	"bytes"
-	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,10 +12,6 @@ import (
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/protocol/convo"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/price"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 const (
@@ -25,25 +20,6 @@ const (
 	dropped  = "were dropped"
 	gone     = "boards were gone"
 )
-
-// knockAndPay is like knock, and pays for each note.
-func (b fixture) knockAndPay(desk *user, notes ...convo.Note) {
-	round := desk.round()
-	route := must(b.Net.Route(b.Announce(round)))
-	private, _ := desk.desk.Keys().Key(round)
-	to := (*onion.PrivateKey)(&private).Public()
-	for _, note := range notes {
-		bill := price.Bill{Price: price.Price(desk.net.KnockPrice(round)), Round: round, Note: note}
-		key, found := bill.Try(to)
-		for !found {
-			key, found = bill.Try(to)
-		}
-		core := must(route.SealKnock(to, &note, key[:]))
-		o, _, err := route.Wrap(&core, 0, rand.Reader)
-		check(err)
-		b.Take(wire.Request{Round: round, Onion: &o})
-	}
-}
 
 // withRoom lowers the number of sources that a desk's log takes.
 func (u *user) withRoom(unpaid, paid int) *user {
