@@ -51,11 +51,10 @@ func TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText(t *testing.T) {
 		b := newTab(t, chromium, tunnel.URL+page.Path)
 		b.press("Maya")
 		b.sees("#name", "Maya")
-		time.Sleep(time.Second) // a draft that was loaded is priced first
-		b.eval(`window.setTimeout = () => {}; ""`)
+		b.stopTimers()
 		b.fill("#composer textarea", "first")
 		await("first")
-		b.fill("#composer textarea", text)
+		b.fillAndSeal(text)
 		must(t, chromedp.Cancel(b.ctx))
 
 		await(text)
@@ -83,4 +82,26 @@ func TestAClosingTabsRequestsMayComeInAnyOrder(t *testing.T) {
 			t.Errorf("after %s, the draft is %q", order, got)
 		}
 	}
+}
+
+// stopTimers lets the page make one more ordinary save, and never end the pause after it.
+func (b tab) stopTimers() {
+	b.t.Helper()
+	b.await(`import("./model.js").then(({ model }) => (window.pageModel = model, ""))`)
+	b.until("pageModel.costs.size === pageModel.drafts.size") // pricing a draft that was loaded counts as a save
+	b.eval(`window.setTimeout = () => {}; ""`)
+}
+
+// fillAndSeal types a draft, and waits until the browser has encrypted it. That is done on another thread,
+// which a test on a busy machine could overtake.
+func (b tab) fillAndSeal(text string) {
+	b.t.Helper()
+	b.eval(`{
+		const { subtle } = crypto, { importKey, encrypt } = subtle, keys = new Set();
+		window.sealing = 0;
+		subtle.importKey = (...args) => (sealing++, importKey.apply(subtle, args).then(key => (keys.add(key), key)));
+		subtle.encrypt = (...args) => encrypt.apply(subtle, args).finally(() => keys.has(args[1]) && sealing--);
+	} ""`)
+	b.fill("#composer textarea", text)
+	b.until("sealing === 0")
 }

@@ -47,10 +47,11 @@ func TestLockingKeepsADraftsLastKeystrokes(t *testing.T) {
 // The page's timers are stopped, so that the reload falls within the pause between two saves on any machine.
 func TestReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
 	b, _ := withMaya(t)
-	b.eval(`window.setTimeout = () => {}; window.beforeReload = true; ""`)
+	b.stopTimers()
+	b.eval(`window.beforeReload = true; ""`)
 	b.fill("#composer textarea", "first")
 	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('first'))")
-	b.fill("#composer textarea", "first and last")
+	b.fillAndSeal("first and last")
 	b.do(chromedp.Reload())
 	b.until(`!window.beforeReload && document.querySelector("#composer textarea").value.startsWith("first")`)
 
