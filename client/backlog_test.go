@@ -8,11 +8,13 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // However long Report is stuck, a line that took a message hands it over. Its traffic is that of an
 // idle line with a prompt Report, also while a gateway withholds outcomes.
 func TestAStuckReportLosesNoMessage(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const last = 2*Backlog + 10
 	for name, delay := range map[string]uint64{"prompt outcomes": 0, "late outcomes": maxOvertaken - 2} {
 		t.Run(name, func(t *testing.T) {

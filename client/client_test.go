@@ -14,6 +14,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -265,6 +266,7 @@ func TestEveryOutcome(t *testing.T) {
 // Promise: what a line puts on the wire, and when, does not depend on talking,
 // on replies, or on the application's speed.
 func TestTheWireIsTheSameWhateverTheApplicationDoes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	onBothTransports(t, testTheWireIsTheSame)
 }
 

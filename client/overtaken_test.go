@@ -25,6 +25,7 @@ func withhold(w *gw.World, until uint64) {
 // The workers that store round 2's replies are down for longer than a backlog lasts. Both partners must get
 // every message that the other sent, once and in order, and their traffic must be that of an idle line.
 func TestALineWaitsForAReplyWhileItsWorkersAreDown(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	onBothTransports(t, func(t *testing.T, datagrams bool) {
 		const back = Backlog + 20
 		for name, stops := range map[string][]uint64{"running": {back + 4}, "restarted": {40, back + 4}} {

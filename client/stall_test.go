@@ -7,6 +7,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -23,7 +24,10 @@ func stall(w *gw.World) {
 }
 
 // Promise: a line does not call a round expired because a stall is long.
-func TestALineWaitsOutAStall(t *testing.T) { onBothTransports(t, testALineWaitsOutAStall) }
+func TestALineWaitsOutAStall(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	onBothTransports(t, testALineWaitsOutAStall)
+}
 
 func testALineWaitsOutAStall(t *testing.T, datagrams bool) {
 	for name, restarts := range map[string][]uint64{"running": nil, "restarted": {2, 10, 60}} {

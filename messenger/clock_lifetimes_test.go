@@ -91,6 +91,7 @@ func TestAClockAheadOfTheCertificatesErasesNoMessageEarly(t *testing.T) {
 // Bob's clock is right. His messenger reads one old announcement, as after a sleep or from a
 // corrupt gateway, and then loses the network.
 func TestAMessageIsErasedOnTimeWhileTheClockIsInDoubt(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, true, func(b fixture) {
 		var stale atomic.Bool
 		b.Announced = func(round uint64) bool { return round == 1 || !stale.Load() }

@@ -176,6 +176,7 @@ func knownDisappearing(b fixture, lifetime time.Duration) (alice *user, toBob ID
 // The same promise, against a gateway that answers every request with a round's keys from long ago.
 // The messenger runs throughout, so its monotonic clock shows that the lifetime is over.
 func TestAGatewayThatAnswersNoRoundCannotKeepAMessageInTheStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		var lying atomic.Bool
 		b.Script = func(c *gw.Conn) bool {

@@ -346,6 +346,7 @@ func (sameTiming) Read(b []byte) (int, error) {
 // Every write and every sync is compared, with its time, from before the meeting until a queue of files in each
 // direction has been delivered.
 func TestATransferWritesExactlyWhatAnIdleLineDoes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		alice, bob, idle := b.create(Options{}), b.create(Options{}), b.create(Options{})
 		for _, u := range []*user{idle, alice, bob} {
@@ -400,6 +401,7 @@ func TestAQueuedTextIsWrittenOnce(t *testing.T) {
 // kinds, a file arrives whole and at most once. It is called delivered only if the partner has had it, and one
 // that the partner lacks in the end is marked.
 func TestEveryFileArrivesWholeAndOnceOrItsSenderIsTold(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for i := range *fileHistories {
 		seed := uint64(*firstHistory + i)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

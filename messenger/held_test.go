@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // Promise P62: a cancelled message does not arrive, even from a backup that still had it queued.
@@ -41,6 +42,7 @@ func TestARestoredStoreHoldsItsQueuedMessages(t *testing.T) {
 }
 
 func TestARestoredStorePostsNoTipUntilItIsConfirmed(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		b.compress = true
 		desk := b.create(Options{Desk: "Desk"}).start()

@@ -37,6 +37,7 @@ const day = 24 * time.Hour
 // files, every message arrives or its sender is told why not. Every message that was read is gone
 // from both ends after its lifetime, and none goes before that.
 func TestEveryMessageArrivesOrItsSenderIsTold(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for i := range *quickHistories {
 		seed := uint64(*firstHistory + i)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

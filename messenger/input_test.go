@@ -29,6 +29,7 @@ import (
 func errorOf[T any](_ T, err error) error { return err }
 
 func TestWrongPassphraseAndSecondOpening(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		dir, o := b.TempDir(), Options{Network: must(b.Net.Newest().Configuration.Marshal())}
 		check(Create(dir, passphrase, o))

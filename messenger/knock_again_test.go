@@ -7,12 +7,14 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/price"
 )
 
 // A tip is declined by mistake, twice, and the second time under a clock that is ahead.
 func TestAKnockAfterADeclineIsShown(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)
@@ -88,6 +90,7 @@ func TestAPostedTipIsPaidForAndSaysUntilWhenItIsKept(t *testing.T) {
 // Promise P48. On the fake clock, paying takes as long as the full price does on a real one. Meanwhile the
 // line must send an onion in every round, and no knock, and no step of the work may overlap any traffic.
 func TestPayingShowsInNoTiming(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		card := must(b.create(Options{Desk: "Desk"}).Card())
 		source := b.create(Options{})

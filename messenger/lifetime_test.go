@@ -9,6 +9,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // The desk restores a backup from before the source turned disappearing messages on.
@@ -38,6 +39,7 @@ func TestLifetimeTravelsWithTheMessage(t *testing.T) {
 
 // Either side chooses Never, and then either side restores a backup from before that.
 func TestARestoreBringsNoOldLifetimeBack(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for chooser := range 2 {
 		withFixture(t, func(b fixture) {
 			source, desk, toDesk, toSource := b.pair()
@@ -162,6 +164,7 @@ func TestAJumpOfTheClockErasesNothingAtOnce(t *testing.T) {
 }
 
 func TestAContactResumedWithTheClockAheadIsHeardOnceItIsSet(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, ahead := range []int{30, 90} {
 		m := &timeMachine{t: t}
 		m.run(func(b fixture, _, bob *user) {

@@ -92,6 +92,7 @@ func TestAllLinesAlwaysSendAndOnlyTheUserMovesThem(t *testing.T) {
 
 // A contact that changes lines in the middle of a round must not visit twice.
 func TestMovingAContactMakesNoThirdVisitor(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, _, toBob, _ := b.pair()
 		check(alice.SetLines(2))
@@ -225,6 +226,7 @@ func TestALineThatCannotSaveSendsNothingAndComesBack(t *testing.T) {
 }
 
 func TestDisappearedAndRemovedMessagesLeaveTheStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		must(alice.Send(toBob, "for ever"))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -88,6 +89,7 @@ func TestMessagesWaitWhileTheConfigurationIsExpired(t *testing.T) {
 
 // The expiry outlasts the time for which the desk waits for the rest of a tip.
 func TestATipThatTheExpiryCutsShortIsNotShownAsPosted(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		expireIn := func(d time.Duration) {
 			b.Publish(b.Net.RoundAt(time.Now())+netconf.Notice, func(c *netconf.Configuration) { c.Expires = time.Now().Add(d) })

@@ -28,6 +28,7 @@ type side struct {
 // Promise: under aborts, absences and crashes on both sides, every message is shown
 // exactly once and in order; and none is called delivered unless the partner has it.
 func TestEveryMessageIsShownOnceAndInOrder(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -149,6 +149,7 @@ func TestARestoreMarksTheMessagesThatItLost(t *testing.T) {
 // One of the two files is old, as after an interrupted restore. Since then a message has
 // disappeared, and another has taken its pages.
 func TestStoreFilesOfDifferentAgesLoseNothing(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, file := range []string{"pages.1", "pages.2"} {
 		withFixture(t, func(b fixture) {
 			alice, bob, toBob, toAlice := b.pair()
@@ -283,6 +284,7 @@ func TestABackupFromBeforeARenewalEndsTheConversation(t *testing.T) {
 
 // The backoff that breaks up a crowd must not show on the wire.
 func TestTwoRunningCopiesAreToldAndSendAsBefore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.settledPair()
 		twin := b.open(b.copyStore(alice.dir)).start()

@@ -191,6 +191,7 @@ func TestADeskWithoutRoomStopsAndDropsNothing(t *testing.T) {
 
 // A folder has the name of the first file, so that cannot be written.
 func TestABoardThatCannotBeSpooledIsNotRead(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		obstacle := filepath.Join(desk.dir, "spool.0.1.true")
@@ -308,6 +309,7 @@ func TestADeskSaysWhichTimeItMissed(t *testing.T) {
 
 // A desk comes back after two hours with its clock 23 hours ahead, so it skips boards. It reads them once the clock is set.
 func TestAClockThatWasAheadMakesADeskReportNoLoss(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, restart := range []bool{false, true} {
 		withFixtureOver(t, false, func(b fixture) {
 			desk := b.create(Options{Desk: "Desk"})

@@ -6,10 +6,12 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 func TestWhatIdentifiesASourceIsRemovedOrRefused(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		const passphrase = "camión verde montaña lejana"
 		dir := t.TempDir()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/contact"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -21,6 +22,7 @@ import (
 // together with the previous board. If the lines then stored their onions, those would queue at
 // the disk and leave as it finished, and saving a knock would be one more write in the queue.
 func TestAKnockDoesNotMoveUploads(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	without := lastUploadAfterLateKeys(t, false)
 	with := lastUploadAfterLateKeys(t, true)
 	if without != with {

@@ -107,6 +107,7 @@ func TestATipNeedsNobodyAtTheDesk(t *testing.T) {
 
 // The journalist also accepts before the tip is whole.
 func TestATipResumesAfterRestartsAndAborts(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round%7 == 0 }
 		desk := b.create(Options{Desk: "Desk"}).start()
@@ -132,6 +133,7 @@ func TestATipResumesAfterRestartsAndAborts(t *testing.T) {
 }
 
 func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		b.ScriptBoards = func(d *gw.Download) bool { // three boards are withheld
 			if d.Round < 10 || d.Round > 12 {
@@ -166,6 +168,7 @@ func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
 }
 
 func TestADamagedTipIsReportedAndSentAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source := b.create(Options{})
@@ -187,6 +190,7 @@ func TestADamagedTipIsReportedAndSentAgain(t *testing.T) {
 }
 
 func TestATipThatCannotBePostedIsReportedAndSentLater(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
 		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !fixed.Load() }
@@ -206,6 +210,7 @@ func TestATipThatCannotBePostedIsReportedAndSentLater(t *testing.T) {
 
 // The board with the knock comes after those with the pieces.
 func TestATipOutlastsALateBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
 		b.ScriptBoards = func(d *gw.Download) bool {
@@ -233,6 +238,7 @@ func TestATipOutlastsALateBoard(t *testing.T) {
 
 // The source hears a hello from before the tip was whole, and so sends the text again.
 func TestATipThatArrivesBothWaysIsShownOnce(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
 		b.ScriptBoards = func(d *gw.Download) bool {
@@ -261,6 +267,7 @@ func TestATipThatArrivesBothWaysIsShownOnce(t *testing.T) {
 
 // Promise: a desk's writes do not show that a tip is arriving, or has become whole.
 func TestATipCausesNoWriteOfItsOwn(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		other := b.create(Options{Desk: "Other"}).start()
@@ -281,6 +288,7 @@ func TestATipCausesNoWriteOfItsOwn(t *testing.T) {
 }
 
 func TestAFinishedTipLeavesTheDesksLog(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).start()
 		for range 3 {
@@ -309,6 +317,7 @@ func TestAFinishedTipLeavesTheDesksLog(t *testing.T) {
 }
 
 func TestATipIsOfferedOnlyWhereTheNoiseCoversIt(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		u := b.create(Options{})
 		card := must(b.create(Options{Desk: "Desk"}).Card())
@@ -413,6 +422,7 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 // A corrupt position can make any tip fail. If the text were then sent under the meeting's keys,
 // X25519 alone would protect it.
 func TestATipIsSentAgainOnlyUnderHybridKeys(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		var fixed atomic.Bool
 		b.Takes = func(round uint64) (time.Duration, bool) { return gw.Latency, round > 5 && !fixed.Load() }

@@ -141,6 +141,7 @@ func (h *story) checkBothTold() {
 // no message that was shown is called certainly cancelled, and both users are told of a loss. The
 // last is not asked if both folders were copied back by hand; see TestBugTwoFoldersThatGoBackTogetherAreNoticed.
 func TestRestoresOnBothSidesHideNoLoss(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for seed := range uint64(*twoRestores) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

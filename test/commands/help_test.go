@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // help returns the output of a command with --help, and the subcommands that it lists.
@@ -35,6 +37,7 @@ func help(t *testing.T, command string) (text string, subcommands []string) {
 }
 
 func TestEachProgramHasItsCommandsAndEachCommandAnExample(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	var checkExamples func(command string)
 	checkExamples = func(command string) {
 		text, subcommands := help(t, command)

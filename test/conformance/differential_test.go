@@ -16,6 +16,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -114,6 +115,7 @@ func FuzzParsersAgree(f *testing.F) {
 // A byte fuzzer spends most of its edits on base64. These edits are of whole lines and
 // tokens, and draw on the tokens of every vector, valid or not.
 func TestParsersAgreeOnEditedFiles(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	all, valid := vectorFiles()
 	token := regexp.MustCompile(`[0-9A-Za-z+/]{30,}=*|\d+|[A-Za-z_]+|(?s:.)`)
 	tokens := token.FindAllString(strings.Join(all, ""), -1)

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 )
 
 // Promise: nothing that journalists or a desk's owner do to the store shows on the desk's link.
 func TestJournalistsAndBackupsDoNotShow(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, byDatagram, func(b fixture) {
 		const start, last = 4, 12
 		original := t.TempDir()

@@ -45,7 +45,10 @@ func (w *diskWatch) look(at time.Duration) {
 
 // Promise: a line that sends a file, receives one or does both looks like an idle one, on the wire and in
 // the size and timing of its writes.
-func TestATransferLooksLikeAnIdleLine(t *testing.T) { onEveryPath(t, testATransferLooksIdle) }
+func TestATransferLooksLikeAnIdleLine(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	onEveryPath(t, testATransferLooksIdle)
+}
 
 func testATransferLooksIdle(t *testing.T, p path) {
 	withFixture(t, p, func(b fixture) {

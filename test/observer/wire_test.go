@@ -175,6 +175,7 @@ func testADeskLooksTheSame(t *testing.T, p path) {
 
 // Promise: a desk's link does not show that a tip arrives, becomes whole, or is answered.
 func TestADeskLooksTheSameWhetherATipIsForItOrNot(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	onEveryPath(t, func(t *testing.T, p path) {
 		withFixture(t, p, func(b fixture) {
 			addressed := b.create(t.TempDir(), messenger.Options{Desk: "A desk"}).run()
@@ -195,6 +196,7 @@ func TestADeskLooksTheSameWhetherATipIsForItOrNot(t *testing.T) {
 }
 
 func TestAShortMessageArrivesInFourRounds(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Run("over TLS", func(t *testing.T) { testShortMessage(t, overTLS) })
 	t.Run("by datagram", func(t *testing.T) { testShortMessage(t, byDatagram) })
 }

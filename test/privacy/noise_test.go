@@ -6,6 +6,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -129,6 +130,7 @@ func TestNoiseFollowsItsDistribution(t *testing.T) {
 // and it gives the same counts whoever sends, at any position and in any number of
 // shards. This test is deterministic.
 func TestNoiseIsFixedByTheSecretAlone(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		random := seeded(t.Name())
 		for round := range samples(5) {

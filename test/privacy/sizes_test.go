@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
@@ -54,6 +55,7 @@ func extremes(t *testing.T, distribution noise.Distribution) []*mix.Secret {
 // Promise: inside a position, every length follows from the lengths of the input
 // shards, whoever talks or knocks and however the noise is split.
 func TestPiecesHaveTheSameSizesWhoeverTalks(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	eachHonest(t, onion.Positions, func(t *testing.T, honest int) {
 		const shards, n = 4, 96
 		distribution, random := nt.Must(noise.ForMean(600)), seeded(t.Name())

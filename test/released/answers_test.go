@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/table"
@@ -26,6 +27,7 @@ func activeConversations(t *testing.T, backup []byte) map[convo.ID]*convo.Conver
 }
 
 func TestAReleasedConversationJoinsTheTable(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	f := unpack(t)
 	var source, desk *convo.Conversation
 	atDesk := activeConversations(t, f.bytes("desk.backup"))

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -94,6 +95,7 @@ func forEachStore(t *testing.T, test func(t *testing.T, f folder, name string)) 
 }
 
 func TestAReleasedStoreOpensWholeAndSurvivesANewKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	forEachStore(t, func(t *testing.T, f folder, name string) {
 		if _, err := messenger.Open(f.path(name), []byte(normalisedPassphrase)); !errors.Is(err, messenger.ErrPassphrase) {
 			t.Fatalf("other bytes than its passphrase's gave %v", err)
@@ -167,6 +169,7 @@ func TestAReleasedMessageStillDisappears(t *testing.T) {
 }
 
 func TestAReleasedCardAndInvitationWorkInANewStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	f := unpack(t)
 	f.after(t, time.Minute, func(t *testing.T) {
 		desk := decode[inbox](t, f.bytes("desk.json")).Status

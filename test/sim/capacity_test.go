@@ -26,7 +26,10 @@ const (
 // Promise: no round exceeds what the gateways may admit, and a flood from a few address prefixes
 // displaces no client elsewhere. These are the ordinary schedules, with a flood of twice the
 // capacity, which brings some gateways to a draw.
-func TestFloodSchedules(t *testing.T) { testSchedules(t, *schedules/3, withFlood(2)) }
+func TestFloodSchedules(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	testSchedules(t, *schedules/3, withFlood(2))
+}
 
 // With a flood of five times the capacity, every gateway holds a draw in every round.
 func TestLargeFloodSchedules(t *testing.T) {

@@ -16,7 +16,10 @@ import (
 	"github.com/harborline/deaddrop/internal/server/entry"
 )
 
-func TestDamagedDiskSchedules(t *testing.T) { testSchedules(t, *schedules/5, newDamagedDiskSchedule) }
+func TestDamagedDiskSchedules(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	testSchedules(t, *schedules/5, newDamagedDiskSchedule)
+}
 
 // newDamagedDiskSchedule is like newSchedule, but the disks that would come back old or empty come
 // back damaged. If it is tolerable, each of its faults is a power loss that does so.

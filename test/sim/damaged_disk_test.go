@@ -133,6 +133,7 @@ func TestOneDamagedReplyTableGivesNoWrongAnswer(t *testing.T) {
 // One bit changes in one gateway's copy of a board. The other gateways and both workers have it right.
 // No desk may get a wrong board.
 func TestOneDamagedGatewayGivesNoWrongBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
@@ -195,6 +196,7 @@ func TestADamagedPageIsRepairedBeforeTheOtherCopyIsLost(t *testing.T) {
 // Both workers of an intake log restart. One copy is good, and one bit has changed in the other.
 // The round must not commit without the accepted onion.
 func TestOneDamagedIntakeLogLosesNoAcceptedOnion(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for copy := range 2 {
 		serversCase(t, fmt.Sprint("copy ", copy), func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -217,6 +219,7 @@ func TestOneDamagedIntakeLogLosesNoAcceptedOnion(t *testing.T) {
 // All of position 1 loses power after an onion is accepted, and both workers that have it come back
 // with old disks. The round must not commit without the onion.
 func TestTwoOldDisksNeverCommitWithoutAnAcceptedOnion(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})

@@ -167,6 +167,7 @@ func TestGatewaysShareBoardsThatOutgrowOne(t *testing.T) {
 // Promise: a reader gets the board that was committed, even if a worker's disk has lost or changed a page.
 // The damage does not spread to a worker that is repairing its disk.
 func TestADamagedPageIsNotCopied(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -58,6 +58,7 @@ func TestARestartedIntakeReplicaCatchesUp(t *testing.T) {
 // Every replica's first attempt to log the round's input is lost, so the round commits
 // only if they try again.
 func TestALostLedgerWriteIsRepeated(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	mustCommitDespite(t, func(w *world) {
 		w.sleepUntil(period - time.Second)

@@ -178,6 +178,7 @@ func TestFullDisksRefuseUploadsUntilOldRoundsHaveLapsed(t *testing.T) {
 
 // One full disk must cost no client its round, and must not fill any further.
 func TestAWorkerWithAFullDiskIsLeftOut(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const clients = 20
 	bubble.Test(t, func(t *testing.T) {

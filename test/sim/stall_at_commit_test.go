@@ -135,6 +135,7 @@ func TestAReplyOutlastsTheLedgersMemoryOfEmptyRounds(t *testing.T) {
 // The gateways lose the workers just before a commit, but still hand out keys. A line goes on building
 // onions, and would give up on its reply unless it learned that those rounds did not include them.
 func TestAnEmptyRoundIsAnsweredWithoutTheWorkers(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -204,6 +204,7 @@ func TestWipeDestroysAnUnfinishedRestore(t *testing.T) {
 // Wipe must destroy the key although a process that it cannot reach holds the store: a desk that
 // started on a full disk and could not write its address, or a command that waits at a prompt.
 func TestWipeDestroysTheKeyOfAStoreInUse(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		holder := messengerMust(messenger.Open(flags.Store, []byte(messengerPassphrase)))
@@ -221,6 +222,7 @@ func TestWipeDestroysTheKeyOfAStoreInUse(t *testing.T) {
 
 // Neither lock nor wipe may say that all is well while another process has the store in memory.
 func TestLockAndWipeTellOfAProcessThatHoldsTheStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		flags := messengerNewStore(t, gw.New(t, 1), 1)
 		holder := messengerMust(messenger.Open(flags.Store, []byte(messengerPassphrase)))

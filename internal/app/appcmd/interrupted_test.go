@@ -86,6 +86,7 @@ func (c *securityChat) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // docs/scripts.md: a message "stays unread until --new has printed it".
 func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, first := range map[string]struct{ output, removed string }{
 		"the output's disk is full":            {output: "/dev/full"},
 		"another contact is removed meanwhile": {removed: "ben"},

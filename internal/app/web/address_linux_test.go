@@ -13,6 +13,7 @@ import (
 )
 
 func TestAChatStartsOnAFullDisk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, configuration := newNetwork(t, "")
 	dir := t.TempDir()
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
@@ -26,6 +27,7 @@ func TestAChatStartsOnAFullDisk(t *testing.T) {
 }
 
 func TestCommandsReachAChatOnceItsDiskHasRoomAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, configuration := newNetwork(t, "")
 	dir := t.TempDir()
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
@@ -45,6 +47,7 @@ func TestCommandsReachAChatOnceItsDiskHasRoomAgain(t *testing.T) {
 }
 
 func TestCommandsReachAChatWhileItsDiskIsFull(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, configuration := newNetwork(t, "")
 	dir := filepath.Join(t.TempDir(), "store")
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))

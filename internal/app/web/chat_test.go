@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -49,6 +50,7 @@ func serve(t *testing.T, cfg Config) *Server {
 }
 
 func TestAChatWaitsForAScriptsCommand(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, configuration := newNetwork(t, "")
 	dir := t.TempDir()
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: configuration}))
@@ -145,6 +147,7 @@ func TestPageKeepsToItself(t *testing.T) {
 }
 
 func TestStoreLife(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, network := newNetwork(t, "")
 	dir := t.TempDir()
 	s := serve(t, Config{Dir: dir, Network: network})

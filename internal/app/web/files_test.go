@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -32,6 +33,7 @@ func sharedDesk(t *testing.T) (server *Server, owner caller, id messenger.ID) {
 }
 
 func TestFilesAndRestrictionsAtADesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, owner, id := sharedDesk(t)
 	ana := owner.addJournalist("Ana")
 	ben := owner.addJournalist("Ben")

@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/messenger"
 )
 
 // A move to another disk deletes the files. A wipe of the copies cannot find the chat, so it must end by itself.
 func TestAChatEndsOnceItsFilesAreGone(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	_, network := newNetwork(t, "")
 	dir := filepath.Join(t.TempDir(), "store")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -56,6 +57,7 @@ func (c caller) addJournalist(name string) caller {
 }
 
 func TestTwoJournalistsShareADesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, network := newNetwork(t, "")
 	cfg := Config{Dir: t.TempDir(), Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 2}}
 	server := serve(t, cfg)
@@ -125,6 +127,7 @@ func TestTwoJournalistsShareADesk(t *testing.T) {
 
 // Whoever watches a journalist's tunnel must not learn when the desk's state changes.
 func TestAJournalistsUpdatesKeepTheirSizeAndTime(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		network, err := gatewaytest.New(t, 1).Net.Newest().Configuration.Marshal()
 		must(t, err)
@@ -190,6 +193,7 @@ func (c caller) hold(method, path string, in Request) func() int {
 
 // Someone who expects to lose access can keep requests open, and finish them afterwards.
 func TestAnUnfinishedRequestDoesNotOutliveAccess(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, network := newNetwork(t, "")
 	owner := caller{t, serve(t, Config{Network: network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 1}}).URL()}
 	ben := owner.addJournalist("Ben")
@@ -213,6 +217,7 @@ func TestAnUnfinishedRequestDoesNotOutliveAccess(t *testing.T) {
 
 // Anybody can fill the inbox with long tips, and the page asks for the list every few seconds.
 func TestTheListCarriesOnlyTheStartOfEachText(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, network := newNetwork(t, "")
 	owner := caller{t, serve(t, Config{Network: network, Passphrase: []byte(passphrase)}).URL()}
 	text := strings.Repeat("<", messenger.MaxTip)

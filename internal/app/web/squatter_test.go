@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/lockfile"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -94,6 +95,7 @@ func TestFreshOrigin(t *testing.T) {
 
 // A chat has crashed. One command has the store, and another is looking at the address.
 func TestStaleAddress(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	_, network := newNetwork(t, "")
 	dir := t.TempDir()
 	must(t, messenger.Create(dir, []byte(passphrase), messenger.Options{Network: network}))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/crypto/wycheprooftest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A slot is one lane of one path, in a full batch.
@@ -79,6 +80,7 @@ func TestWycheproofHMAC(t *testing.T) {
 
 // The onion's key schedule is HKDF made of calls to this package, as here.
 func TestWycheproofHKDF(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	vectors := wycheprooftest.Load(t, "hkdf_sha256")
 	used := 0
 	for _, v := range vectors {

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/crypto/wycheprooftest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // Each vector runs in each lane of each path, through the ladder and through the
 // table. The other lanes hold other values, so a mix-up between lanes shows.
 func TestWycheproof(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	vectors := wycheprooftest.Load(t, "x25519")
 	for name, via := range paths() {
 		t.Run(name, func(t *testing.T) {

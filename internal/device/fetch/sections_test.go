@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/fetch"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -66,6 +67,7 @@ func cutsAfter(size int) responder {
 // Promise: the sections are the board, however its pages are sized and wherever connections break.
 // A second reading gives the same sections.
 func TestTheSectionsOfABoardAreTheBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const s, l = smallSection, board.LeafBoxes
 	for _, sizes := range [][]int{
 		nil, {0, 0}, {s}, {s + 1}, {2 * s}, {2 * l}, {s, 0, 1}, {1, 2*s + 1, 0, 1}, {0, 2 * s, 2 * s, 0}, {600, 500, 24, 1, l},

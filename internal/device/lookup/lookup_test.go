@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/table"
@@ -243,6 +244,7 @@ func (w *wire) tap(dial quiet.DialFunc) quiet.DialFunc {
 }
 
 func TestTrafficDoesNotDependOnTheRow(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	attacks := map[string]func(*world) tamper{
 		"none": func(w *world) tamper { return adding(new(table.Row), new(table.Row)) },
 		"an error aimed at one row": func(w *world) tamper {

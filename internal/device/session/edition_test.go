@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -39,6 +40,7 @@ func everyRound(t *testing.T, n *netconf.Network, c *session.Session, from, to u
 }
 
 func TestClientsSpreadOverAnEditionsGateways(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Run("over TLS", func(t *testing.T) { testSpread(t, false) })
 	t.Run("by datagram", func(t *testing.T) { testSpread(t, true) })
 }

@@ -188,6 +188,7 @@ func TestAMirrorFromBeforeTheFirstAncestryIsNoFork(t *testing.T) {
 }
 
 func TestMerelyOpeningAStoreWritesNothing(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir := created(t)
 	path := filepath.Join(dir, mirrorFiles[0])
 	before, _ := os.ReadFile(path)
@@ -200,6 +201,7 @@ func TestMerelyOpeningAStoreWritesNothing(t *testing.T) {
 
 // One mirror is overwritten with an older copy of itself while the store is open.
 func TestASnapshotBelievesNoOldMirror(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, name := range mirrorNames {
 		dir := created(t)
 		v, _ := mustOpen(t, dir)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 var (
@@ -43,6 +44,7 @@ func wantOpenError(t *testing.T, dir string, passphrase Secret, want error) {
 }
 
 func TestWrongPassphraseIsToldFromDamage(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir := created(t)
 	key := filepath.Join(dir, keyFile)
 	wantOpenError(t, dir, Passphrase([]byte("wrong")), ErrPassphrase)
@@ -65,6 +67,7 @@ func TestWrongPassphraseIsToldFromDamage(t *testing.T) {
 }
 
 func TestEitherMirrorMayVanish(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir := created(t)
 	for _, name := range mirrorFiles {
 		os.Remove(filepath.Join(dir, name))
@@ -76,6 +79,7 @@ func TestEitherMirrorMayVanish(t *testing.T) {
 }
 
 func TestUnfinishedCreateIsNoStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir := created(t)
 	os.Rename(filepath.Join(dir, keyFile), filepath.Join(dir, newFile))
 	wantOpenError(t, dir, passphrase, ErrMissing)
@@ -87,6 +91,7 @@ func TestUnfinishedCreateIsNoStore(t *testing.T) {
 }
 
 func TestSecondProcessIsLockedOut(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const variable = "STORE_TEST_FOLDER"
 	if dir := os.Getenv(variable); dir != "" {
 		wantOpenError(t, dir, passphrase, ErrLocked)
@@ -106,6 +111,7 @@ func TestSecondProcessIsLockedOut(t *testing.T) {
 }
 
 func TestFolderShowsNothingOfItsRecords(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	look := func(dir string) (listing string) {
 		entries, _ := os.ReadDir(dir)
 		for _, e := range entries {
@@ -160,6 +166,7 @@ func TestWipeOverwritesTheKeyAndSparesOtherFiles(t *testing.T) {
 
 // The lock may be held, or impossible to make, as on a disk with no room for another file.
 func TestWipeDestroysTheKeyWithoutTheLock(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	held := created(t)
 	v, _ := mustOpen(t, held)
 	defer v.Close()

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A hookedFile calls a function before each sync.
@@ -21,6 +23,7 @@ func (f hookedFile) Sync() error {
 }
 
 func TestWritesFailOnceTheFilesAreGone(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	replace := func(dir string, mirror int) error {
 		path := filepath.Join(dir, mirrorFiles[mirror])
 		return errors.Join(os.Rename(path, path+"~"), os.WriteFile(path, nil, 0o600))

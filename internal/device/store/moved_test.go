@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A move of the files was interrupted, so the store does not count as moved.
 func TestAWipeDestroysAKeyThatWasMovedWithOneMirror(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir, other := created(t), t.TempDir()
 	v, _ := mustOpen(t, dir)
 	move := func(name string) error { return os.Rename(filepath.Join(dir, name), filepath.Join(other, name)) }

@@ -23,6 +23,7 @@ import (
 )
 
 func TestAFailedChangeOfSecretSaysThatEitherMayWork(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	v, _ := mustOpen(t, created(t))
 	defer v.Close()
 
@@ -195,6 +196,7 @@ const keyFileCalls = 4
 
 // The power is cut at each call, and again while the next opening finishes the change.
 func TestAChangeOfPassphraseSurvivesACrash(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	eachCallOfAChange(t, func(t *testing.T, call int) {
 		for outcome := range 3 {
 			rng := rand.New(rand.NewPCG(uint64(call), uint64(outcome)))
@@ -283,6 +285,7 @@ func TestTheKeyChangesWhileTheStoreIsInUse(t *testing.T) {
 }
 
 func TestANewPassphraseOpensHoweverItIsEncoded(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir := t.TempDir()
 	chosen := Passphrase([]byte("camión verde 1"))
 	typed := Passphrase([]byte("\ufeffcamio\u0301n \u00a0verde\u200b １ "))
@@ -295,6 +298,7 @@ func TestANewPassphraseOpensHoweverItIsEncoded(t *testing.T) {
 
 // The files are built as the first release built them.
 func TestAnOlderPassphraseOpensWithItsExactBytes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	exact := []byte("camio\u0301n  verde ")
 	file := func(magic string, plain, associated []byte) []byte {
 		salt := filled(7, saltSize)

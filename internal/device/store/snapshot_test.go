@@ -6,11 +6,14 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // Between the reads of any two records, a token moves to a new record. A snapshot that only
 // read the records in turn would lose the token.
 func TestASnapshotShowsOneMoment(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	v, _ := mustOpen(t, created(t))
 	defer v.Close()
 	large := filled(7, 3*pageSize)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // An addressedConn claims to come from another address.
@@ -163,6 +164,7 @@ func TestALongRequestMayArriveWhileItsHandshakeWaits(t *testing.T) {
 
 // The rankings must choose what a scan of every connection would, by the rules on Queue.
 func TestTheRankingsAgreeWithAScan(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	bubble.Test(t, func(t *testing.T) {
 		const slots = 40
 		random := rand.New(rand.NewPCG(1, 2))

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -25,6 +26,7 @@ func create(t *testing.T, cfg Config) *Cluster {
 }
 
 func TestLayout(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	addresses := map[string]bool{}
 	for _, cfg := range []Config{{Clients: 1}, {Clients: 100_000}, {Clients: 2_000_000, Machines: 7}} {
 		c := create(t, cfg)

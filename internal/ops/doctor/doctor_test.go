@@ -80,6 +80,7 @@ func TestWrongFiles(t *testing.T) {
 }
 
 func TestClock(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, tc := range []struct {
 		replicas []time.Duration // how far ahead those are that answer
 		level    Level
@@ -212,6 +213,7 @@ func TestConfigurationExpiry(t *testing.T) {
 }
 
 func TestAReplicaTriesTheOthersLedgers(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	c := testnet.Files(t, smallNetwork)
 	other := netconftest.Must(config.Load(c.Node(id("replica1.p1")).Config()))
 	listener := netconftest.Must(net.Listen("tcp", other.Listen))

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -26,6 +27,7 @@ import (
 
 // Promise: if revoke succeeds, the node is shut out, even if it was enrolled again after the folder's backup.
 func TestARestoredFolderRevokesANodesLaterKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, how := range []string{"renewed", "running", "running, after a new issuer", "hidden"} {
 		t.Run(how, func(t *testing.T) {
 			p := startPosition(t, 0)

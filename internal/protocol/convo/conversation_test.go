@@ -16,6 +16,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -446,6 +447,7 @@ func safe(it Item) bool {
 
 // An acknowledgement with the right count and another history confirms nothing.
 func TestFalseAcknowledgements(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for ahead := range uint64(256) {
 		c := met(t).sides[0].saved.C
 		lie := func() Events {

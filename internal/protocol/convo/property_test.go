@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
@@ -16,6 +17,7 @@ import (
 // delivered before the partner has stored it, no knock goes uncounted, and a
 // thief of the note is never believed. Then fault-free rounds deliver the rest.
 func TestExactlyOnceInOrder(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, meet := range waysToMeet {
 		play := func(t *rapid.T) {
 			w := meet(t)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -340,6 +341,7 @@ func TestADesksKEMKeyLastsAsLongAsItsTips(t *testing.T) {
 }
 
 func TestACancelledTipIsNeverWhole(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for rounds := range 30 {
 		l := newTipLine(tipText)
 		for range rounds {

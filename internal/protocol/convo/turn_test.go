@@ -289,6 +289,7 @@ func TestAnUnfinishedTurnDoesNotSlowAMessage(t *testing.T) {
 // Turns go on while stores are forked and rolled back, and messages are cancelled. Some copies
 // are then left behind, but none is shown a wrong message, or told of a false delivery.
 func TestForksDuringTurns(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	property.Check(t, func(t *rapid.T) {
 		w := newForkedWorldAt(t, 0)
 		chance := sampler(t)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -41,6 +42,7 @@ func scatterInParts(r *Round, inputs [][]byte, early Manifest) (peeled []*Peeled
 
 // The inputs have pairs, copies, onions that do not open, and different onions with one result.
 func TestTheCutChangesNoOutputAndNoReply(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	property.Check(t, func(t *rapid.T) {
 		c := newChain([3]int{rapid.IntRange(1, 3).Draw(t, "shards"), rapid.IntRange(1, 3).Draw(t, "buckets"), 1})
 		r := c.rounds[0]

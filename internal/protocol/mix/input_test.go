@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -20,6 +21,7 @@ func randomOnions(n, size int) (onions [][]byte) {
 }
 
 func TestOnlyAShardInUpstreamsOrderIsScattered(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const n = 10_000 // so that the shard is checked in several chunks
 	for position := 2; position <= onion.Positions; position++ {
 		r := newChain([3]int{2, 2, 2}).rounds[position-1]

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -65,6 +66,7 @@ func largest(node netconf.Node, rootNames int) netconf.Configuration {
 // Any gateway can send a client a configuration, and any position a replica. The costliest
 // get through the whole parser: anyone can sign a configuration of another network.
 func TestAHostileFileCostsLittleMemory(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	long := strings.Repeat("a", 100_000)
 	costlyRoot := largest(netconf.Node{}, 350_000)
 	costlyRoot.Earlier = nil
@@ -146,6 +148,7 @@ func TestAHugeFileIsNotRead(t *testing.T) {
 // Every node passes on the text that it writes itself, so the limit on encodings must
 // keep that text within the limit on files.
 func TestTheLargestConfigurationFitsItsFile(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	d := largest(netconf.Node{Address: "a:1", Drained: true}, 400)
 	n, err := netconf.Parse(nt.Must(d.Marshal()))
 	if err != nil {

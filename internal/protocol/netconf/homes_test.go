@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -117,6 +118,7 @@ func TestTheRingOfGatewaysIsMadeOnceForEachEdition(t *testing.T) {
 // Promises P37 and P38: no flood fills a shard's logs. And with half the gateways silent, the others
 // have room for the capacity, with half as much again for chance, whichever shards their new clients name.
 func TestShardQuotasFitTwoLogsAndCarryHalfTheGatewaysClients(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const from = 20
 	property.Check(t, func(t *rapid.T) {
 		capacity := rapid.SampledFrom([]int{48, 5000, 10_000_000}).Draw(t, "capacity")

@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/crypto/wycheprooftest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // The key schedule is our own HKDF, but its labels are fixed, so Wycheproof's HKDF
 // vectors cannot enter it; hmac16 runs those. Here each X25519 vector's shared secret
 // goes through it in each lane, and crypto/hpke must derive the same three values.
 func TestKeyScheduleOnWycheproofSecrets(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	info := []byte("info")
 	random := rand.NewChaCha8([32]byte{})
 	for _, v := range wycheprooftest.Load(t, "x25519") {

@@ -94,6 +94,7 @@ func independent(scale float64, density, below func(z float64) float64) *ratios 
 }
 
 func TestFiguresForOtherDistributions(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const l = 145_000
 	rounds := func(round *ratios) float64 { return covered(&Accountant{[]*ratios{round}}) }
 	laplace := func(z float64) float64 { return math.Exp(-math.Abs(z)) / 2 }

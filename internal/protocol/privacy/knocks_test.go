@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
@@ -41,6 +42,7 @@ func TestTalkAndKnocksTogether(t *testing.T) {
 }
 
 func TestLevelInPlainWords(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, c := range []struct {
 		mean              int
 		weak              bool

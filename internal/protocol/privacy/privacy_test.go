@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 )
 
@@ -139,6 +140,7 @@ func TestAgainstACoinOverManyRounds(t *testing.T) {
 }
 
 func TestTheSolversAgree(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	b := Budget{Noise: 3000, Epsilon: math.Ln2, Delta: 1e-4, Group: 2}
 	a, err := b.SolveRounds()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -135,6 +136,7 @@ func TestAnImitationOfARevocationDoesNotCountAsStoringIt(t *testing.T) {
 
 // The file is then longer than any other that a node reads.
 func TestANodeRestartsWithEveryPositionsListFull(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	f := newFolder(t, netconf.Replica)
 	n := nt.Must(f.load())
 	for _, root := range f.founders.Authorities {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -55,6 +56,7 @@ func gatewayInventClaims(ctx context.Context, servers []*server, round uint64) {
 // shard 0, whose workers answer at once. The client must get it before it expires, whatever claims
 // a stranger invents.
 func TestInventedClaimsKeepNobodyFromAReplyThatWorkersStillHave(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const round, home, gateways = 1, 7, 3
 	for _, c := range []struct {
 		name                  string

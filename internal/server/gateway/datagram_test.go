@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -114,6 +115,7 @@ func TestBadDatagramsGetNoAnswer(t *testing.T) {
 // An attacker with real tickets spoofs a victim's address, with each kind of request at
 // each stage of a round, alone and in pairs.
 func TestAnAddressGetsNoMoreThanItSent(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const headers = 28 // those of IPv4, whose padding is the shorter
 	kinds := []func(wire.Request) wire.Request{
 		nil,

@@ -89,6 +89,7 @@ func TestClose(t *testing.T) {
 
 // Promise: a stall of any length deletes no commit, and a deleted commit never passes for an abort.
 func TestOnlyCommitsPushOutCommits(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	const keep, later = 2, 1 << 40
 	c := bootCluster(t)
@@ -115,6 +116,7 @@ func TestOnlyCommitsPushOutCommits(t *testing.T) {
 
 // Promise: no round from before a ledger was replaced is called aborted.
 func TestANewLedgerKnowsNoEarlierOutcome(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.commit(0, 3)

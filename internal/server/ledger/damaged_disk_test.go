@@ -67,6 +67,7 @@ func outcomeAt(c *cluster, i int, round uint64, limit time.Duration) (ended reco
 
 // One bit changes in one replica's database. Servers take the first answer that any replica gives.
 func TestOneDamagedDatabaseCallsNoCommittedRoundAborted(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for what, damaged := range map[string]string{"the key": ordered(4) + outcomeKind, "the value": "Committed"} {
 		t.Run(what, func(t *testing.T) {
 			t.Parallel()
@@ -108,6 +109,7 @@ func edit(c *cluster, i int, change func(backend.UnsafeReadWriter)) {
 // A record vanishes without a trace, as when the count in a page's header changes. No checksum shows
 // that. In a cold start the damaged replica may be the first, and so have only one other beside it.
 func TestAVanishedCommitDoesNotPassForAnAbort(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for name, stopped := range map[string][]int{"a restart": {0}, "a cold start": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
@@ -427,6 +429,7 @@ func TestADatabaseAheadOfItsLogIsSound(t *testing.T) {
 
 // etcd would skip every entry up to the one that its database claims to include, or refuse to start.
 func TestDamageToEtcdsOwnKeysIsRepaired(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for name, change := range map[string]func(backend.UnsafeReadWriter){
 		"the applied index": func(tx backend.UnsafeReadWriter) {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 func TestOneSwapOfTheEpochsWinsAndOutlastsItsRoundsAndARestart(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	ctx := c.within(patience)

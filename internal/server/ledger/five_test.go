@@ -25,6 +25,7 @@ func TestTheFirstOfFiveNamesABareMajority(t *testing.T) {
 }
 
 func TestRejoinWhileAnotherOfFiveIsDown(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootClusterOf(t, five)
 	c.put(0, 1, "first", "first")

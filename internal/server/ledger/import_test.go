@@ -265,6 +265,7 @@ func TestAnInterruptedImportIsFinished(t *testing.T) {
 // in files. Rounds 3 and 5 committed before its replacement by a ledger from round 50, and round 52 after.
 // Only the files that bind the folders to their addresses were removed.
 func TestFoldersWithInheritedFilesOpenWhole(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	archive := nt.Must(zip.OpenReader("testdata/inherited.zip"))
 	defer archive.Close()

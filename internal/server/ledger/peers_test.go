@@ -30,6 +30,7 @@ func (c *cluster) get(certs ...tls.Certificate) error {
 }
 
 func TestOnlyReplicasMayConnect(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	check(t, c.get(c.cfg[1].Node.TLS))
@@ -52,6 +53,7 @@ func TestOnlyReplicasMayConnect(t *testing.T) {
 
 // A worker takes a stopped replica's port, where the others keep dialling.
 func TestOnlyReplicasAreDialled(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.stop(2)
@@ -144,6 +146,7 @@ func TestTwoMachinesAreNeverOneMember(t *testing.T) {
 
 // New keys from a new issuer are taken up while etcd runs, and then the old issuer is revoked.
 func TestCertificatesChangeWithNoRestart(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	revocation := c.founders.Authorities[0].Revoke(c.issuer.Cert, time.Now())
@@ -164,6 +167,7 @@ func TestCertificatesChangeWithNoRestart(t *testing.T) {
 }
 
 func TestALeaderStepsDown(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	old := c.node(c.leader())
@@ -175,6 +179,7 @@ func TestALeaderStepsDown(t *testing.T) {
 
 // The leader stays alive here, so Raft's own timeout would not replace it.
 func TestALeaderThatTheOthersSuspectIsReplaced(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	old := c.node(c.leader())

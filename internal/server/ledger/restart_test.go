@@ -38,6 +38,7 @@ func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
 // A heartbeat that was sent before a replica lost its disk arrives just after it has been
 // admitted. It says to commit entries that the replica had then, and no longer has.
 func TestAHeartbeatFromBeforeTheAdmissionIsIgnored(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")
@@ -140,6 +141,7 @@ func TestEmptyDiskAfterCompaction(t *testing.T) {
 }
 
 func TestEmptyFoldersNeverStart(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := newCluster(t)
 	c.start(0, 1, 2)
@@ -205,6 +207,7 @@ func (c *cluster) logFile(i int) (string, []byte) {
 
 // A power cut can tear the last write on all three disks at once, and none has forgotten anything.
 func TestTornTails(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	c.put(0, 1, "first", "first")
@@ -251,6 +254,7 @@ func TestSlowLeaderIsMoved(t *testing.T) {
 }
 
 func TestBadStartsAreExplained(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	fails := func(cfg Config, want string) {

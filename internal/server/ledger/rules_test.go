@@ -22,6 +22,7 @@ func searchSizes(quick []bounds, full ...bounds) []bounds {
 // Promise: no history within the fault model loses a committed record. Each cold start is also tried with
 // more silent replicas than it may do without.
 func TestTheRulesLoseNoRecord(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	sizes := searchSizes([]bounds{{3, 1, 1, 1, 1}}, bounds{3, 0, 2, 1, 2}, bounds{3, 1, 1, 2, 2}, bounds{3, 2, 2, 2, 0}, bounds{4, 1, 2, 1, 1})
 	if *extraBounds != "" {

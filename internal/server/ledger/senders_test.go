@@ -15,12 +15,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // Replica 0 has a valid certificate, and names others as the senders of its messages to replica 1.
 // Raft enters the term of any heartbeat that it gets, which shows whether one arrived.
 func TestAReplicaSpeaksOnlyForItself(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	c := bootCluster(t)
 	sender, receiver := c.node(0).runningMember(), c.node(1).runningMember()

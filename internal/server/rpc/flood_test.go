@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -34,6 +35,7 @@ func (c renumberedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.source
 // A distant peer's handshake takes a round trip, and in that time a flood can open more
 // connections than the listener holds.
 func TestAFloodDoesNotDisplaceAPeersHandshake(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	n, founders := nt.Found()
 	id := netconf.ID{Position: 1, Role: netconf.Worker}
 	cert := nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -16,6 +17,7 @@ import (
 // connections. The other must not open one for each call: each costs it a key exchange, and the paused
 // worker has to work through them all when it resumes.
 func TestASilentPeerIsNotDialledForEveryCall(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const calls, most = 50, 10
 	paused := nt.Must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
 	defer paused.Close()

@@ -141,6 +141,7 @@ func (w world) askManifest(conn net.Conn) ([]byte, error) {
 }
 
 func TestABlockIsServedFromItsIssueUntilItIsReplaced(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorld(t, func(t *testing.T, w world) {
 		w.publish(0, "first")
 		w.publish(1, "other")

@@ -66,6 +66,7 @@ func playCongestion(trouble trouble) *crowd {
 // machines that could pass 0.45 never recovered from one slow round; see journal/congestion.md.
 // Each trouble here is over when round 6 opens.
 func TestACrowdRecoversFromCongestion(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, trouble := range []trouble{
 		{name: "none", capacity: 0.45, recovered: 4},
 		{name: "a slow round", capacity: 0.45, slower: 12 * time.Second, recovered: 6},

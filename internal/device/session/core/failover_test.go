@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // These tests are the model behind journal/silent-gateways.md.
@@ -69,6 +70,7 @@ func TestATLSClientDoesNotSoonDialItsSilentZoneAgain(t *testing.T) {
 // As in workloads/zones.toml, the zones fail one after another, each just after the last has returned. The onions
 // of the last one's clients name its shards, for which each other zone has room for a third of the capacity.
 func TestAZonesClientsSpreadEvenlyAfterEarlierFailures(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const clients = 900
 	const capacity = clients * 5 / 4 // as in the test bed
 	for _, tlsOnly := range []bool{false, true} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -90,6 +91,7 @@ func amendAnswers(change func(*request, *wire.Answer)) func(*request) bool {
 
 // The stolen gateway is every client's home, so they go back to it from time to time, and lose rounds again.
 func TestAStolenGatewayCannotKeepItsClientsSilent(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const rounds = 120
 	for name, theft := range thefts {
 		for _, gateways := range []int{3, 8} {

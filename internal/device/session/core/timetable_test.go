@@ -89,6 +89,7 @@ func TestACalmRoundIsAnUploadAndAHedgedClaim(t *testing.T) {
 }
 
 func TestLossCostsFewRoundsAndLittleTime(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, c := range []struct {
 		loss, included float64
 		windows        time.Duration // of 0.4 s, or of a fifth of a short period
@@ -199,6 +200,7 @@ func inFirstZone(gateway int) bool { return gateway%3 == 0 }
 
 // Promise P36: a datagram client needs no timeout, and a TLS client has its reply within 3 s of the others.
 func TestAZoneFailsAfterTheUploads(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, how := range []health{refusing, silent} {
 		for _, tlsOnly := range []bool{false, true} {
 			t.Run(fmt.Sprint(how, tlsOnly), func(t *testing.T) {
@@ -337,6 +339,7 @@ func TestBugATLSClientGetsPastFourSilentGatewaysWithinAPeriod(t *testing.T) {
 
 // The gateways' spread says how many clients they have. Handshakes must not come faster than a core can make them.
 func TestUDPIsBlockedForHalfTheClientsAtOnce(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for spread, whole := range map[time.Duration]uint64{0: 3, 200 * time.Millisecond: 5, 2 * time.Second: 5} {
 		w := newCrowd(network(period, 6, 3))
 		w.spread = spread

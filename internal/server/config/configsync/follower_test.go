@@ -179,6 +179,7 @@ func TestARevocationCutsOpenCallsBothWaysInAnotherPosition(t *testing.T) {
 }
 
 func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	stolen := w.enrol("worker1.p1")

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/fetch/fetchtest"
 	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -162,6 +163,7 @@ func TestABadRequestCostsLittle(t *testing.T) {
 // Promise: a flood of readers does not starve a desk. Each hostile reader comes back when it is closed, and
 // there are several times as many as there are slots.
 func TestHostileReadersDoNotStarveADesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	askFor := func(round uint64, c *plainhttp.Conn) {
 		for err := error(nil); err == nil; {
 			_, _, err = c.Get(wire.BoardPath(round), 1<<20)

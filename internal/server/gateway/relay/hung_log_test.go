@@ -24,6 +24,7 @@ import (
 // with little processor time to spare would lose the round. The test counts real handshakes, so it
 // runs in real time, and each batch waits for a hedge delay.
 func TestAHungIntakeLogDoesNotCostAConnectionForEachBatch(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	d := nt.Describe()
 	d.Period = 30 * time.Second
 	d.Genesis = time.Now().Truncate(time.Second).Add(-d.Period) // a round has just opened
@@ -64,7 +65,7 @@ func TestAHungIntakeLogDoesNotCostAConnectionForEachBatch(t *testing.T) {
 	round := n.RoundAt(time.Now())
 	r.intakes[round%2] = openIntake{round: round, Assignment: assignment, reserve: newReserve()}
 
-	batches := effort.Pick(4, 30)
+	const batches = 30
 	for range batches {
 		if err := r.Submit(t.Context(), round, 0, make([]onion.Onion, 1), nil); err != nil {
 			t.Fatal(err)

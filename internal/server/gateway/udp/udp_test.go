@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
@@ -21,6 +22,7 @@ func buffers(n, size int) []gateway.Datagram {
 }
 
 func TestASocketEchoesAndReportsArrivalTimes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, address := range []string{"127.0.0.1:0", ":0", "[::1]:0"} {
 		sockets, local, err := Listen(t.Context(), address, 1)
 		if err != nil && address[0] == '[' {
