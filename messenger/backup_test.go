@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 func otherSecret([]byte, store.Form) []byte { return bytes.Repeat([]byte{1}, 32) }
 
 func TestARestoredDeskKeepsItsIdentityAndConversations(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk", Lines: 2}).start()
 		source := b.create(Options{}).start()
@@ -89,6 +91,7 @@ func TestBadBackupsAreRefusedAndChangeNothing(t *testing.T) {
 }
 
 func TestADeletedMessageLeavesTheDisk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		const count = 30 // enough that the first ones move to the history

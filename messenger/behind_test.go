@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // Datagrams pass and TCP does not, so the desk's line is connected and no board comes.
 func TestADeskThatCannotReadTheBoardsSaysSo(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const warning = "far behind"
 	withFixtureOver(t, false, func(b fixture) {
 		var blocked atomic.Bool

@@ -7,11 +7,13 @@ import (
 	"github.com/harborline/deaddrop/client"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A long message is queued when both folders are copied. It is delivered, and both folders are put back. Alice
 // cancels it at once, or after she has heard Bob again.
 func TestAMessageThatAnAbandonedCopyDeliveredIsNotCertainlyCancelled(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, rounds := range []int{0, 2} {
 		bubble.Test(t, func(t *testing.T) {
 			h, alice, bob := newCalmHistory(t, 0)
@@ -71,6 +73,7 @@ func TestTimeOfflineLeavesALongMessageCertainlyCancelled(t *testing.T) {
 
 // A corrupt position delivers a message and tells Alice that it did not. Bob is shown it, and puts back his folder.
 func TestNoPositionCanMakeACancellationCertain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, lie := range []client.Outcome{client.PartnerAbsent, client.Aborted, client.NotIncluded} {
 		bubble.Test(t, func(t *testing.T) {
 			h, alice, bob := newCalmHistory(t, 0)

@@ -106,6 +106,7 @@ func TestACorrectClockIsNotBlamedAfterAPause(t *testing.T) {
 // docs/promises.md: "A message that has been read is gone from both stores after its lifetime". The
 // clock is right, and no gateway has said otherwise.
 func TestAPauseDoesNotKeepADisappearingMessageInTheStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, pause := range map[string]bool{"offline": false, "paused and then offline": true} {
 		t.Run(name, func(t *testing.T) {
 			withFixtureOver(t, false, func(b fixture) {

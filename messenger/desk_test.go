@@ -74,6 +74,7 @@ func (b fixture) knocksSent() (count int) {
 }
 
 func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{Lines: 2}).start()
 		knock := func() (ID, ID) {
@@ -109,6 +110,7 @@ func TestADeskAcceptsDeclinesAndAnswers(t *testing.T) {
 }
 
 func TestAKnockIsTriedThreeTimesUnasked(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		var aborting atomic.Bool
 		aborting.Store(true)
@@ -194,6 +196,7 @@ func TestAFloodOfKnocksCostsNoRoundAndNoEarlierRequest(t *testing.T) {
 }
 
 func TestADeskLosesNoKnockToItsDisk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"})
 		for i := range 12 {

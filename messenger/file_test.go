@@ -106,6 +106,7 @@ func TestFilesCrossInThePromisedTimeAndTextOvertakesThem(t *testing.T) {
 
 // Otherwise X25519 alone would protect a source's first document.
 func TestAFileWaitsForTheFirstRenewal(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		file := photo("a.jpg", 500)
@@ -204,6 +205,7 @@ func TestAContactsFilesAreLimited(t *testing.T) {
 }
 
 func TestFilesAndLongTextsLeaveTheStoreAndItsBackups(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	ways := map[string]func(*actor){
 		"deleted": func(a *actor) {
 			for _, m := range a.Messages(a.id) {
@@ -302,9 +304,10 @@ func TestAQueuedFileWhoseBodyIsLostFails(t *testing.T) {
 // The power fails at each write and sync in turn, of sending a file and of the rounds in which one arrives. The
 // writes that were not synced are kept, undone or torn.
 func TestAPowerCutAtAnyWriteLosesNoPartOfAFile(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withCalm(t, func(h *story, alice, bob *actor) {
 		var sent []string
-		for call := 0; call < 60; call += effort.Pick(7, 1) {
+		for call := 0; call < 60; call++ {
 			for _, a := range h.actors {
 				left := call
 				a.disk.set(func(int64) error {

@@ -121,9 +121,10 @@ func addTips(desk *user, tips, pieces int) {
 // The worst fragmentation leaves every part just over half full, so that no two neighbours fit in
 // one. Whatever is left of each, the log must be packed, and a failed write must lose nothing.
 func TestADesksLogStaysPacked(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const tips, pieces = 128, 60
-	for _, declined := range effort.Pick([]int{63}, []int{15, 17, 63, 100, 127}) {
-		for _, writes := range effort.Pick([]int{200, math.MaxInt}, []int{10, 20, 40, 70, 130, 200, 330, math.MaxInt}) {
+	for _, declined := range []int{15, 17, 63, 100, 127} {
+		for _, writes := range []int{10, 20, 40, 70, 130, 200, 330, math.MaxInt} {
 			withFixtureOver(t, false, func(b fixture) {
 				desk := b.create(Options{Desk: "Desk"})
 				addTips(desk, tips, pieces)

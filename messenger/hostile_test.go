@@ -32,7 +32,10 @@ func (u *user) slowDisk(each time.Duration) {
 }
 
 // The adversary knocks once on each board of a backlog. Board 10 may hold Alice's knock too.
-func TestFetchesDoNotShowAKnock(t *testing.T) { eachTransport(t, testFetchesDoNotShowAKnock) }
+func TestFetchesDoNotShowAKnock(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	eachTransport(t, testFetchesDoNotShowAKnock)
+}
 
 func testFetchesDoNotShowAKnock(t *testing.T, tlsOnly bool) {
 	var times [2][]time.Duration
@@ -73,6 +76,7 @@ func serveAndDispute(c *gw.Conn, dispute wire.Answer) {
 }
 
 func TestAGatewayCannotStopErasure(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, signed := range []bool{false, true} {
 		withFixture(t, func(b fixture) {
 			var lying atomic.Bool
@@ -170,6 +174,7 @@ func testAFreeLineSyncsAsOftenAsATakenOne(t *testing.T, tlsOnly bool) {
 // A larger record would take longer to save. It must also have room for a part of the history
 // that has yet to move out, and for the IDs of the latest messages.
 func TestARenewalFitsInThePaddedRecord(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const messageIDs = 1500
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()

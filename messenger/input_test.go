@@ -46,6 +46,7 @@ func TestWrongPassphraseAndSecondOpening(t *testing.T) {
 }
 
 func TestDamageToAContactSparesItsHistoryAndTheRest(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, _, toBob, _ := b.pair()
 		other := must(alice.Invite("other"))
@@ -86,6 +87,7 @@ func TestDamageToAnyRecord(t *testing.T) {
 }
 
 func TestALineWhoseStateIsLostSendsNoSecondOnion(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		u := b.create(Options{})
 		for range 12 { // each time it draws a new offset, which may be later
@@ -107,6 +109,7 @@ func TestALineWhoseStateIsLostSendsNoSecondOnion(t *testing.T) {
 }
 
 func TestMistypedAndReusedInvitations(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, eve := b.create(Options{}).start(), b.create(Options{}).start(), b.create(Options{}).start()
 		toBob := must(alice.Invite("Bob"))
@@ -218,6 +221,7 @@ func testAWrongClockLosesNothing(t *testing.T, tlsOnly bool) {
 
 // A hostile partner has the conversation's keys, and makes its own payloads.
 func TestHostileBytesAndMarkup(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, mallory, toMallory, toAlice := b.pair()
 		keys := mallory.contacts[toAlice].Now().Talk

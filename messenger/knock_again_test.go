@@ -44,6 +44,7 @@ func TestAKnockAfterADeclineIsShown(t *testing.T) {
 }
 
 func TestARepeatedKnockOrTipIsRefused(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		card, other := must(b.create(Options{Desk: "Desk"}).Card()), must(b.create(Options{Desk: "Desk"}).Card())
 		source := b.create(Options{})

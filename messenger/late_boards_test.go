@@ -95,7 +95,8 @@ func (u *user) hasWholeTip() bool {
 
 // The disk takes no write from before a tip's knock until after its last piece.
 func TestATipIsWholeAlthoughTheDiskWasFarBehind(t *testing.T) {
-	for _, hung := range []bool{false, true}[:effort.Pick(1, 2)] {
+	effort.SkipUnlessFull(t)
+	for _, hung := range []bool{false, true} {
 		withFixtureOver(t, false, func(b fixture) {
 			desk := b.create(Options{Desk: "Desk"})
 			desk.start()

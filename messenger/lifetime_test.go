@@ -14,6 +14,7 @@ import (
 
 // The desk restores a backup from before the source turned disappearing messages on.
 func TestLifetimeTravelsWithTheMessage(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		source, desk, toDesk, toSource := b.pair()
 		backup := b.copyStore(desk.dir)
@@ -103,6 +104,7 @@ func (m *timeMachine) sendFleeting() {
 }
 
 func TestReadingWithTheClockAheadKeepsNoMessageLonger(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	m := &timeMachine{t: t}
 	m.sendFleeting()
 	m.run(func(_ fixture, _, bob *user) {
@@ -124,6 +126,7 @@ func TestReadingWithTheClockAheadKeepsNoMessageLonger(t *testing.T) {
 }
 
 func TestReadingWithTheClockBehindErasesNoMessageEarly(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	m := &timeMachine{t: t}
 	m.sendFleeting()
 	m.run(func(b fixture, _, bob *user) {

@@ -268,6 +268,7 @@ func TestCrossedSettingsEndAsTheShorter(t *testing.T) {
 
 // Promise: a seized store, with its passphrase, has no key of a past round.
 func TestOldKeysLeaveTheStore(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		alice, bob, toBob, toAlice := b.pair()
 		check(bob.Park(toAlice))

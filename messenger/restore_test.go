@@ -45,6 +45,7 @@ func (u *user) told(id ID, text string) bool { return strings.Contains(u.sees(id
 // copy takes its place. Pieces used to be acknowledged by number alone, so the copy's
 // first pieces counted as delivered and were never sent.
 func TestARestoredDeskCutsNoMessage(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
 		toDesk := must(source.Knock("", must(desk.Card())))
@@ -117,6 +118,7 @@ func TestANoticeStaysUntilItIsDismissed(t *testing.T) {
 
 // The messages were written two hours before they were delivered, so no time can name them.
 func TestARestoreMarksTheMessagesThatItLost(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		source, desk, toDesk, toSource := b.pair()
 		check(desk.Close())

@@ -112,6 +112,7 @@ func TestNoPaidKnockIsDropped(t *testing.T) {
 }
 
 func TestATipInAFullLogStillGetsItsPieces(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"}).withRoom(1, 1).start()
 		source, toDesk := b.sendTip(desk, shortTip)
@@ -163,6 +164,7 @@ func TestKnocksFromBeforeAnUpgradeCountAsPaid(t *testing.T) {
 
 // The spool has room for one board, behind a full log or a withheld board.
 func TestADeskWithoutRoomStopsAndDropsNothing(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, withheld := range []bool{false, true} {
 		withFixtureOver(t, false, func(b fixture) {
 			released := b.withholdBoard(1)
@@ -209,9 +211,10 @@ func TestABoardThatCannotBeSpooledIsNotRead(t *testing.T) {
 }
 
 func TestALostSpoolIsFetchedAgainOrReported(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	losses := []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 40) }}
 	for _, lose := range losses {
-		for _, absence := range []time.Duration{0, 2 * client.BoardsKept}[:effort.Pick(1, 2)] {
+		for _, absence := range []time.Duration{0, 2 * client.BoardsKept} {
 			withFixtureOver(t, false, func(b fixture) {
 				desk := b.create(Options{Desk: "Desk"}).withRoom(1, 1).start()
 				b.knockAndPay(desk, randomNotes(3)...)
@@ -267,13 +270,14 @@ func TestTheSpoolShowsNoKnockAndIsWiped(t *testing.T) {
 
 // Over 4,000,000 boxes come before the desk has searched any, and a tip is behind them.
 func TestABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		desk := b.create(Options{Desk: "Desk"})
 		b.rounds(1)
 		b.postLongTip(desk)
 
 		boxes := 350_000
-		if !effort.Full || effort.Racing {
+		if effort.Racing {
 			boxes = 1000
 		}
 		section := openedBoard{Contents: make([]client.BoxContent, boxes)}.Encode()

@@ -124,6 +124,7 @@ func (u *user) diskWork(rounds int, each func()) (work [][2]int32) {
 
 // Each board has 40 boxes, of which none, one or all are for the desk.
 func TestEveryBoardCausesTheSameWrites(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const boxes = 40
 	var want [][2]int32
 	for _, ours := range []int{0, 1, boxes} {

@@ -350,6 +350,7 @@ func floodBox(key convo.TipKey, round uint64, index int) client.BoxContent {
 // Promise: a flood of tips displaces no honest one, whether that began before it or after it.
 // The boards go straight to the spool, because the scripted gateway serves only small ones.
 func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		const floodRound = 5
 		desk := b.create(Options{Desk: "Desk"})
@@ -360,7 +361,7 @@ func TestAFloodOfTipsDisplacesNoHonestOne(t *testing.T) {
 			honest[round] = must(convo.KnockWithTip(desk.net, must(desk.Card()), convo.Pack(text), 1))
 		}
 
-		flood := make([]convo.TipKey, effort.Pick(MaxRequests+100, 100_000))
+		flood := make([]convo.TipKey, 100_000)
 		filer := desk.newFiler()
 		for round := uint64(1); round < floodRound+42; round++ {
 			var knocks []client.OpenedKnock

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"crypto/rand"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // The store has fields that only format 3 knew, and the disk fails at each write of its conversion in turn.
 // test/released opens the stores and backups that the released program made.
 func TestAnInterruptedUpgradeIsFinishedByTheNextOpening(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		u := b.create(Options{})
 		id := must(u.Invite("Bob"))

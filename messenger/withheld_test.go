@@ -6,12 +6,14 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // One round's replies never come. The messenger must not wait for them for as long as the servers may keep
 // them, since it can send the message again.
 func TestAReplyThatNeverComesHoldsUpAConversationOnlyBriefly(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
 		const withheld = 30
 		b.Takes = func(round uint64) (time.Duration, bool) {

@@ -197,6 +197,7 @@ func TestLimbBounds(t *testing.T) {
 
 // The columns are fullest when all limbs are at their bounds, with one sign.
 func TestFloatLimbBounds(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	if fastest < avx2 {
 		t.Skip("this processor has no AVX2")
 	}

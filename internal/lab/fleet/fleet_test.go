@@ -66,6 +66,7 @@ func TestAPlanAtFullSize(t *testing.T) {
 }
 
 func TestAPlanWithZonesAndUnequalPositions(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	dir, w := filepath.Join(t.TempDir(), "plan"), workload.Default()
 	w.Zones = []int{0, 0, 1, 1, 2, 2}
 	h := hosts(7, 1)

@@ -85,6 +85,7 @@ func recovered(t *testing.T) (*position, *netconf.Issuer) {
 // The operator makes yet another issuer before it runs rekey, and another organisation drafts the edition.
 // Clients must refuse the stolen issuer all the same, and accept both of the later ones.
 func TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	p, stolen := recovered(t)
 	o := p.ops[0]
@@ -107,6 +108,7 @@ func TestClientsRefuseAStolenIssuerAlthoughAnotherWasMadeBeforeTheRekey(t *testi
 // One changed digit in operator.toml would have every node and client refuse the whole position,
 // and no later part could lower the value again. A lower value would leave clients trusting the thief.
 func TestADamagedDateOfIssuersGetsIntoNoPart(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	p, _ := recovered(t)
 	o := p.ops[0]

@@ -42,9 +42,10 @@ func (p *position) wantRevoked(n *netconf.Network, chains [][]*x509.Certificate)
 
 // Promise: a revocation that succeeded stays in force, however many follow it.
 func TestEveryRevocationIsEnforced(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	p := startPosition(t, 0)
-	ids, chains := p.certify(effort.Pick(300, config.MaxRenewals))
+	ids, chains := p.certify(config.MaxRenewals)
 	p.check(p.ops[0].Revoke(t.Context(), ids, p.now))
 
 	restarted := nt.Must(config.Load(filepath.Join(filepath.Dir(p.replicas[0].Cert), operator.NodeFile)))

@@ -90,6 +90,7 @@ func TestRevokingAKeyThatNothingShowsDoesNotSucceed(t *testing.T) {
 
 // The backup has the earlier key, and gets a new issuer after its restore. That ends no key by itself.
 func TestANewIssuerDoesNotHideALaterKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, undone := range map[string]bool{"the first revocation stands": false, "it ended with its issuer": true} {
 		t.Run(name, func(t *testing.T) {
 			p := startPosition(t, 0)
@@ -281,6 +282,7 @@ func route(p *position, o *operator.Operator, id netconf.ID, address string) {
 // Promise: if revoke succeeds, the node is shut out. The backup's issuer has an hour left, and its revocations end
 // with it. The nodes have certificates for a day, from an issuer that the backup lacks.
 func TestARevocationThatEndsBeforeTheKeyDoesNotSucceed(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := startPosition(t, 0)
 	backup, worker := p.copyFolder(), p.ids("worker0")
 	old := nt.Must(nt.Must(backup.Root()).Delegate(p.now, time.Hour))

@@ -88,6 +88,7 @@ func (th thief) secrets() map[[32]byte]bool {
 // Promise: a thief who copies the state and then only listens reads nothing after two turns, and
 // nothing older than the theft. Either side is robbed, at every step of a turn and between turns.
 func TestRatchetHealsAfterTheft(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newForkedWorldAt(t, 0)
 	w.recording = true
 	type theft struct {
@@ -102,7 +103,7 @@ func TestRatchetHealsAfterTheft(t *testing.T) {
 			w.say(side, w.machines[side][0], 1)
 		}
 		w.run(turnRounds+3, func() bool {
-			if epoch <= 2 && w.round%effort.Pick[uint64](3, 1) == 0 {
+			if epoch <= 2 {
 				thefts = append(thefts, theft{reload(w.machines[0][0].c), w.round}, theft{reload(w.machines[1][0].c), w.round})
 			}
 			return w.inEpoch(epoch)()

@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/plainhttp"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -115,6 +116,7 @@ func TestBoardsThatCannotBeHadDoNotHoldUpOlderOnes(t *testing.T) {
 // In a flood of knocks, a board takes a gateway longer than a period. If it always turned to the
 // newest board, it would finish none.
 func TestAGatewayFinishesItsOwnBoardsInAFloodOfKnocks(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const gateways, pages, leaves, leafTime, rounds = 6, 8, 11, 450 * time.Millisecond, 9
 	withFixture(t, 1, 1000, func(f *fixture) {
 		f.net, f.founders = nt.Found(func(d *netconf.Configuration) {

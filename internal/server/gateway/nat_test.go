@@ -11,8 +11,9 @@ import (
 // A NAT must not delay an outcome, whether or not the first copy is lost, and must cost no
 // datagram beyond the upload and the hedged claim.
 func TestANATDelaysNoOutcome(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const earliest, latest = period * 50 / 100, period * 85 / 100 // of a line's uploads
-	for _, timeout := range effort.Pick([]time.Duration{20 * time.Second}, []time.Duration{0, 30 * time.Second, 20 * time.Second}) {
+	for _, timeout := range []time.Duration{0, 30 * time.Second, 20 * time.Second} {
 		for _, offset := range []time.Duration{earliest, latest} {
 			for _, slower := range []time.Duration{0, 3500 * time.Millisecond} {
 				for _, lossy := range []bool{false, true} {

@@ -52,6 +52,7 @@ func TestTheRulesLoseNoRecord(t *testing.T) {
 
 // The model must be able to fail. TestTheRulesLoseNoRecord searches within each of these bounds too.
 func TestTheModelFindsTheFlawInWeakerRules(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	for _, test := range []struct {
 		name, flaw string

@@ -112,6 +112,7 @@ func TestLossCostsFewRoundsAndLittleTime(t *testing.T) {
 
 // This is moving.toml. One round is slower than the gateways expect.
 func TestChangingAddressesAddsLittleTime(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	play := func(moving float64, expected, spread time.Duration) time.Duration {
 		w := newCrowd(network(period, 6, 3))
 		w.expected = cmp.Or(expected, w.expected)
@@ -119,7 +120,7 @@ func TestChangingAddressesAddsLittleTime(t *testing.T) {
 		w.delay = 40 * time.Millisecond
 		w.loss = 0.005
 		w.latency = func(round uint64) time.Duration { return w.expected + time.Duration(round-3)*200*time.Millisecond }
-		w.addMixed(effort.Pick(3000, 20_000))
+		w.addMixed(20_000)
 		for round := uint64(2); round <= 4; round++ {
 			for _, m := range w.members {
 				if w.random.Float64() < moving {

@@ -150,6 +150,7 @@ func (w *world) revocation(node *config.Node) []netconf.Revocation {
 }
 
 func TestARevocationCutsOpenCallsBothWaysInAnotherPosition(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	honest := w.startAll("worker0.p2", "replica0.p1", "replica1.p1", "replica2.p1", "replica0.p2", "replica1.p2", "replica2.p2")[0]
 	thief := w.serve(w.enrol("worker0.p1"), func(*rpc.Mux) {}, func(context.Context) {})
@@ -208,6 +209,7 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 
 // A node was off when a replica was revoked, and the thief still answers at that replica's address.
 func TestAStaleNodeTakesNoOutcomeFromARevokedReplica(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	w.serve(w.enrol("replica0.p1"), func(m *rpc.Mux) {
 		api.Record(record.Outcome).Serve(m, func(context.Context, rpc.Request, uint64) ([]byte, error) {
@@ -285,6 +287,7 @@ func TestPublishSaysWhenItHadNoEffect(t *testing.T) {
 
 // Position 2 offers old, unsigned and forged news, and asks as fast as it can.
 func TestACorruptPosition(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	honest := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	w.check(w.publish(Update{Configuration: w.edition(80), Revocations: w.revocation(w.enrol("worker0.p1"))}))
@@ -372,6 +375,7 @@ func TestANodeThatGetsNoAnswersDoesNotStayFresh(t *testing.T) {
 
 // A replica's revocations are damaged twice: while it runs, and while it is stopped.
 func TestDamagedRevocationsAreStoredAndFetchedAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	replicas := w.startAll("replica0.p1", "replica1.p1", "replica2.p1")
 	update := Update{Revocations: w.revocation(w.enrol("worker1.p1"))}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -62,6 +63,7 @@ func (w *world) awaitRenewed(nodes ...*config.Node) {
 }
 
 func TestOneRenewalFixesAPositionWhoseCertificatesHaveAllExpired(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	issuer := w.issuer(3)
 	var nodes []*config.Node

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -58,6 +59,7 @@ func (l *Log) first(n int) []byte {
 // Whatever is lost, frozen or restarted, and when, a copy that Choose picks
 // holds every batch that was confirmed, before or after the choice.
 func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	ctx, root := t.Context(), t
 	property.Check(t, func(t *rapid.T) {
 		folders := [2]durable.Dir{durable.Dir(root.TempDir()), durable.Dir(root.TempDir())}
