@@ -230,8 +230,12 @@ func (l *loop) openOutcome(c *client, r *sentRequest, link uint8, response []byt
 		sent = p.parcel
 	}
 	o, e, authentic := l.opener.open(&r.exchange, response, round, int(c.number), sent)
-	if link != core.Datagram && o.Status.Ends() && r.owed[anOutcome] > 0 {
-		r.owed[anOutcome]--
+	kind := anOutcome
+	if !o.Status.Ends() {
+		kind = aNotice
+	}
+	if link != core.Datagram && r.owed[kind] > 0 {
+		r.owed[kind]--
 	}
 	if e.Kind != 0 && (r.use != onlyIfTaken || o.Status == wire.Replied) {
 		e = l.g.recorder.addOn(round, int(c.number), int(r.stream), e, at)

@@ -44,6 +44,9 @@ const (
 	anOutcome
 	aKeyHalf
 	aWelcome
+	// aNotice is an Outcome that ends nothing, such as "pending". A claim on a connection may get one besides its
+	// real Outcome. Another of the gateway's goroutines sends that, so they come in either order.
+	aNotice
 	responseKinds
 )
 
@@ -69,6 +72,11 @@ func (o *owed) add(more owed) {
 	for k := range o {
 		o[k] += more[k]
 	}
+}
+
+// allows reports whether a response that has not been opened yet may be one of these.
+func (o *owed) allows(kind responseKind) bool {
+	return o[kind] > 0 || (kind == anOutcome && o[aNotice] > 0)
 }
 
 // paidBy returns the responses that one copy of a request pays for.
@@ -165,7 +173,7 @@ func (t *requestTable) addAgain(r sentRequest) requestID {
 func (t *requestTable) owing(path returnPath, kind responseKind) iter.Seq[requestID] {
 	return func(yield func(requestID) bool) {
 		for id := *t.bucket(path); id != 0; id = t.at(id).next {
-			if r := t.at(id); r.path == path && r.owed[kind] > 0 && !yield(id) {
+			if r := t.at(id); r.path == path && r.owed.allows(kind) && !yield(id) {
 				return
 			}
 		}

@@ -57,6 +57,9 @@ func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
 		if a.Kind == core.Write {
 			marks = check.OnConnection
 		}
+		if a.Kind == core.Write && r.kind == wire.Claim {
+			out.pays[aNotice] = 1
+		}
 		l.g.recorder.sent(a.Round, int(c.number), a.Gateway, r.kind, now, marks)
 	}
 
