@@ -108,6 +108,19 @@ func TestClientsGoBackToAGatewayThatHasRecovered(t *testing.T) {
 	}
 }
 
+// The next try would come two to four periods later, and the gateway that it is leaving may be drained.
+func TestAClientThatIsDroppedOnItsWayHomeDialsHome(t *testing.T) {
+	c := newClient(network(period, 3, 0), 1, true)
+	c.failDial()
+	c.connect()
+	home := c.until(core.Dial)
+	c.Connected(c.now, home.Link)
+	c.Drop(c.now)
+	if next := c.until(core.Dial); home.Gateway != 0 || next.Gateway != 0 {
+		t.Errorf("it dialed gateway %d, and after the drop gateway %d", home.Gateway, next.Gateway)
+	}
+}
+
 func TestAnEditionThatOnlyNamesZonesMovesNoClient(t *testing.T) {
 	onEachTransport(t, 9, 0, 50, func(t *testing.T, w *crowd, _ bool) {
 		next := w.net.Newest().Next(3, w.now)

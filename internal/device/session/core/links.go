@@ -233,6 +233,9 @@ func (m *Machine) Drop(now time.Time) {
 		m.nextDial = l.gateway
 		m.pause()
 	}
+	if spare := &m.links[1-m.main]; spare.state == open && spare.preferred {
+		m.nextDial = spare.gateway // the client was moving there
+	}
 	for k := range m.links {
 		if m.links[k].state == open {
 			m.links[k].state = dropped
