@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -132,20 +133,57 @@ func TestClientsWhoseDatagramsAreLostUseTLS(t *testing.T) {
 
 func TestClientBytesAreThoseOfTheProtocol(t *testing.T) {
 	const udpHeaders, tcpHeaders = 28, 52
-	datagram := wire.LongDatagram4 + wire.AnswerSize + wire.ShortDatagram + 2*wire.OutcomeSize + 5*udpHeaders
+	hedge := wire.ShortDatagram + wire.OutcomeSize + 2*udpHeaders
+	datagram := wire.LongDatagram4 + wire.AnswerSize + wire.OutcomeSize + 3*udpHeaders + hedge
 	tls := wire.LongSize + wire.AnswerSize + wire.OutcomeSize + 3*(wire.PrefixSize+tcpHeaders)
 
 	w := shortRun()
 	w.Period = 10 * time.Second
 	w.Rounds = 1 // so that counting the warm-up or the handshakes too would at least double a figure
-	got := play(t, w).Bytes
+	dir := t.ArtifactDir()
+	b := nt.Must(bench.New(w, testnet.Path(t, testnet.Lab), dir))
+	var round uint64
+	b.Meanwhile = func(_ context.Context, measured uint64) error { round = measured; return nil }
+	r := nt.Must(b.Run(t.Context(), t.Output()))
+	t.Log("\n", r)
+	got := r.Bytes
+	spared := sparedTheHedge(check.Dir(filepath.Join(dir, "record")), b.Cluster.Net, round)
+	least := datagram - int(math.Ceil(spared*float64(hedge)))
 
 	// A slow round adds claims. Over TLS there are also records' headers, and acknowledgements.
-	if int(got.Datagram) < datagram || int(got.Datagram) >= 2*datagram {
-		t.Errorf("a datagram client used %d bytes, and a calm round takes %d", got.Datagram, datagram)
+	if int(got.Datagram) < least || int(got.Datagram) >= 2*least {
+		t.Errorf("a datagram client used %d bytes, and a calm round takes %d when a share of %.3f needs no hedged claim", got.Datagram, least, spared)
 	}
 	if int(got.TLS) < tls || int(got.TLS) > 3*tls {
 		t.Errorf("a TLS client used %d bytes, and its three segments with data take %d", got.TLS, tls)
 	}
 	t.Logf("the protocol takes %d bytes by datagram, and at least %d over TLS", datagram, tls)
+}
+
+// sparedTheHedge returns the share of the honest datagram clients that sent no claim, and whose reply may have come before
+// their hedged claim was due. That is due by half of the time that the round before took. Its gateway takes
+// that time a little after the client and rounds it, so this allows two thirds. Between rounds of like speed, the share is zero.
+func sparedTheHedge(record check.Record, n *netconf.Network, round uint64) float64 {
+	var before time.Duration
+	for e, err := range record(round - 1) {
+		if nt.Must(e, err).Kind == check.Outcome {
+			before = max(before, time.Unix(0, e.At).Sub(n.Deadline(round-1)))
+		}
+	}
+	due := n.Deadline(round).Add(before * 2 / 3).UnixNano()
+
+	var clients, spared float64
+	unclaimed := map[uint32]bool{}
+	for e, err := range record(round) {
+		switch kind := nt.Must(e, err).Kind; {
+		case kind == check.Built && e.Marks&(check.Datagram|check.Hostile) == check.Datagram:
+			clients++
+			unclaimed[e.Client] = true
+		case kind == check.Claimed:
+			delete(unclaimed, e.Client)
+		case kind == check.Delivered && unclaimed[e.Client] && e.At < due:
+			spared++
+		}
+	}
+	return spared / clients
 }
