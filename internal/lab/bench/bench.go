@@ -56,6 +56,7 @@ type Bench struct {
 	generators  int
 	loads       loadProcesses
 	injector    *fault.Injector // nil if the workload is fault-free
+	noDrawLost  bool            // see check.Run
 }
 
 // New lays out a run of the program binary in an empty folder. The caller must
@@ -164,6 +165,9 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		}
 		defer b.injector.Close()
 	}
+	if err := exposeDraws(c); err != nil {
+		return nil, err
+	}
 	if err := b.installTable(); err != nil {
 		return nil, err
 	}
@@ -218,6 +222,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	b.noDrawLost = b.undisturbed() && noDrawLost(ctx, c)
 	c.Stop()
 	cost.Launch = launch
 	cost.Table = table
@@ -233,11 +238,16 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	return result, nil
 }
 
+func (b *Bench) undisturbed() bool {
+	return len(b.workload.Faults)+len(b.workload.Skews) == 0 && b.Meanwhile == nil
+}
+
 func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers ledgerReadings, progress io.Writer) (*Result, error) {
 	w := b.workload
 	run := spec.Covers(b.Cluster.Net)
 	run.Committed = Committed(ledgers.commits)
-	run.FaultFree = len(w.Faults)+len(w.Skews) == 0 && b.Meanwhile == nil
+	run.FaultFree = b.undisturbed()
+	run.NoDrawLost = b.noDrawLost
 	if b.injector != nil {
 		if err := b.injector.Close(); err != nil {
 			return nil, err

@@ -146,6 +146,8 @@ type Run struct {
 	Flooded func(round uint64) bool
 	// FaultFree says that the test bed disturbed no server.
 	FaultFree bool
+	// NoDrawLost says that every gateway was asked, and has counted no loser of a draw in the whole run.
+	NoDrawLost bool
 	// Committed, if set, says which rounds position 1's ledger is known to have committed. Their
 	// clients are owed replies, whatever the gateways told them.
 	Committed func(round uint64) bool
@@ -267,7 +269,7 @@ func newChecker(run Run) *checker {
 		Report:     Report{ByKind: map[ViolationKind]int{}, Counters: map[Counter]int64{}},
 		requests:   newRequestCounts(run),
 		gateways:   run.Gateways,
-		faultFree:  run.FaultFree,
+		blameDraws: run.FaultFree && !run.NoDrawLost,
 		grace:      int64(run.Grace),
 		wrong:      map[Digest][]Violation{},
 		maxFakes:   run.MaxFakes,
@@ -295,7 +297,7 @@ type checker struct {
 
 	maxUploads func(round uint64) int
 	flooded    func(round uint64) bool
-	faultFree  bool
+	blameDraws bool // "entered" and then "not included" means a lost draw
 	committed  func(round uint64) bool
 	lastIn     []uint64 // by client, the last round that took its onion
 }

@@ -82,6 +82,12 @@ func TestOnlyAFloodOrAFaultExcusesALostDraw(t *testing.T) {
 	expect(t, "with a fault", run, s, nil)
 	expect(t, "with a flood", flooded, s, nil)
 	expect(t, "with neither", calm, s, map[ViolationKind]int{FullWithoutFlood: 1})
+
+	lateLogs := calm
+	lateLogs.NoDrawLost = true
+	expect(t, "with no draw", lateLogs, s, nil)
+	s.add(2, Event{Kind: Refused, Client: alone, Status: wire.Full})
+	expect(t, "with a refusal that no gateway has counted", lateLogs, s, map[ViolationKind]int{FullWithoutFlood: 1})
 }
 
 func TestTheSecondGatewaysOutcomeMustEqualTheFirst(t *testing.T) {

@@ -239,8 +239,8 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 		if b := s.violation(r.Verdict, deadline+c.grace); b != "" {
 			c.add(b, round, s.id)
 		}
-		// A client need not hear that it has lost a draw. But it also hears "entered" while faults hold up the logs.
-		lostDraw := c.faultFree && s.entered && s.status == wire.NotIncluded
+		// A client need not hear that it has lost a draw. But it also hears "entered" while a fault or a slow disk holds up the logs.
+		lostDraw := c.blameDraws && s.entered && s.status == wire.NotIncluded
 		if (s.full || lostDraw) && !flooded {
 			c.add(FullWithoutFlood, round, s.id)
 		}
