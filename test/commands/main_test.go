@@ -5,6 +5,7 @@ package commands
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -33,6 +34,7 @@ func runScripts(t *testing.T, dir string) {
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "halt_on_error=1") // a race in a node must not hide in its log
+			env.Setenv("GODEBUG", os.Getenv("GODEBUG"))
 			samples, err := filepath.Abs("../../internal/app/extract/testdata")
 			env.Setenv("SAMPLES", samples)
 			return err

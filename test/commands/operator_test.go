@@ -83,6 +83,7 @@ func runParties(t *testing.T, file string) {
 	commands["latenetwork"] = lateNetwork
 	testscript.Run(t, testscript.Params{Files: []string{file}, Cmds: commands, Setup: func(env *testscript.Env) error {
 		env.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
+		env.Setenv("GODEBUG", os.Getenv("GODEBUG"))
 		env.Setenv("ANSWER", "yes")
 		env.Defer(p.ports.Stop)
 		return nil
