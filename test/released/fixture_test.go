@@ -2,6 +2,7 @@ package released
 
 import (
 	"archive/tar"
+	"bytes"
 	"io"
 	"os"
 	"path/filepath"
@@ -50,9 +51,26 @@ func unpack(t *testing.T, prefixes ...string) folder {
 		case header.Typeflag == tar.TypeDir:
 			check(t, os.Mkdir(f.path(header.Name), 0o700))
 		default:
-			check(t, os.WriteFile(f.path(header.Name), nt.Must(io.ReadAll(archive)), 0o600))
+			writeSparse(t, f.path(header.Name), archive, header.Size)
 		}
 	}
+}
+
+// writeSparse leaves a hole for each block of zeros. Nearly all of the archive is the unused part of
+// etcd's databases, and other tests need the disk. Small writes also keep the cached pages small.
+func writeSparse(t *testing.T, path string, content io.Reader, size int64) {
+	file := nt.Must(os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600))
+	check(t, file.Truncate(size))
+
+	var buffer, zeros [4096]byte
+	for offset := int64(0); offset < size; offset += int64(len(buffer)) {
+		block := buffer[:min(size-offset, int64(len(buffer)))]
+		nt.Must(io.ReadFull(content, block))
+		if !bytes.Equal(block, zeros[:len(block)]) {
+			nt.Must(file.WriteAt(block, offset))
+		}
+	}
+	check(t, file.Close())
 }
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
