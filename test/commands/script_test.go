@@ -94,6 +94,8 @@ func start(ts *testscript.TestScript, args []string) {
 	ts.Defer(func() {
 		cmd.Process.Signal(os.Interrupt)
 		<-ended
+		said, _ := os.ReadFile(out.Name()) // dev names each round that failed
+		ts.Logf("%s.out ends:\n%s", args[0], said[max(0, len(said)-8000):])
 	})
 }
 
