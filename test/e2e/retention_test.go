@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	mrand "math/rand/v2"
@@ -44,8 +45,7 @@ func TestAReplyIsKeptForADay(t *testing.T) {
 		b.Node(id).File.Profile = nt.Must(b.SpareAddress())
 	}
 	b.must(b.Start(t.Context()))
-	left, isPartners := b.leaveOnceAccepted()
-	keepers := b.keepersOf(left.shard)
+	left, isPartners, keepers := b.leaveAReplyUnclaimed()
 
 	var tasks sync.WaitGroup
 	ctx, stop := context.WithTimeout(t.Context(), 8*time.Minute)
@@ -126,9 +126,25 @@ func (b *fixture) sessionUntil(ctx context.Context, cfg session.Config) *session
 	return s
 }
 
+// leaveAReplyUnclaimed makes the round under test the first one that accepts both partners' onions and commits.
+// The promise covers only such a round, and one slow sync aborts a round of a second.
+func (b *fixture) leaveAReplyUnclaimed() (left *wrapped, isPartners func(onion.Reply) bool, keepers []*cluster.Node) {
+	b.within(2*time.Minute, "a round commits with both onions", func() bool {
+		var err error
+		if left, isPartners, err = b.leaveOnceAccepted(); err == nil {
+			keepers, err = b.keepersOf(left.shard)
+		}
+		if err != nil {
+			b.t.Logf("round %d: %v", b.round, err)
+		}
+		return err == nil
+	})
+	return left, isPartners, keepers
+}
+
 // leaveOnceAccepted has two partners upload in the round under test, and the second leaves before it has an outcome.
 // It returns that one's onion, and a function that reports whether a reply holds its partner's payload.
-func (b *fixture) leaveOnceAccepted() (left *wrapped, isPartners func(onion.Reply) bool) {
+func (b *fixture) leaveOnceAccepted() (left *wrapped, isPartners func(onion.Reply) bool, err error) {
 	b.round = b.Net.RoundAt(time.Now()) + 5
 	time.Sleep(time.Until(b.Net.Opens(b.round).Add(-b.Net.Period / 2)))
 	ctx, leave := context.WithDeadline(b.t.Context(), b.Net.Deadline(b.round))
@@ -147,7 +163,10 @@ func (b *fixture) leaveOnceAccepted() (left *wrapped, isPartners func(onion.Repl
 			}
 		}})
 
-		route := nt.Must(s.Route(ctx, b.round))
+		route, err := s.Route(ctx, b.round)
+		if err != nil {
+			return nil, nil, fmt.Errorf("get its keys: %w", err)
+		}
 		drop := route.Drop(&secret, side == 0)
 		left = wrap(s, route, drop.Seal(&payloads[side]))
 		time.Sleep(time.Until(b.Net.Opens(b.round).Add(b.Net.Period / 10)))
@@ -155,7 +174,7 @@ func (b *fixture) leaveOnceAccepted() (left *wrapped, isPartners func(onion.Repl
 		select {
 		case <-accepted:
 		case <-ctx.Done():
-			b.t.Fatal("an onion was not accepted by its deadline")
+			return nil, nil, errors.New("an onion was not accepted by its deadline")
 		}
 
 		isPartners = func(reply onion.Reply) bool {
@@ -164,20 +183,20 @@ func (b *fixture) leaveOnceAccepted() (left *wrapped, isPartners func(onion.Repl
 			return got == payloads[1-side]
 		}
 	}
-	return left, isPartners
+	return left, isPartners, nil
 }
 
 // keepersOf returns the two workers that stored a shard's replies in the round under test.
-func (b *fixture) keepersOf(shard uint16) (keepers []*cluster.Node) {
+func (b *fixture) keepersOf(shard uint16) (keepers []*cluster.Node, err error) {
 	client := nt.Must(b.Connect(netconf.ID{Position: 1, Role: netconf.Worker}))
 	ended := nt.Must(replicaclient.Get(b.t.Context(), replicaclient.New(b.Net, 1, client), record.Outcome, b.round))
 	if !ended.Committed {
-		b.t.Fatal("the round under test aborted")
+		return nil, errors.New("it aborted")
 	}
 	for _, worker := range record.Workers(ended.ReplyReplicas[shard][:]...) {
 		keepers = append(keepers, b.Node(worker))
 	}
-	return keepers
+	return keepers, nil
 }
 
 // uploadInEveryRound counts the rounds that committed with its onion.
