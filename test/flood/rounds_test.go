@@ -140,6 +140,7 @@ func reconnectUntil(ctx context.Context, t *testing.T, c *cluster.Cluster, p por
 		began := time.Now()
 		if err := connect(p, cert); err != nil {
 			failures++
+			t.Logf("%s: after %v: %v", p.name, time.Since(began), err)
 		}
 		slowest = max(slowest, time.Since(began))
 		time.Sleep(500 * time.Millisecond)
