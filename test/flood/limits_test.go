@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +28,13 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-func TestMain(m *testing.M) { testnet.Main(m, testnet.Server) }
+func TestMain(m *testing.M) {
+	if role := os.Getenv(peerVariable); role != "" {
+		playPeer(role)
+		return
+	}
+	testnet.Main(m, testnet.Server)
+}
 
 func node(position int, role netconf.Role, index int) netconf.ID {
 	return netconf.ID{Position: position, Role: role, Index: index}

@@ -80,6 +80,13 @@ func withstand(t *testing.T, run attack) {
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	for _, p := range ports(c) {
+		stopPeer := startPeer(t, c, p)
+		running.Go(func() {
+			<-ctx.Done()
+			stopPeer()
+		})
+	}
+	for _, p := range ports(c) {
 		running.Go(func() {
 			victim := c.Node(p.node)
 			cpu := victim.Usage().CPU
@@ -89,7 +96,6 @@ func withstand(t *testing.T, run attack) {
 			t.Logf("%s: %d attempts, peak memory +%d MB, %.2f cores",
 				p.name, attempts, (after.PeakRSS-before[p.node])>>20, (after.CPU-cpu).Seconds()/time.Since(began).Seconds())
 		})
-		running.Go(func() { reconnectUntil(ctx, t, c, p) })
 	}
 
 	for round := first; round < first+2; round++ {
@@ -128,45 +134,6 @@ func exchange(ctx context.Context, n *netconf.Network, client *session.Session, 
 	if err == nil && outcome.Status != wire.Replied {
 		return fmt.Errorf("the outcome is %v", outcome.Status)
 	}
-	return err
-}
-
-// reconnectUntil makes a new connection as a real peer twice a second. Each must succeed.
-func reconnectUntil(ctx context.Context, t *testing.T, c *cluster.Cluster, p port) {
-	cert := nt.Must(c.Identity(p.caller))
-	var slowest time.Duration
-	var failures int
-	for ctx.Err() == nil {
-		began := time.Now()
-		if err := connect(p, cert); err != nil {
-			failures++
-			t.Logf("%s: after %v: %v", p.name, time.Since(began), err)
-		}
-		slowest = max(slowest, time.Since(began))
-		time.Sleep(500 * time.Millisecond)
-	}
-
-	t.Logf("%s: a real peer's slowest connection took %v", p.name, slowest.Round(time.Millisecond))
-	if failures > 0 {
-		t.Errorf("%s: a real peer failed to connect %d times", p.name, failures)
-	}
-}
-
-// connect succeeds once the node has sent data, which shows that it accepted the handshake.
-func connect(p port, cert tls.Certificate) error {
-	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: period}, "tcp", p.address, attackConfig(cert))
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-
-	conn.SetDeadline(time.Now().Add(period))
-	if p.isGateway() {
-		conn.Write(wire.AppendFramed(nil, wire.Greeting(0)))
-	} else {
-		fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
-	}
-	_, err = conn.Read(make([]byte, 1))
 	return err
 }
 
