@@ -44,8 +44,13 @@ var (
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.
 	trouble = []string{
-		"round aborted", "round given up", "staying out of a round", "record is held up", "step failed", "joined the ledger",
+		"round aborted", "gave up on a round", "staying out of a round", "record is held up", "step failed", "joined the ledger",
 		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "transferred the ledger's leadership because this disk is slow",
+		"asked another replica to lead the ledger, because this one's writes are not committed",
+		"asked another replica to lead the ledger, because it reaches replicas that this one does not",
+		"this gateway is short of processor time; give it more, or add gateways",
+		"this gateway reaches no worker, so it sends its clients to other gateways; check its firewall and its links",
+		"this worker cannot do its work, so its backup workers will; check its machine, its firewall and its links",
 	}
 )
 
