@@ -3,6 +3,7 @@
 package bench_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -63,6 +64,7 @@ type overloadRound struct {
 	gaveUp  int           // they have no outcome, and their senders had stopped asking by the end of the run
 	late    int           // their outcomes came over a period after the deadline
 	longest time.Duration // from the deadline until the last outcome that came
+	silence time.Duration // the longest for which a sender without an outcome had not asked, at the end of the run
 }
 
 // askingPeriods is how recently a client must have sent an Upload or a Claim to count as still asking.
@@ -296,8 +298,12 @@ func (r *overloadRound) count(t testing.TB, record check.Record, round, last uin
 				r.late++
 			}
 		case f.uploads == 0, finallyRefused && !f.accepted:
-		case time.Unix(0, f.askedAt).Before(n.Deadline(last).Add(-askingPeriods * n.Period)):
-			r.gaveUp++
+		default:
+			silence := n.Deadline(last).Sub(time.Unix(0, f.askedAt))
+			r.silence = max(r.silence, silence)
+			if silence > askingPeriods*n.Period {
+				r.gaveUp++
+			}
 		}
 	}
 }
@@ -321,6 +327,8 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
 	before, limited := wholeOverloadRun(t, judgedRounds+netconf.RecentRounds+2, func(int) float64 { return 0.1 })
 	v := judgeDeepOverload(slices.Concat(before, limited[:judgedRounds]), limited[judgedRounds:])
+	quietest := slices.MaxFunc(limited, func(a, b overloadRound) int { return cmp.Compare(a.silence, b.silence) })
+	t.Logf("every sender without an outcome had asked in the last %v; %d periods are allowed", quietest.silence, askingPeriods)
 	if v.losses != nil {
 		t.Error(v.losses)
 	}
