@@ -110,6 +110,33 @@ func (th *throttle) run(ctx context.Context) {
 	}
 }
 
+// memoryDir returns a folder in memory, if the machine has room for one, and otherwise the test's folder for artifacts.
+// A failed test's files are copied there. These tests count the uploads that a given processor time lets in. On a shared
+// disk, other programs' syncs would cost uploads and whole rounds too. Other tests make disks slow on purpose.
+func memoryDir(t testing.TB) string {
+	const memory, room = "/dev/shm", 8 << 30 // a run takes about 300 MB, and several may begin together
+	var fs unix.Statfs_t
+	if unix.Statfs(memory, &fs) != nil || fs.Bavail*uint64(fs.Bsize) < room {
+		return t.ArtifactDir()
+	}
+	dir, err := os.MkdirTemp(memory, "deaddrop-overload")
+	if err != nil {
+		return t.ArtifactDir()
+	}
+
+	artifacts := t.ArtifactDir()
+	t.Cleanup(func() {
+		defer os.RemoveAll(dir)
+		if !t.Failed() {
+			return
+		}
+		if err := os.CopyFS(artifacts, os.DirFS(dir)); err != nil {
+			t.Log("keep the run's files:", err)
+		}
+	})
+	return dir
+}
+
 // overloadRun plays freeRounds rounds, in which the three gateways share one core, and then so many more.
 // In each of those, counted from 0, they get the part of their need that grant returns. The last part
 // holds until the run ends. Everything else has the other cores. It returns the last free round, and the others.
@@ -147,7 +174,7 @@ esac
 	for _, edit := range edits {
 		edit(&w)
 	}
-	b := nt.Must(bench.New(w, wrapper, t.ArtifactDir()))
+	b := nt.Must(bench.New(w, wrapper, memoryDir(t)))
 	c := b.Cluster
 	result := make([]overloadRound, w.Rounds)
 
