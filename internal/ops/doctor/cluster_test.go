@@ -20,7 +20,9 @@ import (
 func TestMain(m *testing.M) { testnet.Main(m) }
 
 func TestRunningNetwork(t *testing.T) {
-	c := testnet.New(t, smallNetwork)
+	network := smallNetwork
+	network.Retention = time.Hour // for a day, the doctor fails a disk with less than about 20 GB free
+	c := testnet.New(t, network)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	check(t, c.Start(ctx))
