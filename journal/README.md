@@ -164,6 +164,7 @@ translates them.
 | [gossip](gossip.md) | Every server pulls editions and revocations each second. A thief was cut off two hops away in 0.8 s |
 | [changes-under-load](changes-under-load.md) | Eight kinds of change, with 176,000 of 176,000 replies. On two shared cores, two of them cost clients rounds |
 | [released-data](released-data.md) | Files made by the first release are test data, and the upgrade from it runs under a shifted clock on any date |
+| [install-and-upgrade-trials](install-and-upgrade-trials.md) | The manual goes into every package. The first release's parked conversations use waiting answers after an upgrade |
 | [shipping](shipping.md) | One 25 MB program, built reproducibly, and why the usual systemd and Kubernetes forms were not used |
 | [releases](releases.md) | GoReleaser makes 16 reproducible files. The units work under systemd; Wine showed two faults on Windows |
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
