@@ -34,9 +34,10 @@ func TestChangeCertificates(t *testing.T) { eachTransport(t, testChangeCertifica
 
 func testChangeCertificates(t *testing.T, over transport) {
 	s := newScenario(t, over, 9)
-	// Certificates count in whole seconds, and nodes look at them once a second.
-	ends := []time.Time{s.Net.Deadline(4).Add(-time.Second), s.Net.Deadline(6), s.Net.Deadline(8).Add(time.Second), s.Net.Deadline(1000)}
 	s.tell(func(ctx context.Context) error {
+		// Certificates count in whole seconds, and nodes look at them once a second.
+		deadline := func(rounds uint64) time.Time { return s.Net.Deadline(s.first + rounds) }
+		ends := []time.Time{deadline(2).Add(-time.Second), deadline(4), deadline(6).Add(time.Second), deadline(1000)}
 		if err := inTurn(func() error { return s.Renew(ctx, ends[0]) }, func() error { return s.awaitStored(ctx, ends[0]) }); err != nil {
 			return err
 		}
