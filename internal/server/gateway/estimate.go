@@ -143,7 +143,7 @@ func (e *estimate) update(m measurement) {
 		e.carried = max(e.carried, e.capacity())
 		e.short = 0
 	case m.strain == stretched:
-		e.queued(m.cores)
+		e.queued(max(m.cores, m.peak)) // a short queue may have met only the gaps between the gateway's turns on a core
 		e.carried *= shrink
 		if e.cores > 0 {
 			e.short++

@@ -154,6 +154,26 @@ func TestAShortageThatPassesLeavesNobodyOut(t *testing.T) {
 	}
 }
 
+// It has as much time in the round's uploads as before, but gets it late.
+func TestOneStumbleDoesNotDeepenAnOverload(t *testing.T) {
+	withMachine(t, func(s *server, m *machine) {
+		s.sleepUntil(3, -period/2)
+		m.fallShort(s, 3, 5)
+		before := m.reported.Load()
+
+		s.sleepUntil(4, -period/2)
+		m.limit(1)
+		time.Sleep(period / 8)
+		m.limit(5)
+		m.overflow(period / 6)
+		m.limit(8)
+		s.sleepUntil(4, period/10)
+		if after := m.reported.Load(); after < before*9/10 {
+			s.Errorf("the share fell from %d to %d", before, after)
+		}
+	})
+}
+
 // Without hedged claims it may have enough.
 func TestAGatewayWithLittleToSpareSaysSoAndLetsEverybodyIn(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
