@@ -83,8 +83,8 @@ And it counts drops on all interfaces, so steady drops on an unrelated one can h
 
 ### A lost addition
 
-Until its keys are renewed, a conversation refuses to post anything that was a tip or an addition. `explainTip` tells the source so only for a tip. So a lost addition is *queued*, with no Post button and no notice.
-`TestBugASourceIsToldHowToPostALostAddition` shows that. It also shows that the text is kept, and can be posted once another post has renewed the keys. A fix would give the notice whenever a queued message fails with `ErrRenewFirst`.
+Until its keys are renewed, a conversation refuses to post anything that was a tip or an addition. `explainTip` told the source so only for a tip. So a lost addition was *queued*, with no Post button and no notice.
+The source now gets a notice whenever a queued message fails with `ErrRenewFirst`. `TestASourceIsToldHowToPostALostAddition` follows its advice until the addition is delivered.
 
 ### A search for more failures by chance
 
@@ -98,3 +98,46 @@ It had 24 cores, and two of its 3,818 jobs failed.
 - `sim.TestFullDisksRefuseUploadsUntilOldRoundsHaveLapsed` assumed that two rounds fill the disks. Clients fall into shards at random, and in about an eighth of the runs two disks still had room. The test now fills them first.
 - `bench.TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts` failed its precondition. Its gateways reported a shortage as soon as they were given one core, and shed clients before the overload began.
   Other tests were probably running on that core at the time. **We did not confirm that cause.** Five more runs passed, one of them beside three busy loops on that core. The test is unchanged.
+
+## A second search of the unit and simulator tests
+
+We read the tests that had changed since cadb7796, looking for dependence on luck. In the messenger, the simulator and most server packages we read all changes, and elsewhere those that use randomness, time, memory or sockets.
+That found four causes. **None of them failed in our runs.**
+
+| cause | chance of failing | now |
+|---|---|---|
+| The property tests drew a new seed in every run. | Up to one run in 50, judging by [faults that are now fixed](early-scatter-attacked.md#chance-failures) | `property.Check` uses seed 1, for `crypto/rand` too. No other fixed seed was tried. The cases that have failed still run, and `.ci/explore` tries new seeds. |
+| An unpaid knock has a random key, which can pay by chance. `TestAnUnpaidFloodKeepsNoSourceOut` needs one to be dropped. | 1 in 8,000 | The tests draw again if a key has paid. |
+| `TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText` gave the page one second to price a draft. | Unknown; 30 crowded runs passed | It waits for the price. |
+| That test and `TestReloadingKeepsADraftsLastKeystrokes` raced the browser's thread that seals the draft. | Unknown; 60 crowded runs passed | They wait for the seal. The page's timers are still stopped. |
+
+One race remains: a reloaded page could ask for its drafts before the old page's last request has been handled. It must load all its scripts first, and we never saw that happen.
+
+Then we repeated the tests for 50 minutes on four cores, with up to five processes to a core, and mostly with their folders on tmpfs. Each got about the same processor time. **No run failed.**
+
+| tests | runs |
+|---|---|
+| 1,639 of the 1,699 outside the simulator | 136,368. The median test ran 39 times, and 458 ran fewer than ten times |
+| 296 new ones with the race detector | 18,336 |
+| the 77 quickest of the simulator's 114 | 1,443 |
+| `TestRowsAndPostsSurviveRestores` | 11,100 new histories |
+| `TestRowsPostsAndALineDeliverExactlyOnce` | 2,100 new histories |
+| `TestRandomUseWithoutALineLosesAndDoublesNothing` | 15 |
+| the twelve expected failures that need no cluster | 11 to 92 each, and each failed as expected every time |
+
+So many runs would still usually miss a slow test that fails once in a hundred. The messenger's histories have fixed seeds, but their keys and timers are still random, as is the order of goroutines everywhere.
+
+The bug of five lapsed renewals stays open. Keeping more of them only moves the limit. Posting the same renewal again would remove it, but that changes how keys are renewed, and needs a review of its own.
+
+## The time of a first `go test ./...`
+
+These are single runs of a fresh clone, with an empty build cache and downloaded modules. They had two cores of a machine whose other cores were busy.
+
+| | wall time | CPU time | the packages' test times, added up |
+|---|---|---|---|
+| before, while other work saturated the disk | 8m25 | 685 s | 628 s |
+| with 144 more tests left to the tag `full` | 4m42 | 519 s | 189 s |
+| with another 54 | 4m46 | 532 s | 162 s |
+
+Two packages run at once, so the tests now take about 80 s. The other 205 s go to compiling, vetting and linking, which varied by more than the second step saved.
+**We aimed at four minutes, and moving tests cannot reach that on so busy a machine.** We did not measure an idle one.
