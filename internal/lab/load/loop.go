@@ -89,6 +89,7 @@ type loop struct {
 	parked   pages[parkedOutcome]
 	unparked int32 // the parked outcomes before this one have been handled
 	parkedAt time.Time
+	overdue  []int32 // clients whose timers fired while they had a parked outcome
 
 	joining []*client // they wait for the issuer
 	tickets *ticket.Issuer
@@ -238,6 +239,7 @@ func (l *loop) pass() {
 			l.fire(due)
 		}
 	}
+	l.wakeOverdue(max(slot, time.Since(now)))
 	l.startJoining()
 	l.startDials()
 	l.flush()
@@ -270,12 +272,26 @@ func (l *loop) fire(due *timers) {
 		l.countTask()
 	}
 	for _, index := range due.wakes {
-		if l.wakeAt[index] == l.fired {
-			c := &l.clients[index]
-			l.unpark(c)
+		switch c := &l.clients[index]; {
+		case l.wakeAt[index] != l.fired:
+		case c.parked != 0:
+			l.overdue = append(l.overdue, index)
+		default:
 			l.step(c)
 			l.countTask()
 		}
+	}
+}
+
+// wakeOverdue works for at most a given time. Every client's timer for its first claim fires within about a second, and
+// opening all their outcomes can take longer. The few clients that have none, and must claim, would wait behind them.
+func (l *loop) wakeOverdue(limit time.Duration) {
+	for began := time.Now(); len(l.overdue) > 0 && time.Since(began) < limit; {
+		c := &l.clients[l.overdue[0]]
+		l.overdue = l.overdue[1:]
+		l.unpark(c)
+		l.step(c)
+		l.countTask()
 	}
 }
 
