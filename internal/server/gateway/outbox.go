@@ -57,6 +57,7 @@ type outbox struct {
 	credentials [batchSize]ticket.Credential
 	picker      relay.Picker
 	pickerRound uint64
+	picked      int // how many responses have had that round's keys
 
 	requesters [batchSize]requester // scratch space for the outbox's user
 }
@@ -115,7 +116,7 @@ func (o *outbox) answer(to *requester, key *keyring.Key, status wire.Status, key
 // describe fills in what an Answer says to every client alike.
 func (g *Gateway) describe(a *wire.Answer) {
 	a.Share = g.load.announced()
-	a.Expected, a.Spread = g.timing.spans(g.Net.Period)
+	a.Expected, a.Spread = g.spans()
 	if a.Share < wire.Everybody && g.load.overloaded() {
 		// If its outcomes were only a little later than expected, every client would claim, and they would be later still.
 		a.Expected = wire.SpanOf(2*a.Expected.AsExpected(g.Net.Period), g.Net.Period)
@@ -132,11 +133,20 @@ func (o *outbox) addKeys(a *wire.Answer, round uint64, serial ticket.Serial) {
 	}
 
 	if o.pickerRound != round {
+		o.endPicking()
 		o.picker = o.gateway.Relay.Picker(round)
 		o.pickerRound = round
 	}
 	a.Keys = *keys
 	a.Shard = o.picker.Pick(uint64(serial))
+	o.picked++
+}
+
+func (o *outbox) endPicking() {
+	if o.picked > 0 {
+		o.gateway.timing.noteKeys(o.pickerRound, o.picked)
+	}
+	o.pickerRound, o.picked = 0, 0
 }
 
 // finishDrafts issues the tickets, and makes the Answers.
@@ -173,7 +183,7 @@ func (o *outbox) flush() {
 		o.finishDrafts()
 	}
 	o.issuer.Erase()
-	o.pickerRound = 0
+	o.endPicking()
 	o.sealer.Flush()
 
 	datagrams := o.datagrams[:0]

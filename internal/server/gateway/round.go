@@ -141,7 +141,7 @@ func (r *round) closeIntake(untilEnd, ctx context.Context) {
 		}
 	}
 	prefetch(g.Net.Freeze(r.number))
-	expected, _ := g.timing.spans(g.Net.Period)
+	expected, _ := g.spans()
 	prefetch(g.Net.Freeze(r.number).Add(expected.AsExpected(g.Net.Period) / 2))
 }
 

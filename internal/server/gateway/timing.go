@@ -19,6 +19,13 @@ type timing struct {
 	counts    counts
 	expected  time.Duration // zero until there is a latency to go by
 	spread    time.Duration
+	keyed     [4]keyed // by round, in a ring
+}
+
+// keyed counts the responses that have carried a round's keys.
+type keyed struct {
+	round     uint64
+	responses int
 }
 
 // counts describes a round's table.
@@ -34,31 +41,63 @@ func (t *timing) last() counts {
 	return t.counts
 }
 
-// spans returns an Answer's Expected and Spread.
-func (t *timing) spans(period time.Duration) (expected, spread wire.Span) {
+func (t *timing) noteKeys(round uint64, responses int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return wire.SpanOf(t.expected, period), wire.SpanOf(t.spread, period)
+	switch k := t.keyedFor(round); {
+	case k.round < round:
+		*k = keyed{round, responses}
+	case k.round == round:
+		k.responses += responses
+	}
+}
+
+func (t *timing) keyedFor(round uint64) *keyed { return &t.keyed[round%uint64(len(t.keyed))] }
+
+// spans returns an Answer's Expected and Spread.
+//
+// The last round says nothing about a crowd that has arrived since. But each of its clients needs the open round's keys well
+// before it uploads. Anyone can ask for those, so they count only up to the quota, as uploads do. See journal/slow-rounds.md.
+func (g *Gateway) spans() (wire.Span, wire.Span) {
+	period := g.Net.Period
+	open := g.Net.RoundAt(g.Relay.Now())
+	t := &g.timing
+	t.mu.Lock()
+	expected, spread := t.expected, t.spread
+	before, coming := t.counts.datagram+t.counts.tls, *t.keyedFor(open)
+	t.mu.Unlock()
+
+	if !g.load.overloaded() { // otherwise many who have keys will not upload
+		if coming.round == open && coming.responses > 2*before {
+			spread = max(spread, g.spreadOf(min(coming.responses, g.Net.At(open).GatewayQuota())))
+		}
+		if expected != 0 {
+			expected = max(expected, spread) // the outcomes alone take that long, however quick smaller rounds were
+		}
+	}
+	return wire.SpanOf(expected, period), wire.SpanOf(spread, period)
+}
+
+// spreadOf lets a claim from each client, and its outcome, fit both one processor and the pace.
+func (g *Gateway) spreadOf(clients int) time.Duration {
+	spread := time.Duration(float64(clients) * float64(requestCost) / g.load.coreShare())
+	if g.Datagrams > 0 {
+		spread = max(spread, 2*time.Duration(clients)*time.Second/time.Duration(g.Datagrams))
+	}
+	return min(spread, g.Net.Period/2)
 }
 
 // noteRound takes a round whose outcomes have just been sent.
 //
 // If clients expected their outcomes too soon, they would all claim in every round. If one slow round made them
 // wait, those that lose an outcome in the quick rounds after it would pay. So the expected time is the second latest.
-// The spread must let everybody's claims, and their outcomes, fit both one processor and the pace.
 func (g *Gateway) noteRound(c counts, committed bool, latency time.Duration) {
 	period := g.Net.Period
-	clients := time.Duration(c.datagram + c.tls)
-	spread := time.Duration(float64(clients*requestCost) / g.load.coreShare())
-	if g.Datagrams > 0 {
-		spread = max(spread, 2*clients*time.Second/time.Duration(g.Datagrams))
-	}
-
 	t := &g.timing
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.counts = c
-	t.spread = min(spread, period/2)
+	t.spread = g.spreadOf(c.datagram + c.tls)
 	if !committed || latency <= 0 {
 		return // a round with nobody to answer is quick, and says nothing about the next one
 	}
