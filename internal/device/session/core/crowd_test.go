@@ -71,6 +71,10 @@ type crowd struct {
 	expected time.Duration // E, until eight rounds have ended
 	share    uint8
 
+	// handshakeTime is what a gateway needs for each TLS handshake. It takes them in the order of their dials.
+	handshakeTime time.Duration
+	waiting       map[int][]waitingDial // by gateway
+
 	// latency is how long after its deadline a round ends. If it returns zero, the test calls commit itself.
 	latency func(round uint64) time.Duration
 	// health is asked for each packet.
@@ -96,7 +100,7 @@ type crowd struct {
 }
 
 func newCrowd(n testNetwork) *crowd {
-	w := &crowd{net: n, delay: 20 * time.Millisecond, share: wire.Everybody, now: n.Genesis, rounds: map[uint64]*crowdRound{}}
+	w := &crowd{net: n, delay: 20 * time.Millisecond, share: wire.Everybody, now: n.Genesis, rounds: map[uint64]*crowdRound{}, waiting: map[int][]waitingDial{}}
 	w.random = rand.New(rand.NewPCG(1, 2))
 	w.sealer.Random = rand.NewChaCha8([32]byte{})
 	w.expected = n.Period / 20
@@ -425,11 +429,39 @@ func (m *member) dial(a core.Action) {
 		}
 		m.segment(c, timeout, func() { handshake(left-1, segmentTimeout) })
 	}
-	handshake(handshakeSegments, synTimeout)
+	m.w.queueDial(waitingDial{c, func() { handshake(handshakeSegments, synTimeout) }})
 
 	m.w.at(a.Until, func() {
 		if !connected {
 			m.reset(c)
+		}
+	})
+}
+
+type waitingDial struct {
+	*conn
+	proceed func()
+}
+
+func (w *crowd) queueDial(d waitingDial) {
+	if w.handshakeTime == 0 {
+		d.proceed()
+		return
+	}
+	w.waiting[d.gateway] = append(w.waiting[d.gateway], d)
+	if len(w.waiting[d.gateway]) == 1 {
+		w.serveDial(d.gateway)
+	}
+}
+
+// serveDial works on a gateway's first dial. As a real gateway does, it then skips those that have been given up.
+func (w *crowd) serveDial(gateway int) {
+	w.after(w.handshakeTime, func() {
+		queue := w.waiting[gateway]
+		queue[0].proceed()
+		w.waiting[gateway] = slices.DeleteFunc(queue[1:], func(d waitingDial) bool { return !d.inUse })
+		if len(w.waiting[gateway]) > 0 {
+			w.serveDial(gateway)
 		}
 	})
 }

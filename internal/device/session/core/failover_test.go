@@ -49,6 +49,22 @@ func TestTLSClientsSoonNoticeThatAFullGatewayIsSilent(t *testing.T) {
 	}
 }
 
+// The other zones' gateways each need about seven seconds for the handshakes of the lost zone's clients.
+func TestALostZonesTLSClientsDialOnlyOnce(t *testing.T) {
+	w := onFullGateways(5 * time.Second)
+	displaced := len(w.members) / 3
+	w.at(w.net.Deadline(2), func() { w.handshakeTime = 7 * time.Second * 12 / time.Duration(displaced) })
+	w.fail(w.net.Deadline(2), silent, inFirstZone)
+	w.play(2, 2)
+	w.runUntil(w.net.Deadline(4))
+
+	last, dials := w.round(2).percentile(990), w.each(3, 3, dialsOf)
+	t.Logf("99%% had their replies by %v, for %.2f dials each", last, dials)
+	if last > 15*time.Second || dials > 0.4 { // a third of them must dial
+		t.Fail()
+	}
+}
+
 // The other zones have so many handshakes to make that a client's first two dials time out.
 func TestATLSClientDoesNotSoonDialItsSilentZoneAgain(t *testing.T) {
 	w := onFullGateways(5 * time.Second)

@@ -426,8 +426,9 @@ func (m *Machine) dialGateway(path uint8, gateway uint16) Action {
 
 // dialTimeout bounds TCP and TLS together, since a paused gateway completes the first. It grows, because
 // in a storm a handshake waits in a long queue, and a client that gives up goes to the back of another.
+// When a zone fails, that queue grows with the number of a gateway's clients, as S does; see journal/thirty-machines.md.
 func (m *Machine) dialTimeout() time.Duration {
-	first := max(m.net.Period/10, 2*time.Second)
+	first := max(m.net.Period/10, 2*time.Second, 5*m.spreadTime())
 	if m.proxied {
 		first = proxyDialTimeout
 	}
