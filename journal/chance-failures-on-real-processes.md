@@ -21,7 +21,7 @@ These tests are unchanged.
 | test | when it failed | cause and margin |
 |---|---|---|
 | `TestAReplayedDatagramCostsNoClientItsRound`, `TestFloodsWithoutATicketCostNoClientItsRound` | once each, four times as crowded as in CI | Their clients never retransmit, so one overflow of the gateway's socket can fail them. Without AVX-512 they passed 12 of 12 on four cores of their own, as in CI, and 12 of 12 on two. On one core 4 of 10 failed, and the socket had counted drops each time. |
-| `TestNetworkScripts/answers` | 3 of 5 runs, crowded and on the stalling disk | A tip or a post gives up after 16 failed boxes, as it should. The runs that passed there spent up to 11. On the real disk the first tip spent none in four runs. |
+| `TestNetworkScripts/answers` | 3 of 5 runs, crowded and on the stalling disk | A tip or a post gives up after 16 failed boxes, as it should. The runs that passed there spent up to 11. Without the stalls, the first tip spent none in four runs. |
 | `TestCostOfStayingOnline` | once, beside the flood tests | Rounds aborted, and its limit of four rounds for a message leaves room for no lost one. On its own two cores, without AVX-512, a round takes 8 s of the 25 s that it has. |
 
 ## Four minutes of a slow disk, and a wrong guess
