@@ -23,7 +23,7 @@ Folders were in memory, two runs went at a time on separate cores, and other wor
 
 `rough`, `pauses`, `disks`, `flicker`, `clocks`, `hung`, `calls`, `halves`, `three`, `device` and `commands` were not run, and `power` ran only as `early`. No rule, limit, timing or seed of an existing plan was changed.
 
-- **Run 117** was not repeated, and its cause is not established. Round 122 left out 123 punctual honest onions, and 49 lines could send nothing. The flood's four rounds had 28,089, 26,924, 18,481 and 11,509 onions built, where each of run 107's had about 28,100.
+- **Run 117** was not repeated. Its cause was [found later, in the audit's own recorder](overload-margins.md#run-117-was-the-audits-own-fault), so the times of sending below are wrong. Round 122 left out 123 punctual honest onions, and 49 lines could send nothing. The flood's four rounds had 28,089, 26,924, 18,481 and 11,509 onions built, where each of run 107's had about 28,100.
   We traced three of the onions. Each was sent by datagram 1.5 s before the deadline, first answered with a refusal 0.6 to 2.2 s after it, and then told *not included*.
   The audit's own client had taken 0.8 to 0.9 s between building and sending them, so the six cores were probably saturated. Their load was not measured, and other work was running on the machine's other cores.
   A regression is not excluded: run 107 passed on the same cores, but without the 240 real lines, and before later changes to the gateway and the client.
