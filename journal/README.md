@@ -237,6 +237,7 @@ translates them.
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
 | [test-suite](test-suite.md) | A plain `go test` in about 4½ minutes on two cores, where it took 11; CI in lanes; the causes of three failures; and where each old CI step went |
 | [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
+| [hostile-clients-in-ci](hostile-clients-in-ci.md) | A false violation that the load generator caused, and five more rare failures, most of them found with an imitated busy disk |
 | [chance-failures-on-real-processes](chance-failures-on-real-processes.md) | Three tests were wrong. Syncs of 100 ms abort nearly all rounds of 1 or 2 s, and we did not find what slowed the disk |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
 | [datagram-load](datagram-load.md) | The test bed runs the real state machine, thousands of clients to a socket, for 2 µs of its own on each reply datagram while the servers are timed |
