@@ -144,6 +144,8 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.committed.Store(new(record.Commits))
 	g.state.Store(uint32(wire.Ready))
 	g.budget.setAllowance(g.Net.Newest().GatewayQuota(), g.Net.Period)
+	e := g.Net.Newest()
+	g.timing.firstSpread = g.spreadOf(e.Capacity / len(e.Serving(1, netconf.Gateway)))
 	return g
 }
 

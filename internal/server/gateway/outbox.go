@@ -57,7 +57,6 @@ type outbox struct {
 	credentials [batchSize]ticket.Credential
 	picker      relay.Picker
 	pickerRound uint64
-	picked      int // how many responses have had that round's keys
 
 	requesters [batchSize]requester // scratch space for the outbox's user
 }
@@ -133,20 +132,11 @@ func (o *outbox) addKeys(a *wire.Answer, round uint64, serial ticket.Serial) {
 	}
 
 	if o.pickerRound != round {
-		o.endPicking()
 		o.picker = o.gateway.Relay.Picker(round)
 		o.pickerRound = round
 	}
 	a.Keys = *keys
 	a.Shard = o.picker.Pick(uint64(serial))
-	o.picked++
-}
-
-func (o *outbox) endPicking() {
-	if o.picked > 0 {
-		o.gateway.timing.noteKeys(o.pickerRound, o.picked)
-	}
-	o.pickerRound, o.picked = 0, 0
 }
 
 // finishDrafts issues the tickets, and makes the Answers.
@@ -183,7 +173,7 @@ func (o *outbox) flush() {
 		o.finishDrafts()
 	}
 	o.issuer.Erase()
-	o.endPicking()
+	o.pickerRound = 0
 	o.sealer.Flush()
 
 	datagrams := o.datagrams[:0]

@@ -14,18 +14,13 @@ const requestCost = 7 * time.Microsecond
 // timing is what the last rounds say about the next. Clients set the times of their claims by it.
 // It is safe for concurrent use.
 type timing struct {
+	firstSpread time.Duration // see spans; it never changes
+
 	mu        sync.Mutex
 	latencies []time.Duration // until the last outcome was sent, in up to eight committed rounds
 	counts    counts
 	expected  time.Duration // zero until there is a latency to go by
 	spread    time.Duration
-	keyed     [4]keyed // by round, in a ring
-}
-
-// keyed counts the responses that have carried a round's keys.
-type keyed struct {
-	round     uint64
-	responses int
 }
 
 // counts describes a round's table.
@@ -41,41 +36,20 @@ func (t *timing) last() counts {
 	return t.counts
 }
 
-func (t *timing) noteKeys(round uint64, responses int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch k := t.keyedFor(round); {
-	case k.round < round:
-		*k = keyed{round, responses}
-	case k.round == round:
-		k.responses += responses
-	}
-}
-
-func (t *timing) keyedFor(round uint64) *keyed { return &t.keyed[round%uint64(len(t.keyed))] }
-
 // spans returns an Answer's Expected and Spread.
 //
-// The last round says nothing about a crowd that has arrived since. But each of its clients needs the open round's keys well
-// before it uploads. Anyone can ask for those, so they count only up to the quota, as uploads do. See journal/slow-rounds.md.
-func (g *Gateway) spans() (wire.Span, wire.Span) {
-	period := g.Net.Period
-	open := g.Net.RoundAt(g.Relay.Now())
+// After a cold start, no round says how many clients the next will have. If S were too short, their
+// claims would fill the machine's interface and delay the round. So a gateway with a pace at first assumes its share of the capacity.
+func (g *Gateway) spans() (expected, spread wire.Span) {
 	t := &g.timing
 	t.mu.Lock()
-	expected, spread := t.expected, t.spread
-	before, coming := t.counts.datagram+t.counts.tls, *t.keyedFor(open)
-	t.mu.Unlock()
+	defer t.mu.Unlock()
 
-	if !g.load.overloaded() { // otherwise many who have keys will not upload
-		if coming.round == open && coming.responses > 2*before {
-			spread = max(spread, g.spreadOf(min(coming.responses, g.Net.At(open).GatewayQuota())))
-		}
-		if expected != 0 {
-			expected = max(expected, spread) // the outcomes alone take that long, however quick smaller rounds were
-		}
+	needed := t.spread
+	if g.Datagrams > 0 && len(t.latencies) == 0 {
+		needed = max(needed, t.firstSpread)
 	}
-	return wire.SpanOf(expected, period), wire.SpanOf(spread, period)
+	return wire.SpanOf(t.expected, g.Net.Period), wire.SpanOf(needed, g.Net.Period)
 }
 
 // spreadOf lets a claim from each client, and its outcome, fit both one processor and the pace.

@@ -277,6 +277,9 @@ func (m *Machine) claimAt(o *owed) instant {
 	}
 	_, place := m.claimWindow(o)
 	wait := m.expectedTime() + place
+	if m.expected == 0 {
+		wait += m.spreadTime() // a guess does not allow for sending a full gateway's outcomes
+	}
 	switch {
 	case o.accepted || m.overloaded():
 	case o.refused: // no gateway will send this outcome unasked
