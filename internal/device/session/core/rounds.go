@@ -256,7 +256,12 @@ func (m *Machine) waitsLong() bool {
 // checkAt comes before the crowd's hedged claims, which could delay the response on a narrow link, and so cause dials.
 func (m *Machine) checkAt(o *owed) instant {
 	deadline := m.deadline(o.round)
-	return deadline + m.expectedTime()/8 + m.draw(deadline, m.expectedTime()/8, saltHedge)
+	return deadline + m.expectedTime()/8 + m.draw(deadline, m.checkWindow(), saltHedge)
+}
+
+// checkWindow is long enough that a full gateway's early claims do not hold up its worker's transfers.
+func (m *Machine) checkWindow() time.Duration {
+	return max(m.expectedTime()/8, m.spreadTime()-2*time.Second)
 }
 
 // claimWindow returns W, and the client's place in it.
@@ -264,8 +269,17 @@ func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
 	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime(), m.knownTime()/4)
 	if m.overloaded() {
 		window = m.net.Period / 4
+	} else if m.awaitsTwoCopies(o) {
+		// Everybody's claims within S take most of a full machine's packets, and a slow round then never ends.
+		// That matters only if they last for seconds; see journal/thirty-machines.md.
+		window = max(window, 3*m.spreadTime()-2*time.Second)
 	}
 	return window, m.draw(m.deadline(o.round), window, saltClaim)
+}
+
+// awaitsTwoCopies reports whether two gateways should send the outcome unasked. Silence then nearly always means a slow round.
+func (m *Machine) awaitsTwoCopies(o *owed) bool {
+	return !m.usesTLS() && o.uploads > 0 && o.hedged && o.lastDenier() < 0 && (o.accepted || (!o.refused && !o.entered))
 }
 
 func (m *Machine) claimAt(o *owed) instant {
