@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestEveryRunTriesTheSameCases(t *testing.T) {
+func TestOneSeedGivesTheSameCases(t *testing.T) {
 	var runs [2][]string
 	for i := range runs {
 		Check(t, func(t *rapid.T) { runs[i] = append(runs[i], fmt.Sprint(rapid.Uint64().Draw(t, "case"), rand.Text())) })
