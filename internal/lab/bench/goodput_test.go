@@ -26,7 +26,7 @@ func deepeningOverload(t testing.TB) (percents []float64, slowest float64) {
 		}
 		return 20
 	}
-	free, rounds := overloadRun(t, step*len(goodputSteps)+after, grant, func(w *workload.Workload) {
+	free, rounds := overloadRun(t, memoryDir(t), step*len(goodputSteps)+after, grant, func(w *workload.Workload) {
 		w.Clients = 24000
 		w.Period = period
 		w.RealHandshakes = 0.01

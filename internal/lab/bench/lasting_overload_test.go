@@ -111,8 +111,8 @@ func (th *throttle) run(ctx context.Context) {
 }
 
 // memoryDir returns a folder in memory, if the machine has room for one, and otherwise the test's folder for artifacts.
-// A failed test's files are copied there. These tests count the uploads that a given processor time lets in. On a shared
-// disk, other programs' syncs would cost uploads and whole rounds too. Other tests make disks slow on purpose.
+// A failed test's files are copied there. It is for tests that count the uploads that a given processor time lets in. On a shared
+// disk, other programs' syncs would cost uploads and whole rounds too. Tests of outcomes use the disk.
 func memoryDir(t testing.TB) string {
 	const memory, room = "/dev/shm", 8 << 30 // a run takes about 300 MB, and several may begin together
 	var fs unix.Statfs_t
@@ -140,13 +140,13 @@ func memoryDir(t testing.TB) string {
 // overloadRun plays freeRounds rounds, in which the three gateways share one core, and then so many more.
 // In each of those, counted from 0, they get the part of their need that grant returns. The last part
 // holds until the run ends. Everything else has the other cores. It returns the last free round, and the others.
-func overloadRun(t testing.TB, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (free overloadRound, limited []overloadRound) {
-	before, limited := wholeOverloadRun(t, rounds, grant, edits...)
+func overloadRun(t testing.TB, dir string, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (free overloadRound, limited []overloadRound) {
+	before, limited := wholeOverloadRun(t, dir, rounds, grant, edits...)
 	return before[len(before)-1], limited
 }
 
 // wholeOverloadRun is overloadRun, and returns every round before the overload, from the first of the warm-up.
-func wholeOverloadRun(t testing.TB, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (before, limited []overloadRound) {
+func wholeOverloadRun(t testing.TB, dir string, rounds int, grant func(round int) float64, edits ...func(*workload.Workload)) (before, limited []overloadRound) {
 	cores := proc.Cores()
 	if len(cores) < 3 {
 		t.Fatal("this test needs three cores")
@@ -174,7 +174,7 @@ esac
 	for _, edit := range edits {
 		edit(&w)
 	}
-	b := nt.Must(bench.New(w, wrapper, memoryDir(t)))
+	b := nt.Must(bench.New(w, wrapper, dir))
 	c := b.Cluster
 	result := make([]overloadRound, w.Rounds)
 
@@ -352,7 +352,7 @@ func TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts(t *testing.T) {
 // The same as the first, with a tenth. Boards and outcomes that are late are open bugs, and
 // each has its own mark. Whatever else goes wrong fails the test.
 func TestBugADeepOverloadDelaysNoBoardAndNoOutcome(t *testing.T) {
-	before, limited := wholeOverloadRun(t, judgedRounds+netconf.RecentRounds+2, func(int) float64 { return 0.1 })
+	before, limited := wholeOverloadRun(t, t.ArtifactDir(), judgedRounds+netconf.RecentRounds+2, func(int) float64 { return 0.1 })
 	v := judgeDeepOverload(slices.Concat(before, limited[:judgedRounds]), limited[judgedRounds:])
 	quietest := slices.MaxFunc(limited, func(a, b overloadRound) int { return cmp.Compare(a.silence, b.silence) })
 	t.Logf("every sender without an outcome had asked in the last %v; %d periods are allowed", quietest.silence, askingPeriods)
@@ -455,7 +455,7 @@ func TestTheOpenBugsOfADeepOverloadHideNoLoss(t *testing.T) {
 // The gateways get a tenth of their need for longer than a round stays recent, and then a whole core.
 func TestADeepOverloadDelaysOutcomesAndLosesNone(t *testing.T) {
 	const deep, after = netconf.RecentRounds + 4, 14
-	_, rounds := overloadRun(t, deep+after, func(round int) float64 {
+	_, rounds := overloadRun(t, t.ArtifactDir(), deep+after, func(round int) float64 {
 		if round < deep {
 			return 0.1
 		}
@@ -469,7 +469,7 @@ func TestADeepOverloadDelaysOutcomesAndLosesNone(t *testing.T) {
 const judgedRounds = 10
 
 func everyUploaderLearnsItsOutcome(t *testing.T, grant float64, edits ...func(*workload.Workload)) {
-	_, rounds := overloadRun(t, judgedRounds+netconf.RecentRounds+2, func(int) float64 { return grant }, edits...)
+	_, rounds := overloadRun(t, t.ArtifactDir(), judgedRounds+netconf.RecentRounds+2, func(int) float64 { return grant }, edits...)
 	requireOutcomes(t, rounds[:judgedRounds])
 }
 
@@ -496,7 +496,7 @@ func requireOutcomes(t testing.TB, rounds []overloadRound) {
 // The gateways get about as much processor time in a period as an ordinary round takes, and so too
 // little only at the peaks. It takes two minutes.
 func TestGatewaysThatAreALittleShortStillCarryManyUploads(t *testing.T) {
-	free, rounds := overloadRun(t, 14, func(int) float64 { return 1.14 })
+	free, rounds := overloadRun(t, memoryDir(t), 14, func(int) float64 { return 1.14 })
 	var in, wanted int
 	for _, r := range rounds[4:] {
 		in += r.in
@@ -511,7 +511,7 @@ func TestGatewaysThatAreALittleShortStillCarryManyUploads(t *testing.T) {
 // have less than half of that. Afterwards they have as much as before. It takes three minutes.
 func TestGatewaysRecoverFromOneSlowRound(t *testing.T) {
 	const slow, recovered = 8, 21
-	free, rounds := overloadRun(t, 29, func(round int) float64 {
+	free, rounds := overloadRun(t, memoryDir(t), 29, func(round int) float64 {
 		if round == slow {
 			return 0.61
 		}
