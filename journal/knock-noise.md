@@ -80,3 +80,20 @@ knocks on those cores, so we cannot say what share of that is theirs. Power loss
 
 **Why a file knocks only if it asks.** A default for all workloads would have changed who does what under every existing seed. With a share of
 zero the town draws nothing more and nobody reads boards. `bench` with no file, and `calm.toml`, have one client in a thousand knock.
+
+## How far a knock moves the counts
+
+[The manual](../docs/privacy.md#knocks) gives the result, and defines the symbols. These are the cases behind it. If position 1 or 2 is the honest one, the adversary sees
+`m2 = c + pairs`, `b = k + fakes` and `m1 = n + T − 2 × m2 − b`, and any two of these determine the third. If position 3 is, it sees only b.
+
+| scenario A | scenario B | in H | (m1, m2, b), B minus A | shift in c | shift in k |
+|---|---|---|---|---|---|
+| anything | anything else | not Alice | (0, 0, 0) | 0 | 0 |
+| Alice idle, or her call is unanswered | she knocks | Alice | (−1, 0, +1) | 0 | 1 |
+| she knocks on one desk | on another, or with another note | Alice | (0, 0, 0) | 0 | 0 |
+| she talks to Bob | she knocks; Bob's call is unanswered | both | (+1, −1, +1) | 1 | 1 |
+| the same | the same | Alice alone | (−1, 0, +1) | 0 | 1 |
+| Alice knocks, Carol idle | Carol knocks, Alice idle | both; or only one | (0, 0, 0); or ±(−1, 0, +1) | 0 | ≤ 1 |
+| she knocks in round r | in round s | Alice | ±(−1, 0, +1) in each | 0 | 1, twice |
+| any two scenarios without a difference in who knocks | | any | b is the same | as in step 4 | 0 |
+| g lines do anything | they do anything else | any | | ≤ g | ≤ g |
