@@ -239,6 +239,7 @@ translates them.
 | [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
 | [hostile-clients-in-ci](hostile-clients-in-ci.md) | A false violation that the load generator caused, and five more rare failures, most of them found with an imitated busy disk |
 | [chance-failures-on-real-processes](chance-failures-on-real-processes.md) | Three tests were wrong. Syncs of 100 ms abort nearly all rounds of 1 or 2 s, and we did not find what slowed the disk |
+| [changed-tests-reviewed](changed-tests-reviewed.md) | An independent verdict on 18 changes to tests, of which two were rejected in part. What a longer timeout for dials costs |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
 | [datagram-load](datagram-load.md) | The test bed runs the real state machine, thousands of clients to a socket, for 2 µs of its own on each reply datagram while the servers are timed |
 | [lighter-generator](lighter-generator.md) | Issue most first tickets in the generator, and keep the real state machine. 2,000,000 clients start in 27 s and take 12 GB; CPU time missed its target |

@@ -1,0 +1,61 @@
+# A review of the changed tests
+
+**The problem.** Many tests were changed between ace36617 and 4d1b9c0f so that they would stop failing by chance. Such a change can also hide a fault.
+So someone who wrote none of them asked two questions of each: was the old test wrong, and is the new one as strict of its promise?
+
+**Method.** The reviewer read the changes, the code around them and the authors' journal pages, and ran nothing. Figures from runs are the authors'. The verdicts are for 4d1b9c0f.
+
+## Rejected in part
+
+**01dfa79a fixes a seed that used to vary.** The property tests were not wrong. They assert invariants, and [their past failures were real defects](early-scatter-attacked.md#chance-failures).
+Each run still tries as many cases, but now always the same ones, so CI can no longer find a new one. No failing case is known to be hidden, and [13,200 new histories passed](flaky-tests.md#a-second-search-of-the-unit-and-simulator-tests).
+The change is accepted for the tests of pure functions. It is rejected for those that inject crashes, losses and restores, as in `convo` and `intake`.
+The remedy is for `property.Check` to draw a seed when none is given, and to log it. Seeding `crypto/rand` from it, and the additions to `.ci/explore`, are gains and should stay.
+
+**c0e1f3ba eases the timing of seven fault tests,** because a sync in memory takes no time. It is accepted for the three that count the uploads which a given processor time lets in. Another program's load on the disk does make that count meaningless.
+It is rejected for the four that demand outcomes and boards, since those are promised on a slow disk too. [The one that failed on such a disk was right](overload-margins.md#the-margins): it had found the fault that e64b4513 fixes.
+No run since has had an aborted round, so that fix has only its unit test. The remedy is to put these tests' folders back on the disk:
+
+- `TestEveryUploaderLearnsItsOutcomeWhileAnOverloadLasts`
+- `TestEveryTLSUploaderLearnsItsOutcomeWhileAnOverloadLasts`
+- `TestADeepOverloadDelaysOutcomesAndLosesNone`
+- `TestBugADeepOverloadDelaysNoBoardAndNoOutcome`
+
+Both remedies make a failure in CI more likely. With the second, a saturated disk can also fail the tests' precondition, which shows no fault.
+
+## Accepted with a cost
+
+| commit | what was wrong before | the cost |
+|---|---|---|
+| 9cb8f3aa | The honest peer shared a scheduler with the attacker, so the test stalled it. | **This eases the peer's timing.** The flood and the limits are the same. The failures did show that a flooded node drops an honest peer which stalls for 0.5 s. |
+| d2fa9d7b | The test assumed that one chosen round commits. Its promise begins with a commit. | **The set-up is now retried** for two minutes, so this test would not notice that most rounds abort. The faults and their checks are not retried. |
+| aa3db391 | A stall's warnings were reported as a leak. | Six more messages are left out of the comparison, and only their attributes' names are checked. Two follow a node's load, so a leak through load would not show there. |
+| eb08bf63 | The audit called uploads punctual that had left late. | A punctual upload is excused if its goroutine is delayed just after the write. One punctual onion is enough for a flood to count as tested, so read that tally. Run 117's 49 silent lines are still not traced. |
+| b8649966 | Late intake logs were reported as a lost draw. | The rule now trusts the gateways' own counter. An upload that late logs leave out no longer breaks it, and shows only in figures such as `stranded`. |
+| b0f320fb | The lower bound demanded a hedged claim that was not always due. | It excuses replies up to two thirds of the last round's time, where the timetable says half. The upper bound became tighter. |
+| 56dbd806 | The generator delayed claims, and charged that to the servers. | **Measured latency falls with no change to the product,** in fault tests too. Compare versions only with the same generator. |
+| d9216e0a | The tests raced the browser's encryption. | **This eases their timing.** They no longer try to close a page before its last keystroke is sealed. The check that the tunnel sees no text is the same. |
+| b7e63a99 | Nothing is known to have been: [its stated cause was disproved](chance-failures-on-real-processes.md#four-minutes-of-a-slow-disk-and-a-wrong-guess). | The fault tests stay on the disk, but have quieter neighbours. In CI, four packages' slower unit tests no longer use a real disk. |
+| ba4cb140, c6134b52 | A first `go test ./...` took too long. | That command now skips 198 more tests. CI runs them all, at the same sizes: it builds with the tag `full`, finds tests by itself, and fails on any skip outside `.ci/skips.txt`, which is unchanged. |
+
+## Accepted
+
+| commit | why |
+|---|---|
+| 374e1b67 | The result depended on the machine's free disk. The assertions are the same. |
+| 37dba7cd | An "unpaid" knock could pay by chance. Now none can, so the test is more exact. |
+| 52b740ab | The certificates could end before the measured rounds began. The gaps between their ends are the same. |
+| 80a1b1f0 | The generator ended a client's wait without recording why. The client now asks again, so a gateway that never answers is still caught. |
+| cf1ec051 | A late *pending* was recorded as another request's reply. A new test shows that a real second outcome is still recorded. |
+
+## The changes to the product
+
+The review found no loss, no wrong answer, and no traffic that depends on who talks.
+
+- **9949e277 makes silent gateways dearer.** A dial's first timeout was 3 s at a period of 30 s, and is now at least 5 S. With an S of 2 s, four silent gateways in a row take 10 + 20 + 40 + 60 = 130 s of timeouts, where they took 45 s.
+  A stolen gateway can announce the largest S and then fall silent, which makes the client's next dial wait up to 18.75 s. That costs nothing if the next gateway answers.
+- **4d1b9c0f guesses the load only until a gateway's first committed round with a client.** If a few clients come a round before the crowd, S is too short again.
+  The later claim gives a thief nothing, since P/5 + P/8 is under the P/2 that it could already announce as E.
+- **e64b4513 makes an overloaded gateway silent about an abort that it cannot prove.** Parcels do not share a call for the proof, and all calls share a limit of ten a second. So some clients must claim again, which costs only time.
+- **93288150 advises a post that renews the keys.** A hostile desk can provoke that advice by not confirming an addition, and a renewal has enough boxes [to find its sender](../docs/privacy.md). It could already do so with a tip, and only the user starts a post.
+- In 7511b26f, 59063fa2 and dcb8c474 we found nothing.
