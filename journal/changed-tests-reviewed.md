@@ -23,6 +23,8 @@ No run since has had an aborted round, so that fix has only its unit test. The r
 
 Both remedies make a failure in CI more likely. With the second, a saturated disk can also fail the tests' precondition, which shows no fault.
 
+**Both remedies were applied afterwards.**
+
 ## Accepted with a cost
 
 | commit | what was wrong before | the cost |

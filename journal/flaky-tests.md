@@ -106,7 +106,7 @@ That found four causes. **None of them failed in our runs.**
 
 | cause | chance of failing | now |
 |---|---|---|
-| The property tests drew a new seed in every run. | Up to one run in 50, judging by [faults that are now fixed](early-scatter-attacked.md#chance-failures) | `property.Check` uses seed 1, for `crypto/rand` too. No other fixed seed was tried. The cases that have failed still run, and `.ci/explore` tries new seeds. |
+| The property tests drew a new seed in every run. | Up to one run in 50, judging by [faults that are now fixed](early-scatter-attacked.md#chance-failures) | `property.Check` uses seed 1, for `crypto/rand` too. No other fixed seed was tried. The cases that have failed still run, and `.ci/explore` tries new seeds. [A review rejected the fixed seed](changed-tests-reviewed.md), so each run draws one again. |
 | An unpaid knock has a random key, which can pay by chance. `TestAnUnpaidFloodKeepsNoSourceOut` needs one to be dropped. | 1 in 8,000 | The tests draw again if a key has paid. |
 | `TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText` gave the page one second to price a draft. | Unknown; 30 crowded runs passed | It waits for the price. |
 | That test and `TestReloadingKeepsADraftsLastKeystrokes` raced the browser's thread that seals the draft. | Unknown; 60 crowded runs passed | They wait for the seal. The page's timers are still stopped. |

@@ -50,7 +50,7 @@ To imitate one, a scratch build multiplied all grants by a factor. A factor of 0
 | 1.14 | 3 | 0.7, 1 | About 89% got in, and 50% at the factor 0.7. | 33% |
 
 **The two failures were the first two runs,** and came while other tests saturated the shared disk. Replicas logged syncs of 0.15 to 0.35 s, and rounds aborted in three networks at once.
-From the fifth run on, the nodes' folders were in memory. Since c0e1f3ba these tests put them there themselves, if `/dev/shm` has 8 GB free. No limit, grant, period or workload changed.
+From the fifth run on, the nodes' folders were in memory. Since c0e1f3ba these tests put them there themselves, if `/dev/shm` has 8 GB free. No limit, grant, period or workload changed. [After a review](changed-tests-reviewed.md), the four tests of outcomes went back to the disk.
 
 - *One slow round* got 32%, with three of its eight judged rounds aborted. It cannot pass on such a disk.
 - *A tenth* had 17 *unconfirmed* denials, and **that was a fault of the gateway.** It fetched the proof of an abort once, within half a second, and a starved gateway misses that. It then answered all of the round's claims without a proof.
