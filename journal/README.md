@@ -195,6 +195,7 @@ translates them.
 | [calm-round](calm-round.md) | Retention, zones, the roster and HTTP/2 add 0.8 s to the median round of 2,000,000 clients on one machine, probably through bulk transfers. No healthy worker was ejected |
 | [version-6-at-full-size](version-6-at-full-size.md) | With 2,000,000 clients, 0.80 of cadb7796's CPU time and 0.62 of its memory. A slow warm-up hid that, and X25519 and the kernel are what is left |
 | [one-machine-with-the-table](one-machine-with-the-table.md) | Fourteen more runs without IFMA. The table costs 13% more CPU time. The targets against cadb7796, for 5,000,000 clients and for moving clients are still missed |
+| [closing-measurements](closing-measurements.md) | Zones, floods and the launch meet their limits. With 2,000,000 clients, 0.77 of cadb7796's CPU time and 0.60 of its memory. Half of the cost of moving clients was the generator's. TLS clients leave a paused gateway later than before |
 | [real-machines](real-machines.md) | Forty rounds of power cuts and other faults on 28 machines, twice. No violation; two rounds still missed 15 s |
 | [gateways-on-real-machines](gateways-on-real-machines.md) | 2,000,000 mixed clients on 57 machines, with a burst at the deadline and with new addresses. Needless repeats lost uploads at first; after a fix every on-time upload got in |
 
