@@ -269,10 +269,6 @@ func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
 	window = max(min(400*time.Millisecond, m.net.Period/5), m.spreadTime(), m.knownTime()/4)
 	if m.overloaded() {
 		window = m.net.Period / 4
-	} else if m.awaitsTwoCopies(o) {
-		// Everybody's claims within S take most of a full machine's packets, and a slow round then never ends.
-		// That matters only if they last for seconds; see journal/thirty-machines.md.
-		window = max(window, 3*m.spreadTime()-2*time.Second)
 	}
 	return window, m.draw(m.deadline(o.round), window, saltClaim)
 }
@@ -289,7 +285,12 @@ func (m *Machine) claimAt(o *owed) instant {
 	if o.claims > 0 || o.lastDenier() >= 0 {
 		return o.due
 	}
-	_, place := m.claimWindow(o)
+	window, place := m.claimWindow(o)
+	// Everybody's claims within S would take most of a full machine's packets, and make a slow round
+	// slower. That matters only if they last for seconds; see journal/thirty-machines.md.
+	if wider := 3*m.spreadTime() - 2*time.Second; wider > window && m.awaitsTwoCopies(o) && !m.overloaded() {
+		place = m.draw(m.deadline(o.round), wider, saltClaim)
+	}
 	wait := m.expectedTime() + place
 	if m.expected == 0 {
 		wait += m.spreadTime() // a guess does not allow for sending a full gateway's outcomes
