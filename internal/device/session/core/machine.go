@@ -6,7 +6,7 @@
 // A client follows a fixed timetable. It sends only at these moments, and only if it lacks something.
 // T is its upload time, D the deadline and P the period. E and S are the expected delivery time and
 // the spread of the latest Answer, and W is the greatest of 0.4 s, S and E/4. While two copies of the outcome
-// are expected, the first claim's W is also at least 3 S − 2 s. If E is only a guess, the claims begin S later.
+// are expected, the first W and each later gap are at least 3 S − 2 s. If E is only a guess, the claims begin S later.
 //
 //	moment                                   request        by datagram, to
 //	T − 0.3 P, and P/15 and 2 P/15 later     keys           the present gateway, then the next each time

@@ -273,9 +273,15 @@ func (m *Machine) claimWindow(o *owed) (window, place time.Duration) {
 	return window, m.draw(m.deadline(o.round), window, saltClaim)
 }
 
-// awaitsTwoCopies reports whether two gateways should send the outcome unasked. Silence then nearly always means a slow round.
-func (m *Machine) awaitsTwoCopies(o *owed) bool {
-	return !m.usesTLS() && o.uploads > 0 && o.hedged && o.lastDenier() < 0 && (o.accepted || (!o.refused && !o.entered))
+// crowdWindow is the least time for each claim while two gateways should send the outcome unasked. Silence then nearly
+// always means a slow round, and everybody's claims within S would take most of a full machine's packets, and
+// make it slower. That matters only if they last for seconds; see journal/thirty-machines.md.
+func (m *Machine) crowdWindow(o *owed) time.Duration {
+	mayBeIn := o.uploads > 0 && o.lastDenier() < 0 && (o.accepted || (!o.refused && !o.entered))
+	if !mayBeIn || !o.hedged || m.usesTLS() || m.overloaded() {
+		return 0
+	}
+	return 3*m.spreadTime() - 2*time.Second
 }
 
 func (m *Machine) claimAt(o *owed) instant {
@@ -286,9 +292,7 @@ func (m *Machine) claimAt(o *owed) instant {
 		return o.due
 	}
 	window, place := m.claimWindow(o)
-	// Everybody's claims within S would take most of a full machine's packets, and make a slow round
-	// slower. That matters only if they last for seconds; see journal/thirty-machines.md.
-	if wider := 3*m.spreadTime() - 2*time.Second; wider > window && m.awaitsTwoCopies(o) && !m.overloaded() {
+	if wider := m.crowdWindow(o); wider > window {
 		place = m.draw(m.deadline(o.round), wider, saltClaim)
 	}
 	wait := m.expectedTime() + place
@@ -331,6 +335,7 @@ func (m *Machine) scheduleClaim(o *owed) {
 	if o.accepted && quick && !m.usesTLS() && m.now+limit < m.deadline(o.round)+m.net.Period/2 {
 		gap = min(gap, limit)
 	}
+	gap = max(gap, m.crowdWindow(o))
 	if len(m.rounds) > Lookahead {
 		gap = m.net.Period / 2
 	}
