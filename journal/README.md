@@ -88,6 +88,7 @@ translates them.
 | [protocol-6](protocol-6.md) | Today's client protocol, as designed: one request on a fixed timetable, a handshake by datagram, and 1,483 bytes a round |
 | [timetable](timetable.md) | What a client sends when, in a model of a crowd. The moments on paper collapsed under congestion. Signed exclusions, and a run through Tor |
 | [silent-gateways](silent-gateways.md) | Why a silent zone's TLS clients were late on separate machines: their timeouts included S, and the load generators were short of cores |
+| [longer-waits-tried](longer-waits-tried.md) | What the waits that grow with S cost under faults: no loss, later replies, and missed TLS uploads when several zones have silent gateways |
 | [named-shards](named-shards.md) | Which shard a gateway has its clients name, also while others are down, and quotas that fit the logs. The design's quotas were too small |
 | [ticket-epochs](ticket-epochs.md) | One logged ticket key for each epoch, shared like a round's secret. Three first guesses failed against a stolen replica |
 | [late-reserve-logs](late-reserve-logs.md) | A test that failed one run in six had found a real fault: a quiet network asked for reserve logs too late |
