@@ -1,11 +1,14 @@
 package core_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // These tests are the model behind journal/silent-gateways.md.
@@ -63,6 +66,28 @@ func TestALostZonesTLSClientsDialOnlyOnce(t *testing.T) {
 	if last > 15*time.Second || dials > 0.4 { // a third of them must dial
 		t.Fail()
 	}
+}
+
+// A dial cannot tell a second silent gateway from a long queue, and its timeout then uses up the time for a third.
+func TestBugAnUploadGetsPastTwoFullGatewaysThatAreSilent(t *testing.T) {
+	w := onFullGateways(5 * time.Second)
+	for _, m := range w.members {
+		m.phase = period - 10*time.Second
+	}
+	silentFor := map[*member][]int{} // the first two gateways that each client tries
+	w.health = func(m *member, gateway int, _ bool) health {
+		if w.now.After(w.net.Deadline(3).Add(-11*time.Second)) && len(silentFor[m]) < 2 && !slices.Contains(silentFor[m], gateway) {
+			silentFor[m] = append(silentFor[m], gateway)
+		}
+		return map[bool]health{true: silent}[slices.Contains(silentFor[m], gateway)]
+	}
+	w.play(2, 3)
+
+	var failure error
+	if included, _ := w.worst(3, 3); included < 1 {
+		failure = fmt.Errorf("%.0f%% of the uploads got in", 100*included)
+	}
+	knownbug.FailsWith(t, failure)
 }
 
 // The other zones have so many handshakes to make that a client's first two dials time out.
