@@ -108,7 +108,7 @@ translates them.
 | [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop. A second pass removed more wake-ups, and shared the intake logs' syncs |
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |
 | [packets](packets.md) | None of a client's five packets can go. Full gateways' clients hedge before the deadline, and second copies wait for all first ones |
-| [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. A wider window for claims lost on separate machines, and was removed |
+| [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. A wider window for claims lost on six machines, and came back in part for thirty |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
 | [client-second-pass](client-second-pass.md) | One kind of request, one backoff and a shuffled list of gateways. A dead gateway costs a datagram client nothing, and a TLS client under 3 s |
 | [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |
@@ -190,6 +190,7 @@ translates them.
 | [earlier-runs](earlier-runs.md) | The measurements of earlier versions, on one machine and on many, with their plots |
 | [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
 | [six-machines](six-machines.md) | With each machine loaded as by 10,000,000 clients, calm rounds take under 8 s. A failed machine takes 14 s, and a lost zone up to 38 |
+| [thirty-machines](thirty-machines.md) | The reference cluster carries 7,000,000 clients, and collapses with 10,000,000. Dials and claims wait longer at full gateways |
 | [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |

@@ -131,3 +131,9 @@ Each figure is the gateways' total divided by the clients, so it includes their 
 
 The target for a first ticket was set against 1,100 µs on another machine, of which 243 is 0.22. A connection's live heap [was 5.7 KB](version-6-at-full-size.md#the-profile).
 [Three pairs with a period of 8 s](batched-gateway.md#measurements) gave 0.70 for a datagram client's round.
+
+## 5,000,000 clients, with IFMA
+
+One run of ace36617 had 32 Zen 5 cores, with the command above and `--clients 5000000 --rounds 3`. **Every round committed, with no violation, but only the last was whole.**
+The warm-up's last reply came at 24 s, and the generator then fell 23 s behind, so its uploads were refused as late. The three rounds had 536,152, 3,626,435 and 5,000,000 onions. The last took 10.85 s.
+The servers used 389 CPU-seconds a round and the generator 461, of the machine's 960. We had not written to the machine's memory first.

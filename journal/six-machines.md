@@ -12,7 +12,7 @@ These were written before any machine was borrowed. One machine cannot answer th
 ## The answers
 
 **Calm rounds meet the 8 s: ten in a row took 6.85 to 7.64 s. Rounds with failures miss their targets, and so does a cold start on 16 cores a position.** Packets of 1,500 bytes work.
-No run that was judged had a violation. Thirty machines will be slower than six, because every step waits for the slowest.
+No run that was judged had a violation. Thirty machines will be slower than six, because every step waits for the slowest. [They turned out much slower](thirty-machines.md).
 
 ## The set-up
 

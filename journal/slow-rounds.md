@@ -1,6 +1,6 @@
 # A slow round made itself slower
 
-**This design lost, and is removed.** Its code is in 6a69b608 and 559e9c6b. [On separate machines](six-machines.md), it showed no gain: the cold start still failed, and a lost zone cost 29 to 31 s with it, and 19 to 38 s without. The problem is still open. The rest of this page was written before those runs.
+**This design lost, and is removed.** Its code is in 6a69b608 and 559e9c6b. [On separate machines](six-machines.md), it showed no gain: the cold start still failed, and a lost zone cost 29 to 31 s with it, and 19 to 38 s without. The problem is still open, and [a narrower window came back](thirty-machines.md#why-10000000-collapse). The rest of this page was written before those runs.
 
 ## The problem
 
