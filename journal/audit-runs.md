@@ -2,6 +2,83 @@
 
 [docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
+## The whole check at 13d2d771
+
+The auditor wrote none of the product. The seeds of `three`, `early`, `pauses`, `calls`, `halves`, `flicker`, `answers` and `files` are new, and the others had failed in earlier checks. No rule, limit or fault of a plan was changed.
+The check began at d831ae42, and began again with the same seeds when the product changed. Folders were in memory, and four to six runs went at a time on separate cores. Short commands shared those, and the host withheld up to a fifth of their time.
+
+| run | commit | plan | seed | cores | onions | rounds that had to commit, and did | result |
+|---|---|---|---|---|---|---|---|
+| 118 | d831ae42 | standard | 76698 | 7 | 475,662 | 28 of 28 | no violation |
+| 119 | d831ae42 | library | 61937 | 7 | 474,892 | 26 of 26 | no violation |
+| 120 | d831ae42 | three | 74847 | 7 | 457,608 | 22 of 22 | no violation |
+| 121 | d831ae42 | early | 94891 | 7 | 301,523 | 17 of 17 | no violation |
+| 122 | d831ae42 | rough | 9615 | 7 | | | **Void.** It was stopped within about a minute, because the product had changed. |
+| 123 | d831ae42 | long | 39804 | 7 | | | **Void.** It was stopped within about a minute, because the product had changed. |
+| 124 | d831ae42 | power | 9704 | 7 | | | **Void.** It was stopped within about a minute, because the product had changed. |
+| 125 | d831ae42 | pauses | 29499 | 7 | | | **Void.** It was stopped within about a minute, because the product had changed. |
+| 126 | 13d2d771 | standard | 76698 | 7 | 474,756 | 28 of 28 | no violation |
+| 127 | 13d2d771 | library | 61937 | 7 | 476,378 | 26 of 26 | no violation |
+| 128 | 13d2d771 | three | 74847 | 7 | 458,663 | 22 of 22 | no violation |
+| 129 | 13d2d771 | early | 94891 | 7 | 301,396 | 17 of 17 | no violation |
+| 130 | 13d2d771 | rough | 9615 | 5 | 273,592 | 52 of 52 | **Failed: *false refusal*,** 9,701 times. No other violation. |
+| 131 | 13d2d771 | rough3 | 9611 | 4 | 56,814 | 55 of 55 | **Failed: *false refusal*,** 1,941 times. No other violation. |
+| 132 | 13d2d771 | commands | | 4 | | | **Failed: 22 of 80 checks,** because an empty lock file came back. |
+| 133 | 13d2d771 | commands, the operators' half | | 4 | | | **Failed: 22 of 56 checks.** It was run only to name the file in the last of them. |
+| 134 | 13d2d771 | flicker | 16140 | 4 | | | **Void.** The audit itself crashed at about round 68 of 81, and left no record that it could read. |
+| 135 | 13d2d771 | flicker | 16140 | 5 | 61,466 | 6 of 6 | no violation |
+| 136 | 13d2d771 | power | 9704 | 5 | 62,810 | 17 of 17 | no violation |
+| 137 | 13d2d771 | disks | 73716 | 5 | 44,288 | 43 of 43 | no violation |
+| 138 | 13d2d771 | pauses | 29499 | 5 | 284,264 | 38 of 38 | no violation |
+| 139 | 13d2d771 | calls | 49071 | 5 | 7,414 | 9 of 9 | no violation |
+| 140 | 13d2d771 | long | 39804 | 5 | 48,624 | 9 of 9 | no violation |
+| 141 | 13d2d771 | zones | 54173 | 5 | 28,008 | 34 of 34 | no violation |
+| 142 | 13d2d771 | halves | 71760 | 5 | 9,061 | 11 of 11 | no violation |
+| 143 | 13d2d771 | hung | 9804 | 4 | 14,007 | 17 of 17 | no violation |
+| 144 | 13d2d771 | split | 32925 | 4 | 23,807 | 6 of 6 | no violation |
+| 145 | 13d2d771 | damage | 9801 | 4 | 32,134 | 39 of 39 | no violation |
+| 146 | 13d2d771 | clocks | 9802 | 4 | 34,603 | 37 of 37 | no violation |
+| 147 | 13d2d771 | messenger | 12577 | 5 | | | All held, and 20 of 20 plants were caught. |
+| 148 | 13d2d771 | messenger | 9531 | 5 | | | All held, and 20 of 20 plants were caught. |
+| 149 | 13d2d771 | device | 9806 | 5 | | | All held, and 11 of 11 plants were caught. |
+| 150 | 13d2d771 | answers | 70487 | 4 | | | All held for 138 texts, and 7 of 7 plants were caught. |
+| 151 | 13d2d771 | files | 52817 | 5 | | | All six cases held. |
+
+No run lost, doubled or misdelivered an accepted message.
+
+### The failures
+
+- **Runs 130 and 131 break P37, and the cause is in the product.** Since f445f705, gateways refuse uploads as *full* if the round's intake record says that the workers' disks are full (`Relay.DisksAreFull`).
+  That is deliberate, and protocol.md says so, but P37 promises that nobody is refused as *full* without a flood. Neither plan had run since.
+  In each run, all the refusals were in two rounds around the fault "full disks at all workers of position 1". The second round still refused uploads after the disks had room again, because an intake record is written only once.
+  We left the promise and the rule as they are, so both plans will fail until the product or the promise changes.
+- **Run 132 loses nothing, but its cause is in the product too.** Since 80505d42, an operator's command locks its folder with an empty file, and removes that without syncing the folder. So a power cut brings it back.
+  Twenty-one checks named only that file, and run 133 showed the same for the last. The lock itself ends with its process, and every later command worked. The run will fail until the removal is synced.
+- **Run 134 was the audit's fault.** Unmounting a dead node's disk gave EBUSY, and the player panicked. We did not find what still held it. Another process may have inherited one of its files for a moment.
+  The player now waits up to a second for that. The disk is already shut down by then, so no more writes survive. Run 135 had that change, with the same servers and seed.
+
+### What the verdicts rest on
+
+Of the broken promises, only P37 broke in these runs. The others are broken by [known issues](../docs/known-issues.md), and P73 by [the upgrade's steps](../CHANGELOG.md#upgrading).
+
+- `zones`, `disks` and `long` had [lost rounds on three cores](#runs-since-cadb7796), and had five here. That issue is still open, so P24, P26 and P80 count as broken.
+- [The maintainers' runs on separate machines](thirty-machines.md) count too. Their collapses with 10,000,000 clients break P14, but not P13, which is for 2,000,000. Their overloaded cold starts left uploaders without an outcome, which breaks P7, P19, P45 and P83.
+  Their lost zone with 5,000,000 clients delayed replies by up to 37 s, which breaks no promise.
+- No check of P27 replaces a ledger, and those of P62 see what `inbox` shows, and not the store's bytes.
+- P95 to P99 are new in the list. [files.py](../audit/files.py) is new too, and nobody else has reviewed it. It has no planted violations, its servers do not fail, and it converts only one small document.
+
+A reviewer named two further limits. One is not in the code: a stolen gateway can spoil a copy of a slow page, but [the reader then stays longer at each gateway](bugs/bug-80-slow-page-spoiled.md), and that bug's test passed.
+The other is real, where a flood shares the position's own addresses and fills all 512 places for handshakes (`connlimit.Queue.Backlogged`). promises.md now has it.
+
+### The 49 silent lines of run 117
+
+They were also held up by the audit's recorder. In that run's record, 111 paired lines built no onion for round 122. The 49 are those among them that simulate no losses, and the record does not say which.
+[By the record's order](overload-margins.md#run-117-was-the-audits-own-fault), 105 of the 111 had a request that was timed before the deadline and still waited for the recorder's lock after it. Each of them had waited at least 2 s, and a line reads no keys while it waits.
+That accounts for at least 43 of the 49. The record proves nothing for the other six lines. With the new recorder, runs 119 and 127 had that seed and no such line, on seven cores where run 117 had six.
+
+We also checked eb08bf63, and found it sound. It keeps the limit of *left out*, and *late accepted* still goes by the time before the write.
+It does excuse an upload whose client is held up just after a punctual write, and its guard asks for only one punctual onion in the flood. But runs 126 to 128 each had over 7,500 that had to get in.
+
 ## Runs with waiting answers and the early scatter
 
 The auditor wrote none of the product. The seeds of runs 107, 109 and 111 to 114 had failed in earlier checks, and the others are new.

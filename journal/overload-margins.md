@@ -9,7 +9,7 @@ That was wrong. The audit's quota is below `smallQuota`, so its gateways never s
 
 The audit's client timed a request, queued the event under a mutex, and only then wrote the request. The record is in the queue's order, so a request cannot have left before the latest time on any line above it.
 By that bound, **all 123 first left 0.16 to 6.2 s after the deadline, or later,** and each was rightly refused as late. Uploads waited up to 13 s for the mutex, and a tenth of that round's waited over 3 s.
-Readers of answers took the same mutex, which probably explains the 49 lines. Requests for keys are not recorded, so we could not trace those.
+Readers of answers took the same mutex, which probably explains the 49 lines. [A later look at the record](audit-runs.md#the-49-silent-lines-of-run-117) traced at least 43 of them to that mutex.
 
 Since eb08bf63 the recorder takes no lock, and a request has the times before and after its write. *Left out* keeps its limit and goes by the later time, and *late accepted* goes by the earlier. A run with no punctual honest onion in its flood is *untested*.
 
