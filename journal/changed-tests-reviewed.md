@@ -61,3 +61,7 @@ The review found no loss, no wrong answer, and no traffic that depends on who ta
 - **e64b4513 makes an overloaded gateway silent about an abort that it cannot prove.** Parcels do not share a call for the proof, and all calls share a limit of ten a second. So some clients must claim again, which costs only time.
 - **93288150 advises a post that renews the keys.** A hostile desk can provoke that advice by not confirming an addition, and a renewal has enough boxes [to find its sender](../docs/privacy.md). It could already do so with a tip, and only the user starts a post.
 - In 7511b26f, 59063fa2 and dcb8c474 we found nothing.
+
+## Two later changes to the audit
+
+Another reader accepted both. In b46ea595, the wait for an unmount comes after the file system is shut down, so it saves no write. fcffe42d only adds checks, but none of them has been seen to fail on a planted fault.
