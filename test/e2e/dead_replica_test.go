@@ -64,6 +64,10 @@ func TestANewMachineEndsTheStallThatADeadReplicaCauses(t *testing.T) {
 	_, err = b.Join(dead)
 	b.must(err)
 
+	// One of the three disks is empty, so an old one beside it could hide a commit.
+	guide.says("`status` asks for `ledger resume`")
+	b.resumeAsStatusSays()
+
 	b.within(time.Minute, "rounds resume", aRoundCommits)
 	if !commits(before) {
 		t.Errorf("round %d, which committed before the stall, is no longer known to have", before)

@@ -20,7 +20,7 @@ import (
 type LedgerCommand struct {
 	Init    ledgerInitCommand    `cmd:"" help:"Start the first ledger of a new network."`
 	Replace ledgerReplaceCommand `cmd:"" help:"Start a new ledger after most replicas have lost their disks."`
-	Resume  ledgerResumeCommand  `cmd:"" help:"Let four replicas of five restart without the fifth."`
+	Resume  ledgerResumeCommand  `cmd:"" help:"Let the replicas restart although one is silent or disks were lost."`
 }
 
 func (LedgerCommand) Help() string {
@@ -134,11 +134,12 @@ type ledgerResumeCommand struct {
 }
 
 func (ledgerResumeCommand) Help() string {
-	return "Where two replicas share a zone, the ledger waits for all five after a restart, because that zone's two disks may have gone back in time together. " +
-		"If the fifth will not return soon, run this once, on the machine of any replica that has restarted. " +
-		"The statement counts only until one of the four restarts again. " +
-		"If it is false, the position may run a round twice, which can show who talks. " +
-		"Where no replicas share a zone, four restart without it.\n\n" +
+	return "A replica cannot tell whether its disk is an old copy. So once no majority is running, the replicas wait if an old disk could hide a record: " +
+		"when only two of three or three of five have their data, or when one of five is silent and two share a zone. " +
+		"deaddrop-server status says when they wait for this command. Run it once, on the machine of any replica that has restarted. " +
+		"The statement counts only until a replica restarts again. " +
+		"If it is false, the position may call a committed round aborted, or run a round twice, which can show who talks. " +
+		"If a disk was restored, or you are not sure, bring back every replica. If they still wait, use deaddrop-server ledger replace.\n\n" +
 		"Example:\n\n\tdeaddrop-server ledger resume replica0/node.toml --no-disk-restored"
 }
 
@@ -147,16 +148,13 @@ func (c ledgerResumeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if cfg.Net.Replicas(cfg.ID.Position) == netconf.MinReplicas {
-		return errors.New("a position of three replicas cannot restart without one; give the dead replica a new machine, as docs/operating.md says")
-	}
 	if !c.NoDiskRestored {
-		return errors.New("give --no-disk-restored if no replica's disk is from a snapshot or a backup; otherwise bring back the fifth replica")
+		return errors.New("give --no-disk-restored if no replica's disk is from a snapshot or a backup; otherwise bring back every replica, and if they still wait, use \"deaddrop-server ledger replace\"")
 	}
 	if err := ledger.Resume(ctx, node.LedgerDir(cfg)); err != nil {
 		return err
 	}
-	fmt.Println("The replicas no longer wait for the fifth. Check with \"deaddrop-server status\" that rounds resume.")
+	fmt.Println("The replicas have taken the statement. Check with \"deaddrop-server status\" that rounds resume.")
 	return nil
 }
 

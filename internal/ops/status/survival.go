@@ -129,12 +129,20 @@ func joinLacks(lacks []layout.Lack) string {
 
 // restart follows the ledger's rules for a cold start.
 func (v *View) restart(n *netconf.Network) Restart {
+	silent := 0
+	for _, node := range v.Nodes {
+		if node.ID.Role == netconf.Replica && !node.answers() {
+			silent++
+		}
+	}
+
+	spare := netconf.Majority(v.Replicas) - 2
 	switch {
-	case !slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.ID.Role == netconf.Replica && !n.answers() }):
-		return Resumes
-	case v.Quorum < netconf.MaxReplicas-1:
+	case silent > spare:
 		return Stalls
-	case n.ReplicasShareAZone(v.Position):
+	case v.Replicas-v.Quorum > spare: // a replica that has not joined may have an empty disk
+		return NeedsCommand
+	case silent > 0 && n.ReplicasShareAZone(v.Position):
 		return NeedsCommand
 	}
 	return Resumes
@@ -173,7 +181,7 @@ func (s *Survival) print(p *screen) {
 
 	switch s.PowerCut {
 	case NeedsCommand:
-		p.line("Risk     a power cut would stall the ledger until all replicas are back, or you run deaddrop-server ledger resume")
+		p.line("Risk     a power cut could stall the ledger until all replicas are back with their data, or you run deaddrop-server ledger resume")
 	case Stalls:
 		p.line("Risk     a power cut would stall the ledger until more replicas are back")
 	}

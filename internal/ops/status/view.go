@@ -237,7 +237,7 @@ func (v *View) checkRounds(answers []survey.Answer) (state string) {
 		return Stalled
 	}
 	if v.Quorum == 0 {
-		v.problem("The ledger has no majority, so no round can run. Bring back all the replicas.")
+		v.problem("The ledger has no majority, so no round can run. %s", ledgerAdvice(answers))
 		return Stalled
 	}
 	// Workers that crash in every round have always forgotten it. A rolling restart leaves some worker ready.

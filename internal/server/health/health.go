@@ -86,6 +86,15 @@ func Headroom(free, reserve int64) float64 {
 	return float64(10*min(free, 10*reserve)/reserve) / 10
 }
 
+// A LedgerCommand is a subcommand of "deaddrop-server ledger" that ends a stall.
+type LedgerCommand string
+
+// The commands for which a replica may wait.
+const (
+	Resume  LedgerCommand = "resume"
+	Replace LedgerCommand = "replace"
+)
+
 // A Report is a node's own description of its health.
 type Report struct {
 	Node     netconf.ID `json:"node"`
@@ -104,6 +113,9 @@ type Report struct {
 	DiskHeadroom         *float64  `json:"disk_headroom,omitempty"` // see Headroom
 	Clients              int       `json:"clients,omitempty"`
 	Slots                int       `json:"seats,omitempty"`
+
+	// LedgerNeeds is the command without which this replica cannot start the ledger from the disks that it sees.
+	LedgerNeeds LedgerCommand `json:"ledger_needs,omitempty"`
 
 	// DiskFull says that a gateway, or a worker of position 1, has too little room for more uploads.
 	DiskFull bool `json:"disk_full,omitempty"`

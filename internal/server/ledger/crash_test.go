@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 var (
@@ -46,6 +47,7 @@ func TestEmptyDiskMeetsLaggingSurvivor(t *testing.T) {
 		}
 	}
 	c.start(0)
+	c.vouch(0)
 	c.holds(1, "first")
 }
 
@@ -115,7 +117,8 @@ func (h *history) audit(c *processes, latest uint64) {
 
 // TestRandomFaults kills, pauses and restarts replicas under writes, at any moment of a first boot, a
 // rejoin or a cold start. In each episode one replica may lose its disk, any number of times; by the
-// end of it all three must be answering again, with no operator. A seed fixes the faults, not the timing.
+// end of it all three must be answering again. The operator helps only where an emptied disk leaves no safe start.
+// A seed fixes the faults, not the timing.
 func TestRandomFaults(t *testing.T) {
 	testRandomFaults(t, replicas, func(s *schedule) []func() {
 		return []func(){s.episode, s.episode, s.episode, s.episode, s.ambush}
@@ -142,9 +145,13 @@ func testRandomFaults(t *testing.T, size int, episodes func(*schedule) []func(),
 			}
 			c.start(c.all...)
 			for episode, faults := range episodes(s) {
+				s.emptied = map[int]bool{}
 				faults()
 				goal := latest.Load() + 50
-				c.eventually("writes go on", func() bool { return latest.Load() > goal })
+				c.eventually("writes go on", func() bool {
+					s.vouchIfAsked()
+					return latest.Load() > goal
+				})
 				h.audit(c, latest.Load())
 				h.lowWater.Store(latest.Load() / 4)
 				c.must(episode%size, "forget", h.lowWater.Load(), "")
@@ -158,6 +165,14 @@ type schedule struct {
 	*processes
 	rng     *rand.Rand
 	backups [][]string
+	emptied map[int]bool // the replicas that were given a disk without a valid ledger in this episode
+}
+
+// vouchIfAsked plays the operator, but only if all the disks that the episode may lose were seen to be lost.
+func (s *schedule) vouchIfAsked() {
+	if len(s.emptied) == len(s.all)/2 && s.must(0, "needs", 0, "") == string(health.Resume) {
+		s.t.Logf("the operator vouches for the disks: %v", Resume(s.within(patience), s.cfg[0].Dir))
+	}
 }
 
 func (s *schedule) episode() {
@@ -222,6 +237,9 @@ func (s *schedule) forget(i int) {
 	s.t.Logf("restart %d with its disk %d (0 is empty)", i, disk)
 	s.kill(i)
 	s.restore(i, s.backups[i][disk])
+	if d, err := inspectDisk(s.cfg[i]); err == nil && !d.Valid {
+		s.emptied[i] = true
+	}
 	s.start(i)
 }
 

@@ -283,6 +283,7 @@ func TestADamagedDatabaseIsNotCopiedToAReplicaThatLags(t *testing.T) {
 	c.stop(0, 1, 2)
 	c.restore(0, "")
 	c.start(0, 1, 2)
+	c.vouch(0)
 	c.wantOutcomes(5, map[uint64]string{4: committed, 5: aborted})
 }
 
@@ -424,6 +425,7 @@ func TestADatabaseAheadOfItsLogIsSound(t *testing.T) {
 	}
 	c.restore(1, "")
 	c.start(0, 1, 2)
+	c.vouch(0)
 	c.holds(2, "second")
 }
 
@@ -455,6 +457,7 @@ func TestDamageToEtcdsOwnKeysIsRepaired(t *testing.T) {
 			c.stop(0, 1, 2)
 			edit(c, 0, change)
 			c.start(0, 1, 2)
+			c.joinedOrVouched(0)
 			c.put(0, 2, "second", "second")
 			c.holds(1, "first")
 		})
@@ -555,6 +558,7 @@ func TestAColdStartSurvivesOneDamagedDatabase(t *testing.T) {
 	}
 
 	supervise(c, c.all...)
+	c.vouch(0)
 	for i := range c.all {
 		if ended, _ := outcomeAt(c, i, 1, 30*time.Second); !ended.Committed {
 			t.Fatal("all three replicas have run for 30 s, two of them with good disks, and the ledger has not started")

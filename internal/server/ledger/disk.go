@@ -41,7 +41,10 @@ const (
 	damagedMessage = "the ledger's disk is damaged, and counts as lost"
 )
 
-var errRunning = errors.New("the replica is still running; stop it first")
+var (
+	errRunning    = errors.New("the replica is still running; stop it first")
+	errForeignLog = errors.New("the log is of another replica or network; check the configuration, or empty the folder")
+)
 
 // lockFolder keeps Run and Replace apart. etcd's own lock is not enough, because a replica that waits for
 // the others runs no etcd.
@@ -187,37 +190,47 @@ func inspectDisk(cfg Config) (disk, error) {
 	if err != nil || !found {
 		return disk{}, err
 	}
-	walDir := datadir.ToWALDir(dataDir(cfg.Dir, epoch))
-	lost := func(cause error) (disk, error) {
-		if isSystemError(cause) {
-			return disk{}, fmt.Errorf("cannot read the ledger; if that lasts and the other replicas are healthy, empty the folder: %w", cause)
-		}
-		cfg.Log.Warn(damagedMessage, "err", cause)
+
+	d, err := inspectLedger(cfg, epoch)
+	switch {
+	case errors.Is(err, errForeignLog):
+		return disk{}, err
+	case isSystemError(err):
+		return disk{}, fmt.Errorf("cannot read the ledger; if that lasts and the other replicas are healthy, empty the folder: %w", err)
+	case err != nil:
+		cfg.Log.Warn(damagedMessage, "err", err)
 		return disk{Epoch: epoch}, nil
 	}
+	return d, nil
+}
+
+// inspectLedger returns a valid disk, or the reason why a data folder is none.
+func inspectLedger(cfg Config, epoch uint64) (disk, error) {
+	data := dataDir(cfg.Dir, epoch)
+	walDir := datadir.ToWALDir(data)
 	if _, err := os.ReadDir(walDir); isSystemError(err) { // wal.Exist would take that for an empty folder
-		return lost(err)
+		return disk{}, err
 	}
 	if !wal.Exist(walDir) {
 		return disk{Valid: true, Epoch: epoch}, nil
 	}
 	log, err := readLog(walDir)
 	if err != nil {
-		return lost(err)
+		return disk{}, err
 	}
 	cluster, _, _, err := clusterOf(cfg, epoch)
 	if err != nil {
 		return disk{}, err
 	}
 	if log.owner != memberID(cluster, cfg.Self) {
-		return disk{}, errors.New("the log is of another replica or network; check the configuration, or empty the folder")
+		return disk{}, errForeignLog
 	}
 	if log.index <= uint64(cfg.replicas()) {
 		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
 		return disk{Valid: true, Epoch: epoch, Entered: log.entered}, nil
 	}
-	if err := checkDatabase(dataDir(cfg.Dir, epoch), cluster, log); err != nil {
-		return lost(err)
+	if err := checkDatabase(data, cluster, log); err != nil {
+		return disk{}, err
 	}
 	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index, Entered: log.entered}, nil
 }

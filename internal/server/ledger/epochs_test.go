@@ -46,5 +46,6 @@ func TestOneSwapOfTheEpochsWinsAndOutlastsItsRoundsAndARestart(t *testing.T) {
 	c.stop(0, 1, 2)
 	c.restore(0, "")
 	c.start(0, 1, 2)
+	c.vouch(0)
 	allHold(old)
 }

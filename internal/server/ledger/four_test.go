@@ -54,6 +54,7 @@ func TestTwoRestartBesideADeadFifth(t *testing.T) {
 	c.stop(0, 1)
 	c.restore(0, "")
 	c.start(0, 1)
+	c.vouch(1)
 	c.put(0, 1, "a second draw", "first")
 }
 
@@ -161,8 +162,7 @@ func TestFourInSharedZonesWaitForTheOperator(t *testing.T) {
 	c.start(2, 3)
 	c.eventually("the quorum is missed", func() bool { return !c.node(0).Healthy() && !c.node(1).Healthy() })
 	c.stalls(3, 2, 3)
-	c.eventually("the replica asks", func() bool { return len(namesIn(c.cfg[2].Dir, stalledFile)) > 0 })
-	check(t, Resume(t.Context(), c.cfg[2].Dir))
+	c.vouch(2)
 	c.put(3, 4, "later", "later")
 }
 

@@ -4,11 +4,12 @@
 // low-water mark: the records of earlier rounds are deleted, and can never be written again.
 // Only the records of commits are kept for longer (commits.go).
 // This holds through any number of crashes, pauses and partitions, provided that only a minority
-// at a time comes back with old, empty or damaged disks. Without a safe quorum, calls block.
+// at a time comes back with old, empty or damaged disks, or one zone's disks are lost and one other is old.
+// Without a safe quorum, calls block.
 //
 // The cost is that a replica cannot tell whether its own disk is old, so after a restart it
-// needs a running majority of the replicas, or else all of three or four of five, before it takes part.
-// A start with four tolerates only one old disk. rules.go explains why that is enough.
+// needs a running majority of the replicas, or else valid disks at all of three or four of five, before it
+// takes part. With fewer it needs the operator. rules.go explains why.
 package ledger
 
 import (
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // Config describes one replica. Cluster must be the same on all of them, for the ledger's life.
@@ -53,11 +55,12 @@ type Ledger struct {
 
 	mu         sync.Mutex
 	status     status
-	vouched    []string  // see status
-	offer      *offer    // nil once the import is complete
-	member     *member   // the running etcd, if any
-	joined     bool      // member has caught up, and the view follows it
-	lastQuorum time.Time // when member last heard from a majority
+	vouched    []string             // see status
+	needs      health.LedgerCommand // see Needs
+	offer      *offer               // nil once the import is complete
+	member     *member              // the running etcd, if any
+	joined     bool                 // member has caught up, and the view follows it
+	lastQuorum time.Time            // when member last heard from a majority
 
 	// These fields are the view: a local copy of committed state, which may lag.
 	lowWater uint64 // earlier rounds are deleted; see Forget

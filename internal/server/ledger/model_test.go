@@ -25,11 +25,13 @@ import (
 // A model is a set of rules, the faults that they face, and the bounds of the search.
 type model struct {
 	replicas int
-	silent   int  // how many replicas a cold start may try to do without
-	ownZones bool // or the operator has vouched for the disks
+	silent   int // how many replicas a cold start may try to do without
+	ownZones bool
+	vouched  bool // the operator has stated that no disk was restored
 
-	together  int  // how many replicas may have lost a disk, and not yet have caught up
-	onlyEmpty bool // no disk is restored
+	// These are how many replicas at a time may have lost a disk, and not yet have caught up.
+	empty int // with their zone
+	old   int // to an old copy, or to an empty disk
 
 	bounds
 
@@ -72,7 +74,7 @@ type modelReplica struct {
 	log  entry
 
 	floor   entry // it votes for no older log
-	lost    bool  // it has lost a disk, and has not caught up
+	lost    loss  // until it has caught up
 	freshAt entry // entries from this one on were created after it stopped
 
 	stood set // its own campaigns
@@ -82,6 +84,15 @@ type modelReplica struct {
 }
 
 const spentVote = 7
+
+// A loss says which of the model's budgets a forgetful disk is charged to.
+type loss uint8
+
+const (
+	notLost loss = iota
+	lostWithZone
+	lostToOldCopy
+)
 
 type world struct {
 	replicas [netconf.MaxReplicas]modelReplica
@@ -137,7 +148,7 @@ func (w *world) start(i int, term uint8) {
 	r := &w.replicas[i]
 	r.role = follower
 	r.named = 0
-	if !r.lost {
+	if r.lost == notLost {
 		r.freshAt = 0
 	}
 	if term > r.term {
@@ -179,7 +190,8 @@ func (m *model) steps(w world) iter.Seq2[step, world] {
 			case leading:
 				m.lead(w, i, emit)
 			}
-			m.loseDisk(w, i, emit)
+			m.loseDisk(w, i, lostWithZone, m.empty, emit)
+			m.loseDisk(w, i, lostToOldCopy, m.old, emit)
 		}
 		m.startCold(w, emit)
 	}
@@ -259,8 +271,8 @@ func (m *model) lead(before world, i int, emit func(step, world)) {
 			if count(w.replicas[:], func(r modelReplica) bool { return r.acked.has(e) }) >= netconf.Majority(m.replicas) {
 				w.committed.add(e)
 			}
-			if r.lost && e >= r.freshAt && w.committed.has(e) {
-				w.replicas[j].lost = false
+			if r.lost != notLost && e >= r.freshAt && w.committed.has(e) {
+				w.replicas[j].lost = notLost
 				w.replicas[j].freshAt = 0
 			}
 			if e > 0 && w.term[e] == leader.term {
@@ -302,11 +314,11 @@ func (w *world) expectsMore(r modelReplica, term uint8) bool {
 	return false
 }
 
-// loseDisk gives a replica an empty disk, whose term is zero, or an old one.
-func (m *model) loseDisk(w world, i int, emit func(step, world)) {
+// loseDisk gives a replica an empty disk, whose term is zero, or an old one, if no more than budget replicas then have that kind of loss.
+func (m *model) loseDisk(w world, i int, kind loss, budget int, emit func(step, world)) {
 	r := &w.replicas[i]
-	r.lost = true
-	if w.losses == m.losses || count(w.replicas[:], func(r modelReplica) bool { return r.lost }) > m.together {
+	r.lost = kind
+	if w.losses == m.losses || count(w.replicas[:], func(r modelReplica) bool { return r.lost == kind }) > budget {
 		return
 	}
 	w.losses++
@@ -317,7 +329,7 @@ func (m *model) loseDisk(w world, i int, emit func(step, world)) {
 	r.term = 0
 	emit(step{event: "A restarts with an empty disk", a: i}, w)
 
-	for e := entry(0); !m.onlyEmpty && e <= w.entries; e++ {
+	for e := entry(0); kind == lostToOldCopy && e <= w.entries; e++ {
 		r.log = e
 		r.term = w.term[e]
 		emit(step{event: "A restarts with an old disk", a: i}, w)
@@ -421,6 +433,9 @@ func (m *model) statusOf(d modelDisk) status {
 		return status{Phase: silent}
 	}
 	s := status{Phase: waiting, OwnZones: m.ownZones}
+	if m.vouched {
+		s.Vouched = make([]string, m.replicas) // no replica of the model has a Process
+	}
 	if d.entered > 0 {
 		s.Disk = disk{Valid: true, Term: uint64(d.term), Index: uint64(d.index), Entered: uint64(d.entered)}
 	}
@@ -463,10 +478,7 @@ func (w *world) flaw() string {
 // sorted returns the state with its replicas in a fixed order.
 func (m *model) sorted(w world) world {
 	key := func(r modelReplica) (k uint64) {
-		if r.lost {
-			k = 1
-		}
-		for _, field := range [...]uint8{uint8(r.role), r.term, r.vote, r.log, r.floor, r.freshAt} {
+		for _, field := range [...]uint8{uint8(r.lost), uint8(r.role), r.term, r.vote, r.log, r.floor, r.freshAt} {
 			k = k<<4 | uint64(field)
 		}
 		for _, field := range [...]set{r.stood, r.voted, r.acked, r.named} {

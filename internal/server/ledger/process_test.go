@@ -103,6 +103,8 @@ func control(l *Ledger) http.HandlerFunc {
 			out, err = l.Put(r.Context(), n, "plan", in)
 		case "/leads":
 			out = strconv.AppendBool(nil, l.Leads())
+		case "/needs":
+			out = []byte(l.Needs())
 		case "/forget":
 			err = l.Forget(r.Context(), n)
 		case "/zero-at-commit":

@@ -85,6 +85,9 @@ func TestEmptyDiskMeetsLagging(t *testing.T) {
 			c.start(1, 2)
 			c.stalls(1, 1, 2)
 			c.start(0)
+			if test.empty {
+				c.vouch(0)
+			}
 			c.put(2, 1, "a second draw", "first")
 			c.holds(1, "first")
 		})
@@ -102,6 +105,7 @@ func TestSurvivorAloneWhileTwoRestart(t *testing.T) {
 		c.stop(a, b)
 		c.restore(a, "")
 		c.start(a, b)
+		c.vouch(b)
 		c.holds(uint64(round), "first")
 		c.put(s, 10+uint64(round), "next", "next")
 	}
@@ -135,6 +139,7 @@ func TestEmptyDiskAfterCompaction(t *testing.T) {
 	c.stop(0, 2)
 	c.restore(0, "")
 	c.start(0, 1, 2)
+	c.vouch(0)
 	c.gone(699)
 	c.holds(700, "first")
 	c.holds(801, "last")
@@ -236,6 +241,7 @@ func TestDamagedFiles(t *testing.T) {
 	path, b := c.logFile(0)
 	check(t, os.WriteFile(path, bytes.Replace(b, []byte("first"), []byte("wrong"), 1), 0o600))
 	c.start(0, 1, 2)
+	c.vouch(0)
 	c.holds(1, "first")
 
 	c.stop(1)

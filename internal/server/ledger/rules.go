@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // This file decides when a replica may run its etcd. Raft assumes that no member forgets, so a
@@ -14,8 +15,8 @@ import (
 //   - admitted: a majority commits a fresh write without us. It then holds all that we ever
 //     acknowledged, and whatever our disk holds, we are only a member that lags. We vote for no log
 //     that lacks that write (votes.go), so no candidate for whom we voted before can win any more.
-//   - first: nobody runs, and our log is the newest of all. Every committed record was on a
-//     majority of the disks and only a minority forgot, so the newest log has them all.
+//   - first: nobody runs, and our log is the newest of all. Every committed record was on a majority of
+//     the disks. If only a minority can have forgotten it or are silent, the newest log has them all.
 //   - second: the replica that started first named us. It names just enough replicas for a
 //     majority, and we vote for no log older than its own. The rest stay out until that majority admits them.
 //     It gives every waiting replica a new ID as it compares the logs, so an earlier start can no longer count on them.
@@ -25,11 +26,16 @@ import (
 //
 // A minority that nobody may join stops, which is always safe, so that the logs can be compared.
 //
-// Four replicas of five may compare their logs without the fifth, if at most one disk can be old. Every
-// committed record is then on at least one of the four. The fifth may still be running, but it gets no new vote
+// An empty or damaged disk is seen to have forgotten, and one more disk may always be old without anybody seeing it.
+// So a cold start needs valid disks at three replicas of three, or four of five. A bare majority of valid disks is
+// enough only on the operator's word that none is old (resume.go). An emptied disk is valid again once its replica
+// has been admitted, even if it has copied nothing yet, because a majority without it then has all that it forgot.
+//
+// Four replicas of five may thus compare their logs without the fifth, if at most one disk can be old.
+// The fifth may still be running, but it gets no new vote
 // unless it has those records. It may even be leading, and counting on an entry that another has forgotten,
 // so the three that start enter a term after the latest, which deposes it.
-// Replicas in one zone can lose their disks together, so they do this only on the operator's word (resume.go).
+// Replicas in one zone can lose their disks together, so they do this only on the operator's word.
 //
 // model_test.go checks these rules exhaustively, and shows how each weaker one fails.
 
@@ -79,12 +85,13 @@ const (
 // A move is what a replica that is not running does next.
 type move struct {
 	action  action
-	peer    int    // whom to ask, or who named us
-	seconds []int  // whom to name
-	epoch   uint64 // the ledger to start in
-	term    uint64 // first and second: the term to enter, so that every election is for a later one
-	floor   logEnd // first and second: see permit
-	why     string // for the operator, when the action is wait
+	peer    int                  // whom to ask, or who named us
+	seconds []int                // whom to name
+	epoch   uint64               // the ledger to start in
+	term    uint64               // first and second: the term to enter, so that every election is for a later one
+	floor   logEnd               // first and second: see permit
+	why     string               // for the operator, when the action is wait
+	needs   health.LedgerCommand // the command that would end that wait, if there is one
 }
 
 func (m move) equal(o move) bool {
@@ -123,11 +130,11 @@ func next(self int, all []status) move {
 			return move{action: askAdmission, peer: i, epoch: p.Disk.Epoch}
 		}
 	}
-	if countSilent(all) > maxSilent(all) {
+	if countSilent(all) > maxMissing(all) {
 		return move{why: "too few replicas answer; unless a majority is running, a restart needs all of three, or four of five"}
 	}
-	if needsOperator(all) {
-		return move{why: "a replica does not answer, and two replicas share a zone; if no disk was restored, see \"deaddrop-server ledger resume --help\""}
+	if countSilent(all) > 0 && !atMostOneOldDisk(all) {
+		return awaitWord("a replica does not answer, and two replicas share a zone")
 	}
 	for i, p := range all {
 		if i != self && p.Phase != waiting && p.Phase != silent {
@@ -141,8 +148,8 @@ func countSilent(all []status) int {
 	return count(all, func(p status) bool { return p.Phase == silent })
 }
 
-// maxSilent is how many replicas a cold start can do without, if one more has an old disk.
-func maxSilent(all []status) int { return netconf.Majority(len(all)) - 2 }
+// maxMissing is how many disks a cold start can do without, if one more is old.
+func maxMissing(all []status) int { return netconf.Majority(len(all)) - 2 }
 
 // processesOf lists each replica's Process. That of a silent one is empty.
 func processesOf(all []status) (processes []string) {
@@ -152,16 +159,20 @@ func processesOf(all []status) (processes []string) {
 	return processes
 }
 
-// needsOperator reports whether a cold start could do without the silent replica, but for the operator's word.
-func needsOperator(all []status) bool {
-	return countSilent(all) > 0 && countSilent(all) <= maxSilent(all) && !atMostOneOldDisk(all)
+// awaitWord is the move of a replica that could go on if the operator stated that no disk was restored.
+func awaitWord(cause string) move {
+	return move{why: cause + "; if no disk was restored, see \"deaddrop-server ledger resume --help\"", needs: health.Resume}
+}
+
+// vouchedFor reports whether the operator has stated that no disk was restored, while these very processes answered.
+func vouchedFor(all []status) bool {
+	return slices.ContainsFunc(all, func(p status) bool { return slices.Equal(p.Vouched, processesOf(all)) })
 }
 
 // atMostOneOldDisk reports whether the zones, or else the operator, rule out two old disks.
 func atMostOneOldDisk(all []status) bool {
 	sharesZone := func(p status) bool { return p.Phase != silent && !p.OwnZones }
-	vouched := func(p status) bool { return slices.Equal(p.Vouched, processesOf(all)) }
-	return !slices.ContainsFunc(all, sharesZone) || slices.ContainsFunc(all, vouched)
+	return !slices.ContainsFunc(all, sharesZone) || vouchedFor(all)
 }
 
 // mostHold reports whether a majority of the replicas say that they have the given ledger.
@@ -195,12 +206,19 @@ func coldStart(self int, all []status) move {
 	})
 
 	majority := netconf.Majority(len(all))
+	tooFew := len(order) < majority // these disks may be the ones that lagged
+	// A valid disk of an earlier ledger is not missing: unless it is the old one, it never had a record of this one.
+	missing := count(all, func(p status) bool { return !p.Disk.Valid })
 	switch {
-	case len(order) < majority: // these disks may be the ones that lagged
-		return move{why: "only a minority of the replicas holds the ledger; restore a disk, or start a new ledger on all of them"}
+	case tooFew && countSilent(all) > 0:
+		return move{why: "too few of the replicas that answer hold the ledger; bring back the other one"}
+	case tooFew:
+		return move{why: "only a minority of the replicas holds the ledger; mount any disk that is missing, or start a new ledger on all of them", needs: health.Replace}
 	case countSilent(all) > 0 && all[order[majority-1]].Disk.Index == 0:
 		// A replica without a log may be at an address that the silent one has not confirmed; see checkAddress.
 		return move{why: "a replica does not answer, and a ledger's first start needs them all"}
+	case missing > maxMissing(all) && !vouchedFor(all):
+		return awaitWord("so many disks are empty, damaged or out of reach that one old disk could hide a record")
 	case order[0] != self:
 		return move{why: "the others are not ready"}
 	}
@@ -227,7 +245,7 @@ func stranded(all []status) bool {
 
 // strandedWithoutSilent is stranded for a ledger that has no quorum, and could start without its silent replica.
 func strandedWithoutSilent(all []status) bool {
-	if countSilent(all) > maxSilent(all) || !atMostOneOldDisk(all) {
+	if countSilent(all) > maxMissing(all) || !atMostOneOldDisk(all) {
 		return false
 	}
 	all = slices.Clone(all)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,13 +33,25 @@ func TestTheRulesLoseNoRecord(t *testing.T) {
 		sizes = []bounds{b}
 	}
 
+	// A lost zone and an old disk together need longer histories.
+	bothLosses := map[string][]bounds{
+		"three":        searchSizes([]bounds{{3, 1, 1, 2, 1}}, bounds{3, 2, 1, 2, 1}, bounds{3, 2, 2, 3, 1}),
+		"own zones":    searchSizes(nil, bounds{3, 2, 1, 2, 1}),
+		"shared zones": searchSizes(nil, bounds{3, 1, 1, 3, 1}),
+	}
 	for name, m := range map[string]model{
-		"three":        {replicas: 3, silent: 1, ownZones: true, together: 1},
-		"own zones":    {replicas: 5, silent: 2, ownZones: true, together: 1},
-		"shared zones": {replicas: 5, silent: 1, together: 2},
-		"vouched":      {replicas: 5, silent: 1, ownZones: true, together: 2, onlyEmpty: true},
+		"three":                     {replicas: 3, silent: 1, ownZones: true, empty: 1, old: 1},
+		"three, vouched":            {replicas: 3, silent: 1, vouched: true, empty: 1},
+		"own zones":                 {replicas: 5, silent: 2, ownZones: true, empty: 1, old: 1},
+		"shared zones":              {replicas: 5, silent: 1, empty: 2, old: 1},
+		"shared zones, rolled back": {replicas: 5, silent: 1, old: 2},
+		"vouched":                   {replicas: 5, silent: 1, vouched: true, empty: 2},
 	} {
-		for _, m.bounds = range sizes {
+		all := sizes
+		if *extraBounds == "" {
+			all = slices.Concat(sizes, bothLosses[name])
+		}
+		for _, m.bounds = range all {
 			t.Run(fmt.Sprint(name, m.bounds), func(t *testing.T) {
 				states, flaw, history := m.search("")
 				if flaw != "" {
@@ -59,14 +72,15 @@ func TestTheModelFindsTheFlawInWeakerRules(t *testing.T) {
 		model      model
 		sizes      []bounds
 	}{
-		{"two of three", lostRecord, model{replicas: 3, silent: 1, together: 1, silentIsEmpty: true}, []bounds{{3, 1, 1, 1, 1}}},
-		{"three of five", lostRecord, model{replicas: 5, silent: 2, together: 1, silentIsEmpty: true}, searchSizes(nil, bounds{3, 1, 1, 1, 1})},
-		{"four of five with a zone's two old disks", lostRecord, model{replicas: 5, silent: 1, ownZones: true, together: 2}, searchSizes(nil, bounds{3, 1, 1, 2, 1})},
-		{"the third votes at once", lostRecord, model{replicas: 5, silent: 1, ownZones: true, together: 1, startersVote: true}, searchSizes(nil, bounds{3, 1, 1, 2, 2})},
-		{"an earlier start still counts", ledTwice, model{replicas: 5, silent: 1, ownZones: true, together: 1, staysNamed: true}, searchSizes(nil, bounds{3, 0, 2, 1, 2})},
-		{"the fifth is not deposed", expectsMore, model{replicas: 5, silent: 1, ownZones: true, together: 1, sameTerm: true}, []bounds{{3, 1, 1, 1, 1}}},
-		{"the fourth votes at once", lostRecord, model{replicas: 5, silent: 1, ownZones: true, together: 1, votesAtOnce: true}, searchSizes(nil, bounds{4, 1, 2, 1, 1})},
-		{"an admitted replica votes at once", lostRecord, model{replicas: 5, together: 1, votesAtOnce: true}, searchSizes(nil, bounds{3, 2, 2, 2, 0})},
+		{"two of three", lostRecord, model{replicas: 3, silent: 1, old: 1, vouched: true, silentIsEmpty: true}, []bounds{{3, 1, 1, 1, 1}}},
+		{"three of five", lostRecord, model{replicas: 5, silent: 2, old: 1, vouched: true, silentIsEmpty: true}, searchSizes(nil, bounds{3, 1, 1, 1, 1})},
+		{"four of five with a zone's two old disks", lostRecord, model{replicas: 5, silent: 1, ownZones: true, old: 2}, searchSizes(nil, bounds{3, 1, 1, 2, 1})},
+		{"three on the operator's false word", lostRecord, model{replicas: 3, vouched: true, empty: 1, old: 1}, []bounds{{3, 1, 1, 2, 1}}},
+		{"the third votes at once", lostRecord, model{replicas: 5, silent: 1, ownZones: true, old: 1, startersVote: true}, searchSizes(nil, bounds{3, 1, 1, 2, 2})},
+		{"an earlier start still counts", ledTwice, model{replicas: 5, silent: 1, ownZones: true, old: 1, staysNamed: true}, searchSizes(nil, bounds{3, 0, 2, 1, 2})},
+		{"the fifth is not deposed", expectsMore, model{replicas: 5, silent: 1, ownZones: true, old: 1, sameTerm: true}, []bounds{{3, 1, 1, 1, 1}}},
+		{"the fourth votes at once", lostRecord, model{replicas: 5, silent: 1, ownZones: true, old: 1, votesAtOnce: true}, searchSizes(nil, bounds{4, 1, 2, 1, 1})},
+		{"an admitted replica votes at once", lostRecord, model{replicas: 5, old: 1, votesAtOnce: true}, searchSizes(nil, bounds{3, 2, 2, 2, 0})},
 	} {
 		for _, test.model.bounds = range test.sizes {
 			t.Run(test.name, func(t *testing.T) {

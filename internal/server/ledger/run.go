@@ -138,10 +138,10 @@ func (l *Ledger) awaitTurn(ctx context.Context, wasEmpty bool) (move, permit, er
 			return move{}, permit{}, nil
 		}
 		all := l.collect(ctx)
-		if err := l.askOperator(all); err != nil {
+		mv := next(l.cfg.Self, all)
+		if err := l.askOperator(all, mv.needs); err != nil {
 			return move{}, permit{}, err
 		}
-		mv := next(l.cfg.Self, all)
 		if mv.action != wait {
 			if p, ok := l.confirm(ctx, mv, all); ok {
 				return mv, p, nil

@@ -163,6 +163,7 @@ func (s server) runReplica(stop context.Context) error {
 	s.follower.Serve(r.Mux)
 	s.recorder.AddSource(func(report *health.Report) {
 		report.Leads = report.Majority && records.Leads()
+		report.LedgerNeeds = records.Needs()
 		report.Replicas = s.cfg.Net.Replicas(s.cfg.ID.Position)
 	})
 	serveStatus(r.Mux, s.recorder)
