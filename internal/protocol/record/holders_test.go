@@ -13,8 +13,8 @@ import (
 )
 
 // A round's three workers are replaced one by one, so its copies pass to workers that were added later.
-// To drain those moves no copy. If it did, the two new holders would have nobody to fetch from.
-func TestASuccessorStaysAHolderUntilItIsRemoved(t *testing.T) {
+// Once those are drained, workers that serve take over, and must still be able to fetch from them.
+func TestADrainedSuccessorIsReplacedAndStaysASource(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		worker := func(k int) netconf.Node { return netconf.Node{Address: fmt.Sprint("worker.example.org:", 1+k)} }
 		n, founders := nt.Found(func(d *netconf.Configuration) {
@@ -49,8 +49,11 @@ func TestASuccessorStaysAHolderUntilItIsRemoved(t *testing.T) {
 			p.Workers[4].Drained = true
 			p.Workers = append(p.Workers, worker(6), worker(7))
 		})
-		if after := record.Holders(n, 1, [2]int{0, 1}); !slices.Equal(after, before) {
+		if after := record.Holders(n, 1, [2]int{0, 1}); !slices.Equal(after, record.Workers(5, 6)) {
 			t.Errorf("the holders were %v, and are %v once those are drained", before, after)
+		}
+		if sources := record.Sources(n, 1, [2]int{0, 1}); !slices.Equal(sources, record.Workers(5, 6, 3, 4, 7)) {
+			t.Errorf("the holders were %v, and the sources are now %v", before, sources)
 		}
 	})
 }
@@ -82,7 +85,8 @@ func TestAWorkerThatALateEditionDrainedGetsASuccessor(t *testing.T) {
 	})
 }
 
-// An outcome from before the zones were named may have both copies in one zone. They must still be found there.
+// An outcome from before the zones were named may have both copies in one zone. They must still be found there,
+// and a third must be made in another zone.
 func TestASuccessorIsInAnotherZone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, founders := nt.Found(func(d *netconf.Configuration) {
@@ -102,7 +106,7 @@ func TestASuccessorIsInAnotherZone(t *testing.T) {
 					t.Errorf("round %d: the copies of %v are now on %v", round, named, got)
 				}
 			}
-			if got := record.Holders(n, round, [2]int{0, 1}); !slices.Equal(got, record.Workers(0, 1)) {
+			if got := record.Holders(n, round, [2]int{0, 1}); !slices.Equal(got[:2], record.Workers(0, 1)) || !n.Newest().SpansZones(got) {
 				t.Errorf("round %d: the copies of workers 0 and 1 are looked for on %v", round, got)
 			}
 		}

@@ -19,12 +19,10 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -170,57 +168,3 @@ func (k Kind[T]) Decode(b []byte) (v T, err error) {
 
 // Workers names workers of position 1 by the numbers that records use.
 func Workers(indexes ...int) []netconf.ID { return Working(indexes).At(1) }
-
-// Holders returns the workers that should now store a shard's replies and its page of the board. Those are
-// the two that the outcome names, but another takes the place of each that a later edition has removed.
-// A worker that no known edition has a place for is kept, because that means n is out of date. It is not enough
-// to ask whether the round's edition has it serve, since an edition that came late may have drained or removed it.
-//
-// A successor is never in the other holder's zone.
-// Successors come in an order that later editions only extend. So one that has fetched its copies stays a
-// holder until it is removed itself, or until n no longer has the round's edition. See Sources.
-func Holders(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
-	served := n.At(round).Serving(1, netconf.Worker)
-	isListed := func(id netconf.ID) bool {
-		_, listed := n.Node(id)
-		return listed
-	}
-	isRemoved := func(id netconf.ID) bool {
-		hasPlace := func(e *netconf.Edition) bool { return id.Index < len(e.Nodes(1, netconf.Worker)) }
-		return !isListed(id) && (n.Forgot(round) || slices.ContainsFunc(n.Since(0), hasPlace))
-	}
-	holders := slices.DeleteFunc(Workers(replyReplicas[:]...), isRemoved)
-	if len(holders) == len(replyReplicas) {
-		return holders
-	}
-
-	first := round % uint64(len(served))
-	candidates := slices.Concat(served[first:], served[:first])
-	for _, later := range n.Since(round)[1:] {
-		candidates = append(candidates, later.Serving(1, netconf.Worker)...)
-	}
-	for _, id := range candidates {
-		sharesZone := func(holder netconf.ID) bool { return presentZone(n, holder) == presentZone(n, id) }
-		if len(holders) < len(replyReplicas) && isListed(id) && !slices.ContainsFunc(holders, sharesZone) {
-			holders = append(holders, id)
-		}
-	}
-	return holders
-}
-
-// presentZone is like netconf.Edition.Zone, for the latest edition that lists a node.
-func presentZone(n *netconf.Network, id netconf.ID) string {
-	node, _ := n.Node(id)
-	return cmp.Or(node.Zone, "machine of "+id.String())
-}
-
-// Sources returns the workers that may have a shard's replies, with its Holders first. Replies can outlast their
-// round's edition, and nobody can then compute who has been a removed worker's successor. So it may be any worker.
-func Sources(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
-	holders := Holders(n, round, replyReplicas)
-	if !n.Forgot(round) || slices.Equal(holders, Workers(replyReplicas[:]...)) {
-		return holders
-	}
-	others := slices.DeleteFunc(n.All(1, netconf.Worker), func(id netconf.ID) bool { return slices.Contains(holders, id) })
-	return append(holders, others...)
-}

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
@@ -47,8 +46,8 @@ type store struct {
 	coldReads chan struct{}                  // a semaphore; see lookUpCold
 	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
 	caughtUp  atomic.Bool
-	holders   atomic.Pointer[[]netconf.ID] // the workers that were listed when the last finished repair pass began
-	readOnly  atomic.Bool                  // the last write of ProbeFile failed
+	placement atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
+	readOnly  atomic.Bool                      // the last write of ProbeFile failed
 	probing   durable.Stall
 	lastShard atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
 }
@@ -178,14 +177,16 @@ func (s *store) Sweep() {
 	}
 }
 
-// CaughtUp implements worker.Store. A removal comes into force by the clock, and this worker may be the successor.
+// CaughtUp implements worker.Store. Any change of the placement may make this worker a successor, and
+// an edition comes into force by the clock.
 func (s *store) CaughtUp() bool {
-	isRemoved := func(id netconf.ID) bool {
-		_, listed := s.Net.Node(id)
-		return !listed
-	}
-	holders := s.holders.Load()
-	return holders != nil && !slices.ContainsFunc(*holders, isRemoved) && s.caughtUp.Load()
+	return s.hasRepairedUnder(record.PlacementOf(s.Net)) && s.caughtUp.Load()
+}
+
+// hasRepairedUnder reports whether the last finished repair pass began under a placement.
+func (s *store) hasRepairedUnder(p record.Placement) bool {
+	last := s.placement.Load()
+	return last != nil && last.Equal(p)
 }
 
 // HasCopies implements worker.Store.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
 )
@@ -17,9 +16,7 @@ import (
 type rechecks struct {
 	mu       sync.Mutex
 	rounds   map[uint64]*recheck
-	scrubbed uint64       // the open round at the last scheduled pass
-	workers  []netconf.ID // those that were listed at the last pass
-	earliest uint64       // the first round of the oldest edition that was known then
+	scrubbed uint64 // the open round at the last scheduled pass
 }
 
 type recheck struct {
@@ -52,20 +49,11 @@ func (c *rechecks) note(round uint64, err error) {
 	}
 }
 
-// dueAsSuccessor takes out the rounds in which this worker holds a removed worker's place, if the
-// set of workers or the oldest known edition has changed since the last call.
+// dueAsSuccessor takes out the rounds in which this worker is a successor.
 func (s *store) dueAsSuccessor() (due []repair) {
-	workers := s.Net.All(1, netconf.Worker)
-	earliest := s.Net.At(0).From
-
 	c := &s.rechecks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if slices.Equal(workers, c.workers) && earliest == c.earliest {
-		return nil
-	}
-	c.workers = workers
-	c.earliest = earliest
 	for round, r := range c.rounds {
 		if s.succeedsIn(round, *r.ended) {
 			due = append(due, repair{round: round, ended: r.ended, again: true, succeeds: true})
@@ -75,7 +63,7 @@ func (s *store) dueAsSuccessor() (due []repair) {
 	return due
 }
 
-// succeedsIn reports whether this worker holds a removed worker's place in a round.
+// succeedsIn reports whether this worker is a holder of a shard for which a round's outcome does not name it.
 func (s *store) succeedsIn(round uint64, ended record.Ended) bool {
 	return slices.ContainsFunc(ended.ReplyReplicas, func(named [2]int) bool {
 		return !slices.Contains(named[:], s.Self.Index) && slices.Contains(record.Holders(s.Net, round, named), s.Self)

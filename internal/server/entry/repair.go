@@ -27,7 +27,7 @@ import (
 // any more is recorded as lost (lost.go). The loop goes through every round that may have files once, as the ledger's list
 // of commits comes to cover it. So the same code runs after a commit, a restart or a lost disk, and
 // on a new machine. It reads the whole of each file, and a damaged one counts as missing. Rounds
-// come back to it later, to be read again, or because this worker succeeds a removed one (recheck.go).
+// come back to it later, to be read again, or because this worker has become a successor (recheck.go).
 
 // maxConcurrentRepairs also limits the calls that one worker has waiting at the replicas.
 const maxConcurrentRepairs = 8
@@ -39,7 +39,7 @@ type repair struct {
 	done     bool
 	failures int
 	again    bool // it has been repaired once
-	// succeeds is set if this worker has taken a removed worker's place in the round since then.
+	// succeeds is set if this worker has become a successor in the round since then; see record.Holders.
 	succeeds bool
 	// unreadable is set once a read has failed. If it fails again, the file gets a spare.
 	unreadable bool
@@ -53,7 +53,7 @@ func (s *store) Run(ctx context.Context) {
 	s.sweepBoards()
 
 	// Only earlier rounds can have had files before this process began. It is zero while a slow clock
-	// may have set the time. A worker's removal raises it, since that hands out files of earlier rounds too.
+	// may have set the time. A new placement raises it, since that hands out files of earlier rounds too.
 	var started uint64
 	var list record.Commits
 	var queue []repair
@@ -77,23 +77,22 @@ func (s *store) Run(ctx context.Context) {
 			}
 		}
 
-		workers := s.Net.All(1, netconf.Worker)
-		if started > 0 && s.anyRemoved(workers) {
-			// Any earlier round whose outcome has not been read may make this worker a successor.
-			started = max(started, s.Net.RoundAt(s.Clock.Now())-1)
-		}
-		if succeeded := s.dueAsSuccessor(); len(succeeded) > 0 {
+		placement := record.PlacementOf(s.Net)
+		if !s.hasRepairedUnder(placement) {
 			s.caughtUp.Store(false)
-			queue = append(queue, succeeded...)
+			queue = append(queue, s.dueAsSuccessor()...)
+			if started > 0 { // any earlier round whose outcome has not been read may make this worker a successor
+				started = max(started, s.Net.RoundAt(s.Clock.Now())-1)
+			}
 		}
 		queue = append(queue, s.dueAgain(now)...)
 		s.repairSome(ctx, queue)
 		queue = slices.DeleteFunc(queue, func(r repair) bool { return r.done || s.lapsed(r.round) })
-		for k, r := range queue { // it may have been in the queue since before the removal
+		for k, r := range queue { // it may have been in the queue since before the placement changed
 			queue[k].succeeds = r.succeeds || (r.ended != nil && s.succeedsIn(r.round, *r.ended))
 		}
 		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.succeeds || (r.round < started && !r.again) }))
-		s.holders.Store(&workers)
+		s.placement.Store(&placement)
 
 		select {
 		case <-tick:
@@ -101,12 +100,6 @@ func (s *store) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// anyRemoved reports whether a worker that was listed at the last pass is not among these.
-func (s *store) anyRemoved(workers []netconf.ID) bool {
-	before := s.holders.Load()
-	return before != nil && slices.ContainsFunc(*before, func(id netconf.ID) bool { return !slices.Contains(workers, id) })
 }
 
 // repairSome works on the newest rounds first, since their files are the most likely to be needed. An empty disk may take
@@ -178,23 +171,22 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 	return err
 }
 
-// repairFiles fetches the files that an outcome assigns to this worker, and drops the other pages.
+// repairFiles fetches the files that this worker is a holder of, and drops the pages of an aborted round.
+// Any other copy stays until its round lapses. The holders may have changed, and it may be the last one.
 func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 	number, ended := r.round, *r.ended
-	edition := s.Net.At(number)
-	for i := range max(len(ended.ReplyReplicas), board.Pages(edition)) {
-		var holders []netconf.ID
-		if i < len(ended.ReplyReplicas) {
-			holders = record.Holders(s.Net, number, ended.ReplyReplicas[i])
+	for i := len(ended.ReplyReplicas); i < board.Pages(s.Net.At(number)); i++ {
+		if s.boards.Has(number, i) {
+			err = errors.Join(err, s.boards.Drop(number, i))
 		}
-		if !slices.Contains(holders, s.Self) {
-			if s.boards.Has(number, i) { // the round aborted, or two other workers stored the page first
-				err = errors.Join(err, s.boards.Drop(number, i))
-			}
+	}
+
+	for i, named := range ended.ReplyReplicas {
+		if !slices.Contains(record.Holders(s.Net, number, named), s.Self) {
 			continue
 		}
 
-		others := slices.DeleteFunc(record.Sources(s.Net, number, ended.ReplyReplicas[i]), func(id netconf.ID) bool { return id == s.Self })
+		others := slices.DeleteFunc(record.Sources(s.Net, number, named), func(id netconf.ID) bool { return id == s.Self })
 		table := durable.Name(RepliesFile, number, i)
 		err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
 			name:      table,

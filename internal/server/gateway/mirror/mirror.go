@@ -52,6 +52,9 @@ const (
 
 	// An owed board loses its precedence after this many failures, or after netconf.RecentRounds rounds.
 	owedFailures = 3
+
+	// goneRetryRounds is how often the workers are asked again for a board that they said they no longer have.
+	goneRetryRounds = netconf.RecentRounds
 )
 
 var errStorage = errors.New("could not store a board")
@@ -108,7 +111,7 @@ type missingBoard struct {
 	// The Status of end is zero until a step has found the outcome. It is Expired if the outcome was
 	// lost with an earlier ledger, and other gateways may then still have the board.
 	end      relay.Ending
-	gone     bool // the workers no longer have the board
+	gone     bool // the workers have said that they no longer have the board
 	owed     bool // this gateway is its home, and was running in the period after its deadline
 	unread   int  // for how many rounds in a row a file that may hold the board could not be read
 	failures int
@@ -139,8 +142,12 @@ func (m *Mirror) openRound() uint64 { return m.cfg.Net.RoundAt(m.cfg.Relay.Now()
 // firstRecent is the oldest of the rounds that every gateway keeps, and copies before any other.
 func (m *Mirror) firstRecent() uint64 { return max(m.openRound(), board.Recent+1) - board.Recent }
 
+// isHome reports whether this gateway is a board's home in its round's edition, or in a later one. A former
+// home keeps its copy, because the new ones may be unable to get theirs.
 func (m *Mirror) isHome(round uint64) bool {
-	return slices.Contains(board.Homes(m.cfg.Net.Current(), round), m.cfg.Self)
+	return slices.ContainsFunc(m.cfg.Net.Since(round), func(e *netconf.Edition) bool {
+		return slices.Contains(board.Homes(e, round), m.cfg.Self)
+	})
 }
 
 // isExtra reports whether this gateway may do without its copy of a board.
@@ -317,7 +324,7 @@ func (m *Mirror) canProceed(round uint64, b missingBoard) bool {
 	case wire.Aborted:
 		return !b.gone
 	case wire.Replied:
-		return !b.gone && !m.crowdedOut(round)
+		return !m.crowdedOut(round)
 	case wire.Expired:
 		return false
 	default:
@@ -331,13 +338,14 @@ func (m *Mirror) step(ctx context.Context, round uint64) {
 	b := m.missing[round]
 	err := m.copy(ctx, round, &b)
 	switch {
-	case errors.Is(err, rpc.ErrGone):
+	case err == nil:
+		b.gone = false
+	case b.gone || errors.Is(err, rpc.ErrGone):
+		// The pages that are here stay, since a worker's disk may come back with the others.
 		b.gone = true
-		if b.unread == 0 {
-			// If this fails, the pages only take room until they lapse.
-			m.storing.Watch(func() error { return m.store.DropRound(round) })
-		}
-	case err != nil:
+		b.failures++
+		b.retryAt = time.Now().Add(goneRetryRounds * m.cfg.Net.Period)
+	default:
 		b.failures++
 		b.retryAt = time.Now().Add(m.cfg.Net.Period / 30 * time.Duration(min(b.failures, 10)))
 	}

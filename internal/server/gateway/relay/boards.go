@@ -33,20 +33,19 @@ func (r *Relay) Summary(ctx context.Context, round uint64) (board.Summary, error
 }
 
 // Page downloads a page of a committed round's board, and checks it against the board's summary.
-// It calls awaitTurn before each leaf. It returns rpc.ErrGone if each of the page's holders
-// says that it does not have it.
+// It calls awaitTurn before each leaf. It returns rpc.ErrGone if each worker that may have the page
+// says that it does not.
 func (r *Relay) Page(ctx context.Context, end Ending, summary board.Summary, page int, awaitTurn func(context.Context) error) ([]byte, error) {
 	if from, to := board.Parts(r.net.At(end.Round), page); from == to && summary.Matches(page, nil) {
 		return nil, nil
 	}
 
-	storedBy := record.Holders(r.net, end.Round, end.storedBy[page])
-	if len(storedBy) == 0 {
-		return nil, rpc.ErrGone
+	storedBy := record.Sources(r.net, end.Round, end.storedBy[page])
+	if len(storedBy) > 1 && rand.N(2) == 0 { // the first two are holders, and share the load
+		storedBy[0], storedBy[1] = storedBy[1], storedBy[0]
 	}
-	rand.Shuffle(len(storedBy), func(i, j int) { storedBy[i], storedBy[j] = storedBy[j], storedBy[i] })
 
-	// If the first worker's copy is damaged, the second attempt begins with the other worker.
+	// If the first worker's copy is damaged, the next attempt begins with the next worker.
 	for range storedBy {
 		boxes, err := r.leaves(ctx, storedBy, api.LeafArgs{Round: end.Round, Page: page}, summary.Boxes(page)*onion.BoxSize, awaitTurn)
 		if err != nil {
@@ -55,7 +54,7 @@ func (r *Relay) Page(ctx context.Context, end Ending, summary board.Summary, pag
 		if summary.Matches(page, boxes) {
 			return boxes, nil
 		}
-		slices.Reverse(storedBy)
+		storedBy = slices.Concat(storedBy[1:], storedBy[:1])
 	}
 	return nil, record.ErrWrongPage
 }

@@ -170,19 +170,18 @@ func (p *Prefetched) wait() []byte {
 
 // find asks the workers that hold a shard, the nearest first.
 func (r *Relay) find(ctx context.Context, end Ending, shard int, call rpc.Call) ([]byte, error) {
-	// A lookup may wait for many rounds, and a removed worker's successor may meanwhile become the only one that answers.
-	sources := func() []netconf.ID { return record.Sources(r.net, end.Round, end.storedBy[shard]) }
+	// A lookup may wait for many rounds, and a successor may meanwhile become the only one that answers.
+	holders := func() []netconf.ID { return record.Holders(r.net, end.Round, end.storedBy[shard]) }
+	sources := func() []rpc.Call { return call.Each(record.Sources(r.net, end.Round, end.storedBy[shard])) }
 	for {
-		asked := sources()
+		asked := holders()
 		asking, cancel := context.WithCancel(ctx)
 		go func() {
-			for sleep.For(asking, r.net.Period/2) && slices.Equal(sources(), asked) {
+			for sleep.For(asking, r.net.Period/2) && slices.Equal(holders(), asked) {
 			}
 			cancel()
 		}()
-		holders := min(len(asked), 2)
-		nearestFirst := slices.Concat(r.net.Current().Nearest(r.self, asked[:holders]), asked[holders:])
-		found, err := r.askUnlessLost(asking, call.Each(nearestFirst))
+		found, err := r.askUnlessLost(asking, call.Each(r.net.Current().Nearest(r.self, asked)), sources)
 		changed := asking.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err == nil || !changed {
@@ -193,17 +192,17 @@ func (r *Relay) find(ctx context.Context, end Ending, shard int, call rpc.Call) 
 
 var errLost = errors.New("every copy of the reply table is lost")
 
-// askUnlessLost returns the first answer to a lookup. A worker answers rpc.ErrGone once it has found that no worker has
-// the table. That may be out of date, so the error is errLost only if each of the workers then says that it has no copy.
-func (r *Relay) askUnlessLost(ctx context.Context, calls []rpc.Call) ([]byte, error) {
+// askUnlessLost returns the first answer to a lookup. A holder that lacks the table fetches it from any source, and answers
+// rpc.ErrGone if none has it. That may be out of date, so the error is errLost only if each source then says that it has no copy.
+func (r *Relay) askUnlessLost(ctx context.Context, holders []rpc.Call, sources func() []rpc.Call) ([]byte, error) {
 	mayHaveIt := func(err error) bool { return !errors.Is(err, rpc.ErrGone) && !errors.Is(err, rpc.ErrMissing) }
 	for {
-		found, err := r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Final: rpc.ErrGone})
+		found, err := r.client.First(ctx, rpc.Hedge{Calls: holders, Eager: true, Final: rpc.ErrGone})
 		if !errors.Is(err, rpc.ErrGone) {
 			return found, err
 		}
 
-		bodies, errs := r.client.BroadcastAll(ctx, calls)
+		bodies, errs := r.client.BroadcastAll(ctx, sources())
 		if k := slices.Index(errs, nil); k >= 0 {
 			return bodies[k], nil
 		}
