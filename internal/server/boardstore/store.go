@@ -31,9 +31,10 @@ type Store struct {
 	folder durable.Folder
 	reads  chan struct{} // a semaphore
 
-	mu      sync.Mutex
-	index   map[uint64][]*file // by round
-	trimmed uint64             // the newest round that Trim has removed
+	mu       sync.Mutex
+	index    map[uint64][]*file // by round
+	trimmed  uint64             // the newest round that Trim has removed
+	scrubbed map[uint64]uint64  // by round: the round that was open when Scrub last read its files
 }
 
 // A file is an entry of the index. It does not change.
@@ -66,7 +67,7 @@ func footprint(files ...*file) (total int64) {
 
 // New returns the store in a folder.
 func New(folder durable.Folder) *Store {
-	return &Store{folder: folder, reads: make(chan struct{}, maxReads), index: map[uint64][]*file{}}
+	return &Store{folder: folder, reads: make(chan struct{}, maxReads), index: map[uint64][]*file{}, scrubbed: map[uint64]uint64{}}
 }
 
 // Put syncs some pages, by number, of a board that has total pages. A total of 0 records that
@@ -367,41 +368,6 @@ func (s *Store) Sweep(lapsed func(round uint64) bool) error {
 			if f, failed := s.loadAgain(round, old); !errors.Is(failed, fs.ErrNotExist) {
 				s.replace(round, old, f)
 			}
-		}
-	}
-	return err
-}
-
-// ScrubDue reports whether a round's files should be read again while round open is open. That is so when their
-// age in rounds is a power of two, or a multiple of 1,024. The newest files are the most likely to be needed,
-// and a day of 30 s rounds reads each file only 11 times.
-func ScrubDue(round, open uint64) bool {
-	age := open - round
-	return round+1 < open && (age&(age-1) == 0 || age%1024 == 0)
-}
-
-// Scrub reads the whole of each file that is due, so that damage is found before a reader needs
-// the file. It also reads those that a reader could not. Call it once in each round.
-func (s *Store) Scrub(open uint64) (err error) {
-	s.mu.Lock()
-	index := maps.Clone(s.index)
-	s.mu.Unlock()
-
-	for round, files := range index {
-		for _, f := range files {
-			if f.header == nil || !(f.doubted || ScrubDue(round, open)) {
-				continue
-			}
-			failed := durable.Verify(s.folder, f.name)
-			switch {
-			case failed == nil && f.doubted:
-				s.replace(round, f, &file{name: f.name, size: f.size, header: f.header})
-			case errors.Is(failed, durable.ErrDamaged):
-				s.markDamaged(round, f)
-			case failed != nil && !errors.Is(failed, fs.ErrNotExist):
-				s.replace(round, f, &file{name: f.name, size: f.size, failedReads: 1})
-			}
-			err = errors.Join(err, failed)
 		}
 	}
 	return err

@@ -201,7 +201,7 @@ func TestADamagedFileCountsAsMissing(t *testing.T) {
 	} {
 		for finder, find := range map[string]func(*Store) error{
 			"a reader": func(s *Store) error { _, err := io.ReadAll(nt.Must(s.Page(1, 0))); return err },
-			"Scrub":    func(s *Store) error { return s.Scrub(129) },
+			"Scrub":    func(s *Store) error { return s.Scrub(t.Context(), 129) },
 		} {
 			folder := durable.Dir(t.TempDir())
 			s := New(folder)

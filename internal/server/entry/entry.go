@@ -38,18 +38,19 @@ func (c Config) diskIsFull() bool { return c.DiskIsFull != nil && c.DiskIsFull()
 type store struct {
 	Config
 	*worker.Worker
-	boards    *boardstore.Store
-	wake      chan struct{} // tells the repair loop that a round has stopped
-	rechecks  rechecks
-	lost      lostFiles
-	copies    copyReads
-	coldReads chan struct{}                  // a semaphore; see lookUpCold
-	commits   atomic.Pointer[record.Commits] // the repair loop's list; never nil
-	caughtUp  atomic.Bool
-	placement atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
-	readOnly  atomic.Bool                      // the last write of ProbeFile failed
-	probing   durable.Stall
-	lastShard atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
+	boards     *boardstore.Store
+	wake       chan struct{} // tells the repair loop that a round has stopped
+	rechecks   rechecks
+	lost       lostFiles
+	copies     copyReads
+	coldReads  chan struct{}                  // a semaphore; see lookUpCold
+	commits    atomic.Pointer[record.Commits] // the repair loop's list; never nil
+	caughtUp   atomic.Bool
+	oldestRead atomic.Uint64                    // every stored file has been read or written since this round opened
+	placement  atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
+	readOnly   atomic.Bool                      // the last write of ProbeFile failed
+	probing    durable.Stall
+	lastShard  atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
 }
 
 // CheckFormat returns an error if a folder holds intake logs or reply tables from before they had
@@ -178,9 +179,10 @@ func (s *store) Sweep() {
 }
 
 // CaughtUp implements worker.Store. Any change of the placement may make this worker a successor, and
-// an edition comes into force by the clock.
+// an edition comes into force by the clock. A pause, or a slow disk, may leave files unread for too long.
 func (s *store) CaughtUp() bool {
-	return s.hasRepairedUnder(record.PlacementOf(s.Net)) && s.caughtUp.Load()
+	overdue := s.scrubRound(s.Clock.Now()) > s.oldestRead.Load()+boardstore.MaxScrubGap
+	return s.hasRepairedUnder(record.PlacementOf(s.Net)) && s.caughtUp.Load() && !overdue
 }
 
 // hasRepairedUnder reports whether the last finished repair pass began under a placement.

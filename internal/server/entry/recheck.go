@@ -21,6 +21,7 @@ type rechecks struct {
 
 type recheck struct {
 	ended *record.Ended
+	read  uint64 // as in repair
 	due   bool
 	asked bool // a caller has already made it due in this period, so a file that is lost for good costs little
 }
@@ -34,7 +35,7 @@ func (c *rechecks) add(r repair) {
 	if c.rounds == nil {
 		c.rounds = map[uint64]*recheck{}
 	}
-	c.rounds[r.round] = &recheck{ended: r.ended, asked: r.again}
+	c.rounds[r.round] = &recheck{ended: r.ended, read: r.read, asked: r.again}
 }
 
 // note takes the result of reading one of a round's files.
@@ -56,7 +57,7 @@ func (s *store) dueAsSuccessor() (due []repair) {
 	defer c.mu.Unlock()
 	for round, r := range c.rounds {
 		if s.succeedsIn(round, *r.ended) {
-			due = append(due, repair{round: round, ended: r.ended, again: true, succeeds: true})
+			due = append(due, repair{round: round, ended: r.ended, read: r.read, again: true, succeeds: true})
 			delete(c.rounds, round)
 		}
 	}
@@ -70,9 +71,31 @@ func (s *store) succeedsIn(round uint64, ended record.Ended) bool {
 	})
 }
 
+// oldestRead returns the round since which all files have been read or written, given the rounds that the repair loop has.
+func (c *rechecks) oldestRead(queue []repair, open uint64) uint64 {
+	oldest := open
+	for _, r := range queue {
+		if r.again {
+			oldest = min(oldest, r.read)
+		} else {
+			oldest = min(oldest, r.round)
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.rounds {
+		oldest = min(oldest, r.read)
+	}
+	return oldest
+}
+
+// scrubRound is the open round, except that it changes half way between two deadlines, when little else runs.
+func (s *store) scrubRound(now time.Time) uint64 { return s.Net.RoundAt(now.Add(-s.Net.Period / 2)) }
+
 // dueAgain takes out the rounds whose files should be read now.
 func (s *store) dueAgain(now time.Time) (due []repair) {
-	open := s.Net.RoundAt(now.Add(-s.Net.Period / 2)) // it changes half way between two deadlines, when little else runs
+	open := s.scrubRound(now)
 	_, lost := s.lost.promised()
 
 	c := &s.rechecks
@@ -82,12 +105,12 @@ func (s *store) dueAgain(now time.Time) (due []repair) {
 	c.scrubbed = open
 	for round, r := range c.rounds {
 		r.asked = r.asked && !scheduled
-		itsTurn := boardstore.ScrubDue(round, open) || (lost[round] && (open-round)%lostRetryRounds == 0)
+		itsTurn := boardstore.ScrubDue(round, r.read, open) || (lost[round] && (open-round)%lostRetryRounds == 0)
 		switch {
 		case s.lapsed(round):
 			delete(c.rounds, round)
 		case (r.due && !r.asked) || (scheduled && itsTurn):
-			due = append(due, repair{round: round, ended: r.ended, again: true})
+			due = append(due, repair{round: round, ended: r.ended, read: r.read, again: true})
 			delete(c.rounds, round)
 		}
 	}

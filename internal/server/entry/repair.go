@@ -39,6 +39,10 @@ type repair struct {
 	done     bool
 	failures int
 	again    bool // it has been repaired once
+	// read is the round that was open when its files were last read, or zero if they have not been.
+	read uint64
+	// lacking is set once it has failed to read or fetch a file.
+	lacking bool
 	// succeeds is set if this worker has become a successor in the round since then; see record.Holders.
 	succeeds bool
 	// unreadable is set once a read has failed. If it fails again, the file gets a spare.
@@ -91,7 +95,9 @@ func (s *store) Run(ctx context.Context) {
 		for k, r := range queue { // it may have been in the queue since before the placement changed
 			queue[k].succeeds = r.succeeds || (r.ended != nil && s.succeedsIn(r.round, *r.ended))
 		}
-		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, func(r repair) bool { return r.succeeds || (r.round < started && !r.again) }))
+		holdsBack := func(r repair) bool { return r.succeeds || r.lacking || (r.round < started && !r.again) }
+		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, holdsBack))
+		s.oldestRead.Store(s.rechecks.oldestRead(queue, s.Net.RoundAt(now)))
 		s.placement.Store(&placement)
 
 		select {
@@ -163,7 +169,12 @@ func (s *store) repairRound(ctx context.Context, r *repair) error {
 		r.ended = &ended
 	}
 
+	open := s.scrubRound(s.Clock.Now())
 	err := s.repairFiles(ctx, *r)
+	r.lacking = err != nil
+	if err == nil {
+		r.read = open
+	}
 	if errors.Is(err, errUnreadable) && !r.unreadable {
 		r.unreadable = true
 		s.Log.Warn("could not read a stored file; check this worker's disk", "round", r.round, "err", err)
@@ -190,7 +201,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 		table := durable.Name(RepliesFile, number, i)
 		err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
 			name:      table,
-			found:     s.verifyTable(r, table),
+			found:     durable.Verify(s.Disk, table),
 			save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
 			saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
 		}))
@@ -205,19 +216,6 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 				saveSpare: func(b []byte) error { return s.boards.PutSpare(number, len(ended.ReplyReplicas), i, b) },
 			}))
 		}
-	}
-	return err
-}
-
-// verifyTable reads a table. A worker that starts would take many minutes to read a day of them, so it
-// only opens those of cold rounds, which checks their length. They are read when their turn to be scrubbed comes.
-func (s *store) verifyTable(r repair, name string) error {
-	if r.again || !s.commits.Load().IsCold(s.Net, r.round, s.Clock.Now()) {
-		return durable.Verify(s.Disk, name)
-	}
-	file, err := durable.OpenChecked(s.Disk, name)
-	if err == nil {
-		file.Close()
 	}
 	return err
 }

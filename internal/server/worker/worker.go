@@ -57,8 +57,8 @@ type Store interface {
 	Begin(*Round) RoundStore
 	// Sweep removes expired files. It is called at each round's cutoff.
 	Sweep()
-	// CaughtUp reports whether the disk holds every copy that it should, of the rounds
-	// before this process started.
+	// CaughtUp reports whether the disk holds every copy that it should, of the rounds before this
+	// process started, and whether all its copies were intact when they were read, not too long ago.
 	CaughtUp() bool
 	// HasCopies reports whether the disk may hold a reply table or a page of a board.
 	HasCopies() bool

@@ -188,7 +188,7 @@ func (m *Mirror) Run(ctx context.Context) {
 
 	for listed := uint64(0); m.cfg.Relay.Agreed(ctx) == nil && ctx.Err() == nil; {
 		if open := m.openRound(); open != listed {
-			m.listMissing(open)
+			m.listMissing(ctx, open)
 			if listed == 0 {
 				sleep.For(ctx, m.cfg.Net.Period/100) // or the first board would be the one whose outcome arrives first
 			}
@@ -213,12 +213,16 @@ func (m *Mirror) renewExpiry(ctx context.Context, _ uint64) {
 }
 
 // listMissing removes the boards that have lapsed, and brings m.missing up to date.
-func (m *Mirror) listMissing(open uint64) {
+func (m *Mirror) listMissing(ctx context.Context, open uint64) {
 	unswept := m.storing.Watch(func() error { return errors.Join(m.store.Sweep(m.lapsed), m.summaries.sweep(m.lapsed)) })
 	if unswept != nil {
 		m.cfg.Log.Warn("could not remove old boards", "err", unswept)
 	}
-	if err := m.storing.Watch(func() error { return m.store.Scrub(open) }); err != nil {
+
+	// After a start every file is due, and reading them must not hold up the new boards.
+	scrubbing, cancel := context.WithTimeout(ctx, m.cfg.Net.Period/6)
+	defer cancel()
+	if err := m.storing.Watch(func() error { return m.store.Scrub(scrubbing, open) }); err != nil {
 		m.cfg.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
 	}
 

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// Promise: when every worker is ready, another may lose its disk. A table is damaged in its first block while
+// the workers are down. When they start, its round is old, and its turn to be scrubbed has just passed.
+func TestAWorkerReadsItsOldTablesBeforeItIsReady(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{1, 2, 2}})
+		defer w.finish(t, cancel)
+		w.knockInBulk(1, 60)
+		w.sleepUntil(period + period/3)
+		w.commitOnions(ctx, netconf.RecentRounds+1)
+		w.each(w.stop)
+
+		name := durable.Name(entry.RepliesFile, 1, 0)
+		damaged := serversHolders(w, name, nil)[0]
+		var intact []byte
+		w.do(func() { intact = damaged.files[name] })
+		if len(intact) < 5000 || serversFlip(w, damaged, name, intact[:200]) != 1 {
+			t.Fatalf("the table has only one block, or was not found: %d bytes", len(intact))
+		}
+		w.sleepUntil(35 * period)
+		w.each(w.start)
+
+		keptCase{world: w, t: t}.awaitCaughtUp()
+		w.do(func() {
+			if !bytes.Equal(damaged.files[name], intact) {
+				t.Error("every worker is ready, and the table is still damaged")
+			}
+		})
+	})
+}
+
+// A worker has found its copy damaged, and cannot fetch the other. It must not say that the other may be restarted.
+func TestAWorkerWithADamagedCopyIsNotReady(t *testing.T) {
+	withKeptFile(t, func(c keptCase) {
+		named := c.having()
+		between := &cut{blocks: func(from, to netconf.ID) bool { return from == named[0].id && to == named[1].id }}
+		c.change(func() { c.cuts[between] = true })
+		serversFlip(c.world, named[0], c.kind, c.wanted)
+		time.Sleep(4 * period)
+
+		var k *worker.Worker
+		c.do(func() { k = named[0].process.handler.(*worker.Worker) })
+		if k.CaughtUp() {
+			c.t.Error("the worker is ready")
+		}
+
+		c.change(func() { delete(c.cuts, between) })
+		c.awaitCaughtUp()
+		if having := len(c.having()); having != 2 {
+			c.t.Errorf("the workers are ready, and have %d intact copies", having)
+		}
+	})
+}
