@@ -186,16 +186,14 @@ func (o *Operator) checkEntries(inv Inventory) (ids []netconf.ID, err error) {
 	return ids, nil
 }
 
-// checkRemoval refuses to remove a node until its rounds are over and its boards have expired.
-// Replies can outlast both: see ConfirmRemovals.
+// checkRemoval refuses to remove a node until its rounds are over. Only a worker of position 1 itself
+// knows for how much longer it keeps replies and boards, so ConfirmRemovals asks it.
 func checkRemoval(n *netconf.Network, id netconf.ID, now time.Time) error {
-	needed := n.RoundAt(now) - 1
 	wait := "a round"
 	if id.Role == netconf.Worker && id.Position == 1 {
-		needed = n.OldestBoard(now)
-		wait = "a day, since it keeps boards"
+		wait = "until deaddrop-server status says that it may be switched off"
 	}
-	for _, e := range n.Since(needed) {
+	for _, e := range n.Since(n.RoundAt(now) - 1) {
 		if slices.Contains(e.Serving(id.Position, id.Role), id) {
 			return fmt.Errorf("%s is still needed: list it with drained = true in an edition, and then wait %s; or, if its machine is gone, list it with lost = true", ShortName(id), wait)
 		}

@@ -328,9 +328,8 @@ func TestRemovingANodeRenamesNoOther(tt *testing.T) {
 	nt.Must(t.edit("worker0 = .", "worker0 = { drained = true,"))
 	nextEdition()
 
-	t.now = t.now.Add(day)
 	_, err := t.edit("worker0.*", "")
-	t.refused(err, "wait a day")
+	t.refused(err, "worker0 is still needed")
 	t.now = t.now.Add(time.Hour)
 	part := nt.Must(t.edit("worker3 = .", "worker3 = { lost = true,"))
 	if want := []netconf.Node{{}, {Address: "w1.p1:1"}, {Address: "w2:1"}, {}}; !slices.Equal(part.Workers, want) || part.Shards != 2 {

@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -22,14 +23,20 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// A worker of position 1 was drained two days ago, but too few rounds have committed since, so it still
-// keeps replies. No command may let an edition remove it until it says that it keeps nothing.
-func TestAWorkerThatStillKeepsRepliesIsNotRemoved(tt *testing.T) {
+// A worker of position 1 was drained, and still keeps replies. No command may let an edition remove it until it says that
+// it keeps nothing, and all must then. A stall can make that take over a day, and a short retention much less.
+func TestAWorkerThatStillKeepsRepliesIsNotRemoved(t *testing.T) {
+	for _, ago := range []time.Duration{2 * day, time.Hour} {
+		t.Run(fmt.Sprint("drained ", ago, " ago"), func(t *testing.T) { removeDrainedWorker(t, ago) })
+	}
+}
+
+func removeDrainedWorker(tt *testing.T, ago time.Duration) {
 	t := meet(tt)
 	o := t.ops[0]
 	l := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
-	t.now = t.now.Add(-2 * day)
+	t.now = t.now.Add(-ago)
 	t.first.Genesis = t.now.UTC()
 	t.first.Positions[0] = nt.Must(t.edit("w0.p1:1", l.Addr().String())).Position
 	t.agree(t.first)

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -52,32 +51,24 @@ const noCopy layout.Lack = "some replies and boards perhaps without a copy"
 // checkSurvival leaves Survives nil if the position has no rounds to lose.
 func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	down := map[netconf.ID]bool{}
-	listed := map[netconf.ID]layout.Node{} // drained nodes too
 	for i, node := range v.Nodes {
 		works := (node.State == Ready || node.State == Slow) && (node.ID.Role != netconf.Replica || answers[i].Report.Majority)
 		down[node.ID] = !works
-		if !node.Spare {
-			listed[node.ID] = layout.Node{ID: node.ID, Machine: layout.Machine(node.ID, node.Address), Zone: node.Zone}
-		}
 	}
-	all := layout.Of(v.Position, n.At(v.Open).Positions[v.Position-1])
+	all := layout.Of(v.Position, n.Located(v.Open).Positions[v.Position-1])
 	working := all.Without(func(n layout.Node) bool { return down[n.ID] })
 	if !v.started() || v.State == Stalled || slices.ContainsFunc(working.Lacks(), layout.Lack.StopsRounds) {
 		return
 	}
 
 	s := &Survival{AnyMachine: true, Zones: []string{}, Risks: []Risk{}, PowerCut: v.restart(n)}
-	placements := v.placements(n)
+	stores := v.stores(n)
 	survives := func(kind Unit, name string, fails func(layout.Node) bool) bool {
 		lacks := working.Without(fails).Lacks()
 		if working.Count(netconf.Table) == 0 { // checkTable reports that, and no further loss is to blame
 			lacks = slices.DeleteFunc(lacks, func(lack layout.Lack) bool { return lack == layout.NoTable })
 		}
-		remains := func(then layout.Node) bool {
-			now, found := listed[then.ID] // if not, a successor has its copies
-			return !found || !(down[now.ID] || fails(now))
-		}
-		if slices.ContainsFunc(placements, func(l layout.Layout) bool { return l.Without(remains).WorkersSpanZones() }) {
+		if stores.Without(func(n layout.Node) bool { return !down[n.ID] && !fails(n) }).WorkersSpanZones() {
 			lacks = append(lacks, noCopy)
 		}
 		if len(lacks) > 0 {
@@ -107,16 +98,17 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	}
 }
 
-// placements returns the layouts under which the kept replies and boards were stored. Any two workers that
-// were in different zones then may hold both copies of one, even if they are in one zone now.
-func (v *View) placements(n *netconf.Network) (layouts []layout.Layout) {
-	retention := cmp.Or(n.At(v.Open).Retention, netconf.DefaultRetention)
-	for _, e := range n.Since(min(n.RoundAt(v.Time.Add(-retention)), v.Open)) {
-		if v.Position == 1 && e.From <= v.Open {
-			layouts = append(layouts, layout.Of(1, e.Positions[0]))
+// stores returns the workers that may keep replies and boards, drained ones too. Whatever the zones were when a file
+// was stored, its holders are now in two (record.Holders), and a holder is not ready while it lacks its copy. So a
+// file is safe unless workers of two zones fail or are not ready.
+func (v *View) stores(n *netconf.Network) (l layout.Layout) {
+	added := len(n.At(v.Open).Nodes(1, netconf.Worker)) // the first that only a later edition lists
+	for _, node := range v.Nodes {
+		if v.Position == 1 && node.ID.Role == netconf.Worker && node.ID.Index < added && !node.Spare {
+			l.Nodes = append(l.Nodes, layout.Node{ID: node.ID, Machine: layout.Machine(node.ID, node.Address), Zone: node.Zone})
 		}
 	}
-	return layouts
+	return l
 }
 
 func joinLacks(lacks []layout.Lack) string {

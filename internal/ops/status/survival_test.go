@@ -39,8 +39,11 @@ func viewOf(zones string, silent ...string) func() View {
 }
 
 func viewIn(n *netconf.Network, open uint64, silent ...string) func() View {
-	now := n.Opens(open).Add(time.Second)
-	var answers []survey.Answer
+	answers := answersIn(n, open, silent...)
+	return func() View { return Summarize(n, 1, n.Opens(open).Add(time.Second), answers) }
+}
+
+func answersIn(n *netconf.Network, open uint64, silent ...string) (answers []survey.Answer) {
 	for _, id := range slices.Concat(n.All(1, netconf.Replica), n.All(1, netconf.Worker), n.All(1, netconf.Gateway)) {
 		a := survey.Answer{ID: id, Report: health.Report{Majority: true, First: open, Open: open, NewestEdition: n.Newest().Edition}}
 		if slices.Contains(silent, name(id)) || slices.Contains(silent, fmt.Sprint("m", id.Index)) {
@@ -48,7 +51,7 @@ func viewIn(n *netconf.Network, open uint64, silent ...string) func() View {
 		}
 		answers = append(answers, a)
 	}
-	return func() View { return Summarize(n, 1, now, answers) }
+	return answers
 }
 
 func TestWhichFailuresThePositionWouldSurviveNow(t *testing.T) {
@@ -83,17 +86,42 @@ func TestAPositionThatCannotRunRoundsSurvivesNothing(t *testing.T) {
 	}
 }
 
-func TestNewlyNamedZonesDoNotProtectWhatWasStoredBefore(t *testing.T) {
+// Both copies of a file may be in one of the zones that an edition names, until a worker in another has made a third.
+// That takes neither a retention nor the edition's first round.
+func TestNewlyNamedZonesProtectNothingUntilTheWorkersHaveCopied(t *testing.T) {
 	n, founders := nt.Found(machines("---------"))
 	next := n.Newest().Next(100, n.Genesis)
 	machines("abcabcabc")(&next)
+	next.Retention = time.Minute
 	nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
 
-	aDay := uint64(netconf.DefaultRetention / n.Period)
-	for open, want := range map[uint64]bool{101: false, 101 + aDay: true} {
-		if s := viewIn(n, open)().Survives; s.AnyZone != want || !s.AnyMachine {
-			t.Errorf("in round %d: %+v", open, s)
+	for _, open := range []uint64{50, 101, 110, 5000} {
+		for state, c := range map[string]struct {
+			change func(*health.Report)
+			zones  []string
+		}{
+			"is ready":          {func(*health.Report) {}, []string{"a", "b", "c"}},
+			"is copying":        {func(r *health.Report) { r.Waiting = "its copies of replies and boards" }, []string{"c"}},
+			"lacks the edition": {func(r *health.Report) { r.NewestEdition-- }, []string{"c"}},
+		} {
+			answers := answersIn(n, open)
+			c.change(&answers[slices.IndexFunc(answers, func(a survey.Answer) bool { return name(a.ID) == "worker8" })].Report)
+			if s := Summarize(n, 1, n.Opens(open), answers).Survives; !slices.Equal(s.Zones, c.zones) {
+				t.Errorf("in round %d, when a worker of zone c %s: %+v", open, state, s)
+			}
 		}
+	}
+}
+
+// A node is on its new machine as soon as the edition is published.
+func TestAMovedReplicaCountsInItsNewZone(t *testing.T) {
+	n, founders := nt.Found(machines("abcabcabc"))
+	next := n.Newest().Next(1000, n.Genesis)
+	next.Positions[0].Replicas[0] = netconf.Node{Address: "new:1", Ledger: "new:2", Zone: "c"}
+	nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
+
+	if s := viewIn(n, 101, "replica3")().Survives; !slices.Equal(s.Zones, []string{"a"}) {
+		t.Errorf("with two replicas in each of zones b and c, and none in a: %+v", s)
 	}
 }
 

@@ -196,9 +196,9 @@ func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 	case a.Report.Waiting != "":
 		node.State = Waiting
 		node.Detail = "for " + a.Report.Waiting
-	case awaitsRemoval(n, a):
+	case awaitsEdition(n, a):
 		node.State = Waiting
-		node.Detail = "for an edition to come into force there, since it may remove a worker"
+		node.Detail = "for an edition to come into force there, since it may move or remove a worker"
 	case late > 1:
 		node.State = Slow
 		node.Detail = fmt.Sprintf("in %d of the last %d rounds", late, len(v.ended()))
@@ -206,13 +206,13 @@ func (v *View) summarizeNode(n *netconf.Network, a survey.Answer) Node {
 	return node
 }
 
-// awaitsRemoval reports whether a worker of position 1 may still count on another that this machine shows as
-// removed, because its clock is behind or it lacks the edition. That one has no line any more, and its successor has yet to begin copying.
-func awaitsRemoval(n *netconf.Network, a survey.Answer) bool {
+// awaitsEdition reports whether a worker of position 1 may not know of copies that it should make, because it lacks
+// an edition or its clock is behind. It then still counts on a worker that has changed its zone, or has been removed.
+func awaitsEdition(n *netconf.Network, a survey.Answer) bool {
 	if a.ID.Position != 1 || a.ID.Role != netconf.Worker {
 		return false
 	}
-	if a.Report.NewestEdition < n.At(a.Report.Open).Edition {
+	if a.Report.NewestEdition < n.Newest().Edition {
 		return true
 	}
 	for index, worker := range n.At(a.Report.Open-1).Nodes(1, netconf.Worker) {

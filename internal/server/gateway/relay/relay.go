@@ -248,13 +248,14 @@ func (r *Relay) reachesOtherZones(ctx context.Context) bool {
 
 	var mu sync.Mutex
 	var reached []netconf.ID
+	edition := r.net.Located(r.net.RoundAt(r.Now()))
 	calls := rpc.Call{Path: rpc.PingPath}.Each(r.net.All(1, netconf.Worker))
 	for k, call := range calls {
 		calls[k].Check = func([]byte) error {
 			mu.Lock()
 			defer mu.Unlock()
 			reached = append(reached, call.To)
-			if len(reached) < r.net.Majority(1) || !r.net.Current().SpansZones(reached) {
+			if len(reached) < r.net.Majority(1) || !edition.SpansZones(reached) {
 				return errors.New("too few workers have answered so far")
 			}
 			return nil
