@@ -74,6 +74,15 @@ func (m *Messenger) Run(ctx context.Context, transport Transport) error {
 	})
 }
 
+// StayUntil records when the user has chosen to stop the messenger, so that Status can remind them after
+// a restart. Nothing else depends on it.
+func (m *Messenger) StayUntil(t time.Time) error {
+	if _, err := t.UTC().MarshalJSON(); err != nil {
+		return err
+	}
+	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.StayUntil = t.UTC() }) })
+}
+
 // RequireProxy records permanently that this store is used through a proxy, because one direct
 // connection would link the user's address to the proxied sessions.
 func (m *Messenger) RequireProxy() error {

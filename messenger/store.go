@@ -79,6 +79,8 @@ type settings struct {
 	RestoredAt time.Time `json:",omitzero"`
 	// RemovedKnocks were sent to contacts that have been removed; see recountKnocks.
 	RemovedKnocks int `json:",omitzero"`
+	// StayUntil is as in Status. Once it has passed, the next write drops it.
+	StayUntil time.Time `json:",omitzero"`
 }
 
 const (
@@ -96,6 +98,9 @@ func (m *Messenger) configure(change func(*settings)) error {
 	s.Removed = map[ID]time.Time{}
 	maps.Copy(s.Removed, m.settings.Removed)
 	change(&s)
+	if s.StayUntil.Before(m.clock.ConfirmedTime()) {
+		s.StayUntil = time.Time{}
+	}
 	data := records.Encode(s)
 	if err := m.writer.Put(settingsRecord, data); err != nil {
 		return err

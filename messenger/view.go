@@ -137,6 +137,8 @@ type Status struct {
 	// RoundsUsed and KnocksUsed are what has been spent of the privacy budgets.
 	RoundsUsed uint64 `json:"roundsUsed"`
 	KnocksUsed int    `json:"knocksUsed"`
+	// StayUntil is the time that was given to Messenger.StayUntil, if it is still to come.
+	StayUntil time.Time `json:"stayUntil,omitzero"`
 	// Table is set if the network lets desks' answers wait for their readers.
 	Table *TableStatus `json:"table,omitempty"`
 }
@@ -233,6 +235,9 @@ func (m *Messenger) Status() Status {
 	s.Running = m.run != nil
 	s.Lines = len(lines)
 	s.KnocksUsed = m.settings.Knocks
+	if m.settings.StayUntil.After(m.clock.Now()) {
+		s.StayUntil = m.settings.StayUntil
+	}
 	s.Warnings = slices.Sorted(maps.Values(m.warnings))
 	m.mu.Unlock()
 	if m.desk != nil {

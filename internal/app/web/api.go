@@ -7,9 +7,10 @@ package web
 //	                                                         and brief shortens the last message of the other contacts
 //	GET    api/card                                          {"card","fingerprint"}
 //	GET    api/listing                                       Listing
-//	GET    api/drafts                                        {ID: {"text","origin","revision"}}
-//	POST   api/drafts/ID      {"text","copy","origin"}       {"rounds"} that it would take to send, and the draft's {"revision"};
-//	                                                         also whether it {"needsLine"}, and any {"post"}, a PostCost
+//	GET    api/drafts?tab=NUMBER                             {ID: {"text","origin","revision"}}; the tab is optional
+//	POST   api/drafts/ID      {"text","copy","origin",       {"rounds"} that it would take to send, and the draft's {"revision"};
+//	                           "tab","replaces"}             also whether it {"needsLine"}, and any {"post"}, a PostCost.
+//	                                                         The draft of a note is ID.note
 //	POST   api/closing        sealed drafts; see closing.go  {}
 //	POST   api/inspect                 {"card"}              {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
@@ -32,9 +33,10 @@ package web
 //	POST   api/contacts/ID/filecost    {"name","type","data"} FileCost
 //	POST   api/contacts/ID/sendfile    {"name","type","data"} {"number"}
 //	POST   api/contacts/ID/file        {"number"}            SavedFile
-//	POST   api/contacts/ID/note        {"text"}              {"number"}
+//	POST   api/contacts/ID/note        {"text","draft"}      {"number"}
 //	POST   api/contacts/ID/unnote      {"number"}
-//	POST   api/contacts/ID/restrict    {"names"}             the journalists who may read it, or none for all
+//	POST   api/contacts/ID/restrict    {"names","was"}       the journalists who may read it, or none for all; if "was" is given,
+//	                                                         it fails unless those are its readers now
 //	POST   api/contacts/ID/VERB        decline, park, refuse (the file that is arriving), remove or resume
 //	POST   api/decline                 {"ids"}
 //	POST   api/search                  {"text","number"}     [Match], at most that number
@@ -50,6 +52,7 @@ package web
 //	POST   api/reconnectcost                                 TipCost
 //	POST   api/contacts/ID/reconnect   {"card"}              the new Contact
 //	POST   api/lines                   {"lines"}
+//	POST   api/stay                    {"stayUntil"}         in Unix milliseconds
 //	POST   api/journalists/add         {"name"}              {"token"}
 //	POST   api/journalists/revoke      {"name"}
 //	POST   api/backup                  {"passphrase"}        the backup's bytes
@@ -62,7 +65,7 @@ package web
 //
 //	GET    api/alive                                         {}
 //	GET    api/setup                                         what the page needs to start
-//	POST   api/preferences             {"language","notify","stayUntil"}
+//	POST   api/preferences             {"language","notify"}  one that is left out stays as it is
 //
 // and, for the owner:
 //
@@ -81,6 +84,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -99,7 +103,10 @@ const (
 	FileType = "application/octet-stream"
 )
 
-var errBadBody = errors.New("the request is too long, or is not the JSON that this endpoint takes")
+var (
+	errBadBody        = errors.New("the request is too long, or is not the JSON that this endpoint takes")
+	errReadersChanged = errors.New("someone has just changed who can read this conversation, so nothing was saved; close this, and look again")
+)
 
 // A Request has the fields of every endpoint's body.
 type Request struct {
@@ -107,11 +114,13 @@ type Request struct {
 	Invitation string `json:"invitation,omitempty"`
 	Card       string `json:"card,omitempty"`
 	Text       string `json:"text,omitempty"`
-	Draft      bool   `json:"draft,omitempty"`  // Text is the final form of the user's draft
-	Copy       bool   `json:"copy,omitempty"`   // Text is a draft as the page loaded it, so it is not saved again
-	Origin     uint32 `json:"origin,omitempty"` // of a draft
-	Parent     uint64 `json:"parent,omitempty"` // the revision of a draft that the page loaded
-	Once       bool   `json:"once,omitempty"`   // see duplicates.go
+	Draft      bool   `json:"draft,omitempty"`    // Text is the final form of the user's draft
+	Copy       bool   `json:"copy,omitempty"`     // Text is a draft as the page loaded it, so it is not saved again
+	Origin     uint32 `json:"origin,omitempty"`   // of a draft
+	Parent     uint64 `json:"parent,omitempty"`   // the revision of a draft that the page loaded
+	Tab        uint32 `json:"tab,omitempty"`      // a random number that a page chooses when it loads
+	Replaces   uint64 `json:"replaces,omitempty"` // the revision of a draft that the page last loaded or saved
+	Once       bool   `json:"once,omitempty"`     // see duplicates.go
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Parked     bool   `json:"parked,omitempty"`
@@ -123,14 +132,16 @@ type Request struct {
 	Next       string `json:"next,omitempty"` // a new passphrase
 	Desk       string `json:"desk,omitempty"`
 	Network    string `json:"network,omitempty"` // a card file, or a network's configuration
-	Language   string `json:"language,omitempty"`
-	Notify     bool   `json:"notify,omitempty"`
-	Direct     bool   `json:"direct,omitempty"` // the store that is restored never used a proxy
+	Direct     bool   `json:"direct,omitempty"`  // the store that is restored never used a proxy
 	StayUntil  int64  `json:"stayUntil,omitempty"`
+
+	Language *string `json:"language,omitempty"`
+	Notify   *bool   `json:"notify,omitempty"`
 
 	Type  string         `json:"type,omitempty"` // of a file
 	Data  []byte         `json:"data,omitempty"`
 	Names []string       `json:"names,omitempty"`
+	Was   []string       `json:"was,omitzero"` // the Names that the user was shown
 	IDs   []messenger.ID `json:"ids,omitempty"`
 
 	// RawPassphrase replaces Passphrase. It is for commands, because an older store may have a
@@ -145,7 +156,7 @@ type Request struct {
 type api struct {
 	m      *messenger.Messenger
 	drafts drafts
-	once   sync.Mutex // held from the search for a duplicate until the change is made
+	once   sync.Mutex // held from a check, such as the search for a duplicate, until the change is made
 
 	converting chan struct{} // holds a value while a file is converted
 }
@@ -165,6 +176,7 @@ func API(m *messenger.Messenger) http.Handler {
 		mux.Handle(pattern, ownerOnly(f))
 	}
 	mux.HandleFunc("GET /api/state", a.watch)
+	mux.HandleFunc("GET /api/drafts", a.listDrafts)
 	mux.HandleFunc("POST /api/closing", a.saveClosing)
 	mux.HandleFunc("POST /api/contacts/{id}/convert", a.convert)
 	mux.HandleFunc("GET /api/contacts/{id}/qr", func(w http.ResponseWriter, r *http.Request) {
@@ -188,7 +200,6 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 			return map[string]string{"card": card, "fingerprint": a.as(r).Status().Fingerprint}, err
 		},
 		"GET /api/listing":      func(r Request) (any, error) { return a.as(r).Listing() },
-		"GET /api/drafts":       func(r Request) (any, error) { return a.drafts.of(r.journalist), nil },
 		"POST /api/drafts/{id}": a.saveDraft,
 		"POST /api/inspect":     func(r Request) (any, error) { return a.as(r).Inspect(r.Card) },
 		"POST /api/invite":      a.invite,
@@ -215,12 +226,9 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/sendfile": a.sendFile,
 		"POST /api/contacts/{id}/file":     a.saveFile,
 		"POST /api/contacts/{id}/refuse":   func(r Request) (any, error) { return nil, a.as(r).RefuseFile(r.id) },
-		"POST /api/contacts/{id}/restrict": func(r Request) (any, error) { return nil, a.as(r).SetReaders(r.id, r.Names) },
+		"POST /api/contacts/{id}/restrict": a.restrict,
 		"POST /api/contacts/{id}/unnote":   func(r Request) (any, error) { return nil, a.as(r).DeleteNote(r.id, r.Number) },
-		"POST /api/contacts/{id}/note": func(r Request) (any, error) {
-			number, err := a.as(r).AddNote(r.id, r.Text)
-			return map[string]uint64{"number": number}, err
-		},
+		"POST /api/contacts/{id}/note":     a.addNote,
 		"POST /api/search": func(r Request) (any, error) {
 			return append([]messenger.Match{}, a.as(r).Search(r.Text, int(r.Number))...), nil
 		},
@@ -252,6 +260,7 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/reconnect": a.reconnect,
 		"POST /api/drafts/tip":              a.saveTip,
 		"POST /api/lines":                   func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
+		"POST /api/stay":                    func(r Request) (any, error) { return nil, m.StayUntil(time.UnixMilli(r.StayUntil)) },
 		"POST /api/wipe":                    func(Request) (any, error) { return nil, m.Wipe() },
 		"POST /api/journalists/add": func(r Request) (any, error) {
 			token, err := m.AddJournalist(r.Name)
@@ -310,6 +319,15 @@ func (a *api) accept(r Request) (any, error) {
 		return nil, a.as(r).Assign(r.id, r.journalist)
 	}
 	return nil, nil
+}
+
+func (a *api) restrict(r Request) (any, error) {
+	a.once.Lock()
+	defer a.once.Unlock()
+	if c, err := a.as(r).Contact(r.id); err == nil && r.Was != nil && !slices.Equal(c.Readers, r.Was) {
+		return nil, errReadersChanged
+	}
+	return nil, a.as(r).SetReaders(r.id, r.Names)
 }
 
 // ending makes an endpoint that erases a contact, and everyone's drafts for it.

@@ -103,7 +103,7 @@ type Server struct {
 	moved atomic.Bool             // a wipe has found that the store is no longer at Config.Dir
 	cards []string                // Config.Cards, and the card file of a first run
 
-	preferences sync.Map // from a journalist's name, which is empty for the owner, to their preferences
+	preferences map[string]preferences // by a journalist's name, which is empty for the owner; under mu
 }
 
 // Start serves the page until ctx ends.
@@ -118,7 +118,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	// Browsers leave the default port out of Host and Origin.
 	host := strings.TrimSuffix(listener.Addr().String(), ":80")
 	secret := strings.ToLower(rand.Text())
-	s := &Server{cfg: cfg, url: "http://" + host + "/" + secret + "/", done: make(chan struct{})}
+	s := &Server{cfg: cfg, url: "http://" + host + "/" + secret + "/", done: make(chan struct{}), preferences: map[string]preferences{}}
 	s.cfg.Passphrase = nil
 	s.cards = slices.Clone(cfg.Cards)
 	s.ctx, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))

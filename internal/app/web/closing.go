@@ -22,6 +22,12 @@ type lastDraft struct {
 	Text    string `json:"text"`
 	Origin  uint32 `json:"origin"`
 	Sending string `json:"sending"` // the text of a send that had no answer yet
+
+	// These two are as in a Request.
+	Tab      uint32 `json:"tab"`
+	Replaces uint64 `json:"replaces"`
+	// Saved says that the tab showed the revision Replaces unchanged. Text is then left out.
+	Saved bool `json:"saved"`
 }
 
 func (a *api) saveClosing(w http.ResponseWriter, r *http.Request) {
@@ -33,8 +39,9 @@ func (a *api) saveClosing(w http.ResponseWriter, r *http.Request) {
 	}
 
 	for id, draft := range last {
-		if _, err := a.m.As(who.journalist).Contact(id); err == nil || (id == tipDraft && who.token == "") {
-			a.drafts.putLast(draftKey{who.journalist, id}, draft)
+		key := draftKey{who.journalist, id}
+		if _, err := a.m.As(who.journalist).Contact(key.conversation()); err == nil || (id == tipDraft && who.token == "") {
+			a.drafts.putLast(key, draft)
 		}
 	}
 	reply(w, http.StatusOK, struct{}{})

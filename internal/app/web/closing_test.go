@@ -78,7 +78,7 @@ func TestAClosingTabsRequestsMayComeInAnyOrder(t *testing.T) {
 		for _, step := range order {
 			steps[step](&d)
 		}
-		if got := d.of("")["maya"].Text; got != want {
+		if got := d.of("", 0)["maya"].Text; got != want {
 			t.Errorf("after %s, the draft is %q", order, got)
 		}
 	}

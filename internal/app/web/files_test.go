@@ -100,6 +100,14 @@ func (b tab) tick(selector string) {
 // drag goes over the picture on show, between two points in per cent of it.
 func (b tab) drag(x0, y0, x1, y1 float64) {
 	b.t.Helper()
+	b.startDrag(x0, y0, x1, y1)
+	b.until("!document.querySelector('#undo').disabled")
+	b.previewed()
+}
+
+// startDrag is drag without the wait for the next preview.
+func (b tab) startDrag(x0, y0, x1, y1 float64) {
+	b.t.Helper()
 	var r struct{ X, Y, Width, Height float64 }
 	must(b.t, json.Unmarshal([]byte(b.eval(`(c => (c.scrollIntoView({block: "center"}), JSON.stringify(c.getBoundingClientRect())))(document.querySelector("canvas"))`)), &r))
 	for _, step := range []input.DispatchMouseEventParams{
@@ -111,8 +119,6 @@ func (b tab) drag(x0, y0, x1, y1 float64) {
 		_, err := chromedp.Call(b.ctx, input.DispatchMouseEvent, step)
 		must(b.t, err)
 	}
-	b.until("!document.querySelector('#undo').disabled")
-	b.previewed()
 }
 
 // saveLast downloads the file of the last message that a selector matches.
@@ -226,5 +232,31 @@ func TestBrowserNotesReadersAndBack(t *testing.T) {
 		ana.eval(back + `; ""`)
 		ana.until("!document.querySelector('#thread').checkVisibility() && !history.state")
 		ana.press("Port source")
+	}
+}
+
+// The picture on show is still the whole one, although a crop is being prepared.
+func TestABoxThatIsDrawnWhileAPreviewIsPreparedIsBlackedOut(t *testing.T) {
+	chromium := browser(t)
+	server, _, _ := sharedDesk(t)
+	b := newTab(t, chromium, server.URL())
+	b.press("Port source")
+	b.attach("photo.jpg")
+
+	release := b.delay("convert")
+	b.tick("[name=tool][value=crop]")
+	b.typeBox("0, 50, 100, 100")
+	b.tick("[name=tool][value=blackOut]")
+	b.startDrag(50, 75, 99, 99)
+	release()
+	b.previewed()
+	b.finish("Send this")
+
+	picture, err := jpeg.Decode(bytes.NewReader(b.saveLast(".mine")))
+	must(t, err)
+	above, _, _, _ := picture.At(480, 60).RGBA()
+	inside, _, _, _ := picture.At(480, 160).RGBA()
+	if picture.Bounds().Dy() != 213 || above < 0xe000 || inside > 0x2000 {
+		t.Errorf("the picture is %v, with %#x of red above the box and %#x inside it", picture.Bounds(), above, inside)
 	}
 }

@@ -53,7 +53,9 @@ func TestReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
 	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('first'))")
 	b.fillAndSeal("first and last")
 	b.do(chromedp.Reload())
-	b.until(`!window.beforeReload && document.querySelector("#composer textarea").value.startsWith("first")`)
+	b.until("!window.beforeReload")
+	b.press("Maya")
+	b.until(`document.querySelector("#composer textarea").value.startsWith("first")`)
 
 	if got := b.eval(`document.querySelector("#composer textarea").value`); got != "first and last" {
 		t.Errorf("after a reload, the draft is %q", got)

@@ -128,7 +128,7 @@ func TestDeclineAllSparesARequestThatCameLater(t *testing.T) {
 	}
 }
 
-// Two journalists open one new request. Ana is typing the name "which only you see" when Ben accepts.
+// Two journalists open one new request. Ana is typing the private name when Ben accepts.
 // The rest of it must not go to the composer.
 func TestAPrivateNameIsNeverSentToTheSource(t *testing.T) {
 	chromium := browser(t)
@@ -267,7 +267,7 @@ func TestAWipeClearsTheJournalistsPages(t *testing.T) {
 	}
 }
 
-// A page opens the conversation that has a draft. That is no sign that the journalist is there.
+// A page that starts with a draft lists it. That is no sign that the journalist is there.
 func TestAJournalistsPageThatOpensADraftReadsNothing(t *testing.T) {
 	chromium := browser(t)
 	_, network := runningNetwork(t)
@@ -289,7 +289,7 @@ func TestAJournalistsPageThatOpensADraftReadsNothing(t *testing.T) {
 	journalist := caller{t, server.URL()}.addJournalist("Ana")
 	journalist.post("drafts/"+string(id), Request{Text: "Half an answer"}, nil)
 	ana := newTab(t, chromium, journalist.url)
-	ana.sees(".text", "pier 9")
+	ana.sees(".preview", "Half an answer")
 	if edgeWithin(2*time.Second, func() bool { return !unread() }) {
 		t.Fatal("the page marked the message as read, with no click and no key")
 	}
@@ -425,6 +425,7 @@ func TestASentDraftLeavesASecondTab(t *testing.T) {
 	first.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes(%q))", text)
 
 	second := newTab(t, chromium, server.URL())
+	second.press("Maya")
 	second.until("document.querySelector('#composer textarea').value === %q", text)
 	edgeEnter(first)
 	second.sees(".mine .text", text)
@@ -435,7 +436,6 @@ func TestASentDraftLeavesASecondTab(t *testing.T) {
 
 // A send in one tab must take its own text from the other, and nothing else that the user has typed there.
 func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
-	const composer = "#composer textarea"
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
@@ -453,6 +453,7 @@ func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
 
 	// The tab in which the text was typed is not the one that sends it.
 	second := newTab(t, chromium, server.URL())
+	second.press("Maya")
 	second.until("document.querySelector(%q).value === 'I have the logs'", composer)
 	edgeEnter(second)
 	first.until("!document.querySelector(%q).value", composer)
@@ -473,7 +474,7 @@ func TestASendKeepsWhatWasTypedInAnotherTab(t *testing.T) {
 
 // A tab that has been reloaded holds a draft that it only loaded. Another tab then sends something else.
 func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
-	const composer, text = "#composer textarea", "A long account of what I saw"
+	const text = "A long account of what I saw"
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
@@ -486,6 +487,7 @@ func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
 	owner.expect(200, "POST", "drafts/"+id, Request{Text: text, Origin: 1})
 
 	loaded := newTab(t, chromium, server.URL())
+	loaded.press("Maya")
 	loaded.until("document.querySelector(%q).value === %q", composer, text)
 	sender.fill(composer, "ok")
 	edgeEnter(sender)
@@ -501,7 +503,7 @@ func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
 
 // Two tabs go on from the same beginning, and one of them is reloaded before the other sends.
 func TestASendKeepsADraftThatHasBranchedOff(t *testing.T) {
-	const composer, text = "#composer textarea", "Hi, here is a long account of what I saw"
+	const text = "Hi, here is a long account of what I saw"
 	chromium := browser(t)
 	_, network := newNetwork(t, "")
 	server := serve(t, Config{Network: network, Passphrase: []byte(passphrase)})
@@ -513,10 +515,12 @@ func TestASendKeepsADraftThatHasBranchedOff(t *testing.T) {
 	}
 	write("Hi")
 	sender := newTab(t, chromium, server.URL())
+	sender.press("Maya")
 	sender.until("document.querySelector(%q).value === 'Hi'", composer)
 
 	write(text)
 	writer.do(chromedp.Reload())
+	writer.press("Maya")
 	writer.until("document.querySelector(%q)?.value === %q", composer, text)
 	edgeEnter(sender)
 	writer.sees(".mine .text", "Hi")

@@ -29,6 +29,7 @@ func TestBrowserSearchesOldMessagesAndKeepsADraft(t *testing.T) {
 	b.fill("#composer textarea", "Half a thought")
 	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('Half a thought'))")
 	b.do(chromedp.Reload())
+	b.press("Maya")
 	b.until("document.querySelector('#composer textarea').value === 'Half a thought'")
 
 	b.eval(`const dataTransfer = new DataTransfer();

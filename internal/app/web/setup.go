@@ -51,9 +51,6 @@ type setup struct {
 type preferences struct {
 	Language string `json:"language"` // empty for the browser's own
 	Notify   bool   `json:"notify"`
-	// StayUntil is when a source has chosen to stop, in Unix milliseconds. The page reminds them
-	// of it, and nothing else depends on it.
-	StayUntil int64 `json:"stayUntil"`
 }
 
 type offer struct {
@@ -67,16 +64,14 @@ func (s *Server) setup(r Request) (_ any, err error) {
 	open := s.open.Load()
 	exists := messenger.Exists(s.cfg.Dir) || s.moved.Load()
 	cards := slices.Clone(s.cards)
+	chosen := s.preferences[r.journalist]
 	s.mu.Unlock()
 
 	o := s.cfg.Options
 	out := setup{
 		Exists: exists, Moved: s.moved.Load(), Running: open != nil && open.ctx.Err() == nil, Open: open != nil && open.access(r.journalist).Err() == nil,
-		Journalist: r.journalist, Cards: []offer{},
+		Journalist: r.journalist, Preferences: chosen, Cards: []offer{},
 		MaxLines: messenger.MaxLines, MaxMessage: messenger.MaxMessage, MaxBackup: MaxBackup, MaxInput: extract.MaxInput,
-	}
-	if chosen, ok := s.preferences.Load(r.journalist); ok {
-		out.Preferences = chosen.(preferences)
 	}
 	if !exists {
 		out.Desk = o.Desk
@@ -102,7 +97,16 @@ func (s *Server) setup(r Request) (_ any, err error) {
 
 func (s *Server) setPreferences(r Request) (any, error) {
 	const longestTag = 35
-	s.preferences.Store(r.journalist, preferences{r.Language[:min(len(r.Language), longestTag)], r.Notify, r.StayUntil})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.preferences[r.journalist]
+	if r.Language != nil {
+		p.Language = (*r.Language)[:min(len(*r.Language), longestTag)]
+	}
+	if r.Notify != nil {
+		p.Notify = *r.Notify
+	}
+	s.preferences[r.journalist] = p
 	return nil, nil
 }
 

@@ -72,13 +72,13 @@ func TestTheComposerTakesTheFocusOnlyFromAnIdleUser(t *testing.T) {
 	b.sees("#name", "Stranger")
 	b.requireFocus("#composer textarea", false)
 
-	// A command unlocks the store while the user types the passphrase, and a draft opens its conversation.
+	// A command unlocks the store while the user types the passphrase, and a conversation has a draft.
 	owner := caller{t, server.URL()}
 	owner.post("drafts/"+string(owner.state("").Contacts[0].ID), Request{Text: "A draft"}, nil)
 	owner.post("lock", Request{}, nil)
 	b.fill("#unlock input", passphrase[:3])
 	owner.post("unlock", Request{Passphrase: passphrase}, nil)
-	b.sees("#composer", "")
+	b.sees(".preview", "A draft")
 	b.requireFocus("#composer textarea", false)
 }
 
@@ -106,7 +106,7 @@ func TestALateAnswerLeavesTheComposerAlone(t *testing.T) {
 	b.press("Remove")
 	writeToJonasUntil(release, "#remove form")
 
-	release = b.delay("preferences")
+	release = b.delay("stay")
 	b.chooseDesk(server)
 	b.press("Continue")
 	writeToJonasUntil(release, "#knock form")

@@ -1,11 +1,13 @@
 // Chooses the screen, and draws it again whenever the model changes.
 
+import { noticeMoves } from "./aim.js";
+import { drawRequestChoices } from "./desk.js";
 import { openDialog } from "./dialogs.js";
-import { $, $$, announce, clone, emptyLists, emptyPage, put, reconcile } from "./dom.js";
+import { $, $$, announce, clone, empty, emptyLists, put, reconcile } from "./dom.js";
 import { drawFileDialog } from "./files.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
 import { drawList } from "./list.js";
-import { current, model, select, watch } from "./model.js";
+import { clearUnsent, current, lock, model, select, watch } from "./model.js";
 import { drawJournalists } from "./settings.js";
 import { drawLocked, drawWelcome, enterWelcome } from "./start.js";
 import { drawThread } from "./thread.js";
@@ -26,7 +28,9 @@ function chooseScreen() {
   return setup.exists ? "locked" : "welcome";
 }
 
-function draw() {
+const draw = () => noticeMoves(drawScreen);
+
+function drawScreen() {
   const next = chooseScreen();
   if (useLanguage(model.setup?.preferences.language ?? "")) emptyLists();
   if (next !== screen || (next === "app" && model.gone !== stopped)) enter(next);
@@ -37,13 +41,14 @@ function draw() {
   reconcile($("#banners"), words.banners(model), text => text, () => document.createElement("p"), put);
   reconcile($("#unsent div"), model.unsent, text => model.unsent.indexOf(text), () => clone("#unsent-text"), put);
   $("#unsent").hidden = !model.unsent.length;
+  $("#unsent-cause").hidden = model.gone;
   if (screen !== "app") put($("title"), "Chat");
   ({ app: drawApp, welcome: drawWelcome, locked: drawLocked, ended: drawEnded })[screen]?.();
 }
 
 function enter(next) {
   if (screen === "app" || next === "ended") {
-    emptyPage();
+    empty(document);
     drawThread();
     before = null;
   }
@@ -82,6 +87,7 @@ function drawApp() {
   drawList();
   drawThread();
   drawJournalists();
+  drawRequestChoices();
   drawTip();
   drawFileDialog();
   drawStatus();
@@ -157,6 +163,7 @@ function leave(home, focus) {
   $(focus).focus();
 }
 
+$("#clear-unsent").addEventListener("click", () => (model.gone ? lock() : clearUnsent()));
 $("#new").addEventListener("click", () => leave(true, "#home-title"));
 for (const back of $$(".back")) back.addEventListener("click", () => (history.state?.inside ? history.back() : leave(false, "#search")));
 

@@ -2,15 +2,18 @@
 
 import { $, $$, clone, put, reconcile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
-import { model, post, tell } from "./model.js";
+import { keepDraft, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
+
+const noteField = $("#notes textarea");
+let noteKey = ""; // of the draft in that field
 
 const requests = () => model.state.contacts.filter(c => c.state === "request");
 
 // offer fills a list with a checkbox for each choice. The list is not redrawn, so the user's ticks stay.
 function offer(list, choices) {
   list.replaceChildren();
-  list.dataset.filled = ""; // for emptyPage
+  list.dataset.filled = ""; // for empty
   for (const { value, name, detail = "", checked = false } of choices) {
     const row = list.appendChild(clone("#choice"));
     Object.assign($("input", row), { value, checked });
@@ -23,8 +26,12 @@ const values = selector => $$(selector).map(input => input.value);
 
 export const deskDialogs = {
   notes: {
+    fill(_, c) {
+      noteKey = noteDraft(c.id);
+      noteField.value = model.drafts.get(noteKey) ?? "";
+    },
     async submit({ text }, c) {
-      await tell(c.id, "note", { text });
+      await sendDraft(noteKey, `contacts/${encodeURIComponent(c.id)}/note`, { text });
       return { next: "notes" };
     },
   },
@@ -51,7 +58,7 @@ export const deskDialogs = {
       const names = model.state.journalists.filter(j => !j.revoked).map(j => j.name);
       offer($("#reader-choices"), names.map(name => ({ value: name, name, checked: !!c.readers?.includes(name) })));
     },
-    submit: (_, c) => tell(c.id, "restrict", { names: values("#reader-choices :checked") }),
+    submit: (_, c) => tell(c.id, "restrict", { names: values("#reader-choices :checked"), was: c.readers ?? [] }),
   },
 
   // The list stays as it was on opening, because a request that came later may be a real source.
@@ -66,6 +73,22 @@ export const deskDialogs = {
     },
   },
 };
+
+noteField.addEventListener("input", () => keepDraft(noteKey, noteField.value));
+
+onDraftDropped((id, text) => {
+  if (id === noteKey && noteField.value === text) noteField.value = "";
+});
+
+// drawRequestChoices blanks the requests that the user may no longer read. Their rows stay, so that no other moves.
+export function drawRequestChoices() {
+  const listed = new Set(model.state.contacts.map(c => c.id));
+  for (const row of $$("#request-choices label").filter(row => !listed.has($("input", row).value))) {
+    Object.assign($("input", row), { checked: false, disabled: true });
+    put($("b", row), t("No longer here"));
+    put($("span", row), "");
+  }
+}
 
 export function drawNotes(c) {
   put($("#notes-button .badge"), c.notes ?? 0);

@@ -4,10 +4,10 @@
 // return { next: "name" } to open another dialog, or { conversation: id } to show a conversation.
 
 import { deskDialogs } from "./desk.js";
-import { $, $$, announce, clone, complain, idleFromNow, onSubmit, put, saveFile } from "./dom.js";
+import { $, $$, announce, clone, complain, empty, idleFromNow, onSubmit, put, saveFile } from "./dom.js";
 import { fetchFile, fileDialogs } from "./files.js";
 import { fromProgram, t } from "./language.js";
-import { current, get, model, post, select, tell } from "./model.js";
+import { current, erase, get, model, post, select, tell } from "./model.js";
 import { postDialogs } from "./post.js";
 import { settingsDialogs } from "./settings.js";
 import { tipDialogs } from "./tip.js";
@@ -16,7 +16,7 @@ import * as words from "./words.js";
 const start = endpoint => async values => ({ conversation: (await post(endpoint, values)).id });
 
 const end = verb => async (_, c) => {
-  await tell(c.id, verb);
+  await erase(c.id, verb);
   if (model.open === c.id) select();
 };
 
@@ -122,6 +122,11 @@ const dialogs = {
 let subject;
 let openings = 0;
 
+// leaveConversation removes all that the page shows of a conversation, which the user may have lost the right to read.
+export function leaveConversation() {
+  for (const part of $$("#thread, dialog.of-conversation")) empty(part);
+}
+
 export async function openDialog(name, values = {}) {
   $("dialog[open]")?.close();
   const dialog = $(`dialog#${name}`);
@@ -140,6 +145,7 @@ export async function openDialog(name, values = {}) {
     complain(form, error.message);
   }
   if (hadState && !model.state) return; // the page has been locked or wiped meanwhile
+  if (dialog.matches(".of-conversation") && current()?.id !== subject?.id) return empty(dialog);
   if (opening === openings && idle()) dialog.showModal();
 }
 

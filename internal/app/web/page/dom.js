@@ -12,18 +12,18 @@ export function put(element, text) {
 }
 
 // emptyLists removes every child that reconcile has made.
-export function emptyLists() {
-  for (const child of $$("[data-key]")) child.remove();
+export function emptyLists(part = document) {
+  for (const child of $$("[data-key]", part)) child.remove();
 }
 
-// emptyPage removes everything that came from the store or was typed.
-export function emptyPage() {
-  $("dialog[open]")?.close();
-  emptyLists();
-  for (const element of $$("[data-filled], #announcer, select[name=other]")) element.replaceChildren();
-  for (const form of $$("form")) form.reset();
-  for (const field of $$("[type=hidden], #search")) field.value = "";
-  $("#qr").removeAttribute("src");
+// empty removes from a part of the page everything that came from the store or was typed.
+export function empty(part) {
+  if (part.contains($("dialog[open]"))) $("dialog[open]").close();
+  emptyLists(part);
+  for (const element of $$("[data-filled], #announcer, select[name=other]", part)) element.replaceChildren();
+  for (const form of $$("form", part)) form.reset();
+  for (const field of $$("[type=hidden], #search", part)) field.value = "";
+  $("#qr", part)?.removeAttribute("src");
 }
 
 // saveFile hands bytes or a text to the browser as a download.

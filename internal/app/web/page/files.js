@@ -20,7 +20,9 @@ let scale = "medium";
 let converted = null; // the server's answer for exactly the present choices, or null while there is none
 let requests = 0; // counts the changes of choice, so that a late answer is dropped
 let bitmap = null; // of the picture on show
+let frame = whole; // the part of the whole picture that is on show, which lags behind a new crop
 let dragFrom = null;
+let dragEnded = null; // a promise
 let saving = null; // the file of the dialog "save"
 
 const decode = base64 => Uint8Array.from(atob(base64), character => character.charCodeAt(0));
@@ -86,6 +88,7 @@ function forget() {
 
 function hidePreview() {
   bitmap = null;
+  dragEnded = null;
   canvas.width = 0;
   put($("#file-text"), "");
   $("#file-text").hidden = true;
@@ -140,9 +143,11 @@ async function show() {
   if (!file) return;
   $("#send-file").disabled = true;
   const picture = file.scale && file.data ? await createImageBitmap(new Blob([decode(file.data)])) : null;
+  await dragEnded; // a box is drawn on one picture, and makes this one outdated
   if (file !== chosen()) return;
 
   bitmap = picture;
+  frame = crop();
   paint();
   $("#file-picture").hidden = !file.scale;
   $("#undo").disabled = !edits.length;
@@ -190,8 +195,7 @@ function paint(box) {
 
 // edit applies the chosen tool to a box in per cent of the picture on show, which may be cropped already.
 function edit(box) {
-  const shown = crop();
-  const inWhole = box.map((edge, i) => Math.min(100, shown[i % 2] + (edge / 100) * (shown[2 + (i % 2)] - shown[i % 2])));
+  const inWhole = box.map((edge, i) => Math.min(100, frame[i % 2] + (edge / 100) * (frame[2 + (i % 2)] - frame[i % 2])));
   edits.push({ tool: fields.tool.value, box: inWhole });
   convert();
 }
@@ -209,9 +213,9 @@ function dragged(event) {
 const isBox = box => box.length === 4 && box.every(edge => edge >= 0 && edge <= 100) && box[0] < box[2] && box[1] < box[3];
 
 canvas.addEventListener("pointerdown", event => {
-  if (!converted) return; // the picture on show is about to change
   dragFrom = pointOf(event);
   canvas.setPointerCapture(event.pointerId);
+  dragEnded = new Promise(resume => canvas.addEventListener("lostpointercapture", resume, { once: true }));
 });
 canvas.addEventListener("pointermove", event => dragFrom && paint(dragged(event)));
 for (const type of ["pointerup", "pointercancel"]) {
@@ -225,7 +229,6 @@ for (const type of ["pointerup", "pointercancel"]) {
 
 function applyTypedBox() {
   const box = fields.box.value.trim().split(/[\s,;]+/).map(Number);
-  if (!converted) return complain(form, t("Wait until the preview is ready."));
   if (!isBox(box)) return complain(form, t("Give four numbers from 0 to 100, such as 10, 20, 60, 45."));
   fields.box.value = "";
   edit(box);

@@ -73,7 +73,9 @@ $("nav").addEventListener("keydown", event => {
     event.preventDefault();
     stops[at + step]?.focus();
   } else if (at === 0 && event.key === "Enter") {
+    // The first row will not do, because matches in messages come later and may go above it.
     event.preventDefault();
-    stops[1]?.click();
+    const named = model.state.contacts.filter(c => passesFilter(c) && nameMatches(c));
+    if (named.length === 1) select(named[0].id);
   }
 });

@@ -12,7 +12,8 @@ export const model = {
   drafts: new Map(), // by conversation
   copies: new Set(), // the conversations whose drafts came from the server, and have not been changed in this tab
   origins: new Map(), // by conversation: a random number that stays with a draft through its edits in this tab
-  parents: new Map(), // by conversation: the origin and revision of the draft that this tab loaded
+  parents: new Map(), // by conversation: the origin and revision of the draft that this tab loaded, until it is written afresh
+  revisions: new Map(), // by conversation: the revision that this tab last loaded or saved, which its next save replaces
   costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
   chosen: false, // the user has opened that conversation, and it has yet to be drawn
@@ -23,7 +24,7 @@ export const model = {
   silent: false, // an answer is overdue, so the state may be out of date
   gone: false, // the server has failed us once, so the page has stopped for good
   ended: "", // why the page shows nothing any more: a key of words.ending
-  unsent: [], // the drafts of a page that has stopped, for the user to copy
+  unsent: [], // the drafts of a page that has stopped, or of a conversation that has gone, for the user to copy
 };
 
 const revokedStatus = 401;
@@ -42,6 +43,12 @@ let silenceTimer;
 let watching = new AbortController();
 let seen = ""; // the version of the state that we have, unless we have asked for another
 
+const randomNumber = () => crypto.getRandomValues(new Uint32Array(1))[0];
+const tab = randomNumber(); // the server keeps each tab's drafts apart
+
+export const noteDraft = id => `${id}.note`;
+const draftsOf = id => [model.drafts.get(id), model.drafts.get(noteDraft(id))].filter(Boolean);
+
 export const current = () => model.state?.contacts.find(c => c.id === model.open);
 
 // stop ends the page for good. Once deaddrop has gone, any user of this machine
@@ -53,7 +60,7 @@ function stop() {
   if (!model.gone && model.state) {
     const { status, period } = model.state;
     const ids = ["tip", ...model.state.contacts.map(c => c.id)]; // a removed conversation's draft goes with it
-    const unsent = [...new Set(ids.map(id => model.drafts.get(id)))].filter(Boolean);
+    const unsent = [...new Set([...model.unsent, ...ids.flatMap(draftsOf)])];
     forget();
     model.state = { status, period, contacts: [], journalists: [], messages: [], found: {} };
     model.setup.cards = [];
@@ -61,15 +68,15 @@ function stop() {
     setTimeout(() => model.ended || end("stopped"), unsentLifetime);
   }
   unsaved.clear();
-  prepareClosing();
   model.gone = true;
+  prepareClosing();
   watching.abort();
   queueMicrotask(draw);
 }
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), parents: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
+  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), parents: new Map(), revisions: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
 }
 
 // end stops the page and empties it, as after a wipe or a revocation.
@@ -127,7 +134,8 @@ export async function post(path, body) {
 
 export const tell = (id, verb, body) => post(`contacts/${encodeURIComponent(id)}/${verb}`, body);
 
-// select shows a conversation, or with no id the ways to start one.
+// select shows a conversation, or with no id the ways to start one. Only an action of the user's may open
+// a conversation, since whatever they type next goes to it.
 export function select(id = "", mayFocus = idleFromNow()) {
   model.open = id;
   model.chosen = id !== "";
@@ -145,7 +153,7 @@ export function search(query) {
 export function prefer(changes) {
   Object.assign(model.setup.preferences, changes);
   draw();
-  return post("preferences", model.setup.preferences);
+  return post("preferences", changes);
 }
 
 // unsaved holds the drafts that the server has yet to confirm, by conversation. Unlike the model it outlasts
@@ -159,13 +167,14 @@ let turn = Promise.resolve();
 
 // prepareClosing follows every change to unsaved, and the start of a send.
 function prepareClosing() {
-  const typed = [...unsaved].filter(([, draft]) => !draft.copy);
-  saveOnClosing(proof, typed.map(([id, { text, origin }]) => [id, { text, origin, sending: sending.get(id) }]));
+  const shown = [...model.revisions].map(([id, replaces]) => [id, { saved: true, replaces }]);
+  const typed = [...unsaved].filter(([, draft]) => !draft.copy).map(([id, draft]) => [id, { ...draft, sending: sending.get(id) }]);
+  saveOnClosing(proof, model.gone ? [] : [...shown, ...typed]);
 }
 
 // The server takes no more saves of a draft whose page has closed, and Back can revive that page.
 addEventListener("pageshow", event => {
-  if (event.persisted) for (const id of model.origins.keys()) model.origins.set(id, newOrigin());
+  if (event.persisted) for (const id of model.origins.keys()) model.origins.set(id, randomNumber());
 });
 
 // inTurn runs an action once the earlier ones have ended. A draft that was saved while its text was
@@ -181,7 +190,7 @@ function inTurn(action) {
 export const sendDraft = (id, path, body) => inTurn(async () => {
   sending.set(id, body.text);
   prepareClosing();
-  const answer = await post(path, { ...body, draft: true, origin: model.origins.get(id), parent: model.parents.get(id)?.revision })
+  const answer = await post(path, { ...body, draft: true, tab, origin: model.origins.get(id), parent: model.parents.get(id)?.revision, replaces: model.revisions.get(id) })
     .finally(() => sending.delete(id));
   const draft = model.drafts.get(id) ?? unsaved.get(id)?.text ?? "";
   const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
@@ -190,16 +199,37 @@ export const sendDraft = (id, path, body) => inTurn(async () => {
   return answer;
 });
 
-const newOrigin = () => crypto.getRandomValues(new Uint32Array(1))[0];
-
 function forgetDraft(id) {
   unsaved.delete(id);
-  prepareClosing();
   model.drafts.delete(id);
   model.copies.delete(id);
   model.origins.delete(id);
   model.parents.delete(id);
+  model.revisions.delete(id);
   model.costs.delete(id);
+  prepareClosing();
+}
+
+// erase removes or declines a conversation, and its drafts go with it.
+export async function erase(id, verb) {
+  const drafts = draftsOf(id);
+  await tell(id, verb);
+  for (const key of [id, noteDraft(id)]) forgetDraft(key);
+  clearUnsent(drafts);
+}
+
+export function clearUnsent(texts = model.unsent) {
+  model.unsent = model.unsent.filter(text => !texts.includes(text));
+  draw();
+}
+
+// lose follows a conversation that someone else has removed or restricted. What the user was writing in it
+// is shown for a short time.
+function lose(id) {
+  const drafts = draftsOf(id);
+  if (!drafts.length) return;
+  model.unsent = [...new Set([...model.unsent, ...drafts])];
+  setTimeout(() => clearUnsent(drafts), unsentLifetime);
 }
 
 const dropListeners = [];
@@ -207,13 +237,13 @@ const dropListeners = [];
 // onDraftDropped has a field told when another tab has sent its draft.
 export const onDraftDropped = listener => dropListeners.push(listener);
 
-// settleDraft follows a send, which may have been another tab's. It drops a draft whose very text was sent,
-// or that was only loaded here and has been sent in some form. Any other may now exist nowhere else.
+// settleDraft follows a send, which may have been another tab's. It drops a draft that has been sent as it
+// is, or in a form that another tab made from it. Any other may now exist nowhere else.
 function settleDraft(id, sent, sends) {
   const text = model.drafts.get(id);
   if (!text) return;
   const saved = model.costs.get(id);
-  const wasSent = sent.revision > 0 && saved?.revision === sent.revision && saved.text === text;
+  const wasSent = saved?.text === text && saved.revision > 0 && [sent.revision, sent.parent].includes(saved.revision);
   // What was sent descends from a loaded draft if the same tab wrote both, or had loaded that very draft.
   const parent = model.copies.has(id) && model.parents.get(id);
   const isStale = parent && (parent.origin === sent.origin || parent.revision === sent.parent);
@@ -229,13 +259,14 @@ function settleDraft(id, sent, sends) {
 
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
-  if (text !== model.drafts.get(id)) model.copies.delete(id);
-  if (!model.drafts.get(id)) {
-    model.origins.set(id, newOrigin());
+  const was = model.drafts.get(id) ?? "";
+  if (text !== was) model.copies.delete(id);
+  if (text.at(0) !== was.at(0) && text.at(-1) !== was.at(-1)) { // it is written afresh
+    model.origins.set(id, randomNumber());
     model.parents.delete(id);
   }
   model.drafts.set(id, text);
-  unsaved.set(id, { text, copy: model.copies.has(id), origin: model.origins.get(id) });
+  unsaved.set(id, { text, copy: model.copies.has(id), origin: model.origins.get(id), tab, replaces: model.revisions.get(id) });
   prepareClosing();
   due.add(id);
   if (saving) return;
@@ -272,6 +303,7 @@ async function saveDraft(id) {
     if (error.status !== lockedStatus && unsaved.get(id) === draft) unsaved.delete(id); // the text is still in its field
   });
   if (cost && unsaved.get(id) === draft) unsaved.delete(id);
+  if (cost?.revision && model.state) model.revisions.set(id, cost.revision);
   prepareClosing();
   if (!cost || !model.state) return;
   model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
@@ -279,11 +311,13 @@ async function saveDraft(id) {
 }
 
 async function loadDrafts(signal) {
-  const drafts = Object.entries(await call("drafts", { signal }));
+  const drafts = Object.entries(await call(`drafts?tab=${tab}`, { signal }));
   model.drafts = new Map(drafts.map(([id, draft]) => [id, draft.text]));
-  model.origins = new Map(drafts.map(([id]) => [id, newOrigin()]));
+  model.origins = new Map(drafts.map(([id]) => [id, randomNumber()]));
   model.parents = new Map(drafts.map(([id, { origin, revision }]) => [id, { origin, revision }]));
+  model.revisions = new Map(drafts.map(([id, { revision }]) => [id, revision]));
   model.copies = new Set(model.drafts.keys());
+  prepareClosing();
 }
 
 async function refresh(signal) {
@@ -295,7 +329,6 @@ async function refresh(signal) {
   if (!model.state) {
     if (unsaved.size) await inTurn(saveDrafts); // another tab or a command locked the page before they were saved
     await loadDrafts(signal);
-    model.open ||= [...model.drafts.keys()].find(id => id !== "tip") ?? "";
     seen = "";
   }
   const open = model.open;
@@ -306,6 +339,9 @@ async function refresh(signal) {
     const sends = sent.count - (model.state?.sent?.[id]?.count ?? 0);
     if (model.state && sends !== 0) inTurn(() => settleDraft(id, sent, sends));
   }
+  const listed = new Set(state.contacts.map(c => c.id));
+  for (const { id } of model.state?.contacts ?? []) if (!listed.has(id)) lose(id);
+  if (!listed.has(open)) model.open = ""; // or it would open by itself if it came back
   model.state = state;
   model.loaded = open;
   seen = state.version;

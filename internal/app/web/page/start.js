@@ -66,7 +66,6 @@ onSubmit(create, async ({ passphrase, again, desk, lines, network }) => {
 
 onSubmit($("#unlock"), async ({ passphrase }) => {
   $("#unlock input").select();
-  model.mayFocus = idleFromNow();
   await unlock(passphrase);
   $("#unlock").reset();
 });

@@ -2,7 +2,7 @@
 
 import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconcile } from "./dom.js";
 import { drawNotes } from "./desk.js";
-import { openDialog } from "./dialogs.js";
+import { leaveConversation, openDialog } from "./dialogs.js";
 import { t } from "./language.js";
 import { current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
@@ -23,7 +23,7 @@ export function drawThread() {
   const arrived = shown !== (c?.id ?? "");
   if (arrived) switchTo(c?.id ?? "");
   if (!c) return;
-  if (model.chosen) looked = true; // and not if the page opened it for its draft
+  if (model.chosen) looked = true;
   model.chosen = false;
   const messages = model.loaded === c.id ? model.state.messages : [];
   const { status } = model.state;
@@ -116,6 +116,7 @@ function drawAssignment(c) {
 }
 
 function switchTo(id) {
+  if (!id) leaveConversation();
   shown = id;
   readTo = 0;
   wasReading = false;

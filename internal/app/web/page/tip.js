@@ -3,7 +3,7 @@
 
 import { $, complain, put, readFile } from "./dom.js";
 import { locale, t } from "./language.js";
-import { keepDraft, model, onDraftDropped, post, prefer, send, sendDraft } from "./model.js";
+import { keepDraft, model, onDraftDropped, post, send, sendDraft } from "./model.js";
 import * as words from "./words.js";
 
 const tipDraft = "tip"; // the key of the tip among the drafts
@@ -14,7 +14,7 @@ let priced = ""; // the text whose cost is on show
 
 // stayUntil is the time until which the user has chosen to stay online, or 0 if it has passed.
 export function stayUntil() {
-  const until = model.setup.preferences.stayUntil ?? 0;
+  const until = Date.parse(model.state.status.stayUntil);
   return until > Date.now() ? until : 0;
 }
 
@@ -22,7 +22,7 @@ export function stayUntil() {
 // leaving a round number of hours later would point to its author.
 function chooseStay(hours) {
   const [random] = crypto.getRandomValues(new Uint32Array(1));
-  return prefer({ stayUntil: Math.round(Date.now() + hours * 3600_000 * (1 + random / 2 ** 32)) });
+  return post("stay", { stayUntil: Math.round(Date.now() + hours * 3600_000 * (1 + random / 2 ** 32)) });
 }
 
 function showDesk(chosen) {

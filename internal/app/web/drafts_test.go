@@ -1,0 +1,152 @@
+package web
+
+// What the user has typed is not lost, and does not come back once it has been sent.
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+)
+
+const composer = "#composer textarea"
+
+// another opens Maya's conversation in a new tab.
+func (b tab) another(s *Server) tab {
+	b.t.Helper()
+	next := newTab(b.t, b.ctx, s.URL())
+	next.press("Maya")
+	next.sees("#name", "Maya")
+	return next
+}
+
+// saved waits until the server has answered for all that the tab's boxes hold.
+func (b tab) saved() {
+	b.t.Helper()
+	b.await(`import("./model.js").then(({ model }) => (window.pageModel = model, ""))`)
+	b.until("[...pageModel.drafts].every(([id, text]) => pageModel.costs.get(id)?.text === text)")
+}
+
+func (b tab) reload() {
+	b.t.Helper()
+	b.eval(`window.beforeReload = true; ""`)
+	b.do(chromedp.Reload())
+	b.until("!window.beforeReload")
+}
+
+func (b tab) requireValue(selector, want string) {
+	b.t.Helper()
+	b.sees(selector, "")
+	if got := b.eval(fmt.Sprintf("document.querySelector(%q).value", selector)); got != want {
+		b.t.Errorf("%s holds %q, want %q", selector, got, want)
+	}
+}
+
+func TestASecondTabDoesNotDestroyADraft(t *testing.T) {
+	first, s := withMaya(t)
+	second := first.another(s)
+	first.fill(composer, "A long account")
+	first.saved()
+
+	second.fill(composer, "x")
+	second.saved()
+	first.work("[data-lock]", "")
+	first.sees("#locked h1", "Locked")
+	second.sees("#locked h1", "Locked")
+	caller{t, s.URL()}.post("unlock", Request{Passphrase: passphrase}, nil)
+	first.press("Maya")
+	first.requireValue(composer, "A long account")
+	second.press("Maya")
+	second.requireValue(composer, "x")
+
+	second.focus(composer, "")
+	second.do(chromedp.KeyEvent(kb.Backspace))
+	second.saved()
+	first.reload()
+	first.press("Maya")
+	first.requireValue(composer, "A long account")
+}
+
+func TestAClosedTabsDraftIsTheNextToBeLoaded(t *testing.T) {
+	var d drafts
+	key := draftKey{contact: "maya"}
+	mine := d.put(key, Request{Text: "Mine", Tab: 1})
+	d.put(key, Request{Text: "Another", Tab: 2})
+	d.putLast(key, lastDraft{Saved: true, Replaces: mine})
+	if got := d.of("", 3)["maya"]; got.Text != "Mine" || got.Revision != mine {
+		t.Errorf("after a reload, the draft is %+v", got)
+	}
+
+	d.put(key, Request{Tab: 3, Replaces: mine})
+	if got := d.of("", 4)["maya"].Text; got != "Another" {
+		t.Errorf("after that one was deleted, the draft is %q", got)
+	}
+}
+
+func TestADraftThatAnotherTabFinishedAndSentDoesNotComeBack(t *testing.T) {
+	first, s := withMaya(t)
+	first.fill(composer, "I have the logs")
+	first.saved()
+
+	second := first.another(s)
+	second.say("I have the logs.")
+	first.until("!document.querySelector(%q).value", composer)
+	second.reload()
+	second.press("Maya")
+	second.requireValue(composer, "")
+}
+
+func TestADraftStaysIfAnotherTabSentSomethingElseInItsPlace(t *testing.T) {
+	first, s := withMaya(t)
+	first.fill(composer, "A long account")
+	first.saved()
+
+	first.another(s).say("ok")
+	first.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('A long account'))")
+	first.requireValue(composer, "A long account")
+}
+
+func TestAHalfTypedNoteIsKept(t *testing.T) {
+	const note = "#notes textarea"
+	chromium := browser(t)
+	server, owner, id := sharedDesk(t)
+	owner.post("contacts/"+string(id)+"/note", Request{Text: "An old note"}, nil)
+	b := newTab(t, chromium, server.URL())
+	b.press("Port source")
+	b.open("notes")
+	b.fill(note, "Half a note")
+
+	b.open("unnote")
+	b.press("Delete")
+	b.requireValue(note, "Half a note")
+	b.saved()
+	b.reload()
+	b.press("Port source")
+	b.open("notes")
+	b.requireValue(note, "Half a note")
+
+	b.press("Add the note")
+	b.until("%s && !document.querySelector(%q).value", visible("#note-list .text", "Half a note"), note)
+	if drafts := owner.expect(200, "GET", "drafts", Request{}); drafts != "{}\n" {
+		t.Errorf("the note has been added, and the drafts are %s", drafts)
+	}
+}
+
+func TestTheTimeToStayOnlineOutlastsOtherTabsAndARestart(t *testing.T) {
+	first, server := alone(t)
+	second := newTab(t, first.ctx, server.URL())
+	first.chooseDesk(server)
+	first.press("Continue")
+	first.sees("#tip .stay", "Leave deaddrop running until")
+	reminder := first.eval("document.querySelector('#stay').textContent")
+
+	second.speak("es")
+	second.speak("en")
+	second.sees("#stay", reminder)
+
+	server.stop(nil)
+	must(t, server.Wait())
+	restarted := serve(t, Config{Dir: server.cfg.Dir, Passphrase: []byte(passphrase)})
+	newTab(t, first.ctx, restarted.URL()).sees("#stay", reminder)
+}
