@@ -14,8 +14,7 @@ A restarted worker reads every page file before that loop begins. Meanwhile it a
 
 **Not run.** The tester's run on real processes was not repeated with the fix, and no simulator test stages the restart.
 
-**What remains.** By reading, such a worker still answers with an empty list if no caller has tried to read a table in the last two periods, until its repair loop checks one.
-In the case above, the worker with the empty disk asks for the table in each repair pass. `entry.TestBugAWorkerThatHasCheckedNoTableDoesNotListNone` shows the empty list when nobody asks, and not the loss.
-Refusing `/servable` until the repair loop has begun may close this. It would change every restart, and we have not tried it.
+**The rest of the fix.** Such a worker still answered with an empty list if no caller had tried to read a table. Commit 5abc838b [removed the cause](../retention.md): `/servable` and the pauses are gone, with the test above,
+and a table stays for as long as its commit record, whatever its workers can read. `sim.TestAReplyOutlastsFailingReads` and `TestAReplyOutlastsHungReads` cover that.
 
-**Cost.** No format changes. One failed read for a caller makes the worker count as silent for two periods. That pauses a round only if the table's other worker cannot serve it either.
+**Cost.** None remains.

@@ -22,6 +22,8 @@ Two tests of `Holders` demanded the old behaviour: that a drained successor stay
 **Cost.** Third copies and former successors' copies take room until their rounds lapse. The edition that first names zones copies every table and page whose two workers share a zone.
 After an edition, a file that is really lost is reported only once every listed worker has answered, so its claims wait while any is down.
 
+A successor that is down but still listed as serving stays one, as a named holder does. `status` shows the risk until it returns or is removed.
+
 **What was rejected.** Choosing a successor by the zones of the edition that removed the holder fails once that edition is forgotten, and leaves both copies in one zone.
 Deleting a surplus page once the holders have it is unsafe, since two workers with different editions could each rely on the other.
 A gateway's lookup asks only the holders until one reports a loss. If it hedged over all sources, slow holders would send every lookup to every worker.

@@ -11,6 +11,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
@@ -194,5 +196,51 @@ func TestAGatewayAsksAgainForABoardThatWasGone(t *testing.T) {
 		} else if boxes, err := c.newReader().Read(c.ctx, 1); !bytes.Contains(boxes, c.wanted) {
 			c.t.Errorf("the board lacks the knock: %v", err)
 		}
+	})
+}
+
+// Promise: an upload and its reply are on disks in two zones before any client hears of them. The two workers that
+// would get them are now in one zone, by an edition that is published and has yet to begin.
+func TestNewCopiesAvoidTheZoneThatAWorkerHasMovedTo(t *testing.T) {
+	withKeptFile(t, func(c keptCase) {
+		named := c.having()
+		c.edit(1000, func(workers []netconf.Node) { workers[named[0].id.Index].Zone = c.zoneOf(named[1]) })
+		round := c.net.RoundAt(time.Now()) + 2
+		wantStatus(c.t, "an onion after the move", <-c.sendOne(c.ctx, round, true).outcome, wire.Replied)
+
+		c.do(func() {
+			pairs := nt.Must(record.Outcome.Decode(c.value(1, round, string(record.Outcome)))).ReplyReplicas
+			for _, log := range nt.Must(record.Intake.Decode(c.value(1, round, string(record.Intake)))).Logs {
+				pairs = append(pairs, [2]int{log[0].Worker, log[1].Worker})
+			}
+			for _, pair := range pairs {
+				if !c.net.Newest().SpansZones(record.Workers(pair[:]...)) {
+					c.t.Errorf("both copies went to workers %v, which share a zone", pair)
+				}
+			}
+		})
+	})
+}
+
+// Promise: publishing an edition costs no round. This one says that all the workers which serve are in one zone,
+// and adds workers in two others.
+func TestRoundsRunUntilTheWorkersOfOtherZonesServe(t *testing.T) {
+	withKeptFile(t, func(c keptCase) {
+		c.publish(c.net.RoundAt(time.Now())+1000, func(d *netconf.Configuration) {
+			p := &d.Positions[0]
+			for k := range p.Workers {
+				p.Workers[k].Zone = "a"
+			}
+			p.Workers = append(p.Workers, netconf.Node{Address: "b.example.org:1", Zone: "b"}, netconf.Node{Address: "c.example.org:1", Zone: "c"})
+		})
+		c.each(c.inform)
+
+		round := c.net.RoundAt(time.Now()) + 2
+		time.Sleep(4 * period)
+		c.do(func() {
+			if !first(c.committed(round)) {
+				c.t.Errorf("round %d did not commit", round)
+			}
+		})
 	})
 }

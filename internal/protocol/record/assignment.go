@@ -32,6 +32,16 @@ type Assignment struct {
 // ErrOneZone means that an upload could not be stored in two zones.
 var ErrOneZone = errors.New("the workers that can hold uploads are not in two zones")
 
+// Zoning returns the edition by whose zones a round's new copies are kept apart. A worker counts in the zone that it
+// is in now, even if the edition that says so has not begun. If that leaves one zone, because the workers of the others
+// do not serve yet, the round's own edition counts, or no round could run until they do.
+func Zoning(n *netconf.Network, round uint64) *netconf.Edition {
+	if e := n.Located(round); e.SpansZones(e.Serving(1, netconf.Worker)) {
+		return e
+	}
+	return n.At(round)
+}
+
 // NewAssignment gives each log to two of the workers, in different zones. A shard's first log goes to the
 // shard's worker and its backup worker. A shard's logs have as few zones and workers in common as
 // possible. So if the workers are in three zones or more, one of the logs outlasts the loss of any zone.

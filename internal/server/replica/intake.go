@@ -125,7 +125,7 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.Assign(r.number)); err != nil {
 		return record.Assignment{}, err
 	}
-	edition := r.Net.At(r.number)
+	edition := record.Zoning(r.Net, r.number)
 	live, full, err := r.writableWorkers(ctx, edition.Serving(1, netconf.Worker), 2)
 	if err != nil {
 		return record.Assignment{}, err
@@ -158,7 +158,7 @@ func (r round) reassign(ctx context.Context, assignment record.Assignment) (reco
 		// The deadline may be near, so no time is spent on workers that are known to be silent.
 		workers := slices.DeleteFunc(r.Net.At(r.number).Serving(1, netconf.Worker), func(id netconf.ID) bool { return r.Client.Finding(id).Suspected })
 		if live, _, err := r.writableWorkers(waiting, workers, max(2, len(assigned)/2+1)); err == nil {
-			return record.NewReserve(r.Net.At(r.number), r.withoutUnreached(live))
+			return record.NewReserve(record.Zoning(r.Net, r.number), r.withoutUnreached(live))
 		}
 	}
 	return record.Reserve{}, ctx.Err()

@@ -176,7 +176,7 @@ func (r round) withoutUnreached(live []record.IntakeReplica) []record.IntakeRepl
 	defer s.mu.Unlock()
 	reporters := r.reporters(r.number)
 	reached := slices.DeleteFunc(slices.Clone(live), func(w record.IntakeReplica) bool { return s.isUnreached(r.number, reporters, w.Worker) })
-	return inTwoZones(r.Net.At(r.number), reached, live)
+	return inTwoZones(record.Zoning(r.Net, r.number), reached, live)
 }
 
 // reportBrokenLinks is a source of the status report.

@@ -371,10 +371,11 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	}
 
 	edition := r.Net.At(r.number)
+	zoning := record.Zoning(r.Net, r.number)
 	hedges := make([]rpc.Hedge, assignment.Shards())
 	for i, order := range assignment.Orders(edition, working) {
 		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
-		hedges[i] = rpc.Hedge{Calls: oneForEachZone(edition, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges))}
+		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges))}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {

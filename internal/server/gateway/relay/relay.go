@@ -248,7 +248,7 @@ func (r *Relay) reachesOtherZones(ctx context.Context) bool {
 
 	var mu sync.Mutex
 	var reached []netconf.ID
-	edition := r.net.Located(r.net.RoundAt(r.Now()))
+	edition := record.Zoning(r.net, r.net.RoundAt(r.Now()))
 	calls := rpc.Call{Path: rpc.PingPath}.Each(r.net.All(1, netconf.Worker))
 	for k, call := range calls {
 		calls[k].Check = func([]byte) error {
