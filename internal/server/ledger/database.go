@@ -1,6 +1,6 @@
 package ledger
 
-// etcd has checksums in its log, but none in its database. A replica therefore checks the database
+// etcd has checksums in its log (log.go), but none in its database. A replica therefore checks the database
 // before etcd opens it or sends it to another replica (this file, and tally.go). It also compares its
 // records with another replica's before it answers from them (verify.go). A database that fails either
 // check counts as a lost disk.
@@ -34,26 +34,42 @@ func isSystemError(err error) bool {
 	return errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
 }
 
-// checkDatabase checks the database from which etcd would start beside the given log.
-func checkDatabase(data string, cluster *membership.RaftCluster, log logEnds) error {
-	inspect := func(path string) (applied uint64, err error) {
-		file, err := os.ReadFile(path)
-		if err != nil {
-			return 0, err
-		}
-		return checkDatabaseFile(file, cluster)
-	}
-
-	applied, err := inspect(datadir.ToBackendFileName(data))
+// checkDatabase checks the database from which etcd would start beside the given log. It returns what checkDatabaseFile does.
+func checkDatabase(data string, cluster *membership.RaftCluster, log logEnds) (applied uint64, err error) {
+	applied, err = checkDatabaseAt(datadir.ToBackendFileName(data), cluster)
 	if err == nil && applied < log.snapshot {
 		// A snapshot had arrived when the replica stopped, and etcd will now put it in place.
-		applied, err = inspect(filepath.Join(datadir.ToSnapDir(data), fmt.Sprintf("%016x.snap.db", log.snapshot)))
+		applied, err = checkDatabaseAt(filepath.Join(datadir.ToSnapDir(data), fmt.Sprintf("%016x.snap.db", log.snapshot)), cluster)
 	}
 	// A sound database may be ahead of its log, because etcd applies entries while it logs them.
 	if err == nil && applied < log.snapshot {
-		return fmt.Errorf("the database is at entry %d, and the log begins at %d", applied, log.snapshot)
+		return 0, fmt.Errorf("the database is at entry %d, and the log begins at %d", applied, log.snapshot)
 	}
-	return err
+	return applied, err
+}
+
+// checkUnused checks a data folder whose log has no record. Its database must have none either, or the log was lost.
+// A crash may leave a new database unfinished, so one that cannot be read shows nothing.
+func checkUnused(data string, cluster *membership.RaftCluster) error {
+	paths, _ := fs.Glob(os.DirFS(data), "*/snap/db") // the folder that holds the log and the database may be misnamed
+	for _, path := range paths {
+		applied, err := checkDatabaseAt(filepath.Join(data, path), cluster)
+		if isSystemError(err) {
+			return err
+		}
+		if applied > uint64(len(cluster.Members())) {
+			return fmt.Errorf("the database is at entry %d, and its log is missing", applied)
+		}
+	}
+	return nil
+}
+
+func checkDatabaseAt(path string, cluster *membership.RaftCluster) (applied uint64, err error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	return checkDatabaseFile(file, cluster)
 }
 
 // checkDatabaseFile returns the index of the last entry of the log that the file includes.

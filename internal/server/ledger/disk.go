@@ -11,12 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/lockfile"
@@ -204,73 +201,39 @@ func inspectDisk(cfg Config) (disk, error) {
 	return d, nil
 }
 
-// inspectLedger returns a valid disk, or the reason why a data folder is none.
+// inspectLedger sums up a data folder. After an error, the folder holds no valid disk.
 func inspectLedger(cfg Config, epoch uint64) (disk, error) {
+	cluster, _, _, err := clusterOf(cfg, epoch)
+	if err != nil {
+		return disk{}, err
+	}
 	data := dataDir(cfg.Dir, epoch)
 	walDir := datadir.ToWALDir(data)
 	if _, err := os.ReadDir(walDir); isSystemError(err) { // wal.Exist would take that for an empty folder
 		return disk{}, err
 	}
 	if !wal.Exist(walDir) {
-		return disk{Valid: true, Epoch: epoch}, nil
+		return disk{Valid: true, Epoch: epoch}, checkUnused(data, cluster)
 	}
 	log, err := readLog(walDir)
-	if err != nil {
-		return disk{}, err
-	}
-	cluster, _, _, err := clusterOf(cfg, epoch)
 	if err != nil {
 		return disk{}, err
 	}
 	if log.owner != memberID(cluster, cfg.Self) {
 		return disk{}, errForeignLog
 	}
-	if log.index <= uint64(cfg.replicas()) {
-		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
-		return disk{Valid: true, Epoch: epoch, Entered: log.entered}, nil
-	}
-	if err := checkDatabase(data, cluster, log); err != nil {
+	if err := checkRecordTypes(walDir, cluster); err != nil {
 		return disk{}, err
 	}
-	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index, Entered: log.entered}, nil
-}
-
-// logEnds says whose a log is, and where it begins and ends.
-type logEnds struct {
-	owner       uint64
-	snapshot    uint64 // the index at which it begins
-	term, index uint64 // of its last entry
-	entered     uint64 // the member's own term, which may be later
-}
-
-// readLog finds a log's member and last entry as etcd will, leaving out a torn tail.
-func readLog(walDir string) (logEnds, error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
+	if log.index <= uint64(cfg.replicas()) {
+		// The log holds at most the entries that add the members. A crash may have left only some, so start afresh.
+		return disk{Valid: true, Epoch: epoch, Entered: log.entered}, checkUnused(data, cluster)
+	}
+	applied, err := checkDatabase(data, cluster, log)
 	if err != nil {
-		return logEnds{}, err
+		return disk{}, err
 	}
-	if len(snapshots) == 0 {
-		return logEnds{}, errors.New("no starting point")
-	}
-	start := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(zap.NewNop(), walDir, start)
-	if err != nil {
-		return logEnds{}, err
-	}
-	defer log.Close()
-	header, state, entries, err := log.ReadAll()
-	if err != nil {
-		return logEnds{}, err
-	}
-	var metadata etcdserverpb.Metadata
-	if err := proto.Unmarshal(header, &metadata); err != nil {
-		return logEnds{}, err
-	}
-	if len(entries) == 0 {
-		return logEnds{metadata.GetNodeID(), start.GetIndex(), start.GetTerm(), start.GetIndex(), state.GetTerm()}, nil
-	}
-	last := entries[len(entries)-1]
-	return logEnds{metadata.GetNodeID(), start.GetIndex(), last.GetTerm(), last.GetIndex(), state.GetTerm()}, nil
+	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index, Entered: log.entered, Applied: applied}, nil
 }
 
 func checkFreeSpace(dir string) error {

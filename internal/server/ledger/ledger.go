@@ -48,7 +48,7 @@ type Ledger struct {
 	address     string // this replica's address in the network configuration, when it started
 	process     string // see status
 	measureDisk func() (time.Duration, error)
-	syncPath    func(path string)
+	syncPath    func(path string) error
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
 	damaged     bool          // the disk counts as lost until etcd has started afresh; only Run uses it
 	confirmed   []string      // the addresses, if all replicas confirmed them as this one started first; only Run writes it

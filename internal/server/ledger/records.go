@@ -190,7 +190,10 @@ func (l *Ledger) follow(ctx context.Context, m *member) {
 }
 
 func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
-	l.resetRecent(kvs)
+	if err := l.resetRecent(kvs); err != nil {
+		m.fail(err)
+		return
+	}
 	l.discardSaved(m)
 
 	var first bool
@@ -236,7 +239,10 @@ func (l *Ledger) watch(ctx context.Context, m *member, next int64) {
 			if m.checkMarks(ctx, event.Kv.ModRevision) != nil {
 				return
 			}
-			l.noteRecent(event.Kv)
+			if err := l.noteRecent(event.Kv); err != nil {
+				m.fail(err)
+				return
+			}
 		}
 		l.update(func() {
 			for _, event := range batch.Events {

@@ -70,6 +70,7 @@ type disk struct {
 	Valid       bool   // false if the folder is empty or damaged
 	Epoch       uint64 // the low-water mark given to Init, which tells one ledger from the next
 	Term, Index uint64 // of the log's last entry; zero before the first
+	Applied     uint64 `json:",omitzero"` // the last entry that its database includes, which was committed
 	Entered     uint64 // the latest term in which it may have voted; for one that runs, the term that it began in
 }
 
@@ -205,10 +206,19 @@ func coldStart(self int, all []status) move {
 		return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 	})
 
-	majority := netconf.Majority(len(all))
-	tooFew := len(order) < majority // these disks may be the ones that lagged
 	// A valid disk of an earlier ledger is not missing: unless it is the old one, it never had a record of this one.
 	missing := count(all, func(p status) bool { return !p.Disk.Valid })
+
+	// A log that has lost its end looks sound. But the newest log has every committed entry, unless a disk has forgotten.
+	if len(order) > 0 {
+		last := all[order[0]].Disk.Index
+		shortened := func(i int) bool { return all[i].Disk.Applied > last }
+		missing += count(order, shortened)
+		order = slices.DeleteFunc(order, shortened)
+	}
+
+	majority := netconf.Majority(len(all))
+	tooFew := len(order) < majority // these disks may be the ones that lagged
 	switch {
 	case tooFew && countSilent(all) > 0:
 		return move{why: "too few of the replicas that answer hold the ledger; bring back the other one"}

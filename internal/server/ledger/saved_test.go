@@ -215,16 +215,17 @@ func TestACommitOutlastsAPowerCutAndAReplacement(t *testing.T) {
 	l := nt.Must(New(cfg))
 	synced := map[string][]byte{}
 	var listed []string
-	l.syncPath = func(path string) {
+	l.syncPath = func(path string) error {
 		if path == cfg.Dir {
 			listed = namesIn(path, recentPrefix)
 		} else {
 			synced[filepath.Base(path)] = nt.Must(os.ReadFile(path))
 		}
+		return nil
 	}
 
 	for _, round := range []uint64{3, 3 + recentFiles} { // the second reuses the file
-		l.noteRecent(outcomeWrite(round, record.Ended{Committed: true}))
+		check(t, l.noteRecent(outcomeWrite(round, record.Ended{Committed: true})))
 		after := t.TempDir()
 		for _, name := range listed {
 			check(t, os.WriteFile(filepath.Join(after, name), synced[name], 0o600))
