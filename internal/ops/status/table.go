@@ -25,14 +25,19 @@ func (v *View) checkTable(e *netconf.Edition, answers []survey.Answer) {
 	}
 
 	v.Table = &Table{Servers: len(inService), Desks: len(e.Desks)}
+	isolated := true
 	for _, a := range answers {
 		if report := a.Report.Table; inService[a.ID] && a.Err == nil && report != nil && report.Served {
 			v.Table.Serving++
+			isolated = isolated && report.Isolated
 			v.Table.Blocks = max(v.Table.Blocks, report.Blocks)
 		}
 	}
 	if v.Table.Serving == 0 && v.State != Stalled {
 		v.problem("No table server serves the present issue, so no source can read a waiting answer. Rounds are not affected.")
+	}
+	if v.Table.Serving > 0 && isolated {
+		v.problem("The table servers cannot copy blocks from the other positions, so sources may be unable to read waiting answers. Check their links and disks.")
 	}
 }
 

@@ -71,6 +71,8 @@ type Table struct {
 	Desks    int    `json:"desks"`    // that are listed
 	Answered uint64 `json:"answered"` // these two count reads, from its start
 	Refused  uint64 `json:"refused"`
+	// Isolated says that it has been unable to copy the blocks of any other position for a whole issue.
+	Isolated bool `json:"isolated,omitempty"`
 }
 
 // A Round is one node's part in a round.

@@ -162,7 +162,15 @@ func (c *copier) positionsCopied(since time.Time) map[int]bool {
 	return positions
 }
 
-// elsewhere returns the blocks that this position's servers in other zones have had, at or after a time.
+// othersCopied counts the other positions among positionsCopied.
+func (c *copier) othersCopied(since time.Time) int {
+	positions := c.positionsCopied(since)
+	delete(positions, c.Self.Position)
+	return len(positions)
+}
+
+// elsewhere returns the blocks that servers outside this one's zone have had, at or after a time. Those of other
+// positions count too. Otherwise one server that lags would make its position choose older blocks than the others do.
 func (c *copier) elsewhere(since time.Time) map[table.Hash]bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -170,8 +178,8 @@ func (c *copier) elsewhere(since time.Time) map[table.Hash]bool {
 	hashes := map[table.Hash]bool{}
 	for peer, had := range c.copied {
 		node, _ := c.Net.Node(peer)
-		sameZone := node.Zone != "" && node.Zone == self.Zone
-		if peer.Position != c.Self.Position || sameZone || had.asked.Before(since) {
+		sameZone := peer.Position == c.Self.Position && node.Zone != "" && node.Zone == self.Zone
+		if sameZone || had.asked.Before(since) {
 			continue
 		}
 		for _, v := range had.blocks {

@@ -34,10 +34,8 @@ func (s *Server) followIssues(ctx context.Context) {
 			continue
 		}
 
-		patience := 2 * times.Step()
-		overdue := now.Sub(times.Propose(issue)) >= patience && time.Since(started) >= max(patience, startPatience)
 		pause := min(times.Step()/2, time.Second)
-		if err := s.obtain(ctx, issue, s.propose(times, issue, overdue), pause); err != nil {
+		if err := s.obtain(ctx, issue, s.propose(times, issue, time.Since(started)), pause); err != nil {
 			s.Log.Debug("no manifest yet", "issue", issue, "err", err)
 			sleep.For(ctx, pause/2)
 		} else if s.Now().Before(times.Propose(issue + times.Rounds)) {
@@ -46,19 +44,26 @@ func (s *Server) followIssues(ctx context.Context) {
 	}
 }
 
-// propose returns nil if this server may lack blocks that others have. It must have caught up with a server of
-// every position. When the manifest is overdue, it must only have started with blocks on its disk, or have caught up with
-// both other positions at some time. Its own position's servers may all have lost their disks together.
-func (s *Server) propose(times table.Timetable, issue uint64, overdue bool) []byte {
-	lately := s.Now().Add(-2 * times.Step())
-	m := s.store.proposal(issue, s.copier.elsewhere(lately))
-	others := s.copier.positionsCopied(time.Time{})
-	delete(others, s.Self.Position)
-	knowsSomething := s.hadBlocks || len(others) == onion.Positions-1
-	if len(s.copier.positionsCopied(lately)) == onion.Positions || (overdue && knowsSomething) {
-		return m.Encode()
+// propose returns nil if a better informed server may yet propose, since the first proposal is logged.
+//
+// A server proposes at once if it has just caught up with a server of every position. One Step later, both other positions
+// are enough. After two, it must only have started with blocks on its disk, or have caught up with both other positions at
+// some time. Its own position's servers may all have lost their disks together.
+func (s *Server) propose(times table.Timetable, issue uint64, running time.Duration) []byte {
+	const others = onion.Positions - 1
+	patience := 2 * times.Step()
+	lately := s.Now().Add(-patience)
+	waited := s.Now().Sub(times.Propose(issue))
+	knowsSomething := s.hadBlocks || s.copier.othersCopied(time.Time{}) == others
+	settled := running >= max(patience, startPatience)
+	switch {
+	case len(s.copier.positionsCopied(lately)) == onion.Positions:
+	case settled && waited >= times.Step() && s.copier.othersCopied(lately) == others:
+	case settled && waited >= patience && knowsSomething:
+	default:
+		return nil
 	}
-	return nil
+	return s.store.proposal(issue, s.copier.elsewhere(lately)).Encode()
 }
 
 // obtain asks the replicas for an issue's logged manifest. With no proposal, it waits a short time for another server's.

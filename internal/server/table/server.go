@@ -54,11 +54,12 @@ type Config struct {
 type Server struct {
 	Config
 	*rpc.Mux
-	store  *store
-	copier *copier
-	slots  *connlimit.Queue
-	secure *connlimit.Server
-	shares chan waitingShare
+	store   *store
+	copier  *copier
+	slots   *connlimit.Queue
+	secure  *connlimit.Server
+	shares  chan waitingShare
+	created time.Time
 
 	hadBlocks         bool // on its disk when it started; only Run uses this
 	answered, refused atomic.Uint64
@@ -67,12 +68,13 @@ type Server struct {
 // New sets up a server's endpoints.
 func New(cfg Config) *Server {
 	s := &Server{
-		Config: cfg,
-		Mux:    api.NewMux(cfg.Self.Position, cfg.Client),
-		store:  newStore(cfg),
-		slots:  connlimit.NewQueue(cfg.MaxConns, cfg.Processors),
-		secure: connlimit.NewPublicServer(table.Secure(cfg.TLS)),
-		shares: make(chan waitingShare),
+		Config:  cfg,
+		Mux:     api.NewMux(cfg.Self.Position, cfg.Client),
+		store:   newStore(cfg),
+		slots:   connlimit.NewQueue(cfg.MaxConns, cfg.Processors),
+		secure:  connlimit.NewPublicServer(table.Secure(cfg.TLS)),
+		shares:  make(chan waitingShare),
+		created: time.Now(),
 	}
 	s.copier = newCopier(cfg, s.store)
 	api.Heads.Serve(s.Mux, s.copier.serveHeads)
@@ -98,6 +100,7 @@ func (c Config) key() table.Hash { return table.Hash(netconf.KeyHash(c.Certifica
 func (s *Server) Report(r *health.Report) {
 	issue := table.TimetableOf(s.Net).IssueAt(s.Now())
 	r.Table = &health.Table{Issue: issue, Desks: len(s.Net.At(issue).Desks), Answered: s.answered.Load(), Refused: s.refused.Load()}
+	r.Table.Isolated = s.isolated()
 	switch served := s.store.issue(issue); {
 	case served != nil:
 		r.Table.Served = true
@@ -108,4 +111,10 @@ func (s *Server) Report(r *health.Report) {
 	default:
 		r.Waiting = "the manifest of the table's present issue"
 	}
+}
+
+// isolated reports whether this server has caught up with no other position for as long as an issue lasts.
+func (s *Server) isolated() bool {
+	limit := max(time.Duration(table.TimetableOf(s.Net).Rounds)*s.Net.Period, blockTimeout)
+	return time.Since(s.created) > limit && s.copier.othersCopied(s.Now().Add(-limit)) == 0
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 )
@@ -70,7 +71,15 @@ func (l *ledger) Wait(ctx context.Context, round uint64, _ string) ([]byte, erro
 // A Disk is the part of a durable.Folder that a table server uses, in memory.
 type Disk struct {
 	durable.Folder
-	files sync.Map
+	files  sync.Map
+	thawed atomic.Pointer[chan struct{}]
+}
+
+// Freeze makes every write wait until thaw is called.
+func (d *Disk) Freeze() (thaw func()) {
+	thawed := make(chan struct{})
+	d.thawed.Store(&thawed)
+	return func() { close(thawed) }
 }
 
 // Wipe deletes every file.
@@ -78,6 +87,9 @@ func (d *Disk) Wipe() { d.files.Clear() }
 
 // Write implements durable.Folder.
 func (d *Disk) Write(name string, data []byte) error {
+	if thawed := d.thawed.Load(); thawed != nil {
+		<-*thawed
+	}
 	d.files.Store(name, bytes.Clone(data))
 	return nil
 }

@@ -33,6 +33,7 @@ type Servers struct {
 	nodes    map[netconf.ID]*node
 	mu       sync.Mutex
 	cutOff   int // a position, or 0
+	passes   Filter
 }
 
 type node struct {
@@ -136,6 +137,16 @@ func (s *Servers) CutOff(position int) {
 	s.cutOff = position
 }
 
+// A Filter decides whether a call between two table servers arrives. It may also delay the call.
+type Filter func(ctx context.Context, from netconf.ID, call rpc.Call) bool
+
+// SetFilter applies a filter to all later calls.
+func (s *Servers) SetFilter(passes Filter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.passes = passes
+}
+
 // Disk returns a server's disk.
 func (s *Servers) Disk(id netconf.ID) *Disk { return s.nodes[id].disk }
 
@@ -163,8 +174,9 @@ func (s *Servers) Call(ctx context.Context, from netconf.ID, call rpc.Call) []by
 	case to != nil && to.server != nil:
 		handler = to.server
 	}
+	passes := s.passes
 	s.mu.Unlock()
-	if handler == nil {
+	if handler == nil || (passes != nil && call.To.Role == netconf.Table && !passes(ctx, from, call)) {
 		return nil
 	}
 	return rpctest.Call(ctx, handler, from, call.Path, call.Body)
