@@ -26,7 +26,7 @@ type firstSeen struct {
 
 // Reserve makes room for n onions in all.
 func (s *DuplicateTable) Reserve(n int) {
-	if s.slots == nil {
+	if len(s.slots) == 0 {
 		s.seed = maphash.MakeSeed()
 	}
 	if need := n + n/3 + 1; need >= len(s.slots) {

@@ -125,3 +125,19 @@ func TestTheLastPositionKeepsItsShuffleKey(t *testing.T) {
 		t.Errorf("it has an output of %d bytes", len(bucket.Output))
 	}
 }
+
+// A corrupt neighbour sends a sound start, and then another input that is not in order.
+func TestAnUnsortedInputMayReplaceASortedOne(t *testing.T) {
+	r := newChain([3]int{1, 1, 1}).rounds[1]
+	upstream := mixtest.Upstream{7}
+	sound := upstream.Arrange(randomOnions(3, r.inputSize()), 1)[0]
+
+	s := r.NewShard(0)
+	for _, input := range [][]byte{sound, slices.Repeat(item(sound, r.inputSize(), 2), 3)} {
+		s.CheckOrder(input, ShuffleKey(upstream))
+		s.Peel(input)
+	}
+	if want := []int32{0, 0, 0}; !slices.Equal(s.original, want) {
+		t.Errorf("the originals are %v, want %v", s.original, want)
+	}
+}
