@@ -34,6 +34,6 @@ The exception, and the final refusal of an upload over TLS, are open bugs with e
 
 - The two denials must be equal. Otherwise a thief could turn an honest *expired*, after which the partner may have the message, into *aborted*.
 - Two gateways cannot allow for both a theft and a failure. With only two, a client believes the third denial in a row, having asked the other gateway in vain between them.
-- With three or more there is no such timeout. A client that reaches only one gateway keeps asking, and its later results wait, as for any withheld outcome.
+- With three or more there is no such timeout. A client that reaches only one gateway [asks it again for the proof](bugs/bug-237-one-gateway-left-stopped-a-client.md).
 - A stolen gateway can still send a false reply, which the line reports as *garbled*. Asking again would make what a client sends depend on its reply, which P49 forbids: a corrupt position could damage one reply and see who asks.
   Asking again only when position 1's own tag fails would be safe, but it would narrow P49, and [version 6](protocol-6.md) drops that tag. Waiting for two equal replies would cost every TLS client a second connection.

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -148,4 +149,38 @@ func TestAnUnconfirmedDenialCostsNoLaterRound(t *testing.T) {
 			s.Errorf("%d dials in 30 periods", dials)
 		}
 	})
+}
+
+// Promises P77 and P80. The only gateway that works gives its proof once the round is half a period old.
+func TestTheOnlyGatewayIsAskedAgainForItsProof(t *testing.T) {
+	for name, others := range map[string]gw.Mode{"are down": gw.Down, "are cut off": gw.Up} {
+		for _, gateways := range []int{2, 3, 12} {
+			t.Run(fmt.Sprintf("%d others %s", gateways-1, name), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					w := gw.New(t, gateways)
+					s := &scenario{t, w, newSession(t.Name(), w, w.Net, 0, true), true}
+					for g := 1; g < gateways; g++ {
+						s.Set(g, others)
+					}
+					s.Script = func(c *gw.Conn) bool {
+						switch {
+						case c.Gateway != 0:
+							respond(c, wire.Elsewhere)
+						case c.Kind == wire.Keys:
+							return false
+						case c.Kind == wire.Upload:
+							c.Answer(wire.Accepted)
+							c.Owe()
+						case time.Since(s.Net.Deadline(1)) > gw.Period/2:
+							c.Send(s.Excluded(c.Request))
+						default:
+							c.Owe()
+						}
+						return true
+					}
+					s.wantOutcome(-10, wire.NotIncluded, 2*gw.Period)
+				})
+			})
+		}
+	}
 }

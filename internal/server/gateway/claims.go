@@ -208,12 +208,15 @@ func (in *inbox) sayPending(req *request) {
 	in.out.outcome(&req.requester, &wire.Outcome{Status: status})
 }
 
-// queueClaim answers a claim at once if its outcome is cached, and otherwise leaves it to a queue.
+// queueClaim answers a claim at once if its outcome is cached, and leaves it to a queue unless that outcome is final.
 func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
 	outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID)
-	if ok && !(lacksProof(outcome.Status, outcome.Proof) && in.gateway.load.provesDenials()) { // see deliver
+	if ok && !lacksProof(outcome.Status, outcome.Proof) {
 		in.out.outcome(&req.requester, &outcome)
 		return false
+	}
+	if ok && req.conn != nil && !in.gateway.load.provesDenials() {
+		in.out.outcome(&req.requester, &outcome) // the connection may end before another try for the proof does
 	}
 	if in.gateway.load.overloaded() && queue.has(req.Round, req.ticket.Serial) {
 		return true // a second Outcome would cost another client its first
@@ -234,8 +237,8 @@ func byShard(end relay.Ending, rows []row) [][]row {
 }
 
 // parcelOfClaims takes at most relay.MaxLookup claims.
-func parcelOfClaims(shard int, rows []row) *parcel {
-	p := &parcel{shard: shard, urgency: urgent, late: true}
+func parcelOfClaims(shard int, c class, rows []row) *parcel {
+	p := &parcel{shard: shard, urgency: urgent, late: true, class: c}
 	seen := map[onion.ID]int32{}
 	for k := range rows {
 		place, known := seen[rows[k].id]
@@ -310,7 +313,7 @@ func (g *Gateway) answerBatch(pace *claimPace, round uint64, c class, rows []row
 		g.tasks.Go(func() {
 			defer lookups.Done()
 			defer g.claims.leave(l)
-			r.deliver(parcelOfClaims(shard, rows))
+			r.deliver(parcelOfClaims(shard, c, rows))
 		})
 	}
 	pace.sparing = g.load.overloaded()

@@ -104,7 +104,7 @@ func (g *Gateway) answerColdClaims() {
 				byRound[claim.round] = append(byRound[claim.round], claim.row)
 			}
 			for round, rows := range byRound {
-				g.answerColdRound(round, rows)
+				g.answerColdRound(round, c, rows)
 			}
 		}
 		if taken > 0 {
@@ -119,16 +119,16 @@ func (g *Gateway) answerColdClaims() {
 
 // answerColdRound starts to answer some claims. It asks the replicas only for a proof, or about a round that
 // ended before this gateway started, and then remembers their answer.
-func (g *Gateway) answerColdRound(round uint64, rows []row) {
+func (g *Gateway) answerColdRound(round uint64, c class, rows []row) {
 	denial := denialOf(g.committed.Load(), round)
 	if end, known := g.cold.ending(round); known && denial == 0 {
-		g.lookUpCold(end, rows)
+		g.lookUpCold(end, c, rows)
 		return
 	}
 
 	g.startColdCall(toReplicas, func(ctx context.Context) {
 		if denial != 0 {
-			g.deliver(ctx, g.Relay.Denial(ctx, round, denial), parcelOfClaims(0, rows), nil)
+			g.deliver(ctx, g.Relay.Denial(ctx, round, denial), parcelOfClaims(0, c, rows), nil)
 			return
 		}
 		end, err := g.Relay.End(ctx, round)
@@ -138,14 +138,14 @@ func (g *Gateway) answerColdRound(round uint64, rows []row) {
 		if end.Status == wire.Replied {
 			g.cold.remember(end)
 		}
-		g.lookUpCold(end, rows)
+		g.lookUpCold(end, c, rows)
 	})
 }
 
-func (g *Gateway) lookUpCold(end relay.Ending, rows []row) {
+func (g *Gateway) lookUpCold(end relay.Ending, c class, rows []row) {
 	for shard, rows := range byShard(end, rows) {
 		if len(rows) > 0 {
-			g.startColdCall(end.StoredBy(shard), func(ctx context.Context) { g.deliver(ctx, end, parcelOfClaims(shard, rows), nil) })
+			g.startColdCall(end.StoredBy(shard), func(ctx context.Context) { g.deliver(ctx, end, parcelOfClaims(shard, c, rows), nil) })
 		}
 	}
 }

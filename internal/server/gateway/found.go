@@ -41,7 +41,11 @@ func (f *foundOutcomes) add(shard uint16, id onion.ID, outcome wire.Outcome) {
 		f.byClaim = map[foundKey]wire.Outcome{}
 	}
 
-	if _, ok := f.byClaim[claim]; !ok && len(f.byClaim) == maxFound {
+	_, known := f.byClaim[claim]
+	if known && lacksProof(outcome.Status, outcome.Proof) {
+		return
+	}
+	if !known && len(f.byClaim) == maxFound {
 		for evicted := range f.byClaim {
 			delete(f.byClaim, evicted)
 			break

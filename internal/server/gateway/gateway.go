@@ -27,6 +27,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -101,6 +103,7 @@ type Gateway struct {
 	claims      *claimQueue
 	cold        *coldRounds
 	found       foundOutcomes
+	lateProofs  [classes]*rate.Limiter
 	unconfirmed atomic.Int64  // uploads that wait for an intake log
 	admitted    atomic.Uint64 // the round of the latest upload that was admitted on arrival
 	flooded     atomic.Uint64 // the latest round that had entrants
@@ -134,6 +137,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 		hellos:       newHelloQueue(),
 		claims:       newClaimQueue(),
 		cold:         newColdRounds(),
+		lateProofs:   newLateProofs(),
 		streamPace:   newPace(cfg.Writes, 1),
 		backoff:      newBackoff(cfg.Dropped),
 		datagramPace: newPace(cfg.Datagrams, batchSize),

@@ -12,9 +12,9 @@ import (
 )
 
 // Replies are kept for as long as their round's commit record, and the gateway follows the ledger's list of those
-// (record.Commits). Once a round is cold, the list answers its claims: "aborted" if the round never committed, "not
-// included" if it was empty, and "expired" if its record is gone. That needs no call, but for the proof. Only a claim for
-// a round that has replies is looked up (coldclaims.go). During a stall the list stops growing. The latest claims
+// (record.Commits). Once a round is cold, the list answers its claims: "aborted" if the round never committed,
+// and "expired" if its record is gone. That needs no call, but for the proof. Only a claim for a round that
+// committed is looked up (coldclaims.go). During a stall the list stops growing. The latest claims
 // for the rounds that it lacks are then held, and any other client has to ask again.
 
 // followCommits brings the list up to date once a period, whatever clients ask.
@@ -83,9 +83,6 @@ func (in *inbox) handleColdClaim(req *request) {
 			in.out.outcome(&req.requester, &wire.Outcome{Status: denial, Proof: end.Proof, Before: end.Before})
 			return
 		}
-	} else if list.IsEmpty(req.Round) && !g.load.provesDenials() { // or it gets a proof; see deliver
-		in.out.outcome(&req.requester, &wire.Outcome{Status: wire.NotIncluded})
-		return
 	}
 	in.queueClaim(req, g.cold.claims)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
@@ -21,7 +20,8 @@ const parcelSize = 8192
 type parcel struct {
 	shard   int
 	urgency urgency
-	late    bool // the rows are claims that came after the round had ended
+	late    bool  // the rows are claims that came after the round had ended
+	class   class // of those claims
 	early   *relay.Prefetched
 
 	ids    []onion.ID // all different
@@ -149,14 +149,16 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 // deliver fetches a parcel's outcomes, sends them, and reports whether it could. It calls
 // notIncluded, unless that is nil, for each row whose onion a committed round lacks.
 //
-// A denial without a proof makes its client ask a second gateway, which an overloaded position cannot afford.
-// A failed call for the proof may then show only this gateway's own delays, so the client is left to ask again.
+// In an overload, a failed call for a denial's proof may show only this gateway's own delays, so the client is
+// left to ask again. Otherwise the denial is sent without it; see proofs.go.
 func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notIncluded func(*row)) bool {
 	if lacksProof(end.Status, end.Proof) && g.load.provesDenials() {
 		end = g.Relay.SlowDenial(ctx, end.Round, end.Status)
 		if lacksProof(end.Status, end.Proof) {
 			return false
 		}
+	} else if lacksProof(end.Status, end.Proof) && p.late {
+		end = g.Relay.Denial(ctx, end.Round, end.Status) // the call at the round's end has failed
 	}
 
 	answers, err := g.Relay.Lookup(ctx, end, p.shard, p.ids, p.early)
@@ -189,7 +191,7 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 	}
 
 	overloaded := g.load.provesDenials()
-	ready, unproved := p.divide(&answers, overloaded)
+	ready, unproved := g.divide(p, end, &answers, overloaded)
 	if p.urgency == background && g.load.surprised() {
 		// Nearly all of these are second copies, and clients claim the others again.
 		for _, k := range ready {
@@ -198,64 +200,23 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 		ready = nil
 	}
 	send(ready, nil)
-	for some := range slices.Chunk(unproved, api.MaxExclusions) {
-		ids := make([]onion.ID, len(some))
-		for i, rows := range some {
-			ids[i] = p.rows[rows[0]].id
-		}
-
-		var chosen []int
-		var proofs []netconf.Signature
-		for i, proof := range g.Relay.Exclusions(ctx, end.Round, p.shard, ids, overloaded) {
-			if proof != (netconf.Signature{}) || !overloaded {
-				chosen = append(chosen, some[i]...)
-				proofs = append(proofs, slices.Repeat([]netconf.Signature{proof}, len(some[i]))...)
+	for shard, groups := range unproved {
+		for some := range slices.Chunk(groups, api.MaxExclusions) {
+			ids := make([]onion.ID, len(some))
+			for i, rows := range some {
+				ids[i] = p.rows[rows[0]].id
 			}
+
+			var chosen []int
+			var proofs []netconf.Signature
+			for i, proof := range g.Relay.Exclusions(ctx, end.Round, shard, ids, overloaded) {
+				if proof != (netconf.Signature{}) || !overloaded {
+					chosen = append(chosen, some[i]...)
+					proofs = append(proofs, slices.Repeat([]netconf.Signature{proof}, len(some[i]))...)
+				}
+			}
+			send(chosen, proofs)
 		}
-		send(chosen, proofs)
 	}
 	return true
-}
-
-// lacksProof is false for "expired", which cannot always be proved.
-func lacksProof(status wire.Status, proof netconf.Signature) bool {
-	return (status == wire.NotIncluded || status == wire.Aborted) && proof == netconf.Signature{}
-}
-
-// divide returns the indexes of the rows, and separately those whose "not included" should have a proof, grouped by ID. Those
-// are one ID for each connection, whose client would otherwise need a handshake with a second gateway. With datagrams, they
-// are also one for each other client.
-func (p *parcel) divide(answers *relay.Answers, datagrams bool) (ready []int, unproved [][]int) {
-	type client struct {
-		conn   streams.ID
-		serial ticket.Serial
-	}
-	served := map[client]bool{}
-	groups := map[int32]int{} // by place
-
-	ready = make([]int, 0, len(p.rows))
-	var outcome wire.Outcome
-	for k, r := range p.rows {
-		who := client{conn: r.peer.conn}
-		if who.conn == 0 {
-			who.serial = r.ticket.Serial
-		}
-		denied := false
-		if (who.conn != 0 || datagrams) && int(r.shard) == p.shard {
-			answers.Outcome(int(p.places[k]), &outcome)
-			denied = outcome.Status == wire.NotIncluded
-		}
-
-		switch group, known := groups[p.places[k]]; {
-		case denied && known:
-			unproved[group] = append(unproved[group], k)
-		case denied && !served[who]:
-			served[who] = true
-			groups[p.places[k]] = len(unproved)
-			unproved = append(unproved, []int{k})
-		default:
-			ready = append(ready, k)
-		}
-	}
-	return ready, unproved
 }

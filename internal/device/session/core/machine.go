@@ -19,6 +19,7 @@
 //	in the next 2 W, the next 4 W, ...       claim          the next each time
 //	  but P/15 apart until D + P/2, if the onion was accepted and E is at most P/10
 //	from then on, twice a period             claim          the next; the old rounds take turns
+//	  but once, after D + P                                 a gateway whose denial no other has confirmed
 //	3 P after the last long request          keys           the present gateway
 //	after silence, early in the next round   keys           the next
 //
@@ -328,7 +329,7 @@ func (m *Machine) shiftTimers(by time.Duration) {
 	}
 	for k := range m.rounds {
 		o := &m.rounds[k]
-		shift(&o.sentAt, &o.due, &o.doubtAt)
+		shift(&o.sentAt, &o.due, &o.doubtAt, &o.askAgainAt)
 	}
 	m.handshake = nil
 	m.want = query{}

@@ -182,16 +182,7 @@ func (m *Machine) transmit(o *owed) Action {
 	}
 
 	o.hedged = true
-	if o.claims > 1 || o.lastDenier() == int(o.gateway) || (o.refused && o.sentTo == witness(o.gateway+1)) {
-		o.gateway = m.next(o.gateway)
-	}
-	if len(m.order) > 2 && o.lastDenier() == int(o.gateway) {
-		o.gateway = m.next(o.gateway)
-	}
-	if o.askNext != 0 {
-		o.gateway = uint16(o.askNext - 1)
-		o.askNext = 0
-	}
+	o.gateway = m.nextWitness(o)
 	return Action{Kind: Send, Link: Datagram, Message: Claim, Gateway: int(o.gateway), Round: o.round}
 }
 

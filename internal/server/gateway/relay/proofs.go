@@ -18,7 +18,7 @@ import (
 )
 
 // A denial that position 1 has signed is final for a client, from any one gateway. Without the signature it needs
-// the word of a second one. So a proof only saves time, and is not waited for long. Anybody can
+// the word of a second one. A client that has no second one asks again, so a proof is not waited for long. Anybody can
 // invent claims for old rounds, so the calls that fetch proofs have a fixed limit.
 
 const (
