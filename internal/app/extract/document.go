@@ -1,14 +1,17 @@
 package extract
 
-// What the readers of all formats share: the text so far, and the rule for what counts as hidden.
+// What the readers of all formats share: the text so far, and what is left out of it.
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
@@ -20,14 +23,20 @@ type document struct {
 	written   int      // all bytes so far, wherever they went. Past maxText, nothing more is kept
 	footnotes []string // they follow the text
 	hidden    int      // characters that were left out
-	doubtful  []rune   // the beginning of the white text that was kept because its background is not known
 	notes     []string
+	shown     bool // some of the text is the file's, and not a mark
+	latest    passage
+	page
+}
+
+// A passage is the text with one effect that was written last. A file may give it in many runs.
+type passage struct {
+	effect
+	text       string
+	start, end int // in the document's text
 }
 
 const wordProcessorNote = "Comments, tracked deletions, headers, footers, pictures and the file's properties are left out."
-
-// shapeNote is for a filled shape that floats, since only a layout of the page could tell what is under it.
-const shapeNote = "The file has a shape that may cover some text, such as a black box. Covered text is not left out, so look for it in the preview."
 
 func (d *document) write(text string) {
 	d.written += len(text)
@@ -38,38 +47,91 @@ func (d *document) write(text string) {
 
 func (d *document) full() bool { return d.written > maxText }
 
-// show writes a text only if a reader of the file would see it.
+// sight adds what floats may do to a text.
+func (d *document) sight(l look) sight {
+	l.unsure = l.unsure || d.mayHide(l)
+	return l.sight()
+}
+
+// show writes a text only if a reader of the file would surely see it.
 func (d *document) show(l look, text string) {
-	switch {
-	case l.visible():
-		d.write(d.legible(l, text))
-	case !l.hidden && strings.TrimSpace(text) == "":
-		d.write(text) // a white space separates words like any other
+	if strings.TrimSpace(text) == "" {
+		if !l.hidden {
+			d.extend(l.effect, text) // a white space separates words like any other
+		}
+		return
+	}
+	if l.sight() != unseen {
+		d.runes += utf8.RuneCountInString(text)
+		d.points = min(cmp.Or(d.points, l.points), cmp.Or(l.points, d.points))
+	}
+
+	switch d.sight(l) {
+	case seen:
+		d.shown = true
+		d.extend(l.effect, d.legible(l, text))
+	case obscured:
+		d.hide(text)
+		d.mark(hiddenMark)
 	default:
 		d.hide(text)
 	}
 }
 
-// legible returns a visible text without the letters that have a size of their own, and are too small.
+// extend writes a text with its effect, as one passage with the text before it if that has the same.
+func (d *document) extend(e effect, text string) {
+	if e == (effect{}) {
+		d.write(text)
+		return
+	}
+	if d.latest.effect == e && d.latest.end == len(d.text) && len(d.latest.text) < maxPassage {
+		d.written -= len(d.text) - d.latest.start
+		d.text = d.text[:d.latest.start]
+		text = d.latest.text + text
+	}
+	start := len(d.text)
+	d.write(e.apply(text))
+	d.latest = passage{e, text, start, len(d.text)}
+	if (e.struck || e.mayBeStruck) && strings.TrimSpace(text) != "" {
+		d.note(struckNote)
+	}
+}
+
+const maxPassage = 4096
+
+// mark writes a mark, unless the line ends in it already.
+func (d *document) mark(m mark) {
+	if !bytes.HasSuffix(bytes.TrimRight(d.text, " "), []byte(m.text)) {
+		d.write(m.text)
+	}
+	d.note(m.note)
+}
+
+// unread marks something that is not understood, unless it is surely hidden.
+func (d *document) unread(l look, m mark) {
+	if !l.hidden {
+		d.mark(m)
+	}
+}
+
+// legible returns what a visible text's font draws, without the letters that have a size of their own and are too small.
 func (d *document) legible(l look, text string) string {
-	if isTiny(l.asianPoints) || isTiny(l.complexPoints) {
-		text = strings.Map(func(r rune) rune {
+	return strings.Map(func(r rune) rune {
+		if isTiny(l.asianPoints) || isTiny(l.complexPoints) {
 			asian := unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul)
 			complexScript := !asian && !unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic, unicode.Common)
 			if (asian && isTiny(l.asianPoints)) || (complexScript && isTiny(l.complexPoints)) {
 				d.hidden++
 				return -1
 			}
-			return r
-		}, text)
-	}
-	if l.ink.resembles(white) && !l.paper.known && len(d.doubtful) < maxDoubtful && strings.TrimSpace(text) != "" {
-		d.doubtful = append(d.doubtful, []rune(strings.TrimSpace(text)+" ")...)
-	}
-	return text
+		}
+		drawn := l.font.draws(r)
+		if drawn == unicode.ReplacementChar {
+			d.note(symbolNote)
+		}
+		return drawn
+	}, text)
 }
-
-const maxDoubtful = 300
 
 func (d *document) hide(text string) {
 	for _, r := range text {
@@ -81,6 +143,7 @@ func (d *document) hide(text string) {
 
 // endLine ends a paragraph. Empty ones are dropped, since their number could mark a copy.
 func (d *document) endLine() {
+	d.latest = passage{}
 	for len(d.text) > 0 && (d.text[len(d.text)-1] == ' ' || d.text[len(d.text)-1] == '\t') {
 		d.text = d.text[:len(d.text)-1]
 	}
@@ -89,14 +152,34 @@ func (d *document) endLine() {
 	}
 }
 
-// capture returns what a function writes, on one line, and keeps it out of the text.
-func (d *document) capture(write func()) string {
+// endParagraph also records the paragraph's least height.
+func (d *document) endParagraph(l look) {
+	if !l.hidden || d.runes > 0 {
+		d.measure(l.points)
+	}
+	d.endLine()
+}
+
+// divert keeps what is written out of the text, until the function that it returns is called and returns that.
+func (d *document) divert() func() string {
 	outer := d.text
 	d.text = nil
+	d.latest = passage{}
+	d.aside++
+	return func() string {
+		inner := string(d.text)
+		d.text = outer
+		d.latest = passage{}
+		d.aside--
+		return inner
+	}
+}
+
+// capture returns what a function writes, on one line, and keeps it out of the text.
+func (d *document) capture(write func()) string {
+	end := d.divert()
 	write()
-	inner := d.text
-	d.text = outer
-	return oneLine(string(inner))
+	return oneLine(end())
 }
 
 var lineBreaks = regexp.MustCompile(`[ \t]*[\n\t][ \n\t]*`)
@@ -109,14 +192,14 @@ func oneLine(text string) string {
 func (d *document) row(cells []string) {
 	d.endLine()
 	d.write(strings.Join(cells, "\t"))
-	d.endLine()
+	d.endParagraph(look{})
 }
 
 // footnote writes a reference, and keeps the note's text for the end.
-func (d *document) footnote(text string) {
-	mark := fmt.Sprintf("[%d]", len(d.footnotes)+1)
-	d.write(mark)
-	d.footnotes = append(d.footnotes, mark+" "+text+"\n")
+func (d *document) footnote(label, text string) {
+	label = "[" + label + "]"
+	d.write(label)
+	d.footnotes = append(d.footnotes, label+" "+text+"\n")
 }
 
 // item begins an item of a list, whose outermost level is 0.
@@ -141,6 +224,9 @@ func (d *document) result() (Result, error) {
 		text += "\n" + strings.Join(d.footnotes, "")
 	}
 	text, stripped := plaintext.Strip(text)
+	if !d.shown && slices.Contains(d.notes, hiddenMark.note) {
+		return Result{}, errAllHidden
+	}
 	if strings.TrimSpace(text) == "" {
 		return Result{}, errNoText
 	}
@@ -151,10 +237,6 @@ func (d *document) result() (Result, error) {
 	if stripped > 0 {
 		d.note(fmt.Sprintf("Invisible characters removed: %d. They can mark one person's copy of a document.", stripped))
 	}
-	if len(d.doubtful) > 0 {
-		quoted, _ := plaintext.Strip(oneLine(string(d.doubtful[:min(len(d.doubtful), maxDoubtful)])))
-		d.note(fmt.Sprintf("Some white text is kept, because its background may be dark. Check that your file shows it. It begins: %s", plaintext.Isolate(quoted)))
-	}
 	name := "document.txt"
 	if d.mediaType == CSV {
 		name = "table.csv"
@@ -162,78 +244,52 @@ func (d *document) result() (Result, error) {
 	return Result{Files: []File{{Name: name, Type: d.mediaType, Data: []byte(text)}}, Notes: d.notes}, nil
 }
 
-// A look is the formatting that decides whether a text can be seen.
-type look struct {
-	hidden bool
-	points float64 // zero if the size is not known
-	ink    colour  // if it is unknown, the program picks one that can be read
-	paper  colour  // it is unknown where a picture or a table's style may be behind the text
-
-	asianPoints, complexPoints float64 // the sizes of East Asian letters, and of scripts such as Arabic
-	squeezed                   bool    // its letters are narrower than leastPercent of their usual width
-	transparent                bool    // it is less opaque than leastPercent
-}
-
-// unreadablePoints is the largest size of text that passes for a speck or a line.
-const unreadablePoints = 2
-
-const leastPercent = 10
-
-var white = colour{true, 255, 255, 255}
-
-func onWhite() look { return look{paper: white} }
-
-func isTiny(points float64) bool { return points > 0 && points <= unreadablePoints }
-
-func (l look) visible() bool {
-	return !l.hidden && !isTiny(l.points) && !l.squeezed && !l.transparent && !l.ink.resembles(l.paper)
-}
-
-// highlight puts a highlighter's colour behind the text. Text with no colour of its own stays black
-// under it, whereas on dark shading it turns white.
-func (l *look) highlight(c colour) {
-	if !c.known {
-		return
-	}
-	l.paper = c
-	l.ink.known = true
-}
-
-type colour struct {
-	known   bool
-	r, g, b int
-}
-
-// parseColour reads RRGGBB, with or without # or an alpha value before it.
-func parseColour(text string) colour {
-	text = strings.TrimPrefix(text, "#")
-	n, err := strconv.ParseUint(text, 16, 32)
-	if err != nil || (len(text) != 6 && len(text) != 8) {
-		return colour{}
-	}
-	return colour{true, int(n >> 16 & 255), int(n >> 8 & 255), int(n & 255)}
-}
-
-// leastContrast is the smallest difference that a reader notices, out of 255.
-const leastContrast = 16
-
-func (c colour) resembles(other colour) bool {
-	distance := max(c.r-other.r, other.r-c.r, c.g-other.g, other.g-c.g, c.b-other.b, other.b-c.b)
-	return c.known && other.known && distance < leastContrast
-}
-
 // identifyingField matches the instruction of a Word field whose result names a user or a file.
 var identifyingField = regexp.MustCompile(`(?i)^\s*(INFO\s+)?(AUTHOR|LASTSAVEDBY|USER(NAME|INITIALS|ADDRESS)|FILENAME|TEMPLATE|PRINTDATE|DOCPROPERTY\s+"?(Author|LastSavedBy))\b`)
+
+var symbolField = regexp.MustCompile(`(?i)^\s*SYMBOL\s+(\w+)(?:.*\\f\s*("[^"]*"|\S+))?`)
+
+// computed writes what Word shows for a field that was saved without a result.
+func (d *document) computed(l look, instruction string) {
+	name, _, _ := strings.Cut(strings.ToUpper(strings.TrimSpace(instruction)), " ")
+	switch symbol := symbolField.FindStringSubmatch(instruction); {
+	case symbol != nil:
+		if symbol[2] != "" {
+			l.font = kindOfFont(symbol[2])
+		}
+		d.show(l, character(symbol[1], 0))
+	case name == "FORMCHECKBOX" || name == "FORMDROPDOWN":
+		d.unread(l, formMark)
+	case name == "EQ":
+		d.unread(l, equationMark)
+	case name == "MACROBUTTON" || name == "GOTOBUTTON": // its label follows its target
+		words := strings.Fields(instruction)
+		d.show(l, strings.Join(words[min(2, len(words)):], " "))
+	case name == "LISTNUM" || strings.HasPrefix(name, "AUTONUM"):
+		d.unread(l, objectMark)
+	}
+}
+
+// character reads a character's code in a base, as strconv does.
+func character(code string, base int) string {
+	n, err := strconv.ParseUint(code, base, 21)
+	if err != nil || n < ' ' {
+		return "\ufffd"
+	}
+	return string(rune(n))
+}
 
 // maxListLevels is one more than the deepest level of a list in any of the formats.
 const maxListLevels = 10
 
-// ordinal writes the number of a list's item. The style is how 1 is written: 1, a, A, i or I.
+// ordinal writes the number of a list's item. The style is how 1 is written: 1, 01, a, A, i or I.
 func ordinal(n int, style string) string {
 	text := ""
 	switch {
 	case n < 1 || n > 3999:
 		return strconv.Itoa(n)
+	case style == "01":
+		return fmt.Sprintf("%02d", n)
 	case style == "a" || style == "A":
 		text = strings.Repeat(string(rune('a'+(n-1)%26)), 1+(n-1)/26)
 	case style == "i" || style == "I":

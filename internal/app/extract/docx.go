@@ -2,6 +2,7 @@ package extract
 
 // WordprocessingML (ECMA-376, part 1, chapter 17). Only the text of w:t and m:t elements is copied,
 // so comments, deletions and the instructions of fields are left out without being looked for.
+// An element that is not known is not entered, and leaves a mark if it has text.
 
 import (
 	"cmp"
@@ -12,52 +13,78 @@ import (
 
 type docx struct {
 	*document
-	styles    map[string]*node // by ID. The default paragraph style also has the empty ID
-	defaults  *node
-	numbering map[string]*node // by "num" or "abstractNum" and ID
-	notes     map[string]*node // by "footnote" or "endnote" and ID
+	*docxParts
+	cited     map[string]bool // the notes that have been written
+	series    map[string]int  // how many footnotes and endnotes have been numbered
 	counters  map[string]*[maxListLevels]int
 	restarted map[string]bool // the levels of lists whose own start has been applied
 	fields    []*field        // those that are open, outermost first
+	paper     look            // of the page
+}
+
+type docxParts struct {
+	theme
+	body, settings *node
+	styles         map[string]*node // by ID
+	normal         *node            // the default style of paragraphs
+	numbering      map[string]*node // by "num" or "abstractNum" and ID
+	noteBodies     map[string]*node // by "footnote" or "endnote" and ID
+	sections       []*node
 }
 
 // A field is one that is spread over runs: it begins, has an instruction, has a result, and ends.
 type field struct {
 	instruction string
+	form        *node
 	inResult    bool
+	hasResult   bool
 	identifying bool
 }
 
-// readDOCX takes the main part, and a function that returns the part with a relationship to it.
-func readDOCX(d *document, main *node, related func(kind string) *node) {
-	w := &docx{
-		document: d, styles: map[string]*node{}, numbering: map[string]*node{}, notes: map[string]*node{},
-		counters: map[string]*[maxListLevels]int{}, restarted: map[string]bool{},
+func readDOCX(d *document, a *archive, main string) {
+	related := func(kind string) *node { return a.xml(a.related(main, kind)) }
+	root := a.xml(main).child("document")
+	parts := &docxParts{
+		theme: themeOf(related("theme")), body: root.child("body"), settings: related("settings").child("settings"),
+		styles: map[string]*node{}, numbering: map[string]*node{}, noteBodies: map[string]*node{}, sections: root.descendants("sectPr"),
 	}
 	styles := related("styles").child("styles")
-	w.defaults = styles.child("docDefaults", "rPrDefault", "rPr")
 	for style := range styles.all("style") {
-		w.styles[style.attr("styleId")] = style
-		if style.attr("type") == "paragraph" && style.attr("default") == "1" {
-			w.styles[""] = style
+		if id := style.attr("styleId"); id != "" {
+			parts.styles[id] = style
+		}
+		if style.attr("type") == "paragraph" && isOn(style.attr("default"), false) {
+			parts.normal = style
 		}
 	}
 	for list := range related("numbering").child("numbering").all("*") {
-		w.numbering[list.name+list.attr(list.name+"Id")] = list
+		parts.numbering[list.name+list.attr(list.name+"Id")] = list
 	}
 	for _, kind := range []string{"footnotes", "endnotes"} {
 		for note := range related(kind).child(kind).all("*") {
-			w.notes[note.name+note.attr("id")] = note
+			parts.noteBodies[note.name+note.attr("id")] = note
 		}
 	}
 
-	page := onWhite()
-	if background := main.child("document", "background"); background != nil {
-		page.paper = parseColour(background.attr("color"))
-	}
-	w.walk(main.child("document", "body"), page)
+	paper := look{paper: cmp.Or(parseColour(root.child("background").attr("color")), white)}
+	paper = parts.withRunProperties(paper, styles.child("docDefaults", "rPrDefault", "rPr"))
+	d.readTwice(func(d *document) {
+		for _, section := range parts.sections {
+			margins := section.child("pgMar")
+			d.margins(twips(margins.attr("left")), twips(margins.attr("top")), twips(section.child("pgSz").attr("w"))-twips(margins.attr("right")))
+			d.columns = d.columns || section.child("cols").number("num", 1) > 1
+		}
+		w := &docx{
+			document: d, docxParts: parts, paper: paper,
+			cited: map[string]bool{}, series: map[string]int{}, counters: map[string]*[maxListLevels]int{}, restarted: map[string]bool{},
+		}
+		w.walk(parts.body, paper)
+	})
 	d.note(wordProcessorNote)
 }
+
+// twips reads a length in points. Without a unit, it is in twentieths of one.
+func twips(text string) float64 { return cmp.Or(decimal(text, 0)/20, length(text, 0)) }
 
 func (w *docx) walk(parent *node, l look) {
 	for n := range parent.all("*") {
@@ -70,14 +97,14 @@ func (w *docx) walk(parent *node, l look) {
 
 func (w *docx) element(n *node, l look) {
 	switch n.name {
-	case "del", "moveFrom", "pPr", "rPr", "sdtPr", "sectPr", "rt":
+	case "", "del", "moveFrom", "pPr", "rPr", "sdtPr", "sectPr", "rt":
+	case "hyperlink", "ins", "moveTo", "smartTag", "customXml", "sdt", "sdtContent", "dir", "bdo", "ruby", "rubyBase",
+		"drawing", "pict", "txbx", "textbox", "oMathPara":
+		w.walk(n, l)
 	case "p":
 		w.paragraph(n, l)
 	case "r":
-		if id := n.child("rPr", "rStyle").attr("val"); id != "" {
-			l = w.styled(l, id)
-		}
-		w.walk(n, l.withRunProperties(n.child("rPr")))
+		w.walk(n, w.runLook(l, n))
 	case "t":
 		w.run(l, n.content())
 	case "tab", "ptab":
@@ -86,68 +113,131 @@ func (w *docx) element(n *node, l look) {
 		w.run(l, "\n")
 	case "noBreakHyphen":
 		w.run(l, "-")
-	case "sym":
-		w.run(l, "\ufffd") // its meaning depends on a font
+	case "sym", "symEx":
+		l.font = kindOfFont(n.attr("font"))
+		w.run(l, character(n.attr("char"), 16))
 	case "tbl":
-		if id := n.child("tblPr", "tblStyle").attr("val"); id != "" {
-			l.hidden = w.styled(l, id).hidden
-			if w.mayShade(id) {
-				l.paper = colour{}
-			}
-		}
-		w.walk(n, l.shaded(n.child("tblPr", "shd")))
-	case "tr":
-		w.tableRow(n, l)
+		w.table(n, l)
 	case "footnoteReference", "endnoteReference":
-		w.reference(strings.TrimSuffix(n.name, "Reference")+n.attr("id"), l)
+		w.reference(n, l)
 	case "fldChar", "instrText":
-		w.fieldPart(n)
+		w.fieldPart(n, l)
 	case "fldSimple":
 		l.hidden = l.hidden || identifyingField.MatchString(n.attr("instr"))
+		if n.find("t") == nil && n.find("sym") == nil {
+			w.computed(l, n.attr("instr"))
+		}
 		w.walk(n, l)
 	case "AlternateContent": // has the same content twice
 		w.walk(cmp.Or(n.child("Choice"), n.child("Fallback")), l)
-	case "anchor", "inline", "shape":
-		if !isOn(n.child("docPr").attr("hidden"), false) && !strings.Contains(n.attr("style"), "visibility:hidden") {
-			if shape := n.find("wsp"); n.child("wrapNone") != nil && !isOn(n.attr("behindDoc"), false) && shape != nil && shape.child("spPr", "noFill") == nil {
-				w.note(shapeNote)
-			}
-			w.walk(n, l.inOldShape(n))
+	case "oMath":
+		if slices.ContainsFunc(n.children, func(part *node) bool { return part.name != "r" && part.find("t") != nil }) {
+			w.unread(l, equationMark)
+		} else {
+			w.walk(n, l)
 		}
-	case "rect", "roundrect", "oval":
-		w.walk(n, l.inOldShape(n))
+	case "anchor", "inline":
+		w.drawing(n, l)
 	case "wsp":
-		w.walk(n, l.inShape(n.child("spPr")))
+		w.shape(n, new(float), l)
+	case "shape", "rect", "roundrect", "oval", "line", "polyline", "curve", "arc", "image", "group":
+		w.oldShape(n, l)
 	case "txbxContent":
 		w.endLine()
 		w.walk(n, l)
-	case "altChunk":
-		w.note("The document embeds another one, whose text is left out.")
-	default:
+	case "control":
+		w.unread(l, formMark)
+	case "object", "altChunk", "subDoc", "contentPart":
+		w.unread(l, objectMark)
 		w.walk(n, l)
-	}
-}
-
-// inShape puts a DrawingML shape's fill behind the text. Most colours of a theme stay unknown.
-func (l look) inShape(properties *node) look {
-	fill := properties.child("solidFill")
-	switch theme := fill.child("schemeClr"); {
-	case properties.child("noFill") != nil:
-	case (theme.attr("val") == "lt1" || theme.attr("val") == "bg1") && len(theme.children) == 0:
-		l.paper = white
 	default:
-		l.paper = parseColour(fill.child("srgbClr").attr("val"))
+		if n.find("t") != nil || (n.name == "textpath" && n.attr("string") != "") {
+			w.unread(l, objectMark)
+		}
+	}
+}
+
+func (w *docx) runLook(l look, run *node) look {
+	for properties := range run.all("rPr") { // a run in an equation has two
+		l = w.withRunProperties(w.styled(l, w.styles[properties.child("rStyle").attr("val")]), properties)
 	}
 	return l
 }
 
-// inOldShape does the same for VML, whose shapes are white unless they say otherwise.
-func (l look) inOldShape(shape *node) look {
-	if shape.child("textbox") != nil && isOn(shape.attr("filled"), true) {
-		name, _, _ := strings.Cut(cmp.Or(shape.attr("fillcolor"), "white"), " ")
-		l.paper = parseColour(strings.Replace(name, "white", "ffffff", 1))
+// drawing reads a picture, a shape or a group, which floats if it is an anchor.
+func (w *docx) drawing(n *node, l look) {
+	if l.hidden || isOn(n.child("docPr").attr("hidden"), false) {
+		return
 	}
+	f := &float{z: int(decimal(n.attr("relativeHeight"), 0)), width: emus(n.child("extent").attr("cx")), height: emus(n.child("extent").attr("cy"))}
+	switch {
+	case n.name == "inline":
+	case n.child("wrapSquare") != nil || n.child("wrapTight") != nil || n.child("wrapThrough") != nil || n.child("wrapTopAndBottom") != nil:
+		f.layer = beside
+	case isOn(n.attr("behindDoc"), false):
+		f.layer = behind
+	default:
+		f.layer = inFront
+	}
+	across, down := n.find("positionH"), n.find("positionV")
+	x := decimal(across.child("posOffset").content(), unknown) / emusInPoint
+	y := decimal(down.child("posOffset").content(), unknown) / emusInPoint
+	w.place(f, position{across.attr("relativeFrom"), across.child("align").content(), x}, position{down.attr("relativeFrom"), down.child("align").content(), y})
+
+	content := &node{name: "graphicFrame"} // such as a chart
+	for child := range cmp.Or(n.child("graphic", "graphicData"), n).all("*") {
+		if isShape(child) {
+			content = child
+		}
+	}
+	w.shape(content, f, l)
+}
+
+func (w *docx) shape(n *node, f *float, l look) {
+	w.paint(f, n)
+	w.within(f, func() {
+		switch n.name {
+		case "wsp":
+			f.clips = n.child("bodyPr", "spAutoFit") == nil && !strings.Contains(n.child("bodyPr").attr("vert"), "ert")
+			l.ink = cmp.Or(w.colourIn(n.child("style", "fontRef")), w.paper.ink)
+			w.walk(n, w.inBox(l, f))
+		case "wgp", "grpSp", "wpc":
+			for i, member := range n.children {
+				if isShape(member) && !isOn(member.find("cNvPr").attr("hidden"), false) {
+					at, size := member.find("off"), member.find("xfrm").child("ext")
+					w.shape(member, &float{layer: beside, z: i, onPage: true,
+						x: spanAt(emus(at.attr("x")), emus(size.attr("cx"))), y: spanAt(emus(at.attr("y")), emus(size.attr("cy")))}, l)
+				}
+			}
+		case "graphicFrame", "contentPart", "sp":
+			w.unread(l, objectMark)
+		}
+	})
+}
+
+// inBox returns the look that a text box begins with. The effects of its anchor do not reach into it.
+func (w *docx) inBox(anchor look, f *float) look {
+	l := w.paper
+	l.hidden = anchor.hidden
+	l.unsure = anchor.unsure
+	l.ink = anchor.ink
+	l.paper = cmp.Or(f.fill, anchor.paper)
 	return l
+}
+
+func (w *docx) oldShape(n *node, l look) {
+	f, hidden := oldShape(n, &w.page)
+	if hidden || l.hidden {
+		return
+	}
+	l.ink = w.paper.ink
+	if n.name == "group" { // its members have units of their own
+		if n.find("t") != nil {
+			w.unread(l, objectMark)
+		}
+		n = nil
+	}
+	w.within(f, func() { w.walk(n, w.inBox(l, f)) })
 }
 
 func (w *docx) run(l look, text string) {
@@ -155,15 +245,16 @@ func (w *docx) run(l look, text string) {
 		if !f.inResult {
 			return
 		}
+		f.hasResult = true
 		l.hidden = l.hidden || f.identifying
 	}
 	w.show(l, text)
 }
 
-func (w *docx) fieldPart(n *node) {
+func (w *docx) fieldPart(n *node, l look) {
 	kind := n.attr("fldCharType")
 	if kind == "begin" && len(w.fields) < maxDepth {
-		w.fields = append(w.fields, new(field))
+		w.fields = append(w.fields, &field{form: n.child("ffData")})
 	}
 	if len(w.fields) == 0 {
 		return
@@ -171,6 +262,9 @@ func (w *docx) fieldPart(n *node) {
 	switch f := w.fields[len(w.fields)-1]; {
 	case kind == "end":
 		w.fields = w.fields[:len(w.fields)-1]
+		if !f.hasResult {
+			w.emptyField(f, l)
+		}
 	case kind == "separate":
 		f.inResult = true
 		f.identifying = identifyingField.MatchString(f.instruction)
@@ -179,37 +273,63 @@ func (w *docx) fieldPart(n *node) {
 	}
 }
 
-func (w *docx) paragraph(p *node, l look) {
-	properties := p.child("pPr")
-	id := properties.child("pStyle").attr("val")
-	l = w.styled(l.withRunProperties(w.defaults), id).shaded(properties.child("shd"))
-
-	mark := properties.child("rPr")
-	deleted := mark.child("del") != nil || mark.child("moveFrom") != nil
-	if !deleted && !l.withRunProperties(mark).hidden {
-		list := properties.child("numPr")
-		for _, style := range w.ancestry(id) {
-			list = cmp.Or(list, style.child("pPr", "numPr"))
-		}
-		w.number(list)
-	}
-	w.walk(p, l)
-	if !deleted { // or else it runs on into the next
-		w.endLine()
+// emptyField writes the answer in a form, or whatever else Word works out when it shows the field.
+func (w *docx) emptyField(f *field, l look) {
+	l.font = textFont
+	box, list := f.form.child("checkBox"), f.form.child("ddList")
+	entries := slices.Collect(list.all("listEntry"))
+	switch chosen := cmp.Or(list.child("result"), list.child("default")).number("val", 0); {
+	case box != nil:
+		w.run(l, checkBox(cmp.Or(box.child("checked"), box.child("default")).isSet()))
+	case chosen < len(entries):
+		w.run(l, entries[chosen].attr("val"))
+	default:
+		w.computed(l, f.instruction)
 	}
 }
 
+func (w *docx) paragraph(p *node, l look) {
+	properties := p.child("pPr")
+	style := cmp.Or(w.styles[properties.child("pStyle").attr("val")], w.normal)
+	l = w.shaded(w.styled(l, style), properties.child("shd"))
+
+	mark := properties.child("rPr")
+	deleted := mark.child("del") != nil || mark.child("moveFrom") != nil
+	end := w.withRunProperties(l, mark)
+	if !deleted && !end.hidden {
+		list, level := properties.child("numPr", "numId"), properties.child("numPr", "ilvl")
+		for _, style := range w.ancestry(style) {
+			list = cmp.Or(list, style.child("pPr", "numPr", "numId"))
+			level = cmp.Or(level, style.child("pPr", "numPr", "ilvl"))
+		}
+		w.number(list.attr("val"), level.number("val", 0))
+	}
+	w.walk(p, l)
+	if !deleted { // or else it runs on into the next
+		before := properties.child("spacing").attr("before")
+		for _, style := range w.ancestry(style) {
+			before = cmp.Or(before, style.child("pPr", "spacing").attr("before"))
+		}
+		w.space(twips(before))
+		w.endParagraph(end)
+	}
+}
+
+var docxNumerals = map[string]string{"lowerLetter": "a", "upperLetter": "A", "lowerRoman": "i", "upperRoman": "I", "decimalZero": "01"}
+
 // number writes a paragraph's label in its list.
-func (w *docx) number(properties *node) {
-	id := properties.child("numId").attr("val")
+func (w *docx) number(id string, level int) {
 	list := w.numbering["num"+id]
-	level := properties.child("ilvl").number("val", 0)
 	if list == nil || level >= maxListLevels {
 		return
 	}
 
 	// Lists with one definition continue each other, unless they override the start.
 	definition := list.child("abstractNumId").attr("val")
+	if link := w.numbering["abstractNum"+definition].child("numStyleLink"); link != nil {
+		linked := w.styles[link.attr("val")].child("pPr", "numPr", "numId").attr("val")
+		definition = w.numbering["num"+linked].child("abstractNumId").attr("val")
+	}
 	if w.counters[definition] == nil {
 		w.counters[definition] = new([maxListLevels]int)
 	}
@@ -238,105 +358,109 @@ func (w *docx) number(properties *node) {
 		if i < level && counts[i] == 0 {
 			counts[i] = 1
 		}
-		style := map[string]string{"lowerLetter": "a", "upperLetter": "A", "lowerRoman": "i", "upperRoman": "I"}[n.child("numFmt").attr("val")]
+		style := docxNumerals[n.child("numFmt").attr("val")]
+		if levels[level].child("isLgl").isSet() {
+			style = "1"
+		}
 		label = strings.ReplaceAll(label, "%"+strconv.Itoa(i+1), ordinal(n.child("start").number("val", 1)+counts[i]-1, style))
 	}
 	w.item(level, label)
 }
 
-func (w *docx) tableRow(row *node, l look) {
-	if row.child("trPr", "del") != nil {
+// reference numbers footnotes and endnotes apart, as the document's own text refers to them.
+func (w *docx) reference(n *node, l look) {
+	kind := strings.TrimSuffix(n.name, "Reference")
+	key := kind + n.attr("id")
+	if w.noteBodies[key] == nil || w.cited[key] { // a note may refer to itself
 		return
 	}
-	if hidden := row.child("trPr", "hidden"); hidden != nil && isOn(hidden.attr("val"), true) {
-		l.hidden = true
-	}
-	var cells []string
-	for n := range row.all("*") {
-		cell := n
-		if n.name != "tc" {
-			cell = n.find("tc") // inside a content control
-		}
-		if cell == nil {
-			continue
-		}
-		cells = append(cells, w.capture(func() { w.walk(cell, l.shaded(cell.child("tcPr", "shd"))) }))
-		cells = append(cells, make([]string, min(max(cell.child("tcPr", "gridSpan").number("val", 1), 1), 64)-1)...)
-	}
-	w.row(cells)
-}
+	w.cited[key] = true
 
-func (w *docx) reference(key string, l look) {
-	note := w.notes[key]
-	if note != nil && l.visible() {
-		delete(w.notes, key) // a note may refer to itself
-		w.footnote(w.capture(func() { w.walk(note, onWhite()) }))
+	label := "*" // the note's own mark follows it, and begins its text
+	if !isOn(n.attr("customMarkFollows"), false) {
+		setting := func(name string) *node {
+			found := w.settings.child(kind+"Pr", name)
+			if len(w.sections) > 0 {
+				found = cmp.Or(w.sections[0].child(kind+"Pr", name), found)
+			}
+			return found
+		}
+		format := cmp.Or(setting("numFmt").attr("val"), map[string]string{"endnote": "lowerRoman"}[kind])
+		label = ordinal(setting("numStart").number("val", 1)+w.series[kind], docxNumerals[format])
+		w.series[kind]++
+	}
+	if w.sight(l) == seen {
+		w.footnote(label, w.capture(func() { w.walk(w.noteBodies[key], w.paper) }))
 	}
 }
 
 // ancestry returns a style and those that it is based on, nearest first.
-func (w *docx) ancestry(id string) (styles []*node) {
-	for style := w.styles[id]; style != nil && len(styles) < maxDepth; style = w.styles[id] {
+func (w *docxParts) ancestry(style *node) (styles []*node) {
+	for ; style != nil && len(styles) < maxDepth; style = w.styles[style.child("basedOn").attr("val")] {
 		styles = append(styles, style)
-		if id = style.child("basedOn").attr("val"); id == "" {
-			break
-		}
 	}
 	return styles
 }
 
-func (w *docx) styled(l look, id string) look {
-	for _, style := range slices.Backward(w.ancestry(id)) {
-		l = l.shaded(style.child("pPr", "shd")).withRunProperties(style.child("rPr"))
+func (w *docxParts) styled(l look, style *node) look {
+	for _, style := range slices.Backward(w.ancestry(style)) {
+		l = w.withRunProperties(w.shaded(l, style.child("pPr", "shd")), style.child("rPr"))
 	}
 	return l
 }
 
-func (w *docx) mayShade(tableStyle string) bool {
-	return slices.ContainsFunc(w.ancestry(tableStyle), func(style *node) bool { return style.find("shd") != nil })
-}
-
-func (l look) withRunProperties(properties *node) look {
-	if vanish := properties.child("vanish"); vanish != nil {
-		l.hidden = isOn(vanish.attr("val"), true)
+func (w *docxParts) withRunProperties(l look, properties *node) look {
+	inherited := cmp.Or(l.points, usualPoints)
+	for n := range properties.all("*") {
+		switch value := n.attr("val"); n.name {
+		case "vanish":
+			l.hidden = n.isSet()
+		case "sz":
+			l.points = max(decimal(value, 2*length(value, usualPoints))/2, 0.5)
+		case "szCs":
+			l.complexPoints = decimal(value, 0) / 2
+		case "w":
+			l.squeezed = decimal(strings.TrimSuffix(value, "%"), 100) < leastPercent
+		case "spacing": // letters that are drawn on top of each other
+			l.unsure = l.unsure || twips(value) <= -cmp.Or(l.points, usualPoints)/3
+		case "color":
+			l.ink = cmp.Or(parseColour(value), w.named(n.attr("themeColor")))
+		case "strike", "dstrike":
+			l.struck = properties.child("strike").isSet() || properties.child("dstrike").isSet()
+		case "vertAlign":
+			l.shift = map[string]int{"superscript": 1, "subscript": -1}[value]
+		case "rFonts":
+			if name := cmp.Or(n.attr("asciiTheme"), n.attr("ascii"), n.attr("hAnsi")); name != "" {
+				l.font = kindOfFont(name)
+			}
+		}
 	}
-	if size := properties.child("sz"); size != nil {
-		l.points = float64(size.number("val", 0)) / 2
-	}
-	if size := properties.child("szCs"); size != nil {
-		l.complexPoints = float64(size.number("val", 0)) / 2
-	}
-	if width := properties.child("w"); width != nil {
-		l.squeezed = width.number("val", 100) < leastPercent
-	}
+	l.shift = cmp.Or(shiftOf(decimal(properties.child("position").attr("val"), 0)/2, l.points > 0 && l.points < 0.9*inherited), l.shift)
 	if fill := properties.child("textFill"); fill != nil { // its alpha is the transparency, in thousandths of a per cent
 		unfilled := fill.child("noFill") != nil || fill.child("solidFill").find("alpha").number("val", 0) > (100-leastPercent)*1000
 		l.transparent = unfilled && properties.child("textOutline", "solidFill") == nil
+		ink, _ := w.fillIn(fill)
+		l.ink = cmp.Or(ink, l.ink)
 	}
-	if ink := properties.child("color"); ink != nil {
-		l.ink = parseColour(ink.attr("val"))
-	}
-	l = l.shaded(properties.child("shd"))
-
-	switch name := properties.child("highlight").attr("val"); name {
-	case "", "none":
-	case "black":
-		l.highlight(parseColour("000000"))
-	case "white":
-		l.highlight(parseColour("ffffff"))
-	default:
-		l.paper = colour{}
-	}
+	l = w.shaded(l, properties.child("shd"))
+	l.highlight(parseColour(properties.child("highlight").attr("val")))
 	return l
 }
 
-func (l look) shaded(shading *node) look {
-	switch fill := parseColour(shading.attr("fill")); shading.attr("val") {
-	case "", "nil", "clear":
+// shaded puts a fill behind the text, with a pattern in a second colour on it.
+func (w *docxParts) shaded(l look, shading *node) look {
+	fill := cmp.Or(parseColour(shading.attr("fill")), w.named(shading.attr("themeFill")))
+	share := 0.5 // of stripes and grids
+	switch pattern := shading.attr("val"); {
+	case pattern == "" || pattern == "nil" || pattern == "clear":
 		l.paper = cmp.Or(fill, l.paper)
-	default: // a pattern of two colours
-		l.paper = colour{}
+		return l
+	case pattern == "solid":
+		share = 1
+	case strings.HasPrefix(pattern, "pct"):
+		share = decimal(pattern[3:], 50) / 100
 	}
+	l.paper = cmp.Or(fill, white).mixed(cmp.Or(parseColour(shading.attr("color")), w.named(shading.attr("themeColor")), black), share)
 	return l
 }
 

@@ -2,6 +2,9 @@
 // spreadsheet as CSV, or a picture that is encoded again from its pixels. Nothing else of the file
 // is copied, not even its name. The same file and options always give the same bytes.
 //
+// The readers fail closed. Text that may be hidden, and content that is not understood, are replaced
+// by the fixed marks of marks.go.
+//
 // It cannot remove what identifies a copy by its visible content, such as a changed word, a
 // watermark in the pixels, or the noise pattern of a camera's sensor.
 //
@@ -79,6 +82,7 @@ var (
 	errTooLarge    = fmt.Errorf("the file is larger than %d MiB, which is the limit", MaxInput>>20)
 	errTooMuchText = fmt.Errorf("the file has more than %d MiB of text, which is far more than can be sent; copy the part that matters into a new file", maxText>>20)
 	errNoText      = errors.New("the file has no visible text; if it holds a scan or a photograph, save that as JPEG or PNG and send it as a picture")
+	errAllHidden   = errors.New("all of the file's text may be hidden, for example under a shape or a picture; if it can be read, save the file as PDF and send that")
 	errEncrypted   = errors.New("the file is encrypted; open it with its password, and save a copy without one")
 	errNoPicture   = errors.New("only a picture that is encoded again can be cropped, blacked out or made grey")
 )
@@ -133,10 +137,10 @@ func convert(extension string, data []byte, o Options) (Result, error) {
 	switch {
 	case bytes.HasPrefix(data, []byte("PK\x03\x04")):
 		err = readOffice(d, data)
-	case pdfHeader.Match(data[:min(len(data), 1024)]):
-		err = readPDF(d, data)
 	case bytes.HasPrefix(data, []byte(`{\rtf`)):
 		err = readRTF(d, data)
+	case isPDF(data):
+		err = readPDF(d, data)
 	default:
 		err = readPlain(d, extension, data)
 	}
@@ -146,7 +150,15 @@ func convert(extension string, data []byte, o Options) (Result, error) {
 	return d.result()
 }
 
-var pdfHeader = regexp.MustCompile(`^\x{feff}?\s*%PDF-\d\.\d`)
+var (
+	pdfHeader = regexp.MustCompile(`^\x{feff}?\s*%PDF-\d\.\d`)
+	pdfObject = regexp.MustCompile(`(?s)%PDF-\d\.\d.*\d\s+obj\b.*\bendobj\b`)
+)
+
+// isPDF allows anything before the header, or a PDF that is all ASCII would be sent as text, with its properties.
+func isPDF(data []byte) bool {
+	return pdfHeader.Match(data[:min(len(data), 1024)]) || pdfObject.Match(data)
+}
 
 // unsupported lists formats that sources are likely to have, by how they begin in Latin-1.
 var unsupported = []struct {

@@ -23,7 +23,10 @@ See the register and the annex.
 अनुबंध पर मार्च में हस्ताक्षर किए गए।
 `
 
-const memo = "Harbour contract\nThe office paid 4 200 € for “advice”[1] in March.\n" + memoScripts +
+// gone is the mark for text that may be hidden.
+const gone = "[left out: may not be visible]"
+
+var memo = "Harbour contract\nThe office paid 4 200 € for “advice”[1] in March.\n" + strings.Replace(memoScripts, "\n", gone+"\n", 1) +
 	"1. First\n  a) Inner\n2. Second\n• Point\nFirm\tYear\tSum\nAcme\t2024\t4200\nThe end.\n\n[1] Invoice 17, señor.\n"
 
 const ledger = `Sheet: Payments,,,
@@ -108,11 +111,11 @@ func TestOtherWritersForms(t *testing.T) {
 		"fields":      {docxOf("<p>"+field(" AUTHOR ", "PLANTED")+field("REF PLANTED", "clause 2")+`<fldSimple instr="FILENAME \p">`+run("PLANTED")+"</fldSimple></p>", ""), "clause 2\n"},
 		"moved text":  {docxOf("<p><moveFrom>"+run("PLANTED")+"</moveFrom><moveTo>"+run("a")+"</moveTo></p>", ""), "a\n"},
 		"text box":    {docxOf("<p><r><AlternateContent><Choice><txbxContent><p>"+run("a")+"</p></txbxContent></Choice><Fallback>"+run("a")+"</Fallback></AlternateContent></r></p>", ""), "a\n"},
-		"highlighter": {docxOf(`<p><r><rPr><highlight val="black"/></rPr><t>PLANTED</t></r><r><rPr><shd fill="000000"/></rPr><t>a</t></r></p>`, ""), "a\n"},
+		"highlighter": {docxOf(`<p><r><rPr><highlight val="black"/></rPr><t>PLANTED</t></r><r><rPr><shd fill="000000"/></rPr><t>a</t></r></p>`, ""), gone + "a\n"},
 		"inherited style": {docxOf(`<p><r><rPr><rStyle val="b"/></rPr><t>PLANTED</t></r><r><rPr><rStyle val="b"/><vanish val="0"/></rPr><t>a</t></r></p>`,
 			`<styles><style styleId="a"><basedOn val="b"/><rPr><vanish/></rPr></style><style styleId="b"><basedOn val="a"/></style></styles>`), "a\n"},
 		"shaded table style": {docxOf(`<tbl><tblPr><tblStyle val="t"/></tblPr><tr><tc><p><r><rPr><color val="FFFFFF"/></rPr><t>a</t></r></p></tc></tr></tbl>`,
-			`<styles><style styleId="t"><tblStylePr><shd fill="000080"/></tblStylePr></style></styles>`), "a\n"},
+			`<styles><style styleId="t"><tblStylePr type="firstRow"><tcPr><shd fill="000080"/></tcPr></tblStylePr></style></styles>`), "a\n"},
 		"restarted list": {docxOf(item("1")+item("1")+item("2")+item("2"), `<numbering><abstractNum abstractNumId="0"><lvl ilvl="0"><start val="3"/><numFmt val="upperRoman"/><lvlText val="%1."/></lvl></abstractNum>`+
 			`<num numId="1"><abstractNumId val="0"/></num><num numId="2"><abstractNumId val="0"/><lvlOverride ilvl="0"><startOverride val="1"/></lvlOverride></num></numbering>`), "III. x\nIV. x\nI. x\nII. x\n"},
 		"note that cites itself": {docxOf(`<p><r><footnoteReference id="1"/></r></p>`, `<footnotes><footnote id="1"><p><r><t>a</t><footnoteReference id="1"/></r></p></footnote></footnotes>`), "[1]\n\n[1] a\n"},

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/xuri/excelize/v2"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 const whiteRun = `<r><rPr><color val="FFFFFF"/></rPr><t>PLANTED</t></r>`
@@ -18,10 +16,11 @@ func trickyWorkbook() []byte {
 	whiteFont := &excelize.Font{Color: "FFFFFF"}
 	inWhite, _ := f.NewStyle(&excelize.Style{Font: whiteFont})
 	whiteFormat, _ := f.NewStyle(&excelize.Style{CustomNumFmt: new("[White]0")})
-	f.SetSheetCol(sheet, "A1", &[]any{"a", "PLANTED", 666, "b", "PLANTED"})
+	f.SetSheetCol(sheet, "A1", &[]any{"PLANTED", "PLANTED", 666, "b", "PLANTED"})
 	f.SetCellStyle(sheet, "A1", "A2", inWhite)
 	f.SetCellStyle(sheet, "A3", "A3", whiteFormat)
-	f.SetConditionalFormat(sheet, "A1", []excelize.ConditionalFormatOptions{{Type: "unique", Criteria: "="}})
+	dark, _ := f.NewConditionalStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{"000080"}}})
+	f.SetConditionalFormat(sheet, "A1", []excelize.ConditionalFormatOptions{{Type: "unique", Criteria: "=", Format: &dark}})
 	f.SetCellRichText(sheet, "A6", []excelize.RichTextRun{{Text: "c"}, {Text: "PLANTED", Font: whiteFont}})
 	saved, _ := f.WriteToBuffer()
 
@@ -36,19 +35,14 @@ func trickyWorkbook() []byte {
 
 func TestLessUsualWaysOfHidingText(t *testing.T) {
 	const a = "<r><t>a</t></r>"
-	run := func(properties, text string) string { return "<r><rPr>" + properties + "</rPr><t>" + text + "</t></r>" }
+	run := wordRun
 	shape := func(fill, runs string) string {
 		return "<p><r><wsp><spPr>" + fill + "</spPr><txbxContent><p>" + runs + "</p></txbxContent></wsp></r></p>"
 	}
-	span := func(properties, text string) []byte {
-		return odfOf("text", `<style family="text" name="s"><text-properties `+properties+`/></style>`, `<p>a<span style-name="s">`+text+"</span></p>")
-	}
+	span := func(properties, text string) []byte { return odtLine("a", properties, text, "") }
 	const cell = "<table-cell><p>PLANTED</p></table-cell>"
 
-	for name, c := range map[string]struct {
-		file []byte
-		want string
-	}{
+	samples{
 		"DOCX runs": {docxOf("<p>"+a+run(`<w val="1"/>`, "PLANTED")+run(`<szCs val="2"/>`, "سري")+run("<textFill><noFill/></textFill>", "PLANTED")+
 			run(`<textFill><solidFill><srgbClr><alpha val="100000"/></srgbClr></solidFill></textFill>`, "PLANTED")+"</p>", ""), "a\n"},
 		"DOCX shapes": {docxOf(shape("<noFill/>", whiteRun)+shape(`<solidFill><schemeClr val="lt1"/></solidFill>`, whiteRun)+
@@ -62,7 +56,7 @@ func TestLessUsualWaysOfHidingText(t *testing.T) {
 		"ODT opacity":   {span(`opacity="0%"`, "PLANTED"), "a\n"},
 		"ODT per cent":  {span(`font-size="10%"`, "PLANTED"), "a\n"},
 		"ODT scripts":   {span(`font-size-asian="1pt" font-size-complex="1pt"`, "秘密bسري"), "ab\n"},
-		"ODT condition": {odfOf("text", "", `<p>a<line><title>PLANTED</title></line></p><section display="condition"><p>PLANTED</p></section>`), "a\n"},
+		"ODT condition": {odfOf("text", "", `<p>a<line><title>PLANTED</title></line></p><section display="condition"><p>PLANTED</p></section>`), "a\n" + gone + "\n"},
 		"ODT frame": {odfOf("text", `<style family="text" name="w"><text-properties color="#ffffff"/></style>`,
 			`<p>a<frame><text-box><p><span style-name="w">PLANTED</span></p></text-box></frame></p>`), "a\n"},
 		"ODS": {odfOf("spreadsheet", `<style family="table-column" name="c"><table-column-properties column-width="0.02cm"/></style>`+
@@ -72,15 +66,8 @@ func TestLessUsualWaysOfHidingText(t *testing.T) {
 				`<table-row style-name="r">`+cell+cell+"</table-row></table>"), "a\n"},
 
 		"RTF":  {[]byte(`{\rtf1{\colortbl;\red255\green255\blue255;\red0;}{\charscalex1 PLANTED}{\afs2\u28431?\u1587?}\trowd\clcbpat2\cellx1\cellx2\intbl\cf1 a\cell PLANTED\cell\row}`), "a\n"},
-		"XLSX": {trickyWorkbook(), "a\n\nb\n\nc\n"},
-	} {
-		got, err := convert("", c.file, Options{})
-		if err != nil {
-			t.Errorf("%s: %v", name, err)
-		} else if text := string(got.Files[0].Data); text != c.want {
-			t.Errorf("%s gave %q, want %q", name, text, c.want)
-		}
-	}
+		"XLSX": {trickyWorkbook(), gone + "\n\nb\n\nc\n"},
+	}.check(t)
 }
 
 // The table's style shades only its first row, and the white text is in the second.
@@ -94,28 +81,69 @@ func underABlackBox() []byte {
 		`<extent cx="5000000" cy="300000"/><wrapNone/><wsp><spPr><solidFill><srgbClr val="000000"/></solidFill></spPr></wsp></anchor><t>PLANTED</t></r></p>`, "")
 }
 
-func TestTheSourceIsToldOfTextThatMayBeHidden(t *testing.T) {
-	for file, want := range map[string]string{
-		string(whiteInAStyledTable()):                "It begins: PLANTED",
-		string(underABlackBox()):                     shapeNote,
-		string(odfOf("text", "", "<p>a<rect/></p>")): shapeNote,
-		`{\rtf1 a{\shp{\*\shpinst\shpwr3}}}`:         shapeNote,
-	} {
-		if got, err := convert("", []byte(file), Options{}); err != nil || !strings.Contains(strings.Join(got.Notes, ""), want) {
-			t.Errorf("got the notes %q and the error %v, want %q", got.Notes, err, want)
-		}
+func TestTextOnItsOwnColourIsLeftOut(t *testing.T) {
+	const shade = `theme="4" tint="0.8"`
+	tinted := styledBook("str", "PLANTED", "<color "+shade+"/>", shade, "")
+	tinted.theme = `<accent1><srgbClr val="4070C0"/></accent1>`
+	bar := func(ink, background string) []byte {
+		return wordLine("a,", wordRun(`<color val="`+ink+`"/>`+background, "PLANTED"))
 	}
+	const barred = "a," + gone + "\n"
+
+	samples{
+		"XLSX without a theme": {styledBook("str", "PLANTED", `<color rgb="FFFF0000"/>`, `rgb="FFFF0000"`, "").bytes(), barred},
+		"XLSX tint":            {tinted.bytes(), barred},
+		"XLSX unknown fill":    {styledBook("str", "PLANTED", "", `theme="7"`, "").bytes(), barred},
+		"XLSX automatic ink":   {styledBook("str", "PLANTED", "", `rgb="FF000000"`, "").bytes(), barred},
+		"XLSX white on black":  {styledBook("str", "b", `<color rgb="FFFFFFFF"/>`, `rgb="FF000000"`, "").bytes(), "a,b\n"},
+		"red highlighter":      {bar("FF0000", `<highlight val="red"/>`), barred},
+		"grey highlighter":     {bar("808080", `<highlight val="darkGray"/>`), barred},
+		"unknown highlighter":  {bar("808080", `<highlight val="new"/>`), barred},
+		"solid shading":        {bar("000000", `<shd val="solid" color="000000" fill="FFFFFF"/>`), barred},
+		"RTF shading":          {[]byte(`{\rtf1{\colortbl;\red0;}a,{\cf1\chshdng10000 PLANTED}}`), barred},
+	}.check(t)
 }
 
-func TestBugTextThatOnlyALayoutWouldHideIsLeftOut(t *testing.T) {
-	if knownbug.Fails(t, "(?s)table keeps the hidden text.*shape keeps the hidden text") {
-		return
+func TestAFormatHidesEveryTypeOfCell(t *testing.T) {
+	samples{
+		"formula": {styledBook("str", "PLANTED", "", "", ";;;").bytes(), "a\n"},
+		"Boolean": {styledBook("b", "1", "", "", ";;;").bytes(), "a\n"},
+		"zero":    {styledBook("n", "0", "", "", "0;-0;;@").bytes(), "a\n"},
+	}.check(t)
+}
+
+func TestTextUnderAMergedCellIsLeftOut(t *testing.T) {
+	samples{
+		"DOCX": {docxOf("<tbl><tr>"+wordCell(`<vMerge val="restart"/>`, "a")+"</tr><tr>"+wordCell("<vMerge/>", "PLANTED")+"</tr></tbl>", ""), "a\n" + gone + "\n"},
+		"RTF":  {[]byte(`{\rtf1\trowd\clvmgf\cellx900\intbl a\cell\row\trowd\clvmrg\cellx900\intbl PLANTED\cell\row}`), "a\n" + gone + "\n"},
+	}.check(t)
+}
+
+func TestTextThatAShapeMayCoverIsLeftOut(t *testing.T) {
+	word := func(wrap, shape string) []byte {
+		return docxOf(wordParagraph("a")+wordParagraph(`<r><anchor><positionH relativeFrom="column"><posOffset>0</posOffset></positionH>`+
+			`<positionV relativeFrom="paragraph"><posOffset>0</posOffset></positionV><extent cx="900000" cy="140000"/>`+wrap+shape+"</anchor></r>", "b")+wordParagraph("c"), "")
 	}
-	check := func(name string, file []byte) {
-		if got, err := convert("", file, Options{}); err == nil && strings.Contains(string(got.Files[0].Data), "PLANTED") {
-			t.Errorf("the %s keeps the hidden text", name)
-		}
+	const (
+		box     = `<rect style-name="g" x="0pt" y="0pt" width="60pt" height="11pt"/>`
+		style   = `<style family="graphic" name="g"><graphic-properties fill="solid" fill-color="#000000" wrap="run-through"/></style>`
+		covered = "a\n" + gone + "\nc\n"
+	)
+
+	samples{
+		"DOCX box":             {word("<wrapNone/>", `<wsp><spPr><solidFill><srgbClr val="FFFFFF"/></solidFill></spPr></wsp>`), covered},
+		"DOCX picture":         {word("<wrapNone/>", "<pic/>"), covered},
+		"DOCX outline":         {word("<wrapNone/>", "<wsp><spPr><noFill/></spPr></wsp>"), "a\nb\nc\n"},
+		"DOCX wrapped picture": {word("<wrapSquare/>", "<pic/>"), "a\nb\nc\n"},
+		"DOCX table style":     {whiteInAStyledTable(), "a\n"},
+		"ODT":                  {odfOf("text", style, "<p>a</p><p>"+box+"b</p><p>c</p>"), covered},
+		"RTF":                  {[]byte(`{\rtf1 a\par{\shp{\*\shpinst\shpright1200\shpbottom220\shpwr3}}b\par c\par}`), covered},
+		"ODS":                  {odfOf("spreadsheet", style, "<table><table-row><table-cell><p>a</p></table-cell><table-cell>"+box+"<p>b</p></table-cell></table-row></table>"), "a," + gone + "\n"},
+		"XLSX": {book{sheet: "<sheetData><row>" + textCell("a") + textCell("b") + "</row></sheetData>",
+			drawing: "<twoCellAnchor><from><col>1</col></from><to><col>2</col><row>1</row></to><pic/></twoCellAnchor>"}.bytes(), "a," + gone + "\n"},
+	}.check(t)
+
+	if _, err := convert("", underABlackBox(), Options{}); err == nil || !strings.Contains(err.Error(), "save the file as PDF") {
+		t.Errorf("a file whose only text is covered gave the error %v", err)
 	}
-	check("table", whiteInAStyledTable())
-	check("shape", underABlackBox())
 }

@@ -22,6 +22,8 @@ const hyphenAtLineEnd = 2
 // An area is in points, with y upwards.
 type area struct{ left, bottom, right, top float64 }
 
+func (a area) size() float64 { return (a.right - a.left) * (a.top - a.bottom) }
+
 func (a area) middle() float64 { return (a.left + a.right) / 2 }
 
 // continuesInto recognises the equal slices into which PDFium cuts a box that several characters share.
@@ -37,6 +39,7 @@ type glyph struct {
 	points   float64 // the font's size
 	baseline float64
 	level    bool // its baseline is horizontal
+	effect
 }
 
 // gap is the horizontal distance to another glyph, in ems.
@@ -51,19 +54,106 @@ func (g glyph) sharesLineWith(other glyph) bool {
 
 // layOut returns a page's lines. A wide gap becomes a tab, which keeps the cells of a table apart.
 func layOut(glyphs []glyph, inked inkTest) string {
-	var text strings.Builder
 	lines := splitLines(glyphs)
+	rows := make([]pdfRow, len(lines))
 	for i, line := range lines {
-		if slices.ContainsFunc(line, func(g glyph) bool { return isRightToLeft(g.char) }) {
-			text.WriteString(rightToLeftLine(line, inked))
-		} else {
-			text.WriteString(leftToRightLine(line))
-		}
-		if i+1 == len(lines) || !continuesDown(line, lines[i+1]) {
+		findShifts(line)
+		rows[i] = splitCells(line, inked)
+	}
+	alignTables(rows)
+
+	var text strings.Builder
+	for i, row := range rows {
+		text.WriteString(row.String())
+		if i+1 == len(lines) || !continuesDown(lines[i], lines[i+1]) {
 			text.WriteByte('\n')
 		}
 	}
 	return text.String()
+}
+
+// findShifts finds the glyphs that are raised or lowered from the one beside them.
+func findShifts(line []glyph) {
+	relate := func(g *glyph, base, beside glyph) {
+		rise := (g.baseline - base.baseline) / max(base.points, 1)
+		smaller := g.points < 0.87*base.points
+		switch {
+		case !g.level || !base.level || g.gap(beside) > 0.5 || g.points < base.points/3 || g.char == barChar:
+		case (smaller && rise > 0.15) || (rise > 0.25 && g.points <= base.points && unicode.IsDigit(g.char) && unicode.IsDigit(base.char)):
+			g.shift = 1
+		case smaller && rise < -0.05:
+			g.shift = -1
+		}
+	}
+	for _, step := range []int{1, -1} {
+		var base, beside glyph
+		for n := range line {
+			g := &line[n]
+			if step < 0 {
+				g = &line[len(line)-1-n]
+			}
+			if g.char == ' ' || unicode.IsMark(g.char) {
+				continue
+			}
+			if g.shift == 0 && (step > 0 || g.points < 0.87*base.points) {
+				relate(g, base, beside)
+			}
+			beside = *g
+			if g.shift == 0 {
+				base = *g
+			}
+		}
+	}
+}
+
+// While a line is put in order, these private characters stand for a mark, and follow a character that has an effect.
+const (
+	barChar     = '\ufffc'
+	raisedChar  = '\ue000'
+	loweredChar = '\ue001'
+	struckChar  = '\ue002'
+)
+
+func (g glyph) tags() (tags []rune) {
+	if g.shift > 0 {
+		tags = append(tags, raisedChar)
+	} else if g.shift < 0 {
+		tags = append(tags, loweredChar)
+	}
+	if g.struck {
+		tags = append(tags, struckChar)
+	}
+	return tags
+}
+
+var (
+	bars        = regexp.MustCompile(`\x{fffc}( ?\x{fffc})*`)
+	shiftedRuns = regexp.MustCompile(`(.\x{e000}\x{e002}?)+|(.\x{e001}\x{e002}?)+`)
+	struckRuns  = regexp.MustCompile(`.\pM*\x{e002}( ?\pM*.\pM*\x{e002})*`)
+	withoutTags = strings.NewReplacer(string(raisedChar), "", string(loweredChar), "", string(struckChar), "")
+)
+
+// lineText returns the text of a line or a cell.
+func lineText(line []glyph, inked inkTest) string {
+	var text string
+	if slices.ContainsFunc(line, func(g glyph) bool { return isRightToLeft(g.char) }) {
+		text = rightToLeftLine(line, inked)
+	} else {
+		text = leftToRightLine(line)
+	}
+	text = shiftedRuns.ReplaceAllStringFunc(text, func(run string) string {
+		e := effect{shift: 1}
+		if strings.ContainsRune(run, loweredChar) {
+			e.shift = -1
+		}
+		shifted := e.apply(withoutTags.Replace(run))
+		if strings.ContainsRune(run, struckChar) {
+			return strings.Join(strings.Split(shifted, ""), string(struckChar)) + string(struckChar)
+		}
+		return shifted
+	})
+	text = struckRuns.ReplaceAllStringFunc(text, func(run string) string { return effect{struck: true}.apply(withoutTags.Replace(run)) })
+	return bars.ReplaceAllString(withoutTags.Replace(text), hiddenMark.text)
 }
 
 // continuesDown recognises Chinese or Japanese that is set vertically, where each character is a line to PDFium.
@@ -140,7 +230,7 @@ func leftToRightLine(line []glyph) string {
 		default:
 			text = append(text, ' ')
 		}
-		text = append(text, g.char)
+		text = append(append(text, g.char), g.tags()...)
 		previous = g
 		spaced = false
 	}
@@ -198,6 +288,15 @@ func classes(clusters []cluster) string {
 	for i, c := range clusters {
 		text[i] = cmp.Or(letters[bidiClass(c[0])], ' ')
 	}
+	// After an Arabic letter, a hyphen or a per cent sign is not part of a number (rules W2 and W4 to W6).
+	arabic := false
+	for i, c := range slices.Backward(clusters) {
+		if text[i] == 'L' || text[i] == 'R' {
+			arabic = bidiClass(c[0]) == bidi.AL
+		} else if arabic && (text[i] == '+' || text[i] == '%') {
+			text[i] = ' '
+		}
+	}
 	return string(text)
 }
 
@@ -254,7 +353,7 @@ func visualClusters(line []glyph, inked inkTest) (clusters []cluster) {
 		} else if len(clusters) > 0 && (spaced || (gap > wordGap && (len(marks) == 0 || hasBlank(previous, b.glyph, inked)))) {
 			clusters = append(clusters, cluster{' '})
 		}
-		clusters = append(clusters, append(ligature(b.chars), b.marks...))
+		clusters = append(clusters, slices.Concat(ligature(b.chars), b.marks, b.tags()))
 		previous = b.glyph
 		spaced = false
 	}

@@ -1,9 +1,11 @@
 package extract
 
-// OpenDocument text and spreadsheets (OASIS OpenDocument 1.3, part 3).
+// OpenDocument text (OASIS OpenDocument 1.3, part 3). An element that is not known is not entered, and
+// leaves a mark if it has text.
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,6 +20,7 @@ type odf struct {
 	outline    *list            // numbers the headings
 	lists      map[string]*list // by ID, and by style for the latest list that had it
 	deletions  map[string]bool  // the IDs of tracked deletions
+	paper      look             // of the page
 	deleting   int              // how many of them are open
 }
 
@@ -25,12 +28,14 @@ type odf struct {
 type list struct {
 	style   *node
 	numbers [maxListLevels]int
+	begun   [maxListLevels]bool
 }
 
 // A place is what an element inherits from those around it.
 type place struct {
 	look
 	inParagraph bool
+	inGroup     bool // of shapes
 	list        *list
 	level       int
 }
@@ -41,6 +46,9 @@ func newODF(d *document, content, styles *node) *odf {
 		formats: map[string]*node{}, outline: &list{style: styles.find("outline-style")},
 	}
 	for _, group := range []*node{styles.find("styles"), content.find("automatic-styles")} {
+		for style := range group.all("default-style") {
+			o.styles["default "+style.attr("family")] = style
+		}
 		for style := range group.all("style") {
 			o.styles[style.attr("family")+" "+style.attr("name")] = style
 		}
@@ -60,11 +68,27 @@ func newODF(d *document, content, styles *node) *odf {
 }
 
 func readODT(d *document, content, styles *node) {
-	page := onWhite()
-	if background := styles.find("page-layout-properties").attr("background-color"); background != "" && background != "transparent" {
-		page.paper = parseColour(background)
-	}
-	newODF(d, content, styles).walk(content.find("body").child("text"), place{look: page})
+	d.readTwice(func(d *document) {
+		o := newODF(d, content, styles)
+		o.paper = o.styled(onWhite(), "default", "paragraph")
+		for _, layout := range styles.descendants("page-layout-properties") {
+			side := func(name string) float64 {
+				return length(cmp.Or(layout.attr("margin-"+name), layout.attr("margin")), 0)
+			}
+			if width := length(layout.attr("page-width"), 0); width > 0 {
+				d.margins(side("left"), side("top"), width-side("right"))
+			}
+			if fill := odfFill(layout.attr, layout, automatic); fill.known && o.paper.paper == white {
+				o.paper.paper = fill
+			} else if fill != automatic && fill != o.paper.paper { // a picture, or the colour of only some pages
+				d.within(&float{layer: behind, x: anywhere, y: anywhere, fill: fill}, func() {})
+			}
+		}
+		for _, columns := range append(styles.descendants("columns"), content.descendants("columns")...) {
+			d.columns = d.columns || columns.number("column-count", 1) > 1
+		}
+		o.walk(content.find("body").child("text"), place{look: o.paper})
+	})
 	d.note(wordProcessorNote)
 }
 
@@ -81,14 +105,21 @@ var (
 	xmlSpace = regexp.MustCompile(`[ \t\r\n]+`)
 	// odfIdentifying matches the fields that name a user or a file.
 	odfIdentifying = regexp.MustCompile(`^((initial-)?creator|author-.*|sender-.*|print(ed-by|-date|-time)|(file|template)-name)$`)
+	// odfShown matches the elements that only group their content, and the fields that hold the text that they show.
+	odfShown = regexp.MustCompile(`^(list-(item|header)|numbered-paragraph|table-(header-rows|rows|row-group)|text-box|ruby(-base)?|meta(-field)?|` +
+		`index-(body|title)|.*-index|table-of-content|bibliography(-mark)?|.*-(ref|count|date|time)|date|time|page-(number|continuation|variable-get)|` +
+		`chapter|sequence|variable-(set|get|input)|user-(field-get|field-input|defined)|expression|text-input|placeholder|drop-down|` +
+		`(conditional|hidden)-text|database-.*|title|subject|description|keywords|editing-.*|sheet-name|measure|table-formula|content-control|execute-macro|dde-connection)$`)
 )
 
 func (o *odf) element(n *node, at place) {
-	// Not every program saves the result of a section's condition.
-	conditional := n.attr("display") == "condition" && n.attr("is-hidden") != "false"
-	if n.attr("display") == "none" || n.attr("is-hidden") == "true" || conditional || odfIdentifying.MatchString(n.name) {
+	if n.attr("display") == "none" || n.attr("is-hidden") == "true" || odfIdentifying.MatchString(n.name) {
 		o.hide(n.content())
 		return
+	}
+	// Not every program saves the result of a condition.
+	if (n.attr("display") == "condition" || n.name == "hidden-text") && n.attr("is-hidden") != "false" {
+		at.unsure = true
 	}
 
 	switch n.name {
@@ -96,15 +127,9 @@ func (o *odf) element(n *node, at place) {
 		if at.inParagraph {
 			o.run(at, xmlSpace.ReplaceAllString(n.text, " "))
 		}
-	case "annotation", "tracked-changes", "forms", "script", "ruby-text", "number", "binary-data", "object", "desc", "table-of-content-source":
-	case "frame", "custom-shape", "rect", "ellipse", "circle", "g", "line", "polyline", "polygon", "regular-polygon", "path", "connector", "caption", "measure", "control", "scene":
-		at.paper = o.fillOf(n, at.paper)
-		unfilled := o.styles["graphic "+n.attr("style-name")].child("graphic-properties").attr("fill") == "none"
-		if (n.name == "custom-shape" || n.name == "rect" || n.name == "ellipse") && !unfilled && n.attr("anchor-type") != "as-char" {
-			o.note(shapeNote)
-		}
-		at.inParagraph = false // which leaves out its title
-		o.walk(n, at)
+	case "annotation", "tracked-changes", "forms", "script", "ruby-text", "number", "binary-data", "desc", "hidden-paragraph":
+	case "fieldmark", "fieldmark-start":
+		o.formField(n, at)
 	case "p", "h":
 		o.paragraph(n, at)
 	case "span", "a":
@@ -117,8 +142,9 @@ func (o *odf) element(n *node, at place) {
 	case "line-break":
 		o.run(at, "\n")
 	case "note":
-		if at.visible() && o.deleting == 0 {
-			o.footnote(o.capture(func() { o.walk(n.child("note-body"), place{look: onWhite()}) }))
+		if o.sight(at.look) == seen && o.deleting == 0 {
+			label := cmp.Or(oneLine(n.child("note-citation").content()), strconv.Itoa(len(o.footnotes)+1))
+			o.footnote(label, o.capture(func() { o.walk(n.child("note-body"), place{look: o.paper}) }))
 		}
 	case "list":
 		o.list(n, at)
@@ -132,29 +158,35 @@ func (o *odf) element(n *node, at place) {
 			o.deleting = max(0, o.deleting+map[string]int{"change-start": 1, "change-end": -1}[n.name])
 		}
 	default:
-		o.walk(n, at)
+		switch {
+		case o.deleting > 0 && isODFShape(n), strings.HasSuffix(n.name, "-source"):
+		case isODFShape(n):
+			o.shape(n, at)
+		case n.name == "title" && !at.inParagraph: // of a shape or a table
+		case odfShown.MatchString(n.name):
+			o.walk(n, at)
+		case strings.TrimSpace(n.content()) != "" && o.deleting == 0:
+			o.unread(at.look, objectMark)
+		}
 	}
 }
 
-// fillOf returns what is behind the text of a frame or a shape. By default a shape is filled, and a frame is not.
-func (o *odf) fillOf(shape *node, behind colour) colour {
-	var fill, solid, background string
-	for _, style := range o.ancestry("graphic", shape.attr("style-name")) {
-		properties := style.child("graphic-properties")
-		fill = cmp.Or(fill, properties.attr("fill"))
-		solid = cmp.Or(solid, properties.attr("fill-color"))
-		background = cmp.Or(background, properties.attr("background-color"))
+// formField reads the check boxes and lists of a form that came from Word.
+func (o *odf) formField(n *node, at place) {
+	values := map[string][]string{}
+	for parameter := range n.all("param") {
+		values[parameter.attr("name")] = append(values[parameter.attr("name")], parameter.attr("value"))
 	}
-	switch {
-	case shape.child("image") != nil || shape.child("text-box", "p", "frame", "image") != nil:
-	case fill == "solid":
-		return parseColour(solid)
-	case fill == "none":
-		return behind
-	case fill == "" && shape.name == "frame":
-		return cmp.Or(parseColour(background), behind)
+	entries := values["Dropdown_ListEntry"]
+	chosen, err := strconv.Atoi(strings.Join(values["Dropdown_Selected"], ""))
+	switch kind := n.attr("type"); {
+	case strings.HasSuffix(kind, "FORMCHECKBOX"):
+		o.run(at, checkBox(slices.Contains(values["Checkbox_Checked"], "true")))
+	case err == nil && chosen >= 0 && chosen < len(entries):
+		o.run(at, entries[chosen])
+	case strings.HasSuffix(kind, "FORMDROPDOWN"):
+		o.unread(at.look, formMark)
 	}
-	return colour{}
 }
 
 func (o *odf) run(at place, text string) {
@@ -168,11 +200,12 @@ func (o *odf) paragraph(p *node, at place) {
 	at.hidden = at.hidden || p.find("hidden-paragraph").attr("is-hidden") == "true"
 	level := p.number("outline-level", 1) - 1
 	if p.name == "h" && at.list == nil && !at.hidden && p.attr("is-list-header") != "true" && level >= 0 && level < maxListLevels {
-		o.item(0, o.outline.next(level, nil))
+		o.item(0, o.outline.next(level, nil, p))
 	}
 	at.inParagraph = true
 	o.walk(p, at)
-	o.endLine()
+	o.space(length(o.property("paragraph", p.attr("style-name"), "paragraph-properties")("margin-top"), 0))
+	o.endParagraph(at.look)
 }
 
 func (o *odf) list(n *node, at place) {
@@ -192,8 +225,11 @@ func (o *odf) list(n *node, at place) {
 
 	for item := range n.all("*") {
 		first := cmp.Or(item.child("p"), item.child("h")) // an item that only holds a deeper list has no label
+		if item.name == "list-item" && first == nil && item.attr("start-value") != "" {
+			at.list.next(at.level, item, item)
+		}
 		if item.name == "list-item" && first != nil {
-			label := at.list.next(at.level, item)
+			label := at.list.next(at.level, item, item)
 			if !o.styled(at.look, "paragraph", first.attr("style-name")).hidden && o.deleting == 0 {
 				o.item(at.level, label)
 			}
@@ -202,8 +238,8 @@ func (o *odf) list(n *node, at place) {
 	}
 }
 
-// next counts an item, and returns its label.
-func (l *list) next(level int, item *node) string {
+// next counts an item, or a heading if the item is nil, and returns its label. The start may give its number.
+func (l *list) next(level int, item, start *node) string {
 	var styles [maxListLevels]*node
 	for style := range l.style.all("*") {
 		if i := style.number("level", 0) - 1; i >= 0 && i < maxListLevels {
@@ -212,11 +248,14 @@ func (l *list) next(level int, item *node) string {
 	}
 	style := styles[level]
 	l.numbers[level]++
-	if l.numbers[level] == 1 {
-		l.numbers[level] = style.number("start-value", 1)
+	for i := range level + 1 {
+		if !l.begun[i] {
+			l.begun[i] = true
+			l.numbers[i] = styles[i].number("start-value", 1)
+		}
 	}
-	l.numbers[level] = item.number("start-value", l.numbers[level])
-	clear(l.numbers[level+1:])
+	l.numbers[level] = start.number("start-value", l.numbers[level])
+	clear(l.begun[level+1:])
 
 	if item != nil && (style == nil || style.name != "list-level-style-number") {
 		return "•"
@@ -226,21 +265,27 @@ func (l *list) next(level int, item *node) string {
 	}
 	var parts []string
 	for i := max(0, level+1-style.number("display-levels", 1)); i <= level; i++ {
-		parts = append(parts, ordinal(max(l.numbers[i], 1), styles[i].attr("num-format")))
+		parts = append(parts, ordinal(l.numbers[i], styles[i].attr("num-format")))
 	}
 	return style.attr("num-prefix") + strings.Join(parts, ".") + style.attr("num-suffix")
 }
 
 func (o *odf) tableRow(row *node, at place) {
 	at.look = o.styled(at.look, "table-row", row.attr("style-name"))
+	height := length(o.styles["table-row "+row.attr("style-name")].child("table-row-properties").attr("row-height"), 0)
 	var cells []string
 	for cell := range row.all("*") {
-		switch cell.name {
-		case "table-cell":
+		text := ""
+		if cell.name == "table-cell" {
 			inside := place{look: o.styled(at.look, "table-cell", cell.attr("style-name"))}
-			cells = append(cells, o.capture(func() { o.walk(cell, inside) }))
-		case "covered-table-cell":
-			cells = append(cells, "")
+			text = o.capture(func() {
+				o.within(&float{cell: true, clips: cell.number("number-rows-spanned", 1) == 1, height: height}, func() { o.walk(cell, inside) })
+			})
+		} else if cell.name != "covered-table-cell" {
+			continue
+		}
+		for range min(cell.number("number-columns-repeated", 1), maxSpan) {
+			cells = append(cells, text)
 		}
 	}
 	o.row(cells)
@@ -255,40 +300,62 @@ func (o *odf) ancestry(family, name string) (styles []*node) {
 	return styles
 }
 
+// property returns a function that looks up the properties of one kind in a style and its ancestors.
+func (o *odf) property(family, name, kind string) func(string) string {
+	styles := o.ancestry(family, name)
+	return func(attribute string) (value string) {
+		for _, style := range styles {
+			value = cmp.Or(value, style.child(kind).attr(attribute))
+		}
+		return value
+	}
+}
+
 // styled applies a style, after those that it inherits from.
 func (o *odf) styled(l look, family, name string) look {
+	around := l.paper
 	for _, style := range slices.Backward(o.ancestry(family, name)) {
 		for properties := range style.all("*") {
-			l.paper = cmp.Or(parseColour(properties.attr("background-color")), l.paper)
-			if fill := properties.attr("fill"); (fill != "" && fill != "none" && fill != "solid") || properties.child("background-image").attr("href") != "" {
-				l.paper = colour{}
+			if properties.name != "text-properties" && (properties.attr("fill") == "none" || properties.attr("background-color") == "transparent") {
+				l.paper = around
+			}
+			if family != "graphic" && family != "default" {
+				l.paper = cmp.Or(odfFill(properties.attr, properties, automatic), l.paper)
 			}
 			if display := properties.attr("display"); display != "" {
 				l.hidden = display == "none" || display == "false"
 			}
 		}
-		if style.child("map") != nil { // conditional formatting
-			l.paper = colour{}
-		}
+		l = withTextProperties(l, style.child("text-properties"))
+	}
+	return l
+}
 
-		text := style.child("text-properties")
-		l.ink = cmp.Or(parseColour(text.attr("color")), l.ink)
-		if text.attr("use-window-font-color") == "true" {
-			l.ink = colour{}
-		}
-		if format := o.formats[style.attr("data-style-name")]; format.child("map") == nil {
-			l.ink = cmp.Or(parseColour(format.child("text-properties").attr("color")), l.ink)
-		}
+func withTextProperties(l look, text *node) look {
+	l.ink = cmp.Or(parseColour(text.attr("color")), l.ink)
+	if text.attr("use-window-font-color") == "true" {
+		l.ink = automatic
+	}
+	l.points = length(text.attr("font-size"), l.points)
+	l.asianPoints = length(text.attr("font-size-asian"), l.asianPoints)
+	l.complexPoints = length(text.attr("font-size-complex"), l.complexPoints)
+	if width := text.attr("text-scale"); width != "" {
+		l.squeezed = length(width, 100) < leastPercent
+	}
+	if opacity := text.attr("opacity"); opacity != "" {
+		l.transparent = length(opacity, 100) < leastPercent && text.attr("use-window-font-color") != "true" // LibreOffice gives that colour 0%
+	}
+	l.unsure = l.unsure || length(text.attr("letter-spacing"), 0) <= -cmp.Or(l.points, usualPoints)/3
 
-		l.points = length(text.attr("font-size"), l.points)
-		l.asianPoints = length(text.attr("font-size-asian"), l.asianPoints)
-		l.complexPoints = length(text.attr("font-size-complex"), l.complexPoints)
-		if width := text.attr("text-scale"); width != "" {
-			l.squeezed = length(width, 100) < leastPercent
-		}
-		if opacity := text.attr("opacity"); opacity != "" {
-			l.transparent = length(opacity, 100) < leastPercent
-		}
+	if line := cmp.Or(text.attr("text-line-through-style"), text.attr("text-line-through-type")); line != "" {
+		l.struck = line != "none"
+	}
+	if position, size, _ := strings.Cut(text.attr("text-position"), " "); position != "" {
+		l.shift = cmp.Or(map[string]int{"super": 1, "sub": -1}[position], shiftOf(length(position, l.points), length(size, 100) < 100))
+		l.squeezed = l.squeezed || length(size, 100) < 2*leastPercent
+	}
+	if name := cmp.Or(text.attr("font-family"), text.attr("font-name")); name != "" {
+		l.font = kindOfFont(name)
 	}
 	return l
 }
@@ -296,8 +363,8 @@ func (o *odf) styled(l look, family, name string) look {
 // length reads a length in points, or a percentage of an inherited one. It returns that one if there is no length.
 func length(text string, inherited float64) float64 {
 	number := strings.TrimRight(text, "%cimnpt")
-	value, err := strconv.ParseFloat(number, 64)
-	if err != nil {
+	value := decimal(number, unknown)
+	if math.IsNaN(value) {
 		return inherited
 	}
 	switch text[len(number):] {
@@ -311,106 +378,4 @@ func length(text string, inherited float64) float64 {
 		return value * 72 / 25.4
 	}
 	return value
-}
-
-// readODS copies each cell's paragraphs, which hold its value as it was shown when the file was saved.
-func readODS(d *document, content, styles *node) {
-	o := newODF(d, content, styles)
-	book := workbook{document: d}
-	for table := range content.find("body").child("spreadsheet").all("table") {
-		if o.styled(look{}, "table", table.attr("style-name")).hidden {
-			book.hiddenSheets++
-			continue
-		}
-		s := odsSheet{odf: o, sheet: book.add(table.attr("name")), protected: table.attr("protected") == "true"}
-		s.walk(table)
-	}
-	book.finish()
-}
-
-// maxColumns is the width of a sheet in Excel and LibreOffice.
-const maxColumns = 16384
-
-type odsSheet struct {
-	*odf
-	sheet     *sheet
-	columns   []*node
-	protected bool
-}
-
-// isCollapsed takes a row or a column.
-func (s *odsSheet) isCollapsed(n *node) bool {
-	if n == nil {
-		return false
-	}
-	style := s.styles[n.name+" "+n.attr("style-name")]
-	extent := cmp.Or(style.child("table-column-properties").attr("column-width"), style.child("table-row-properties").attr("row-height"))
-	return n.attr("visibility") == "collapse" || n.attr("visibility") == "filter" || length(extent, 100) < unreadablePoints
-}
-
-// cellLook adds that a protected sheet shows nothing in some cells.
-func (s *odsSheet) cellLook(name string) look {
-	l := s.styled(onWhite(), "table-cell", name)
-	if s.protected {
-		protection := ""
-		for _, style := range s.ancestry("table-cell", name) {
-			protection = cmp.Or(protection, style.child("table-cell-properties").attr("cell-protect"))
-		}
-		l.hidden = l.hidden || protection == "hidden-and-protected"
-	}
-	return l
-}
-
-func (s *odsSheet) walk(parent *node) {
-	for n := range parent.all("*") {
-		switch n.name {
-		case "table-column":
-			count := min(n.number("number-columns-repeated", 1), maxColumns-len(s.columns))
-			s.columns = append(s.columns, slices.Repeat([]*node{n}, count)...)
-		case "table-row":
-			s.row(n)
-		case "table-columns", "table-header-columns", "table-column-group", "table-rows", "table-header-rows", "table-row-group":
-			s.walk(n)
-		}
-	}
-}
-
-func (s *odsSheet) row(row *node) {
-	var cells []cell
-	next := 0 // the column of the next cell
-	for n := range row.all("*") {
-		if n.name != "table-cell" && n.name != "covered-table-cell" {
-			continue
-		}
-		first := next
-		next = min(next+n.number("number-columns-repeated", 1), maxColumns)
-		value := cmp.Or(n.attr("value"), n.attr("date-value"), n.attr("string-value")) // for writers that save no paragraph
-		if n.name == "covered-table-cell" || (n.child("p") == nil && value == "") || first == next {
-			continue
-		}
-
-		style := cmp.Or(n.attr("style-name"), row.attr("default-cell-style-name"), s.column(first).attr("default-cell-style-name"))
-		if n.child("p") != nil {
-			value = s.cellText(n, s.cellLook(style))
-		}
-		for i := first; i < next; i++ {
-			cells = append(cells, cell{i, value})
-		}
-	}
-	s.sheet.addRows(cells, row.number("number-rows-repeated", 1), s.isCollapsed(row), func(i int) bool { return s.isCollapsed(s.column(i)) })
-}
-
-func (s *odsSheet) column(i int) *node {
-	if i < len(s.columns) {
-		return s.columns[i]
-	}
-	return nil
-}
-
-func (s *odsSheet) cellText(n *node, l look) string {
-	var lines []string
-	for p := range n.all("p") {
-		lines = append(lines, s.capture(func() { s.odf.walk(p, place{look: l, inParagraph: true}) }))
-	}
-	return strings.TrimSpace(strings.Join(lines, "\n"))
 }

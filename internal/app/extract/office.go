@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"path"
 	"strconv"
 	"strings"
@@ -47,10 +48,10 @@ func readOffice(d *document, data []byte) error {
 		readODS(d, a.xml("content.xml"), a.xml("styles.xml"))
 	case strings.HasPrefix(main, "word/"):
 		format = "DOCX"
-		readDOCX(d, a.xml(main), func(kind string) *node { return a.xml(a.related(main, kind)) })
+		readDOCX(d, a, main)
 	case strings.HasPrefix(main, "xl/") && path.Ext(main) == ".xml":
 		format = "XLSX"
-		a.err = readXLSX(d, a, main, data)
+		readXLSX(d, a, main)
 	case strings.HasPrefix(main, "ppt/") || strings.HasPrefix(kind, "application/vnd.oasis.opendocument.presentation"):
 		return errors.New("a presentation cannot be read; save it as PDF and send that")
 	case a.err != nil:
@@ -219,6 +220,18 @@ func (n *node) find(name string) *node {
 	return nil
 }
 
+// descendants returns all the elements with a name, at any depth, but not those within each other.
+func (n *node) descendants(name string) (found []*node) {
+	for child := range n.all("*") {
+		if child.name == name {
+			found = append(found, child)
+		} else {
+			found = append(found, child.descendants(name)...)
+		}
+	}
+	return found
+}
+
 // content returns all the text inside an element.
 func (n *node) content() string {
 	var text strings.Builder
@@ -248,3 +261,15 @@ func (n *node) number(name string, otherwise int) int {
 	}
 	return int(value)
 }
+
+// decimal reads a finite number, or else returns a default.
+func decimal(text string, otherwise float64) float64 {
+	value, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	if err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
+		return otherwise
+	}
+	return value
+}
+
+// isSet reads an element that is a switch, and is on unless it says otherwise.
+func (n *node) isSet() bool { return n != nil && isOn(n.attr("val"), true) }

@@ -6,6 +6,7 @@ package extract
 import (
 	"cmp"
 	"image"
+	"math"
 	"slices"
 
 	"github.com/klippa-app/go-pdfium/enums"
@@ -33,7 +34,7 @@ func continuesRun(first, g pdfGlyph) bool {
 	return g.matrix == first.matrix && (g.start != first.start || g.baseline != first.baseline || ligature)
 }
 
-// textRuns returns the runs of the glyphs that have passed as visible, with those that each touches.
+// textRuns returns the runs of the glyphs that have passed as visible.
 func textRuns(glyphs []pdfGlyph, hidden []bool) (runs []*textRun) {
 	var run *textRun
 	for i, g := range glyphs {
@@ -47,7 +48,11 @@ func textRuns(glyphs []pdfGlyph, hidden []bool) (runs []*textRun) {
 		run.ink = run.ink.union(g.ink)
 		run.glyphs = append(run.glyphs, i)
 	}
+	return runs
+}
 
+// withNeighbours finds the runs that each run touches.
+func withNeighbours(runs []*textRun) []*textRun {
 	const reach = 0.75 // points: the margin of findHidden, and its rounding
 	slices.SortStableFunc(runs, func(a, b *textRun) int { return cmp.Compare(a.ink.bottom, b.ink.bottom) })
 	for i, a := range runs {
@@ -75,7 +80,7 @@ func textRuns(glyphs []pdfGlyph, hidden []bool) (runs []*textRun) {
 // greedy colouring, and draws each layer alone. The page's text must be invisible, and is so afterwards.
 func (p *pdfPage) separate(glyphs []pdfGlyph, hidden []bool) {
 	var layers [maxLayers + 1][]int
-	for _, run := range textRuns(glyphs, hidden) {
+	for _, run := range withNeighbours(textRuns(glyphs, hidden)) {
 		if !run.overlaps && !slices.ContainsFunc(run.touching, func(other *textRun) bool { return other.overlaps }) {
 			continue
 		}
@@ -97,7 +102,7 @@ func (p *pdfPage) separate(glyphs []pdfGlyph, hidden []bool) {
 		inked := p.inkIn(p.draw())
 		for _, i := range layer {
 			p.setMode(glyphs[i].object, enums.FPDF_TEXTRENDERMODE_INVISIBLE)
-			if hidden[i] = !inked(glyphs[i].ink, 1) && p.canDraw(glyphs[i]); hidden[i] {
+			if hidden[i] = !inked(glyphs[i].ink, 1); hidden[i] {
 				dropSpaces(glyphs[max(i-4, 0):min(i+5, len(glyphs))])
 			}
 		}
@@ -114,7 +119,7 @@ func dropSpaces(glyphs []pdfGlyph) {
 }
 
 // keepRecognised keeps each invisible word that has something of a picture under it. So it leaves out one
-// that has been blacked out, or that lies on blank paper.
+// that lies on blank paper, or that has been blacked out even in part.
 func (p *pdfPage) keepRecognised(glyphs []pdfGlyph, hidden []bool) {
 	for first, end := 0, 0; first < len(glyphs); first = end + 1 {
 		word := glyphs[first].area
@@ -126,11 +131,50 @@ func (p *pdfPage) keepRecognised(glyphs []pdfGlyph, hidden []bool) {
 		if end-first <= 2 && darkest > 127 { // the box of a short word may miss it
 			darkest, lightest = greys(p.background, box.Inset(-box.Dy()/2))
 		}
-		if end > first && lightest-darkest >= 2*leastContrast { // which is more than the grain of paper
+		printed := lightest-darkest >= grain
+		if (printed && p.hasFlatStretch(glyphs[first:end])) || (!printed && p.onBar(word)) {
+			for i := first; i < end; i++ {
+				glyphs[i].barred = true
+			}
+		} else if end > first && printed {
 			clear(hidden[first:end])
+			p.recognised = true
 			p.note("Some text was recognised from a scan, so check it against the page.")
 		}
 	}
+}
+
+// hasFlatStretch reports whether part of a word lies on one colour. No letter is dark over half an em, and
+// none leaves a whole em blank.
+func (p *pdfPage) hasFlatStretch(word []pdfGlyph) bool {
+	isFlat := func(from, to area) (flat, dark bool) {
+		darkest, lightest := p.greysIn(from.union(to))
+		return lightest-darkest < grain, lightest < barGrey
+	}
+	if len(word) == 0 {
+		return false
+	}
+	g := slices.MinFunc(word, func(a, b pdfGlyph) int { return cmp.Compare(a.position(), b.position()) })
+	whole := g.area
+	for _, other := range word {
+		whole = whole.union(other.area)
+	}
+	origin, em := g.along(0, 0), g.along(1, 0)
+	ems := (whole.right - whole.left) / math.Abs(em.left-origin.left)
+	if !g.level {
+		ems = (whole.top - whole.bottom) / math.Abs(em.top-origin.top)
+	}
+	unit := ems / float64(len(word)) * 2 // an em of the print, which the recognised text is stretched to fit
+	for step := range 10 * len(word) {
+		x := ems * float64(step) / float64(10*len(word))
+		if flat, dark := isFlat(g.along(x, 0), g.along(x+0.4*unit, 0.6)); flat && dark && x+0.4*unit <= ems {
+			return true
+		}
+		if flat, _ := isFlat(g.along(x, 0), g.along(x+unit, 0.6)); flat && x+unit <= ems {
+			return true
+		}
+	}
+	return false
 }
 
 func greys(picture *image.RGBA, within image.Rectangle) (darkest, lightest int) {

@@ -8,6 +8,7 @@ package extract
 // left out.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +22,10 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/klippa-app/go-pdfium"
 	"github.com/klippa-app/go-pdfium/enums"
-	pdferrors "github.com/klippa-app/go-pdfium/errors"
 	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
 	"github.com/klippa-app/go-pdfium/structs"
@@ -36,8 +37,10 @@ import (
 
 const (
 	pdfMemory = 512 << 20
-	// drawnSide is the longer side of a drawn page. It gives A4 about two pixels a point.
-	drawnSide = 1700
+	// drawnSide is the longer side of a drawn page. It gives A4 about two pixels a point. A larger page
+	// gets that many too, up to drawnPixels.
+	drawnSide   = 1700
+	drawnPixels = 20_000_000
 )
 
 var errScan = errors.New("the PDF has no text, so it is probably a scan; save a page as JPEG or PNG and send it as a picture, or type the part that matters")
@@ -80,7 +83,7 @@ func readPDF(d *document, data []byte) (err error) {
 		return fmt.Errorf("the file's converter did not start: %w", err)
 	}
 	opened, err := engine.OpenDocument(&requests.OpenDocument{File: &data})
-	if errors.Is(err, pdferrors.ErrPassword) || errors.Is(err, pdferrors.ErrSecurity) {
+	if err != nil && bytes.Contains(data, []byte("/Encrypt")) { // go-pdfium can garble the code of the error
 		return errEncrypted
 	}
 	file := must(opened, err).Document
@@ -92,18 +95,17 @@ func readPDF(d *document, data []byte) (err error) {
 	var blank []string
 	for i := 0; i < count && !d.full(); i++ {
 		page := pdfPage{Pdfium: engine, document: d, page: requests.Page{ByIndex: &requests.PageByIndex{Document: file, Index: i}}}
-		text := layOut(page.visibleGlyphs())
-		switch {
-		case text == "":
+		text, scanned := page.read()
+		if scanned {
 			blank = append(blank, strconv.Itoa(i+1))
-		case len(d.text) > 0:
-			d.write("\n" + text)
-		default:
-			d.write(text)
 		}
+		if len(d.text) > 0 && text != "" {
+			d.write("\n")
+		}
+		d.write(text)
 	}
 
-	if len(blank) == count {
+	if !d.shown && !d.full() {
 		return errScan
 	}
 	d.note("Comments, form fields, pictures and the file's properties are left out. Headers, footers and watermarks stay, so look for your own name.")
@@ -119,6 +121,9 @@ type pdfPage struct {
 	page requests.Page
 	text references.FPDF_TEXTPAGE
 
+	side       int  // of the drawing, in pixels
+	recognised bool // some of its text was recognised from a scan
+	drawing    *image.RGBA
 	background *image.RGBA // the page without its text
 	pixelsOf   func(area) image.Rectangle
 }
@@ -126,13 +131,79 @@ type pdfPage struct {
 // A pdfGlyph is a glyph with what decides whether it is visible.
 type pdfGlyph struct {
 	glyph
-	object references.FPDF_PAGEOBJECT // empty for a space
-	mode   enums.FPDF_TEXT_RENDERMODE
-	matrix structs.FPDF_FS_MATRIX // which the glyphs of one object share
-	start  float64                // of its advance along the baseline
+	object   references.FPDF_PAGEOBJECT // empty for a space
+	mode     enums.FPDF_TEXT_RENDERMODE
+	matrix   structs.FPDF_FS_MATRIX // which the glyphs of one object share
+	start    float64                // of its advance along the baseline
+	size     float64                // of its font, before the matrix
+	barred   bool                   // if it is left out, a mark takes its place
+	standsIn bool                   // its ink is that of another letter
 }
 
 func (g pdfGlyph) invisible() bool { return g.mode == enums.FPDF_TEXTRENDERMODE_INVISIBLE }
+
+// read returns the page's text with its marks, and whether the page is a picture whose text is not read.
+func (p *pdfPage) read() (text string, scanned bool) {
+	size := must(p.GetPageSize(&requests.GetPageSize{Page: p.page}))
+	longer := max(size.Width, size.Height, 1)
+	p.side = max(drawnSide, int(longer*min(2, math.Sqrt(drawnPixels/max(size.Width*size.Height, 1)))))
+
+	objects, pictured := 0, 0.0
+	p.eachObject(func(object references.FPDF_PAGEOBJECT, kind enums.FPDF_PAGEOBJ, scale float64) {
+		objects++
+		if kind == enums.FPDF_PAGEOBJ_TEXT {
+			p.widen(object)
+		} else if kind == enums.FPDF_PAGEOBJ_IMAGE {
+			pictured += p.bounds(object).size() * scale
+		}
+	})
+
+	text = layOut(p.visibleGlyphs())
+	p.shown = p.shown || text != ""
+	if strings.Contains(text, hiddenMark.text) {
+		p.note(hiddenMark.note)
+	}
+	if strings.Contains(text, struckOpening) {
+		p.note(struckNote)
+	}
+
+	const stampLength = 200 // a scan may have a page number or a stamp on it
+	if text == "" && objects > 0 {
+		darkest, lightest := greys(p.draw(), image.Rect(0, 0, p.side, p.side))
+		scanned = lightest-darkest >= leastContrast
+	} else {
+		scanned = pictured > size.Width*size.Height/2 && !p.recognised && utf8.RuneCountInString(text) < stampLength
+	}
+	if scanned {
+		text = scanMark.text + "\n" + text
+	}
+	if p.hasForm() {
+		text += formMark.text + "\n"
+		p.note(formMark.note)
+	}
+	return text, scanned
+}
+
+// hasForm reports whether the page has a form's fields, or text that was typed onto it.
+func (p *pdfPage) hasForm() bool {
+	for i := range must(p.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: p.page})).Count {
+		found, err := p.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: p.page, Index: i})
+		if err != nil { // the entry is not an annotation
+			continue
+		}
+		kind := must(p.FPDFAnnot_GetSubtype(&requests.FPDFAnnot_GetSubtype{Annotation: found.Annotation})).Subtype
+		must(p.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: found.Annotation}))
+		if kind == enums.FPDF_ANNOT_SUBTYPE_WIDGET || kind == enums.FPDF_ANNOT_SUBTYPE_FREETEXT {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *pdfPage) bounds(object references.FPDF_PAGEOBJECT) area {
+	b := must(p.FPDFPageObj_GetBounds(&requests.FPDFPageObj_GetBounds{PageObject: object}))
+	return area{float64(b.Left), float64(b.Bottom), float64(b.Right), float64(b.Top)}
+}
 
 func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 	inked = func(area, int) bool { return false }
@@ -160,8 +231,13 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 		return nil, inked
 	}
 
+	p.standIn(glyphs)
 	inked = p.findInk()
 	hidden := p.findHidden(glyphs, inked)
+	p.findPartlyCovered(glyphs, hidden)
+	for i, g := range glyphs {
+		glyphs[i].barred = g.barred || (hidden[i] && !g.invisible() && (g.standsIn || p.onBar(g.ink)))
+	}
 	p.separate(glyphs, hidden)
 	if undrawn > drawn { // a scan has its recognised text as an invisible layer
 		p.keepRecognised(glyphs, hidden)
@@ -173,6 +249,11 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 		if hidden[i] {
 			p.hide(string(g.char))
 			g.char = '\n' // the positions then decide what separates its neighbours
+			if g.barred {
+				g.char = barChar
+			}
+		} else if g.object != "" && !g.invisible() {
+			g.struck = p.isStruck(g)
 		}
 		visible = append(visible, g.glyph)
 	}
@@ -195,6 +276,7 @@ func (p *pdfPage) glyph(i int) (g pdfGlyph) {
 
 	m := must(p.FPDFText_GetMatrix(&requests.FPDFText_GetMatrix{TextPage: p.text, Index: i})).Matrix
 	size := must(p.FPDFText_GetFontSize(&requests.FPDFText_GetFontSize{TextPage: p.text, Index: i})).FontSize
+	g.size = size
 	g.points = math.Abs(size) * math.Hypot(float64(m.C), float64(m.D))
 	origin := must(p.FPDFText_GetCharOrigin(&requests.FPDFText_GetCharOrigin{TextPage: p.text, Index: i}))
 	g.start = origin.X
@@ -207,7 +289,10 @@ func (p *pdfPage) glyph(i int) (g pdfGlyph) {
 	}
 
 	unmapped := must(p.FPDFText_HasUnicodeMapError(&requests.FPDFText_HasUnicodeMapError{TextPage: p.text, Index: i})).HasUnicodeMapError
-	if g.char != hyphenAtLineEnd && (unicode.IsControl(g.char) || unicode.Is(unicode.Co, g.char)) {
+	if g.char == '\u00ad' && g.ink.right > g.ink.left && g.ink.top > g.ink.bottom { // a soft hyphen that is drawn may be a minus sign
+		g.char = '-'
+	}
+	if g.char != hyphenAtLineEnd && (g.char == barChar || unicode.IsControl(g.char) || unicode.Is(unicode.Co, g.char)) {
 		g.char = unicode.ReplacementChar
 	}
 	if unmapped || g.char == unicode.ReplacementChar {
@@ -231,13 +316,15 @@ type inkTest func(a area, margin int) bool
 
 // findInk also makes the page's text invisible.
 func (p *pdfPage) findInk() inkTest {
-	with := p.draw()
-	for i := range must(p.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: p.page})).Count {
-		p.eraseText(must(p.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: p.page, Index: i})).PageObject)
-	}
+	p.drawing = p.draw()
+	p.eachObject(func(object references.FPDF_PAGEOBJECT, kind enums.FPDF_PAGEOBJ, _ float64) {
+		if kind == enums.FPDF_PAGEOBJ_TEXT {
+			p.setMode(object, enums.FPDF_TEXTRENDERMODE_INVISIBLE)
+		}
+	})
 	p.background = p.draw()
-	p.pixelsOf = p.projection(with.Rect.Size())
-	return p.inkIn(with)
+	p.pixelsOf = p.projection(p.drawing.Rect.Size())
+	return p.inkIn(p.drawing)
 }
 
 func (p *pdfPage) inkIn(drawing *image.RGBA) inkTest {
@@ -248,14 +335,23 @@ func (p *pdfPage) setMode(object references.FPDF_PAGEOBJECT, mode enums.FPDF_TEX
 	must(p.FPDFTextObj_SetTextRenderMode(&requests.FPDFTextObj_SetTextRenderMode{PageObject: object, TextRenderMode: mode}))
 }
 
-func (p *pdfPage) eraseText(object references.FPDF_PAGEOBJECT) {
-	switch must(p.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type {
-	case enums.FPDF_PAGEOBJ_TEXT:
-		p.setMode(object, enums.FPDF_TEXTRENDERMODE_INVISIBLE)
-	case enums.FPDF_PAGEOBJ_FORM:
-		for i := range must(p.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count {
-			p.eraseText(must(p.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject)
+// eachObject also visits the objects within forms, which scale their areas.
+func (p *pdfPage) eachObject(visit func(object references.FPDF_PAGEOBJECT, kind enums.FPDF_PAGEOBJ, scale float64)) {
+	var enter func(references.FPDF_PAGEOBJECT, float64)
+	enter = func(object references.FPDF_PAGEOBJECT, scale float64) {
+		kind := must(p.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type
+		if kind != enums.FPDF_PAGEOBJ_FORM {
+			visit(object, kind, scale)
+			return
 		}
+		m := must(p.FPDFPageObj_GetMatrix(&requests.FPDFPageObj_GetMatrix{PageObject: object})).Matrix
+		scale *= math.Abs(float64(m.A*m.D - m.B*m.C))
+		for i := range must(p.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count {
+			enter(must(p.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject, scale)
+		}
+	}
+	for i := range must(p.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: p.page})).Count {
+		enter(must(p.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: p.page, Index: i})).PageObject, 1)
 	}
 }
 
@@ -265,32 +361,23 @@ func (p *pdfPage) findHidden(glyphs []pdfGlyph, inked inkTest) []bool {
 		if g.object != "" {
 			tiny := g.points <= unreadablePoints+0.1 && g.ink.top-g.ink.bottom <= 2*unreadablePoints
 			squeezed := math.Hypot(float64(g.matrix.A), float64(g.matrix.B)) < math.Hypot(float64(g.matrix.C), float64(g.matrix.D))*leastPercent/100
-			hidden[i] = g.invisible() || tiny || squeezed || (!inked(g.ink, 1) && p.canDraw(g))
+			hidden[i] = g.invisible() || tiny || squeezed || !inked(g.ink, 1)
 		}
 	}
 	// The margin has kept thin glyphs from being missed, but at the ends of a hidden run it can catch a neighbour's ink.
 	certain := slices.Clone(hidden)
 	for i, g := range glyphs {
 		beside := (i > 0 && certain[i-1]) || (i+1 < len(glyphs) && certain[i+1])
-		if g.object != "" && beside && !inked(g.ink, 0) && p.canDraw(g) {
+		if g.object != "" && beside && !inked(g.ink, 0) {
 			hidden[i] = true
 		}
 	}
 	return hidden
 }
 
-// canDraw is false if the glyph's font is neither in the file nor among PDFium's own, which are Latin.
-func (p *pdfPage) canDraw(g pdfGlyph) bool {
-	if g.char <= unicode.MaxLatin1 {
-		return true
-	}
-	font := must(p.FPDFTextObj_GetFont(&requests.FPDFTextObj_GetFont{PageObject: g.object})).Font
-	return must(p.FPDFFont_GetIsEmbedded(&requests.FPDFFont_GetIsEmbedded{Font: font})).IsEmbedded
-}
-
 // draw includes annotations, because a black box is often one.
 func (p *pdfPage) draw() *image.RGBA {
-	drawn := must(p.RenderPageInPixels(&requests.RenderPageInPixels{Page: p.page, Width: drawnSide, Height: drawnSide, RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT}))
+	drawn := must(p.RenderPageInPixels(&requests.RenderPageInPixels{Page: p.page, Width: p.side, Height: p.side, RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT}))
 	defer drawn.Cleanup()
 	page := image.NewRGBA(drawn.Result.RenderedImage.Bounds())
 	if !drawn.Result.HasTransparency { // it is on white already, and blending would take longer than drawing did

@@ -5,16 +5,22 @@
 package extract
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
 
 // pdfOf is one page with a content stream. PDFium rebuilds the missing table of objects.
-func pdfOf(page, content string) []byte {
+func pdfOf(page, content string) []byte { return pdfWith(page, content, "<<>>") }
+
+// pdfWith also has a second font, G, and a striped picture, Scan. Object 7 maps a hyphen to a soft one.
+func pdfWith(page, content, font string) []byte {
 	return []byte("%PDF-1.5\n1 0 obj<</Type/Catalog/Pages 2 0 R/OCProperties<</OCGs[5 0 R]/D<</OFF[5 0 R]>>>>>>endobj\n" +
 		"2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n" +
 		"3 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 595 842]/Contents 4 0 R" + page +
-		"/Resources<</Properties<</Off 5 0 R>>/Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>>endobj\n" +
+		"/Resources<</Properties<</Off 5 0 R>>/XObject<</Scan 6 0 R>>/Font<</G" + font + "/F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>>endobj\n" +
+		"6 0 obj<</Subtype/Image/Width 200/Height 1/ColorSpace/DeviceGray/BitsPerComponent 8/Length 200>>stream\n" + strings.Repeat("\x00\xff", 100) + "\nendstream endobj\n" +
+		"7 0 obj<<>>stream\nbegincmap 1 beginbfchar <2D> <00AD> endbfchar endcmap\nendstream endobj\n" +
 		"4 0 obj<<>>stream\n/F 12 Tf " + content + "\nendstream endobj\n5 0 obj<</Type/OCG/Name(a)>>endobj\ntrailer<</Root 1 0 R>>")
 }
 
@@ -36,11 +42,11 @@ BT 3 Tr 50 700 Td (Read from a scan) Tj 0 -50 Td (PLANTED blacked out) Tj 0 -50 
 		file          []byte
 		want, refusal string
 	}{
-		"memo": {file: fixture(t, "memo.pdf"), want: "Harbour contract\nThe office paid 4 200 € for “advice”1 in March.\n" + memoScripts +
+		"memo": {file: fixture(t, "memo.pdf"), want: "Harbour contract\nThe office paid 4 200 € for “advice”¹ in March.\n" + strings.Replace(memoScripts, "\n", "\t"+gone+"\n", 1) +
 			"1.First\na)Inner\n2.Second\n•Point\nFirm\tYear\tSum\nAcme\t2024\t4200\nThe end.\n1 Invoice 17, señor.\n"},
 		"printed by a browser": {file: fixture(t, "printed.pdf"), want: memoScripts + "縦書きの契約\nשָׁלוֹם עֲלֵיכֶם\nكَتَبَ الوَلَدُ\n"},
-		"hidden":               {file: pdfOf(box+"/Rotate 180/CropBox[20 30 500 800]", tricks), want: "All that is visible, i.e. this line.\n"},
-		"recognised":           {file: pdfOf("", scan), want: "Read from a scan\n"},
+		"hidden":               {file: pdfOf(box+"/Rotate 180/CropBox[20 30 500 800]", tricks), want: "All that is visible, i.e. this line.\n" + gone + "\n" + gone + "\n"},
+		"recognised":           {file: pdfOf("", scan), want: "Read from a scan\n" + gone + "\n"},
 		"overlapping":          {file: pdfOf("", overlapping), want: "The visible sentence of the page.\nThe wording that replaces it.\n"},
 		"scan":                 {file: fixture(t, "scan.pdf"), refusal: "probably a scan"},
 		"locked":               {file: fixture(t, "locked.pdf"), refusal: "encrypted"},
@@ -59,4 +65,52 @@ BT 3 Tr 50 700 Td (Read from a scan) Tj 0 -50 Td (PLANTED blacked out) Tj 0 -50 
 			}
 		})
 	}
+}
+
+const chineseFont = "<</Type/Font/Subtype/Type0/BaseFont/STSong-Light/Encoding/UniGB-UCS2-H/DescendantFonts[<</Type/Font/Subtype/CIDFontType0/BaseFont/STSong-Light" +
+	"/CIDSystemInfo<</Registry(Adobe)/Ordering(GB1)/Supplement 2>>/FontDescriptor<</FontName/STSong-Light/Flags 6/FontBBox[0 -200 1000 900]/Ascent 880/Descent -120>>>>]>>"
+
+// fontOf is not embedded, and has other letters in place of A, B and so on.
+func fontOf(letters string) string {
+	names := ""
+	for _, r := range letters {
+		names += fmt.Sprintf("/uni%04X", r)
+	}
+	return "<</Type/Font/Subtype/TrueType/BaseFont/ArialMT/FirstChar 32/LastChar 127/Widths[" + strings.Repeat("600 ", 96) +
+		"]/Encoding<</BaseEncoding/WinAnsiEncoding/Differences[65" + names + "]>>>>"
+}
+
+func textAt(x, y int, text string) string { return fmt.Sprintf(" BT %d %d Td (%s) Tj ET ", x, y, text) }
+
+func TestAPDFsFontsNeedNotBeEmbedded(t *testing.T) {
+	page := func(shown, hidden string) string {
+		return "/G 12 Tf" + textAt(50, 700, shown) + textAt(50, 670, hidden) + "45 660 200 28 re f 1 g" + textAt(50, 630, hidden)
+	}
+	samples{
+		"Russian":       {pdfWith("", page("AB", "CDE"), fontOf("данет")), "да\n" + gone + "\n" + gone + "\n"},
+		"Chinese":       {pdfWith("", page("\x51\x6c\x5f\x00", "\x79\xd8\x5b\xc6"), chineseFont), "公开\n" + gone + "\n" + gone + "\n"},
+		"one character": {pdfWith("", "/G 12 Tf"+textAt(50, 700, "\x67\x2a")+textAt(62, 700, "\x62\x79\x51\xc6"), chineseFont), "未批准\n"},
+	}.check(t)
+}
+
+func TestPartlyCoveredWordsOfAPDFAreLeftOut(t *testing.T) {
+	samples{
+		"scan": {pdfWith("", "q 200 0 0 10 72 698 cm /Scan Do Q 3 Tr /G 10 Tf"+textAt(72, 700, "From hidden.name@example.org")+"100 694 68 18 re f",
+			"<</Type/Font/Subtype/Type1/BaseFont/Courier>>"), "From " + gone + "\n"},
+		"descenders": {pdfOf("", textAt(50, 700, "From Peggy Jopp")+"80 699.5 90 12 re f"), "From " + gone + "\n"},
+	}.check(t)
+}
+
+func TestAPDFKeepsItsMeaning(t *testing.T) {
+	row := func(y int, a, b, c string) string { return textAt(100, y, a) + textAt(200, y, b) + textAt(300, y, c) }
+	samples{
+		"line before the header": {append([]byte("Printing page 1\n"), pdfOf("", textAt(50, 700, "Loss"))...), "Loss\n"},
+		"soft hyphen":            {pdfWith("", "/G 12 Tf"+textAt(50, 700, "-500.00"), "<</Type/Font/Subtype/Type1/BaseFont/Helvetica/ToUnicode 7 0 R>>"), "-500.00\n"},
+		"raised digit":           {pdfOf("", "BT 50 700 Td (10) Tj /F 7 Tf 4 Ts (6) Tj ET"), "10⁶\n"},
+		"struck out":             {pdfOf("", textAt(50, 700, "did not go")+"69 703 17 0.7 re f"), "did [struck out: not] go\n"},
+		"empty cell":             {pdfOf("", row(700, "Date", "Out", "In")+row(680, "May", "", "900")), "Date\tOut\tIn\nMay\t\t900\n"},
+		"right to left":          {pdfWith("", "/G 12 Tf"+row(700, "CC", "BB", "AA")+row(680, "3", "2", "1"), fontOf("אבג")), "אא\tבב\tגג\n1\t2\t3\n"},
+		"stamped scan":           {pdfOf("", "q 595 0 0 800 0 42 cm /Scan Do Q"+textAt(50, 20, "Page 2")), "[left out: scanned page]\nPage 2\n"},
+		"form":                   {pdfOf("/Annots[<</Subtype/Widget/FT/Tx/V(No)/Rect[100 690 200 710]>>]", textAt(50, 700, "Safe:")), "Safe:\n[left out: form field]\n"},
+	}.check(t)
 }

@@ -2,7 +2,7 @@ package extract
 
 // Rich Text Format (Microsoft's specification, version 1.9.1). A file is nested groups of control words
 // and text. A group inherits its formatting, and its first word may send its text to a destination
-// other than the page.
+// other than the page. rtf_layout.go has the tables and shapes.
 
 import (
 	"cmp"
@@ -19,20 +19,22 @@ import (
 
 // An rtfGroup is the state that ends with a closing brace.
 type rtfGroup struct {
-	destination string // empty for the page
-	starred     bool   // the next word is a destination that may be skipped
-	character   look
-	marker      colour // of a highlighter
-	shading     colour // of the paragraph
-	deleted     bool
-	identifying bool // it is the result of such a field
-	inTable     bool
-	nested      bool // in a table within a table, whose cells are defined after their text
-	inShape     bool
-	font        int
-	fallback    int    // how many characters follow \u for older readers
-	style       string // the one that a group in the style sheet defines
-	ending      func()
+	destination         string // empty for the page
+	starred             bool   // the next word is a destination that may be skipped
+	character           look
+	marker              colour  // of a highlighter
+	runShading, shading shading // the second is the paragraph's
+	deleted             bool
+	identifying         bool // it is the result of such a field
+	inTable             bool
+	nested              bool // in a table within a table
+	shape               *rtfShape
+	spaceBefore         float64 // of the paragraph, in points
+	inLabel             bool    // of a list's item
+	font                int
+	fallback            int    // how many characters follow \u for older readers
+	style               string // the one that a group in the style sheet defines
+	ending              func()
 }
 
 type rtf struct {
@@ -40,18 +42,20 @@ type rtf struct {
 	rtfGroup
 	outer []rtfGroup
 
+	fontNames   map[int]string
+	fontKinds   map[int]fontKind
 	codePage    int
 	defaultFont int
 	fontPages   map[int]int
 	colours     []colour
 	nextColour  colour
 	styles      map[string]look
-	instruction string // of the latest field
-
-	cellPapers []colour // of the cells that the row's definition has given so far
-	nextPaper  colour
-	rowPaper   colour
-	cell       int // in its row
+	field       *rtfField // the latest
+	paper       colour
+	series      [2]int // the numbers of the latest footnote and endnote
+	endnote     bool   // the note that is being read is one
+	rtfTables
+	rtfPaper
 
 	pending   []byte // text in the font's code page, in which a character may take two bytes
 	skip      int    // fallback characters that are still to come
@@ -59,16 +63,34 @@ type rtf struct {
 	err       error
 }
 
+type rtfField struct {
+	instruction string
+	hasResult   bool
+}
+
+// A shading is a fill with a pattern in a second colour on it.
+type shading struct {
+	fill, pattern colour
+	share         float64
+}
+
+func (s shading) colour() colour {
+	if s.share == 0 {
+		return s.fill
+	}
+	return cmp.Or(s.fill, white).mixed(cmp.Or(s.pattern, black), s.share)
+}
+
 const rtfSkipped = "skipped"
 
 // rtfDestinations says what becomes of a group's text. One that is marked with \* and is not listed is skipped.
 var rtfDestinations = func() map[string]string {
 	m := map[string]string{}
-	for _, word := range []string{"fonttbl", "colortbl", "stylesheet", "fldinst"} {
+	for _, word := range []string{"fonttbl", "colortbl", "stylesheet", "fldinst", "sn", "sv"} {
 		m[word] = word
 	}
 	for _, word := range []string{
-		"info", "author", "operator", "title", "comment", "doccomm", "annotation", "atnauthor", "atnid", "revtbl", "listtable", "pict", "objdata", "sp",
+		"info", "author", "operator", "title", "comment", "doccomm", "annotation", "atnauthor", "atnid", "revtbl", "listtable", "pict", "objdata",
 		"header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf", "xe", "tc", "nonesttables", "shprslt",
 		"ftnsep", "ftnsepc", "ftncn", "aftnsep", "aftnsepc", "aftncn", "pntxta", "pntxtb", "template", "private", "bkmkstart", "bkmkend",
 	} {
@@ -89,14 +111,27 @@ var rtfCharsets = map[int]int{
 
 var rtfControl = regexp.MustCompile(`(?s)^\\(?:([a-zA-Z]{1,32})(-?\d{1,10})? ?|'([[:xdigit:]]{2})|(.))`)
 
-func readRTF(d *document, data []byte) error {
-	r := &rtf{document: d, codePage: 1252, fontPages: map[int]int{}, styles: map[string]look{}}
-	r.fallback = 1
+// readRTF keeps the rows of the survey, because a row may be defined after its text.
+func readRTF(d *document, data []byte) (err error) {
+	var surveyed rtfLayout
+	d.readTwice(func(d *document) {
+		r := &rtf{document: d, codePage: 1252, fontPages: map[int]int{}, fontNames: map[int]string{}, fontKinds: map[int]fontKind{}, styles: map[string]look{}, field: new(rtfField), paper: white}
+		r.fallback = 1
+		r.surveyed = surveyed
+		r.rtfPaper = rtfPaper{width: 612, marginLeft: 90, marginTop: 72, marginRight: 90}
+		err = r.read(data)
+		surveyed = r.found
+	})
+	d.note(wordProcessorNote)
+	return err
+}
+
+func (r *rtf) read(data []byte) error {
 	for len(data) > 0 && r.err == nil && len(r.outer) < maxDepth {
 		data = data[r.token(data):]
-		if len(r.outer) == 0 || d.full() {
-			d.endLine()
-			d.note(wordProcessorNote)
+		if len(r.outer) == 0 || r.full() {
+			r.endLine()
+			r.margins(r.marginLeft, r.marginTop, r.width-r.marginRight)
 			return r.err
 		}
 	}
@@ -159,7 +194,7 @@ func (r *rtf) control(data []byte) int {
 	case r.destination != rtfSkipped:
 		r.flush()
 		r.skip = 0
-		if !r.redirect(word) && !r.define(word, value) && !r.format(word, value) {
+		if !r.redirect(word) && !r.define(word, value) && !r.format(word, value) && !r.table(word, value) && !r.drawing(word, value) {
 			r.print(word, value)
 		}
 	}
@@ -172,20 +207,26 @@ func (r *rtf) redirect(word string) bool {
 	r.starred = word == "*"
 	switch {
 	case word == "*":
+	case word == "do":
+		return false
 	case rtfDestinations[word] != "":
 		r.destination = rtfDestinations[word]
 	case word == "field":
-		r.instruction = ""
+		r.beginField()
 	case word == "fldrslt":
-		r.identifying = r.identifying || identifyingField.MatchString(r.instruction)
+		r.identifying = r.identifying || identifyingField.MatchString(r.field.instruction)
 	case word == "footnote":
-		if !r.look().visible() || r.deleted || r.destination != "" {
-			r.destination = rtfSkipped
-			break
-		}
-		r.divert(r.footnote)
+		r.beginNote()
 	case word == "listtext" || word == "pntext":
-		r.divert(func(label string) { r.item(0, strings.Map(bulletForSymbol, label)) })
+		r.inLabel = true
+		r.divertGroup(func(label string) { r.item(0, label) })
+	case word == "mmath" || word == "object":
+		if r.destination == "" && !r.deleted {
+			r.unread(r.look(), map[string]mark{"mmath": equationMark, "object": objectMark}[word])
+		}
+		r.destination = rtfSkipped
+	case word == "background":
+		r.destination = word
 	case word == "shpinst" || word == "ud":
 	case word == "upr": // its text follows again in \ud, in Unicode
 		r.destination = "upr"
@@ -200,7 +241,7 @@ func (r *rtf) redirect(word string) bool {
 	return true
 }
 
-// bulletForSymbol replaces the bullets of the fonts Symbol and Wingdings.
+// bulletForSymbol replaces the bullets of fonts such as Symbol and Wingdings.
 func bulletForSymbol(r rune) rune {
 	if r == '·' || r == '§' || (r >= 0xf000 && r <= 0xf0ff) {
 		return '•'
@@ -208,18 +249,50 @@ func bulletForSymbol(r rune) rune {
 	return r
 }
 
-// divert hands the rest of the group's text to a function, on one line.
-func (r *rtf) divert(use func(string)) {
-	if r.ending != nil {
+func (r *rtf) beginField() {
+	outer := r.field
+	r.field = new(rtfField)
+	r.atEnd(func() {
+		if !r.field.hasResult && r.destination == "" && !r.deleted {
+			r.computed(r.look(), r.field.instruction)
+		}
+		outer.hasResult = outer.hasResult || r.destination == ""
+		r.field = outer
+	})
+}
+
+// beginNote numbers footnotes and endnotes apart, as the document's own text refers to them.
+func (r *rtf) beginNote() {
+	if r.sight(r.look()) != seen || r.deleted || r.destination != "" {
+		r.destination = rtfSkipped
 		return
 	}
-	outer := r.text
-	r.text = nil
-	r.ending = func() {
-		inner := oneLine(string(r.text))
-		r.text = outer
-		use(inner)
+	r.endnote = false
+	r.character.effect = effect{}
+	r.inTable = false
+	r.divertGroup(func(text string) {
+		kind, style := 0, "1"
+		if r.endnote {
+			kind, style = 1, "i"
+		}
+		r.series[kind]++
+		r.footnote(ordinal(r.series[kind], style), text)
+	})
+}
+
+// atEnd calls a function when the group closes, before those that were given earlier.
+func (r *rtf) atEnd(do func()) {
+	if earlier := r.ending; earlier != nil {
+		r.ending = func() { do(); earlier() }
+	} else {
+		r.ending = do
 	}
+}
+
+// divertGroup hands the rest of the group's text to a function, on one line.
+func (r *rtf) divertGroup(use func(string)) {
+	end := r.divert()
+	r.atEnd(func() { use(oneLine(end())) })
 }
 
 // define handles the words of the header and its tables.
@@ -232,6 +305,12 @@ func (r *rtf) define(word string, value int) bool {
 	case "deff":
 		r.defaultFont = value
 		r.font = value
+	case "ftnstart":
+		r.series[0] = value - 1
+	case "aftnstart":
+		r.series[1] = value - 1
+	case "ftnalt":
+		r.endnote = true
 	case "fcharset":
 		r.fontPages[r.font] = rtfCharsets[value]
 	case "cpg":
@@ -248,11 +327,15 @@ func (r *rtf) define(word string, value int) bool {
 	return true
 }
 
-func (r *rtf) format(word string, value int) bool {
-	var c colour
-	if value >= 0 && value < len(r.colours) {
-		c = r.colours[value]
+func (r *rtf) colourAt(i int) colour {
+	if i >= 0 && i < len(r.colours) {
+		return r.colours[i]
 	}
+	return automatic
+}
+
+func (r *rtf) format(word string, value int) bool {
+	c := r.colourAt(value)
 	switch word {
 	case "f":
 		r.font = value
@@ -265,31 +348,33 @@ func (r *rtf) format(word string, value int) bool {
 		r.character.hidden = r.styles[strings.TrimRight(r.style, "0123456789")+strconv.Itoa(value)].hidden
 	case "plain":
 		r.character = look{}
-		r.marker = colour{}
+		r.marker = automatic
+		r.runShading = shading{}
 		r.deleted = false
 		r.font = r.defaultFont
 	case "pard":
-		r.shading = colour{}
+		r.shading = shading{}
+		r.spaceBefore = 0
 		r.inTable = false
 		r.nested = false
 	case "intbl":
 		r.inTable = true
-	case "trowd":
-		r.cellPapers = nil
-		r.rowPaper = colour{}
-	case "trcbpat":
-		r.rowPaper = c
-	case "clcbpat":
-		r.nextPaper = c
-	case "cellx":
-		r.cellPapers = append(r.cellPapers, cmp.Or(r.nextPaper, r.rowPaper, white))
-		r.nextPaper = colour{}
-	case "shptxt":
-		r.inShape = true
-	case "shpwr":
-		if value == 3 { // the text does not flow around it
-			r.note(shapeNote)
-		}
+	case "sb":
+		r.spaceBefore = float64(value) / 20
+	case "strike", "striked":
+		r.character.struck = value != 0
+	case "super":
+		r.character.shift = min(value, 1)
+	case "sub":
+		r.character.shift = -min(value, 1)
+	case "nosupersub":
+		r.character.shift = 0
+	case "up":
+		r.character.shift = shiftOf(float64(value)/2, value > 1)
+	case "dn":
+		r.character.shift = -shiftOf(float64(value)/2, value > 1)
+	case "expndtw":
+		r.character.unsure = float64(value)/20 <= -cmp.Or(r.character.points, usualPoints)/3
 	case "itap":
 		r.nested = value > 1
 	case "charscalex":
@@ -306,11 +391,19 @@ func (r *rtf) format(word string, value int) bool {
 	case "cf":
 		r.character.ink = c
 	case "cb", "chcbpat":
-		r.character.paper = c
+		r.runShading.fill = c
+	case "chcfpat":
+		r.runShading.pattern = c
+	case "chshdng":
+		r.runShading.share = float64(value) / 10_000
 	case "highlight":
 		r.marker = c
 	case "cbpat":
-		r.shading = c
+		r.shading.fill = c
+	case "cfpat":
+		r.shading.pattern = c
+	case "shading":
+		r.shading.share = float64(value) / 10_000
 	default:
 		return false
 	}
@@ -320,13 +413,18 @@ func (r *rtf) format(word string, value int) bool {
 func (r *rtf) look() look {
 	l := r.character
 	l.hidden = l.hidden || r.identifying
-	l.paper = cmp.Or(l.paper, r.shading)
-	switch {
-	case r.inShape || r.nested:
-	case !r.inTable:
-		l.paper = cmp.Or(l.paper, white)
-	case r.cell < len(r.cellPapers):
-		l.paper = cmp.Or(l.paper, r.cellPapers[r.cell])
+	var cell rtfCell
+	if r.inTable {
+		cell = r.currentCell()
+	}
+	var box colour
+	if r.shape != nil {
+		box = r.shape.fill
+	}
+	l.paper = cmp.Or(r.runShading.colour(), r.shading.colour(), cell.paper, box, r.paper)
+	l.unsure = l.unsure || cell.merged
+	if !r.inLabel {
+		l.font = r.fontKinds[r.font]
 	}
 	l.highlight(r.marker)
 	return l
@@ -334,26 +432,19 @@ func (r *rtf) look() look {
 
 // print handles the words that stand for text.
 func (r *rtf) print(word string, value int) {
-	switch word {
-	case "cell":
-		r.cell++
-	case "row":
-		r.cell = 0
-	}
-
 	switch {
 	case word == "u":
 		r.unicode(rune(uint16(value)))
 	case r.destination != "" || r.deleted:
-	case word == "cell" || word == "nestcell":
-		r.write("\t")
-	case word == "row" || word == "nestrow":
-		r.endLine()
+	case (word == "tab" || word == "line") && r.inTable:
+		r.emit(" ")
 	case word == "par" || word == "\n" || word == "\r" || word == "sect" || word == "page":
 		if r.inTable {
 			r.write(" ")
 		} else {
-			r.endLine()
+			r.endTable()
+			r.space(r.spaceBefore)
+			r.endParagraph(r.look())
 		}
 	default:
 		r.emit(rtfSymbols[word])
@@ -379,7 +470,10 @@ func (r *rtf) addByte(b byte) {
 	case r.destination == "colortbl" && b == ';':
 		r.colours = append(r.colours, r.nextColour)
 		r.nextColour = colour{}
-	case r.destination == "" || r.destination == "fldinst":
+	case r.destination == "fonttbl" && len(r.fontNames[r.font]) < 100:
+		r.fontNames[r.font] += string(rune(b))
+		r.fontKinds[r.font] = kindOfFont(r.fontNames[r.font])
+	case r.destination == "" || r.destination == "fldinst" || r.destination == "sn" || r.destination == "sv":
 		r.pending = append(r.pending, b)
 	}
 }
@@ -406,9 +500,17 @@ func codePage(page int) (encoding.Encoding, error) {
 
 func (r *rtf) emit(text string) {
 	switch {
-	case r.destination == "fldinst" && len(r.instruction) < 100:
-		r.instruction += text
-	case r.destination == "" && !r.deleted:
+	case r.destination == "fldinst" && len(r.field.instruction) < 100:
+		r.field.instruction += text
+	case r.destination == "sn" && r.shape != nil:
+		r.shape.name = strings.TrimSpace(text)
+	case r.destination == "sv" && r.shape != nil:
+		r.shape.properties[r.shape.name] = decimal(text, 0)
+	case r.destination == "" && !r.deleted && text != "":
+		r.field.hasResult = true
+		if r.inLabel {
+			text = strings.Map(bulletForSymbol, text)
+		}
 		r.show(r.look(), text)
 	}
 }

@@ -3,11 +3,14 @@ package extract
 // Spreadsheets become CSV (RFC 4180). If several sheets have content, each follows a row with its name.
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
@@ -19,45 +22,147 @@ type workbook struct {
 	hiddenCells  int
 }
 
+// These are the limits of a sheet in Excel and LibreOffice, and the usual size of a cell in points.
+const (
+	maxColumns  = 16384
+	maxRows     = 1 << 20
+	usualColumn = 64
+	usualRow    = 12.8
+)
+
 type sheet struct {
-	book          *workbook
-	name          string
-	rows          [][]cell
-	hiddenColumns func(int) bool
-	width         int
+	book  *workbook
+	name  string
+	rows  [][]cell
+	width int
+
+	rights  []float64 // the edge of each column, in points. A hidden one has no width
+	bands   []band
+	carried []cell // merged cells that begin in a hidden row
+	rules   []rule
+	covers  []*float
+	unread  bool // it has a text box or a control
+}
+
+// A band is a run of rows of one height.
+type band struct {
+	first       int
+	top, height float64
 }
 
 type cell struct {
-	column int
-	text   string
+	column        int
+	text          string
+	columns, rows int     // that are merged into it
+	points        float64 // the size of its text, if that runs on into empty neighbours
+	row           int     // which is set for the first cell of each
 }
 
 func (b *workbook) add(name string) *sheet {
-	b.sheets = append(b.sheets, &sheet{book: b, name: name})
+	b.sheets = append(b.sheets, &sheet{book: b, name: name, bands: []band{{}}})
 	return b.sheets[len(b.sheets)-1]
 }
 
-// addRows adds a row a number of times. A run of empty rows becomes one.
-func (s *sheet) addRows(cells []cell, times int, hidden bool, hiddenColumns func(int) bool) {
-	s.hiddenColumns = hiddenColumns
-	cells = slices.DeleteFunc(cells, func(c cell) bool {
-		if c.text != "" && (hidden || hiddenColumns(c.column)) {
-			s.book.hiddenCells += times
-			return true
+func (s *sheet) addColumns(count int, width float64) {
+	for range count {
+		s.rights = append(s.rights, s.left(len(s.rights))+width)
+	}
+}
+
+// left returns where a column begins.
+func (s *sheet) left(column int) float64 {
+	known := min(max(column, 0), len(s.rights))
+	edge := float64(column-known) * usualColumn
+	if known > 0 {
+		edge += s.rights[known-1]
+	}
+	return edge
+}
+
+func (s *sheet) isHidden(column int) bool { return s.left(column) == s.left(column+1) }
+
+// top returns where a row begins.
+func (s *sheet) top(row int) float64 {
+	b := s.bands[max(sort.Search(len(s.bands), func(i int) bool { return s.bands[i].first > row })-1, 0)]
+	return b.top + float64(row-b.first)*b.height
+}
+
+// addShape takes a picture or a shape, whose position is from the sheet's corner.
+func (s *sheet) addShape(f *float, hasText bool) {
+	if f.fill != automatic {
+		s.covers = append(s.covers, f)
+	}
+	s.unread = s.unread || hasText
+}
+
+// addRows adds a row a number of times. It has no height if it is hidden. A run of empty rows becomes one,
+// and a merged cell goes to the first of its rows and columns that shows.
+func (s *sheet) addRows(cells []cell, times int, height float64) {
+	if times == 0 {
+		return
+	}
+	next := &s.bands[len(s.bands)-1]
+	next.height = height
+	first := next.first
+	s.bands = append(s.bands, band{first + times, next.top + float64(times)*height, usualRow})
+
+	var shown []cell
+	carried := s.carried
+	s.carried = nil
+	for _, c := range append(carried, cells...) {
+		for c.columns > 1 && c.column < maxColumns-1 && s.isHidden(c.column) {
+			c.column++
+			c.columns--
 		}
-		return c.text == ""
-	})
+		switch {
+		case c.text == "":
+		case height == 0 && c.rows > times:
+			c.rows -= times
+			s.carried = append(s.carried, c)
+		case height == 0 || s.isHidden(c.column):
+			s.book.hiddenCells += times
+		default:
+			shown = append(shown, c)
+		}
+	}
+	slices.SortStableFunc(shown, func(a, b cell) int { return cmp.Compare(a.column, b.column) })
 	if len(cells) == 0 {
-		if !hidden && len(s.rows) > 0 && s.rows[len(s.rows)-1] != nil {
+		times = 1 // of what was carried
+	}
+	if len(shown) == 0 {
+		if height > 0 && len(s.rows) > 0 && s.rows[len(s.rows)-1] != nil {
 			s.rows = append(s.rows, nil)
 		}
 		return
 	}
 
-	s.width = max(s.width, cells[len(cells)-1].column+1)
+	s.width = max(s.width, shown[len(shown)-1].column+1)
 	for i := 0; i < times && !s.book.full(); i++ {
-		s.book.written += len(cells) // each costs at least a byte, so this bounds the rows that are kept
-		s.rows = append(s.rows, cells)
+		s.book.written += len(shown) // each costs at least a byte, so this bounds the rows that are kept
+		s.rows = append(s.rows, slices.Clone(shown))
+		s.rows[len(s.rows)-1][0].row = first + i
+	}
+}
+
+// hideCovered replaces the cells that a picture or a shape lies on, wholly or in part.
+func (s *sheet) hideCovered(row []cell) {
+	for i, c := range row {
+		x := span{s.left(c.column), s.left(c.column + c.columns)}
+		y := span{s.top(row[0].row), s.top(row[0].row + c.rows)}
+		if spill := float64(utf8.RuneCountInString(c.text))*c.points*0.6 - (x.to - x.from); spill > 0 && c.columns == 1 {
+			x = x.grown(spill)
+			if i > 0 {
+				x.from = max(x.from, s.left(row[i-1].column+1))
+			}
+			if i+1 < len(row) {
+				x.to = min(x.to, s.left(row[i+1].column))
+			}
+		}
+		if slices.ContainsFunc(s.covers, func(f *float) bool { return f.x.meets(x.grown(-1)) && f.y.meets(y.grown(-min(2, (y.to-y.from)/8))) }) {
+			s.book.hide(c.text)
+			s.book.note(hiddenMark.note)
+			row[i].text = hiddenMark.text
+		}
 	}
 }
 
@@ -67,6 +172,15 @@ func (b *workbook) finish() {
 		return
 	}
 	b.written = 0
+	for _, s := range b.sheets {
+		for _, row := range s.rows {
+			s.hideCovered(row)
+		}
+		if s.unread {
+			b.note(objectMark.note)
+			s.rows = append(s.rows, []cell{{text: objectMark.text}})
+		}
+	}
 	b.sheets = slices.DeleteFunc(b.sheets, func(s *sheet) bool { return len(s.rows) == 0 })
 	for i, s := range b.sheets {
 		if i > 0 {
@@ -85,11 +199,11 @@ func (b *workbook) finish() {
 }
 
 func (s *sheet) write(withName bool) {
-	position := make([]int, s.width) // of each column among the visible ones
+	position := make([]int, max(s.width, 1)) // of each column among the visible ones
 	width := 0
 	for i := range position {
 		position[i] = width
-		if !s.hiddenColumns(i) {
+		if !s.isHidden(i) {
 			width++
 		}
 	}
@@ -97,7 +211,7 @@ func (s *sheet) write(withName bool) {
 		s.rows = s.rows[:len(s.rows)-1]
 	}
 	if withName {
-		s.rows = slices.Insert(s.rows, 0, []cell{{0, "Sheet: " + s.name}})
+		s.rows = slices.Insert(s.rows, 0, []cell{{text: "Sheet: " + s.name}})
 	}
 
 	var line strings.Builder
@@ -106,7 +220,7 @@ func (s *sheet) write(withName bool) {
 		if s.book.full() {
 			return
 		}
-		record := make([]string, width)
+		record := make([]string, max(width, 1))
 		for _, c := range row {
 			record[position[c.column]] = s.book.defuse(c.text)
 		}

@@ -1,231 +1,399 @@
 package extract
 
+// SpreadsheetML (ECMA-376, part 1, chapter 18). A cell holds a raw value, which numbers.go formats.
+
 import (
-	"bytes"
-	"image"
+	"cmp"
+	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/xuri/excelize/v2"
 )
 
-// readXLSX leaves number formats to Excelize. The default date format depends on the reader's
-// country, so those dates are written as year, month and day.
-func readXLSX(d *document, a *archive, main string, data []byte) error {
-	file, err := excelize.OpenReader(bytes.NewReader(data), excelize.Options{
-		UnzipSizeLimit:    maxArchive,
-		UnzipXMLSizeLimit: maxArchive, // a larger part would be written to a temporary file
-		ShortDatePattern:  "yyyy-mm-dd",
-	})
-	if err != nil {
-		return err
+type xlsx struct {
+	workbook
+	theme
+	formatter
+	archive *archive
+	strings []*node
+
+	fonts, fills, styles, differences, palette []*node
+	codes                                      map[int]string // of number formats
+}
+
+func readXLSX(d *document, a *archive, main string) {
+	related := func(kind string) *node { return a.xml(a.related(main, kind)) }
+	root, styles := a.xml(main).child("workbook"), related("styles").child("styleSheet")
+	list := func(group, name string) []*node { return styles.child(group).descendants(name) }
+	x := &xlsx{
+		workbook: workbook{document: d}, theme: themeOf(related("theme")), archive: a, strings: related("sharedStrings").descendants("si"),
+		fonts: list("fonts", "font"), fills: list("fills", "fill"), styles: list("cellXfs", "xf"), differences: list("dxfs", "dxf"),
+		palette: list("colors", "rgbColor"), codes: map[int]string{},
+	}
+	x.from1904 = isOn(root.child("workbookPr").attr("date1904"), false)
+	for _, format := range list("numFmts", "numFmt") {
+		x.codes[format.number("numFmtId", 0)] = format.attr("formatCode")
 	}
 
-	book := workbook{document: d}
 	parts := map[string]string{}
 	for link := range a.links(main) {
 		parts[link.attr("Id")] = target(main, link)
 	}
-	var shared []*node // the strings of all sheets, if any has formatting within it
-	if content := a.read(a.related(main, "sharedStrings")); bytes.Contains(content, []byte("rPr>")) {
-		root, err := parseXML(content)
-		if err != nil {
-			return err
-		}
-		shared = slices.Collect(root.child("sst").all("si"))
-	}
-	for entry := range a.xml(main).child("workbook", "sheets").all("sheet") {
+	for entry := range root.child("sheets").all("sheet") {
 		if state := entry.attr("state"); state != "" && state != "visible" {
-			book.hiddenSheets++
+			x.hiddenSheets++
 			continue
 		}
-		layout := a.xml(parts[entry.attr("id")]).child("worksheet")
-		if layout == nil { // it is a chart, or a.err says what is wrong
-			continue
-		}
-		s := xlsxSheet{File: file, sheet: book.add(entry.attr("name")), looks: map[int]look{}}
-		s.survey(layout, shared)
-		for link := range a.links(parts[entry.attr("id")]) {
-			if strings.HasSuffix(link.attr("Type"), "/table") {
-				s.mayBeShaded = append(s.mayBeShaded, ranges(a.xml(target(parts[entry.attr("id")], link)).child("table").attr("ref"))...)
-			}
-		}
-		if err := s.read(); err != nil {
-			return err
+		part := parts[entry.attr("id")]
+		if layout := a.xml(part).child("worksheet"); layout != nil { // or else it is a chart, or a.err says what is wrong
+			s := xlsxSheet{xlsx: x, sheet: x.add(unescape(entry.attr("name"))), layout: layout}
+			s.read(part)
 		}
 	}
-	book.finish()
-	return a.err
+	x.finish()
+}
+
+// nth returns nil if there is no such item.
+func nth(list []*node, i int) *node {
+	if i < 0 || i >= len(list) {
+		return nil
+	}
+	return list[i]
+}
+
+var escape = regexp.MustCompile(`_x[[:xdigit:]]{4}_`)
+
+func unescape(text string) string {
+	return escape.ReplaceAllStringFunc(text, func(code string) string {
+		n, _ := strconv.ParseUint(code[2:6], 16, 16)
+		return string(rune(n))
+	})
 }
 
 type xlsxSheet struct {
-	*excelize.File
-	sheet *sheet
-	looks map[int]look // by style
-
-	hiddenColumns [maxColumns]bool
-	hiddenRows    map[int]bool
-
-	// These count columns and rows from 1.
-	merged      map[int][]image.Rectangle // by row. Only the first cell of each is shown
-	mayBeShaded []image.Rectangle         // by a table's style, or by conditional formatting
-	formatted   map[image.Point]*node     // the strings that are made of runs
+	*xlsx
+	sheet  *sheet
+	layout *node
+	merged []cellRange // in the order of their first rows. Only the first cell of each is shown
+	tables []cellRange // which a style may shade
 }
 
-// ranges reads a list such as "A1:C4 E2".
-func ranges(list string) (all []image.Rectangle) {
-	for text := range strings.FieldsSeq(list) {
-		corners := strings.Split(text, ":")
-		left, top, _ := excelize.CellNameToCoordinates(corners[0])
-		right, bottom, _ := excelize.CellNameToCoordinates(corners[len(corners)-1])
-		all = append(all, image.Rect(left, top, right+1, bottom+1))
+// pointsInCharacter is the usual unit of a column's width.
+const pointsInCharacter = 5.4
+
+// extent returns the size of a row or a column in points, which is zero if it is hidden.
+func extent(n *node, name string, unit, usual float64) float64 {
+	size := decimal(n.attr(name), usual/unit) * unit
+	if isOn(n.attr("hidden"), false) || size < max(unreadablePoints, unit/2) {
+		return 0
 	}
-	return all
+	return size
 }
 
-// survey finds what Excelize does not report, such as a column that is hidden by having no width.
-func (s *xlsxSheet) survey(layout *node, shared []*node) {
-	isHidden := func(n *node, extent string, least float64) bool {
-		size, err := strconv.ParseFloat(n.attr(extent), 64)
-		return isOn(n.attr("hidden"), false) || (err == nil && size < least)
-	}
-	for column := range layout.child("cols").all("col") {
+func (s *xlsxSheet) read(part string) {
+	defaults := s.layout.child("sheetFormatPr")
+	widths := slices.Repeat([]float64{extent(defaults, "defaultColWidth", pointsInCharacter, usualColumn)}, maxColumns)
+	for _, column := range s.layout.child("cols").descendants("col") {
 		for x := max(column.number("min", 1), 1); x <= min(column.number("max", 0), maxColumns); x++ {
-			s.hiddenColumns[x-1] = isHidden(column, "width", 0.5) // in characters
+			widths[x-1] = extent(column, "width", pointsInCharacter, usualColumn)
 		}
 	}
+	for _, width := range widths {
+		s.sheet.addColumns(1, width)
+	}
+	for merge := range s.layout.child("mergeCells").all("mergeCell") {
+		s.merged = append(s.merged, ranges(merge.attr("ref"))...)
+	}
+	slices.SortStableFunc(s.merged, func(a, b cellRange) int { return cmp.Compare(a.top, b.top) })
+	s.readRules()
 
-	s.hiddenRows = map[int]bool{}
-	s.formatted = map[image.Point]*node{}
-	y := 0
-	for row := range layout.child("sheetData").all("row") {
-		y = row.number("r", y+1)
-		s.hiddenRows[y] = isHidden(row, "ht", unreadablePoints)
-		for c := range row.all("c") {
-			text := c.child("is")
-			if i, err := strconv.Atoi(c.child("v").content()); c.attr("t") == "s" && err == nil && i >= 0 && i < len(shared) {
-				text = shared[i]
-			}
-			if text.child("r") != nil {
-				x, _, _ := excelize.CellNameToCoordinates(c.attr("r"))
-				s.formatted[image.Pt(x, y)] = text
-			}
-			if c.child("f") != nil && c.child("v").content() == "" && c.attr("t") != "str" {
-				s.sheet.book.note("Some formulas were saved without their results, so their cells are empty. Open the file in a spreadsheet and save it again.")
-			}
+	var drawings []*node
+	for link := range s.archive.links(part) {
+		if strings.HasSuffix(link.attr("Type"), "/table") {
+			s.tables = append(s.tables, ranges(s.archive.xml(target(part, link)).child("table").attr("ref"))...)
+		} else if strings.HasSuffix(link.attr("Type"), "/drawing") {
+			drawings = append(drawings, s.archive.xml(target(part, link)).child("wsDr"))
 		}
 	}
-
-	s.merged = map[int][]image.Rectangle{}
-	for merge := range layout.child("mergeCells").all("mergeCell") {
-		for _, cells := range ranges(merge.attr("ref")) {
-			for row := cells.Min.Y; row < min(cells.Max.Y, y+1); row++ {
-				s.merged[row] = append(s.merged[row], cells)
-			}
-		}
+	s.readRows(cmp.Or(decimal(defaults.attr("defaultRowHeight"), 0), usualRow))
+	for _, drawing := range drawings {
+		s.readShapes(drawing)
 	}
-	for rules := range layout.all("conditionalFormatting") {
-		s.mayBeShaded = append(s.mayBeShaded, ranges(rules.attr("sqref"))...)
-	}
+	s.sheet.unread = s.sheet.unread || s.layout.find("control") != nil || s.layout.find("oleObject") != nil
 }
 
-func (s *xlsxSheet) read() error {
-	rows, err := s.Rows(s.sheet.name)
-	if err != nil {
-		return err
-	}
-	for y := 1; rows.Next() && !s.sheet.book.full(); y++ {
-		texts, err := rows.Columns()
-		if err != nil {
-			return err
+func (s *xlsxSheet) readRows(usual float64) {
+	var open []cellRange // the merged ranges that reach this row
+	next := 0
+	for row := range s.layout.child("sheetData").all("row") {
+		y := max(row.number("r", next+1)-1, next)
+		s.sheet.addRows(nil, y-next, usual)
+		next = y + 1
+		for ; len(s.merged) > 0 && s.merged[0].top <= y; s.merged = s.merged[1:] {
+			open = append(open, s.merged[0])
 		}
+		open = slices.DeleteFunc(open, func(r cellRange) bool { return r.bottom <= y })
+
 		var cells []cell
-		for x, text := range texts {
-			if text != "" {
-				cells = append(cells, cell{x, strings.TrimSpace(s.shown(image.Pt(x+1, y), text))})
+		x := -1
+		for n := range row.all("c") {
+			x++
+			if column, _, err := excelize.CellNameToCoordinates(n.attr("r")); err == nil {
+				x = column - 1
 			}
-		}
-		s.sheet.addRows(cells, 1, s.hiddenRows[y], func(x int) bool { return x >= maxColumns || s.hiddenColumns[x] })
-	}
-	return rows.Error()
-}
-
-// shown returns the visible part of a cell's text.
-func (s *xlsxSheet) shown(at image.Point, text string) string {
-	l := s.lookOf(at)
-	l.hidden = slices.ContainsFunc(s.merged[at.Y], func(cells image.Rectangle) bool { return at.In(cells) && at != cells.Min })
-	keep := func(l look, text string) string {
-		if l.paper == white && l.ink.resembles(white) && slices.ContainsFunc(s.mayBeShaded, at.In) {
-			l.paper = colour{}
-		}
-		if l.visible() {
-			return s.sheet.book.legible(l, text)
-		}
-		s.sheet.book.hide(text)
-		return ""
-	}
-	if s.formatted[at] == nil {
-		return keep(l, text)
-	}
-
-	var visible strings.Builder
-	whole := true
-	for run := range s.formatted[at].all("r") {
-		own := l
-		if properties := run.child("rPr"); properties != nil {
-			own.points = length(properties.child("sz").attr("val"), l.points)
-			own.ink = s.inkOf(properties.child("color"))
-		}
-		part := run.child("t").content()
-		kept := keep(own, part)
-		whole = whole && kept == part
-		visible.WriteString(kept)
-	}
-	if whole {
-		return text // in which Excelize has decoded the escapes
-	}
-	return visible.String()
-}
-
-func (s *xlsxSheet) inkOf(c *node) colour {
-	var theme *int
-	if c.attr("theme") != "" {
-		theme = new(c.number("theme", 0))
-	}
-	if c == nil || c.attr("tint") != "" || c.attr("auto") != "" {
-		return colour{}
-	}
-	if rgb := parseColour(c.attr("rgb")); rgb.known {
-		return rgb
-	}
-	return parseColour(s.GetBaseColor("", c.number("indexed", 0), theme))
-}
-
-func (s *xlsxSheet) lookOf(at image.Point) look {
-	address, _ := excelize.CoordinatesToCellName(at.X, at.Y)
-	id, _ := s.GetCellStyle(s.sheet.name, address) // on an error it is the default style
-	if l, known := s.looks[id]; known {
-		return l
-	}
-
-	l := onWhite()
-	if style, err := s.GetStyle(id); err == nil {
-		if font := style.Font; font != nil {
-			l.points = font.Size
-			if font.ColorTint == 0 && (font.Color != "" || font.ColorTheme != nil || font.ColorIndexed != 0) {
-				l.ink = parseColour(s.GetBaseColor(font.Color, font.ColorIndexed, font.ColorTheme))
+			if x >= maxColumns || len(n.children) == 0 || s.full() {
+				continue
 			}
+			at := cellRange{x, y, x + 1, y + 1}
+			style := nth(s.styles, n.number("s", 0))
+			l := s.lookOf(style)
+			c := cell{column: x, columns: 1, rows: 1}
+			if i := slices.IndexFunc(open, at.meets); i >= 0 {
+				l.hidden = open[i].left != x || open[i].top != y
+				c.columns, c.rows = open[i].right-x, open[i].bottom-y
+			}
+			if kind := n.attr("t"); kind != "" && kind != "n" && !isOn(style.child("alignment").attr("wrapText"), false) {
+				c.points = cmp.Or(l.points, usualPoints)
+			}
+			end := s.divert()
+			s.cell(n, style, l, at)
+			c.text = strings.TrimSpace(end())
+			cells = append(cells, c)
 		}
-		if format := style.CustomNumFmt; format != nil && strings.HasPrefix(strings.ToLower(*format), "[white]") && !strings.Contains(*format, ";") {
-			l.ink = white
+		s.sheet.addRows(cells, 1, extent(row, "ht", 1, max(usual, unreadablePoints)))
+	}
+	s.sheet.addRows(nil, maxRows, usual)
+}
+
+// cell writes the visible part of a cell.
+func (s *xlsxSheet) cell(n, style *node, l look, at cellRange) {
+	id := style.number("numFmtId", 0)
+	code, given := s.codes[id]
+	if !given {
+		code = cmp.Or(builtInFormats[id], unknownFormat)
+	}
+
+	raw := n.child("v").content()
+	value := unknown
+	runs := []*node{{children: []*node{{name: "t", children: []*node{{text: raw}}}}}}
+	switch kind := n.attr("t"); {
+	case kind == "inlineStr":
+		runs = stringRuns(n.child("is"))
+	case raw == "":
+		if n.child("f") != nil && kind != "str" {
+			s.note("Some formulas were saved without their results, so their cells are empty. Open the file in a spreadsheet and save it again.")
 		}
-		if fill := style.Fill; fill.Pattern == 1 && len(fill.Color) == 1 {
-			l.paper = parseColour(fill.Color[0])
-		} else if fill.Pattern > 0 || fill.Type == "gradient" {
-			l.paper = colour{}
+		return
+	case kind == "s":
+		runs = stringRuns(nth(s.strings, int(decimal(raw, -1))))
+	case kind == "b":
+		runs[0].child("t").children[0].text = map[bool]string{true: "TRUE", false: "FALSE"}[isOn(raw, false)]
+	case kind == "d":
+		value = s.serial(raw)
+	case kind == "" || kind == "n":
+		value = decimal(raw, unknown)
+	}
+
+	rules := s.sheet.rulesAt(at)
+	for _, r := range slices.Backward(rules) {
+		if r.code != "" && r.when.holds(value) {
+			code = r.code
 		}
 	}
-	s.looks[id] = l
+	section := sectionFor(code, value)
+	for _, r := range rules {
+		undecided := r.when.operator == "" || math.IsNaN(value)
+		l.unsure = l.unsure || (r.code != "" && undecided && !sectionFor(r.code, value).showsValue())
+	}
+	show := func(l look, text string) {
+		l = underRules(l, rules, value)
+		l.ink = cmp.Or(section.ink, l.ink)
+		l.unsure = l.unsure || (l.ink == automatic && l.paper.resembles(black)) // Excel leaves it black
+		l.unsure = l.unsure || (l.paper == white && l.ink.resembles(white) && slices.ContainsFunc(s.tables, at.meets))
+		s.show(l, text)
+	}
+
+	if !math.IsNaN(value) {
+		l.hidden = l.hidden || (value == 0 && !isOn(s.layout.child("sheetViews", "sheetView").attr("showZeros"), true))
+		if text, ok := s.format(section, value); !ok {
+			s.unread(l, valueMark)
+		} else if text == "" {
+			s.hide(raw)
+		} else {
+			show(l, text)
+		}
+		return
+	}
+	if !section.showsValue() {
+		s.hide(runs[0].content())
+	}
+	for _, token := range section.tokens {
+		if token != "@" {
+			show(l, literal(token))
+			continue
+		}
+		for _, run := range runs {
+			own := l
+			if font := run.child("rPr"); font != nil {
+				own.ink = automatic
+				own.effect = effect{}
+				own = s.withFont(own, font)
+				own.struck = own.struck || l.struck
+				own.ink = cmp.Or(own.ink, l.ink)
+			}
+			show(own, unescape(run.child("t").content()))
+		}
+	}
+}
+
+// stringRuns returns the parts of a string, without its phonetic readings.
+func stringRuns(text *node) []*node {
+	return append([]*node{{children: slices.Collect(text.all("t"))}}, slices.Collect(text.all("r"))...)
+}
+
+// serial returns the number that stands for a date or a time in ISO 8601.
+func (s *xlsxSheet) serial(text string) float64 {
+	for _, layout := range []string{"2006-01-02T15:04:05", time.DateOnly} {
+		if t, err := time.Parse(layout, strings.TrimSuffix(text, "Z")); err == nil {
+			return float64(t.UnixMilli())/1000/secondsInDay + unixSerial - s.epoch()
+		}
+	}
+	return unknown
+}
+
+func (s *xlsxSheet) readRules() {
+	type ranked struct {
+		rule
+		priority int
+	}
+	var all []ranked
+	operators := map[string]string{"lessThan": "<", "lessThanOrEqual": "<=", "equal": "=", "notEqual": "<>", "greaterThanOrEqual": ">=", "greaterThan": ">"}
+	for _, group := range s.layout.descendants("conditionalFormatting") {
+		for n := range group.all("cfRule") {
+			difference := cmp.Or(n.child("dxf"), nth(s.differences, n.number("dxfId", -1)))
+			r := rule{cells: ranges(cmp.Or(group.attr("sqref"), group.child("sqref").content())), code: difference.child("numFmt").attr("formatCode")}
+			if n.attr("type") == "cellIs" {
+				r.when = parseCondition(operators[n.attr("operator")] + cmp.Or(n.child("formula"), n.child("f")).content())
+			}
+			r.apply = func(l look) look {
+				l = s.withFont(l, difference.child("font"))
+				fill := difference.child("fill", "patternFill")
+				if fill.attr("patternType") != "none" {
+					l.paper = cmp.Or(s.colourOf(fill.child("bgColor")), s.colourOf(fill.child("fgColor")), l.paper)
+				}
+				return l
+			}
+			if scale := n.child("colorScale"); scale != nil {
+				r.apply = onScale(s.coloursIn(scale))
+			} else if !isOn(cmp.Or(n.child("iconSet"), n.child("dataBar")).attr("showValue"), true) {
+				r.apply = replacedByPicture
+			}
+			all = append(all, ranked{r, n.number("priority", 0)})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.priority, b.priority) })
+	for _, r := range all {
+		s.sheet.rules = append(s.sheet.rules, r.rule)
+	}
+}
+
+func (s *xlsxSheet) readShapes(drawing *node) {
+	corner := func(n *node) (x, y float64) {
+		index := func(name string) int { return int(decimal(n.child(name).content(), 0)) }
+		return s.sheet.left(index("col")) + emus(n.child("colOff").content()), s.sheet.top(index("row")) + emus(n.child("rowOff").content())
+	}
+	for anchor := range drawing.all("*") {
+		if anchor.name == "AlternateContent" {
+			s.readShapes(cmp.Or(anchor.child("Choice"), anchor.child("Fallback")))
+			continue
+		}
+		if anchor.name == "" || isOn(anchor.find("cNvPr").attr("hidden"), false) {
+			continue
+		}
+
+		left, top := corner(anchor.child("from"))
+		left += emus(anchor.child("pos").attr("x"))
+		top += emus(anchor.child("pos").attr("y"))
+		right, bottom := left+emus(anchor.child("ext").attr("cx")), top+emus(anchor.child("ext").attr("cy"))
+		if to := anchor.child("to"); to != nil {
+			right, bottom = corner(to)
+		}
+		f := &float{x: span{left, right}, y: span{top, bottom}, width: right - left, height: bottom - top, fill: unresolved}
+		if i := slices.IndexFunc(anchor.children, isShape); i >= 0 {
+			s.paint(f, anchor.children[i])
+		}
+		s.sheet.addShape(f, slices.ContainsFunc(anchor.descendants("t"), func(t *node) bool { return t.content() != "" }))
+	}
+}
+
+// patternShares is how much of a fill each pattern covers, if that is not half.
+var patternShares = map[string]float64{"solid": 1, "darkGray": 0.75, "darkTrellis": 0.75, "lightGray": 0.25, "gray125": 0.125, "gray0625": 0.0625}
+
+func (x *xlsx) lookOf(style *node) look {
+	l := x.withFont(onWhite(), nth(x.fonts, style.number("fontId", 0)))
+	fill := nth(x.fills, style.number("fillId", 0))
+	pattern := fill.child("patternFill")
+	switch kind := pattern.attr("patternType"); {
+	case fill.child("gradientFill") != nil:
+		l.paper = average(x.coloursIn(fill))
+	case kind == "solid":
+		l.paper = cmp.Or(x.colourOf(pattern.child("fgColor")), black)
+	case kind != "" && kind != "none":
+		l.paper = cmp.Or(x.colourOf(pattern.child("bgColor")), white).mixed(cmp.Or(x.colourOf(pattern.child("fgColor")), black), cmp.Or(patternShares[kind], 0.5))
+	}
 	return l
+}
+
+func (x *xlsx) withFont(l look, font *node) look {
+	for n := range font.all("*") {
+		switch value := n.attr("val"); n.name {
+		case "sz":
+			l.points = decimal(value, l.points)
+		case "color":
+			l.ink = x.colourOf(n)
+		case "strike":
+			l.struck = n.isSet()
+		case "vertAlign":
+			l.shift = map[string]int{"superscript": 1, "subscript": -1}[value]
+		case "name", "rFont":
+			l.font = kindOfFont(value)
+		}
+	}
+	return l
+}
+
+func (x *xlsx) coloursIn(parent *node) (colours []colour) {
+	for _, n := range parent.descendants("color") {
+		colours = append(colours, x.colourOf(n))
+	}
+	return colours
+}
+
+// themeOrder has the names of a theme's colours by their numbers.
+var themeOrder = []string{"lt1", "dk1", "lt2", "dk2", "accent1", "accent2", "accent3", "accent4", "accent5", "accent6", "hlink", "folHlink"}
+
+func (x *xlsx) colourOf(n *node) colour {
+	const foreground, background = 64, 65 // of the system
+	c := unresolved
+	switch themed, indexed := n.number("theme", -1), n.number("indexed", foreground); {
+	case themed >= 0 && themed < len(themeOrder):
+		c = x.named(themeOrder[themed])
+	case n.attr("rgb") != "":
+		c = parseColour(n.attr("rgb"))
+	case themed >= 0:
+	case indexed == background:
+		c = white
+	case indexed >= foreground:
+		return automatic
+	case indexed < len(x.palette):
+		c = parseColour(x.palette[indexed].attr("rgb"))
+	default:
+		c = parseColour(excelize.IndexedColorMapping[indexed])
+	}
+	tint := decimal(n.attr("tint"), 0)
+	return c.relit(1-math.Abs(tint), max(tint, 0))
 }

@@ -1,0 +1,357 @@
+package extract
+
+// A picture or a shape that floats in a word processor's file may cover text. Only a layout of the page
+// could tell which, and there is none here. But every paragraph is at least one line high, which bounds
+// how far a float can reach from its anchor. So a file is read twice: a survey finds the floats and those
+// heights, and the second reading leaves out all the text that is within reach.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// These are in points.
+const (
+	longestPage = 1200
+	usualPoints = 10 // the size of text if the file gives none
+	thickLine   = 4  // a line that is as wide hides small letters
+	outdent     = 18 // how far text is taken to hang into a margin
+)
+
+// A span is an interval in points, to the right or downwards.
+type span struct{ from, to float64 }
+
+var anywhere = span{math.Inf(-1), math.Inf(1)}
+
+func spanAt(from, size float64) span { return span{from, from + size} }
+
+func (s span) moved(by float64) span { return span{s.from + by, s.to + by} }
+
+func (s span) grown(by float64) span { return span{s.from - by, s.to + by} }
+
+// meets ignores an overlap that is too small to hide anything.
+func (s span) meets(other span) bool {
+	return min(s.to, other.to)-max(s.from, other.from) > unreadablePoints
+}
+
+// A layer is how a float lies to the text around it.
+type layer int
+
+const (
+	inline layer = iota // it is part of a line
+	beside              // the text flows around it
+	inFront
+	behind
+)
+
+// A float is a picture, a shape, a group of them, or a box for text.
+type float struct {
+	layer         layer
+	z             int     // one with a higher number lies on top
+	x, y          span    // from the page's left margin, and from the top of its anchor's paragraph
+	onPage        bool    // y is from the page's top margin instead. In a group, both are from the group's corner
+	width, height float64 // zero if they are not known
+	fill          colour
+	cell          bool // it is a table's cell, which a float in it can reach out of
+	clips         bool // it does not grow with its text
+
+	outer  *float  // the float or the cell that it is in
+	parent *float  // the nearest of those that is not a cell
+	line   int     // the paragraph or table row that it is anchored to
+	filled float64 // the least height of its paragraphs so far
+	needed float64 // the same, up to the middle of the last line of text
+	shelter
+
+	anchor paragraph // as far as it had been read
+}
+
+// A paragraph is the count of a paragraph's characters, and the size of its smallest.
+type paragraph struct {
+	runes  int
+	points float64
+}
+
+// stroked widens a shape by its outline, if that can hide text.
+func (f *float) stroked(width float64) {
+	if width >= thickLine {
+		f.x = f.x.grown(width / 2)
+		f.y = f.y.grown(width / 2)
+		f.fill = cmp.Or(f.fill, unresolved)
+	} else if isTiny(f.width) || isTiny(f.height) {
+		f.fill = automatic
+	}
+}
+
+// turned widens a shape to all that it can reach when it is rotated about its centre.
+func (f *float) turned() {
+	diagonal := math.Hypot(f.width, f.height)
+	f.x = f.x.grown((diagonal - f.width) / 2)
+	f.y = f.y.grown((diagonal - f.height) / 2)
+}
+
+// A shelter is what may lie over and under some text.
+type shelter struct {
+	covered bool
+	under   []colour
+}
+
+func (s *shelter) add(fill colour, over bool) {
+	s.covered = s.covered || over
+	if !over && !slices.Contains(s.under, fill) {
+		s.under = append(s.under, fill)
+	}
+}
+
+// mayHide takes a picture under dark text for stationery.
+func (s shelter) mayHide(l look) bool {
+	return s.covered || (l.paper == white && slices.ContainsFunc(s.under, func(fill colour) bool {
+		return l.ink.fadesInto(white) || cmp.Or(l.ink, black).fadesInto(fill)
+	}))
+}
+
+// A page is what a reading learns of where things are.
+type page struct {
+	left, top, right float64 // the edges of the text, from the paper's left and top
+	columns          bool
+
+	floats    []*float
+	inside    *float
+	heights   []float64       // the least of each line so far
+	paragraph                 // that is being read
+	spaces    map[int]float64 // above each line
+	aside     int             // how many cells and notes are open
+
+	survey   *page     // the first reading, during the second
+	shelters []shelter // of each line
+}
+
+// margins takes those of one section, and keeps the narrowest.
+func (p *page) margins(left, top, right float64) {
+	if p.right == 0 {
+		p.left, p.top = left, top
+	}
+	p.left = min(p.left, left)
+	p.top = min(p.top, top)
+	p.right = max(p.right, right)
+}
+
+// readTwice gives a reader a document for the survey, and then the real one.
+func (d *document) readTwice(read func(*document)) {
+	first := new(document)
+	read(first)
+	first.shelterLines()
+	first.shelterFloats()
+	d.survey = &first.page
+	read(d)
+}
+
+// enter begins a float, whose text is all that is read until leave.
+func (p *page) enter(f *float) {
+	f.outer = p.inside
+	f.parent = p.inside
+	if f.outer != nil && f.outer.cell {
+		f.parent = f.outer.parent
+	}
+	f.line = len(p.heights)
+	if p.aside > 0 && f.parent == nil { // its position may be measured from a cell
+		f.x = anywhere
+	}
+	if p.survey != nil && len(p.floats) < len(p.survey.floats) {
+		f.shelter = p.survey.floats[len(p.floats)].shelter
+	}
+	f.anchor = p.paragraph
+	p.paragraph = paragraph{}
+	p.floats = append(p.floats, f)
+	p.inside = f
+}
+
+func (p *page) leave() {
+	p.paragraph = p.inside.anchor
+	p.inside = p.inside.outer
+}
+
+func (p *page) within(f *float, read func()) {
+	p.enter(f)
+	read()
+	p.leave()
+}
+
+// space records the space above the paragraph that is about to end.
+func (p *page) space(points float64) {
+	if p.spaces == nil {
+		p.spaces = map[int]float64{}
+	}
+	if p.inside == nil && p.aside == 0 {
+		p.spaces[len(p.heights)] = max(points, 0)
+	}
+}
+
+// measure ends a paragraph or a row. Its size is that of its smallest text, or else the one given.
+func (p *page) measure(points float64) {
+	points = cmp.Or(p.points, points, usualPoints)
+	height := func(width float64) float64 {
+		return points * (1 + math.Floor(float64(p.runes)*points*0.4/width)) // letters are wider than that on average
+	}
+	if f := p.inside; f != nil {
+		f.filled += height(cmp.Or(f.width, longestPage))
+		if p.runes > 0 {
+			f.needed = f.filled - points/2
+		}
+	} else if p.aside == 0 {
+		p.heights = append(p.heights, height(cmp.Or(max(p.right-p.left, 0), longestPage)))
+	}
+	p.paragraph = paragraph{}
+}
+
+// mayHide reports whether a float may hide the text that is being read.
+func (p *page) mayHide(l look) bool {
+	for f := p.inside; f != nil; f = f.outer {
+		if f.mayHide(l) {
+			return true
+		}
+		if f.parent == nil && f.layer != inline {
+			return false
+		}
+	}
+	return p.survey != nil && p.survey.shelters[min(len(p.heights), len(p.survey.shelters)-1)].mayHide(l)
+}
+
+func (p *page) shelterLines() {
+	p.heights = append(p.heights, 0) // for text that no paragraph ends
+	p.shelters = make([]shelter, len(p.heights))
+	text := span{0, cmp.Or(max(p.right-p.left, 0), longestPage)}.grown(outdent)
+	for _, f := range p.floats {
+		inMargin := !f.x.meets(text) || (f.onPage && f.y.to <= 0)
+		if f.fill == automatic || (f.layer != inFront && f.layer != behind) || (f.parent == nil && inMargin) {
+			continue
+		}
+		if f.parent != nil {
+			f.parent.add(f.fill, f.layer == inFront)
+			continue
+		}
+
+		reach := span{max(f.y.from, -longestPage), min(f.y.to, longestPage)}
+		if f.onPage {
+			reach.from = -longestPage
+		}
+		if p.columns || f.y == anywhere {
+			reach = anywhere
+		}
+		for i, y := f.line, 0.0; i < len(p.heights); i++ {
+			if i > f.line || (i == 0 && f.onPage) { // only the first page surely keeps the space at its top
+				y += p.spaces[i]
+			}
+			if y >= reach.to-unreadablePoints && (i > f.line || f.onPage) {
+				break
+			}
+			p.shelters[i].add(f.fill, f.layer == inFront)
+			if i == f.line { // the anchor may be in its last line
+				y += min(p.heights[i], usualPoints)
+			} else {
+				y += p.heights[i]
+			}
+		}
+		for i, y := f.line-1, 0.0; i >= 0 && y > reach.from+unreadablePoints; i-- {
+			p.shelters[i].add(f.fill, f.layer == inFront)
+			y -= p.heights[i]
+		}
+	}
+}
+
+func (p *page) shelterFloats() {
+	tops := make([]float64, len(p.heights)+1) // the least distance of each line from the first
+	for i, height := range p.heights {
+		tops[i+1] = tops[i] + height
+	}
+	opaque := slices.DeleteFunc(slices.Clone(p.floats), func(f *float) bool { return f.fill == automatic || f.layer == inline })
+	for i, f := range p.floats {
+		offPage := f.parent == nil && f.layer != inline && p.right > 0 && (f.x.to < -p.left || f.x.from > p.right+p.left || f.y.from > longestPage)
+		if offPage || (f.clips && f.height > 0 && f.needed > f.height+unreadablePoints) {
+			f.covered = true
+		}
+		isGroup := i+1 < len(p.floats) && p.floats[i+1].parent == f
+		if f.layer == inline || (f.needed == 0 && !isGroup) {
+			continue
+		}
+		for _, other := range opaque {
+			if other != f && other.parent == f.parent && mayOverlap(f, other, tops) {
+				f.add(other.fill, other.z >= f.z && (other.layer != behind || f.layer == behind))
+			}
+		}
+	}
+}
+
+func mayOverlap(a, b *float, tops []float64) bool {
+	if a.line > b.line {
+		a, b = b, a
+	}
+	between := tops[b.line] - tops[min(a.line+1, b.line)]
+	switch {
+	case !a.x.meets(b.x):
+		return false
+	case a.y == anywhere || b.y == anywhere:
+		return true
+	case between > longestPage:
+		return false
+	case a.onPage != b.onPage:
+		return true
+	case a.onPage || a.line == b.line:
+		return a.y.meets(b.y)
+	}
+	return a.y.to > between+b.y.from
+}
+
+// unknown is a number that the file does not give.
+var unknown = math.NaN()
+
+// A position is where a float is in one direction, in the words of any of the formats.
+type position struct {
+	from    string // such as page or paragraph
+	aligned string // such as right, if there is no offset
+	offset  float64
+}
+
+func (p *page) place(f *float, horizontal, vertical position) {
+	across, x := horizontal.from, horizontal.offset
+	down, y := vertical.from, vertical.offset
+	room := p.right - p.left - f.width
+	if across == "page" {
+		room += 2 * p.left
+	}
+	if share, ok := map[string]float64{"left": 0, "center": 0.5, "right": 1}[horizontal.aligned]; ok && p.right > 0 {
+		x = share * room
+	} else if horizontal.aligned != "" {
+		x = unknown
+	}
+	if vertical.aligned == "top" {
+		y = 0
+	} else if vertical.aligned != "" {
+		y = unknown
+	}
+
+	f.x = anywhere
+	switch {
+	case math.IsNaN(x) || f.width == 0:
+	case across == "page":
+		f.x = spanAt(x-p.left, f.width)
+	case slices.Contains([]string{"margin", "column", "text", "paragraph", "page-content"}, across):
+		f.x = spanAt(x, f.width)
+	}
+
+	f.y = span{-longestPage, longestPage}
+	inText := slices.Contains([]string{"paragraph", "paragraph-content", "text", "line", "char"}, down)
+	switch {
+	case math.IsNaN(y) && inText:
+		f.y = span{-f.height, f.height}
+	case math.IsNaN(y):
+	case inText:
+		f.y = spanAt(y, f.height)
+	case down == "page":
+		f.y = spanAt(y-p.top, f.height)
+		f.onPage = true
+	case down == "margin" || down == "page-content":
+		f.y = spanAt(y, f.height)
+		f.onPage = true
+	}
+}

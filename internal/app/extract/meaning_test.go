@@ -1,0 +1,122 @@
+package extract
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestNumbersAreSentAsTheyAreShown(t *testing.T) {
+	for _, c := range []struct{ format, value, want string }{
+		{`"Yes";"Yes";"No"`, "0", "No"},
+		{`[>=50]"Pass";"Fail"`, "30", "Fail"},
+		{`[>=1000000]0.0,,"M";[>=1000]0.0,"K";0`, "45000", "45.0K"},
+		{"0.00;(0.00)", "-5", "(5.00)"},
+		{"0.00;[Red]0.00", "-5", "-5.00"},
+		{"??.??", "5.25", "5.25"},
+		{"?/?", "1.5", "3/2"},
+		{"# ?/?", "1.5", "1 1/2"},
+		{"0.00", "1.005", "1.01"},
+		{"0", "4000123412341234", "4000123412341234"},
+		{"0.00E+00", "12345", "1.23E+04"},
+		{"000-00-0000", "12345678", "012-34-5678"},
+		{`"$"General" million"`, "5", "$5 million"},
+		{`[$-FC19]dd\ mm\ yyyy;@`, "45000", "15 03 2023"},
+		{"[h]:mm;-[h]:mm", "-0.25", "-6:00"},
+		{"[new]0", "5.25", "[left out: value]"},
+	} {
+		samples{c.format: {styledBook("n", c.value, "", "", c.format).bytes(), "a," + c.want + "\n"}}.check(t)
+	}
+	samples{"built-in date": {book{sheet: "<sheetData><row><c><v>45000</v></c></row></sheetData>", styles: `<cellXfs><xf numFmtId="31"/></cellXfs>`}.bytes(), "2023-03-15\n"}}.check(t)
+}
+
+func TestARaisedDigitStaysApart(t *testing.T) {
+	const raised = `<vertAlign val="superscript"/>`
+	samples{
+		"DOCX":    {wordLine("10", wordRun(raised, "-"), wordRun(raised, "6")), "10⁻⁶\n"},
+		"letter":  {wordLine("2", wordRun(raised, "k")), "2^k\n"},
+		"ordinal": {wordLine("2", wordRun(raised, "nd")), "2nd\n"},
+		"ODT":     {odtLine("10", `text-position="super 58%"`, "6", ""), "10⁶\n"},
+		"RTF":     {[]byte(`{\rtf1 10{\super 6} CO{\sub 2}}`), "10⁶ CO₂\n"},
+	}.check(t)
+}
+
+func TestASymbolFontGivesWhatItDraws(t *testing.T) {
+	samples{
+		"DOCX":      {wordLine("5 ", wordRun(`<rFonts ascii="Symbol"/>`, "m"), "g"), "5 µg\n"},
+		"tick":      {wordLine(`<r><sym font="Wingdings" char="F0FC"/></r>`), "✓\n"},
+		"picture":   {wordLine(wordRun(`<rFonts ascii="Webdings"/>`, "m")), "\ufffd\n"},
+		"emoji":     {wordLine(`<r><AlternateContent><Choice><symEx char="1F44E"/></Choice><Fallback><t>👎</t></Fallback></AlternateContent></r>`), "👎\n"},
+		"ODT":       {odtLine("5 ", `font-name="Symbol"`, "m", "g"), "5 µg\n"},
+		"RTF":       {[]byte(`{\rtf1{\fonttbl{\f0 Arial;}{\f1 Symbol;}}\f0 5 {\f1 m}g}`), "5 µg\n"},
+		"RTF field": {[]byte(`{\rtf1 5 {\field{\*\fldinst SYMBOL 109 \\f "Symbol"}{\fldrslt}}g}`), "5 µg\n"},
+	}.check(t)
+}
+
+func TestStruckOutTextIsMarked(t *testing.T) {
+	const want = "did [struck out: not] go\n"
+	samples{
+		"DOCX": {wordLine("did ", wordRun("<strike/>", "no"), wordRun("<dstrike/>", "t "), "go"), want},
+		"ODT":  {odtLine("did ", `text-line-through-style="solid"`, "not ", "go"), want},
+		"RTF":  {[]byte(`{\rtf1 did {\strike not }go}`), want},
+		"XLSX": {styledBook("n", "5", "<strike/>", "", "").bytes(), "a,[struck out: 5]\n"},
+	}.check(t)
+}
+
+func TestACellKeepsItsColumn(t *testing.T) {
+	samples{
+		"DOCX": {docxOf("<tbl><tr>"+wordCell("", "Out")+wordCell("", "In")+`</tr><tr><trPr><gridBefore val="1"/></trPr>`+wordCell("", "900")+"</tr></tbl>", ""), "Out\tIn\n\t900\n"},
+		"RTF": {[]byte(`{\rtf1\trowd\cellx2000\cellx4000\cellx6000\intbl Date\cell Out\cell In\cell\row\trowd\cellx4000\cellx6000\intbl May\cell 900\cell\row}`),
+			"Date\tOut\tIn\nMay\t\t900\n"},
+		"XLSX merged from a thin column": {book{sheet: `<cols><col min="1" max="1" width="0.1"/></cols><sheetData><row>` + textCell("North") +
+			`<c/><c><v>900</v></c></row></sheetData><mergeCells><mergeCell ref="A1:B1"/></mergeCells>`}.bytes(), "North,900\n"},
+	}.check(t)
+}
+
+func TestClausesAndNotesKeepTheirNumbers(t *testing.T) {
+	const numbering = `<numbering><abstractNum abstractNumId="1"><lvl ilvl="0"><lvlText val="%1."/></lvl><lvl ilvl="1"><lvlText val="%1.%2"/></lvl></abstractNum>` +
+		`<abstractNum abstractNumId="2"><numStyleLink val="one"/></abstractNum><num numId="1"><abstractNumId val="1"/></num><num numId="2"><abstractNumId val="2"/></num></numbering>` +
+		`<styles><style styleId="one"><pPr><numPr><numId val="1"/></numPr></pPr></style><style styleId="two"><basedOn val="one"/><pPr><numPr><ilvl val="1"/></numPr></pPr></style></styles>`
+	note := func(label string) string {
+		return "<note><note-citation>" + label + "</note-citation><note-body><p>b</p></note-body></note>"
+	}
+	samples{
+		"inherited":  {docxOf(wordParagraph(`<pPr><pStyle val="two"/></pPr>`, "a"), numbering), "  1.1 a\n"},
+		"list style": {docxOf(wordParagraph(`<pPr><numPr><numId val="2"/></numPr></pPr>`, "a"), numbering), "1. a\n"},
+		"skipped level": {odfOf("text", `<list-style name="L"><list-level-style-number level="1" num-format="1" start-value="7"/><list-level-style-number level="2" display-levels="2" num-format="1"/></list-style>`,
+			`<list style-name="L"><list-item><list><list-item><p>a</p></list-item></list></list-item><list-item><p>b</p></list-item></list>`), "  7.1 a\n8 b\n"},
+		"endnote": {odfOf("text", "", "<p>a"+note("i")+note("1")+"</p>"), "a[i][1]\n\n[i] b\n[1] b\n"},
+	}.check(t)
+}
+
+func TestAFormKeepsItsAnswers(t *testing.T) {
+	field := func(data string) string {
+		return `<r><fldChar fldCharType="begin"><ffData>` + data + `</ffData></fldChar><fldChar fldCharType="end"/></r>`
+	}
+	samples{
+		"ticks": {wordLine(field("<checkBox/>"), field("<checkBox><checked/></checkBox>")), "☐☒\n"},
+		"list":  {wordLine(field(`<ddList><result val="1"/><listEntry val="Low"/><listEntry val="Severe"/></ddList>`)), "Severe\n"},
+		"ODT":   {odfOf("text", "", `<p><fieldmark type="x.FORMCHECKBOX"><param name="Checkbox_Checked" value="true"/></fieldmark></p>`), "☒\n"},
+		"RTF":   {[]byte(`{\rtf1 a{\field{\*\fldinst FORMCHECKBOX}{\fldrslt}}}`), "a[left out: form field]\n"},
+	}.check(t)
+}
+
+func TestWhatIsNotReadLeavesAMark(t *testing.T) {
+	const object = "[left out: object]\n"
+	samples{
+		"DOCX equation": {wordLine("a", "<oMath><f><num>"+wordRun("", "1")+"</num><den>"+wordRun("", "4")+"</den></f></oMath>"), "a[left out: equation]\n"},
+		"RTF equation":  {[]byte(`{\rtf1 a{\mmath{\*\moMath 14}}}`), "a[left out: equation]\n"},
+		"DOCX unknown":  {wordLine("a", "<new>"+wordRun("", "PLANTED")+"</new>"), "a" + object},
+		"ODT unknown":   {odfOf("text", "", "<p>a<new>PLANTED</new></p>"), "a" + object},
+		"ODT object":    {odfOf("text", "", "<p>a<frame><object/></frame></p>"), "a" + object},
+		"XLSX text box": {book{sheet: "<sheetData><row>" + textCell("a") + "</row></sheetData>", drawing: "<twoCellAnchor><sp><t>b</t></sp></twoCellAnchor>"}.bytes(), "a\n\n" + object},
+		"ODS text box": {odfOf("spreadsheet", "", "<table><shapes><frame><text-box><p>b</p></text-box></frame></shapes><table-row><table-cell><p>a</p></table-cell></table-row></table>"),
+			"a\n" + object},
+	}.check(t)
+}
+
+func TestExportedReportsAreRead(t *testing.T) {
+	samples{
+		"style without an ID": {docxOf(wordParagraph("a"), `<styles><style type="paragraph" default="1" styleId="Normal"/><style><rPr><sz val="2"/></rPr></style></styles>`), "a\n"},
+		"long name":           {book{name: strings.Repeat("n", 40), sheet: "<sheetData><row>" + textCell("a") + "</row></sheetData>"}.bytes(), "a\n"},
+	}.check(t)
+}

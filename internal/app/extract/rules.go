@@ -1,0 +1,116 @@
+package extract
+
+// Conditional formatting. Only a comparison of a cell's number with a constant is evaluated. Any other
+// rule may or may not apply, and a cell is sent only if it can be read either way.
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// A cellRange counts from 0, and excludes its right and bottom.
+type cellRange struct{ left, top, right, bottom int }
+
+func (r cellRange) meets(other cellRange) bool {
+	return r.left < other.right && other.left < r.right && r.top < other.bottom && other.top < r.bottom
+}
+
+// ranges reads a list such as "A1:C4 E2". What it cannot read, such as whole columns, stands for all cells.
+func ranges(list string) (all []cellRange) {
+	for text := range strings.FieldsSeq(list) {
+		corners := strings.Split(text, ":")
+		left, top, err := excelize.CellNameToCoordinates(corners[0])
+		right, bottom, _ := excelize.CellNameToCoordinates(corners[len(corners)-1])
+		if err != nil || right < left || bottom < top {
+			left, top, right, bottom = 1, 1, maxColumns, math.MaxInt32
+		}
+		all = append(all, cellRange{left - 1, top - 1, right, bottom})
+	}
+	return all
+}
+
+// A condition compares a value with a number. It has no operator if it is of another kind.
+type condition struct {
+	operator string
+	number   float64
+}
+
+var comparison = regexp.MustCompile(`^(?:value\(\)|cell-content\(\))?(<=|>=|<>|!=|<|>|=)\s*(-?[\d.]+(?:[eE][+-]?\d+)?)$`)
+
+func parseCondition(text string) condition {
+	match := comparison.FindStringSubmatch(strings.TrimSpace(text))
+	if match == nil {
+		return condition{}
+	}
+	return condition{strings.Replace(match[1], "!=", "<>", 1), decimal(match[2], 0)}
+}
+
+func (c condition) holds(value float64) bool {
+	has := func(sign string) bool { return strings.Contains(c.operator, sign) }
+	return (has("<") && value < c.number) || (has(">") && value > c.number) || (has("=") && value == c.number)
+}
+
+type rule struct {
+	cells []cellRange
+	when  condition
+	apply func(look) look
+	code  string // of the number format that it gives, if any
+}
+
+func replacedByPicture(l look) look {
+	l.unsure = true
+	return l
+}
+
+// onScale is for a fill that is anywhere between some colours.
+func onScale(stops []colour) func(look) look {
+	return func(l look) look {
+		l.unsure = l.unsure || slices.ContainsFunc(stops, l.ink.fadesInto)
+		return l
+	}
+}
+
+// rulesAt returns the rules for some cells, with the one that prevails first.
+func (s *sheet) rulesAt(at cellRange) (rules []rule) {
+	for _, r := range s.rules {
+		if slices.ContainsFunc(r.cells, at.meets) {
+			rules = append(rules, r)
+		}
+	}
+	return rules
+}
+
+// maxLooks limits the combinations of rules that are tried for one cell.
+const maxLooks = 256
+
+// underRules returns a cell's look. Its value is NaN if it is not a number.
+func underRules(l look, rules []rule, value float64) look {
+	looks := []look{l}
+	for _, r := range slices.Backward(rules) {
+		decided := r.when.operator != "" && !math.IsNaN(value)
+		for i, before := range looks {
+			switch {
+			case decided && r.when.holds(value):
+				looks[i] = r.apply(before)
+			case !decided && !slices.Contains(looks, r.apply(before)):
+				looks = append(looks, r.apply(before))
+			}
+		}
+		if len(looks) > maxLooks {
+			return replacedByPicture(l)
+		}
+	}
+
+	l = looks[0]
+	for _, other := range looks[1:] {
+		if other.sight() != looks[0].sight() {
+			l.unsure = true
+		}
+		l.mayBeStruck = l.mayBeStruck || other.struck != l.struck
+	}
+	return l
+}
