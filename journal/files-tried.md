@@ -37,7 +37,7 @@ So runs that overlap are sorted into layers in which none touches another, and e
 
 Whether a shape covers text depends on a layout of the page, and we have none. Nor do we evaluate tables' styles, conditional formatting or most colours of a theme.
 Dropping all white text there would lose the headings of ordinary tables. So the text is kept, and a note quotes it or says that a shape may cover something. A picture that covers text gets no note.
-`TestBugTextThatOnlyALayoutWouldHideIsLeftOut` is the expected failure. In a PDF, a text with a shadow can repeat a ligature, as in "offiffice".
+Those were later fixed as [bug 219](bugs/bug-219-text-under-a-shape.md). In a PDF, a text with a shadow can repeat a ligature, as in "offiffice".
 
 ## Time
 
