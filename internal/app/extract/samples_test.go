@@ -59,10 +59,11 @@ func odtLine(before, properties, text, after string) []byte {
 type book struct{ name, sheet, styles, theme, drawing string }
 
 func (b book) bytes() []byte {
+	const ns = ` xmlns="http://schemas.openxmlformats.org/spreadsheetml/2006/main">`
 	return zipped("_rels/.rels", relationships("officeDocument", "/xl/w.xml"),
-		"xl/w.xml", `<workbook><sheets><sheet name="S`+b.name+`"/></sheets></workbook>`,
-		"xl/_rels/w.xml.rels", relationships("styles", "y.xml", "theme", "t.xml", "worksheet", "s.xml"),
-		"xl/s.xml", "<worksheet>"+b.sheet+"</worksheet>", "xl/y.xml", "<styleSheet>"+b.styles+"</styleSheet>",
+		"xl/w.xml", "<workbook"+ns+`<sheets><sheet name="S`+b.name+`"/></sheets></workbook>`,
+		"xl/_rels/w.xml.rels", relationships("styles", "styles.xml", "theme", "t.xml", "worksheet", "s.xml"),
+		"xl/s.xml", "<worksheet"+ns+b.sheet+"</worksheet>", "xl/styles.xml", "<styleSheet"+ns+b.styles+"</styleSheet>",
 		"xl/t.xml", "<clrScheme>"+b.theme+"</clrScheme>",
 		"xl/_rels/s.xml.rels", relationships("drawing", "d.xml"), "xl/d.xml", "<wsDr>"+b.drawing+"</wsDr>")
 }
