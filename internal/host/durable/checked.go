@@ -112,8 +112,22 @@ func ReadChecked(folder Folder, name string) ([]byte, error) {
 	return content.(*checkedFile).blocks(nil, 0, content.Size()/blockSize)
 }
 
-// Verify reads the whole of a checked file, a little at a time.
-func Verify(folder Folder, name string) error {
+// Verify reads the whole of a checked file from the disk itself. The page cache may have a good copy of a damaged file.
+func Verify(folder Folder, name string) error { return Preload(uncached{folder}, name) }
+
+// uncached evicts each file that it opens.
+type uncached struct{ Folder }
+
+func (u uncached) Open(name string) (File, error) {
+	f, err := u.Folder.Open(name)
+	if cached, ok := f.(cachedFile); ok {
+		cached.evict()
+	}
+	return f, err
+}
+
+// Preload reads the whole of a checked file, a little at a time, which leaves it in the page cache.
+func Preload(folder Folder, name string) error {
 	content, err := OpenChecked(folder, name)
 	if err != nil {
 		return err

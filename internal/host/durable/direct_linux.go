@@ -14,3 +14,6 @@ func setDirect(f *os.File, direct bool) {
 	}
 	unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
 }
+
+// evict drops a synced file from the page cache.
+func evict(f *os.File) { unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -5,3 +5,5 @@ package durable
 import "os"
 
 func setDirect(*os.File, bool) {}
+
+func evict(*os.File) {}

@@ -149,11 +149,19 @@ func (d Dir) Open(name string) (File, error) {
 		f.Close()
 		return nil, err
 	}
-	return struct {
-		*io.SectionReader
-		io.Closer
-	}{io.NewSectionReader(f, 0, info.Size()), f}, nil
+	return dirFile{io.NewSectionReader(f, 0, info.Size()), f}, nil
 }
+
+type dirFile struct {
+	*io.SectionReader
+	file *os.File
+}
+
+func (f dirFile) Close() error { return f.file.Close() }
+func (f dirFile) evict()       { evict(f.file) }
+
+// A cachedFile may be read from memory until it is evicted.
+type cachedFile interface{ evict() }
 
 // List implements Folder.
 func (d Dir) List() ([]string, error) {

@@ -284,7 +284,7 @@ func lookUpOnDisk(disk durable.Folder, name string, ids []byte) ([]byte, error) 
 
 	// A table is written past the page cache. So many IDs would read much of it, one block at a time.
 	if file.Size() > 1<<20 && int64(len(ids)/intake.IDSize) > file.Size()/(64<<10) {
-		durable.Verify(disk, name)
+		durable.Preload(disk, name)
 	}
 	return intake.Lookup(file, file.Size(), ids)
 }
