@@ -10,7 +10,10 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/entry"
+	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
@@ -67,5 +70,31 @@ func TestAWorkerWithADamagedCopyIsNotReady(t *testing.T) {
 		if having := len(c.having()); having != 2 {
 			c.t.Errorf("the workers are ready, and have %d intact copies", having)
 		}
+	})
+}
+
+// Promise: when every worker is ready, another may lose its disk. This worker's disk takes writes, but no read returns.
+func TestAWorkerWhoseReadsHangIsNotReadyAndRefusesLookups(t *testing.T) {
+	withKeptFile(t, func(c keptCase) {
+		holder := c.having()[0]
+		var k *worker.Worker
+		c.do(func() { k = holder.process.handler.(*worker.Worker) })
+		holder.readsHang.Store(true)
+		time.Sleep(3 * period)
+		if k.CaughtUp() {
+			c.t.Error("the worker is ready")
+		}
+
+		// Each lookup that waited for the disk would keep one of the process's threads.
+		answered := make(chan []byte, 1)
+		lookup := api.Lookup.Call(api.ShardArgs{Round: 1}, make([]byte, intake.IDSize))
+		go func() { answered <- rpctest.Call(c.ctx, k, c.net.All(1, netconf.Gateway)[0], lookup.Path, lookup.Body) }()
+		time.Sleep(2 * period)
+		if len(answered) == 0 {
+			c.t.Error("a lookup still waits for the disk")
+		}
+
+		holder.readsHang.Store(false)
+		c.awaitCaughtUp()
 	})
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// minStall is the shortest wait that counts as a hung disk, so that a busy one does not.
-const minStall = 10 * time.Second
+// MinStall is the shortest wait that counts as a hung disk, so that a busy one does not.
+const MinStall = 10 * time.Second
 
 // A Stall notices writes that do not return. It is safe for concurrent use.
 type Stall struct {
@@ -20,8 +20,8 @@ func (s *Stall) Watch(write func() error) error {
 	return write()
 }
 
-// Exceeds reports whether a write has been waiting for longer than limit, and than minStall.
+// Exceeds reports whether a write has been waiting for longer than limit, and than MinStall.
 func (s *Stall) Exceeds(limit time.Duration) bool {
 	since := s.since.Load()
-	return since != nil && time.Since(*since) > max(limit, minStall)
+	return since != nil && time.Since(*since) > max(limit, MinStall)
 }

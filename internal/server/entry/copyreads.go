@@ -4,13 +4,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // maxHungCopies is how many files' reads may hang before the whole disk is taken to hang.
 const maxHungCopies = maxConcurrentRepairs
 
-// copyReads limits how long another worker's repair loop, or a lookup in a cold round, waits for this worker's disk.
+// hungAfter is the limit for reads that a disk which is merely busy must not fail.
+func (s *store) hungAfter() time.Duration { return max(s.Net.Period, durable.MinStall) }
+
+// copyReads limits how long a repair loop or a lookup waits for this worker's disk.
 // A call that waits for a read gets heartbeats, so the caller would never give up. The limit is on the read and not on the
 // call, because a large file may rightly take long on a slow link. It is safe for concurrent use.
 type copyReads struct {

@@ -201,7 +201,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 		table := durable.Name(RepliesFile, number, i)
 		err = errors.Join(err, s.restore(ctx, r, others, s.tableCall(api.StoredTable, number, i), storedFile{
 			name:      table,
-			found:     durable.Verify(s.Disk, table),
+			verify:    func() error { return durable.Verify(s.Disk, table) },
 			save:      func(b []byte) error { return durable.WriteChecked(s.Disk, table, b) },
 			saveSpare: func(b []byte) error { return durable.WriteSpare(s.Disk, table, b) },
 		}))
@@ -211,7 +211,7 @@ func (s *store) repairFiles(ctx context.Context, r repair) (err error) {
 			call.Check = func(b []byte) error { return ended.PageDigests.Check(i, b) }
 			err = errors.Join(err, s.restore(ctx, r, others, call, storedFile{
 				name:      durable.Name(boardstore.PageFile, number, i),
-				found:     s.verifyPage(ended, number, i),
+				verify:    func() error { return s.verifyPage(ended, number, i) },
 				save:      func(b []byte) error { return s.boards.Put(number, len(ended.ReplyReplicas), map[int][]byte{i: b}) },
 				saveSpare: func(b []byte) error { return s.boards.PutSpare(number, len(ended.ReplyReplicas), i, b) },
 			}))
@@ -237,7 +237,7 @@ var errUnreadable = errors.New("if that lasts, a new copy is stored beside it")
 // A storedFile is a table or a page that this worker should have.
 type storedFile struct {
 	name            string
-	found           error // the result of reading it
+	verify          func() error
 	save, saveSpare func([]byte) error
 }
 
@@ -254,24 +254,37 @@ func (s *store) restore(ctx context.Context, r repair, from []netconf.ID, call r
 	return nil
 }
 
+// check reads a file. A read that hangs counts as one that failed.
+func (s *store) check(f storedFile) error {
+	_, err := s.copies.read(f.name, s.hungAfter(), func() ([]byte, error) { return nil, f.verify() })
+	if errors.Is(err, rpc.ErrUnavailable) {
+		s.caughtUp.Store(false) // the pass may have many more reads to wait for
+	}
+	return err
+}
+
 // fetchIfNeeded fetches a file if reading it showed that it is absent or damaged. A file that could not be
 // read may be intact, so it is never replaced. If a later pass cannot read it either, it gets a spare.
 func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
+	found := s.check(f)
 	switch {
-	case f.found == nil:
+	case found == nil:
 		return nil
 	case s.diskIsFull() && s.commits.Load().IsCold(s.Net, r.round, s.Clock.Now()):
 		return errors.New("the disk's last room is needed for new rounds")
-	case errors.Is(f.found, fs.ErrNotExist):
+	case errors.Is(found, fs.ErrNotExist):
 	case r.unreadable && durable.MayAddSpare(s.Disk, f.name):
-		return s.fetchCopy(ctx, from, call, f.saveSpare)
+		if err := s.fetchCopy(ctx, from, call, f.saveSpare); err != nil {
+			return err
+		}
+		return s.check(f) // the disk may be unable to read anything
 	default:
-		return fmt.Errorf("%w; %w", f.found, errUnreadable)
+		return fmt.Errorf("%w; %w", found, errUnreadable)
 	}
 
 	return s.fetchCopy(ctx, from, call, func(b []byte) error {
 		err := f.save(b)
-		if err == nil && errors.Is(f.found, durable.ErrDamaged) {
+		if err == nil && errors.Is(found, durable.ErrDamaged) {
 			s.Log.Warn("replaced a damaged file with the other worker's copy; check this worker's disk")
 		}
 		return err

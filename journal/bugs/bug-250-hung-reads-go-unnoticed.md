@@ -1,0 +1,14 @@
+# Bug 250: a worker whose reads hung was ready, and gathered threads
+
+**Found by** an independent test with disk faults.
+
+**How it showed.** Every read of one worker's disk hung, while writes worked. `status` promised any machine, and the loss of another worker left a third of the old replies without an answer.
+Each lookup of a recent reply also left a thread behind, and Go ends a process that has 10,000.
+
+**Cause.** The repair loop waited for its read for ever, so its last verdict stood. Lookups had a limit only in cold rounds.
+
+**Fix.** Both now read through `copyReads`, which gives up after a period or 10 s, and starts no more reads of a file or a disk that hangs. The worker is then not ready. A spare copy counts only once it has been read back.
+
+**Test.** `sim.TestAWorkerWhoseReadsHangIsNotReadyAndRefusesLookups`.
+
+**Cost.** None.
