@@ -11,4 +11,4 @@ A worker that lacks the newest edition counts as not ready. Having replicas repo
 
 **Test.** `status.TestNewlyNamedZonesProtectNothingUntilTheWorkersHaveCopied`. It replaces a test that demanded a warning for a day, which is no longer true.
 
-**Cost.** A drained worker that has been switched off, and is still listed, counts as one that may have copies. So `status` shows risks until an edition removes it.
+**Cost.** None.

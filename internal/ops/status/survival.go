@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/deaddrop/internal/ops/layout"
 	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // A Survival says which further failures the position would survive, with the nodes that work now. To
@@ -46,14 +47,19 @@ const (
 	Stalls       Restart = "stalls"
 )
 
-const noCopy layout.Lack = "some replies and boards perhaps without a copy"
+const (
+	noCopy layout.Lack = "some replies and boards perhaps without a copy"
+	noRoom layout.Lack = "too few workers or gateways with room for uploads"
+)
 
 // checkSurvival leaves Survives nil if the position has no rounds to lose.
 func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	down := map[netconf.ID]bool{}
+	full := map[netconf.ID]bool{}
 	for i, node := range v.Nodes {
 		works := (node.State == Ready || node.State == Slow) && (node.ID.Role != netconf.Replica || answers[i].Report.Majority)
 		down[node.ID] = !works
+		full[node.ID] = answers[i].Report.DiskFull
 	}
 	all := layout.Of(v.Position, n.Located(v.Open).Positions[v.Position-1])
 	working := all.Without(func(n layout.Node) bool { return down[n.ID] })
@@ -61,12 +67,16 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 		return
 	}
 
-	s := &Survival{AnyMachine: true, Zones: []string{}, Risks: []Risk{}, PowerCut: v.restart(n)}
-	stores := v.stores(n)
+	s := &Survival{AnyMachine: true, Zones: []string{}, Risks: []Risk{}, PowerCut: v.restart(n, answers)}
+	stores := v.stores(n, answers)
 	survives := func(kind Unit, name string, fails func(layout.Node) bool) bool {
-		lacks := working.Without(fails).Lacks()
+		left := working.Without(fails)
+		lacks := left.Lacks()
 		if working.Count(netconf.Table) == 0 { // checkTable reports that, and no further loss is to blame
 			lacks = slices.DeleteFunc(lacks, func(lack layout.Lack) bool { return lack == layout.NoTable })
+		}
+		if len(lacks) == 0 && lacksRoom(left, full) {
+			lacks = append(lacks, noRoom)
 		}
 		if stores.Without(func(n layout.Node) bool { return !down[n.ID] && !fails(n) }).WorkersSpanZones() {
 			lacks = append(lacks, noCopy)
@@ -98,13 +108,26 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	}
 }
 
+// lacksRoom reports whether a layout needs nodes whose disks are full. The replicas leave out only a minority of the workers.
+func lacksRoom(l layout.Layout, full map[netconf.ID]bool) bool {
+	rest := l.Without(func(n layout.Node) bool { return full[n.ID] })
+	return !slices.Equal(rest.Lacks(), l.Lacks()) || 2*rest.Count(netconf.Worker) <= l.Count(netconf.Worker)
+}
+
 // stores returns the workers that may keep replies and boards, drained ones too. Whatever the zones were when a file
 // was stored, its holders are now in two (record.Holders), and a holder is not ready while it lacks its copy. So a
 // file is safe unless workers of two zones fail or are not ready.
-func (v *View) stores(n *netconf.Network) (l layout.Layout) {
+func (v *View) stores(n *netconf.Network, answers []survey.Answer) (l layout.Layout) {
+	var unneeded []netconf.ID // a worker that has been switched off cannot say so itself
+	for i, node := range v.Nodes {
+		if node.State == Ready {
+			unneeded = append(unneeded, answers[i].Report.Unneeded...)
+		}
+	}
+
 	added := len(n.At(v.Open).Nodes(1, netconf.Worker)) // the first that only a later edition lists
 	for _, node := range v.Nodes {
-		if v.Position == 1 && node.ID.Role == netconf.Worker && node.ID.Index < added && !node.Spare {
+		if v.Position == 1 && node.ID.Role == netconf.Worker && node.ID.Index < added && !node.Spare && !slices.Contains(unneeded, node.ID) {
 			l.Nodes = append(l.Nodes, layout.Node{ID: node.ID, Machine: layout.Machine(node.ID, node.Address), Zone: node.Zone})
 		}
 	}
@@ -120,10 +143,10 @@ func joinLacks(lacks []layout.Lack) string {
 }
 
 // restart follows the ledger's rules for a cold start.
-func (v *View) restart(n *netconf.Network) Restart {
+func (v *View) restart(n *netconf.Network, answers []survey.Answer) Restart {
 	silent := 0
-	for _, node := range v.Nodes {
-		if node.ID.Role == netconf.Replica && !node.answers() {
+	for i, node := range v.Nodes {
+		if node.ID.Role == netconf.Replica && (!node.answers() || mayNotStart(answers[i].Report)) {
 			silent++
 		}
 	}
@@ -138,6 +161,11 @@ func (v *View) restart(n *netconf.Network) Restart {
 		return NeedsCommand
 	}
 	return Resumes
+}
+
+// mayNotStart reports whether a replica that runs might refuse to start again. A start needs some free space.
+func mayNotStart(r health.Report) bool {
+	return r.LacksKey || (r.DiskHeadroom != nil && *r.DiskHeadroom == 0)
 }
 
 // print gives one line to the risks of each kind that have the same effect.

@@ -131,3 +131,43 @@ func BenchmarkAViewOf330Machines(b *testing.B) {
 		view().Text(false)
 	}
 }
+
+// Promise: a failure that is listed under Survives costs no round and no capacity.
+func TestANodeThatCannotDoItsPartIsNotCountedOn(t *testing.T) {
+	full := func(r *health.Report) { r.DiskFull = true }
+	for _, c := range []struct {
+		zones, sick string
+		harm        func(*health.Report)
+		want        string
+	}{
+		{"abc", "worker0", full, "one of the zones b, c would leave too few workers or gateways with room"},
+		{"abcde", "worker0", full, "the loss of any one zone"},
+		{"abcde", "worker0 worker1", full, "one of the zones c, d, e would leave too few workers"},
+		{"abc", "gateway0", full, "one of the zones b, c would leave too few workers or gateways with room"},
+		{"abc", "replica0", func(r *health.Report) { r.DiskHeadroom = new(0.0) }, "a power cut would stall"},
+		{"abc", "replica0", func(r *health.Report) { r.LacksKey = true }, "a power cut would stall"},
+	} {
+		n, _ := nt.Found(machines(c.zones))
+		answers := answersIn(n, 101)
+		for i, a := range answers {
+			if strings.Contains(c.sick, name(a.ID)) {
+				c.harm(&answers[i].Report)
+			}
+		}
+		if text := Summarize(n, 1, n.Opens(101), answers).Text(false); !strings.Contains(text, c.want) {
+			t.Errorf("zones %s, with %s unwell: want %q in\n%s", c.zones, c.sick, c.want, text)
+		}
+	}
+}
+
+func TestASpareWorkerThatIsSwitchedOffIsNoRisk(t *testing.T) {
+	n, _ := nt.Found(machines("abcabc"), func(d *netconf.Configuration) { d.Positions[0].Workers[5].Drained = true })
+	workers := n.All(1, netconf.Worker)
+	for _, unneeded := range [][]netconf.ID{nil, workers[5:]} {
+		answers := answersIn(n, 101, "worker5")
+		answers[slices.IndexFunc(answers, func(a survey.Answer) bool { return a.ID == workers[0] })].Report.Unneeded = unneeded
+		if v := Summarize(n, 1, n.Opens(101), answers); v.Survives.AnyZone != (unneeded != nil) {
+			t.Errorf("with %v unneeded:\n%s", unneeded, v.Text(false))
+		}
+	}
+}

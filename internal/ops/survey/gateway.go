@@ -31,11 +31,12 @@ type Gateway struct {
 	Datagrams bool      // it answered a datagram with that ticket
 	CutOff    bool      // it said that it cannot reach its position
 	NoBoards  bool      // it said that it cannot store new boards
+	DiskFull  bool      // it said that it has too little room for more uploads
 }
 
 // report makes up the report that a gateway does not serve.
 func (g Gateway) report() health.Report {
-	r := health.Report{Expires: g.Expires}
+	r := health.Report{Expires: g.Expires, DiskFull: g.DiskFull}
 	switch {
 	case g.Expires.IsZero(): // there was no handshake
 	case !g.Ticket:
@@ -79,7 +80,7 @@ func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway,
 	r.CutOff = welcome.Status == wire.Elsewhere
 
 	if r.Keys {
-		r.NoBoards = refusesBoards(ctx, from, id, open+netconf.RecentRounds)
+		r.NoBoards, r.DiskFull = askAboutDisk(ctx, from, id, open+netconf.RecentRounds)
 	}
 	r.Datagrams = answersDatagrams(ctx, conn.RemoteAddr().String(), id.Index, &welcome.Credential, open)
 	return r, nil
@@ -96,20 +97,24 @@ func greet(conn net.Conn, round uint64) (wire.Welcome, error) {
 	return wire.ParsePlainWelcome(message)
 }
 
-// refusesBoards asks for a board that is far in the future, which is answered at once. A gateway that is
+// askAboutDisk asks for a board that is far in the future, which is answered at once. A gateway that is
 // merely slow gets no blame. It asks inside TLS, so that nobody on the path can make a gateway seem broken.
-func refusesBoards(ctx context.Context, from *config.Node, id netconf.ID, round uint64) bool {
+func askAboutDisk(ctx context.Context, from *config.Node, id netconf.ID, round uint64) (noBoards, full bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetchWait)
 	defer cancel()
 	conn, err := connect(ctx, from, id, wire.FilesALPN, wire.InspectALPN)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer conn.NetConn().Close()
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
 
-	status, _, _ := plainhttp.New(conn).Get(wire.BoardPath(round), 0)
-	return status == http.StatusServiceUnavailable
+	conn.Write(plainhttp.Request(wire.BoardPath(round), 0)) // if this fails, so does the read
+	r, err := plainhttp.New(conn).Response()
+	if err != nil {
+		return false, false
+	}
+	return r.StatusCode == http.StatusServiceUnavailable, r.Header.Get(wire.DiskFullHeader) != ""
 }
 
 // answersDatagrams uses a connected socket. Like a NAT, that drops an answer which comes

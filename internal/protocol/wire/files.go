@@ -34,6 +34,8 @@ const (
 
 	// EditionHeader is in every response. It is the number of the gateway's newest edition.
 	EditionHeader = "Edition"
+	// DiskFullHeader is for the operator's tools. A gateway that refuses uploads for lack of room adds it to a 425.
+	DiskFullHeader = "Disk-Full"
 
 	// FilesALPN selects the same files inside TLS, for a client that needs a gateway's own word.
 	FilesALPN = "http/1.1"

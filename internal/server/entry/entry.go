@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/boardstore"
@@ -48,6 +49,7 @@ type store struct {
 	caughtUp   atomic.Bool
 	oldestRead atomic.Uint64                    // every stored file has been read or written since this round opened
 	placement  atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
+	unneeded   atomic.Pointer[[]netconf.ID]     // see health.Report; never nil
 	readOnly   atomic.Bool                      // the last write of ProbeFile failed
 	probing    durable.Stall
 	lastShard  atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
@@ -79,8 +81,10 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 		coldReads: make(chan struct{}, maxColdReads),
 	}
 	s.commits.Store(new(record.Commits))
+	s.unneeded.Store(new([]netconf.ID))
 	w.Recorder.AddSource(func(r *health.Report) {
 		r.DiskFull = s.diskIsFull()
+		r.Unneeded = *s.unneeded.Load()
 		r.LostFiles, _ = s.lost.promised()
 		if s.readOnly.Load() || s.probing.Exceeds(s.Net.Period) {
 			r.Waiting = "a data folder that takes writes"

@@ -50,6 +50,15 @@ func (c *rechecks) note(round uint64, err error) {
 	}
 }
 
+func (c *rechecks) outcomes() (all []*record.Ended) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.rounds {
+		all = append(all, r.ended)
+	}
+	return all
+}
+
 // dueAsSuccessor takes out the rounds in which this worker is a successor.
 func (s *store) dueAsSuccessor() (due []repair) {
 	c := &s.rechecks

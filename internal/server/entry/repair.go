@@ -98,6 +98,7 @@ func (s *store) Run(ctx context.Context) {
 		holdsBack := func(r repair) bool { return r.succeeds || r.lacking || (r.round < started && !r.again) }
 		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, holdsBack))
 		s.oldestRead.Store(s.rechecks.oldestRead(queue, s.Net.RoundAt(now)))
+		s.unneeded.Store(new(s.unneededWorkers(queue, next)))
 		s.placement.Store(&placement)
 
 		select {

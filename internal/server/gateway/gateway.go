@@ -201,7 +201,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 // serveFiles starts the server of boards and editions, and the mirror from which it takes the boards.
 func (g *Gateway) serveFiles() *files.Server {
 	cfg := files.Config{
-		Net: g.Net, Rate: g.BoardRate, MaxConns: files.Share(g.MaxConns),
+		Net: g.Net, Rate: g.BoardRate, MaxConns: files.Share(g.MaxConns), DiskIsFull: g.DiskIsFull,
 		Expiry: func() wire.Expiry {
 			end := g.Relay.KnownDenial(0, wire.Expired)
 			return wire.Expiry{Before: end.Before, Signature: end.Proof}

@@ -329,3 +329,24 @@ func TestAGatewayHasASignedExpiryForALapsedBoard(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewaySaysThatItsDiskIsFull(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		var full atomic.Bool
+		s := f.start(0, func(cfg *gateway.Config) {
+			cfg.Disk = durable.Dir(f.TempDir())
+			cfg.DiskIsFull = full.Load
+		})
+		time.Sleep(period / 2)
+		conn := plainhttp.New(s.dial(0))
+		defer conn.Close()
+
+		for _, want := range []bool{true, false} {
+			full.Store(want)
+			nt.Must(conn.Write(plainhttp.Request(wire.BoardPath(100), 0)))
+			if r := nt.Must(conn.Response()); (r.Header.Get(wire.DiskFullHeader) != "") != want {
+				f.Errorf("with full = %v, the gateway answered %d with %v", want, r.StatusCode, r.Header)
+			}
+		}
+	})
+}

@@ -119,8 +119,13 @@ type Report struct {
 	// LedgerNeeds is the command without which this replica cannot start the ledger from the disks that it sees.
 	LedgerNeeds LedgerCommand `json:"ledger_needs,omitempty"`
 
+	// LacksKey says that a replica lacks the newest edition's signing key, without which it would not start again.
+	LacksKey bool `json:"lacks_key,omitempty"`
+
 	// DiskFull says that a gateway, or a worker of position 1, has too little room for more uploads.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// Unneeded lists the drained workers that, by the outcomes that a worker of position 1 has read, hold no kept round.
+	Unneeded []netconf.ID `json:"unneeded,omitempty"`
 	// LostFiles counts the reply tables and pages that a worker of position 1 should have, and that no worker has.
 	LostFiles int `json:"lost_files,omitempty"`
 

@@ -30,6 +30,7 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, ba
 		r.Format = mix.Format
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
+		reportSigningKey(r, cfg)
 		if free, ok := diskFree(cfg.Data); ok {
 			reportDisk(r, cfg, free)
 		}
@@ -44,6 +45,14 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, ba
 		log.Warn("profiling is on: any user of this machine can take profiles, and they can show round secrets")
 	}
 	return recorder, nil
+}
+
+func reportSigningKey(r *health.Report, cfg *config.Node) {
+	key := cfg.Net.Newest().Positions[cfg.ID.Position-1].SigningKey
+	if cfg.ID.Role == netconf.Replica && cfg.SigningKeyFor(key) == nil {
+		r.LacksKey = true
+		r.Waiting = "the newest edition's signing key; copy signing.pem to it"
+	}
 }
 
 func reportDisk(r *health.Report, cfg *config.Node, free int64) {

@@ -25,3 +25,14 @@ func TestAWorkerWithoutRoomForARoundIsNotReady(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaWithoutTheNewestSigningKeyIsNotReady(t *testing.T) {
+	n, founders := nt.Found()
+	for position := 1; position <= 2; position++ {
+		var r health.Report
+		reportSigningKey(&r, &config.Node{Net: n, ID: netconf.ID{Position: position, Role: netconf.Replica}, Signing: founders.SigningKeys[:1]})
+		if lacks := position == 2; r.LacksKey != lacks || (r.Waiting != "") != lacks {
+			t.Errorf("with position 1's key, a replica of position %d reports %+v", position, r)
+		}
+	}
+}

@@ -63,6 +63,9 @@ func (s *Server) serveBoard(w http.ResponseWriter, r *http.Request, round uint64
 	case Delayed, Elsewhere:
 		w.WriteHeader(http.StatusNotFound)
 	case Early:
+		if s.cfg.DiskIsFull != nil && s.cfg.DiskIsFull() {
+			w.Header().Set(wire.DiskFullHeader, "1")
+		}
 		w.WriteHeader(http.StatusTooEarly)
 	default:
 		w.WriteHeader(http.StatusServiceUnavailable)

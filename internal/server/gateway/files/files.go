@@ -33,6 +33,8 @@ type Config struct {
 	Expiry func() wire.Expiry
 	// Revoked, if set, returns the list that the newest Statement names. It must not block.
 	Revoked func() []byte
+	// DiskIsFull, if set, reports whether the gateway has too little room for more uploads. It must not block.
+	DiskIsFull func() bool
 	// MaxConns is the most connections at once; maxConns if zero. See Share.
 	MaxConns int
 	// Rate is the most bytes a second to all readers together; defaultRate if zero.
