@@ -89,7 +89,7 @@ func (s *Server) obtain(ctx context.Context, issue uint64, proposal []byte, wait
 	}
 	m, err := verify(answers[0].Body)
 	if err == nil {
-		s.store.log(m, answers[0].Body, key)
+		s.store.log(m, answers[0].Body)
 	}
 	return err
 }

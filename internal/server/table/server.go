@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,7 +104,8 @@ func (s *Server) Report(r *health.Report) {
 	r.Table.Isolated = s.isolated()
 	switch served := s.store.issue(issue); {
 	case served != nil:
-		r.Table.Served = true
+		e := s.Net.Current() // clients ask only the servers that it has in service
+		r.Table.Served = !e.HasTable() || slices.Contains(e.Serving(s.Self.Position, netconf.Table), s.Self)
 		r.Table.Blocks = len(served.blocks)
 	case !r.Majority: // the recorder says so
 	case s.store.isLogged(issue):

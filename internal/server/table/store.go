@@ -42,8 +42,7 @@ func (v version) exceeds(other version) bool {
 // An issue is a logged manifest. Once it is complete it never changes.
 type issue struct {
 	manifest  table.Manifest
-	permitted []byte     // the permit, then the manifest
-	key       table.Hash // that the permit names
+	permitted []byte // the permit, then the manifest
 
 	complete bool
 	blocks   []*table.Block
@@ -219,17 +218,23 @@ func (s *store) proposal(issue uint64, elsewhere map[table.Hash]bool) table.Mani
 }
 
 // log notes a logged manifest.
-func (s *store) log(m table.Manifest, permitted []byte, key table.Hash) {
+func (s *store) log(m table.Manifest, permitted []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.issues[m.Issue] = &issue{manifest: m, permitted: permitted, key: key}
+	s.issues[m.Issue] = &issue{manifest: m, permitted: permitted}
 }
 
-// isLogged reports false again once the server has a new key, which needs a new permit.
+// isLogged reports whether the server has a permit that clients would accept for an issue. It needs
+// another once it has a new key, or an edition gives the position one.
 func (s *store) isLogged(issue uint64) bool {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.issues[issue] != nil && s.issues[issue].key == s.key()
+	logged := s.issues[issue]
+	s.mu.Unlock()
+	if logged == nil {
+		return false
+	}
+	_, err := table.VerifyManifest(logged.permitted, s.Net, s.Self.Position, s.key(), issue)
+	return err == nil
 }
 
 // prune keeps the newest logged issue and the one before, and each desk's greatest block for the next.

@@ -72,7 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		send(gauge, "moment_seconds", seconds, "When each event happened in the last round, measured from its deadline, to 0.1 s.", "moment", string(moment))
 	}
 	if t := r.Table; t != nil {
-		send(gauge, "table_served", boolValue(t.Served), "1 if the table server has the present issue's manifest and all of its blocks.")
+		send(gauge, "table_served", boolValue(t.Served), "1 if the table server is in service, and has the present issue's manifest and all of its blocks.")
 		send(gauge, "table_blocks", float64(t.Blocks), "The desks that have a block in the issue that is served.")
 		send(gauge, "table_desks", float64(t.Desks), "The desks that are listed for the present issue.")
 		const help = "Clients' reads of the table. One is refused if its issue is not served, or if it waits too long."

@@ -4,12 +4,14 @@ package tabletest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -30,6 +32,7 @@ type Servers struct {
 	MaxConns int
 
 	replicas [onion.Positions]*rpc.Mux
+	keys     [onion.Positions]atomic.Pointer[ed25519.PrivateKey]
 	nodes    map[netconf.ID]*node
 	mu       sync.Mutex
 	cutOff   int // a position, or 0
@@ -53,7 +56,9 @@ func Start(n *netconf.Network, f *nt.Founders) *Servers {
 	s := &Servers{Net: n, MaxConns: table.MaxConns, nodes: map[netconf.ID]*node{}}
 	for p := 1; p <= onion.Positions; p++ {
 		s.replicas[p-1] = rpc.NewMux(p)
-		api.Permit.Serve(s.replicas[p-1], permits.Signer{Net: n, Ledger: new(ledger), Signing: f.Signing(p), Now: time.Now}.Serve)
+		s.Rekey(p, f.SigningKeys[p-1])
+		signing := func([]byte) ed25519.PrivateKey { return *s.keys[p-1].Load() }
+		api.Permit.Serve(s.replicas[p-1], permits.Signer{Net: n, Ledger: new(ledger), Signing: signing, Now: time.Now}.Serve)
 		for _, id := range n.All(p, netconf.Table) {
 			listed, _ := n.Node(id)
 			cert := nt.Must(nt.Issue(f.Authorities[p-1], id, time.Now(), netconf.IssuerLife))
@@ -129,6 +134,9 @@ func (s *Servers) Revoke(id netconf.ID) {
 	defer s.mu.Unlock()
 	s.nodes[id].revoked = true
 }
+
+// Rekey sets the key with which a position's replicas sign permits.
+func (s *Servers) Rekey(position int, key ed25519.PrivateKey) { s.keys[position-1].Store(&key) }
 
 // CutOff keeps one position's servers from copying blocks to or from the others. Zero ends that.
 func (s *Servers) CutOff(position int) {
