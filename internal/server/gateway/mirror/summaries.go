@@ -20,9 +20,10 @@ const summaryFile = "summary"
 //
 // Only the mirror's loop calls put and sweep.
 type summaryStore struct {
-	net     *netconf.Network
-	disk    durable.Folder
-	edition *netconf.Edition // the newest edition when the files were last loaded
+	net        *netconf.Network
+	disk       durable.Folder
+	edition    *netconf.Edition // the newest edition when the files were last loaded
+	unreadable map[string]bool  // the files that could not be read then
 
 	mu    sync.Mutex
 	valid map[uint64]board.Summary
@@ -35,9 +36,13 @@ func (s *summaryStore) get(round uint64) (board.Summary, bool) {
 	return summary, ok
 }
 
-// put syncs a summary that has been verified.
+// put syncs a summary that has been verified. A file that cannot be read may be intact, so the new one goes beside it.
 func (s *summaryStore) put(summary board.Summary) error {
-	if err := s.disk.Write(durable.Name(summaryFile, summary.Round, 0), summary.Encode()); err != nil {
+	number := 0
+	for s.unreadable[durable.Name(summaryFile, summary.Round, number)] {
+		number++
+	}
+	if err := s.disk.Write(durable.Name(summaryFile, summary.Round, number), summary.Encode()); err != nil {
 		return err
 	}
 
@@ -69,6 +74,7 @@ func (s *summaryStore) load() error {
 		return err
 	}
 
+	s.unreadable = map[string]bool{}
 	valid := map[uint64]board.Summary{}
 	for _, name := range names {
 		round, ours := durable.RoundOf(name, summaryFile)
@@ -78,6 +84,7 @@ func (s *summaryStore) load() error {
 		data, failed := durable.Read(s.disk, name)
 		if failed != nil {
 			err = failed
+			s.unreadable[name] = true
 			if known, ok := s.get(round); ok {
 				data = known.Encode()
 			}
