@@ -78,6 +78,7 @@ type Boards struct {
 }
 
 // NewBoards connects to nothing until Read. dial is as in Config, and may be nil.
+// It refuses the gateways that a line on the same Network has learned to be revoked.
 func NewBoards(n *Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Boards {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext

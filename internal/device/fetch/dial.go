@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -44,7 +45,7 @@ func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
 			return nil, err
 		}
 
-		id := netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway}
+		id := gatewayID(gateway)
 		config := n.DialTLS(id)
 		config.NextProtos = []string{protocol}
 		conn, err := connlimit.DatedClient(ctx, raw, config)
@@ -63,6 +64,22 @@ func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
 		}
 		return conn, nil
 	}
+}
+
+// CheckNotRevoked fails if a connection's certificate has turned out to be revoked since its handshake.
+func CheckNotRevoked(n *netconf.Network, gateway int, conn net.Conn) error {
+	secure, ok := conn.(interface{ ConnectionState() tls.ConnectionState })
+	if !ok {
+		return nil
+	}
+	if err := n.CheckStillValid(gatewayID(gateway), secure.ConnectionState().PeerCertificates); errors.Is(err, netconf.ErrRevoked) {
+		return err
+	}
+	return nil
+}
+
+func gatewayID(index int) netconf.ID {
+	return netconf.ID{Position: 1, Role: netconf.Gateway, Index: index}
 }
 
 // ErrOtherVersion is a gateway that refused the protocol in a TLS handshake.

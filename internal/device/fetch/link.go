@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ const maxWaits = 32
 
 var (
 	errUnproved   = errors.New("a response says that the board has expired, and nobody has signed it")
+	errNoList     = errors.New("a gateway says that the board has expired, and the list of revoked gateways has not come yet")
 	errNewEdition = errors.New("the gateway has a later edition than it has sent")
 	errNoResponse = errors.New("the gateway hung up without a response; it may be crowded, or may not yet speak " + wire.ALPN)
 )
@@ -60,12 +62,20 @@ func (l *link) open(n *netconf.Network, round uint64, from int64) (file io.Reade
 		case wire.ProvesExpiry(proof, n, round):
 			return nil, 0, ErrExpired
 		case l.secure:
-			return nil, 0, errUnconfirmed
+			return nil, 0, l.unsignedExpiry(n)
 		default:
 			return nil, 0, errUnproved
 		}
 	}
 	return nil, 0, statusError(http.StatusAccepted)
+}
+
+// unsignedExpiry returns errUnconfirmed if this connection's word counts as its gateway's, and otherwise why it does not.
+func (l *link) unsignedExpiry(n *netconf.Network) error {
+	if n.Told.Awaited() {
+		return errNoList
+	}
+	return cmp.Or(CheckNotRevoked(n, l.gateway.Index, l.Conn.Conn), errUnconfirmed)
 }
 
 // ask sends a request, and reads its response's header. A connection's first request is sent together with

@@ -171,3 +171,23 @@ func TestATLSClientLeavesARevokedGateway(t *testing.T) {
 		}
 	})
 }
+
+// Promises P70 and P84. The first Welcome's statement is under a key that the client gets only afterwards.
+func TestAClientLearnsOfARevocationUnderANewSigningKey(t *testing.T) {
+	playBoth(t, "from the first edition", func(s *scenario) {
+		n := s.withOwnNetwork()
+		s.Revoke(1)
+		s.Publish(2, func(d *netconf.Configuration) { d.Positions[0].SigningKey = s.NewSigningKey() })
+		time.Sleep(2 * gw.Period)
+		s.start()
+		time.Sleep(2 * gw.Period)
+
+		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+		defer cancel()
+		for gateway := range 2 {
+			if _, err := session.TLS(n, s.Dial)(ctx, gateway); (err != nil) != (gateway == 1) {
+				s.Errorf("a dial of gateway %d ended with %v", gateway, err)
+			}
+		}
+	})
+}

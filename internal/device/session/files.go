@@ -3,9 +3,6 @@ package session
 import (
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/fetch"
@@ -14,37 +11,32 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// revocations is what position 1 has told this run about revoked gateways. It is not stored, since what
-// a client accepts would then link its runs.
+// revocations says which list of revoked keys a session has to fetch. All sessions on one Network enforce the same
+// list, but each fetches it for itself. One that did not would show that it shares a device with another.
 type revocations struct {
-	list      netconf.RevokedKeys
-	listEpoch uint64
-
 	// These are from the newest Statement.
 	epoch   uint64
 	hash    [sha256.Size]byte
 	lacking bool
+
+	// unverified has the statements that may be under a signing key of an edition that is still to
+	// be fetched. It is by gateway, so that a stolen one cannot displace an honest one's.
+	unverified map[int]wire.Statement
 }
 
-// note takes a signed statement, and reports whether its list must be fetched.
-func (r *revocations) note(s *wire.Statement) bool {
-	if s.RevokedHash != r.hash {
-		r.lacking = s.RevokedHash != netconf.RevokedKeys(nil).Hash()
+// noteStatement takes a signed statement, and has its list fetched if necessary. The caller must hold s.mu.
+func (s *Session) noteStatement(now time.Time, statement *wire.Statement) {
+	r := &s.revoked
+	if statement.RevokedHash != r.hash {
+		r.lacking = statement.RevokedHash != netconf.RevokedKeys(nil).Hash()
 	}
-	r.epoch = s.Epoch
-	r.hash = s.RevokedHash
-	return r.lacking
-}
+	r.epoch = statement.Epoch
+	r.hash = statement.RevokedHash
 
-// take adopts a list that a statement of the given epoch named. Position 1 may sign several for one epoch, and
-// a stolen gateway could replay an earlier one. So only a later epoch's list removes an entry.
-func (r *revocations) take(epoch uint64, list netconf.RevokedKeys) {
-	r.lacking = list.Hash() != r.hash
-	if epoch <= r.listEpoch {
-		list = slices.Concat(list, r.list.Without(list))
+	s.cfg.Net.Told.Expect(r.epoch, r.hash)
+	if r.lacking {
+		s.machine.Outdated(now)
 	}
-	r.list = list
-	r.listEpoch = epoch
 }
 
 // fetchFiles carries out a Fetch.
@@ -75,12 +67,20 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 
 	s.update(func(now time.Time) {
 		if len(list) > 0 {
-			s.revoked.take(wanted.epoch, list)
+			s.cfg.Net.Told.Take(wanted.epoch, list)
+			s.revoked.lacking = wanted.hash != s.revoked.hash && s.revoked.lacking
 		}
 		for _, c := range s.conns {
 			s.leaveIfRevoked(now, c)
 		}
 		s.machine.Fetched(now, edition, s.revoked.lacking)
+
+		for gateway, statement := range s.revoked.unverified {
+			if s.machine.TakeStatement(now, &statement) {
+				delete(s.revoked.unverified, gateway)
+				s.noteStatement(now, &statement)
+			}
+		}
 	})
 }
 
@@ -89,9 +89,8 @@ func (s *Session) leaveIfRevoked(now time.Time, c *connection) {
 	if c == nil {
 		return
 	}
-	secure, ok := c.conn.(interface{ ConnectionState() tls.ConnectionState })
-	if ok && s.revoked.list.Revokes(secure.ConnectionState().PeerCertificates) {
+	if err := fetch.CheckNotRevoked(s.cfg.Net, c.gateway, c.conn); err != nil {
 		s.machine.Disconnected(now, c.link)
-		s.lastErr = fmt.Errorf("gateway %d: %w", c.gateway, netconf.ErrRevoked)
+		s.lastErr = err
 	}
 }

@@ -141,6 +141,7 @@ func New(cfg Config) *Session {
 		cfg:       cfg,
 		wake:      make(chan struct{}, 1),
 		sealer:    wire.Sealer{Random: rand.Reader},
+		revoked:   revocations{unverified: map[int]wire.Statement{}},
 		waiters:   map[uint64]chan<- result{},
 		announced: make(chan struct{}),
 	}
@@ -153,6 +154,10 @@ func New(cfg Config) *Session {
 
 // Run carries out the state machine's actions until ctx ends, and returns ctx's error.
 func (s *Session) Run(ctx context.Context) error {
+	if s.cfg.Files != nil {
+		defer s.cfg.Net.Told.Follow()()
+	}
+
 	timer := time.NewTimer(maxSleep)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -502,8 +507,10 @@ func (s *Session) receive(c *connection, message []byte, e *core.Event) {
 		if s.cfg.Received != nil {
 			s.cfg.Received(e)
 		}
-		if e.Signed && s.revoked.note(&e.Welcome.Statement) {
-			s.machine.Outdated(now)
+		if e.Signed {
+			s.noteStatement(now, &e.Welcome.Statement)
+		} else if e.To == core.Greeting || e.To == core.Hello {
+			s.revoked.unverified[e.Gateway] = e.Welcome.Statement
 		}
 		if e.Done {
 			s.finish(e.Round, result{outcome: e.Outcome})

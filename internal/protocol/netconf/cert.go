@@ -206,6 +206,9 @@ func (n *Network) CheckStillValid(id ID, chain []*x509.Certificate) error {
 		}
 		return fmt.Errorf("the issuer of the certificate of %v is %w; %w", id, ErrRevoked, ErrLapsed)
 	}
+	if id.Position == 1 && n.Told.revokes(chain) {
+		return fmt.Errorf("the certificate of %v is %w", id, ErrRevoked)
+	}
 	return checkDates(id, chain)
 }
 

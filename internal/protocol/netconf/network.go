@@ -3,7 +3,7 @@
 //   - the signed network configuration and its editions (configuration.go, network.go)
 //   - the schedule of rounds (schedule.go)
 //   - the table's servers and desks (table.go)
-//   - the nodes' names, certificates and revocations (id.go, cert.go, revoke.go)
+//   - the nodes' names, certificates and revocations (id.go, cert.go, revoke.go, told.go)
 //   - the signed announcement of each round's keys (announce.go)
 //
 // A Configuration is a parsed configuration file, which may be unsigned. A Network holds
@@ -30,6 +30,9 @@ type Network struct {
 	Genesis time.Time
 	Period  time.Duration
 	Schedule
+
+	// Told is empty on a server, which has the signed revocations instead; see Revoke.
+	Told ToldRevocations
 
 	roots [onion.Positions]*x509.Certificate
 	trust trust

@@ -120,15 +120,26 @@ func (m *Machine) receivePlainWelcome(path uint8, message []byte, e *Event) bool
 	return true
 }
 
-func (m *Machine) receiveWelcome(a *attempt, e *Event) {
-	s := &e.Welcome.Statement
-	e.Signed = s.Epoch >= uint64(m.epoch) && m.now-m.deadline(s.FirstRound) <= maxStatementAge
+// TakeStatement reports whether position 1 has signed a statement, and no newer one is known. Receive does
+// that for each Welcome. Call it again for one that was not Signed, once an edition may have brought its key.
+func (m *Machine) TakeStatement(now time.Time, s *wire.Statement) bool {
+	m.advance(now)
+	return m.takeStatement(s)
+}
+
+func (m *Machine) takeStatement(s *wire.Statement) bool {
+	signed := s.Epoch >= uint64(m.epoch) && m.now-m.deadline(s.FirstRound) <= maxStatementAge
 	if h := m.handshake; h == nil || h.key == nil || h.key.Statement != *s {
-		e.Signed = e.Signed && s.Verify(m.net)
+		signed = signed && s.Verify(m.net)
 	}
-	if e.Signed {
+	if signed {
 		m.epoch = uint32(s.Epoch)
 	}
+	return signed
+}
+
+func (m *Machine) receiveWelcome(a *attempt, e *Event) {
+	e.Signed = m.takeStatement(&e.Welcome.Statement)
 
 	// Requests that were sent with a ticket from before this Welcome may have been ignored or refused.
 	lacked := m.needsChain() || e.Welcome.Credential.Ticket.Epoch() != m.credential.Ticket.Epoch()
