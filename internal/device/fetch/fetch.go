@@ -28,7 +28,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// readTimeout is for a connection, for a file that is not a board, or for one leaf of a board.
+// readTimeout is for a file that is not a board, or for one leaf of a board. A dial gets at least as long.
 const readTimeout = 20 * time.Second
 
 // Edition gets one gateway's newest edition, and adopts it if it is newer than n's. It returns the number

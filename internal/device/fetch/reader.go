@@ -58,6 +58,7 @@ type Reader struct {
 	expiry *time.Timer // closes idle
 
 	debts debts
+	dials dialTimes
 }
 
 // NewReader connects to nothing until Read. secure must authenticate the gateway; see TLS.
@@ -70,7 +71,7 @@ func NewReader(n *netconf.Network, plain, secure Dial) *Reader {
 // turn is how long one connection may work on one board, and for how long it is given late boards.
 // Without the second limit, a gateway that sent each board just in time would keep a desk from
 // ever catching up.
-func (r *Reader) turn() time.Duration { return readTimeout + turnPeriods*r.net.Period }
+func (r *Reader) turn() time.Duration { return r.dials.limit() + turnPeriods*r.net.Period }
 
 // stay is how long a visit to one gateway may last. That is one turn, unless a page was wrong that came
 // from several gateways and took longer than that. Then it is twice the time that the wrong copy took,
@@ -268,7 +269,7 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 	}
 	if l == nil {
 		gateway = choices[rand.N(len(choices))]
-		if l, err = r.connect(ctx, gateway, in.fruitless%secureEvery == secureEvery-1); err != nil {
+		if l, err = r.connect(ctx, in, gateway, in.fruitless%secureEvery == secureEvery-1); err != nil {
 			return gateway, err
 		}
 	}
@@ -279,25 +280,31 @@ func (r *Reader) try(ctx context.Context, choices []netconf.ID, in *download) (g
 	if err := r.use(turn, l, in); err != errUnproved {
 		return gateway, err
 	}
-	if l, err = r.connect(turn, gateway, true); err != nil {
+	if l, err = r.connect(turn, in, gateway, true); err != nil {
 		return gateway, err
 	}
 	return gateway, r.use(turn, l, in)
 }
 
-func (r *Reader) connect(ctx context.Context, gateway netconf.ID, secure bool) (*link, error) {
+func (r *Reader) connect(ctx context.Context, in *download, gateway netconf.ID, secure bool) (*link, error) {
 	dial := r.plain
 	if secure {
 		dial = r.secure
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	dialed := time.Now()
+	limit := r.dials.limit()
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 
-	dialed := time.Now()
 	conn, err := dial(ctx, gateway.Index)
 	if err != nil {
+		r.dials.failed(gateway, time.Since(dialed) >= limit)
 		return nil, err
 	}
+	r.dials.succeeded(gateway, time.Since(dialed))
+
+	// Were a slow proxy held against the gateway, the reader would dial another for each board, and never catch up.
+	in.owed[gateway] -= r.dials.common()
 	return &link{Conn: plainhttp.New(conn), gateway: gateway, dialed: dialed, secure: secure}, nil
 }
 
