@@ -106,7 +106,8 @@ type Config struct {
 	Compose func(round uint64) *Message
 	// Report gets one result for each round that the line was running in, in order and one at a
 	// time. It may run at the same time as Compose. A result stays in the store until Report
-	// returns, so after a crash it may be reported again; recognise it by its round. On a busy
+	// returns, so it may be reported again after a crash, or if the store still fails when Run ends.
+	// Recognise it by its round. On a busy
 	// machine, work that takes over a twentieth of a period can show in the timing of the
 	// line's traffic. Any work can show in the timing of the program's other traffic, that of
 	// other lines included, so do the same work for every result.

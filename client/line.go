@@ -102,16 +102,37 @@ func (l *Line) Run(ctx context.Context) error {
 		l.sleepUntil(ctx, l.net.Opens(open+1))
 	}
 
-	var err error
-	for err == nil {
-		err = l.runRound(ctx, l.nextRound())
-	}
+	err := l.runRounds(ctx)
 	stop()
 	l.tasks.Wait()
+
+	// A store that has failed once may still record which results were reported, so that the next run repeats none.
+	saveErr := l.save()
 	if errors.Is(err, errStore) {
 		return err
 	}
-	return cmp.Or(l.save(), err)
+	return cmp.Or(saveErr, err)
+}
+
+// runRounds runs one round after another, until one fails or ctx ends.
+func (l *Line) runRounds(ctx context.Context) error {
+	for round := l.nextRound(); ; {
+		began := time.Now()
+		untilNext := time.Until(l.composeAt(round + 1))
+		if err := l.runRound(ctx, round); err != nil {
+			return err
+		}
+
+		// A slow store or a paused process makes the line miss rounds. They are counted by the
+		// monotonic clock, since the line did not run in those that a jump of the wall clock has skipped.
+		next := l.nextRound()
+		if next > round+1 {
+			overrun := time.Since(began) - untilNext
+			passed := uint64(max(overrun+l.net.Period, 0) / l.net.Period)
+			l.update(func(s *state) { s.missAfter(round, min(passed, next-round-1)) })
+		}
+		round = next
+	}
 }
 
 func (l *Line) sendAt(round uint64) time.Time {

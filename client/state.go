@@ -178,27 +178,27 @@ func (e entry) isVoid() bool {
 // maxTalked is how many unreported rounds may have carried a message of the application's. The
 // rest of the backlog holds a pending round and all that can overtake it, with room to spare for a late
 // result. So a full backlog always has an entry that may be dropped. The number is above maxOvertaken,
-// so withheld outcomes alone never reach it.
+// so withheld outcomes alone never reach it while rounds commit.
 const maxTalked = Backlog - maxOvertaken - 4
 
 // mayTalk reports whether there is sure to be room for the result of one more message.
 func (s *state) mayTalk() bool {
 	talked := 0
 	for _, e := range s.entries {
-		if e.Kind != idleKind && !e.isVoid() {
+		if e.Kind != idleKind {
 			talked++
 		}
 	}
 	return talked < maxTalked
 }
 
-// spare returns the index of an entry that can be dropped with no loss of a message. It
+// spare returns the index of an entry that held no message of the application's. It
 // leaves the pending rounds and those that overtake them, which decide what the line sends.
 func (s *state) spare() int {
 	// A round that the line missed in order to wait goes first. Compose was not even asked in it.
 	held := 0 // the first pending round, and those that overtake it
 	for i, e := range s.entries {
-		if e.Outcome == Missed && held > 1+maxOvertaken {
+		if e.Outcome == Missed && e.Kind == idleKind && held > 1+maxOvertaken {
 			return i
 		}
 		if e.Outcome == pending || (held > 0 && !e.isVoid()) {
@@ -209,11 +209,13 @@ func (s *state) spare() int {
 	overtakes := false
 	for i, e := range s.entries {
 		overtakes = overtakes || e.Outcome == pending
-		if e.isVoid() || e.Kind == idleKind && !overtakes {
+		if e.Kind == idleKind && (e.isVoid() || !overtakes) {
 			return i
 		}
 	}
-	return 0 // see maxTalked
+
+	// Only a state that an earlier release stored can have more than maxTalked messages. The extra ones are void.
+	return max(slices.IndexFunc(s.entries, entry.isVoid), 0)
 }
 
 // add appends an entry. If the backlog is full, it drops a result that carried nothing.
@@ -229,6 +231,16 @@ func (s *state) add(e entry) {
 	s.entries = append(s.entries, e)
 	if e.Outcome == pending {
 		s.Spent = e.Round
+	}
+}
+
+// missAfter adds so many missed rounds after the given one, unless that one got no entry because the clock was in dispute.
+func (s *state) missAfter(round, count uint64) {
+	if round > s.Spent && !slices.ContainsFunc(s.entries, func(e entry) bool { return e.Round == round }) {
+		return
+	}
+	for k := range count {
+		s.add(entry{Round: round + 1 + k, Outcome: Missed})
 	}
 }
 

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+)
+
+// Promises P3 and P18: every message gets its result, however slow Report is and however many rounds abort.
+func TestAStuckReportLosesNoResultOfAnAbortedMessage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const last = Backlog + 20
+		w := gw.New(t, 1)
+		w.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, true }
+		var composed, told []uint64
+		u := newUser(t, w, func(round uint64) *Message {
+			if round > last {
+				return nil
+			}
+			composed = append(composed, round)
+			return says("a", true)(round)
+		})
+		u.report = func(r Result) {
+			time.Sleep(time.Until(w.Net.Deadline(last)))
+			if r.Talked && r.Outcome == Aborted {
+				told = append(told, r.Round)
+			}
+		}
+
+		u.must(u.run(last+3, 10))
+		if len(composed) == 0 || !slices.Equal(composed, told) {
+			t.Errorf("it sent messages in the rounds\n%v, and was told of\n%v", composed, told)
+		}
+	})
+}
+
+// After a long stall, a later round's outcome may come before an earlier one's.
+func TestMissedRoundsDoNotDisplaceAnAbortedMessage(t *testing.T) {
+	aborted := entry{Round: 2, Kind: talkKind, Outcome: Aborted}
+	s := &state{entries: []entry{{Round: 1, Kind: talkKind}, aborted}}
+	for round := uint64(3); round < 2*Backlog; round++ {
+		s.add(entry{Round: round, Outcome: Missed})
+	}
+	if !slices.Contains(s.entries, aborted) {
+		t.Error("the result was dropped")
+	}
+}
+
+// Promise P45.
+func TestRoundsThatPassDuringASlowSaveAreReported(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		u := newUser(t, w, nil)
+		u.store.around = func(land func()) error {
+			if w.Net.RoundAt(time.Now()) == 3 {
+				time.Sleep(3 * gw.Period)
+			}
+			land()
+			return nil
+		}
+		u.must(u.run(8, 10))
+		u.want(2, Idle, NotIncluded, Missed, Missed, Missed, Idle, Idle)
+	})
+}
+
+// Promise P45.
+func TestOneFailedSaveRepeatsNoResult(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := gw.New(t, 1)
+		u, full := newUser(t, w, nil), errors.New("disk full")
+		u.store.around = func(land func()) error {
+			if w.Net.RoundAt(time.Now()) == 3 {
+				u.store.around = nil
+				return full
+			}
+			land()
+			return nil
+		}
+		if err := u.run(4, 10); !errors.Is(err, full) {
+			t.Fatalf("the line ended with %v", err)
+		}
+		u.must(u.run(4, 10))
+		u.want(2, Idle, Idle, Idle)
+	})
+}

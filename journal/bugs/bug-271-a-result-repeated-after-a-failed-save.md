@@ -1,0 +1,13 @@
+# Bug 271: one failed Save made a line repeat a result
+
+**Found by** an independent test of the clients, on real processes, at commit 0695a79b.
+
+**How it showed.** One write failed, and `Run` returned the error. A new line on that store reported the last message again, although nothing had crashed.
+
+**Cause.** A reported result leaves the store with the next save, and `Run` tried no last save after a failure.
+
+**Fix.** It now does. If that fails too, the result is still repeated, as after a crash. A store that takes no write can record nothing, and removing a result before it is reported would lose it in a crash.
+
+**Tests.** `client.TestOneFailedSaveRepeatsNoResult`.
+
+**Cost.** One more call of `Save`.
