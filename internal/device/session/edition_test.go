@@ -179,8 +179,11 @@ func TestAClientLearnsOfARevocationUnderANewSigningKey(t *testing.T) {
 		s.Revoke(1)
 		s.Publish(2, func(d *netconf.Configuration) { d.Positions[0].SigningKey = s.NewSigningKey() })
 		time.Sleep(2 * gw.Period)
+		s.Set(1, gw.Paused)
+		s.Set(2, gw.Paused)
 		s.start()
-		time.Sleep(2 * gw.Period)
+		time.Sleep(gw.Period)
+		s.Set(1, gw.Up)
 
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 		defer cancel()

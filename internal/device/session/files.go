@@ -25,7 +25,7 @@ type revocations struct {
 }
 
 // noteStatement takes a signed statement, and has its list fetched if necessary. The caller must hold s.mu.
-func (s *Session) noteStatement(now time.Time, statement *wire.Statement) {
+func (s *Session) noteStatement(now time.Time, gateway int, statement *wire.Statement) {
 	r := &s.revoked
 	if statement.RevokedHash != r.hash {
 		r.lacking = statement.RevokedHash != netconf.RevokedKeys(nil).Hash()
@@ -35,7 +35,7 @@ func (s *Session) noteStatement(now time.Time, statement *wire.Statement) {
 
 	s.cfg.Net.Told.Expect(r.epoch, r.hash)
 	if r.lacking {
-		s.machine.Outdated(now)
+		s.machine.Outdated(now, gateway)
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *Session) fetchFiles(ctx context.Context, a core.Action) {
 		for gateway, statement := range s.revoked.unverified {
 			if s.machine.TakeStatement(now, &statement) {
 				delete(s.revoked.unverified, gateway)
-				s.noteStatement(now, &statement)
+				s.noteStatement(now, gateway, &statement)
 			}
 		}
 	})

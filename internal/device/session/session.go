@@ -508,7 +508,7 @@ func (s *Session) receive(c *connection, message []byte, e *core.Event) {
 			s.cfg.Received(e)
 		}
 		if e.Signed {
-			s.noteStatement(now, &e.Welcome.Statement)
+			s.noteStatement(now, e.Gateway, &e.Welcome.Statement)
 		} else if e.To == core.Greeting || e.To == core.Hello {
 			s.revoked.unverified[e.Gateway] = e.Welcome.Statement
 		}

@@ -32,9 +32,14 @@ func (m *Machine) noteEdition(low uint8, gateway uint16) {
 	}
 }
 
-// Outdated reports that a Welcome has named a list of revoked gateways that the caller lacks.
-func (m *Machine) Outdated(now time.Time) {
+// Outdated reports that a gateway's Welcome has named a list of revoked gateways that the caller lacks.
+// That gateway is asked first, since the others may be the revoked ones.
+func (m *Machine) Outdated(now time.Time, gateway int) {
 	m.advance(now)
+	m.namedBy = witness(gateway + 1)
+	if m.fetches == 0 {
+		m.lastFetch = 0 // the last fetch worked, so its gateway may be asked again
+	}
 	m.wantsList = true
 	m.fetchSoon()
 }
