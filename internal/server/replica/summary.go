@@ -48,7 +48,7 @@ func (r *Replica) serveExpiry(ctx context.Context, _ rpc.Request, _ api.None) ([
 		return nil, err
 	}
 
-	before := min(list.From, r.Net.RoundAt(r.clock.Now().Add(-r.Net.Current().KeptFor())))
+	before := min(list.From, r.firstRetained())
 	if len(list.Rounds) > 0 {
 		before = min(before, list.Rounds[0])
 	}
@@ -57,6 +57,19 @@ func (r *Replica) serveExpiry(ctx context.Context, _ rpc.Request, _ api.None) ([
 		return nil, err
 	}
 	return json.Marshal(wire.SignExpiry(key, r.Net, before))
+}
+
+// firstRetained returns the first round whose own edition's retention has not passed.
+func (r *Replica) firstRetained() (first uint64) {
+	editions := r.Net.Since(0)
+	for k, e := range editions {
+		first = max(first, r.Net.RoundAt(r.clock.Now().Add(-e.KeptFor())))
+		if k+1 == len(editions) || first < editions[k+1].From {
+			break
+		}
+		first = editions[k+1].From
+	}
+	return first
 }
 
 // signingKeySince returns a key that netconf.Network.SignedByEntry accepts for a round.

@@ -37,18 +37,45 @@ func TestAnExpiryCoversNoRoundThatMayHaveReplies(t *testing.T) {
 				d.Genesis = time.Now()
 			})
 			time.Sleep((open - 1) * n.Period)
-			peers := rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte { return rpctest.Poll() })
-			r := New(Config{
-				Net: n, Self: netconf.ID{Position: 1, Role: netconf.Replica}, Signing: founders.Signing(1), Client: rpc.NewClient(peers),
-				Wall: time.Now, Log: slog.New(slog.DiscardHandler), Ledger: listLedger{list: list},
-			})
-			go r.poll(t.Context())
-
-			var expiry wire.Expiry
-			err := json.Unmarshal(rpctest.Call(t.Context(), r, netconf.ID{Position: 1, Role: netconf.Gateway}, "/expiry", nil), &expiry)
-			if err != nil || expiry.Before != want || !expiry.Verify(n) {
-				t.Errorf("with %+v the expiry ends at %d, want %d: %v", list, expiry.Before, want, err)
-			}
+			wantExpiry(t, n, founders, list, want)
 		})
+	}
+}
+
+// Gateways owe a board for the retention of its own edition, even if its commit was lost with a ledger.
+func TestAnExpiryFollowsEachRoundsOwnRetention(t *testing.T) {
+	const change, open, period = 100, 150, 30 * time.Second
+	for _, test := range []struct {
+		before, after time.Duration // in periods
+		want          uint64
+	}{{80, 10, 70}, {20, 10, 140}, {10, 80, change}} {
+		bubble.Test(t, func(t *testing.T) {
+			n, founders := nt.Found(func(d *netconf.Configuration) {
+				d.Period = period
+				d.Genesis = time.Now()
+				d.Retention = test.before * period
+			})
+			next := n.Newest().Next(change, time.Now())
+			next.Retention = test.after * period
+			nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
+			time.Sleep((open - 1) * period)
+			wantExpiry(t, n, founders, record.Commits{From: open, Below: open}, test.want)
+		})
+	}
+}
+
+// wantExpiry checks what a replica signs, if its ledger has the given list.
+func wantExpiry(t *testing.T, n *netconf.Network, founders *nt.Founders, list record.Commits, want uint64) {
+	peers := rpctest.Peers(func(context.Context, netconf.ID, string, []byte) []byte { return rpctest.Poll() })
+	r := New(Config{
+		Net: n, Self: netconf.ID{Position: 1, Role: netconf.Replica}, Signing: founders.Signing(1), Client: rpc.NewClient(peers),
+		Wall: time.Now, Log: slog.New(slog.DiscardHandler), Ledger: listLedger{list: list},
+	})
+	go r.poll(t.Context())
+
+	var expiry wire.Expiry
+	err := json.Unmarshal(rpctest.Call(t.Context(), r, netconf.ID{Position: 1, Role: netconf.Gateway}, "/expiry", nil), &expiry)
+	if err != nil || expiry.Before != want || !expiry.Verify(n) {
+		t.Errorf("with %+v the expiry ends at %d, want %d: %v", list, expiry.Before, want, err)
 	}
 }
