@@ -174,7 +174,7 @@ func (s Schedule) CommitsKept() int { return Configuration{Period: s.period}.Com
 func (d Configuration) KeptFor() time.Duration { return cmp.Or(d.Retention, DefaultRetention) }
 
 // CommitsKept is for how many commits the commit records of an edition's rounds are kept. At most one round commits
-// in a period, so they last for KeptFor after a round has stopped being recent. A stall is reported as aborted for as long.
+// in a period, so they last for KeptFor after a round has stopped being recent.
 func (d Configuration) CommitsKept() int { return int(d.KeptFor()/d.Period) + RecentRounds + 3 }
 
 // GatewaySyncInterval is how often a gateway polls the replicas, and checks whether it is cut off.

@@ -7,7 +7,7 @@ import (
 
 // Commits lists the rounds that committed, from the round From up to, but not including, the round
 // Below. Every other round in that range aborted, so a stall of any length takes no space.
-// A round before From may have committed: its record was deleted, or was lost with an earlier ledger.
+// A round before From may have committed, unless it is in Aborts: its record was deleted, or was lost with an earlier ledger.
 // Rounds also has the commits before From that were spared because their replies are still kept, or that
 // were imported from an earlier ledger.
 //
@@ -16,6 +16,7 @@ type Commits struct {
 	From, Below uint64
 	Rounds      []uint64 // in order
 	Empty       []uint64 `json:",omitempty"` // those of Rounds that had no onion
+	Aborts      Spans    `json:",omitempty"` // rounds before From that are still known to have aborted
 }
 
 // Covers reports whether the list has its final answer for a round. Rounds count from 1, so even
@@ -34,7 +35,16 @@ func (c Commits) Has(round uint64) bool {
 
 // Aborted reports whether a round is certain never to commit.
 func (c Commits) Aborted(round uint64) bool {
-	return !c.Has(round) && max(c.From, 1) <= round && round < c.Below
+	return !c.Has(round) && round < c.Below && (max(c.From, 1) <= round || c.Aborts.Has(round))
+}
+
+// AbortsBefore returns Aborts, and the other aborted rounds before the given one.
+func (c Commits) AbortsBefore(round uint64) Spans {
+	all := slices.Clone(c.Aborts)
+	for _, gap := range (Span{max(c.From, 1), min(c.Below, round)}).Gaps(c.Rounds) {
+		all = all.add(gap[0], gap[1])
+	}
+	return all
 }
 
 // IsEmpty reports whether a round committed with no onion in it.
@@ -77,14 +87,26 @@ func before(rounds []uint64, round uint64) []uint64 {
 
 // Before returns the list without what it says about the given round and later ones.
 func (c Commits) Before(round uint64) Commits {
-	return Commits{From: min(c.From, round), Below: min(c.Below, round), Rounds: before(c.Rounds, round), Empty: before(c.Empty, round)}
+	return Commits{
+		From:   min(c.From, round),
+		Below:  min(c.Below, round),
+		Rounds: before(c.Rounds, round),
+		Empty:  before(c.Empty, round),
+		Aborts: c.Aborts.Intersect(Spans{{1, round}}),
+	}
 }
 
 // Forget returns the list without the commits before the round from. It spares those that had
-// onions, from the round spared on.
+// onions, from the round spared on, and it keeps the aborts.
 func (c Commits) Forget(from, spared uint64) Commits {
 	old := slices.DeleteFunc(slices.Clone(since(before(c.Rounds, from), spared)), c.IsEmpty)
-	return Commits{From: from, Below: c.Below, Rounds: append(old, c.Since(from)...), Empty: slices.Clone(since(c.Empty, from))}
+	return Commits{
+		From:   from,
+		Below:  c.Below,
+		Rounds: append(old, c.Since(from)...),
+		Empty:  slices.Clone(since(c.Empty, from)),
+		Aborts: c.AbortsBefore(from),
+	}
 }
 
 // Spared returns the commits before From.
@@ -121,5 +143,6 @@ func (c Commits) Apply(update Commits) Commits {
 		Below:  update.Below,
 		Rounds: slices.Concat(newer.Spared(), c.Since(from), update.Since(from)),
 		Empty:  slices.Concat(before(newer.Empty, from), since(c.Empty, from), since(update.Empty, from)),
+		Aborts: newer.Aborts,
 	}
 }

@@ -350,3 +350,26 @@ func TestAGatewaySaysThatItsDiskIsFull(t *testing.T) {
 		}
 	})
 }
+
+// Promise P18: a desk can read for a day that a round had no board. It would otherwise warn of lost tips.
+func TestAnAbortsSummaryOutlastsAShortRetention(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		next := f.net.Newest().Next(10, time.Now())
+		next.Retention = period
+		nt.Must(f.net.Adopt(nt.Must(nt.Sign(next, f.founders).Marshal())))
+		f.aborts = true
+		f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+			list := record.Commits{From: 20, Below: f.net.RoundAt(time.Now()), Aborts: record.Spans{{12, 15}}}
+			return nt.Must(json.Marshal(list)), endpoint == "commits"
+		}
+		f.sleepUntil(60, period/2)
+		s := f.start(0, func(cfg *gateway.Config) { cfg.Disk = durable.Dir(f.TempDir()) })
+		time.Sleep(2 * period)
+
+		for round, want := range map[uint64]int{12: http.StatusOK, 15: http.StatusGone, 25: http.StatusOK} {
+			if status, _, err := plainhttp.New(s.dial(0)).Get(wire.BoardPath(round), 1000); status != want {
+				f.Errorf("round %d has the status %d, want %d: %v", round, status, want, err)
+			}
+		}
+	})
+}

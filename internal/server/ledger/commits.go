@@ -20,6 +20,9 @@ import (
 //
 // Empty rounds commit even while no client can reach the position, so the latest commits with onions
 // are spared however many of those follow. Their replies can still be claimed.
+//
+// An abort must be known for a day, however few commits are kept. So the mark of the deleted commits
+// also lists the aborted rounds before it, each stall until a day after its end.
 
 const outcomeKind = string(record.Outcome)
 
@@ -39,10 +42,17 @@ func (l *Ledger) closeOp(below uint64, keep int) clientv3.Op {
 	if closed := l.allCommits().Before(below); len(closed.Rounds) > keep {
 		from := closed.Rounds[len(closed.Rounds)-keep-1] + 1
 		spared := closed.FirstOfLatest(min(keep, netconf.SparedCommits))
+		left := closed.Forget(from, spared)
 
-		forget := []clientv3.Op{checkedPut(keptKey, ordered(from)+ordered(spared))}
+		mark := keptMark{from: from, aborts: left.Aborts, spared: spared}
+		// An earlier ledger's last stall went on until this ledger began.
+		if day := uint64(l.cfg.Node.Net.CommitsKept()); below > l.member.epoch+day {
+			mark.aborts = mark.aborts.Reaching(below - day)
+		}
+
+		forget := []clientv3.Op{checkedPut(keptKey, mark.encode())}
 		var start uint64
-		for _, end := range append(closed.Forget(from, spared).Spared(), from) {
+		for _, end := range append(left.Spared(), from) {
 			if start < end {
 				forget = append(forget, clientv3.OpDelete(commitPrefix+ordered(start), clientv3.WithRange(commitPrefix+ordered(end))))
 			}
@@ -65,21 +75,40 @@ func (l *Ledger) Commits(ctx context.Context, next uint64) (update record.Commit
 
 // allCommits lists the view's commits. The lock must be held while the result is in use.
 func (l *Ledger) allCommits() record.Commits {
-	return record.Commits{From: l.keptFrom, Below: l.firstOpen(), Rounds: l.commits, Empty: l.empty}
+	return record.Commits{From: l.keptFrom, Below: l.firstOpen(), Rounds: l.commits, Empty: l.empty, Aborts: l.aborts}
 }
 
-// forgetCommits applies a value of keptKey to the view. The lock must be held.
-func (l *Ledger) forgetCommits(mark []byte) {
-	from := binary.BigEndian.Uint64(mark)
-	spared := binary.BigEndian.Uint64(mark[len(mark)-8:]) // a mark of one round spares nothing
-	left := l.allCommits().Forget(from, spared)
+// A keptMark is the value of keptKey.
+type keptMark struct {
+	from, spared uint64       // the arguments of record.Commits.Forget
+	aborts       record.Spans // see record.Commits
+}
+
+// encode begins with from, which transactions compare.
+func (m keptMark) encode() string {
+	return ordered(m.from) + string(m.aborts.Encode()) + ordered(m.spared)
+}
+
+func decodeKeptMark(value []byte) keptMark {
+	last := len(value) - 8 // a mark of one round spares nothing
+	return keptMark{
+		from:   binary.BigEndian.Uint64(value),
+		aborts: record.DecodeSpans(value[min(8, last):last]),
+		spared: binary.BigEndian.Uint64(value[last:]),
+	}
+}
+
+// forgetCommits applies a mark to the view. The lock must be held.
+func (l *Ledger) forgetCommits(mark keptMark) {
+	left := l.allCommits().Forget(mark.from, mark.spared)
 	for _, round := range l.commits {
-		if round < from && !slices.Contains(left.Spared(), round) {
+		if round < mark.from && !slices.Contains(left.Spared(), round) {
 			delete(l.records, name{round, outcomeKind})
 		}
 	}
-	l.keptFrom = max(l.keptFrom, from) // it stays at the epoch while imported commits are deleted
+	l.keptFrom = max(l.keptFrom, mark.from) // it stays at the epoch while imported commits are deleted
 	l.commits, l.empty = left.Rounds, left.Empty
+	l.aborts = mark.aborts
 }
 
 // noteIfEmpty adds a new outcome record to the view's empty commits, if it is one. The lock must be held.

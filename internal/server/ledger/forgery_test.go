@@ -36,7 +36,7 @@ func TestCommitsThatTheOtherReplicasContradictAreNotInherited(t *testing.T) {
 		check(t, os.RemoveAll(dataDir(c.cfg[0].Dir, 0)))
 		c.plant(0, 4, record.Ended{Committed: true})
 		c.plant(0, 5, record.Ended{Committed: true, Empty: true})
-		check(t, saved{evidence: evidence{Aborted: []span{{0, 4}}}}.write(c.cfg[0].Dir))
+		check(t, saved{evidence: evidence{Aborted: record.Spans{{0, 4}}}}.write(c.cfg[0].Dir))
 		for i := range replicas {
 			check(t, Replace(c.cfg[i].Dir, epoch, 40, i))
 		}
@@ -142,22 +142,22 @@ func TestOnlyASoundDatabaseShowsAborts(t *testing.T) {
 		return nt.Must(os.ReadFile(datadir.ToBackendFileName(dataDir(c.cfg[0].Dir, 2))))
 	}
 	c.joined(c.all...)
-	if got := abortsIn(read(), 2); got != nil {
+	if got := abortsIn(read(), 2).Aborted; got != nil {
 		t.Errorf("before any round is closed, the aborts are %v", got)
 	}
 	c.closeAll(11, 100)
-	if got, want := abortsIn(read(), 2), []span{{2, 3}, {5, 7}, {8, 9}, {10, 11}}; !slices.Equal(got, want) {
+	if got, want := abortsIn(read(), 2).Aborted, (record.Spans{{2, 3}, {5, 7}, {8, 9}, {10, 11}}); !slices.Equal(got, want) {
 		t.Errorf("the aborts are %v, want %v", got, want)
 	}
 	c.closeAll(12, 2) // deletes the commits of rounds 3 and 4
 	file := read()
-	if got, want := abortsIn(file, 2), []span{{5, 7}, {8, 9}, {10, 12}}; !slices.Equal(got, want) {
+	if got, want := abortsIn(file, 2).Aborted, (record.Spans{{2, 3}, {5, 7}, {8, 9}, {10, 12}}); !slices.Equal(got, want) {
 		t.Errorf("after commits were deleted, the aborts are %v, want %v", got, want)
 	}
 
 	damaged := bytes.ReplaceAll(file, []byte(name{7, outcomeKind}.key()), []byte(name{6, outcomeKind}.key()))
 	for _, file := range [][]byte{damaged, file[:8192], nil} {
-		if got := abortsIn(file, 2); got != nil {
+		if got := abortsIn(file, 2).Aborted; got != nil {
 			t.Errorf("a damaged database shows the aborts %v", got)
 		}
 	}
@@ -168,8 +168,8 @@ func TestOnlyAMajorityOutvotesAnInheritedCommit(t *testing.T) {
 		lacks   = saved{}
 		ours    = saved{commits: commitRecords{4: []byte("ours")}}
 		other   = saved{commits: commitRecords{4: []byte("other")}}
-		aborted = saved{evidence: evidence{Aborted: []span{{4, 5}}}}
-		beside  = saved{evidence: evidence{Aborted: []span{{0, 4}, {5, 9}}}}
+		aborted = saved{evidence: evidence{Aborted: record.Spans{{4, 5}}}}
+		beside  = saved{evidence: evidence{Aborted: record.Spans{{0, 4}, {5, 9}}}}
 		accuser = saved{evidence: evidence{Stolen: []int{1}}}
 	)
 	for i, test := range []struct {

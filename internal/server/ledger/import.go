@@ -7,13 +7,14 @@ package ledger
 // The new ledger's leader therefore fetches what every replica has saved, writes it as ordinary outcome records,
 // and then writes a mark. No replica answers anything before that mark, and nothing is imported after it.
 // If the leader fails, the next one begins again. From then on, Raft keeps these records like any others.
-// An earlier round that has none may have committed, and is never called aborted.
+// An earlier round that has none may have committed, unless a replica saw it closed without one (mergeAborts).
 
 import (
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
 const (
@@ -82,7 +84,12 @@ func (l *Ledger) importCommits(ctx context.Context, m *member) error {
 		}
 		rounds = rounds[:len(rounds)-len(puts)]
 	}
-	return m.unlessImported(ctx, checkedPut(importedKey, ""))
+
+	marks := []clientv3.Op{checkedPut(importedKey, "")}
+	if aborts := mergeAborts(all, m.epoch); len(aborts) > 0 {
+		marks = append(marks, putIfAbsent(keptKey, keptMark{aborts: aborts}.encode()))
+	}
+	return m.unlessImported(ctx, marks...)
 }
 
 // unlessImported runs ops unless the mark is there, so a former leader's late writes change nothing.
@@ -131,6 +138,34 @@ func merge(all []saved) (merged commitRecords, dropped int) {
 	return merged, dropped - len(merged)
 }
 
+// mergeAborts returns the rounds before an epoch that are certain to have aborted.
+//
+// Closing a round is final, so one sound database shows an abort, however old it is. One must be enough, since a
+// ledger is replaced when most disks are lost. But leaving a round out is always safe, so any doubt does that: a
+// commit at any replica, or another database that has closed the round and does not show its abort. After a
+// theft nothing is certain, because the thief could have deleted a commit from every database.
+func mergeAborts(all []saved, epoch uint64) record.Spans {
+	var latest uint64 // a later ledger may have run rounds that an earlier one had closed
+	for _, s := range all {
+		if len(s.Stolen) > 0 {
+			return nil
+		}
+		latest = max(latest, s.Last.Epoch)
+	}
+
+	earlier := record.Span{1, epoch}
+	aborts := record.Spans{earlier}
+	var closed uint64
+	for _, s := range all {
+		aborts = aborts.Intersect(earlier.Gaps(s.commits.rounds()))
+		if s.Last.Epoch == latest {
+			aborts = aborts.Intersect(slices.Concat(s.Last.Aborted, record.Spans{{s.Last.Below, math.MaxUint64}}))
+			closed = max(closed, s.Last.Below)
+		}
+	}
+	return aborts.Intersect(record.Spans{{1, closed}})
+}
+
 // withoutStolen leaves out each replica that another names as stolen. A thief's folder may name the honest ones,
 // so a replica that a majority name has no say.
 func withoutStolen(all []saved) (trusted []saved) {
@@ -166,7 +201,7 @@ func (s saved) contradicts(round uint64, commit []byte) bool {
 	if ours := s.commits[round]; ours != nil {
 		return !bytes.Equal(ours, commit)
 	}
-	return slices.ContainsFunc(s.Aborted, func(s span) bool { return s[0] <= round && round < s[1] })
+	return slices.ContainsFunc(s.Aborted, func(s record.Span) bool { return s[0] <= round && round < s[1] })
 }
 
 // lastPage returns the records of the last few of some rounds.

@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
@@ -65,11 +66,12 @@ type Ledger struct {
 	// These fields are the view: a local copy of committed state, which may lag.
 	lowWater uint64 // earlier rounds are deleted; see Forget
 	records  map[name][]byte
-	closed   uint64   // earlier rounds are read-only; see Close
-	keptFrom uint64   // earlier rounds' commits are deleted unless spared, or were imported from an earlier ledger
-	commits  []uint64 // the rounds that have an outcome record, in order
-	empty    []uint64 // those of them that had no onion
-	epochs   []byte   // see epochs.go
+	closed   uint64       // earlier rounds are read-only; see Close
+	keptFrom uint64       // earlier rounds' commits are deleted unless spared, or were imported from an earlier ledger
+	commits  []uint64     // the rounds that have an outcome record, in order
+	empty    []uint64     // those of them that had no onion
+	aborts   record.Spans // rounds before keptFrom that aborted
+	epochs   []byte       // see epochs.go
 
 	proposed map[name]bool // records that some Put is proposing now
 	changed  chan struct{} // closed and replaced when any of the above changes

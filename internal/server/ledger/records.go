@@ -29,7 +29,7 @@ const (
 
 	lowWaterKey  = "floor"     // absent until the first Forget
 	closedKey    = "closed"    // absent until the first Close
-	keptKey      = "kept"      // absent until Close first deletes a commit; holds the arguments of record.Commits.Forget
+	keptKey      = "kept"      // a keptMark; absent until a commit is deleted or an abort is imported
 	importedKey  = "imported"  // absent until the commits of an earlier ledger have all been written; see import.go
 	addressesKey = "addresses" // see checkAddress
 	epochsKey    = "epochs"    // see epochs.go
@@ -204,6 +204,7 @@ func (l *Ledger) load(m *member, kvs []*mvccpb.KeyValue) {
 		l.keptFrom = m.epoch
 		l.commits = nil
 		l.empty = nil
+		l.aborts = nil
 		l.epochs = nil
 		for _, kv := range kvs {
 			l.learn(kv)
@@ -261,7 +262,7 @@ func (l *Ledger) learn(kv *mvccpb.KeyValue) {
 	case closedKey:
 		l.closed = binary.BigEndian.Uint64(kv.Value)
 	case keptKey:
-		l.forgetCommits(valueOf(kv))
+		l.forgetCommits(decodeKeptMark(valueOf(kv)))
 	case epochsKey:
 		l.epochs = valueOf(kv)
 	case addressesKey, importedKey: // not part of the view

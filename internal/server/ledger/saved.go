@@ -1,7 +1,7 @@
 package ledger
 
 // Before a replica discards a ledger, it saves the commit records in a file, from which the next ledger
-// imports them (import.go). It takes only commits, and only from the data folder that it last ran on, which it
+// imports them (import.go). It takes only outcomes, and only from the data folder that it last ran on, which it
 // has compared with the other replicas'. A replica that was stolen saves nothing.
 
 import (
@@ -32,7 +32,7 @@ const (
 	commitsFile  = "commits1"  // a commitRecords
 	evidenceFile = "evidence1" // an evidence
 
-	maxSpans = 1024 // so that they fit in one answer; see api.Rejoin
+	maxSpans = 1024 // so that two such lists fit in one answer; see api.Rejoin
 
 	// The keys and values of a ledger in this format are the present ones, although etcd cannot run on it.
 	previousPrefix = "v3-from-"
@@ -44,13 +44,18 @@ type commitRecords map[uint64][]byte
 
 func (all commitRecords) rounds() []uint64 { return slices.Sorted(maps.Keys(all)) }
 
-// A span is the rounds from its first number up to, but not including, its second.
-type span [2]uint64
-
-// evidence is what a replica knows against the other replicas' commits.
+// evidence is what a replica knows of earlier ledgers, besides their commits.
 type evidence struct {
-	Aborted []span // rounds that earlier ledgers closed without a commit, oldest first
-	Stolen  []int  `json:",omitempty"` // the replicas that the operator named at this replacement
+	Aborted record.Spans // rounds that any of them closed without a commit, which count against the other replicas' commits
+	Last    closedRounds `json:",omitzero"`  // the aborts that the next ledger may import
+	Stolen  []int        `json:",omitempty"` // the replicas that the operator named at this replacement
+}
+
+// closedRounds is what one database shows of its ledger's aborts.
+type closedRounds struct {
+	Epoch   uint64
+	Below   uint64       // the first round that was not closed
+	Aborted record.Spans // any other closed round may have committed
 }
 
 // saved is what one replica has from earlier ledgers.
@@ -95,7 +100,10 @@ func readJSON[T any](dir, name string) (none T, err error) {
 }
 
 func (s saved) write(dir string) error {
-	s.Aborted = s.Aborted[max(len(s.Aborted)-maxSpans, 0):]
+	latest := func(all record.Spans) record.Spans { return all[max(len(all)-maxSpans, 0):] }
+	s.Aborted = latest(s.Aborted)
+	s.Last.Aborted = latest(s.Last.Aborted)
+
 	evidence, _ := json.Marshal(s.evidence)
 	commits, _ := json.Marshal(s.commits)
 	return errors.Join(durable.WriteChecked(durable.Dir(dir), evidenceFile, evidence), durable.WriteChecked(durable.Dir(dir), commitsFile, commits))
@@ -187,9 +195,18 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 		}
 		maps.Copy(s.commits, commitsIn(file))
 		if epoch, ok := epochOf(name); ok {
-			s.Aborted = slices.DeleteFunc(s.Aborted, func(s span) bool { return s[1] > epoch })
-			s.Aborted = append(s.Aborted, abortsIn(file, epoch)...)
+			closed := abortsIn(file, epoch)
+			s.Aborted = slices.DeleteFunc(s.Aborted, func(s record.Span) bool { return s[1] > epoch })
+			s.Aborted = append(s.Aborted, closed.Aborted.Reaching(epoch)...)
+			if closed.Below > 0 {
+				s.Last = closed
+			} else { // this ledger may have run rounds that the one before had closed
+				s.Last.Below = min(s.Last.Below, epoch)
+			}
 		}
+	}
+	if len(stolen) > 0 { // see mergeAborts
+		s.Last.Aborted = nil
 	}
 
 	maps.DeleteFunc(s.commits, func(round uint64, _ []byte) bool { return round >= open })
@@ -261,12 +278,13 @@ func commitsIn(file []byte) (found commitRecords) {
 
 // abortsIn returns the rounds that a database shows to have aborted. It returns none unless the
 // database matches its tally, because a commit that has vanished would pass for an abort.
-func abortsIn(file []byte, epoch uint64) (aborted []span) {
+func abortsIn(file []byte, epoch uint64) (found closedRounds) {
 	defer func() { recover() }() // see walkDatabase
 
 	history := recount{versions: map[string]int64{}}
 	meta := map[string][]byte{}
-	marks := map[string]uint64{}
+	var kept keptMark
+	var closed uint64
 	var commits []uint64
 	err := walkDatabase(file, func(bucket, key, stored []byte) error {
 		if bytes.Equal(bucket, schema.Meta.Name()) {
@@ -279,25 +297,19 @@ func abortsIn(file []byte, epoch uint64) (aborted []span) {
 		if proto.Unmarshal(stored, &kv) == nil && !mvcc.IsTombstone(key) {
 			if round, ok := commitRound(&kv); ok {
 				commits = append(commits, round)
-			} else if name := string(kv.Key); name == closedKey || name == keptKey {
-				marks[name] = binary.BigEndian.Uint64(kv.Value)
+			} else if string(kv.Key) == closedKey {
+				closed = binary.BigEndian.Uint64(kv.Value)
+			} else if string(kv.Key) == keptKey {
+				kept = decodeKeptMark(valueOf(&kv))
 			}
 		}
 		return history.add(key, stored)
 	})
 	if err != nil || history.check(meta, binary.BigEndian.Uint64(meta[string(schema.MetaConsistentIndexKeyName)])) != nil {
-		return nil
+		return closedRounds{}
 	}
 
-	from := max(epoch, marks[keptKey])
-	closed := marks[closedKey]
-	commits = slices.DeleteFunc(commits, func(round uint64) bool { return round < from || round >= closed })
 	slices.Sort(commits)
-	for _, end := range append(commits, closed) {
-		if from < end {
-			aborted = append(aborted, span{from, end})
-		}
-		from = end + 1
-	}
-	return aborted
+	list := record.Commits{From: max(epoch, kept.from), Below: closed, Rounds: commits, Aborts: kept.aborts}
+	return closedRounds{Epoch: epoch, Below: closed, Aborted: list.AbortsBefore(closed)}
 }

@@ -258,7 +258,7 @@ func TestEmptyCommitsDoNotEndAnInheritance(t *testing.T) {
 
 	commit(1, false)
 	commit(keep+1, true)
-	c.wantOutcomes(next-1, map[uint64]string{3: committed, 52: committed, 53: unknown})
+	c.wantOutcomes(next-1, map[uint64]string{3: committed, 52: committed, 53: aborted, 54: unknown})
 	commit(netconf.RecentRounds, false)
 	commit(keep+1, true)
 	c.wantOutcomes(next-1, map[uint64]string{3: unknown})

@@ -155,8 +155,15 @@ func (m *Mirror) isExtra(round uint64) bool { return round < m.firstRecent() && 
 
 func (m *Mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round) && m.isExtra(round) }
 
+// lapsed reports whether a round's files may go. The summary of an abort stays for a day whatever the
+// retention, because it shows a desk that it has missed nothing.
 func (m *Mirror) lapsed(round uint64) bool {
-	return m.cfg.Commits().Lapsed(m.cfg.Net, round, m.cfg.Relay.Now())
+	list := m.cfg.Commits()
+	now := m.cfg.Relay.Now()
+	if list.Aborted(round) && round >= m.cfg.Net.OldestBoard(now) {
+		return false
+	}
+	return list.Lapsed(m.cfg.Net, round, now)
 }
 
 // storedSummary returns a round's summary, if it is here. One of an abort counts only once the ledger has
@@ -207,7 +214,7 @@ func (m *Mirror) Run(ctx context.Context) {
 // renewExpiry has the relay fetch a later signed Expiry, with which a reader needs only one gateway's
 // answer for a board that has lapsed.
 func (m *Mirror) renewExpiry(ctx context.Context, _ uint64) {
-	if next := max(m.cfg.Relay.KnownDenial(0, wire.Expired).Before, 1); m.lapsed(next) {
+	if next := max(m.cfg.Relay.KnownDenial(0, wire.Expired).Before, 1); m.cfg.Commits().Lapsed(m.cfg.Net, next, m.cfg.Relay.Now()) {
 		m.cfg.Relay.Denial(ctx, next, wire.Expired)
 	}
 }

@@ -33,8 +33,8 @@ type Ending struct {
 	empty    bool // it committed with no onion, so no worker need be asked
 }
 
-// End waits for a round's outcome. The ledger knows that of any round of the last day. The Status is
-// Expired only for an older round, or for one from before the ledger was replaced.
+// End waits for a round's outcome. The Status is Expired if the ledger no longer knows it: for a commit
+// after its retention, for an abort after a day, or because it was lost with an earlier ledger.
 func (r *Relay) End(ctx context.Context, round uint64) (Ending, error) {
 	ended, err := replicaclient.Get(ctx, r.Client, record.Outcome, round)
 	switch {

@@ -1,0 +1,26 @@
+# Bug 210: after a ledger was replaced, its aborted rounds were called expired
+
+**Open in part.**
+
+**Found by** a review of the promises' verdicts against [the fault runs](../roster-review.md#fault-runs), at commit 0695a79b.
+
+**How it showed.** After `ledger replace`, every earlier round without a commit was *expired*, against P18. In one run that affected 542 onions, all of a round that was open at the replacement.
+
+**Cause.** A new ledger imported only commits.
+
+**Fix.** `ledger replace` also saves which rounds the replica's database shows to be closed without a commit, if that database matches its tally. The new ledger imports them as the spans of [bug 209](bug-209-abort-expires-with-the-retention.md), and keeps them for at least a day after its own start.
+One database is enough, because closing a round is final. A round is left out if any replica has a commit for it, or if another database has closed it and does not show its abort.
+
+**What was rejected.** Asking for a majority of the replicas would import nothing in the usual case, in which most disks are lost.
+
+**What remains, and why.**
+
+- A round that no surviving database has closed stays *expired*. A majority could have committed it without the survivors, and then lost their disks. The surviving disks are the same in both histories, so *aborted* would be false in one. Reading the logs of three intact disks does not help either, because `ledger replace` is also the remedy when those may have been restored from copies.
+- After `--stolen`, no abort is imported. The thief could have deleted a commit through Raft, which looks like an abort on every disk.
+- Only the latest 1,024 stalls are imported.
+
+So the run with the 542 onions would end as it did.
+
+**Tests.** `ledger.TestAbortsOutlastAReplacement`, `TestAnyDoubtKeepsAnAbortFromBeingImported` and `TestTheEvidenceFitsOneAnswer`. `TestBugARoundThatALostLedgerLeftOpenIsCalledAborted` is expected to fail.
+
+**Cost.** The file `evidence1` has one more optional field. If the only surviving folder was tampered with and nobody noticed, it can now make a round whose commit is gone *aborted*, just as it could already forge a commit.
