@@ -2,7 +2,7 @@
 
 **Found by** the independent review of the servers at commit 4cd39cd.
 
-**This is a stated limit of three replicas.** The documents give a safe way out, but the position does not recover by itself. [Four of five now do](../four-of-five.md).
+**Open, for three replicas.** The documents give a safe way out, but the position does not recover by itself. [Four of five now do](../four-of-five.md).
 
 **How it shows.** One machine of three dies for good. Later a second replica restarts, with its disk intact. No round commits until the third is back.
 
@@ -44,5 +44,5 @@ With five replicas, a power cut beside a dead one also stalls. Revocations are n
 **What was done.** The guide forbade the one safe way out, which is to give the dead replica a new machine during the stall. [It now describes that](../../docs/operating.md#when-a-dead-replica-stalls-the-position), and says that `ledger replace` does not help.
 A first test of the procedure failed, because only another operator published the edition. A replica that has restarted asks no other position until it has heard a majority of its own, so the guide says to publish it yourself.
 
-**Tests.** `ledger.TestTwoOfThreeWaitForTheThirdAfterARestart` shows the stall, and that it loses nothing. `e2e.TestANewMachineEndsTheStallThatADeadReplicaCauses` follows the guide on real processes.
+**Tests.** `ledger.TestBugTwoOfThreeCarryOnAfterARestartWhileTheThirdIsDead` is expected to fail. `ledger.TestTwoOfThreeWaitForTheThirdAfterARestart` shows the stall, and that it loses nothing. `e2e.TestANewMachineEndsTheStallThatADeadReplicaCauses` follows the guide on real processes.
 `e2e.TestAReplicaWithAnOldDiskDoesNotCarryOnWithARevokedOne` plays the second history. It failed with the withdrawn fix, and any other attempt must pass it too.

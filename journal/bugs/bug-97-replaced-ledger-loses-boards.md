@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools.
 
-**[An import](../importing-commits.md) has replaced the mechanism on this page.** Of the two cases under "What remains", the first is fixed, and the second is a stated limit.
+**Open in part. [An import](../importing-commits.md) has replaced the mechanism on this page.** Of the two cases under "What remains", the first is fixed, and the second is open. `ledger.TestBugACommitThatAThiefHasLoggedIsNotImported` is expected to fail.
 
 **How it showed.** An operator stopped position 1's replicas within a second of a commit, and ran `ledger replace`, as the guide demands for an upgrade and after a theft. That round's sources had been told *posted*.
 Every gateway then said that the board was no longer kept, although both copies of each page were on the workers' disks. The replies that had not been claimed were lost too.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 )
@@ -125,6 +126,26 @@ func TestAStolenReplicaIsIgnoredEvenIfItsFolderIsLeftAlone(t *testing.T) {
 
 	c.start(c.all...)
 	c.closeAll(52, 100)
+	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
+}
+
+// Promise P4. A thief runs replica 0 before it is revoked, and logs a commit of round 4, which no worker has run.
+func TestBugACommitThatAThiefHasLoggedIsNotImported(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	if knownbug.Fails(t, "round 4 is committed, want unknown") {
+		return
+	}
+	c := bootCluster(t)
+	c.commit(1, 3)
+	forged := putOp(name{4, outcomeKind}, record.Outcome.Encode(record.Ended{Committed: true, Empty: true}))
+	c.eventually("the thief's write is logged", func() bool {
+		_, err := c.node(0).runningMember().client.Do(c.within(quiet), forged)
+		return err == nil
+	})
+	c.closeAll(5, 100)
+
+	c.replace(0)
 	c.wantOutcomes(51, map[uint64]string{3: committed, 4: unknown})
 }
 
