@@ -5,6 +5,7 @@
 **Found by** a review of the promises' verdicts against [the fault runs](../roster-review.md#fault-runs), at commit 0695a79b.
 
 **How it showed.** After `ledger replace`, every earlier round without a commit was *expired*, against P18. In one run that affected 542 onions, all of a round that was open at the replacement.
+On real processes, with two disks of three lost, eight clients that had been told *aborted* were then told *expired*. With the fix they are told *aborted* again.
 
 **Cause.** A new ledger imported only commits.
 
