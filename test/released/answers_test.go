@@ -28,7 +28,7 @@ func activeConversations(t *testing.T, backup []byte) map[convo.ID]*convo.Conver
 
 func TestAReleasedConversationJoinsTheTable(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	f := unpack(t)
+	f := first.unpack(t)
 	var source, desk *convo.Conversation
 	atDesk := activeConversations(t, f.bytes("desk.backup"))
 	for id, c := range activeConversations(t, f.bytes("source.backup")) {

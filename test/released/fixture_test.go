@@ -22,13 +22,35 @@ const (
 	normalisedPassphrase = "caf\u00e9 \ufb01nch harbor lantern"
 )
 
+// A release is the commit whose programs made an archive.
+type release string
+
+const (
+	first  release = "cadb7796"
+	second release = "0695a79b" // its network also has zones, table servers, and an answer that waits on those
+)
+
+func forEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, r := range []release{first, second} {
+		t.Run(string(r), func(t *testing.T) { test(t, r) })
+	}
+}
+
+// nodes returns how many nodes each position has.
+func (r release) nodes() []int {
+	if r == first {
+		return []int{9, 6, 6}
+	}
+	return []int{12, 9, 9}
+}
+
 // A folder holds files from the archive.
 type folder string
 
 // unpack extracts the files at the top of the archive, and the folders whose names begin with one of the prefixes.
-func unpack(t *testing.T, prefixes ...string) folder {
+func (r release) unpack(t *testing.T, prefixes ...string) folder {
 	t.Helper()
-	file := nt.Must(os.Open("testdata/cadb7796.tar.zst"))
+	file := nt.Must(os.Open("testdata/" + string(r) + ".tar.zst"))
 	defer file.Close()
 	plain := nt.Must(zstd.NewReader(file))
 	defer plain.Close()

@@ -85,20 +85,24 @@ func wantAllOf(t *testing.T, where string, got, want any) {
 	}
 }
 
-func forEachStore(t *testing.T, test func(t *testing.T, f folder, name string)) {
-	f := unpack(t, "desk", "source")
-	for _, name := range []string{"desk", "source"} {
-		t.Run(name, func(t *testing.T) {
-			f.after(t, time.Minute, func(t *testing.T) { test(t, f, name) })
-		})
-	}
+func forEachStore(t *testing.T, test func(t *testing.T, r release, f folder, name string)) {
+	forEachRelease(t, func(t *testing.T, r release) {
+		f := r.unpack(t, "desk", "source")
+		for _, name := range []string{"desk", "source"} {
+			t.Run(name, func(t *testing.T) {
+				f.after(t, time.Minute, func(t *testing.T) { test(t, r, f, name) })
+			})
+		}
+	})
 }
 
 func TestAReleasedStoreOpensWholeAndSurvivesANewKey(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	forEachStore(t, func(t *testing.T, f folder, name string) {
-		if _, err := messenger.Open(f.path(name), []byte(normalisedPassphrase)); !errors.Is(err, messenger.ErrPassphrase) {
-			t.Fatalf("other bytes than its passphrase's gave %v", err)
+	forEachStore(t, func(t *testing.T, r release, f folder, name string) {
+		if r == first { // later releases normalise a new passphrase
+			if _, err := messenger.Open(f.path(name), []byte(normalisedPassphrase)); !errors.Is(err, messenger.ErrPassphrase) {
+				t.Fatalf("other bytes than its passphrase's gave %v", err)
+			}
 		}
 		m := open(t, f.path(name), passphrase)
 		wantInbox(t, m, f.bytes(name+".json"))
@@ -113,7 +117,7 @@ func TestAReleasedStoreOpensWholeAndSurvivesANewKey(t *testing.T) {
 }
 
 func TestAReleasedBackupIsRestoredWhole(t *testing.T) {
-	forEachStore(t, func(t *testing.T, f folder, name string) {
+	forEachStore(t, func(t *testing.T, r release, f folder, name string) {
 		dir := f.path(name + "-restored")
 		check(t, messenger.RestoreDirect(dir, []byte(passphrase), f.bytes(name+".backup")))
 		m := open(t, dir, passphrase)
@@ -140,50 +144,60 @@ func TestAReleasedBackupIsRestoredWhole(t *testing.T) {
 }
 
 func TestAReleasedDeskKnowsItsJournalists(t *testing.T) {
-	f := unpack(t, "desk")
-	f.after(t, time.Minute, func(t *testing.T) {
-		m := open(t, f.path("desk"), passphrase)
-		if name, err := m.Authenticate(path.Base(f.text("editor.url"))); name != "Editor" || err != nil {
-			t.Errorf("the editor's address gave %q, %v", name, err)
-		}
-		if _, err := m.Authenticate(path.Base(f.text("intern.url"))); !errors.Is(err, messenger.ErrRevoked) {
-			t.Errorf("a revoked address gave %v", err)
-		}
+	forEachRelease(t, func(t *testing.T, r release) {
+		f := r.unpack(t, "desk")
+		f.after(t, time.Minute, func(t *testing.T) {
+			m := open(t, f.path("desk"), passphrase)
+			if name, err := m.Authenticate(path.Base(f.text("editor.url"))); name != "Editor" || err != nil {
+				t.Errorf("the editor's address gave %q, %v", name, err)
+			}
+			if _, err := m.Authenticate(path.Base(f.text("intern.url"))); !errors.Is(err, messenger.ErrRevoked) {
+				t.Errorf("a revoked address gave %v", err)
+			}
+		})
 	})
 }
 
 func TestAReleasedMessageStillDisappears(t *testing.T) {
-	f := unpack(t, "desk")
-	f.after(t, 8*24*time.Hour, func(t *testing.T) {
-		m := open(t, f.path("desk"), passphrase)
-		var texts []string
-		for _, c := range m.Contacts() {
-			for _, message := range m.Messages(c.ID) {
-				texts = append(texts, message.Text)
+	forEachRelease(t, func(t *testing.T, r release) {
+		f := r.unpack(t, "desk")
+		f.after(t, 8*24*time.Hour, func(t *testing.T) {
+			m := open(t, f.path("desk"), passphrase)
+			var texts []string
+			for _, c := range m.Contacts() {
+				for _, message := range m.Messages(c.ID) {
+					texts = append(texts, message.Text)
+				}
 			}
-		}
-		if want := []string{"The accounts were altered.", "Which year?", "2026, en el año pasado. 港"}; !slices.Equal(texts, want) {
-			t.Errorf("after eight days the desk shows %q, want %q", texts, want)
-		}
+			want := []string{"The accounts were altered.", "Which year?", "2026, en el año pasado. 港"}
+			if r == second {
+				want = slices.Insert(want, 0, "I hold no line.", "This answer has waited.")
+			}
+			if !slices.Equal(texts, want) {
+				t.Errorf("after eight days the desk shows %q, want %q", texts, want)
+			}
+		})
 	})
 }
 
 func TestAReleasedCardAndInvitationWorkInANewStore(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	f := unpack(t)
-	f.after(t, time.Minute, func(t *testing.T) {
-		desk := decode[inbox](t, f.bytes("desk.json")).Status
-		claim, network, err := messenger.ReadCardFile(f.text("desk.card"))
-		check(t, err)
-		if claim.Name != desk.Desk || claim.Fingerprint != desk.Fingerprint {
-			t.Errorf("the card claims %+v, and its desk was %+v", claim, desk)
-		}
+	forEachRelease(t, func(t *testing.T, r release) {
+		f := r.unpack(t)
+		f.after(t, time.Minute, func(t *testing.T) {
+			desk := decode[inbox](t, f.bytes("desk.json")).Status
+			claim, network, err := messenger.ReadCardFile(f.text("desk.card"))
+			check(t, err)
+			if claim.Name != desk.Desk || claim.Fingerprint != desk.Fingerprint {
+				t.Errorf("the card claims %+v, and its desk was %+v", claim, desk)
+			}
 
-		check(t, messenger.Create(f.path("new"), []byte(passphrase), messenger.Options{Network: network, Fingerprint: desk.Network, Lines: 2}))
-		m := open(t, f.path("new"), passphrase)
-		_, err = m.KnockWithTip("Newsroom", f.text("desk.card"), "A new tip.")
-		check(t, err)
-		_, err = m.Join("Source", f.text("invitation.txt"))
-		check(t, err)
+			check(t, messenger.Create(f.path("new"), []byte(passphrase), messenger.Options{Network: network, Fingerprint: desk.Network, Lines: 2}))
+			m := open(t, f.path("new"), passphrase)
+			_, err = m.KnockWithTip("Newsroom", f.text("desk.card"), "A new tip.")
+			check(t, err)
+			_, err = m.Join("Source", f.text("invitation.txt"))
+			check(t, err)
+		})
 	})
 }

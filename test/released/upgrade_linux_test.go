@@ -19,30 +19,35 @@ import (
 func TestAnUpgradeLosesNothing(t *testing.T) {
 	programs := buildWithSettableClock(t)
 
-	t.Run("ten minutes later", func(t *testing.T) {
-		n := startNetwork(t, unpack(t, ""), programs, 10*time.Minute)
-		n.everyOperator("status")
-		n.everyOperator("operator", "renew")
-		n.wantBoards()
-		n.wantUnclaimedReplies()
-		n.wantTipsAndMessages()
-	})
+	forEachRelease(t, func(t *testing.T, r release) {
+		t.Run("ten minutes later", func(t *testing.T) {
+			n := startNetwork(t, r.unpack(t, ""), programs, 10*time.Minute)
+			n.everyOperator("status")
+			n.everyOperator("operator", "renew")
+			n.wantBoards()
+			n.wantUnclaimedReplies()
+			if r == second {
+				n.wantWaitingAnswer()
+			}
+			n.wantTipsAndMessages(r)
+		})
 
-	// Only the commit records say which workers have a board. The oldest are those of the replaced ledger.
-	t.Run("without the gateways' copies of boards", func(t *testing.T) {
-		f := unpack(t, "")
-		for _, file := range nt.Must(filepath.Glob(f.path("p1/gateway?/data/*"))) {
-			check(t, os.Remove(file))
-		}
-		n := startNetwork(t, f, programs, 10*time.Minute)
-		n.everyOperator("status")
-		n.wantBoards()
-	})
+		// Only the commit records say which workers have a board. The oldest are those of the replaced ledger.
+		t.Run("without the gateways' copies of boards", func(t *testing.T) {
+			f := r.unpack(t, "")
+			for _, file := range nt.Must(filepath.Glob(f.path("p1/gateway?/data/*"))) {
+				check(t, os.Remove(file))
+			}
+			n := startNetwork(t, f, programs, 10*time.Minute)
+			n.everyOperator("status")
+			n.wantBoards()
+		})
 
-	t.Run("after every certificate has expired", func(t *testing.T) {
-		n := startNetwork(t, unpack(t, ""), programs, 30*24*time.Hour)
-		n.everyOperator("operator", "renew")
-		n.everyOperator("status")
+		t.Run("after every certificate has expired", func(t *testing.T) {
+			n := startNetwork(t, r.unpack(t, ""), programs, 30*24*time.Hour)
+			n.everyOperator("operator", "renew")
+			n.everyOperator("status")
+		})
 	})
 }
 
@@ -64,8 +69,8 @@ func (n *network) wantUnclaimedReplies() {
 	}
 }
 
-func (n *network) wantTipsAndMessages() {
-	for _, store := range []string{"desk", "source"} {
+func (n *network) startMessengers(stores ...string) {
+	for _, store := range stores {
 		n.start(store+".log", "deaddrop", "chat", "--store", store)
 		n.await(func() error {
 			if !strings.Contains(n.text(store+".log"), "http://") {
@@ -74,10 +79,25 @@ func (n *network) wantTipsAndMessages() {
 			return nil
 		})
 	}
+}
+
+// wantWaitingAnswer must come before the desk starts, so that only the table servers' disks have the answer.
+func (n *network) wantWaitingAnswer() {
+	n.startMessengers("reader")
+	n.until("the answer that the released table servers stored", func(output []byte) bool {
+		return slices.Equal(decode[inbox](n.t, output).texts(messenger.Received), []string{"This answer has waited."})
+	}, "deaddrop", "inbox", "--store", "reader", "--json")
+}
+
+func (n *network) wantTipsAndMessages(r release) {
+	n.startMessengers("desk", "source")
 
 	want := []string{
 		"The accounts were altered.", "2026, en el año pasado. 港", "This one lasts a week.",
 		"Nobody has read this tip yet.", "This tip was half posted.", n.text("long.txt"),
+	}
+	if r == second {
+		want = append(want, "I hold no line.")
 	}
 	slices.Sort(want)
 	n.until("the desk to show each text once", func(output []byte) bool {

@@ -1,9 +1,9 @@
 #!/bin/bash
-# Makes cadb7796.tar.zst with the programs of that commit. It needs curl, jq and zstd, and takes about two minutes.
+# Makes a release's archive with the programs of that commit. It needs curl, jq and zstd, and takes about two minutes.
 #
 #   git worktree add /tmp/released cadb7796
 #   go -C /tmp/released build -o bin/ ./cmd/...
-#   test/released/testdata/make.sh /tmp/released /tmp/released/bin /tmp/new-folder
+#   test/released/testdata/make.sh /tmp/released /tmp/released/bin /tmp/new-folder cadb7796
 #
 # Every key and passphrase here and in the archive is a throwaway for tests, and has never protected anything.
 # Do not make the archive again to get a test to pass: it stands for files that users already have.
@@ -11,6 +11,7 @@ set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 source=$1
 PATH=$2:$PATH
+release=$4
 mkdir "$3"
 cd "$3"
 mkdir logs
@@ -23,6 +24,7 @@ for program in lines boards; do
 done
 
 declare -A pid
+is_later() { [ "$release" != cadb7796 ]; } # the first release had no zones or table servers
 start() { for n; do deaddrop-server node "$n/node.toml" >>"logs/${n//\//-}" 2>&1 & pid[$n]=$!; done; }
 chat() { for n; do deaddrop chat --store "$n" --json >"logs/$n.json" 2>>"logs/$n" & pid[$n]=$!; done; for n; do await test -s "logs/$n.json"; done; }
 stop() { for n; do kill "${pid[$n]}"; done; for n; do wait "${pid[$n]}" || true; done; }
@@ -46,15 +48,22 @@ for p in 1 2 3; do
 		echo '[nodes]'
 		for i in 0 1 2; do
 			host=127.77.9$p.1$i
-			echo "replica$i = { address = \"$host:7000\", ledger = \"$host:7001\" }"
-			echo "worker$i = { address = \"$host:7002\" }"
-			[ $p != 1 ] || echo "gateway$i = { address = \"$host:7003\" }"
+			zone=
+			if is_later; then
+				zone=", zone = \"site$i\""
+				echo "table$i = { address = \"$host:7004\"$zone }"
+			fi
+			echo "replica$i = { address = \"$host:7000\", ledger = \"$host:7001\"$zone }"
+			echo "worker$i = { address = \"$host:7002\"$zone }"
+			[ $p != 1 ] || echo "gateway$i = { address = \"$host:7003\"$zone }"
 		done
 	} >logs/inventory.toml
 	deaddrop-server operator init office$p --inventory logs/inventory.toml --position $p --floor 60 --root root$p.pem
 done
+terms=()
+if is_later; then terms=(--table-rounds 8); fi
 operator 1 draft edition1.toml --part office2/position2.part.toml --part office3/position3.part.toml \
-	--name Released --period 1s --noise 60 --capacity 100 --begin 12s
+	--name Released --period 1s --noise 60 --capacity 100 --begin 12s "${terms[@]}"
 sign edition1.toml
 for p in 1 2 3; do operator $p accept edition1.signed?.toml --enrol p$p; done
 cp office1/network.toml first-edition.toml
@@ -89,7 +98,8 @@ curl -fsS --noproxy '*' "${url}api/contacts/$id/expiry" --json '{"seconds": 6048
 as source send Newsroom 'This one lasts a week.' --wait 1m
 
 # A second edition, a revocation, and a ledger that inherits the commits so far.
-operator 1 draft edition2.toml --noise 80 --begin 12s
+if is_later; then terms=(--desk "$(as desk listing)"); fi
+operator 1 draft edition2.toml --noise 80 --begin 12s "${terms[@]}"
 sign edition2.toml
 for p in 1 2 3; do operator $p publish edition2.signed?.toml; done
 stop p1/worker2
@@ -101,10 +111,25 @@ sleep 14
 stop p1/replica?
 from=$(($(shows desk .status.round) + 12))
 echo $from >replaced-from.txt
-for n in p1/replica?; do deaddrop-server ledger replace "$n/node.toml" --from $from; done
+stolen=()
+if is_later; then stolen=(--stolen none); fi
+for n in p1/replica?; do deaddrop-server ledger replace "$n/node.toml" --from $from "${stolen[@]}"; done
 start p1/replica?
 await operator 1 renew
 await shows desk ".status.round > $from + 2"
+
+# An answer that waits on the table servers, for a source that is offline.
+if is_later; then
+	as reader init --network office1/network.toml
+	chat reader
+	as reader knock desk.card --name Newsroom --tip - <<<'I hold no line.'
+	request='.contacts[] | select(any(.messages[]; .text == "I hold no line.")) | .id'
+	await shows desk "$request"
+	stop reader
+	as desk accept "$(shows desk "$request" | jq -r .)" --name Reader
+	as desk send Reader 'This answer has waited.'
+	await shows desk 'any(.contacts[].messages[]; .state == "published")'
+fi
 
 # What is on its way when everything stops.
 for i in {1..30}; do echo "$i" | sha256sum | cut -c-64; done | xargs | tr -d '\n' >long.txt
@@ -124,9 +149,10 @@ for n in desk source; do
 done
 logs/boards office1/network.toml "$(cat unclaimed-round.txt)" >boards.txt
 stop p1/gateway?
+if is_later; then stop p?/table?; fi
 stop p?/worker? p?/replica?
 date -u +%FT%TZ >stopped.txt
 
 sed -i "s|$PWD/|../|" office?/operator.toml
-tar -c --exclude logs --owner 0 --group 0 --numeric-owner -- * | zstd -12 --long=27 >logs/cadb7796.tar.zst
-echo "wrote $PWD/logs/cadb7796.tar.zst"
+tar -c --exclude logs --owner 0 --group 0 --numeric-owner -- * | zstd -12 --long=27 >"logs/$release.tar.zst"
+echo "wrote $PWD/logs/$release.tar.zst"
