@@ -14,6 +14,9 @@ const (
 	lookupTimeout = 10 * time.Second
 	// lookupLifetime is how long a name's address is used before it is looked up again.
 	lookupLifetime = 10 * time.Minute
+	// silentLifetime replaces that while nothing has come from the address since the last datagram to it.
+	// The name may have moved to another machine.
+	silentLifetime = 2 * time.Second
 )
 
 // ListenUDP opens a Socket on a random UDP port. It looks up host names with the system's
@@ -38,7 +41,8 @@ type udpSocket struct {
 // A lookup is the cached address of a name.
 type lookup struct {
 	address netip.AddrPort // not valid until a lookup has succeeded
-	expires time.Time
+	found   time.Time
+	silent  bool // nothing has come from the address since the last datagram to it
 	running bool
 	waiting [][]byte // the latest datagrams that could not be sent yet; a handshake sends two at once
 }
@@ -49,7 +53,18 @@ func (s *udpSocket) LookUpWith(dial func(ctx context.Context, network, address s
 	s.dial = dial
 }
 
-func (s *udpSocket) Receive(buffer []byte) (int, error) { return s.Read(buffer) }
+func (s *udpSocket) Receive(buffer []byte) (int, error) {
+	n, from, err := s.ReadFromUDPAddrPort(buffer)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.names {
+		if l.address.Addr().Unmap() == from.Addr().Unmap() && l.address.Port() == from.Port() {
+			l.silent = false
+		}
+	}
+	return n, err
+}
 
 func (s *udpSocket) Send(address string, datagram []byte) {
 	to, err := netip.ParseAddrPort(address)
@@ -83,7 +98,13 @@ func (s *udpSocket) resolve(name string, datagram []byte) netip.AddrPort {
 	if !l.address.IsValid() {
 		l.waiting = append(l.waiting[max(len(l.waiting)-1, 0):], datagram)
 	}
-	if !l.running && time.Now().After(l.expires) {
+
+	lifetime := lookupLifetime
+	if l.silent {
+		lifetime = silentLifetime
+	}
+	l.silent = true
+	if !l.running && time.Since(l.found) > lifetime {
 		l.running = true
 		go s.refresh(name, l)
 	}
@@ -105,7 +126,7 @@ func (s *udpSocket) refresh(name string, l *lookup) {
 	defer conn.Close()
 
 	l.address = conn.RemoteAddr().(*net.UDPAddr).AddrPort()
-	l.expires = time.Now().Add(lookupLifetime)
+	l.found = time.Now()
 	for _, datagram := range l.waiting {
 		s.write(datagram, l.address)
 	}
