@@ -40,7 +40,7 @@ type TableStatus struct {
 
 func (m *Messenger) tableStatus() *TableStatus {
 	n := m.net.Configuration()
-	if !n.Newest().HasTable() {
+	if !n.HasTableSince(m.clock.Round()) {
 		return nil
 	}
 	times := table.TimetableOf(n)
@@ -101,13 +101,14 @@ func (m *Messenger) Listing() (Listing, error) {
 	n := m.net.Configuration()
 	_, inForce := n.At(m.clock.Round()).Desk(m.desk.Key())
 	switch served := m.reads.Load().ServedSince; {
-	case !n.Newest().HasTable():
+	case !n.HasTableSince(m.clock.Round()):
 		l.State = NoTable
 	case l.Rows == 0:
 		l.State = NotListed
 	case !inForce:
 		l.State = Listed
-		l.From = n.Opens(n.Newest().From)
+		_, from := n.NextListing(m.clock.Round(), m.desk.Key())
+		l.From = n.Opens(from)
 	case served.IsZero():
 		l.State = Listed
 	default:
@@ -117,10 +118,12 @@ func (m *Messenger) Listing() (Listing, error) {
 	return l, nil
 }
 
-// listed reports whether the network lists the desk with a fingerprint.
+// listed reports whether the desk with a fingerprint is listed for the present issue, or for a later one.
 func (m *Messenger) listed(fingerprint string) bool {
 	has := func(d netconf.Desk) bool { return convo.Fingerprint(d.Key) == fingerprint }
-	return fingerprint != "" && slices.ContainsFunc(m.net.Configuration().Newest().Desks, has)
+	lists := func(e *netconf.Edition) bool { return slices.ContainsFunc(e.Desks, has) }
+	n := m.net.Configuration()
+	return fingerprint != "" && slices.ContainsFunc(n.Since(table.TimetableOf(n).IssueOf(m.clock.Round())), lists)
 }
 
 // useTable makes the scheduled reads, and a desk's uploads, until the run ends.

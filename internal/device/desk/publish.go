@@ -39,7 +39,7 @@ type published struct {
 // MarkRestored changes the records of a backup. The original may have built every block that has been due since, and
 // its sources have then erased their keys for those issues.
 func MarkRestored(set records.Set, n *client.Network, now time.Time) {
-	if set[KeysRecord] == nil || !n.Configuration().Newest().HasTable() {
+	if set[KeysRecord] == nil || !n.Configuration().HasTableSince(n.RoundAt(now)) {
 		return
 	}
 	var p published
@@ -61,10 +61,13 @@ func nextBuild(times table.Timetable, now time.Time) uint64 {
 // Key is the identity key by which the network lists the desk.
 func (d *Desk) Key() ed25519.PublicKey { return d.Keys().Signer().Public().(ed25519.PublicKey) }
 
-// Rows is the size of the desk's block in the newest edition, or zero if that does not list the desk.
+// Rows is the size of the desk's latest block. If it is not listed for that issue, it is the size in the
+// next edition that lists it, or zero.
 func (d *Desk) Rows() int {
-	listed, _ := d.Network.Configuration().Newest().Desk(d.Key())
-	return listed.Rows
+	n := d.Network.Configuration()
+	times := table.TimetableOf(n)
+	rows, _ := n.NextListing(nextBuild(times, d.Clock.Now())-times.Rounds, d.Key())
+	return rows
 }
 
 // LastUpload returns when a server last took a block, and why the latest attempt has failed, if it has.

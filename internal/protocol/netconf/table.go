@@ -65,6 +65,22 @@ func (d *Configuration) HasTable() bool {
 	return slices.ContainsFunc(d.Positions, func(p Position) bool { return slices.ContainsFunc(p.Tables, Node.Serves) })
 }
 
+// HasTableSince reports whether a round's edition, or a later one, has table servers.
+func (n *Network) HasTableSince(round uint64) bool {
+	return slices.ContainsFunc(n.Since(round), func(e *Edition) bool { return e.HasTable() })
+}
+
+// NextListing returns a desk's rows in the first edition that lists it, from that of a round on, and that
+// edition's first round. The rows are zero if there is no such edition.
+func (n *Network) NextListing(round uint64, key []byte) (rows int, from uint64) {
+	for _, e := range n.Since(round) {
+		if desk, listed := e.Desk(key); listed {
+			return desk.Rows, e.From
+		}
+	}
+	return 0, 0
+}
+
 // IssueRounds is how many rounds one issue of the table lasts.
 func (d *Configuration) IssueRounds() uint64 {
 	return uint64(cmp.Or(d.TableRounds, DefaultTableRounds))
