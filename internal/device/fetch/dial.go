@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -17,22 +18,41 @@ type Dial = func(ctx context.Context, gateway int) (net.Conn, error)
 
 // Address returns where a gateway listens, for connections and for datagrams.
 func Address(n *netconf.Network, gateway int) (address string, listed bool) {
-	node, listed := n.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: gateway})
-	current := n.Current().Nodes(1, netconf.Gateway)
-	if gateway < len(current) && current[gateway].Address != "" {
-		node = current[gateway] // a later edition's machine may not be up yet
-	}
+	node, listed := n.Node(gatewayID(gateway))
 	return node.Address, listed
 }
 
-// Plain makes a Dial from a function such as net.Dialer's DialContext, or a proxy's.
-func Plain(n *netconf.Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) Dial {
+// A RawDial is a function such as net.Dialer's DialContext, or a proxy's.
+type RawDial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// DialNode connects to a node where the servers look for it, which is at its newest address. Until the edition that
+// moves it begins, its old machine may be the one that runs. So that is tried next, and has half of the time.
+func DialNode(ctx context.Context, n *netconf.Network, dial RawDial, id netconf.ID) (net.Conn, error) {
+	node, listed := n.Node(id)
+	if !listed {
+		return nil, fmt.Errorf("%v has left the network", id)
+	}
+	inForce := n.Current().Nodes(id.Position, id.Role)
+	if id.Index >= len(inForce) || inForce[id.Index].Address == "" || inForce[id.Index].Address == node.Address {
+		return dial(ctx, "tcp", node.Address)
+	}
+
+	limit := readTimeout
+	if deadline, limited := ctx.Deadline(); limited {
+		limit = time.Until(deadline) / 2
+	}
+	first, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if conn, err := dial(first, "tcp", node.Address); err == nil || ctx.Err() != nil {
+		return conn, err
+	}
+	return dial(ctx, "tcp", inForce[id.Index].Address)
+}
+
+// Plain makes a Dial that adds nothing to the connection.
+func Plain(n *netconf.Network, dial RawDial) Dial {
 	return func(ctx context.Context, gateway int) (net.Conn, error) {
-		address, listed := Address(n, gateway)
-		if !listed {
-			return nil, fmt.Errorf("gateway %d has left the network", gateway)
-		}
-		return dial(ctx, "tcp", address)
+		return DialNode(ctx, n, dial, gatewayID(gateway))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -30,7 +31,7 @@ type server struct {
 // order returns some of a position's servers at random. Where it can, it puts
 // each in another zone than the one before, and the one to avoid last.
 func (c *Client) order(random *rand.Rand, position int, avoid netconf.ID) []server {
-	e := c.cfg.Net.At(c.round())
+	e := c.cfg.Net.Located(c.round())
 	var list, last []server
 	for _, id := range e.Serving(position, netconf.Table) {
 		s := server{id, e.Nodes(position, netconf.Table)[id.Index]}
@@ -82,7 +83,7 @@ func (l *link) call(kind table.Kind, body []byte, limit int) ([]byte, error) {
 
 // open returns a link that is closed when ctx ends.
 func (c *Client) open(ctx context.Context, s server, greet func(*link) error) (*link, error) {
-	raw, err := c.cfg.Dial(ctx, "tcp", s.Address)
+	raw, err := fetch.DialNode(ctx, c.cfg.Net, c.cfg.Dial, s.id)
 	if err != nil {
 		return nil, err
 	}

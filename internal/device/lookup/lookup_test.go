@@ -459,3 +459,22 @@ func TestAnUploadWaitsAtTheGateAndPassesOverAPositionThatIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestMovedServersAreFoundBeforeTheirEditionBegins(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		next := w.Net.Newest().Next(w.next()+1000, time.Now())
+		for i := range next.Positions[1].Tables {
+			server := &next.Positions[1].Tables[i]
+			server.Address = "new-" + server.Address
+		}
+		c := New(Config{Net: nt.Must(nt.Sign(next, w.founders).Verify()), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if id, _ := w.At(address); id.Position == 2 {
+				return nil, net.ErrClosed
+			}
+			return w.Dial(ctx, network, strings.TrimPrefix(address, "new-"))
+		}})
+		if r := c.Read(t.Context(), contact(0, 1)); r.Cell == nil {
+			t.Errorf("the read ended with %v", r.Err)
+		}
+	})
+}

@@ -194,3 +194,34 @@ func TestAClientLearnsOfARevocationUnderANewSigningKey(t *testing.T) {
 		}
 	})
 }
+
+// Promises P71 and P73. Until the edition begins, either machine may be the one that runs.
+func TestAMovedGatewayIsFoundBeforeItsEditionBegins(t *testing.T) {
+	const moved = "moved:443"
+	move := func(s *scenario) {
+		s.Publish(1000, func(d *netconf.Configuration) { d.Positions[0].Gateways[0].Address = moved })
+		s.Set(1, gw.Down)
+		s.Set(2, gw.Down)
+	}
+	playBoth(t, "on its new machine", func(s *scenario) {
+		move(s)
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 3)
+	})
+	play(t, "on its old machine", func(s *scenario) {
+		move(s)
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			switch address {
+			case moved:
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case "gateway0:443":
+				address = moved // the scripted gateways know only the newest edition
+			}
+			return s.Dial(ctx, network, address)
+		}
+		s.c = session.New(session.Config{Net: s.Net, Dial: session.TLS(s.Net, dial), Seed: 1})
+		s.start()
+		everyRound(s.T, s.Net, s.c, 1, 3)
+	})
+}
