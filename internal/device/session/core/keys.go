@@ -46,7 +46,7 @@ func (p *paths) take() uint8 {
 // datagrams is the state of that transport.
 type datagrams struct {
 	fallbackAt instant // from when to use TLS; never while datagrams are answered
-	checkedAt  instant
+	checkedAt  instant // of the latest check, or probe before a dial
 	probeAt    instant // when to try a datagram beside a good connection
 	gateway    uint16  // the present one
 	check      witness // a gateway that is to be asked whether it is alive

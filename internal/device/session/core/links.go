@@ -391,8 +391,11 @@ func (m *Machine) dial(path uint8) Action {
 	}
 
 	// After an outage every client is dialing. So each first sends one datagram: if that is answered, it needs no handshake.
-	if m.dialFailed && !m.probed && m.possible() == 1<<Datagram && (m.slowDials > 0 || m.dials > m.quickDials()+2) {
+	// While an onion waits, dials are too frequent for each to have one.
+	mayProbe := !m.probed && m.now >= m.checkedAt+m.net.Period/6
+	if m.dialFailed && mayProbe && m.possible() == 1<<Datagram && (m.slowDials > 0 || m.dials > m.quickDials()+2) {
 		m.probed = true
+		m.checkedAt = m.now
 		m.probeAt = m.now
 		m.probes = 0
 		m.dialAt = m.now + 2*minGap

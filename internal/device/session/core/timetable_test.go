@@ -468,3 +468,36 @@ func TestAClientThatHearsLittleSendsLittle(t *testing.T) {
 		}
 	}
 }
+
+// Promise P86. Datagrams are blocked, and then every dial is refused while an onion waits.
+func TestProbesKeepToTheLimitOnLongRequests(t *testing.T) {
+	w := newCrowd(network(period, 2, 2))
+	w.add(100, core.Config{Gateway: -1}, false, 0)
+	w.health = func(_ *member, _ int, datagram bool) (h health) {
+		if datagram {
+			return silent
+		}
+		if w.open() >= 4 {
+			return refusing
+		}
+		return h
+	}
+	w.play(2, 7)
+
+	most := 0
+	for _, m := range w.members {
+		long := append(m.did(core.Send, core.Keys), m.did(core.Send, core.Upload)...)
+		for _, first := range long {
+			count := 0
+			for _, other := range long {
+				if gap := other.at.Sub(first.at); gap >= 0 && gap < period {
+					count++
+				}
+			}
+			most = max(most, count)
+		}
+	}
+	if most > 16 {
+		t.Errorf("a client sent %d long requests in a period", most)
+	}
+}
