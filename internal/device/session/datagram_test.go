@@ -485,3 +485,23 @@ func TestAUDPSocketUsesOnePortForAddressesAndNames(t *testing.T) {
 		t.Errorf("it used ports %v, and after Close got %v", ports, err)
 	}
 }
+
+// Three lost uploads make the client wary. Its next upload is too late for a repeat, and only the responses are lost.
+func TestOneLostAnswerDoesNotMakeAWaryClientWaitAPeriod(t *testing.T) {
+	playDatagrams(t, "a late upload", func(s *scenario) {
+		s.Script = func(c *gw.Conn) bool {
+			if c.Kind == wire.Upload && c.Round == 2 {
+				s.Take(c.Request)
+			}
+			lost := c.Kind == wire.Upload && len(s.Uploads()) <= 3
+			return lost || (c.Kind != wire.Keys && c.Round == 2 && time.Since(s.Net.Deadline(2)) < gw.Latency)
+		}
+		s.wantOutcome(-10, wire.Replied, gw.Period/2)
+
+		s.at(29.9)
+		out, err := deliver(s.Context(), s.c, 2)
+		if took := time.Since(s.Net.Deadline(2)); out.Status != wire.Replied || took > gw.Period/2 {
+			s.Errorf("got %v, %v after %v", out.Status, err, took)
+		}
+	})
+}

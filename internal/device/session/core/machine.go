@@ -32,7 +32,7 @@
 //
 // A client is wary for four periods after signs of congestion: three long datagrams in a row were lost, or a round
 // needed a third claim. It then skips the last repeat, does not try its home, is slow to dial, and claims an onion
-// whose upload had no Answer only once a period, while its datagrams are answered. For the first two it skips the early claim.
+// whose three or more uploads had no Answer only once a period, while its datagrams are answered. For the first two it skips the early claim.
 //
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
 // choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go

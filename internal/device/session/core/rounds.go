@@ -347,9 +347,10 @@ func (m *Machine) scheduleClaim(o *owed) {
 	}
 }
 
-// givesWay reports whether a round's claims should leave the link to uploads. Its onion is probably in no round.
+// givesWay reports whether a round's claims should leave the link to uploads. Its onion is probably in no round,
+// since three uploads had no Answer. One or two, which is all that a late onion has time for, are too little evidence.
 func (m *Machine) givesWay(o *owed) bool {
-	return o.uploads > 0 && !o.accepted && !o.refused && !o.entered && m.now < m.waryUntil && !m.overloaded() && !m.blocked
+	return o.uploads >= 3 && !o.accepted && !o.refused && !o.entered && m.now < m.waryUntil && !m.overloaded() && !m.blocked
 }
 
 // quietMoment returns a random time in the first fifth of the next round, before any line asks for keys.
