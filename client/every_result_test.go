@@ -8,6 +8,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // Promises P3 and P18: every message gets its result, however slow Report is and however many rounds abort.
@@ -67,23 +68,36 @@ func TestRoundsThatPassDuringASlowSaveAreReported(t *testing.T) {
 	})
 }
 
+// resultsAcrossFailedSaves runs a line until so many saves in a row have failed, from round 3 on, and then runs it again.
+func resultsAcrossFailedSaves(t *testing.T, failures int) *user {
+	w := gw.New(t, 1)
+	u, full := newUser(t, w, nil), errors.New("disk full")
+	u.store.around = func(land func()) error {
+		if w.Net.RoundAt(time.Now()) == 3 && failures > 0 {
+			failures--
+			return full
+		}
+		land()
+		return nil
+	}
+	if err := u.run(4, 10); !errors.Is(err, full) {
+		t.Fatalf("the line ended with %v", err)
+	}
+	u.must(u.run(4, 10))
+	return u
+}
+
 // Promise P45.
 func TestOneFailedSaveRepeatsNoResult(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) { resultsAcrossFailedSaves(t, 1).want(2, Idle, Idle, Idle) })
+}
+
+func TestBugAStoreThatKeepsFailingRepeatsNoResult(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := gw.New(t, 1)
-		u, full := newUser(t, w, nil), errors.New("disk full")
-		u.store.around = func(land func()) error {
-			if w.Net.RoundAt(time.Now()) == 3 {
-				u.store.around = nil
-				return full
-			}
-			land()
-			return nil
+		var failure error
+		if results := resultsAcrossFailedSaves(t, 2).results; results[0].Round == results[1].Round {
+			failure = errors.New("a round was reported twice")
 		}
-		if err := u.run(4, 10); !errors.Is(err, full) {
-			t.Fatalf("the line ended with %v", err)
-		}
-		u.must(u.run(4, 10))
-		u.want(2, Idle, Idle, Idle)
+		knownbug.FailsWith(t, failure)
 	})
 }

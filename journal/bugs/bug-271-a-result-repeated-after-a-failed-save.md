@@ -1,5 +1,7 @@
 # Bug 271: one failed Save made a line repeat a result
 
+**Open in part.** A store that fails until the line has ended still causes the repeat.
+
 **Found by** an independent test of the clients, on real processes, at commit 0695a79b.
 
 **How it showed.** One write failed, and `Run` returned the error. A new line on that store reported the last message again, although nothing had crashed.
@@ -8,6 +10,6 @@
 
 **Fix.** It now does. If that fails too, the result is still repeated, as after a crash. A store that takes no write can record nothing, and removing a result before it is reported would lose it in a crash.
 
-**Tests.** `client.TestOneFailedSaveRepeatsNoResult`.
+**Tests.** `client.TestOneFailedSaveRepeatsNoResult`, and for what is open, `TestBugAStoreThatKeepsFailingRepeatsNoResult`.
 
 **Cost.** One more call of `Save`.
