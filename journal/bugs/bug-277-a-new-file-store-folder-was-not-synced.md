@@ -1,0 +1,13 @@
+# Bug 277: a new FileStore's folder was not synced
+
+**Found by** a review of the code at commit 0695a79b.
+
+**How it showed.** It was not seen. A power cut soon after a line's first start could lose its folder, although `Save` had returned, and with it the keys to a pending reply.
+
+**Cause.** `OpenFileStore` made the folder, and did not sync the folders above it.
+
+**Fix.** It syncs each of them that it may open.
+
+**Tests.** None shows it, because that needs a power cut on a file system that does not order these writes.
+
+**Cost.** A few syncs when a store is opened.
