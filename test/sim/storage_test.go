@@ -26,6 +26,10 @@ var (
 // write fails in one of three ways: it is lost, it is torn, or it succeeds but is
 // reported as failed. write is told how many halves of the data reach the disk.
 func (p *process) durably(write func(halves int) error) (err error) {
+	for p.writesHang.Load() && p.ctx.Err() == nil {
+		time.Sleep(time.Second)
+	}
+
 	if err := p.work(10 * time.Millisecond); err != nil {
 		return err
 	}

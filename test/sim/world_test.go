@@ -78,6 +78,8 @@ type node struct {
 	unreadable map[string]bool
 	// readsHang makes every read wait while it is set.
 	readsHang atomic.Bool
+	// writesHang does the same for writes.
+	writesHang atomic.Bool
 	// missesReplicas makes its calls to the replicas end without an answer, although it still answers theirs.
 	missesReplicas atomic.Bool
 

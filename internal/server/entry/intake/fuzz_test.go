@@ -25,7 +25,7 @@ func FuzzLog(f *testing.F) {
 		if err != nil || !bytes.Equal(old.All(), whole) || old.Freeze().Len*onion.Size != len(whole) || old.Copy(t.Context(), 0, batch) == nil {
 			t.Fatalf("a file of %d bytes was recovered wrongly: %v", len(file), err)
 		}
-		tail := Create(durable.Dir(dir), "new", 8)
+		tail := created(durable.Dir(dir), "new", 8)
 		tail.Copy(t.Context(), 0, whole)
 		before := tail.first(tail.Confirmed())
 		tail.Copy(t.Context(), int(offset>>1), batch)

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -63,7 +64,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 	ctx, root := t.Context(), t
 	property.Check(t, func(t *rapid.T) {
 		folders := [2]durable.Dir{durable.Dir(root.TempDir()), durable.Dir(root.TempDir())}
-		logs := [2]*Log{Create(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
+		logs := [2]*Log{created(folders[0], "log", 1000), Create(folders[1], "log", 1000)}
 		logs[0].Expect(4, new(arena.Pool))
 		var confirmed, chosen [][]byte
 		var answers [2]Frozen
@@ -129,7 +130,7 @@ func TestChosenCopyHoldsEveryConfirmedBatch(t *testing.T) {
 // A batch may still be on its way to the tail when its round ends, and another round takes the memory.
 func TestAClosedLogKeepsItsMemoryWhileItForwardsAndThenReadsItsDisk(t *testing.T) {
 	pool := new(arena.Pool)
-	log := Create(durable.Dir(t.TempDir()), "log", 10)
+	log := created(durable.Dir(t.TempDir()), "log", 10)
 	log.Expect(10, pool)
 	batch := onions(2)
 	log.Append(t.Context(), batch[:onion.Size], 0, func(int, []byte) error { return nil })
@@ -252,7 +253,7 @@ func TestClusteredIDsCostFewReads(t *testing.T) {
 // Every copy of an onion has the same assigned shard. If each took room there, one client
 // could shut out everyone else who is assigned to it.
 func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
-	log := Create(durable.Dir(t.TempDir()), "log", 2)
+	log := created(durable.Dir(t.TempDir()), "log", 2)
 	forward := func(int, []byte) error { return nil }
 	copies := make([]byte, 100*onion.Size)
 	another := bytes.Repeat([]byte{1}, onion.Size)
@@ -270,7 +271,7 @@ func TestDuplicateOnionsTakeNoSpace(t *testing.T) {
 func TestBatchesWithinOneIntervalShareASync(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const batches, gather = 30, 100 * time.Millisecond
-		log := Create(durable.Dir(t.TempDir()), "log", batches)
+		log := created(durable.Dir(t.TempDir()), "log", batches)
 		copies := 0
 		forward := func(int, []byte) error {
 			copies++
@@ -319,7 +320,7 @@ func (unreadable) Open(string) (durable.File, error) { return nil, errors.New("i
 func TestALogThatCannotBeReadIsNotOverwritten(t *testing.T) {
 	folder := durable.Dir(t.TempDir())
 	data := onions(3)
-	if err := Create(folder, "log", 3).Copy(t.Context(), 0, data); err != nil {
+	if err := created(folder, "log", 3).Copy(t.Context(), 0, data); err != nil {
 		t.Fatal(err)
 	}
 
@@ -343,7 +344,7 @@ func TestALongLogIsReadUpToItsFirstDamage(t *testing.T) {
 	file[len(file)-1] ^= 1
 
 	folder := durable.Dir(t.TempDir())
-	l := Create(folder, "log", n)
+	l := created(folder, "log", n)
 	if err := folder.Write("log", file); err != nil {
 		t.Fatal(err)
 	}
@@ -355,4 +356,11 @@ func TestALongLogIsReadUpToItsFirstDamage(t *testing.T) {
 			t.Errorf("%d onions: %v", count, err)
 		}
 	}
+}
+
+// created returns a new log once its file has been written.
+func created(folder durable.Folder, name string, limit int) *Log {
+	l := Create(folder, name, limit)
+	l.exclusively(context.Background(), func() error { return nil })
+	return l
 }

@@ -108,13 +108,16 @@ const (
 	Lost                       // the worker restarted, and found no file that it could read
 )
 
-// Create starts an empty log, of at most limit onions. If the disk fails, the
-// log accepts nothing, but can still be frozen.
+// Create starts an empty log, of at most limit onions. It does not wait for the disk. If that fails
+// or hangs, the log accepts nothing, but can still be frozen.
 func Create(folder durable.Folder, name string, limit int) *Log {
-	return &Log{
-		folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(),
-		writing: make(chan struct{}, 1), broken: folder.Write(name, nil),
-	}
+	l := &Log{folder: folder, name: name, limit: limit * onion.Size, state: Whole, digest: sha256.New(), writing: make(chan struct{}, 1)}
+	l.writing <- struct{}{}
+	go func() {
+		l.broken = folder.Write(name, nil)
+		<-l.writing
+	}()
+	return l
 }
 
 // Recover reads the log of a worker that has restarted. It is frozen, because
