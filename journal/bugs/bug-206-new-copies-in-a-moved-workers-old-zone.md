@@ -1,6 +1,6 @@
 # Bug 206: both copies of an upload or a reply could be in one zone after a worker had moved
 
-**Found by** reading, during an independent test of the operator's tools. The simulator then showed it.
+**Found by** reading, during an independent test of the operator's tools. Two later tests showed it on real processes, where the loss of that zone aborted rounds and lost replies.
 
 **How it showed.** A worker got a machine in another worker's zone, by an edition that was published and had yet to begin. Until it began, the two could be given both copies of an intake log or of a reply table, against P20.
 

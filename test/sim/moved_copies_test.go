@@ -244,3 +244,29 @@ func TestRoundsRunUntilTheWorkersOfOtherZonesServe(t *testing.T) {
 		})
 	})
 }
+
+// Most of a position's workers fail. They share a zone, but only by an edition that has yet to begin.
+func TestTheRosterLeavesOutALargeZoneThatIsOnlyPublished(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, zones: "abcabc", machines: [3]int{3, 3, 6}, shards: [3]int{1, 2, 2}})
+		defer w.finish(t, cancel)
+		w.publish(1000, func(d *netconf.Configuration) {
+			for k := range 4 {
+				d.Positions[2].Workers[k].Zone = "a"
+			}
+		})
+		w.each(w.inform)
+		for _, id := range w.net.All(3, netconf.Worker)[:4] {
+			w.change(func() { w.stop(w.nodes[id]) })
+		}
+
+		w.sleepUntil(3 * period)
+		w.do(func() {
+			if roster := nt.Must(record.Roster.Decode(w.value(3, 3, string(record.Roster)))); !slices.Equal(roster, record.Working{4, 5}) {
+				t.Errorf("the roster is %v", roster)
+			}
+		})
+	})
+}

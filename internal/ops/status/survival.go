@@ -48,8 +48,9 @@ const (
 )
 
 const (
-	noCopy layout.Lack = "some replies and boards perhaps without a copy"
-	noRoom layout.Lack = "too few workers or gateways with room for uploads"
+	noCopy    layout.Lack = "some replies and boards perhaps without a copy"
+	unplanned layout.Lack = "a round perhaps without its backup workers, until the edition that names the zone begins"
+	noRoom    layout.Lack = "too few workers or gateways with room for uploads"
 )
 
 // checkSurvival leaves Survives nil if the position has no rounds to lose.
@@ -77,6 +78,9 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 		}
 		if len(lacks) == 0 && lacksRoom(left, full) {
 			lacks = append(lacks, noRoom)
+		}
+		if kind == Zone && len(lacks) == 0 && n.At(v.Open).SpansZones(workersIn(all, name)) {
+			lacks = append(lacks, unplanned) // all nodes choose backup workers by the round's own edition
 		}
 		if stores.Without(func(n layout.Node) bool { return !down[n.ID] && !fails(n) }).WorkersSpanZones() {
 			lacks = append(lacks, noCopy)
@@ -106,6 +110,15 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	if len(needed) > 0 {
 		v.problem("Zones that the position cannot lose now: %s.", joinFew(needed))
 	}
+}
+
+func workersIn(l layout.Layout, zone string) (workers []netconf.ID) {
+	for _, n := range l.Nodes {
+		if n.ID.Role == netconf.Worker && n.Zone == zone {
+			workers = append(workers, n.ID)
+		}
+	}
+	return workers
 }
 
 // lacksRoom reports whether a layout needs nodes whose disks are full. The replicas leave out only a minority of the workers.

@@ -87,7 +87,7 @@ func TestAPositionThatCannotRunRoundsSurvivesNothing(t *testing.T) {
 }
 
 // Both copies of a file may be in one of the zones that an edition names, until a worker in another has made a third.
-// That takes neither a retention nor the edition's first round.
+// That does not take a retention. But rounds choose their backup workers by the new zones only once the edition has begun.
 func TestNewlyNamedZonesProtectNothingUntilTheWorkersHaveCopied(t *testing.T) {
 	n, founders := nt.Found(machines("---------"))
 	next := n.Newest().Next(100, n.Genesis)
@@ -95,7 +95,10 @@ func TestNewlyNamedZonesProtectNothingUntilTheWorkersHaveCopied(t *testing.T) {
 	next.Retention = time.Minute
 	nt.Must(n.Adopt(nt.Must(nt.Sign(next, founders).Marshal())))
 
-	for _, open := range []uint64{50, 101, 110, 5000} {
+	if s := viewIn(n, 50)().Survives; len(s.Zones) > 0 || !s.AnyMachine {
+		t.Errorf("before the edition begins: %+v", s)
+	}
+	for _, open := range []uint64{101, 110, 5000} {
 		for state, c := range map[string]struct {
 			change func(*health.Report)
 			zones  []string

@@ -106,7 +106,7 @@ func TestASuccessorIsInAnotherZone(t *testing.T) {
 					t.Errorf("round %d: the copies of %v are now on %v", round, named, got)
 				}
 			}
-			if got := record.Holders(n, round, [2]int{0, 1}); !slices.Equal(got[:2], record.Workers(0, 1)) || !n.Newest().SpansZones(got) {
+			if got := record.Holders(n, round, [2]int{0, 1}); len(got) != 3 || !slices.Equal(got[:2], record.Workers(0, 1)) || !n.Newest().SpansZones(got) {
 				t.Errorf("round %d: the copies of workers 0 and 1 are looked for on %v", round, got)
 			}
 		}

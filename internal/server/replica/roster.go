@@ -17,7 +17,7 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	}
 
 	news := r.monitor.news()
-	edition := r.Net.At(r.number)
+	edition := r.Net.Located(r.number)
 	workers := edition.Serving(r.Self.Position, netconf.Worker)
 	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
