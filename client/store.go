@@ -38,7 +38,7 @@ type FileStore struct {
 
 // OpenFileStore opens the store at path, and makes its folder if need be.
 func OpenFileStore(path string) (*FileStore, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 

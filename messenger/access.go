@@ -27,8 +27,9 @@ var (
 // As returns the same open store, as one of a desk's journalists sees it. Use it for all that they ask.
 //
 // A conversation that SetReaders has closed to them does not exist in that view: it is in no list or search,
-// and any call on it gives ErrNoContact. Someone without access sees no conversation at all. What they write
-// is stored with their name. They cannot give or revoke access, wipe the store, or back up what they cannot read.
+// and any call on it gives ErrNoContact. Someone without access sees no conversation, and can change nothing.
+// What a journalist writes is stored with their name. They cannot give or revoke access, change the lines or the
+// proxy, knock, wipe the store, or back up what they cannot read.
 //
 // The empty name is the owner's, who sees everything. In a journalist's view, As returns that view.
 func (m *Messenger) As(journalist string) *Messenger {

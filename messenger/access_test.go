@@ -158,3 +158,20 @@ func TestShowStartsLifetimesAndNoListRevealsAnUnshownText(t *testing.T) {
 		}
 	})
 }
+
+func TestAJournalistsViewChangesOnlyWhatItMay(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk", Lines: 4})
+		card := must(b.create(Options{Desk: "Other"}).Card())
+		must(desk.AddJournalist("Ana"))
+		ana := desk.As("Ana")
+		b.want(ana.SetLines(1), ErrOwnerOnly)
+		b.want(errorOf(ana.Knock("", card)), ErrOwnerOnly)
+
+		check(desk.RevokeJournalist("Ana"))
+		b.want(errorOf(ana.Invite("Friend")), ErrRevoked)
+		if len(desk.Contacts()) != 0 || desk.Status().Lines != 4 {
+			b.Errorf("the desk has %d contacts and %d lines", len(desk.Contacts()), desk.Status().Lines)
+		}
+	})
+}

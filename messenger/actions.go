@@ -118,6 +118,9 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 
 // KnockAgain allows three more tries. The desk still sees one request.
 func (m *Messenger) KnockAgain(id ID) error {
+	if m.journalist != "" {
+		return ErrOwnerOnly
+	}
 	return m.edit(id, func(s *contact.Snapshot) error {
 		if err := s.Usable(); err != nil {
 			return err
@@ -131,6 +134,9 @@ func (m *Messenger) add(name, otherwise string, s contact.Snapshot, desk *convo.
 	name, err := cleanName(name, otherwise)
 	if err != nil {
 		return "", err
+	}
+	if desk != nil && m.journalist != "" {
+		return "", ErrOwnerOnly
 	}
 	if keys, err := m.deskKeys(); err == nil && desk != nil && desk.Fingerprint == keys.Fingerprint() {
 		return "", errors.New("this is your own desk's card; to test it, knock from another store")

@@ -121,9 +121,22 @@ func (m *Messenger) TimeForSize(bytes int) time.Duration {
 	return time.Duration(convo.FileRounds(bytes)) * m.net.Period()
 }
 
-// ReadFile returns the file of a message, ours or the partner's. Like Show, it first starts the lifetimes of
-// the messages up to that one, if that is a disappearing one.
+// ReadFile returns the file of a message, ours or the partner's. If that is a disappearing one, this starts
+// its lifetime, and that of no other message.
 func (m *Messenger) ReadFile(id ID, number uint64) (Attachment, error) {
+	a, err := m.PeekFile(id, number)
+	if err == nil {
+		err = m.MarkShown(id, number)
+	}
+	if err != nil {
+		return Attachment{}, err
+	}
+	return a, nil
+}
+
+// PeekFile is ReadFile for a caller that may yet fail to pass the file on. It starts no lifetime, so call
+// MarkShown once the file is safe.
+func (m *Messenger) PeekFile(id ID, number uint64) (Attachment, error) {
 	c, err := m.find(id)
 	if err != nil {
 		return Attachment{}, err
@@ -132,13 +145,6 @@ func (m *Messenger) ReadFile(id ID, number uint64) (Attachment, error) {
 	info, data, err := c.ReadFile(number)
 	if err != nil {
 		return Attachment{}, err
-	}
-
-	s := c.Now()
-	if e := s.Find(number); e != nil && s.Sealed(e) {
-		if err := m.MarkShownTo(id, number); err != nil {
-			return Attachment{}, err
-		}
 	}
 	return Attachment{info.Name, info.Type, data}, nil
 }

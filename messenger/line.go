@@ -302,7 +302,7 @@ func (m *Messenger) SetLines(n int) error {
 	if n < 1 || n > MaxLines {
 		return errLines
 	}
-	return m.doExclusive(func() error {
+	return m.doAsOwner(func() error {
 		if n < len(m.lines) {
 			return m.dropLines(n)
 		}

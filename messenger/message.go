@@ -232,19 +232,28 @@ func (m *Messenger) MarkRead(id ID) error { return m.MarkReadTo(id, math.MaxUint
 
 // MarkReadTo is like MarkRead, but only up to the given message number. Messages that have
 // arrived since the caller looked stay unread.
-func (m *Messenger) MarkReadTo(id ID, number uint64) error { return m.mark(id, number, number) }
+func (m *Messenger) MarkReadTo(id ID, number uint64) error { return m.markTo(id, number, number) }
 
 // MarkShownTo says that a contact's messages up to the given number have been printed for a command or
 // a script. Their lifetimes start, as if they had been read, but they still count as unread.
-func (m *Messenger) MarkShownTo(id ID, number uint64) error { return m.mark(id, 0, number) }
+func (m *Messenger) MarkShownTo(id ID, number uint64) error { return m.markTo(id, 0, number) }
 
-func (m *Messenger) mark(id ID, read, shown uint64) error {
+// MarkShown is MarkShownTo for one message alone.
+func (m *Messenger) MarkShown(id ID, number uint64) error {
+	return m.mark(id, func(l *history.Log) bool { return l.MarkOne(number) })
+}
+
+func (m *Messenger) markTo(id ID, read, shown uint64) error {
+	return m.mark(id, func(l *history.Log) bool { return l.Mark(read, shown) })
+}
+
+func (m *Messenger) mark(id ID, mark func(*history.Log) (changed bool)) error {
 	c, err := m.find(id)
 	if err != nil {
 		return err
 	}
-	if log := c.Now().Log; !log.Mark(read, shown) {
+	if log := c.Now().Log; !mark(&log) {
 		return nil
 	}
-	return m.do(func() error { return c.Mark(read, shown) })
+	return m.do(func() error { return c.Mark(mark) })
 }

@@ -338,7 +338,7 @@ func (m *Messenger) forget() {
 	m.notify()
 }
 
-// do runs a call that may write, unless the messenger is closed.
+// do runs a call that may write, unless the messenger is closed, or this view's access has ended.
 func (m *Messenger) do(call func() error) error {
 	m.mu.Lock()
 	if m.life.Err() != nil {
@@ -348,6 +348,9 @@ func (m *Messenger) do(call func() error) error {
 	m.calls.Add(1)
 	m.mu.Unlock()
 	defer m.calls.Done()
+	if !m.hasAccess() {
+		return ErrRevoked
+	}
 	defer m.notify()
 	return call()
 }
@@ -360,6 +363,14 @@ func (m *Messenger) doExclusive(call func() error) error {
 		defer m.admin.Unlock()
 		return call()
 	})
+}
+
+// doAsOwner is doExclusive for a call that no journalist may make.
+func (m *Messenger) doAsOwner(call func() error) error {
+	if m.journalist != "" {
+		return ErrOwnerOnly
+	}
+	return m.doExclusive(call)
 }
 
 // Network is the network that the store was made for.

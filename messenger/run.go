@@ -80,13 +80,13 @@ func (m *Messenger) StayUntil(t time.Time) error {
 	if _, err := t.UTC().MarshalJSON(); err != nil {
 		return err
 	}
-	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.StayUntil = t.UTC() }) })
+	return m.doAsOwner(func() error { return m.configure(func(s *settings) { s.StayUntil = t.UTC() }) })
 }
 
 // RequireProxy records permanently that this store is used through a proxy, because one direct
 // connection would link the user's address to the proxied sessions.
 func (m *Messenger) RequireProxy() error {
-	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.Proxy, s.ProxyUnknown = true, false }) })
+	return m.doAsOwner(func() error { return m.configure(func(s *settings) { s.Proxy, s.ProxyUnknown = true, false }) })
 }
 
 // ProxyUnknown reports whether the store was restored from a backup that required no proxy, and
@@ -101,7 +101,7 @@ func (m *Messenger) ProxyUnknown() bool {
 // NeverUsedProxy records the user's word that the original of a restored store required no proxy.
 // It never undoes RequireProxy.
 func (m *Messenger) NeverUsedProxy() error {
-	return m.doExclusive(func() error { return m.configure(func(s *settings) { s.ProxyUnknown = false }) })
+	return m.doAsOwner(func() error { return m.configure(func(s *settings) { s.ProxyUnknown = false }) })
 }
 
 // ProxyRequired reports whether RequireProxy was ever called, or damage or a restore has made that unknown.
@@ -163,8 +163,9 @@ func (m *Messenger) maintain(r *run) {
 	}
 }
 
-// cleanUp undoes failed writes, grows the store if necessary, and erases what had expired by the given time.
+// cleanUp restores the key file, undoes failed writes, grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
+	m.keepKey()
 	err := cmp.Or(m.writer.UndoAll(), records.Explain(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
 	for _, c := range slices.Concat(m.all(), m.dummies()) {
 		err = cmp.Or(c.CleanUp(erase), err)
@@ -177,6 +178,18 @@ func (m *Messenger) cleanUp(erase time.Time) {
 		m.warn("disk", diskWarning(err))
 	} else {
 		m.warn("disk", "")
+	}
+}
+
+func (m *Messenger) keepKey() {
+	restored, err := m.store.KeepKey()
+	if restored {
+		m.warn("key restored", "The store's key file was damaged, replaced or deleted, and has been written again. Nothing was lost. Have the disk checked.")
+	}
+	if err != nil {
+		m.warn("key", "The store may not open again: "+err.Error()+".")
+	} else {
+		m.warn("key", "")
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/app/extract"
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -123,6 +124,7 @@ func (c *saveCommand) Run(ctx context.Context) error {
 		if err == nil {
 			err = writeSaved(c.Out, file)
 		}
+		s.marks = append(s.marks, mark{from, "saved", c.Number})
 		value := map[string]any{"contact": from.ID, "number": c.Number, "saved": c.Out, "size": len(file.Data)}
 		return cli.Answer{Value: value, Text: fmt.Sprintf("Wrote %s, of %d bytes.", c.Out, len(file.Data))}, err
 	})
@@ -138,7 +140,9 @@ func writeSaved(path string, file web.SavedFile) error {
 	var err error
 	if info, missing := os.Stat(path); missing != nil {
 		err = writeNew(path, file.Data)
-	} else if info.Size() == 0 {
+	} else if info.Size() == 0 && info.Mode().IsRegular() {
+		err = durable.WriteAt(path, 0, 0, file.Data)
+	} else if info.Size() == 0 { // a pipe or a terminal, which cannot be synced
 		err = os.WriteFile(path, file.Data, 0o600)
 	} else if old, _ := os.ReadFile(path); !bytes.Equal(old, file.Data) {
 		err = fmt.Errorf("%s exists already; choose another name", path)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -114,7 +115,7 @@ func (c *exportCommand) saveFiles(s *store, contact messenger.Contact, messages 
 
 		file, err := s.file(contact, m.Number)
 		if err == nil {
-			err = os.MkdirAll(c.Files, 0o700)
+			err = durable.MkdirAll(c.Files)
 		}
 		path := filepath.Join(c.Files, file.Name)
 		if _, noLink := os.Readlink(path); err == nil && noLink == nil {

@@ -163,8 +163,8 @@ type store struct {
 	unread  *lockfile.Lock // see lockUnread
 }
 
-// A mark says that a contact's messages, up to a number, have been "shown" or "read". Both start
-// their lifetimes, so neither may be made for a message that did not reach the user.
+// A mark says that a contact's messages, up to a number, have been "shown" or "read", or that one file has been
+// "saved". Each starts their lifetimes, so none may be made for a message that did not reach the user.
 type mark struct {
 	contact messenger.Contact
 	verb    string

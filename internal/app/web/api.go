@@ -33,6 +33,7 @@ package web
 //	POST   api/contacts/ID/filecost    {"name","type","data"} FileCost
 //	POST   api/contacts/ID/sendfile    {"name","type","data"} {"number"}
 //	POST   api/contacts/ID/file        {"number"}            SavedFile
+//	POST   api/contacts/ID/saved       {"number"}            starts that file's lifetime
 //	POST   api/contacts/ID/note        {"text","draft"}      {"number"}
 //	POST   api/contacts/ID/unnote      {"number"}
 //	POST   api/contacts/ID/restrict    {"names","was"}       the journalists who may read it, or none for all; if "was" is given,
@@ -225,6 +226,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/filecost": a.fileCost,
 		"POST /api/contacts/{id}/sendfile": a.sendFile,
 		"POST /api/contacts/{id}/file":     a.saveFile,
+		"POST /api/contacts/{id}/saved":    func(r Request) (any, error) { return nil, a.as(r).MarkShown(r.id, r.Number) },
 		"POST /api/contacts/{id}/refuse":   func(r Request) (any, error) { return nil, a.as(r).RefuseFile(r.id) },
 		"POST /api/contacts/{id}/restrict": a.restrict,
 		"POST /api/contacts/{id}/unnote":   func(r Request) (any, error) { return nil, a.as(r).DeleteNote(r.id, r.Number) },

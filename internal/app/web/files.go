@@ -122,7 +122,7 @@ func (a *api) sendFile(r Request) (any, error) {
 // saveFile gives a journalist every file at one size. Whoever watches their tunnel could otherwise
 // work out for how long its source was online.
 func (a *api) saveFile(r Request) (any, error) {
-	f, err := a.as(r).ReadFile(r.id, r.Number)
+	f, err := a.as(r).PeekFile(r.id, r.Number)
 	if err != nil {
 		return nil, err
 	}

@@ -246,14 +246,13 @@ func (c *Contact) prepareToSave() error {
 	return nil
 }
 
-// Mark notes that the user has seen the messages up to one number, and starts the lifetimes of those up
-// to another.
-func (c *Contact) Mark(read, shown uint64) error {
+// Mark saves a change to which messages have been read or shown, and starts the lifetimes of the latter.
+func (c *Contact) Mark(mark func(*history.Log) (changed bool)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	start := c.env.Clock.TimerStart()
 	err := c.update(func(s *Snapshot) error {
-		s.Mark(read, shown)
+		mark(&s.Log)
 		s.Age(start, time.Time{})
 		return nil
 	})

@@ -174,10 +174,14 @@ func (s *Snapshot) apply(events convo.Events, now time.Time) {
 		s.Deliver(item, events.Receipt, events.Records[i])
 	}
 	for _, item := range events.Withdrawn {
-		s.Withdraw(item, slices.Contains(events.Exposed, item))
+		if s.Withdraw(item, slices.Contains(events.Exposed, item)) {
+			s.Notice.FailedAndGone = true
+		}
 	}
 	for _, r := range events.Refused {
-		s.Fail(r.Number, r.Verdict)
+		if s.Fail(r.Number, r.Verdict) {
+			s.Notice.FailedAndGone = true
+		}
 	}
 
 	s.Notice.Unreadable = s.Notice.Unreadable || events.Unreadable

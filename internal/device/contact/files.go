@@ -88,7 +88,9 @@ func (c *Contact) loadBodies(set records.Set) (failed bool) {
 		return wire
 	})
 	for _, item := range lost {
-		s.Fail(item, 0)
+		if s.Fail(item, 0) {
+			s.Notice.FailedAndGone = true
+		}
 	}
 	return lost != nil
 }

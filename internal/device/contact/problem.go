@@ -24,6 +24,8 @@ type Notice struct {
 	// or because the invitation ran out.
 	FailedAsRepeat bool `json:",omitzero"`
 	FailedToMeet   bool `json:",omitzero"`
+	// FailedAndGone says that a message has failed, which will disappear whether or not the user has seen that.
+	FailedAndGone bool `json:",omitzero"`
 	// KnockedAgain is the hour in which an accepted source last knocked, if it has not been heard since.
 	KnockedAgain time.Time `json:",omitzero"`
 }
@@ -147,6 +149,9 @@ func (s *Snapshot) explain() string {
 	}
 	if n.FailedToMeet {
 		say("The messages marked as failed were not sent, because the invitation ran out. If this store was restored from a backup, they may have been sent before that.")
+	}
+	if n.FailedAndGone {
+		say("A disappearing message or file of yours was not delivered. It is marked as failed until it disappears here too. Send it again if it still matters.")
 	}
 	return strings.Join(sentences, " ")
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A recheck finds out which delivered messages the partner still holds, after the two histories
-// have turned out to differ. It asks about the newest first, a few at a time.
+// may have come to differ. It asks about the newest first, a few at a time.
 type recheck struct {
 	Next uint64 // the highest number that has not been asked about
 	// It covers the messages that were delivered from round Since up to before round Until.
@@ -18,23 +18,30 @@ type recheck struct {
 	// unbroken, then it also holds those that had been delivered when that message was written.
 	// Unbroken and Written are those two rounds.
 	Unbroken, Written uint64 `json:",omitzero"`
+	// A restore can lose what came in a row or a post, and leave the stream unbroken. So after one, every
+	// message from this number on is asked about. It is zero otherwise.
+	AskFrom uint64 `json:",omitzero"`
 }
 
 // doubts reports whether the partner may lack a message, for all that is known so far.
 func (r recheck) doubts(e *history.Entry) bool {
 	round := e.Receipt.Round
 	implied := r.Unbroken <= round && round+1 < r.Written // it was acknowledged in the next round
+	implied = implied && (r.AskFrom == 0 || e.Number < r.AskFrom)
 	return e.Record.ID != 0 && r.Since <= round && round < r.Until && !implied
 }
 
 // recheckDelivered starts or continues the recheck.
 func (s *Snapshot) recheckDelivered(events convo.Events) {
-	if events.Restarted {
+	if events.Restarted || events.FromBackup {
 		since := s.Talk.CommonBefore()
 		if s.Recheck != (recheck{}) {
 			since = s.Recheck.Since // that one never finished
 		}
-		s.Recheck = recheck{Next: s.Count, Since: since, Until: s.Talk.LastHeard()}
+		s.Recheck = recheck{Next: s.Count, Since: since, Until: s.Talk.LastHeard(), AskFrom: s.Recheck.AskFrom}
+	}
+	if events.FromBackup {
+		s.Recheck.AskFrom = max(s.Count, convo.Remembered) - convo.Remembered + 1
 	}
 	if s.Recheck == (recheck{}) {
 		return

@@ -91,12 +91,17 @@ func (s *Snapshot) hasRoom(now time.Time) bool {
 	return size < MaxUnread
 }
 
-// ShowPost applies a post that was whole by a round. If too much is unread it drops the post, and the source
-// learns of that from its row.
+// HasRoom reports whether the contact may be shown another post or addition.
+func (c *Contact) HasRoom() bool {
+	s := c.Now()
+	return len(s.Additions) < maxAdditions && s.hasRoom(c.env.Clock.Now())
+}
+
+// ShowPost applies a post that was whole by a round.
 func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.Offers) {
 	c.show(func(s *Snapshot) {
-		if now := c.env.Clock.Now(); s.IsSource() && s.hasRoom(now) {
-			s.apply(s.Talk.HandlePost(pieces, round, offers), now)
+		if s.IsSource() {
+			s.apply(s.Talk.HandlePost(pieces, round, offers), c.env.Clock.Now())
 		}
 	})
 }
@@ -105,10 +110,10 @@ func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.
 func (c *Contact) ShowAddition(tip convo.TipContent, round uint64) {
 	c.show(func(s *Snapshot) {
 		isNew := false
-		if s.Note != nil && len(s.Additions) < maxAdditions && !slices.Contains(s.Additions, tip.Record) {
+		if s.Note != nil && !slices.Contains(s.Additions, tip.Record) {
 			s.Additions = append(slices.Clip(s.Additions), tip.Record)
 			isNew = true
-		} else if s.IsSource() && s.hasRoom(c.env.Clock.Now()) {
+		} else if s.IsSource() {
 			isNew, _ = s.Talk.TakeAddition(tip.Record, round)
 		}
 		if isNew {

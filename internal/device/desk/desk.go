@@ -88,12 +88,12 @@ type Desk struct {
 	Limits Limits
 	Knocks *knocklog.Log
 
-	keys         atomic.Pointer[convo.Desk]
-	progress     atomic.Pointer[Progress]  // as saved
-	counted      atomic.Uint64             // the next round to read, moved back by the number of boards that await a retry
-	shownThrough atomic.Uint64             // the round up to which the contacts have been shown every post
-	published    atomic.Pointer[published] // as saved
-	assigning    sync.Mutex                // held by assignRows
+	keys      atomic.Pointer[convo.Desk]
+	progress  atomic.Pointer[Progress] // as saved
+	counted   atomic.Uint64            // the next round to read, moved back by the number of boards that await a retry
+	posts     atomic.Pointer[shownPosts]
+	published atomic.Pointer[published] // as saved
+	assigning sync.Mutex                // held by assignRows
 
 	full            atomic.Bool // the inbox had no room when knocks were last moved to it
 	logFull         atomic.Bool // paid knocks wait in the spool

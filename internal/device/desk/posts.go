@@ -54,46 +54,90 @@ func (d *Desk) find(name convo.ID) string {
 	return ""
 }
 
-// showPosts gives the contacts all that is whole in the log. Only the filer calls it, or Load, and only
+// maxWaiting is how many of one source's posts and additions wait in the log while its contact has no room. A source
+// makes half as many without cancelling some. Further ones are dropped, and the source learns of that from its row.
+const maxWaiting = 32
+
+// shownPosts says how far the contacts have been shown their posts and additions.
+type shownPosts struct {
+	through uint64              // the round up to which all have been shown, apart from those that wait
+	waiting map[string][]uint64 // the rounds of those that wait for room, by contact
+}
+
+// to returns the round up to which one contact has been shown everything.
+func (s *shownPosts) to(c *contact.Contact) uint64 {
+	through := s.through
+	for _, round := range s.waiting[string(c.ID())] {
+		through = min(through, round-1)
+	}
+	return through
+}
+
+// wait notes that something from a round waits for room, unless too much does already.
+func (s *shownPosts) wait(id string, round uint64) bool {
+	if len(s.waiting[id]) == maxWaiting {
+		return false
+	}
+	s.waiting[id] = append(s.waiting[id], round)
+	return true
+}
+
+// mayShow keeps a contact's posts in order, even if it gains room while they are being shown.
+func (s *shownPosts) mayShow(c *contact.Contact) bool {
+	return s.waiting[string(c.ID())] == nil && c.HasRoom()
+}
+
+// showPosts gives the contacts all that is whole in the log, as far as they have room. Only the filer calls it, or Load, and only
 // while all of the log is on the disk.
 func (d *Desk) showPosts(pace func()) {
 	through := max(d.progress.Load().Next, 1) - 1
-	d.showAdditions(through, pace)
+	shown := &shownPosts{through, map[string][]uint64{}}
+	d.showAdditions(shown, pace)
 
 	for _, p := range d.Knocks.Posts() {
 		c := d.Inbox.Contact(p.Contact)
 		switch {
 		case c == nil || (!p.Whole && through >= p.Round+postLife):
 			d.Knocks.ErasePost(p)
-		case p.Whole && !p.Shown:
+		case !p.Whole || p.Shown:
+		case p.Pieces == nil:
 			pace()
-			if p.Pieces == nil {
-				c.ShowKnock(p.Round)
-			} else {
-				c.ShowPost(p.Pieces, p.Round, d.published.Load().Offers)
-			}
+			c.ShowKnock(p.Round)
 			d.Knocks.MarkShown(p)
+		case shown.mayShow(c):
+			pace()
+			c.ShowPost(p.Pieces, p.Round, d.published.Load().Offers)
+			d.Knocks.MarkShown(p)
+		case !shown.wait(p.Contact, p.Round):
+			d.Knocks.ErasePost(p)
 		}
 	}
-	d.shownThrough.Store(through)
+	d.posts.Store(shown)
 }
 
 // showAdditions gives each addition to its request or contact. One whose request still waits in the log waits too.
-func (d *Desk) showAdditions(through uint64, pace func()) {
-	shown := d.shownAdditions()
+func (d *Desk) showAdditions(shown *shownPosts, pace func()) {
+	added := d.shownAdditions()
 	for _, k := range d.Knocks.Additions() {
-		if shown[k.ID] != "" {
+		if added[k.ID] != "" {
 			continue
 		}
 		pace()
 		name, _ := convo.AdditionTo(k.Note)
 		id := d.find(name)
-		if k.Kind != knocklog.WholeTip || (id == "" && through >= k.Round) {
+		if k.Kind != knocklog.WholeTip || (id == "" && shown.through >= k.Round) {
 			d.Knocks.Erase(k.ID)
+			continue
 		}
 
 		c := d.Inbox.Contact(id)
 		if c == nil {
+			continue
+		}
+		if !shown.mayShow(c) {
+			if !shown.wait(id, k.Round) {
+				d.Knocks.Erase(k.ID)
+			}
 			continue
 		}
 		k, _ = d.Knocks.Get(k.ID)
@@ -174,6 +218,6 @@ func (d *Desk) Tend(pace func()) {
 	})
 	for _, c := range sources[:(len(sources)+TendEvery-1)/TendEvery] {
 		pace()
-		c.Tend(d.shownThrough.Load())
+		c.Tend(d.posts.Load().to(c))
 	}
 }

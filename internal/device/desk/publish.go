@@ -165,7 +165,8 @@ func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) 
 	if p.Built == issue {
 		return nil, errors.New("this store, or the one that it was restored from, has built the block already")
 	}
-	b := convo.Build{Issue: issue, Searched: d.shownThrough.Load()}
+	b := convo.Build{Issue: issue}
+	shown := d.posts.Load()
 	b.Offers, _ = p.Offers.For(issue, d.savedThrough())
 	p.Offers = b.Offers
 	p.Built = issue
@@ -176,10 +177,12 @@ func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) 
 	pace()
 	var talks []*convo.Conversation
 	var ids [][]byte
+	var searched []uint64
 	for _, c := range d.assignRows(rows) {
 		pace()
 		if t := c.RowState(previous); t != nil {
 			talks = append(talks, t)
+			searched = append(searched, shown.to(c))
 			ids = append(ids, []byte(t.ID()))
 		}
 	}
@@ -187,6 +190,7 @@ func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) 
 	return table.Build(d.Network.ID(), d.Keys().Signer(), issue, rows, ids, func(i int, salt table.Salt, cell *table.Cell) {
 		b.Salt = salt
 		if i < len(talks) {
+			b.Searched = searched[i]
 			talks[i].Cell(b, cell)
 		} else {
 			convo.DummyCell(b, cell)
@@ -197,9 +201,9 @@ func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) 
 // savedThrough returns a round up to which every post is in its contact's record. A later one may be shown again after
 // a crash, and then needs the offer that it answers.
 func (d *Desk) savedThrough() uint64 {
-	round := d.shownThrough.Load()
+	round := d.posts.Load().through
 	for _, p := range d.Knocks.Posts() {
-		if p.Whole {
+		if p.Shown { // one that waits for room must not delay the erasure of offers that all sources share
 			round = min(round, p.Round-1)
 		}
 	}

@@ -90,14 +90,17 @@ func (l *Log) Fate(e *Entry, t Transit) Fate {
 	return f
 }
 
-// settle takes an item's message out of the queue, if it is there, and records why.
-func (l *Log) settle(item uint64, record func(*Entry)) {
+// settle takes an item's message out of the queue, if it is there, and records why. It reports whether the
+// message has failed and will disappear, so that the user needs another word of it.
+func (l *Log) settle(item uint64, record func(*Entry)) (fleeting bool) {
 	for i := range l.Recent {
 		if e := &l.Recent[i]; e.Item == item && item != 0 {
 			e.Item = 0
 			record(e)
+			fleeting = e.Failed && e.Keep != 0
 		}
 	}
+	return fleeting
 }
 
 // Deliver records that the partner has stored an item, even one that was cancelled.
@@ -123,16 +126,18 @@ func (l *Log) Cancel(number uint64, certain bool) {
 }
 
 // Withdraw records that the partner lacks a cancelled item. An exposed one may have been shown all the same.
-func (l *Log) Withdraw(item uint64, exposed bool) {
-	l.settle(item, func(e *Entry) {
+// Its result is as for Fail.
+func (l *Log) Withdraw(item uint64, exposed bool) (fleeting bool) {
+	return l.settle(item, func(e *Entry) {
 		e.MayHaveArrived = exposed
 		e.Failed = !e.Cancelled
 	})
 }
 
 // Fail records that an item will not be delivered. The verdict is zero unless the partner has refused it.
-func (l *Log) Fail(item uint64, why convo.Verdict) {
-	l.settle(item, func(e *Entry) {
+// It reports whether the record of the failure will disappear with the message.
+func (l *Log) Fail(item uint64, why convo.Verdict) (fleeting bool) {
+	return l.settle(item, func(e *Entry) {
 		e.Failed = !e.Cancelled
 		e.Refusal = why
 	})

@@ -42,6 +42,8 @@ type Log struct {
 	Read   uint64  // how many of those the user has seen
 	Shown  uint64  // how many have been read or handed to another program, so that their lifetimes run
 	Recent []Entry `json:",omitzero"`
+	// ShownAlone are the messages after Shown that were handed out by themselves. It is never changed, only replaced.
+	ShownAlone []uint64 `json:",omitzero"`
 
 	archived      []Entry // sorted by number; never changed, only replaced
 	parts         int     // the number of the archive's last part
@@ -165,12 +167,27 @@ func (l *Log) Mark(read, shown uint64) (changed bool) {
 	}
 	l.Read = max(l.Read, min(read, l.Count))
 	l.Shown = max(l.Shown, min(shown, l.Count))
+	if len(l.ShownAlone) > 0 && slices.Max(l.ShownAlone) <= l.Shown {
+		l.ShownAlone = nil
+	}
 	return changed
+}
+
+// MarkOne notes that one message has been shown, without those before it. It reports whether that must be saved.
+func (l *Log) MarkOne(number uint64) (changed bool) {
+	e := l.Find(number)
+	if e == nil || !l.Sealed(e) {
+		return false
+	}
+	l.ShownAlone = append(slices.Clip(l.ShownAlone), number)
+	return true
 }
 
 // Sealed reports whether a message is a disappearing one whose lifetime has not started. Whatever shows
 // such a message's content must also Mark it.
-func (l *Log) Sealed(e *Entry) bool { return !e.Mine && e.Keep != 0 && e.Number > l.Shown }
+func (l *Log) Sealed(e *Entry) bool {
+	return !e.Mine && e.Keep != 0 && e.Number > l.Shown && !slices.Contains(l.ShownAlone, e.Number)
+}
 
 // Age starts the timers of the head's messages that have been delivered or shown. Unless erase is zero, it
 // also drops those that had expired by then, or whose running time is over. It reports whether anything

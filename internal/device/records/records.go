@@ -129,7 +129,7 @@ func (w *Writer) Hangs() bool {
 
 // Explain adds advice to the error of a write.
 func Explain(err error) error {
-	if err == nil || errors.Is(err, store.ErrGone) {
+	if err == nil || errors.Is(err, store.ErrGone) || errors.Is(err, store.ErrWiped) {
 		return err
 	}
 	return fmt.Errorf("the store could not be written; check that the disk has room: %w", err)

@@ -6,11 +6,9 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/harborline/deaddrop/internal/device/spool"
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -57,7 +55,7 @@ func InUse(dir string) bool {
 
 // Create makes a store with its first records, whole or not at all.
 func Create(dir string, secret Secret, records map[string][]byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
 	lock, err := lockFolder(dir)
@@ -79,11 +77,7 @@ func Create(dir string, secret Secret, records map[string][]byte) error {
 	if err := errors.Join(v.fill(records), v.closeMirrors()); err != nil {
 		return err
 	}
-	if err := durable.Rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile)); err != nil {
-		return err
-	}
-	durable.SyncDir(filepath.Dir(filepath.Clean(dir))) // ignore an error, since we may lack permission to open the parent
-	return nil
+	return durable.Rename(filepath.Join(dir, newFile), filepath.Join(dir, keyFile))
 }
 
 // fill writes a new store's records, and syncs only at the end. Nobody can open the store before that.
@@ -117,8 +111,14 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 			lock.Close()
 		}
 	}()
-	keys, repaired, err := loadKey(filepath.Join(dir, keyFile), secret)
+	locked := wipeMark(dir)
+	copies, readErr := readKey(filepath.Join(dir, keyFile))
+	keys, sealed, err := openKey(copies, readErr, secret)
 	defer clear(keys)
+	if err != nil {
+		return nil, c, err
+	}
+	repaired, err := repairKey(dir, 0, copies, sealed)
 	if err != nil {
 		return nil, c, err
 	}
@@ -126,6 +126,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	if err != nil {
 		return nil, c, err
 	}
+	v.sealedKey, v.wipeMark = sealed, locked
 	c, err = v.recover()
 	if err == nil && keys.changing() {
 		err = repairError(v.changeKey(keys, secret, unpaced))
@@ -137,60 +138,9 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	v.ancestryDue.Store(true)
 	v.opened = v.version.Load()
 	v.lock = lock
-	v.key = holdKey(dir)
+	v.holdKey()
 	c.Repaired += repaired
 	return v, c, nil
-}
-
-// holdKey opens the key file, so that Wipe can reach it after a move. It returns nil if it cannot,
-// and on Windows, where an open file can be neither moved nor removed by another process's wipe.
-func holdKey(dir string) *os.File {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	f, _ := os.OpenFile(filepath.Join(dir, keyFile), os.O_WRONLY, 0)
-	return f
-}
-
-// loadKey opens the key file, and repairs a copy in it that differs from the one that it used.
-func loadKey(path string, secret Secret) (keys masterKeys, repaired int, err error) {
-	copies, readErr := readKey(path)
-	keys, intact, err := openKey(copies, readErr, secret)
-	if err != nil {
-		return nil, 0, err
-	}
-	for i, page := range copies {
-		if err == nil && page != nil && !bytes.Equal(page, intact) {
-			repaired = 1
-			err = durable.WriteAt(path, 0, int64(i)*pageSize, intact)
-		}
-	}
-	return keys, repaired, err
-}
-
-// readKey returns the two pages of the key file. One that the disk failed to read is nil, and
-// the error says why. What the file lacks is zeros.
-func readKey(path string) (copies [2][]byte, err error) {
-	f, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return copies, nil
-	} else if err != nil {
-		return copies, err
-	}
-	defer f.Close()
-	return readKeyPages(f)
-}
-
-func readKeyPages(f io.ReaderAt) (copies [2][]byte, failed error) {
-	for i := range copies {
-		page := make([]byte, pageSize)
-		if _, err := f.ReadAt(page, int64(i)*pageSize); err != nil && err != io.EOF {
-			failed = readError(err)
-		} else {
-			copies[i] = page
-		}
-	}
-	return copies, failed
 }
 
 // attach opens the mirrors. It creates a missing one, which recover then fills.
@@ -293,25 +243,21 @@ func (v *Store) Wipe() error {
 
 // destroyMovedKey overwrites the key file, unless it has stayed at its path, where it may hold the
 // key of another store by now.
-func (v *Store) destroyMovedKey() error {
-	if v.key == nil {
-		return nil
+func (v *Store) destroyMovedKey() (err error) {
+	for _, f := range v.heldKeys {
+		if !v.isKeyFile(f) {
+			err = errors.Join(err, overwriteOpen(f))
+		}
 	}
-	held, err := v.key.Stat()
-	if err != nil {
-		return err
-	}
-	if now, err := os.Stat(filepath.Join(v.dir, keyFile)); err == nil && os.SameFile(held, now) {
-		return nil
-	}
-	return overwriteOpen(v.key)
+	return err
 }
 
 // DestroyKey is the first step of a wipe, after which the pages cannot be decrypted. It waits
 // for nothing else, and may be called while the store is in use.
 func DestroyKey(dir string) error {
 	// In this order, a key that a running Create renames meanwhile is found under one of its names.
-	return errors.Join(shred(filepath.Join(dir, newFile)), shred(filepath.Join(dir, keyFile)), durable.SyncDir(dir))
+	// The second mark is for a process that has opened the store since the first.
+	return errors.Join(markWipe(dir), shred(filepath.Join(dir, newFile)), shred(filepath.Join(dir, keyFile)), markWipe(dir), durable.SyncDir(dir))
 }
 
 func removeAll(dir string, lock *lockfile.Lock) error {

@@ -10,6 +10,7 @@ package store
 // every page, and the next Open or ChangeSecret repeats the steps.
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -23,9 +24,11 @@ func (v *Store) CheckSecret(secret Secret) error {
 	if v.Moved() {
 		return ErrMoved
 	}
+	if err := v.restoreKey(); errors.Is(err, ErrWiped) { // after any other failure, a backup can still save the store
+		return err
+	}
 
-	copies, readErr := readKey(filepath.Join(v.dir, keyFile))
-	keys, _, err := openKey(copies, readErr, secret)
+	keys, _, err := openKey([2][]byte{v.sealedKey}, nil, secret)
 	clear(keys)
 	return err
 }
@@ -39,8 +42,11 @@ func (v *Store) ChangeSecret(old, next Secret, pace func()) error {
 	if v.Moved() {
 		return ErrMoved
 	}
+	if err := v.restoreKey(); err != nil {
+		return err
+	}
 
-	keys, _, err := loadKey(filepath.Join(v.dir, keyFile), old)
+	keys, _, err := openKey([2][]byte{v.sealedKey}, nil, old)
 	defer clear(keys)
 	if err == nil && keys.changing() {
 		err = v.changeKey(keys, old, pace)
@@ -93,6 +99,7 @@ func (v *Store) installKeys(keys masterKeys, secret Secret) error {
 			return err
 		}
 	}
+	v.sealedKey = page
 	v.keys.use(keys)
 	return nil
 }

@@ -313,7 +313,8 @@ func TestAnOlderPassphraseOpensWithItsExactBytes(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, keyFile)
 	check(t, Create(dir, cheap("old"), keyedRecords))
-	keys, _, err := loadKey(path, cheap("old"))
+	copies, err := readKey(path)
+	keys, _, err := openKey(copies, err, cheap("old"))
 	check(t, err)
 	check(t, os.WriteFile(path, file("deaddrop vault 2", keys.current(), nil), 0o600))
 

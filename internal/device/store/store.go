@@ -31,6 +31,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
@@ -93,7 +94,6 @@ type Store struct {
 	folder  os.FileInfo    // what dir named when the store was opened
 	files   [2]os.FileInfo // likewise, the mirrors
 	lock    *lockfile.Lock
-	key     *os.File // see holdKey
 	keys    *keyring
 	mirrors [2]File
 	syncs   [2]syncs
@@ -101,6 +101,12 @@ type Store struct {
 	opening uint64        // see stamp
 
 	writeKey func(path string, flags int, at int64, data []byte) error // durable.WriteAt, except in tests
+
+	sealedKey   []byte                // a page of the key file as it should be; guarded by keying
+	heldKeys    []*os.File            // see holdKey; guarded by keying
+	keyRestored bool                  // see KeepKey; guarded by keying
+	keyLost     atomic.Pointer[error] // why the folder has no key, or nil
+	wipeMark    time.Time             // as it was when the store was opened
 
 	ancestry    []byte      // encoded; nil for a new store
 	ancestryDue atomic.Bool // this opening has yet to write it
@@ -184,6 +190,9 @@ func (v *Store) PutPadded(name string, data []byte, size int) error {
 func (v *Store) put(r *record, name string, data []byte) error {
 	if v.Gone() {
 		return ErrGone
+	}
+	if lost := v.keyLost.Load(); lost != nil {
+		return *lost
 	}
 	if r.erasing {
 		if err := v.erase(r); err != nil {
@@ -379,13 +388,17 @@ func (v *Store) Close() error {
 	if v.version.Load() != v.opened {
 		v.WriteAncestry()
 	}
-	return errors.Join(v.closeMirrors(), v.lock.Close())
+	_, err := v.KeepKey()
+	if v.keyLost.Load() == nil || errors.Is(err, ErrWiped) {
+		err = nil
+	}
+	return errors.Join(err, v.closeMirrors(), v.lock.Close())
 }
 
 func (v *Store) closeMirrors() (err error) {
 	v.forget()
-	if v.key != nil {
-		v.key.Close()
+	for _, f := range v.heldKeys {
+		f.Close()
 	}
 	for _, f := range v.mirrors {
 		if f != nil {

@@ -6,9 +6,11 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -184,6 +186,22 @@ func (d Dir) Erase(name string) error {
 	}
 	err = WriteAt(d.path(name), 0, 0, make([]byte, info.Size()))
 	return errors.Join(err, d.Remove(name))
+}
+
+// MkdirAll makes a folder and its parents, which only their owner can read, and makes their names durable.
+func MkdirAll(path string) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, 0o700) // which says what is in the way, if anything is
+	}
+	if err := cmp.Or(MkdirAll(parent), os.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	if err := SyncDir(parent); !errors.Is(err, fs.ErrPermission) { // we may be allowed to write there, but not to read
+		return err
+	}
+	return nil
 }
 
 // WriteAt writes data at an offset in a file, and syncs the file but not its name. It is

@@ -326,7 +326,10 @@ type Events struct {
 	// Restarted says that our stream now continues from the partner's position, which may lack any
 	// item that was delivered since CommonBefore. Query finds out which.
 	Restarted bool
-	Report    *Report
+	// FromBackup says that the partner has announced a restore. It may lack such items even if the stream is
+	// unbroken, since those in rows and posts are not part of that.
+	FromBackup bool
+	Report     *Report
 }
 
 // A Record is what Query needs to know of a delivered item.

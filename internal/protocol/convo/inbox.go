@@ -61,6 +61,7 @@ func (in *inbox) receive(f frame, step step, events *Events) bool {
 	case typeCancel | flagFile:
 		in.dropFile(events)
 	case typeRestored:
+		events.FromBackup = true
 		events.Restored |= RestoredThere
 	case typeCancel:
 		discard(partial)

@@ -16,6 +16,8 @@ const (
 
 	// MaxQuery is how many IDs fit in a query, and in its report.
 	MaxQuery = (PieceSize - reportHeaderSize) / idSize
+	// Remembered is how many of the latest IDs a report is sure to know.
+	Remembered = remembered
 )
 
 // A RecordID is the ID under which an item travelled.

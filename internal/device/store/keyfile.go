@@ -1,0 +1,147 @@
+package store
+
+// An open store keeps its sealed key in memory, and puts it back if the key file is damaged, replaced or
+// deleted. A wipe destroys that file too, so it first changes the date of the lock file, which needs no room on
+// the disk. A store that finds another date there never writes its key again.
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
+)
+
+// ErrWiped is the error of a write to a store whose key has been destroyed.
+var ErrWiped = errors.New("the store's key has been destroyed, so nothing can be saved; stop deaddrop")
+
+// KeepKey checks the key file, and restores it if need be. While no later Open would find the key, every
+// write fails. It reports whether the file has been restored since the last call.
+func (v *Store) KeepKey() (restored bool, err error) {
+	if !v.keying.TryLock() {
+		return false, nil // a check or a change of the passphrase does the same
+	}
+	defer v.keying.Unlock()
+	err = v.restoreKey()
+	restored, v.keyRestored = v.keyRestored, false
+	return restored, err
+}
+
+// restoreKey needs v.keying held.
+func (v *Store) restoreKey() error {
+	copies, readErr := readKey(filepath.Join(v.dir, keyFile))
+	sound := func(page []byte) bool { return page == nil || bytes.Equal(page, v.sealedKey) }
+	if v.Moved() {
+		return nil
+	}
+	if v.keyLost.Load() != nil {
+		copies = [2][]byte{{}, {}} // what a failed write left may be only in the kernel's cache
+	} else if sound(copies[0]) && sound(copies[1]) {
+		return readErr
+	}
+
+	err := v.rewriteKey(copies)
+	if err == nil {
+		v.keyLost.Store(nil)
+		v.keyRestored = true
+	} else if !sound(copies[0]) && !sound(copies[1]) {
+		v.keyLost.Store(&err)
+	}
+	return err
+}
+
+func (v *Store) rewriteKey(copies [2][]byte) error {
+	if v.wiped() {
+		return ErrWiped
+	}
+	_, err := repairKey(v.dir, os.O_CREATE, copies, v.sealedKey)
+	v.holdKey()
+	if v.wiped() {
+		return errors.Join(ErrWiped, DestroyKey(v.dir))
+	}
+	if err := cmp.Or(err, durable.SyncDir(v.dir)); err != nil {
+		return fmt.Errorf("the store's key file is damaged and cannot be written again, so make a backup before you stop deaddrop: %w", err)
+	}
+	return nil
+}
+
+// repairKey overwrites the copies that differ from an intact one, and returns 1 if there were any.
+func repairKey(dir string, flags int, copies [2][]byte, intact []byte) (repaired int, err error) {
+	for i, page := range copies {
+		if err == nil && page != nil && !bytes.Equal(page, intact) {
+			repaired = 1
+			err = durable.WriteAt(filepath.Join(dir, keyFile), flags, int64(i)*pageSize, intact)
+		}
+	}
+	return repaired, err
+}
+
+func (v *Store) wiped() bool { return !wipeMark(v.dir).Equal(v.wipeMark) }
+
+// wipeMark is zero if there is no lock file.
+func wipeMark(dir string) time.Time {
+	info, err := os.Stat(filepath.Join(dir, lockFile))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+func markWipe(dir string) error {
+	mark := wipeMark(dir)
+	if mark.IsZero() {
+		return nil
+	}
+	return os.Chtimes(filepath.Join(dir, lockFile), time.Time{}, mark.Add(2*time.Second)) // the least step that FAT can store
+}
+
+// holdKey opens the key file, so that Wipe can reach it after a move. It does nothing if it cannot,
+// or on Windows, where an open file can be neither moved nor removed by another process's wipe.
+func (v *Store) holdKey() {
+	if runtime.GOOS == "windows" || slices.ContainsFunc(v.heldKeys, v.isKeyFile) {
+		return
+	}
+	if f, err := os.OpenFile(filepath.Join(v.dir, keyFile), os.O_WRONLY, 0); err == nil {
+		v.heldKeys = append(v.heldKeys, f)
+	}
+}
+
+// isKeyFile reports whether an open file is the one at the key file's path.
+func (v *Store) isKeyFile(f *os.File) bool {
+	held, _ := f.Stat()
+	named, _ := os.Stat(filepath.Join(v.dir, keyFile))
+	return os.SameFile(held, named)
+}
+
+// readKey returns the two pages of the key file. One that the disk failed to read is nil, and
+// the error says why. What the file lacks is zeros.
+func readKey(path string) (copies [2][]byte, err error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return readKeyPages(bytes.NewReader(nil))
+	} else if err != nil {
+		return copies, err
+	}
+	defer f.Close()
+	return readKeyPages(f)
+}
+
+func readKeyPages(f io.ReaderAt) (copies [2][]byte, failed error) {
+	for i := range copies {
+		page := make([]byte, pageSize)
+		if _, err := f.ReadAt(page, int64(i)*pageSize); err != nil && err != io.EOF {
+			failed = readError(err)
+		} else {
+			copies[i] = page
+		}
+	}
+	return copies, failed
+}
