@@ -116,16 +116,21 @@ func (m *Messenger) Knock(name, card string) (ID, error) {
 	return m.add(name, desk.Name, contact.Snapshot{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.clock.Round()) })
 }
 
-// KnockAgain allows three more tries. The desk still sees one request.
+// KnockAgain allows three more tries. The desk still sees one request. A parked conversation stays
+// parked, and borrows a free line.
 func (m *Messenger) KnockAgain(id ID) error {
-	if m.journalist != "" {
-		return ErrOwnerOnly
-	}
-	return m.edit(id, func(s *contact.Snapshot) error {
-		if err := s.Usable(); err != nil {
+	defer m.writer.Begin()()
+	return m.doAsOwner(func() error {
+		c, err := m.find(id)
+		if err != nil {
 			return err
 		}
-		return s.Talk.KnockAgain(m.clock.Round())
+		return m.startOnLine(c, func(s *contact.Snapshot) error {
+			if err := s.Usable(); err != nil {
+				return err
+			}
+			return s.Talk.KnockAgain(m.clock.Round())
+		})
 	})
 }
 

@@ -180,6 +180,7 @@ func TestACardFileBringsItsNetwork(t *testing.T) {
 			t.Fatalf("%+v, %v", claim, err)
 		}
 
+		b.want(third(ReadCardFile("This is our card for the deaddrop network:\n"+file)), nil)
 		b.want(third(ReadCardFile(BareCard(file))), errNoNetworkInCard)
 		b.want(third(ReadCardFile(file[:len(file)-40])), errCardFileDamaged)
 		must(b.create(Options{}).Knock("", BareCard(file)))

@@ -64,15 +64,8 @@ func ReadCardFile(text string) (claim Claim, network []byte, err error) {
 	if err != nil {
 		return Claim{}, nil, err
 	}
-	attached := convo.After(networkMarker, text)
-	if attached == nil {
-		return Claim{}, nil, errNoNetworkInCard
-	}
-
-	packed := convo.DecodeRun(attached[0]) // DEFLATE marks its own end
-	network, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), netconf.MaxFile+1))
-	if err != nil || len(network) > netconf.MaxFile {
-		return Claim{}, nil, errCardFileDamaged
+	if network, err = attachedNetwork(text); err != nil {
+		return Claim{}, nil, err
 	}
 
 	n, err := client.ParseNetwork(network)
@@ -84,4 +77,27 @@ func ReadCardFile(text string) (claim Claim, network []byte, err error) {
 		return Claim{}, nil, err
 	}
 	return Claim{Name: desk.Name, Fingerprint: desk.Fingerprint}, network, nil
+}
+
+// attachedNetwork returns the longest text that follows a marker, since the words around a card may look like one.
+func attachedNetwork(text string) (longest []byte, err error) {
+	attached := convo.After(networkMarker, text)
+	if attached == nil {
+		return nil, errNoNetworkInCard
+	}
+	room := netconf.MaxFile
+	for _, run := range attached {
+		packed := convo.DecodeRun(run) // DEFLATE marks its own end
+		network, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), int64(room)+1))
+		if room -= len(network); room < 0 {
+			return nil, errCardFileDamaged
+		}
+		if err == nil && len(network) > len(longest) {
+			longest = network
+		}
+	}
+	if longest == nil {
+		return nil, errCardFileDamaged
+	}
+	return longest, nil
 }

@@ -48,3 +48,23 @@ func TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards(t *testing.T) {
 		}
 	})
 }
+
+// Bug 15. The clock is five hours behind when the message is read, and is set before any gateway is heard.
+func TestBugAClockThatIsSetWhileOfflineErasesNoMessageEarly(t *testing.T) {
+	if knownbug.Fails(t, "the message went early") {
+		return
+	}
+	m := &timeMachine{t: t}
+	m.sendFleeting()
+	m.run(func(_ fixture, _, bob *user) {
+		time.Sleep(50 * time.Hour)
+		check(bob.MarkRead(m.ids[1]))
+	})
+	m.run(func(b fixture, _, bob *user) {
+		time.Sleep(55*time.Hour + 3*time.Minute)
+		bob.start()
+		if b.rounds(5); len(bob.Messages(m.ids[1])) != 1 {
+			b.Error("the message went early")
+		}
+	})
+}

@@ -86,15 +86,3 @@ func TestAnOldKeyFileDoesNotUndoANewPassphrase(t *testing.T) {
 		u.reopen().sees(id)
 	})
 }
-
-func TestARepairIsReportedAtLaterOpeningsToo(t *testing.T) {
-	withFixtureOver(t, false, func(b fixture) {
-		u := b.create(Options{})
-		check(u.Close())
-		path := filepath.Join(u.dir, "pages.1")
-		check(os.WriteFile(path, make([]byte, len(must(os.ReadFile(path)))), 0o600))
-		if !u.reopen().reopen().warned("second copy") {
-			b.Errorf("the warnings are %q", u.Status().Warnings)
-		}
-	})
-}

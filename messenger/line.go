@@ -282,8 +282,11 @@ func (m *Messenger) move(c *contact.Contact, to *line, change func(*contact.Snap
 	return nil
 }
 
-// borrowLine gives a parked contact a free line for the post that start begins. The caller must hold m.admin.
-func (m *Messenger) borrowLine(c *contact.Contact, start func(*contact.Snapshot) error) error {
+// startOnLine begins a post or a knock, for which a contact without a line borrows a free one. The caller must hold m.admin.
+func (m *Messenger) startOnLine(c *contact.Contact, start func(*contact.Snapshot) error) error {
+	if c.Now().Line > 0 {
+		return c.Update(start)
+	}
 	l := freeLine(m.lines)
 	if l == nil {
 		return ErrNoLine

@@ -143,7 +143,7 @@ func (m *Messenger) message(c *contact.Contact, s *contact.Snapshot, e *history.
 	}
 	v.NeedsLine = f.NeedsLine
 	if v.State == Queued && s.Fingerprint != "" {
-		_, err := c.PlanPost(s, contact.PostWish{Number: e.Number})
+		_, err := m.planPost(c, s, contact.PostWish{Number: e.Number})
 		v.CanPost = err == nil
 	}
 	v.Label = v.label()

@@ -39,6 +39,8 @@ type Offline struct {
 	// The other fields are set only at the source. CanPost says that a short text could be posted now.
 	CanPost bool     `json:"canPost,omitempty"`
 	Posting *Posting `json:"posting,omitempty"`
+	// PostFailed says that the latest post ended before all of it was on the boards.
+	PostFailed bool `json:"postFailed,omitempty"`
 	// MoreAnswers is how many texts follow once a post has confirmed those that have come.
 	// NeedLine is how many files and long texts come only on a line.
 	MoreAnswers int `json:"moreAnswers,omitempty"`
@@ -68,12 +70,11 @@ func (m *Messenger) offline(c *contact.Contact, s *contact.Snapshot) *Offline {
 	}
 
 	row := s.Talk.Row()
-	_, err := c.PlanPost(s, contact.PostWish{Packed: []byte("text")})
+	_, err := m.planPost(c, s, contact.PostWish{Packed: []byte("text")})
 	o := &Offline{
 		Answered: m.listed(s.Fingerprint), CanPost: err == nil, MoreAnswers: row.Unfit + row.Unopened, NeedLine: row.NeedLine,
-		ReconnectDue: row.Advice == convo.AdviseReconnect,
+		PostFailed: s.Talk.PostFailed(), ConfirmDue: s.Talk.ConfirmDue(), ReconnectDue: row.Advice == convo.AdviseReconnect,
 	}
-	o.ConfirmDue = o.MoreAnswers > 0 || row.Missing > 0 || row.Advice == convo.AdviseConfirm
 	o.BlockMissing = o.Answered && row.Issue > 0 && !slices.Contains(m.reads.Load().Served, s.Fingerprint)
 
 	if p, ok := s.Talk.Posting(); ok {
@@ -132,12 +133,26 @@ func (m *Messenger) Renew(id ID, agreed PostCost) error {
 	return m.post(id, contact.PostWish{Renew: true}, agreed)
 }
 
+// planPost also checks that there is a line for the post.
+func (m *Messenger) planPost(c *contact.Contact, s *contact.Snapshot, wish contact.PostWish) (contact.PostPlan, error) {
+	plan, err := c.PlanPost(s, wish)
+	if err != nil || s.Line > 0 {
+		return plan, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if freeLine(m.lines) == nil {
+		return plan, ErrNoLine
+	}
+	return plan, nil
+}
+
 func (m *Messenger) costOfWish(id ID, wish contact.PostWish) (PostCost, error) {
 	c, err := m.find(id)
 	if err != nil {
 		return PostCost{}, err
 	}
-	plan, err := c.PlanPost(c.Now(), wish)
+	plan, err := m.planPost(c, c.Now(), wish)
 	if err != nil {
 		return PostCost{}, err
 	}
@@ -171,7 +186,10 @@ func (m *Messenger) post(id ID, wish contact.PostWish, agreed PostCost) error {
 		if err != nil {
 			return err
 		}
-		start := func(s *contact.Snapshot) error {
+		return m.startOnLine(c, func(s *contact.Snapshot) error {
+			if c.Now().Line == 0 {
+				s.Talk.StopKnocking() // as planned
+			}
 			plan, err := c.PlanPost(s, wish) // a row may have come
 			if err != nil {
 				return err
@@ -180,12 +198,7 @@ func (m *Messenger) post(id ID, wish contact.PostWish, agreed PostCost) error {
 				return ErrCostChanged
 			}
 			return c.StartPost(s, plan)
-		}
-
-		if c.Now().Line > 0 {
-			return c.Update(start)
-		}
-		return m.borrowLine(c, start)
+		})
 	})
 }
 

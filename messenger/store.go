@@ -75,8 +75,6 @@ type settings struct {
 	Removed map[ID]time.Time `json:",omitzero"`
 	Lost    int              // how many lost pages the user has been told of
 	LostAt  time.Time        `json:",omitzero"`
-	// RepairedAt is when an opening last restored a page from its second copy, and OutdatedAt a whole file.
-	RepairedAt, OutdatedAt time.Time `json:",omitzero"`
 	// RestoredAt is when Restore made the store. Another copy may have accepted any earlier knock.
 	RestoredAt time.Time `json:",omitzero"`
 	// RemovedKnocks were sent to contacts that have been removed; see recountKnocks.
@@ -186,23 +184,22 @@ func (m *Messenger) reportDamage(c store.Contents) {
 			m.writer.Put(name, records.Encode(m.origin))
 		}
 	}
-	if c.Outdated > 0 {
-		m.settings.OutdatedAt = m.clock.Now()
-	} else if c.Repaired > 0 {
-		m.settings.RepairedAt, m.settings.OutdatedAt = m.clock.Now(), time.Time{}
-	}
-	if c.Outdated+c.Repaired > 0 {
-		m.configure(func(*settings) {}) // if this fails, only this opening warns
-	}
-
 	if c.Lost > 0 && m.clock.Since(m.settings.LostAt) < warnFor {
 		m.warn("damage", "Part of the store is damaged beyond repair. A contact or some old messages may be missing; all else is intact. Have the disk checked.")
-	} else if m.clock.Since(m.settings.OutdatedAt).Abs() < warnFor {
+	} else if c.Outdated > 0 {
 		m.warn("damage", "One of the store's two files was older than the other, as after a crash or an unfinished restore. "+
 			"It has been brought up to date, and nothing was lost. If you meant to go back to a backup, restore the whole folder.")
-	} else if m.clock.Since(m.settings.RepairedAt).Abs() < warnFor {
+	} else if c.Repaired > 0 {
 		m.warn("damage", "Part of the store was damaged or half written, and has been restored from its second copy. Nothing was lost.")
 	}
+}
+
+// Damage returns the warning of Status about what Open found damaged, if there is one. The next Open does
+// not repeat what this one has repaired, so show it even if you show no other warning.
+func (m *Messenger) Damage() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.warnings["damage"]
 }
 
 func (m *Messenger) loadLines(set records.Set) {

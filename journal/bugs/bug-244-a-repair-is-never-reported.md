@@ -4,10 +4,10 @@
 
 **How it showed.** After all of `pages.1` was zeroed, `send` repaired the store, and no later command said so.
 
-**Cause.** The warning was kept only in memory.
+**Cause.** The warning is kept only in memory, and most commands print no warnings.
 
-**Fix.** The time of a repair is saved, and the warning lasts a week.
+**Fix.** Every command that opens a store prints that warning (`Messenger.Damage`). A first attempt saved the warning for a week. It was dropped, because a user could then not tell an old repair from damage that keeps coming back.
 
-**Tests.** `messenger.TestARepairIsReportedAtLaterOpeningsToo` fails without the fix.
+**Tests.** `appcmd.TestAnyCommandReportsTheRepairThatItMakes` fails without the fix.
 
-**Cost.** The warning also lasts a week after a crash that tore a write.
+**Cost.** None.

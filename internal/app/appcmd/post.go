@@ -111,7 +111,7 @@ func (s *store) startPost(to messenger.Contact, wish web.Request, agreed messeng
 	return s.post("contacts/"+string(to.ID)+"/post", wish, nil)
 }
 
-// awaitPost waits until a contact's post has ended, and fails if its message is not on the boards then.
+// awaitPost waits until a contact's post has ended, and fails unless it is on the boards then.
 func (s *store) awaitPost(c messenger.Contact, number uint64, wait time.Duration) error {
 	state, err := s.await(c.ID, wait, func(state web.State) bool {
 		now, _ := findIn(state.Contacts, string(c.ID))
@@ -125,11 +125,20 @@ func (s *store) awaitPost(c messenger.Contact, number uint64, wait time.Duration
 	}
 
 	for _, m := range state.Messages {
-		if m.Number == number && m.State != messenger.Posted && m.State != messenger.Delivered {
+		if m.Number == number && onBoards(m) {
+			return nil
+		} else if m.Number == number {
 			return fmt.Errorf("message %d was not posted in full. %s", number, cmp.Or(c.Problem, "It is "+m.Label+"."))
 		}
 	}
+	if c.Offline == nil || c.Offline.PostFailed {
+		return errors.New("it was not posted in full, because it was cancelled or too many rounds failed")
+	}
 	return nil
+}
+
+func onBoards(m messenger.Message) bool {
+	return m.State == messenger.Posted || m.State == messenger.Delivered
 }
 
 func describePostCost(to messenger.Contact, cost messenger.PostCost) string {

@@ -133,12 +133,14 @@ func (c *sendCommand) post(s *store, to messenger.Contact, number uint64, agreed
 
 // follow reports on a message that has been queued, after waiting for its delivery.
 func (c *sendCommand) follow(s *store, to messenger.Contact, sent messenger.Message, wait time.Duration) (cli.Answer, error) {
-	problem := ""
+	problem, erased := "", false
 	reported := -1 // the twentieths of a file that had been sent at the last report
 	settled := func(state web.State) bool {
-		if i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number }); i >= 0 {
-			sent = state.Messages[i]
+		i := slices.IndexFunc(state.Messages, func(m messenger.Message) bool { return m.Number == sent.Number })
+		if erased = i < 0; erased {
+			return true
 		}
+		sent = state.Messages[i]
 		if i := slices.IndexFunc(state.Contacts, func(c messenger.Contact) bool { return c.ID == to.ID }); i >= 0 {
 			problem = state.Contacts[i].Problem
 		}
@@ -154,6 +156,9 @@ func (c *sendCommand) follow(s *store, to messenger.Contact, sent messenger.Mess
 	state, err := s.await(to.ID, wait, settled)
 	if err != nil {
 		return cli.Answer{}, fmt.Errorf("message %d is saved, so do not send it again, but it is not known to be delivered: %w", sent.Number, err)
+	}
+	if erased {
+		return cli.Answer{}, fmt.Errorf("message %d has been erased, or its contact removed, so no more of it is sent; it is not known to be delivered", sent.Number)
 	}
 	if sent.State == messenger.Failed {
 		return cli.Answer{}, fmt.Errorf("message %d has failed, and will not be delivered. %s", sent.Number, cmp.Or(problem, "It is "+sent.Label+"."))

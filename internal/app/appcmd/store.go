@@ -113,6 +113,9 @@ func (f *storeFlags) open(ctx context.Context) (*store, error) {
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		m, err := messenger.Open(f.Store, passphrase)
 		if err == nil {
+			if damage := m.Damage(); damage != "" {
+				cli.Notice("%s", damage)
+			}
 			web.Address(f.Store) // deletes the address file of a chat that was still exiting when it was checked above
 			return &store{ctx: ctx, url: "http://store/", transport: inProcess{web.API(m)}, own: m}, nil
 		}

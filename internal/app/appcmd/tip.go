@@ -69,7 +69,7 @@ func describeTip(t messenger.Tip) string {
 // awaitTip waits until all of a contact's tip is on the boards, and returns the contact.
 func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Contact, error) {
 	sending := func() bool { return c.Tip != nil && c.Tip.State == messenger.TipSending }
-	exists := true
+	exists, delivered := true, false
 	_, err := s.await(c.ID, wait, func(state web.State) bool {
 		i := slices.IndexFunc(state.Contacts, func(other messenger.Contact) bool { return other.ID == c.ID })
 		if exists = i >= 0; exists {
@@ -77,6 +77,7 @@ func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Con
 		}
 		// The tip is the first message. It is queued only while it waits for the user.
 		stuck := c.Problem != "" && len(state.Messages) > 0 && state.Messages[0].State == messenger.Queued
+		delivered = slices.ContainsFunc(state.Messages, func(m messenger.Message) bool { return m.Number == 1 && m.State == messenger.Delivered })
 		return !exists || !sending() || stuck
 	})
 
@@ -84,7 +85,7 @@ func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Con
 	switch {
 	case err != nil:
 		return c, fmt.Errorf("the tip is saved, so do not send it again, but it is not all posted yet: %w", err)
-	case posted || c.State == messenger.Active:
+	case posted || delivered:
 		return c, nil
 	case exists && c.Tip != nil:
 		return c, errors.New(strings.TrimSpace("the tip has not been posted. It is saved and may yet arrive, " +

@@ -150,3 +150,14 @@ func TestTheTimeToStayOnlineOutlastsOtherTabsAndARestart(t *testing.T) {
 	restarted := serve(t, Config{Dir: server.cfg.Dir, Passphrase: []byte(passphrase)})
 	newTab(t, first.ctx, restarted.URL()).sees("#stay", reminder)
 }
+
+func TestATipWithoutAFreeLineIsSaidToWait(t *testing.T) {
+	tab, server := alone(t)
+	tab.eval(`fetch("api/invite", {method: "POST", headers: {"Content-Type": "application/json"}, body: '{"name":"Bob"}'}) && ""`)
+	tab.sees("#contacts", "Bob")
+	tab.chooseDesk(server)
+	tab.press("Continue")
+	tab.sees("#tip .stay", "Leave deaddrop running until")
+	tab.typeIn("#tip textarea", "a tip")
+	tab.sees("#tip-cost", "Every line is taken")
+}

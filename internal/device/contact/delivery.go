@@ -245,6 +245,9 @@ func (c *Contact) Transits(s *Snapshot) map[uint64]history.Transit {
 	for _, p := range s.Talk.Pending() {
 		t := history.Transit{Held: p.Held, Unmet: s.State() != Active, Done: p.Bytes, Size: p.Size, Rounds: p.Rounds}
 		t.Moving = s.Present(c.env.Clock.Round()) && (p.Ahead == 0 || p.Sent > 0)
+		if s.Parked() {
+			t.Rounds = 0
+		}
 		if p.Number == convo.TipItem {
 			s.followTip(&t)
 		}

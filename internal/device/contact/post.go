@@ -17,6 +17,8 @@ const readSize = PaddedSize + 3*filelog.PageSize
 // ErrCannotPost is the error for a conversation that has no way but a line.
 var ErrCannotPost = errors.New("nothing can be posted in this conversation; your messages are sent when you are both online")
 
+var errParkedKnock = errors.New("this conversation was parked before its knock or tip was posted; knock again first")
+
 // HandleCell applies the cell that a read has brought, which may be anybody's. It makes three writes of one size,
 // whatever the cell holds, and leaves nothing for a later write to show. A dummy does the same.
 func (c *Contact) HandleCell(head table.Head, cell *table.Cell) error {
@@ -73,6 +75,14 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 		p.Item = e.Item
 	}
 
+	if s.Line == 0 && t.Knocking() { // that would never finish
+		if s.State() != Active {
+			return p, errParkedKnock
+		}
+		t = t.Clone()
+		t.StopKnocking()
+	}
+
 	p.Addition = s.State() != Active && p.Item != 0
 	if p.Addition && (c.card == nil || c.card.Identity == nil) { // it began in the first release
 		return p, ErrCannotPost
@@ -125,4 +135,6 @@ func (s *Snapshot) Posting() (underWay bool) {
 func (s *Snapshot) Parked() bool { return s.Line == 0 || s.Borrows }
 
 // UsesLine is false if the contact has no line, or has finished with one that it borrowed.
-func (s *Snapshot) UsesLine() bool { return s.Line > 0 && (!s.Borrows || s.Posting()) }
+func (s *Snapshot) UsesLine() bool {
+	return s.Line > 0 && (!s.Borrows || s.Posting() || (s.Talk != nil && s.Talk.Knocking()))
+}

@@ -38,6 +38,9 @@ func (v *Store) KeepKey() (restored bool, err error) {
 // restoreKey needs v.keying held.
 func (v *Store) restoreKey() error {
 	copies, readErr := readKey(filepath.Join(v.dir, keyFile))
+	if v.nextKey != nil && bytes.Equal(copies[0], v.nextKey) { // a failed write has reached the file, so Open would use it
+		v.sealedKey = v.nextKey
+	}
 	sound := func(page []byte) bool { return page == nil || bytes.Equal(page, v.sealedKey) }
 	if v.Moved() {
 		return nil

@@ -91,6 +91,7 @@ func (v *Store) changeKey(keys masterKeys, secret Secret, pace func()) error {
 func (v *Store) installKeys(keys masterKeys, secret Secret) error {
 	// Open uses the first intact copy, and then repairs the other from it.
 	page := keyPage(keys, secret)
+	v.nextKey = page
 	for _, at := range []int64{0, pageSize} {
 		if v.Moved() {
 			return ErrMoved

@@ -103,6 +103,7 @@ type Store struct {
 	writeKey func(path string, flags int, at int64, data []byte) error // durable.WriteAt, except in tests
 
 	sealedKey   []byte                // a page of the key file as it should be; guarded by keying
+	nextKey     []byte                // the latest page that was given to the key file, even if that failed; guarded by keying
 	heldKeys    []*os.File            // see holdKey; guarded by keying
 	keyRestored bool                  // see KeepKey; guarded by keying
 	keyLost     atomic.Pointer[error] // why the folder has no key, or nil

@@ -37,6 +37,16 @@ func (c *Conversation) knocks(round uint64) bool {
 	return m != nil && !c.s.tipHeld() && (c.s.Tries > 0 || (m.Posted && c.sendsTip(round)))
 }
 
+// Knocking reports whether a knock, a tip or an addition would go on if it had a line.
+func (c *Conversation) Knocking() bool { return c.knocks(0) }
+
+// StopKnocking ends what Knocking reports. Call it only when the user asks for something in its place. It changes c.
+func (c *Conversation) StopKnocking() {
+	if c.Knocking() {
+		c.s.stopKnocking()
+	}
+}
+
 func (s *saved) stopKnocking() {
 	s.CutShort = true
 	s.Tries = 0

@@ -114,6 +114,7 @@ type saved struct {
 	// Only a source has these.
 	Row      lastRow  `json:",omitzero"`
 	Post     *posting `json:",omitzero"`
+	LastPost lastPost `json:",omitzero"`
 	PostedAt uint64   `json:",omitzero"` // a round shortly before the end of its last whole post
 }
 
@@ -132,7 +133,7 @@ func (c *Conversation) UnmarshalJSON(data []byte) error {
 
 	needsKeys := s.Met || (s.Meeting != nil && !s.Host)
 	consistent := (s.Keys != nil || !needsKeys) && (s.Meeting == nil || (!s.Met && s.Meeting.valid()))
-	consistent = consistent && s.Row.valid() && s.Post.valid() && s.In.OffLine.valid()
+	consistent = consistent && s.Row.valid() && s.Post.valid() && s.LastPost.Names.valid(maxEntries+namedDelivered) && s.In.OffLine.valid()
 	consistent = consistent && (s.Keys != nil || s.Generations == nil) && len(s.Generations) <= maxGenerations
 	if !consistent || !s.Out.valid() || !s.Turn.valid() || !s.In.Seen.valid() || len(s.In.File.Head) > maxFileHead {
 		return errors.New("the conversation's state is damaged")

@@ -81,6 +81,19 @@ func (list *generations) add(g generation) {
 	}
 }
 
+// abandonRenewal lets a source's outstanding renewal lapse at once, and be the first to be erased. Only another copy of
+// the store can have finished posting it.
+func (list generations) abandonRenewal() {
+	i := slices.IndexFunc(list, func(g generation) bool { return g.Until != 0 })
+	if i < 0 {
+		return
+	}
+	list[i].Until, list[i].Lapsed = 0, true
+	for ; i > 0 && list[i-1].rank == list[i].rank; i-- {
+		list[i-1], list[i] = list[i], list[i-1]
+	}
+}
+
 func (list *generations) drop(unwanted func(generation) bool) {
 	*list = slices.DeleteFunc(*list, unwanted)
 }
@@ -148,6 +161,9 @@ func (s *saved) eraseSendingKeys(round uint64) {
 	for i := range s.Generations {
 		if g := &s.Generations[i]; s.Host {
 			g.Up.erase(round)
+			if s.Post == nil || !s.Post.Renews { // a renewal that has ended, however it did, is on no later board
+				g.Until = min(g.Until, round+maxOutstanding)
+			}
 		} else {
 			g.Down.erase(round)
 		}

@@ -155,6 +155,15 @@ func (d *deliveries) add(id []byte, round uint64) {
 	d.By = max(d.By, round)
 }
 
+// noID holds the place of a cancelled post among a source's deliveries.
+var noID = idList(make([]byte, idSize))
+
+// addCancelled takes a post that the desk may store, and so name in place of an earlier record.
+func (d *deliveries) addCancelled() {
+	d.More = d.More || d.IDs.count() == namedDelivered
+	d.IDs = slices.Concat(d.IDs, noID).last(namedDelivered)
+}
+
 // doubt reports records that the partner has lost, each once.
 func (d *deliveries) doubt(lost idList, events *Events) {
 	allButOldest := d.IDs.last(max(d.IDs.count()-1, 0))

@@ -72,6 +72,10 @@ func (c *Conversation) KnockAgain(round uint64) error {
 	if _, err := m.Desk.at(round); err != nil {
 		return err
 	}
+	if _, adding := c.Posting(); adding {
+		return ErrPosting
+	}
+	c.s.stopAddition() // one that has failed, whose note would go in place of the request's
 	c.s.Tries = MaxTries
 	m.Posted = false
 	return nil
@@ -141,7 +145,7 @@ func (s *saved) spend(pieces int, knock bool) bool {
 	if p := s.Post; p != nil {
 		p.Tries -= pieces
 		if p.Tries <= 0 {
-			s.Post = nil
+			s.failPost()
 		}
 	}
 	if knock {

@@ -305,6 +305,9 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 
 	r := &o.Queue[i]
 	certain = !r.OffLine
+	if c.s.Host && r.OffLine {
+		o.Delivered.addCancelled()
+	}
 	if p := c.s.Post; p != nil && p.Item == number {
 		c.s.stopPost()
 	}

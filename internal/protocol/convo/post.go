@@ -45,6 +45,14 @@ type posting struct {
 	Until  uint64 // the last round for a box
 }
 
+// A lastPost is what a source keeps of its latest post. Its slice is never changed.
+type lastPost struct {
+	Names  idList `json:",omitzero"` // the texts that it confirms, or reports as missing
+	Reseal bool   `json:",omitzero"` // it asks the desk to seal its texts again
+	By     uint64 `json:",omitzero"` // it was whole on the boards by this round, unless that is zero
+	Failed bool   `json:",omitzero"` // it ended before that
+}
+
 func (p *posting) count() int { return len(p.Pieces) / TipPieceSize }
 
 func (p *posting) valid() bool {
@@ -176,6 +184,7 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 		s.First = nil // the desk may now send under g while its line is still in epoch 0, and going back would erase g
 	}
 	s.Post = post
+	s.LastPost = lastPost{Names: slices.Concat(list[0].stored, list[0].lacking), Reseal: list[0].unopened}
 	s.Out.notePosted(p.Item, 0)
 	s.meet()
 	return nil
@@ -191,8 +200,35 @@ func (o *outbox) notePosted(item, round uint64) {
 
 // stopPost ends a post before all of it is on the boards.
 func (s *saved) stopPost() {
-	s.CutShort = s.CutShort || s.Post != nil
+	if s.Post != nil {
+		s.CutShort = true
+		s.failPost()
+	}
+}
+
+// failPost is stopPost for a post whose boxes have all been counted.
+func (s *saved) failPost() {
+	if s.Post.Renews && len(s.Post.Left) > maxOutstanding { // pieces go in order, so the last has never left
+		s.Generations.abandonRenewal()
+	}
 	s.Post = nil
+	s.LastPost = lastPost{Failed: true}
+}
+
+// PostFailed reports whether the latest post or addition has ended before all of it was on the boards.
+func (c *Conversation) PostFailed() bool {
+	if m := c.s.Meeting; m != nil && m.Tip.Item != 0 {
+		return m.Tip.posted() < m.Tip.Pieces && !(m.Tip.sending() && c.knocks(0))
+	}
+	return c.s.LastPost.Failed
+}
+
+// ConfirmDue reports whether the desk waits for any post, and the latest one does not already give it what it needs.
+func (c *Conversation) ConfirmDue() bool {
+	r, last := &c.s.Row, &c.s.LastPost
+	onItsWay := last.By > r.Searched && (last.Reseal || r.Unopened == 0) && slices.Concat(r.Stored, r.Lacking).without(last.Names.has) == nil
+	waits := r.Unfit+r.Unopened+r.Lacking.count() > 0
+	return (waits && !onItsWay) || (r.Advice == AdviseConfirm && r.ConfirmedBy == 0)
 }
 
 // posts reports whether a round may be used for a post.
@@ -229,6 +265,7 @@ func (s *saved) notePostedPiece(label, round uint64) {
 
 	s.Out.notePosted(p.Item, round)
 	s.PostedAt = roundDown(round)
+	s.LastPost.By = roundUp(round)
 	if s.Row.LockedSince != 0 && s.Row.ConfirmedBy == 0 {
 		s.Row.ConfirmedBy = roundUp(round)
 	}

@@ -118,7 +118,7 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 	d := &s.Out.Delivered
 	by := d.By
 	if by <= body.Searched { // so the row was made after all of those
-		d.doubt(d.IDs.without(body.stored.has), events)
+		d.doubt(d.IDs.without(body.stored.has).without(noID.has), events)
 	}
 	s.deliverNamed(body.stored, issue, events)
 	d.By = max(by, min(d.By, body.Searched))

@@ -69,8 +69,11 @@ func (c *Conversation) Prepare(built uint64) {
 	}
 
 	round := max(built+1, g.Down.From)
+	var anyWaits, shortWaits bool // as on a line, only a short text may overtake, and only a long one
 	for _, r := range waiting {
-		if places == 0 || entryOverhead+r.size() > room {
+		short := r.channel() == 0
+		if places == 0 || entryOverhead+r.size() > room || shortWaits || (anyWaits && !short) {
+			anyWaits, shortWaits = true, shortWaits || short
 			continue
 		}
 		room -= entryOverhead + r.size()

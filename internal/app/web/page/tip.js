@@ -87,14 +87,15 @@ export function drawTip() {
   put($("#tip h2"), t("Your tip to {name}", desk));
   const cost = textField.value ? model.costs.get(tipDraft) : null;
   priced = cost?.tip ? cost.text : "";
-  put($("#tip-cost"), cost?.refusal ?? (cost?.tip ? `${describeCost(cost.tip)} ${words.stripped(cost.stripped)}`.trim() : ""));
+  put($("#tip-cost"), cost?.refusal ?? (cost?.tip ? `${describeCost(cost.tip, !model.state.status.freeLines)} ${words.stripped(cost.stripped)}`.trim() : ""));
   $("#tip-cost").classList.toggle("over", !!cost?.refusal);
 }
 
-export function describeCost({ knocks, mostKnocks, time, hidden, epsilon, budgetLeft }) {
+export function describeCost({ knocks, mostKnocks, time, hidden, epsilon, budgetLeft }, parked = false) {
   const left = budgetLeft ?? Math.max(0, model.setup.level.knocks - model.state.status.knocksUsed);
   const loss = epsilon?.toLocaleString(locale, { maximumSignificantDigits: 2 });
   return [
+    ...(parked ? [t("Every line is taken, so it waits until you park another conversation and resume this one.")] : []),
     t("Posting it takes about {time}.", { time: words.span(words.seconds(time)) }),
     t("It counts as {n} knock, or up to {mostKnocks} if rounds fail.|It counts as {n} knocks, or up to {mostKnocks} if rounds fail.", { n: knocks, mostKnocks }),
     hidden
