@@ -68,7 +68,7 @@ func (in inbox) Standing(id string) (st desk.Standing) {
 }
 
 func (in inbox) AddRequest(k desk.Knock) {
-	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, tipOfKnock(k), contentOfKnock(k)))
+	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, k.Paid, tipOfKnock(k), contentOfKnock(k)))
 	in.m.notify()
 }
 

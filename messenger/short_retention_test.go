@@ -8,6 +8,7 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // keepingBoardsFor returns a network of two gateways whose retention is so many rounds.
@@ -148,6 +149,19 @@ func TestAPostedTipsTimeIsCloseUnderAShortRetention(t *testing.T) {
 		early := b.Net.Deadline(round + kept).Sub(source.sees(toDesk).Tip.KeptUntil)
 		if early < 0 || early > kept*gw.Period/24 {
 			t.Errorf("the time that is shown is %v before the knock expires", early)
+		}
+	})
+}
+
+func TestATipIsKeptOnlyAsLongAsItsShortestLivedPiece(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		const kept = 40 * gw.Period
+		source := b.create(Options{}).start()
+		b.Publish(source.round()+10, func(d *netconf.Configuration) { d.Retention = kept })
+		id := must(source.KnockWithTip("", must(b.create(Options{Desk: "Desk"}).Card()), "a tip"))
+		b.until("the tip is posted", func() bool { return source.tipState(id) == TipPosted })
+		if left := time.Until(source.sees(id).Tip.KeptUntil); left > kept || left <= 0 {
+			b.Errorf("the tip is said to be kept for %v more", left)
 		}
 	})
 }

@@ -333,3 +333,16 @@ func TestAClockThatWasAheadMakesADeskReportNoLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestSaysWhetherItHasPaid(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.knock(desk, randomNotes(1)...)
+		b.rounds(3)
+		b.knockAndPay(desk, randomNotes(1)...)
+		b.rounds(3)
+		if list := desk.reopen().Contacts(); len(list) != 2 || list[0].Unpaid || !list[1].Unpaid {
+			b.Errorf("the requests are %+v", list)
+		}
+	})
+}

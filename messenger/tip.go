@@ -179,7 +179,13 @@ func (m *Messenger) showTip(s *contact.Snapshot) *Tip {
 	t := &Tip{State: progress.State, Pieces: progress.Pieces, Total: progress.Total}
 	if t.State == TipPosted {
 		p, _ := s.Talk.Tip()
-		t.KeptUntil = m.net.BoardKeptUntil(cmp.Or(p.Since, m.net.RoundAt(s.Added))) // an earlier version did not record Since
+		first := cmp.Or(p.Since, m.net.RoundAt(s.Added)) // an earlier version did not record Since
+		t.KeptUntil = m.net.BoardKeptUntil(first)
+		for round := first; round <= p.By; round++ { // an edition may have shortened the retention meanwhile
+			if until := m.net.BoardKeptUntil(round); until.Before(t.KeptUntil) {
+				t.KeptUntil = until
+			}
+		}
 	}
 	return t
 }

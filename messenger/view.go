@@ -48,6 +48,8 @@ type Contact struct {
 	Read uint64 `json:"read"`
 	// Accepted says that it began as a request at this desk.
 	Accepted bool `json:"accepted,omitempty"`
+	// Unpaid says that it is a request whose knock had no proof of work, and so is probably junk.
+	Unpaid bool `json:"unpaid,omitempty"`
 	// Assignee is the journalist who is responsible for it, if any.
 	Assignee string `json:"assignee,omitempty"`
 	// Restricted says that no journalist but the Readers can see it; see SetReaders. If damage has destroyed
@@ -178,6 +180,7 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 	v.Tip = m.showTip(s)
 	v.Dismissible = s.Dismissible()
 	v.Accepted = s.Accepted
+	v.Unpaid = s.Unpaid
 	v.Restored = s.Unheard || s.Notice.FromBackup
 	v.Assignee = m.newsroom.Named(s.Assignee)
 	v.Unread, _ = s.Unread(m.clock.Now())

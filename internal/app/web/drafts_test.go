@@ -158,6 +158,6 @@ func TestATipWithoutAFreeLineIsSaidToWait(t *testing.T) {
 	tab.chooseDesk(server)
 	tab.press("Continue")
 	tab.sees("#tip .stay", "Leave deaddrop running until")
-	tab.typeIn("#tip textarea", "a tip")
+	tab.fill("#tip textarea", "a tip")
 	tab.sees("#tip-cost", "Every line is taken")
 }

@@ -261,3 +261,16 @@ func TestKnocksDoNotChangeTheSizeOfAJournalistsUpdates(t *testing.T) {
 		t.Errorf("the page gets %d contacts, ending with %+v, and the warnings %q", len(s.Contacts), listed, s.Status.Warnings)
 	}
 }
+
+func TestUnpaidRequestsHideNoPaidOne(t *testing.T) {
+	contacts := []messenger.Contact{{ID: "newest", State: messenger.Request}}
+	for i := range messenger.MaxRequests - 1 {
+		contacts = append(contacts, messenger.Contact{ID: messenger.ID(fmt.Sprint(i)), Name: strings.Repeat("x", 100), State: messenger.Request, Unpaid: true})
+	}
+
+	var s State
+	must(t, json.Unmarshal(encodePadded(State{Contacts: contacts}), &s))
+	if s.Contacts[0].ID != "newest" || len(s.Contacts) == len(contacts) {
+		t.Errorf("the page gets %d requests, beginning with %s", len(s.Contacts), s.Contacts[0].ID)
+	}
+}

@@ -136,26 +136,28 @@ func encodePadded(s State) []byte {
 	return append(body, bytes.Repeat([]byte{' '}, size+requestSpace-len(body))...)
 }
 
-// withRequests returns a copy with only the oldest requests, as many as fit in a number of bytes.
+// withRequests returns a copy with only the oldest requests, paid ones first, as many as fit in a number of bytes.
 // It warns if it lists only some.
 func (s State) withRequests(space int) State {
-	all := s.Contacts
-	s.Contacts = []messenger.Contact{}
 	s.Found = maps.Clone(s.Found)
-
+	unlisted := map[messenger.ID]bool{}
 	left := space
-	for _, c := range slices.Backward(all) {
-		if c.State == messenger.Request && left >= 0 {
-			encoded, _ := json.Marshal([]any{c, c.ID, s.Found[c.ID]}) // at least what it adds to a State
-			left -= len(encoded)
-		}
-		if c.State == messenger.Request && left < 0 {
-			delete(s.Found, c.ID)
-		} else {
-			s.Contacts = append(s.Contacts, c)
+	for _, unpaid := range []bool{false, true} {
+		for _, c := range slices.Backward(s.Contacts) {
+			if c.State != messenger.Request || c.Unpaid != unpaid {
+				continue
+			}
+			if left >= 0 {
+				encoded, _ := json.Marshal([]any{c, c.ID, s.Found[c.ID]}) // at least what it adds to a State
+				left -= len(encoded)
+			}
+			if left < 0 {
+				unlisted[c.ID] = true
+				delete(s.Found, c.ID)
+			}
 		}
 	}
-	slices.Reverse(s.Contacts)
+	s.Contacts = slices.DeleteFunc(append([]messenger.Contact{}, s.Contacts...), func(c messenger.Contact) bool { return unlisted[c.ID] })
 
 	if left < 0 && space > 0 {
 		s.Status.Warnings = append(slices.Clip(s.Status.Warnings), unlistedRequests)

@@ -92,6 +92,7 @@ type Snapshot struct {
 	Knocked     time.Time           `json:",omitzero"` // when the last knock was sent, rounded up to the hour
 
 	Accepted bool   `json:",omitzero"` // it began as a request at this desk
+	Unpaid   bool   `json:",omitzero"` // it is a request whose knock had no proof of work
 	Assignee string `json:",omitzero"` // the journalist who is responsible for it
 	// Restricted says that of a desk's journalists only the Readers may see it.
 	Restricted bool     `json:",omitzero"`

@@ -138,7 +138,7 @@ func (s *Snapshot) Accept(keys *convo.Desk) (err error) {
 		return err
 	}
 	s.Note = nil
-	s.Accepted = true
+	s.Accepted, s.Unpaid = true, false
 
 	if s.Tip.State == TipWhole {
 		s.confirmTip()

@@ -40,8 +40,8 @@ type TipContent struct {
 
 // NewRequest returns a source's request, which has no record until the user changes it. The tip is zero if
 // there is none, and its content matters only if it is whole.
-func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, tip Tip, content TipContent) *Contact {
-	s := Snapshot{Name: "Source " + string(id[:6]), Added: posted, Note: &note}
+func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, paid bool, tip Tip, content TipContent) *Contact {
+	s := Snapshot{Name: "Source " + string(id[:6]), Added: posted, Note: &note, Unpaid: !paid}
 	s.showTip(tip, content)
 	return New(env, id, s)
 }

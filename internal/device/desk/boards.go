@@ -34,6 +34,9 @@ const (
 
 	// maxSpool is the size at which the reader stops. It is about two weeks of boards without a flood.
 	maxSpool = 8 << 30
+
+	// freshFor is how many rounds after it was made a desk may first start, without looking at any earlier board.
+	freshFor = 20
 )
 
 // A span is the rounds from First to Last. The zero value is empty.
@@ -207,11 +210,25 @@ func (d *Desk) open(ctx context.Context, f Fetched, waiting *spool.Spool) bool {
 	}
 }
 
+// firstToRead returns the round at which the reader starts. Until a desk has read a board, only the clock that made
+// it says when that was. If that clock may have been set since, the desk reads every board that is kept.
+func (d *Desk) firstToRead() uint64 {
+	p, open := d.progress.Load(), d.Clock.Round()
+	fresh := d.Clock.TimerStart().Ran < d.Network.Period() && open <= p.Created+freshFor
+	unproved := p.Next > open+1 && p.Next > d.Clock.LastEnded()+1
+	if unproved || (p.Next == p.Created && !fresh) {
+		return min(p.Next, d.oldestKept())
+	}
+	return p.Next
+}
+
+func (d *Desk) oldestKept() uint64 { return d.Network.RoundAt(d.Clock.Now().Add(-client.BoardsKept)) }
+
 // Read fetches boards until ctx ends, and emits them. A board can take minutes to fail, so after a
 // failure it spends as long again searching for boards that do come.
 func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.Spool, emit func(Fetched)) {
 	n := d.Network
-	b := newBacklog(d.progress.Load().Next, waiting.Entries())
+	b := newBacklog(d.firstToRead(), waiting.Entries())
 	report := func(f Fetched, unsure bool) {
 		missed := b.missed.within(span{d.progress.Load().Next, b.missed.Last})
 		if unsure { // the rest may only look old, so it waits until the clock is confirmed
@@ -228,13 +245,12 @@ func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.S
 	for ctx.Err() == nil {
 		unsure := !d.Clock.Agrees()
 		open := d.Clock.Round()
-		oldest := n.RoundAt(d.Clock.Now().Add(-client.BoardsKept))
 		if latest > open+1 { // the clock has been set back, so boards that were skipped may still be kept
-			b = newBacklog(min(oldest, d.progress.Load().Next), waiting.Entries())
+			b = newBacklog(d.firstToRead(), waiting.Entries())
 			latest = open
 		}
 		latest = max(latest, open)
-		b.expire(oldest)
+		b.expire(d.oldestKept())
 		d.counted.Store(b.next - b.size())
 		full := waiting.Size() >= d.Limits.Spool
 		d.spoolFull.Store(full)           // here too, because the filer may be busy for long

@@ -65,6 +65,8 @@ type Progress struct {
 	Filed cursor // the first knock in the spool that may not be saved
 	// PricedFrom is the round in which the desk first asked a price. Earlier knocks count as paid.
 	PricedFrom uint64
+	// Created is the round in which the desk was made, by a clock that nothing had checked. Earlier versions left it zero.
+	Created uint64 `json:",omitzero"`
 
 	Missed   span      `json:",omitzero"` // covers the boards that were lately found gone
 	MissedAt time.Time `json:",omitzero"` // when the last of those was
@@ -114,7 +116,7 @@ func Create(set records.Set, n *client.Network, name string, round uint64) (stri
 		return "", err
 	}
 	set[KeysRecord] = records.Encode(keys)
-	set[ProgressRecord] = records.Encode(Progress{Next: round, PricedFrom: 1})
+	set[ProgressRecord] = records.Encode(Progress{Next: round, PricedFrom: 1, Created: round})
 	return keys.Name, nil
 }
 
@@ -157,8 +159,7 @@ func (d *Desk) Progress() Progress { return *d.progress.Load() }
 
 // Behind is how many ended rounds' boards the desk has yet to read, while the given round is open.
 func (d *Desk) Behind(open uint64) int {
-	oldest := d.Network.RoundAt(d.Clock.Now().Add(-client.BoardsKept))
-	return max(0, int(open)-int(max(d.counted.Load(), oldest))-1) // the board of the round that has just closed is not due yet
+	return max(0, int(open)-int(max(d.counted.Load(), d.oldestKept()))-1) // the board of the round that has just closed is not due yet
 }
 
 // Warnings are sentences about what the desk has lost or cannot keep up with.

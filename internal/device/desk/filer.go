@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -95,7 +96,7 @@ func (f *Filer) TakeNews() {
 	f.reach = *f.news
 	f.news = nil
 	f.unsaved = true
-	f.reached.noteMissed(f.reach.missed, f.Clock.Now())
+	f.reached.noteMissed(f.reach.missed.within(span{f.reached.Created, math.MaxUint64}), f.Clock.Now())
 }
 
 // run works in each slot until ctx ends, or it finds a damaged file.
@@ -300,6 +301,7 @@ func (f *Filer) save(tips []knocklog.Knock) error {
 
 	if read > 0 {
 		f.reached.Next = read + 1
+		f.reached.Created = min(f.reached.Created, f.Clock.Over())
 	}
 	if err := f.Storage.Put(ProgressRecord, records.Encode(f.reached)); err != nil {
 		return err

@@ -48,6 +48,7 @@ type Knock struct {
 	ID     string
 	Note   convo.Note
 	Posted time.Time
+	Paid   bool
 
 	Kind          knocklog.Kind
 	Pieces, Total int              // of its tip
@@ -62,7 +63,7 @@ func (d *Desk) known(id string) bool {
 
 // unpack reads the tip of a knock from the log.
 func (d *Desk) unpack(k knocklog.Knock) Knock {
-	shown := Knock{ID: k.ID, Note: k.Note, Posted: d.Network.Deadline(k.Round), Kind: k.Kind, Pieces: len(k.Pieces)}
+	shown := Knock{ID: k.ID, Note: k.Note, Posted: d.Network.Deadline(k.Round), Paid: k.Paid, Kind: k.Kind, Pieces: len(k.Pieces)}
 	if len(k.Pieces) > 0 {
 		shown.Total = k.Pieces[0].Needed()
 	}

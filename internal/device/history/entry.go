@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/clock"
@@ -51,13 +52,22 @@ type File struct {
 	Stored filelog.File `json:",omitzero"` // where one of the partner's is
 }
 
+// timersSize is the most that an entry's timers take in JSON.
+const timersSize = len(`"Expires":"2006-01-02T15:04:05.999999999Z","RunsOut":9223372036854775807`)
+
 // MarshalJSON implements json.Marshaler.
 func (e Entry) MarshalJSON() ([]byte, error) {
 	type plain Entry
 	if e.Body != "" || e.Packed != nil {
 		e.Text = ""
 	}
-	return json.Marshal(plain(e))
+	if e.Keep == 0 || e.RunsOut != 0 {
+		return json.Marshal(plain(e))
+	}
+	return json.Marshal(struct {
+		plain
+		Room string // for its timers, so that starting them needs none on a full disk
+	}{plain(e), strings.Repeat(" ", timersSize)})
 }
 
 func (e *Entry) size() int { return len(e.Text) + 100 }

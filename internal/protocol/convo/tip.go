@@ -133,6 +133,7 @@ type TipProgress struct {
 	Posted, Pieces int
 	Sending        bool
 	Since          uint64 // no box of it is on an earlier board; zero if that is not known
+	By             uint64 // nor on a later one; zero unless it is whole
 	// Stuck says that no piece can go, because the first knock has used up its tries. KnockAgain ends that.
 	Stuck bool
 }
@@ -148,7 +149,7 @@ func (c *Conversation) Tip() (TipProgress, bool) {
 		t = &m.FirstTip
 		stuck = false
 	}
-	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Since: t.Since, Stuck: stuck}, true
+	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Since: t.Since, By: c.s.Out.find(TipItem).PostedBy, Stuck: stuck}, true
 }
 
 func (s *saved) tipQueued() bool {
