@@ -152,7 +152,7 @@ func (m *Messenger) costOfWish(id ID, wish contact.PostWish) (PostCost, error) {
 	if err != nil {
 		return PostCost{}, err
 	}
-	plan, err := m.planPost(c, c.Now(), wish)
+	plan, err := c.PlanPost(c.Now(), wish)
 	if err != nil {
 		return PostCost{}, err
 	}

@@ -133,7 +133,7 @@ func TestNoPostIsOfferedWithoutALineForIt(t *testing.T) {
 		check(b.source.Park(b.toDesk))
 		other := must(b.source.Invite("Bob"))
 		number := must(b.source.Send(b.toDesk, "it waits"))
-		b.want(errorOf(b.source.PostCost(b.toDesk, number)), ErrNoLine)
+		b.want(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))), ErrNoLine)
 		if m := b.source.Messages(b.toDesk)[0]; m.CanPost || m.Left != 0 || b.source.sees(b.toDesk).Offline.CanPost {
 			b.Errorf("without a line, the message is %+v", m)
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** The plan of a post, and the time left, knew nothing of lines.
 
-**Fix.** `canPost`, the cost and the post itself use one plan, which checks for a line. A parked message has no time left. The page says that a tip must wait if no line is free.
+**Fix.** `canPost` checks for a line too. The cost is still given without one, as programs expect. A parked message has no time left. The page says that a tip must wait if no line is free.
 
 **Tests.** `messenger.TestNoPostIsOfferedWithoutALineForIt` and `web.TestATipWithoutAFreeLineIsSaidToWait` fail without the fix.
 

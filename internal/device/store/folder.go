@@ -118,16 +118,15 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	if err != nil {
 		return nil, c, err
 	}
-	repaired, err := repairKey(dir, 0, copies, sealed)
-	if err != nil {
-		return nil, c, err
-	}
 	v, err := attach(dir, newKeyring(keys), 0, tap)
 	if err != nil {
 		return nil, c, err
 	}
 	v.sealedKey, v.wipeMark = sealed, locked
-	c, err = v.recover()
+	repaired, err := v.repairKey(0, copies)
+	if err == nil {
+		c, err = v.recover()
+	}
 	if err == nil && keys.changing() {
 		err = repairError(v.changeKey(keys, secret, unpaced))
 	}

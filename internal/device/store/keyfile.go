@@ -65,7 +65,7 @@ func (v *Store) rewriteKey(copies [2][]byte) error {
 	if v.wiped() {
 		return ErrWiped
 	}
-	_, err := repairKey(v.dir, os.O_CREATE, copies, v.sealedKey)
+	_, err := v.repairKey(os.O_CREATE, copies)
 	v.holdKey()
 	if v.wiped() {
 		return errors.Join(ErrWiped, DestroyKey(v.dir))
@@ -76,12 +76,12 @@ func (v *Store) rewriteKey(copies [2][]byte) error {
 	return nil
 }
 
-// repairKey overwrites the copies that differ from an intact one, and returns 1 if there were any.
-func repairKey(dir string, flags int, copies [2][]byte, intact []byte) (repaired int, err error) {
+// repairKey overwrites the copies that are not as they should be, and returns 1 if there were any.
+func (v *Store) repairKey(flags int, copies [2][]byte) (repaired int, err error) {
 	for i, page := range copies {
-		if err == nil && page != nil && !bytes.Equal(page, intact) {
+		if err == nil && page != nil && !bytes.Equal(page, v.sealedKey) {
 			repaired = 1
-			err = durable.WriteAt(filepath.Join(dir, keyFile), flags, int64(i)*pageSize, intact)
+			err = v.writeKey(filepath.Join(v.dir, keyFile), flags, int64(i)*pageSize, v.sealedKey)
 		}
 	}
 	return repaired, err
