@@ -110,9 +110,7 @@ func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) er
 	}
 	first.upgrade(set)
 	contact.MarkRestored(set)
-	if n, _, err := loadNetwork(first, set); err == nil { // otherwise Open says why the store cannot be used
-		desk.MarkRestored(set, n, time.Now())
-	}
+	desk.MarkRestored(set)
 
 	var s settings
 	if json.Unmarshal(set[settingsRecord], &s) == nil {

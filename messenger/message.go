@@ -255,5 +255,11 @@ func (m *Messenger) mark(id ID, mark func(*history.Log) (changed bool)) error {
 	if log := c.Now().Log; !mark(&log) {
 		return nil
 	}
-	return m.do(func() error { return c.Mark(mark) })
+	return m.do(func() error {
+		err := c.Mark(mark)
+		if err == nil {
+			m.pruneKnocks() // the desk's log may have a copy of a post; if this fails, the next board tries again
+		}
+		return err
+	})
 }

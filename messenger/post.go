@@ -229,6 +229,10 @@ func (m *Messenger) Reconnect(id ID, card string) (ID, error) {
 	if _, err := m.ReconnectCost(); err != nil {
 		return "", err
 	}
+	talk, err := convo.KnockToContinue(m.net, card, m.pack(reconnectText), old.Talk.ID(), m.clock.Round())
+	if err != nil {
+		return "", err
+	}
 	if m.Status().FreeLines == 0 { // the old conversation has no more use for its line
 		if err := m.Park(id); err != nil {
 			return "", err
@@ -237,7 +241,9 @@ func (m *Messenger) Reconnect(id ID, card string) (ID, error) {
 
 	s := contact.Snapshot{Fingerprint: desk.Fingerprint, Continues: id}
 	s.Add(history.Entry{Mine: true, Text: reconnectText, Item: convo.TipItem}, m.clock.Now())
-	return m.add(old.Name, desk.Name, s, desk, func() (*convo.Conversation, error) {
-		return convo.KnockToContinue(m.net, card, m.pack(reconnectText), old.Talk.ID(), m.clock.Round())
-	})
+	next, err := m.add(old.Name, desk.Name, s, desk, func() (*convo.Conversation, error) { return talk, nil })
+	if err != nil && !old.Parked() {
+		err = errors.Join(err, m.Resume(id))
+	}
+	return next, err
 }

@@ -11,6 +11,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 func TestAParkedSourceCanKnockAgain(t *testing.T) {
@@ -141,6 +142,16 @@ func TestNoPostIsOfferedWithoutALineForIt(t *testing.T) {
 		check(b.source.Park(other))
 		if !b.source.Messages(b.toDesk)[0].CanPost {
 			b.Error("with a free line, no post is offered")
+		}
+	})
+}
+
+func TestARefusedReconnectLeavesTheLine(t *testing.T) {
+	withTable(t, "", func(b *tableFixture) {
+		b.source.reopen().clockError.Store(int64(400 * day))
+		b.want(errorOf(b.source.Reconnect(b.toDesk, must(b.desk.Card()))), convo.ErrCardExpired)
+		if b.source.sees(b.toDesk).Parked {
+			b.Error("the conversation has been parked")
 		}
 	})
 }

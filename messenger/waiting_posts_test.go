@@ -76,3 +76,41 @@ func TestAnAnswerThatARestoreHasLostIsMarkedOnALine(t *testing.T) {
 		}
 	})
 }
+
+func TestASpareThatWasRestoredEarlierCanAnswer(t *testing.T) {
+	withTable(t, "", func(b *tableFixture) {
+		b.listAndAccept()
+		b.comeBack()
+		spare := b.TempDir()
+		check(restore(spare, secret, must(b.desk.backup(secret))))
+		b.rounds(issueRounds)
+		b.comeBack()
+
+		check(b.desk.Close())
+		b.desk = b.open(spare)
+		must(b.desk.Send(b.toSource, "from the spare"))
+		b.desk.start()
+		b.rounds(issueRounds)
+		b.comeBack()
+		b.wantTexts(b.source, b.toDesk, "from the spare")
+	})
+}
+
+func TestAPostLeavesTheLogWhenItIsShown(t *testing.T) {
+	withTable(t, "", func(b *tableFixture) {
+		b.listAndAccept()
+		b.comeBack()
+		check(b.source.SetExpiry(b.toDesk, time.Minute))
+		number := must(b.source.Send(b.toDesk, "fleeting"))
+		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
+		for changed := b.desk.Changed(); len(b.desk.Messages(b.toSource)) == 0; changed = b.desk.Changed() {
+			<-changed
+		}
+
+		before := len(b.desk.reopen().desk.Knocks.Posts())
+		must(b.desk.Show(b.toSource))
+		if after := len(b.desk.desk.Knocks.Posts()); before == 0 || after > 0 {
+			b.Errorf("the log had %d posts, and has %d", before, after)
+		}
+	})
+}

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients, with wrong clocks, full disks and floods.
 
-**How it showed.** The source was told that its tip is kept for a day, and a desk that started 90 rounds later got only its first pieces.
+**How it showed.** The source was told that its tip is kept for a day, and a desk that started 90 rounds later got only its first pieces. On real processes that showed in one valid run of three.
 
 **Cause.** The time came from the edition of the tip's first round alone.
 

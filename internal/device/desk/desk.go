@@ -134,8 +134,7 @@ func Load(c Config, set records.Set) *Desk {
 
 	d := &Desk{Config: c, Limits: Limits{unpaidRoom, paidRoom, maxSpool}, Knocks: knocklog.Load(c.Storage, set), shown: map[string]bool{}}
 	d.added = map[string]string{}
-	d.published.Store(new(published))
-	set.Decode(publishedRecord, d.published.Load()) // if it is lost, some renewals fail, and their sources repeat them
+	d.loadPublished(set)
 	d.keys.Store(keys)
 	d.progress.Store(p)
 	d.counted.Store(p.Next)

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/lookup"
 	"github.com/harborline/deaddrop/internal/device/quiet"
@@ -34,19 +33,30 @@ type published struct {
 	Uploaded   uint64 // the latest issue whose block a server has taken
 	UploadedAt time.Time
 	Offers     convo.Offers
+	Restored   bool `json:",omitzero"` // the store comes from a backup, and has built no block since
 }
 
-// MarkRestored changes the records of a backup. The original may have built every block that has been due since, and
-// its sources have then erased their keys for those issues.
-func MarkRestored(set records.Set, n *client.Network, now time.Time) {
-	if set[KeysRecord] == nil || !n.Configuration().HasTableSince(n.RoundAt(now)) {
+// MarkRestored changes the records of a backup.
+func MarkRestored(set records.Set) {
+	if set[KeysRecord] == nil {
 		return
 	}
 	var p published
 	set.Decode(publishedRecord, &p)
-	times := table.TimetableOf(n.Configuration())
-	p.Built = nextBuild(times, now) - times.Rounds
+	p.Restored = true
 	set[publishedRecord] = records.Encode(p)
+}
+
+// loadPublished allows for the original of a restored store. That may have built every block that has been due
+// until now, and its sources have then erased their keys for those issues.
+func (d *Desk) loadPublished(set records.Set) {
+	p := new(published)
+	set.Decode(publishedRecord, p) // if it is lost, some renewals fail, and their sources repeat them
+	if n := d.Network.Configuration(); p.Restored && n.HasTableSince(d.Clock.Round()) {
+		times := table.TimetableOf(n)
+		p.Built = max(p.Built, nextBuild(times, d.Clock.Now())-times.Rounds)
+	}
+	d.published.Store(p)
 }
 
 // nextBuild returns the first issue whose build is still to come.
@@ -169,7 +179,7 @@ func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) 
 	shown := d.posts.Load()
 	b.Offers, _ = p.Offers.For(issue, d.savedThrough())
 	p.Offers = b.Offers
-	p.Built = issue
+	p.Built, p.Restored = issue, false
 	if err := d.savePublished(p); err != nil {
 		return nil, err
 	}
