@@ -20,7 +20,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 12 | [One stolen gateway hid every board from a desk](bug-12-stolen-gateway-hides-boards.md) | fixed |
 | 13 | [The page moved the focus under a user who was typing](bug-13-focus-moves-under-typing.md) | fixed |
 | 14 | [`deaddrop passphrase` set a passphrase that the user did not have](bug-14-passphrase-encoding.md) | fixed |
-| 15 | [A wrong clock erased disappearing messages early](bug-15-wrong-clock-erases-early.md) | fixed, except for a case that has no fix |
+| 15 | [A wrong clock erased disappearing messages early](bug-15-wrong-clock-erases-early.md) | **open in part** |
 | 16 | [A tip that was written with the clock ahead was never sent](bug-16-tip-with-clock-ahead.md) | fixed |
 | 17 | [`inbox --new` marked what it had not printed, and printed old messages again](bug-17-inbox-new.md) | fixed |
 | 18 | [A page without the focus marked a disappearing message as read](bug-18-read-without-the-focus.md) | fixed |
@@ -49,7 +49,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 41 | [A corrupt position 1 could make a desk keep its dated keys](bug-41-desk-keeps-dated-keys.md) | **open in part** |
 | 42 | [A page that had stopped kept wiped and expired messages, and could not be locked](bug-42-stopped-page-keeps-messages.md) | fixed |
 | 43 | [Disappearing messages stayed in the store while the clock was in doubt](bug-43-messages-kept-in-doubt.md) | fixed, except for a case that has no fix |
-| 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | fixed |
+| 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | **open in part** |
 | 44 | [The list showed a disappearing message without starting its lifetime](bug-44-list-shows-disappearing-messages.md) | fixed |
 | 45 | [A corrupt position 1 could nearly triple the knocks of a tip](bug-45-uncounted-boxes.md) | fixed |
 | 46 | [A tip was called hidden after the knock budget was spent](bug-46-tip-budget.md) | fixed |
@@ -71,7 +71,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 62 | [A killed `operator enrol` stopped the renewal of the whole position](bug-62-killed-enrol.md) | fixed |
 | 63 | [A worker with an empty disk never joined once all its replicas had moved](bug-63-moved-replicas.md) | fixed |
 | 64 | [A leader that could not send large packets stopped the ledger for 15 s](bug-64-leader-loses-large-packets.md) | fixed |
-| 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | a stated limit |
+| 65 | [Two of three replicas run, and the position stalls](bug-65-two-of-three.md) | **open** |
 | 66 | [Corrupt neighbours took a worker past its memory, and a hostile board could exhaust a desk's](bug-66-memory-under-attack.md) | fixed |
 | 67 | [An export said "not delivered" of messages that may have arrived](bug-67-export-not-delivered.md) | fixed |
 | 67 | [Usage errors, exports, and a sentence for sources](bug-67-messengers-small-ones.md) | fixed |
@@ -105,7 +105,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 94 | [Wiping a renamed store destroyed the one that had taken its place](bug-94-wipe-destroys-another-store.md) | fixed |
 | 95 | [`wipe --store ""` destroyed the default store](bug-95-empty-flags.md) | fixed |
 | 96 | [A restored store forgets that it needs a proxy](bug-96-restore-forgets-the-proxy.md) | fixed |
-| 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | fixed, with a stated limit |
+| 97 | [Replacing a ledger destroyed boards whose knocks were confirmed](bug-97-replaced-ledger-loses-boards.md) | **open in part** |
 | 98 | [A restored operator folder put a replaced signing key back into force](bug-98-restored-folder-names-a-replaced-key.md) | fixed |
 | 99 | [A removed worker's replies and boards kept only one copy](bug-99-removed-workers-data-has-one-copy.md) | fixed |
 | 100 | [A partly upgraded position looked ready, and stopped at the next renewal](bug-100-mixed-releases-stop-at-a-renewal.md) | fixed |
@@ -198,3 +198,100 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 189 | [Replies expired on workers that had not heard of their commit](bug-189-workers-that-missed-a-commit.md) | fixed |
 | 190 | [One worker's hung reads stopped another worker's repair loop](bug-190-a-hung-source-stops-repair.md) | fixed |
 | 191 | [Replies expired on a restarted worker whose reads failed slowly](bug-191-failing-reads-after-a-restart.md) | **open in part** |
+| 192 | [A cold start forgot a commit](bug-192-cold-start-forgets-a-commit.md) | fixed |
+| 193 | [An edition that changed a zone lost replies and boards that a healthy worker had](bug-193-an-edition-loses-copies.md) | fixed |
+| 194 | [A restart skipped a scrub, and a worker was ready with damage that it had not looked for](bug-194-a-restart-skips-a-scrub.md) | fixed |
+| 195 | [After a shorter retention, `status` promised a zone whose loss destroyed replies](bug-195-status-forgets-old-placements.md) | fixed |
+| 196 | [A node that had moved was counted in its old zone](bug-196-moved-node-counts-in-its-old-zone.md) | fixed |
+| 197 | [`part` refused to remove a worker that "may be switched off"](bug-197-spare-worker-is-refused.md) | fixed |
+| 198 | [Unlocking opened another conversation, and a message went to the wrong person](bug-198-the-page-opens-another-conversation.md) | fixed |
+| 199 | [The desk's list moved under the pointer, and an answer went to the wrong source](bug-199-a-list-moves-under-the-pointer.md) | fixed |
+| 200 | [A black box that was drawn while a preview was prepared was ignored](bug-200-a-black-box-is-ignored.md) | fixed |
+| 201 | [A second tab destroyed a draft, or brought back one that had been sent](bug-201-tabs-share-one-draft.md) | fixed |
+| 202 | [A note or a draft that was half typed vanished](bug-202-half-typed-notes-vanish.md) | fixed |
+| 203 | [The time until which a source must stay online was lost](bug-203-the-time-to-stay-online-is-lost.md) | fixed |
+| 204 | [An open dialog outlived a restriction, and a stale one lifted it](bug-204-dialogs-outlive-a-restriction.md) | fixed |
+| 205 | [The page gave false advice about a source's name and about a new passphrase](bug-205-two-false-texts-on-the-page.md) | fixed |
+| 206 | [Both copies of an upload or a reply could be in one zone after a worker had moved](bug-206-new-copies-in-a-moved-workers-old-zone.md) | fixed |
+| 207 | [A damaged or missing Raft log passed for a sound one](bug-207-damaged-log-passes-for-sound.md) | fixed |
+| 208 | [A replica served a commit whose copy it had failed to sync](bug-208-commit-served-after-a-failed-sync.md) | fixed |
+| 209 | [Under a short retention, an aborted round was called expired](bug-209-abort-expires-with-the-retention.md) | fixed |
+| 210 | [After a ledger was replaced, its aborted rounds were called expired](bug-210-aborts-lost-with-a-ledger.md) | **open in part** |
+| 211 | [An expiry was signed by the present edition's retention](bug-211-expiry-signed-by-the-present-retention.md) | fixed |
+| 212 | [A blacked-out cell was sent from a workbook without a theme](bug-212-blacked-out-cell-was-sent.md) | fixed |
+| 213 | [A PDF's hidden text was sent if its font could not be drawn](bug-213-hidden-text-beyond-latin.md) | fixed |
+| 214 | [A partly blacked-out word of a PDF was sent](bug-214-partly-blacked-out-word.md) | fixed |
+| 215 | [Cells that a format or a tint hid were sent](bug-215-hidden-formula-was-sent.md) | fixed |
+| 216 | [DOCX text that showed as a plain bar was sent](bug-216-text-in-a-bar-was-sent.md) | fixed |
+| 217 | [Text under a merged cell of a DOCX or RTF was sent](bug-217-text-under-a-merged-cell.md) | fixed |
+| 218 | [A PDF with a line before its header was sent as its source code](bug-218-pdf-sent-as-its-source.md) | fixed |
+| 219 | [An office file's text was sent although a shape covered it](bug-219-text-under-a-shape.md) | fixed |
+| 220 | [A cell that showed No was sent as Yes](bug-220-no-was-sent-as-yes.md) | fixed |
+| 221 | [A PDF's minus signs were removed](bug-221-minus-sign-was-removed.md) | fixed |
+| 222 | [A raised digit joined the number before it](bug-222-raised-digit-joined-a-number.md) | fixed |
+| 223 | [Chinese characters vanished from a PDF](bug-223-chinese-characters-vanished.md) | fixed |
+| 224 | [Micrograms became milligrams](bug-224-micrograms-became-milligrams.md) | fixed |
+| 225 | [Struck-out words were sent as if they stood](bug-225-struck-out-words-stood.md) | fixed |
+| 226 | [An amount moved to another column](bug-226-amount-changed-column.md) | fixed |
+| 227 | [A right-to-left table had its rows of numbers reversed](bug-227-right-to-left-row-was-reversed.md) | fixed |
+| 228 | [An equation became another number](bug-228-equation-became-a-number.md) | fixed |
+| 229 | [Number formats gave wrong values](bug-229-number-formats-gave-wrong-values.md) | fixed |
+| 230 | [Clauses and footnotes lost their numbers](bug-230-clauses-lost-their-numbers.md) | fixed |
+| 231 | [A merged cell was dropped if its first column was thin](bug-231-merged-cell-was-dropped.md) | fixed |
+| 232 | [A DOCX style without an ID replaced the default style](bug-232-style-without-an-id.md) | fixed |
+| 233 | [The answers in a form were dropped](bug-233-form-answers-were-dropped.md) | fixed |
+| 234 | [A scanned page with a stamp was left out silently](bug-234-stamped-scan-was-unmentioned.md) | fixed |
+| 235 | [A sheet's text box was dropped silently](bug-235-sheets-text-box-was-dropped.md) | fixed |
+| 236 | [An emoji was dropped from a DOCX](bug-236-emoji-was-dropped.md) | fixed |
+| 237 | [With one working gateway left, one missed upload stopped a client](bug-237-one-gateway-left-stopped-a-client.md) | fixed |
+| 238 | [A desk skipped boards on the word of revoked keys](bug-238-boards-skipped-on-the-word-of-revoked-keys.md) | fixed |
+| 239 | [A line that started before a new signing key learned of no revocation](bug-239-no-revocations-after-a-new-signing-key.md) | fixed |
+| 240 | [One table server that lagged made every answer unreadable](bug-240-a-lagging-table-server-stops-reads.md) | fixed |
+| 241 | [An unsorted input that replaced a sorted one made a shard panic](bug-241-an-unsorted-input-panics-a-shard.md) | fixed |
+| 242 | [`save`, and an export that failed, erased disappearing messages that were never shown](bug-242-save-erases-unseen-messages.md) | fixed |
+| 243 | [A running messenger whose key file was lost went on confirming messages, and an old key file let the old passphrase in](bug-243-a-lost-key-file-destroys-a-running-store.md) | fixed |
+| 244 | [Damage to a store was never reported if a command opened it first](bug-244-a-repair-is-never-reported.md) | fixed |
+| 245 | [A revoked journalist's view in the Go package could change the desk](bug-245-a-revoked-view-writes.md) | fixed |
+| 246 | [The sender of a disappearing file that failed was left with no word of it](bug-246-a-failed-file-vanishes.md) | fixed |
+| 247 | [An answer that a source's restore had lost stayed *delivered*](bug-247-a-lost-answer-stays-delivered.md) | fixed |
+| 248 | [A desk dropped posts and additions for lack of room](bug-248-a-desk-drops-posts-for-lack-of-room.md) | fixed |
+| 249 | [A scrub read the page cache, and missed damage on the disk](bug-249-a-scrub-reads-the-page-cache.md) | fixed |
+| 250 | [A worker whose reads hung was ready, and gathered threads](bug-250-hung-reads-go-unnoticed.md) | fixed |
+| 251 | [`status` counted on nodes with a full disk, or without the signing key](bug-251-status-counts-on-unfit-nodes.md) | fixed |
+| 252 | [A spare worker that was switched off made `status` list false risks](bug-252-a-spare-worker-counts-as-a-risk.md) | fixed |
+| 253 | [A new signing key made one issue unreadable](bug-253-a-rekey-spoils-an-issue.md) | fixed |
+| 254 | [A drained table server kept DeaddropTableDown from firing](bug-254-a-drained-table-server-hides-an-outage.md) | fixed |
+| 255 | [A gateway overwrote a board's summary that it could not read](bug-255-an-unreadable-summary-is-overwritten.md) | fixed |
+| 256 | [Commands said that a failed post or tip was posted, and that an erased message was saved](bug-256-waits-infer-success.md) | fixed |
+| 257 | [A repeated knock never left if the conversation was parked, and sent no request during an addition](bug-257-knocking-again-goes-wrong.md) | fixed |
+| 258 | [A renewal that was cancelled or given up blocked all others for two days](bug-258-a-cancelled-renewal-blocks-renewals.md) | fixed |
+| 259 | [A source that erased its posts was told that someone may have a copy of the desk](bug-259-cancelled-posts-look-like-a-restore.md) | fixed |
+| 260 | [Long answers were shown out of order, and a receipt was asked for twice](bug-260-long-answers-out-of-order.md) | fixed |
+| 261 | [Posts and times were promised although there was no line for them](bug-261-offers-without-a-line.md) | fixed |
+| 262 | [An intact card file was called damaged if the words before it looked like its marker](bug-262-a-card-after-its-own-words.md) | fixed |
+| 263 | [A desk that was made while its clock was fast skipped tips without a word](bug-263-a-desk-made-under-a-fast-clock.md) | fixed |
+| 264 | [Setting a desk's clock back made it read the day's boards again, and report lost tips](bug-264-a-clock-set-back-rereads-the-day.md) | fixed |
+| 265 | [On a full disk, disappearing messages that had been read stayed](bug-265-a-full-disk-keeps-disappearing-messages.md) | fixed |
+| 266 | [About 600 unpaid knocks hid a paid tip from every journalist](bug-266-unpaid-knocks-hide-a-paid-tip.md) | fixed |
+| 267 | [`keptUntil` was a day too late if the retention was shortened while a tip went out](bug-267-kept-until-ignores-a-new-retention.md) | fixed |
+| 268 | [A desk behind a slow proxy read no board](bug-268-a-slow-proxy-kept-a-desk-from-its-boards.md) | fixed |
+| 269 | [A line dropped the results of aborted messages](bug-269-aborted-results-were-dropped.md) | fixed |
+| 270 | [Rounds that passed during a slow Save got no result](bug-270-no-results-during-a-slow-save.md) | fixed |
+| 271 | [One failed Save made a line repeat a result](bug-271-a-result-repeated-after-a-failed-save.md) | **open in part** |
+| 272 | [Clients did not find a moved gateway or table server](bug-272-clients-did-not-find-a-moved-node.md) | fixed |
+| 273 | [An edition changed a desk's listing before it began](bug-273-a-later-edition-changed-a-listing-early.md) | fixed |
+| 274 | [Clients kept a silent gateway's old IP address](bug-274-a-silent-name-was-not-looked-up-again.md) | fixed |
+| 275 | [A line sent over 16 long requests in a period](bug-275-too-many-long-requests.md) | fixed |
+| 276 | [One lost answer could make a wary client wait a period for its reply](bug-276-a-wary-client-claimed-a-late-onion-late.md) | fixed |
+| 277 | [A new FileStore's folder was not synced](bug-277-a-new-file-store-folder-was-not-synced.md) | fixed |
+| 278 | [One worker's hung disk aborted a round that had a single shard](bug-278-a-hung-disk-aborts-a-round-of-one-shard.md) | fixed |
+| 279 | [`status` promised a zone that rounds did not yet go by](bug-279-status-promises-zones-not-in-force.md) | fixed |
+| 280 | [A desk that was restored ahead of time published answers that its sources could not open](bug-280-a-spare-desk-seals-for-erased-keys.md) | fixed |
+| 281 | [A `reconnect` that was refused parked the conversation](bug-281-a-refused-reconnect-parks.md) | fixed |
+| 282 | [An expired post stayed in a desk's store, and entered its backups](bug-282-an-expired-post-stays-in-the-log.md) | fixed |
+| 283 | [A seized desk can find a source that only reads](bug-283-a-reading-source-visits-its-mailbox.md) | **open** |
+| 284 | [An invitation that a revoked journalist left open still works](bug-284-an-invitation-outlives-its-journalist.md) | **open** |
+| 285 | [A file of pages that is deleted while the messenger runs is not made again](bug-285-a-deleted-file-of-pages.md) | **open** |
+| 286 | [A tip that is written under a clock over two days slow fails without sending a piece](bug-286-a-slow-clock-fails-a-tip.md) | **open** |
+| 287 | [A lifetime that was chosen under a fast clock undoes the partner's later choice](bug-287-a-fast-clock-wins-the-lifetime.md) | **open** |
+| 288 | [A cancelled tip stays on its way, and a cancelled post may always have arrived](bug-288-cancellations-are-reported-vaguely.md) | **open** |

@@ -30,3 +30,6 @@ its host sleeps, can resume with the same boot ID and the same uptime, even one 
 on the systems that careful sources use.
 
 A second review found that saving a certificate's date could crash the messenger: with a time zone, it can lie in the year 10000, which JSON cannot hold. That needs a root that position 1 made for the purpose. The date is now limited to a century ahead (`messenger.TestACertificatesDateCannotCrashTheMessenger`).
+
+The slow clock's case is listed as an open bug (`messenger.TestBugAClockThatIsSetWhileOfflineErasesNoMessageEarly`). It was proposed to let a timer from an unchecked clock only hide its message, and to erase that
+one lifetime after the clock is next found right. We rejected that by reasoning. The user would see the message vanish just as early, and every message that was read offline would stay on the disk for longer.
