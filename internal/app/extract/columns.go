@@ -6,6 +6,7 @@ package extract
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -20,7 +21,7 @@ type pdfCell struct {
 }
 
 type pdfRow struct {
-	cells            []pdfCell // from the left, until alignTables puts them in the order of reading
+	cells            []pdfCell // from the left, until alignTable puts them in the order of reading
 	baseline, points float64
 	direction        int // by how many its right-to-left letters outnumber the others
 }
@@ -40,18 +41,47 @@ func (r pdfRow) isProse() bool {
 	return len(r.cells) == 1 && strings.ContainsFunc(r.cells[0].text, unicode.IsLetter)
 }
 
-// splitCells cuts a line at its wide gaps.
-func splitCells(line []glyph, inked inkTest) pdfRow {
+// cellStarts reports which letters of a line, from the left, begin a cell. A wide gap always does. In a table, so
+// does one that is clearly not a space: it is much wider than the line's spaces, or the file has no space for it.
+func cellStarts(letters, spaces []glyph, inTable, pageHasSpaces bool) []bool {
+	starts := make([]bool, len(letters))
+	starts[0] = true
+	if slices.ContainsFunc(letters, func(g glyph) bool { return !g.level }) {
+		return starts
+	}
+
+	gaps := make([]float64, len(letters)) // in ems
+	right := letters[0].right
+	space := 0.65 // which a typewriter's is within
+	for i, g := range letters[1:] {
+		gaps[i+1] = (g.left - right) / max(g.points, letters[i].points, 1)
+		right = max(right, g.right)
+		if gaps[i+1] > wordGap {
+			space = min(space, gaps[i+1])
+		}
+	}
+	for i, gap := range gaps[1:] {
+		isBetween := func(s glyph) bool { return s.middle() > letters[i].left && s.middle() < letters[i+1].right }
+		isSyllable := unicode.IsMark(letters[i].char) || unicode.IsMark(letters[i+1].char) // whose box may be too small
+		unexplained := pageHasSpaces && gap > wordGap/2 && !isSyllable && !slices.ContainsFunc(spaces, isBetween)
+		spacedOut := math.Abs(gap-gaps[i]) < 0.1 || (i+2 < len(gaps) && math.Abs(gap-gaps[i+2]) < 0.1) // like the letters of a heading
+		starts[i+1] = gap > cellGap || (inTable && (gap > max(2.2*space, 0.7) || (unexplained && !spacedOut)))
+	}
+	return starts
+}
+
+func splitCells(line []glyph, inked inkTest, inTable, pageHasSpaces bool) pdfRow {
 	row := pdfRow{baseline: line[0].baseline, points: line[0].points}
 	letters := slices.DeleteFunc(slices.Clone(line), func(g glyph) bool { return g.char == ' ' })
+	spaces := slices.DeleteFunc(slices.Clone(line), func(g glyph) bool { return !isRealSpace(g) })
 	slices.SortStableFunc(letters, func(a, b glyph) int { return cmp.Compare(a.left, b.left) })
-	level := !slices.ContainsFunc(letters, func(g glyph) bool { return !g.level })
+	starts := cellStarts(letters, spaces, inTable, pageHasSpaces)
 	for i, g := range letters {
-		if last := len(row.cells) - 1; i > 0 && (!level || g.left-row.cells[last].to <= cellGap*max(g.points, letters[i-1].points, 1)) {
-			row.cells[last].to = max(row.cells[last].to, g.right)
-		} else {
+		if starts[i] {
 			row.cells = append(row.cells, pdfCell{span: span{g.left, g.right}})
 		}
+		last := &row.cells[len(row.cells)-1]
+		last.to = max(last.to, g.right)
 		if isRightToLeft(g.char) {
 			row.direction++
 		} else if bidiClass(g.char) == bidi.L {
@@ -74,8 +104,36 @@ func splitCells(line []glyph, inked inkTest) pdfRow {
 	return row
 }
 
-// alignTables finds the runs of lines that are tables, and numbers the column of every cell.
-func alignTables(rows []pdfRow) {
+// pdfTables has the columns of the latest tables, since one may go on after a heading or on the next page.
+type pdfTables [][]span
+
+// continued returns the columns of an earlier table if each of these lines up with one, since some may be empty here.
+func (t *pdfTables) continued(columns []span) []span {
+	const remembered = 8
+	if len(columns) < 3 {
+		return columns
+	}
+	for _, earlier := range slices.Backward(*t) {
+		previous := -1
+		differs := func(c span) bool {
+			found := overlapping(earlier, c)
+			if len(found) != 1 || found[0] == previous {
+				return true
+			}
+			previous = found[0]
+			e := earlier[previous]
+			return min(math.Abs(e.from-c.from), math.Abs(e.to-c.to), math.Abs(e.from+e.to-c.from-c.to)) > unreadablePoints
+		}
+		if !slices.ContainsFunc(columns, differs) {
+			return earlier
+		}
+	}
+	*t = append((*t)[max(len(*t)-remembered+1, 0):], columns)
+	return columns
+}
+
+// align finds the runs of lines that are tables, and numbers the column of every cell.
+func (t *pdfTables) align(rows []pdfRow) {
 	for len(rows) > 0 {
 		end, widest := 1, rows[0]
 		for i := 1; len(widest.cells) > 1 && i < len(rows) && continuesTable(widest, rows[i-1], rows[i]); i++ {
@@ -86,7 +144,7 @@ func alignTables(rows []pdfRow) {
 				end = i + 1
 			}
 		}
-		alignTable(rows[:end])
+		t.alignTable(rows[:end])
 		rows = rows[end:]
 	}
 }
@@ -118,7 +176,7 @@ func overlapping(columns []span, cell span) (found []int) {
 }
 
 // alignTable gives all the rows one direction, since a row of numbers has none of its own.
-func alignTable(rows []pdfRow) {
+func (t *pdfTables) alignTable(rows []pdfRow) {
 	rows = slices.DeleteFunc(slices.Clone(rows), pdfRow.isProse)
 	direction := 0
 	var cells []span
@@ -137,7 +195,7 @@ func alignTable(rows []pdfRow) {
 		}
 	}
 
-	columns := findColumns(cells, rows)
+	columns := t.continued(findColumns(cells, rows))
 	for _, row := range rows {
 		next := 0
 		for i, c := range row.cells {
@@ -161,18 +219,30 @@ func findColumns(cells []span, rows []pdfRow) (columns []span) {
 	}
 	slices.SortFunc(columns, func(a, b span) int { return cmp.Compare(a.from, b.from) })
 
-	// A heading on the left of its column and the amounts on its right need not overlap, but no row has both.
-	for i := 0; i+1 < len(columns); {
-		hasBoth := func(row pdfRow) bool {
-			first, second := overlapping(spansOf(row.cells), columns[i]), overlapping(spansOf(row.cells), columns[i+1])
-			return len(first) > 0 && len(second) > 0 && first[0] != second[len(second)-1]
-		}
-		if slices.ContainsFunc(rows, hasBoth) {
-			i++
-		} else {
+	// A heading on the left of its column and the amounts on its right need not overlap.
+	for i := 0; i+1 < len(columns); i++ {
+		if heads(rows, columns[i], columns[i+1]) || heads(rows, columns[i+1], columns[i]) {
 			columns[i].to = columns[i+1].to
 			columns = slices.Delete(columns, i+1, i+2)
 		}
 	}
 	return columns
 }
+
+// heads reports whether one column has only words, and all of them are above the cells of another.
+func heads(rows []pdfRow, heading, body span) bool {
+	begun := false
+	for _, row := range rows {
+		inBody := overlapping(spansOf(row.cells), body)
+		begun = begun || len(inBody) > 0
+		for _, i := range overlapping(spansOf(row.cells), heading) {
+			if !slices.Contains(inBody, i) && (begun || !headingText.MatchString(row.cells[i].text)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// headingText matches a word or a year.
+var headingText = regexp.MustCompile(`^\PN+$|\pL{4}|^\pL\d|\b(19|20)\d\d$`)

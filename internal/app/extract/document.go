@@ -4,14 +4,12 @@ package extract
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
@@ -55,15 +53,12 @@ func (d *document) sight(l look) sight {
 
 // show writes a text only if a reader of the file would surely see it.
 func (d *document) show(l look, text string) {
+	d.count(l, text)
 	if strings.TrimSpace(text) == "" {
 		if !l.hidden {
 			d.extend(l.effect, text) // a white space separates words like any other
 		}
 		return
-	}
-	if l.sight() != unseen {
-		d.runes += utf8.RuneCountInString(text)
-		d.points = min(cmp.Or(d.points, l.points), cmp.Or(l.points, d.points))
 	}
 
 	switch d.sight(l) {
@@ -110,6 +105,7 @@ func (d *document) mark(m mark) {
 // unread marks something that is not understood, unless it is surely hidden.
 func (d *document) unread(l look, m mark) {
 	if !l.hidden {
+		d.width = anywhere.to
 		d.mark(m)
 	}
 }
@@ -153,7 +149,8 @@ func (d *document) endLine() {
 }
 
 // endParagraph also records the paragraph's least height.
-func (d *document) endParagraph(l look) {
+func (d *document) endParagraph(l look, s setting) {
+	d.setting = s
 	if !l.hidden || d.runes > 0 {
 		d.measure(l.points)
 	}
@@ -192,7 +189,7 @@ func oneLine(text string) string {
 func (d *document) row(cells []string) {
 	d.endLine()
 	d.write(strings.Join(cells, "\t"))
-	d.endParagraph(look{})
+	d.endParagraph(look{}, rowSetting)
 }
 
 // footnote writes a reference, and keeps the note's text for the end.
@@ -205,6 +202,7 @@ func (d *document) footnote(label, text string) {
 // item begins an item of a list, whose outermost level is 0.
 func (d *document) item(level int, label string) {
 	if label != "" {
+		d.width = anywhere.to // the list has indents of its own
 		d.write(strings.Repeat("  ", level) + label + " ")
 	}
 }
@@ -286,6 +284,7 @@ const maxListLevels = 10
 func ordinal(n int, style string) string {
 	text := ""
 	switch {
+	case style == "none":
 	case n < 1 || n > 3999:
 		return strconv.Itoa(n)
 	case style == "01":

@@ -24,11 +24,14 @@ type docx struct {
 
 type docxParts struct {
 	theme
+	archive        *archive
+	linked         map[string]string // the names of parts, by ID
 	body, settings *node
 	styles         map[string]*node // by ID
 	normal         *node            // the default style of paragraphs
 	numbering      map[string]*node // by "num" or "abstractNum" and ID
 	noteBodies     map[string]*node // by "footnote" or "endnote" and ID
+	usualParagraph *node
 	sections       []*node
 }
 
@@ -45,10 +48,12 @@ func readDOCX(d *document, a *archive, main string) {
 	related := func(kind string) *node { return a.xml(a.related(main, kind)) }
 	root := a.xml(main).child("document")
 	parts := &docxParts{
+		archive: a, linked: a.targets(main),
 		theme: themeOf(related("theme")), body: root.child("body"), settings: related("settings").child("settings"),
 		styles: map[string]*node{}, numbering: map[string]*node{}, noteBodies: map[string]*node{}, sections: root.descendants("sectPr"),
 	}
 	styles := related("styles").child("styles")
+	parts.usualParagraph = styles.child("docDefaults", "pPrDefault", "pPr")
 	for style := range styles.all("style") {
 		if id := style.attr("styleId"); id != "" {
 			parts.styles[id] = style
@@ -195,6 +200,9 @@ func (w *docx) drawing(n *node, l look) {
 
 func (w *docx) shape(n *node, f *float, l look) {
 	w.paint(f, n)
+	if n.name == "pic" && f.layer == behind {
+		f.fill = w.archive.fillOf(w.linked[n.find("blip").attr("embed")])
+	}
 	w.within(f, func() {
 		switch n.name {
 		case "wsp":
@@ -292,6 +300,8 @@ func (w *docx) paragraph(p *node, l look) {
 	properties := p.child("pPr")
 	style := cmp.Or(w.styles[properties.child("pStyle").attr("val")], w.normal)
 	l = w.shaded(w.styled(l, style), properties.child("shd"))
+	set := w.settingOf(properties, style)
+	l.unsure = l.unsure || w.displaces(set)
 
 	mark := properties.child("rPr")
 	deleted := mark.child("del") != nil || mark.child("moveFrom") != nil
@@ -302,23 +312,46 @@ func (w *docx) paragraph(p *node, l look) {
 			list = cmp.Or(list, style.child("pPr", "numPr", "numId"))
 			level = cmp.Or(level, style.child("pPr", "numPr", "ilvl"))
 		}
-		w.number(list.attr("val"), level.number("val", 0))
+		w.number(list.attr("val"), level.number("val", 0), end)
 	}
 	w.walk(p, l)
 	if !deleted { // or else it runs on into the next
-		before := properties.child("spacing").attr("before")
-		for _, style := range w.ancestry(style) {
-			before = cmp.Or(before, style.child("pPr", "spacing").attr("before"))
-		}
-		w.space(twips(before))
-		w.endParagraph(end)
+		w.endParagraph(end, set)
 	}
 }
 
-var docxNumerals = map[string]string{"lowerLetter": "a", "upperLetter": "A", "lowerRoman": "i", "upperRoman": "I", "decimalZero": "01"}
+func (w *docxParts) settingOf(properties, style *node) setting {
+	sources := []*node{properties}
+	for _, style := range w.ancestry(style) {
+		sources = append(sources, style.child("pPr"))
+	}
+	sources = append(sources, w.usualParagraph)
+	get := func(element, attribute string) (value string) {
+		for _, source := range sources {
+			value = cmp.Or(value, source.child(element).attr(attribute))
+		}
+		return value
+	}
+	has := func(element string) bool {
+		return slices.ContainsFunc(sources, func(source *node) bool { return source.child(element).isSet() })
+	}
+
+	s := setting{
+		before: twips(get("spacing", "before")), after: twips(get("spacing", "after")), contextual: has("contextualSpacing"),
+		indent:    twips(cmp.Or(get("ind", "left"), get("ind", "start"))),
+		firstLine: cmp.Or(-twips(get("ind", "hanging")), twips(get("ind", "firstLine"))),
+		flushLeft: slices.Contains([]string{"", "left", "start"}, get("jc", "val")) && !has("bidi") && !has("framePr") && !has("numPr"),
+	}
+	if get("spacing", "lineRule") == "exact" {
+		s.leading = max(twips(get("spacing", "line")), 0)
+	}
+	return s
+}
+
+var docxNumerals = map[string]string{"lowerLetter": "a", "upperLetter": "A", "lowerRoman": "i", "upperRoman": "I", "decimalZero": "01", "none": "none"}
 
 // number writes a paragraph's label in its list.
-func (w *docx) number(id string, level int) {
+func (w *docx) number(id string, level int, l look) {
 	list := w.numbering["num"+id]
 	if list == nil || level >= maxListLevels {
 		return
@@ -352,7 +385,7 @@ func (w *docx) number(id string, level int) {
 
 	label := levels[level].child("lvlText").attr("val")
 	if levels[level].child("numFmt").attr("val") == "bullet" || len(label) > 100 {
-		label = "•"
+		label = bullet(kindOfFont(levels[level].child("rPr", "rFonts").attr("ascii")), label)
 	}
 	for i, n := range levels[:level+1] {
 		if i < level && counts[i] == 0 {
@@ -364,7 +397,9 @@ func (w *docx) number(id string, level int) {
 		}
 		label = strings.ReplaceAll(label, "%"+strconv.Itoa(i+1), ordinal(n.child("start").number("val", 1)+counts[i]-1, style))
 	}
-	w.item(level, label)
+	if w.withRunProperties(l, levels[level].child("rPr")).sight() == seen {
+		w.item(level, label)
+	}
 }
 
 // reference numbers footnotes and endnotes apart, as the document's own text refers to them.
@@ -421,8 +456,10 @@ func (w *docxParts) withRunProperties(l look, properties *node) look {
 			l.complexPoints = decimal(value, 0) / 2
 		case "w":
 			l.squeezed = decimal(strings.TrimSuffix(value, "%"), 100) < leastPercent
+			l.stretched = l.stretched || value != "100"
 		case "spacing": // letters that are drawn on top of each other
 			l.unsure = l.unsure || twips(value) <= -cmp.Or(l.points, usualPoints)/3
+			l.stretched = l.stretched || twips(value) > 1
 		case "color":
 			l.ink = cmp.Or(parseColour(value), w.named(n.attr("themeColor")))
 		case "strike", "dstrike":

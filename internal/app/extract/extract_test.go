@@ -300,7 +300,7 @@ func FuzzLayout(f *testing.F) {
 			}
 			return sum
 		}
-		if got := layOut(glyphs, func(a area, _ int) bool { return a.left < 50 }); letters(got) != letters(text) {
+		if got := layOut(glyphs, func(a area, _ int) bool { return a.left < 50 }, new(pdfTables)); letters(got) != letters(text) {
 			t.Fatalf("%q became %q", text, got)
 		}
 	})

@@ -66,12 +66,6 @@ type float struct {
 	anchor paragraph // as far as it had been read
 }
 
-// A paragraph is the count of a paragraph's characters, and the size of its smallest.
-type paragraph struct {
-	runes  int
-	points float64
-}
-
 // stroked widens a shape by its outline, if that can hide text.
 func (f *float) stroked(width float64) {
 	if width >= thickLine {
@@ -103,7 +97,7 @@ func (s *shelter) add(fill colour, over bool) {
 	}
 }
 
-// mayHide takes a picture under dark text for stationery.
+// mayHide takes an unresolved fill under dark text for stationery.
 func (s shelter) mayHide(l look) bool {
 	return s.covered || (l.paper == white && slices.ContainsFunc(s.under, func(fill colour) bool {
 		return l.ink.fadesInto(white) || cmp.Or(l.ink, black).fadesInto(fill)
@@ -117,10 +111,9 @@ type page struct {
 
 	floats    []*float
 	inside    *float
-	heights   []float64       // the least of each line so far
-	paragraph                 // that is being read
-	spaces    map[int]float64 // above each line
-	aside     int             // how many cells and notes are open
+	blocks    []block
+	paragraph     // that is being read
+	aside     int // how many cells and notes are open
 
 	survey   *page     // the first reading, during the second
 	shelters []shelter // of each line
@@ -153,7 +146,7 @@ func (p *page) enter(f *float) {
 	if f.outer != nil && f.outer.cell {
 		f.parent = f.outer.parent
 	}
-	f.line = len(p.heights)
+	f.line = len(p.blocks)
 	if p.aside > 0 && f.parent == nil { // its position may be measured from a cell
 		f.x = anywhere
 	}
@@ -168,6 +161,9 @@ func (p *page) enter(f *float) {
 
 func (p *page) leave() {
 	p.paragraph = p.inside.anchor
+	if p.inside.layer == inline {
+		p.width = anywhere.to
+	}
 	p.inside = p.inside.outer
 }
 
@@ -175,33 +171,6 @@ func (p *page) within(f *float, read func()) {
 	p.enter(f)
 	read()
 	p.leave()
-}
-
-// space records the space above the paragraph that is about to end.
-func (p *page) space(points float64) {
-	if p.spaces == nil {
-		p.spaces = map[int]float64{}
-	}
-	if p.inside == nil && p.aside == 0 {
-		p.spaces[len(p.heights)] = max(points, 0)
-	}
-}
-
-// measure ends a paragraph or a row. Its size is that of its smallest text, or else the one given.
-func (p *page) measure(points float64) {
-	points = cmp.Or(p.points, points, usualPoints)
-	height := func(width float64) float64 {
-		return points * (1 + math.Floor(float64(p.runes)*points*0.4/width)) // letters are wider than that on average
-	}
-	if f := p.inside; f != nil {
-		f.filled += height(cmp.Or(f.width, longestPage))
-		if p.runes > 0 {
-			f.needed = f.filled - points/2
-		}
-	} else if p.aside == 0 {
-		p.heights = append(p.heights, height(cmp.Or(max(p.right-p.left, 0), longestPage)))
-	}
-	p.paragraph = paragraph{}
 }
 
 // mayHide reports whether a float may hide the text that is being read.
@@ -214,13 +183,15 @@ func (p *page) mayHide(l look) bool {
 			return false
 		}
 	}
-	return p.survey != nil && p.survey.shelters[min(len(p.heights), len(p.survey.shelters)-1)].mayHide(l)
+	return p.survey != nil && p.survey.shelters[min(len(p.blocks), len(p.survey.shelters)-1)].mayHide(l)
 }
 
 func (p *page) shelterLines() {
-	p.heights = append(p.heights, 0) // for text that no paragraph ends
-	p.shelters = make([]shelter, len(p.heights))
-	text := span{0, cmp.Or(max(p.right-p.left, 0), longestPage)}.grown(outdent)
+	// Text that flows in columns or around a float need not begin at the margin.
+	flows := p.columns || slices.ContainsFunc(p.floats, func(f *float) bool { return f.layer == beside && f.parent == nil })
+	p.blocks = append(p.blocks, block{right: anywhere.to}) // for text that no paragraph ends
+	p.shelters = make([]shelter, len(p.blocks))
+	text := span{anywhere.from, cmp.Or(max(p.right-p.left, 0), longestPage) + outdent}
 	for _, f := range p.floats {
 		inMargin := !f.x.meets(text) || (f.onPage && f.y.to <= 0)
 		if f.fill == automatic || (f.layer != inFront && f.layer != behind) || (f.parent == nil && inMargin) {
@@ -238,31 +209,38 @@ func (p *page) shelterLines() {
 		if p.columns || f.y == anywhere {
 			reach = anywhere
 		}
-		for i, y := f.line, 0.0; i < len(p.heights); i++ {
-			if i > f.line || (i == 0 && f.onPage) { // only the first page surely keeps the space at its top
-				y += p.spaces[i]
+		shelter := func(i int) {
+			if b := p.blocks[i]; f.x.to > b.left && (flows || f.x.from < b.right) {
+				p.shelters[i].add(f.fill, f.layer == inFront)
+			}
+		}
+		for i, y := f.line, 0.0; i < len(p.blocks); i++ {
+			if i > f.line {
+				y += max(p.blocks[i-1].after, p.blocks[i].before)
+			} else if i == 0 && f.onPage { // only the first page surely keeps the space at its top
+				y += p.blocks[i].before
 			}
 			if y >= reach.to-unreadablePoints && (i > f.line || f.onPage) {
 				break
 			}
-			p.shelters[i].add(f.fill, f.layer == inFront)
+			shelter(i)
 			if i == f.line { // the anchor may be in its last line
-				y += min(p.heights[i], usualPoints)
+				y += min(p.blocks[i].height, usualPoints)
 			} else {
-				y += p.heights[i]
+				y += p.blocks[i].height
 			}
 		}
 		for i, y := f.line-1, 0.0; i >= 0 && y > reach.from+unreadablePoints; i-- {
-			p.shelters[i].add(f.fill, f.layer == inFront)
-			y -= p.heights[i]
+			shelter(i)
+			y -= p.blocks[i].height
 		}
 	}
 }
 
 func (p *page) shelterFloats() {
-	tops := make([]float64, len(p.heights)+1) // the least distance of each line from the first
-	for i, height := range p.heights {
-		tops[i+1] = tops[i] + height
+	tops := make([]float64, len(p.blocks)+1) // the least distance of each line from the first
+	for i, b := range p.blocks {
+		tops[i+1] = tops[i] + b.height
 	}
 	opaque := slices.DeleteFunc(slices.Clone(p.floats), func(f *float) bool { return f.fill == automatic || f.layer == inline })
 	for i, f := range p.floats {

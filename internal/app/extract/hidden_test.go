@@ -1,6 +1,9 @@
 package extract
 
 import (
+	"fmt"
+	"image"
+	"image/png"
 	"strings"
 	"testing"
 
@@ -145,5 +148,51 @@ func TestTextThatAShapeMayCoverIsLeftOut(t *testing.T) {
 
 	if _, err := convert("", underABlackBox(), Options{}); err == nil || !strings.Contains(err.Error(), "save the file as PDF") {
 		t.Errorf("a file whose only text is covered gave the error %v", err)
+	}
+}
+
+// floating is a picture of 100 by 30 points, at a distance in points from the left margin.
+func floating(x int, attributes string) string {
+	return fmt.Sprintf(`<r><anchor %s><positionH relativeFrom="column"><posOffset>%d</posOffset></positionH><positionV relativeFrom="paragraph"><posOffset>0</posOffset></positionV>`+
+		`<extent cx="1270000" cy="381000"/><pic><blip embed="p"/></pic></anchor></r>`, attributes, x*12700)
+}
+
+func TestAFloatLeavesTheTextThatItCannotReach(t *testing.T) {
+	samples{
+		"logo beside a short line": {wordLine(floating(350, ""), "Acme Ltd"), "Acme Ltd\n"},
+		"in the margin":            {wordLine(floating(-105, ""), "a"), "a\n"},
+		"space after":              {docxOf(wordParagraph(`<pPr><spacing after="600"/></pPr>`, floating(0, ""))+wordParagraph("a"), ""), "a\n"},
+		"line on the right":        {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph(`<pPr><jc val="right"/></pPr>`, "PLANTED"), ""), "a\n" + gone + "\n"},
+		"line with a tab":          {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph("<r><tab/></r>", "PLANTED"), ""), "a\n\t" + gone + "\n"},
+	}.check(t)
+}
+
+func TestAParagraphThatIsCrushedOrOffThePaperIsLeftOut(t *testing.T) {
+	word := func(properties string) []byte {
+		return docxOf(wordParagraph("a")+wordParagraph("<pPr>"+properties+"</pPr>", "PLANTED")+`<sectPr><pgSz w="12000"/></sectPr>`, "")
+	}
+	const want = "a\n" + gone + "\n"
+	samples{
+		"DOCX indent": {word(`<ind left="-9000"/>`), want},
+		"DOCX lines":  {word(`<spacing lineRule="exact" line="20"/>`), want},
+		"ODT":         {odfOf("text", `<style family="paragraph" name="s"><paragraph-properties line-height="1pt"/></style>`, `<p>a</p><p style-name="s">PLANTED</p>`), want},
+		"RTF":         {[]byte(`{\rtf1 a\par\sl-20 PLANTED\par}`), want},
+	}.check(t)
+}
+
+func TestTextOnAPictureOfItsOwnColourIsLeftOut(t *testing.T) {
+	for grey, want := range map[uint8]string{0: "a\n" + gone + "\n", 240: "a\nb\n"} {
+		var picture strings.Builder
+		png.Encode(&picture, &image.Gray{Pix: []uint8{grey}, Stride: 1, Rect: image.Rect(0, 0, 1, 1)})
+		samples{
+			"DOCX": {zipped("_rels/.rels", relationships("officeDocument", "/word/d.xml"), "word/p", picture.String(),
+				"word/_rels/d.xml.rels", `<Relationships><Relationship Id="p" Target="p"/></Relationships>`,
+				"word/d.xml", "<document><body>"+wordParagraph("a")+wordParagraph(floating(0, `behindDoc="1"`), "b")+"</body></document>"), want},
+			"ODT": {zipped("mimetype", "application/vnd.oasis.opendocument.text", "p", picture.String(), "content.xml",
+				`<c><automatic-styles><style family="graphic" name="g"><graphic-properties wrap="run-through" run-through="background"/></style></automatic-styles>`+
+					`<body><text><p>a</p><p><frame style-name="g" width="60pt" height="11pt"><image href="p"/></frame>b</p></text></body></c>`), want},
+			"RTF": {fmt.Appendf(nil, `{\rtf1 a\par{\shp{\*\shpinst\shpright1200\shpbottom220\shpwr3\shpfblwtxt1{\sp{\sn shapeType}{\sv 75}}`+
+				`{\sp{\sn pib}{\sv{\pict\pngblip %x}}}}}b\par}`, picture.String()), want},
+		}.check(t)
 	}
 }

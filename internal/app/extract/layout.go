@@ -53,14 +53,22 @@ func (g glyph) sharesLineWith(other glyph) bool {
 }
 
 // layOut returns a page's lines. A wide gap becomes a tab, which keeps the cells of a table apart.
-func layOut(glyphs []glyph, inked inkTest) string {
+func layOut(glyphs []glyph, inked inkTest, tables *pdfTables) string {
 	lines := splitLines(glyphs)
+	hasSpaces := slices.ContainsFunc(glyphs, isRealSpace)
 	rows := make([]pdfRow, len(lines))
+	hasCells := make([]bool, len(lines))
 	for i, line := range lines {
 		findShifts(line)
-		rows[i] = splitCells(line, inked)
+		rows[i] = splitCells(line, inked, false, hasSpaces)
+		hasCells[i] = len(rows[i].cells) > 1
 	}
-	alignTables(rows)
+	for i, line := range lines {
+		if slices.Contains(hasCells[max(i-1, 0):min(i+2, len(lines))], true) {
+			rows[i] = splitCells(line, inked, true, hasSpaces)
+		}
+	}
+	tables.align(rows)
 
 	var text strings.Builder
 	for i, row := range rows {

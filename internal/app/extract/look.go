@@ -19,6 +19,7 @@ type look struct {
 
 	asianPoints, complexPoints float64 // the sizes of East Asian letters, and of scripts such as Arabic
 	squeezed                   bool    // its letters are narrower than leastPercent of their usual width
+	stretched                  bool    // its letters may be wider or further apart than usual
 	transparent                bool    // it is less opaque than leastPercent
 
 	effect

@@ -154,3 +154,11 @@ func checkBox(ticked bool) string {
 	}
 	return "☐"
 }
+
+// bullet keeps a tick, a cross or a box, which says something about its item.
+func bullet(font fontKind, label string) string {
+	if r, _ := utf8.DecodeRuneInString(label); strings.ContainsRune("☐☑☒✓✔✗✘", font.draws(r)) {
+		return string(font.draws(r))
+	}
+	return "•"
+}

@@ -22,6 +22,8 @@ func TestNumbersAreSentAsTheyAreShown(t *testing.T) {
 		{`"$"General" million"`, "5", "$5 million"},
 		{`[$-FC19]dd\ mm\ yyyy;@`, "45000", "15 03 2023"},
 		{"[h]:mm;-[h]:mm", "-0.25", "-6:00"},
+		{"WW", "45000", "[left out: value]"},
+		{"h:mm", "-0.25", "[left out: value]"},
 		{"[new]0", "5.25", "[left out: value]"},
 	} {
 		samples{c.format: {styledBook("n", c.value, "", "", c.format).bytes(), "a," + c.want + "\n"}}.check(t)
@@ -93,6 +95,8 @@ func TestAFormKeepsItsAnswers(t *testing.T) {
 		return `<r><fldChar fldCharType="begin"><ffData>` + data + `</ffData></fldChar><fldChar fldCharType="end"/></r>`
 	}
 	samples{
+		"bullet": {docxOf(wordParagraph(`<pPr><numPr><numId val="1"/></numPr></pPr>`, "a"),
+			`<numbering><abstractNum><lvl><numFmt val="bullet"/><lvlText val="✗"/></lvl></abstractNum><num numId="1"/></numbering>`), "✗ a\n"},
 		"ticks": {wordLine(field("<checkBox/>"), field("<checkBox><checked/></checkBox>")), "☐☒\n"},
 		"list":  {wordLine(field(`<ddList><result val="1"/><listEntry val="Low"/><listEntry val="Severe"/></ddList>`)), "Severe\n"},
 		"ODT":   {odfOf("text", "", `<p><fieldmark type="x.FORMCHECKBOX"><param name="Checkbox_Checked" value="true"/></fieldmark></p>`), "☒\n"},

@@ -43,6 +43,8 @@ var (
 	formatToken = regexp.MustCompile(`(?is)"[^"]*"|[\\_*].|\[[^\]]*\]|general|am/pm|a/p|e[+-]|y+|m+|d+|h+|s+|.`)
 	dateToken   = regexp.MustCompile(`(?i)^(y+|m+|d+|h+|s+|am/pm|a/p|[abegnr]|\[(h+|m+|s+)\])$`)
 	colourToken = regexp.MustCompile(`(?i)^\[(?:colou?r ?(\d+)|(black|white|red|green|blue|cyan|magenta|yellow))\]$`)
+	// quarterOrWeek is only LibreOffice's.
+	quarterOrWeek = regexp.MustCompile(`^[qwQW]$`)
 	// scriptToken only chooses the digits' script.
 	scriptToken = regexp.MustCompile(`(?i)^\[(db|nat)num\d+\]$`)
 )
@@ -170,9 +172,14 @@ func (f *formatter) epoch() float64 {
 
 // format reports false if it does not understand the section.
 func (f *formatter) format(s section, value float64) (text string, ok bool) {
+	if slices.ContainsFunc(s.tokens, quarterOrWeek.MatchString) {
+		return "", false
+	}
 	if slices.ContainsFunc(s.tokens, dateToken.MatchString) {
 		text, ok = f.date(s, math.Abs(value))
-		ok = ok && (value >= 0 || !slices.ContainsFunc(s.tokens, isCalendar))
+		// Programs agree on a negative value only if it is a length of time.
+		elapsed := s.unsigned || slices.ContainsFunc(s.tokens, func(token string) bool { return token[0] == '[' })
+		ok = ok && (value >= 0 || (elapsed && isDuration(s.tokens)))
 	} else {
 		text, ok = number(s.tokens, math.Abs(value))
 	}
@@ -308,7 +315,7 @@ func general(value float64) string {
 func number(tokens []string, value float64) (string, bool) {
 	isExponent := func(token string) bool { return len(token) == 2 && (token[0] == 'e' || token[0] == 'E') }
 	if slices.ContainsFunc(tokens, func(token string) bool {
-		return token[0] == '[' || (len(token) == 1 && unicode.IsLetter(rune(token[0])) && !unicode.IsUpper(rune(token[0])))
+		return token[0] == '[' || (len(token) == 1 && unicode.IsLower(rune(token[0])))
 	}) {
 		return "", false
 	}

@@ -14,6 +14,7 @@ import (
 
 type odf struct {
 	*document
+	archive    *archive
 	styles     map[string]*node // by family and name
 	listStyles map[string]*node
 	formats    map[string]*node // of numbers
@@ -67,9 +68,11 @@ func newODF(d *document, content, styles *node) *odf {
 	return o
 }
 
-func readODT(d *document, content, styles *node) {
+func readODT(d *document, a *archive) {
+	content, styles := a.xml("content.xml"), a.xml("styles.xml")
 	d.readTwice(func(d *document) {
 		o := newODF(d, content, styles)
+		o.archive = a
 		o.paper = o.styled(onWhite(), "default", "paragraph")
 		for _, layout := range styles.descendants("page-layout-properties") {
 			side := func(name string) float64 {
@@ -202,10 +205,20 @@ func (o *odf) paragraph(p *node, at place) {
 	if p.name == "h" && at.list == nil && !at.hidden && p.attr("is-list-header") != "true" && level >= 0 && level < maxListLevels {
 		o.item(0, o.outline.next(level, nil, p))
 	}
+
+	get := o.property("paragraph", p.attr("style-name"), "paragraph-properties")
+	set := setting{
+		before: length(get("margin-top"), 0), after: length(get("margin-bottom"), 0), contextual: get("contextual-spacing") == "true",
+		indent: length(get("margin-left"), 0), firstLine: length(get("text-indent"), 0),
+		flushLeft: slices.Contains([]string{"", "left", "start"}, get("text-align")) && !strings.HasPrefix(get("writing-mode"), "rl") && at.list == nil,
+	}
+	if height := get("line-height"); !strings.HasSuffix(height, "%") || length(height, 100) < 80 {
+		set.leading = max(length(height, 0), 0)
+	}
+	at.unsure = at.unsure || o.displaces(set)
 	at.inParagraph = true
 	o.walk(p, at)
-	o.space(length(o.property("paragraph", p.attr("style-name"), "paragraph-properties")("margin-top"), 0))
-	o.endParagraph(at.look)
+	o.endParagraph(at.look, set)
 }
 
 func (o *odf) list(n *node, at place) {
@@ -258,7 +271,8 @@ func (l *list) next(level int, item, start *node) string {
 	clear(l.begun[level+1:])
 
 	if item != nil && (style == nil || style.name != "list-level-style-number") {
-		return "•"
+		font := style.child("text-properties")
+		return bullet(withTextProperties(look{}, font).font, style.attr("bullet-char"))
 	}
 	if style.attr("num-format") == "" {
 		return ""
@@ -346,6 +360,7 @@ func withTextProperties(l look, text *node) look {
 		l.transparent = length(opacity, 100) < leastPercent && text.attr("use-window-font-color") != "true" // LibreOffice gives that colour 0%
 	}
 	l.unsure = l.unsure || length(text.attr("letter-spacing"), 0) <= -cmp.Or(l.points, usualPoints)/3
+	l.stretched = l.stretched || length(text.attr("letter-spacing"), 0) > 1 || length(text.attr("text-scale"), 100) > 100
 
 	if line := cmp.Or(text.attr("text-line-through-style"), text.attr("text-line-through-type")); line != "" {
 		l.struck = line != "none"

@@ -113,6 +113,9 @@ func (o *odf) shape(n *node, at place) {
 		f.layer = beside
 	case style("run-through") == "background":
 		f.layer = behind
+		if picture := n.child("image"); picture != nil {
+			f.fill = o.archive.fillOf(picture.attr("href"))
+		}
 	default:
 		f.layer = inFront
 	}
@@ -161,7 +164,7 @@ func (o *odf) placeShape(n *node, f *float, style func(string) string, anchor st
 		down = ""
 	}
 	o.page.place(f, position{across, strings.TrimPrefix(style("horizontal-pos"), "from-left"), x}, position{down, strings.TrimPrefix(style("vertical-pos"), "from-top"), y})
-	if anchor == "page" && (n.number("anchor-page-number", 1) > 1 || len(o.heights) > 0) { // nothing says which text is on that page
+	if anchor == "page" && (n.number("anchor-page-number", 1) > 1 || len(o.blocks) > 0) { // nothing says which text is on that page
 		f.y = anywhere
 	}
 }

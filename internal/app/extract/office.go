@@ -27,6 +27,7 @@ type archive struct {
 	parts map[string]*zip.File
 	left  uint64 // bytes that may still be read
 	err   error
+	fills map[string]colour
 }
 
 func readOffice(d *document, data []byte) error {
@@ -42,7 +43,7 @@ func readOffice(d *document, data []byte) error {
 	switch main, kind := a.related("", "officeDocument"), string(a.read("mimetype")); {
 	case strings.HasPrefix(kind, "application/vnd.oasis.opendocument.text"):
 		format = "ODT"
-		readODT(d, a.xml("content.xml"), a.xml("styles.xml"))
+		readODT(d, a)
 	case strings.HasPrefix(kind, "application/vnd.oasis.opendocument.spreadsheet"):
 		format = "ODS"
 		readODS(d, a.xml("content.xml"), a.xml("styles.xml"))
@@ -72,7 +73,7 @@ func openArchive(data []byte) (*archive, error) {
 	if err != nil {
 		return nil, damaged("Office/ZIP")
 	}
-	a := &archive{parts: map[string]*zip.File{}, left: maxExpanded}
+	a := &archive{parts: map[string]*zip.File{}, left: maxExpanded, fills: map[string]colour{}}
 	var all, markup uint64
 	for _, part := range reader.File {
 		if part.Flags&1 != 0 {
@@ -111,6 +112,15 @@ func (a *archive) read(name string) []byte {
 	return content
 }
 
+// fillOf returns a picture's average colour. The limit on XML does not apply to it.
+func (a *archive) fillOf(name string) colour {
+	if _, done := a.fills[name]; !done {
+		unlimited := archive{parts: a.parts, left: maxArchive}
+		a.fills[name] = pictureFill(unlimited.read(name))
+	}
+	return a.fills[name]
+}
+
 func (a *archive) xml(name string) *node {
 	content := a.read(name)
 	if content == nil || a.err != nil {
@@ -134,6 +144,15 @@ func (a *archive) related(from, kind string) string {
 func (a *archive) links(from string) iter.Seq[*node] {
 	folder, name := path.Split(from)
 	return a.xml(folder + "_rels/" + name + ".rels").child("Relationships").all("Relationship")
+}
+
+// targets returns the names of the parts that one links to, by their IDs.
+func (a *archive) targets(from string) map[string]string {
+	names := map[string]string{}
+	for link := range a.links(from) {
+		names[link.attr("Id")] = target(from, link)
+	}
+	return names
 }
 
 func target(from string, link *node) string {

@@ -93,8 +93,9 @@ func readPDF(d *document, data []byte) (err error) {
 	}
 
 	var blank []string
+	var tables pdfTables
 	for i := 0; i < count && !d.full(); i++ {
-		page := pdfPage{Pdfium: engine, document: d, page: requests.Page{ByIndex: &requests.PageByIndex{Document: file, Index: i}}}
+		page := pdfPage{Pdfium: engine, document: d, tables: &tables, page: requests.Page{ByIndex: &requests.PageByIndex{Document: file, Index: i}}}
 		text, scanned := page.read()
 		if scanned {
 			blank = append(blank, strconv.Itoa(i+1))
@@ -118,8 +119,9 @@ func readPDF(d *document, data []byte) (err error) {
 type pdfPage struct {
 	pdfium.Pdfium
 	*document
-	page requests.Page
-	text references.FPDF_TEXTPAGE
+	tables *pdfTables
+	page   requests.Page
+	text   references.FPDF_TEXTPAGE
 
 	side       int  // of the drawing, in pixels
 	recognised bool // some of its text was recognised from a scan
@@ -158,7 +160,8 @@ func (p *pdfPage) read() (text string, scanned bool) {
 		}
 	})
 
-	text = layOut(p.visibleGlyphs())
+	glyphs, inked := p.visibleGlyphs()
+	text = layOut(glyphs, inked, p.tables)
 	p.shown = p.shown || text != ""
 	if strings.Contains(text, hiddenMark.text) {
 		p.note(hiddenMark.note)

@@ -19,10 +19,10 @@ func (p *pdfPage) hasEmbeddedFont(object references.FPDF_PAGEOBJECT) bool {
 	return must(p.FPDFFont_GetIsEmbedded(&requests.FPDFFont_GetIsEmbedded{Font: font})).IsEmbedded
 }
 
-// widen keeps PDFium from skipping an object that has no width because it cannot be drawn. The bounds
+// widen keeps PDFium from skipping an object that has no width, as a space or an undrawn letter. The bounds
 // of stroked text include the stroke, and a transformation measures them again.
 func (p *pdfPage) widen(object references.FPDF_PAGEOBJECT) {
-	if bounds := p.bounds(object); bounds.right-bounds.left > 0.01 || p.hasEmbeddedFont(object) {
+	if bounds := p.bounds(object); bounds.right-bounds.left > 0.01 {
 		return
 	}
 	mode := must(p.FPDFTextObj_GetTextRenderMode(&requests.FPDFTextObj_GetTextRenderMode{PageObject: object})).TextRenderMode

@@ -109,8 +109,12 @@ func TestAPDFKeepsItsMeaning(t *testing.T) {
 		"raised digit":           {pdfOf("", "BT 50 700 Td (10) Tj /F 7 Tf 4 Ts (6) Tj ET"), "10⁶\n"},
 		"struck out":             {pdfOf("", textAt(50, 700, "did not go")+"69 703 17 0.7 re f"), "did [struck out: not] go\n"},
 		"empty cell":             {pdfOf("", row(700, "Date", "Out", "In")+row(680, "May", "", "900")), "Date\tOut\tIn\nMay\t\t900\n"},
-		"right to left":          {pdfWith("", "/G 12 Tf"+row(700, "CC", "BB", "AA")+row(680, "3", "2", "1"), fontOf("אבג")), "אא\tבב\tגג\n1\t2\t3\n"},
-		"stamped scan":           {pdfOf("", "q 595 0 0 800 0 42 cm /Scan Do Q"+textAt(50, 20, "Page 2")), "[left out: scanned page]\nPage 2\n"},
-		"form":                   {pdfOf("/Annots[<</Subtype/Widget/FT/Tx/V(No)/Rect[100 690 200 710]>>]", textAt(50, 700, "Safe:")), "Safe:\n[left out: form field]\n"},
+		"close headings": {pdfOf("", textAt(50, 700, "Date")+textAt(200, 700, "Paid out")+textAt(249, 700, "Paid in")+textAt(50, 680, "May")+textAt(266, 680, "900")),
+			"Date\tPaid out\tPaid in\nMay\t\t900\n"},
+		"no headings":     {pdfOf("", row(700, "May", "800", "")+row(680, "June", "", "900")), "May\t800\nJune\t\t900\n"},
+		"continued table": {pdfOf("", textAt(20, 700, "No")+row(700, "Date", "Out", "In")+textAt(20, 300, "1")+row(300, "May", "", "900")), "No\tDate\tOut\tIn\n1\tMay\t\t900\n"},
+		"right to left":   {pdfWith("", "/G 12 Tf"+row(700, "CC", "BB", "AA")+row(680, "3", "2", "1"), fontOf("אבג")), "אא\tבב\tגג\n1\t2\t3\n"},
+		"stamped scan":    {pdfOf("", "q 595 0 0 800 0 42 cm /Scan Do Q"+textAt(50, 20, "Page 2")), "[left out: scanned page]\nPage 2\n"},
+		"form":            {pdfOf("/Annots[<</Subtype/Widget/FT/Tx/V(No)/Rect[100 690 200 710]>>]", textAt(50, 700, "Safe:")), "Safe:\n[left out: form field]\n"},
 	}.check(t)
 }

@@ -134,6 +134,23 @@ func (f pictureFormat) read(data []byte) (image.Image, error) {
 	return picture, nil
 }
 
+// pictureFill returns the average colour of a picture that lies behind text.
+func pictureFill(data []byte) colour {
+	format, ok := pictureFormatOf(data)
+	if !ok {
+		return unresolved
+	}
+	picture, err := format.read(data)
+	if err != nil {
+		return unresolved
+	}
+	sample := image.NewRGBA(image.Rect(0, 0, 64, 64))
+	draw.Draw(sample, sample.Rect, image.White, image.Point{}, draw.Src)
+	draw.NearestNeighbor.Scale(sample, sample.Rect, picture, picture.Bounds(), draw.Over, nil)
+	mean := shrink(sample, 1).RGBAAt(0, 0)
+	return colour{known: true, r: int(mean.R), g: int(mean.G), b: int(mean.B)}
+}
+
 func shrink(picture *image.RGBA, side int) *image.RGBA {
 	size := picture.Rect.Size()
 	longer := max(size.X, size.Y)

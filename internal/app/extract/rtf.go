@@ -29,7 +29,7 @@ type rtfGroup struct {
 	inTable             bool
 	nested              bool // in a table within a table
 	shape               *rtfShape
-	spaceBefore         float64 // of the paragraph, in points
+	set                 setting // of the paragraph
 	inLabel             bool    // of a list's item
 	font                int
 	fallback            int    // how many characters follow \u for older readers
@@ -194,7 +194,7 @@ func (r *rtf) control(data []byte) int {
 	case r.destination != rtfSkipped:
 		r.flush()
 		r.skip = 0
-		if !r.redirect(word) && !r.define(word, value) && !r.format(word, value) && !r.table(word, value) && !r.drawing(word, value) {
+		if !r.redirect(word) && !r.define(word, value) && !r.format(word, value) && !r.arrange(word, value) && !r.table(word, value) && !r.drawing(word, value) {
 			r.print(word, value)
 		}
 	}
@@ -209,6 +209,8 @@ func (r *rtf) redirect(word string) bool {
 	case word == "*":
 	case word == "do":
 		return false
+	case word == "pict" && r.destination == "sv" && r.shape != nil:
+		r.destination = word
 	case rtfDestinations[word] != "":
 		r.destination = rtfDestinations[word]
 	case word == "field":
@@ -354,13 +356,11 @@ func (r *rtf) format(word string, value int) bool {
 		r.font = r.defaultFont
 	case "pard":
 		r.shading = shading{}
-		r.spaceBefore = 0
+		r.set = setting{flushLeft: true}
 		r.inTable = false
 		r.nested = false
 	case "intbl":
 		r.inTable = true
-	case "sb":
-		r.spaceBefore = float64(value) / 20
 	case "strike", "striked":
 		r.character.struck = value != 0
 	case "super":
@@ -375,10 +375,12 @@ func (r *rtf) format(word string, value int) bool {
 		r.character.shift = -shiftOf(float64(value)/2, value > 1)
 	case "expndtw":
 		r.character.unsure = float64(value)/20 <= -cmp.Or(r.character.points, usualPoints)/3
+		r.character.stretched = r.character.stretched || value > 20
 	case "itap":
 		r.nested = value > 1
 	case "charscalex":
 		r.character.squeezed = value < leastPercent
+		r.character.stretched = r.character.stretched || value > 100
 	case "afs": // Word means it for complex scripts, and LibreOffice for East Asian ones too
 		r.character.complexPoints = float64(value) / 2
 		r.character.asianPoints = r.character.complexPoints
@@ -422,7 +424,7 @@ func (r *rtf) look() look {
 		box = r.shape.fill
 	}
 	l.paper = cmp.Or(r.runShading.colour(), r.shading.colour(), cell.paper, box, r.paper)
-	l.unsure = l.unsure || cell.merged
+	l.unsure = l.unsure || cell.merged || r.displaces(r.set)
 	if !r.inLabel {
 		l.font = r.fontKinds[r.font]
 	}
@@ -443,8 +445,7 @@ func (r *rtf) print(word string, value int) {
 			r.write(" ")
 		} else {
 			r.endTable()
-			r.space(r.spaceBefore)
-			r.endParagraph(r.look())
+			r.endParagraph(r.look(), r.set)
 		}
 	default:
 		r.emit(rtfSymbols[word])
@@ -470,6 +471,8 @@ func (r *rtf) addByte(b byte) {
 	case r.destination == "colortbl" && b == ';':
 		r.colours = append(r.colours, r.nextColour)
 		r.nextColour = colour{}
+	case r.destination == "pict" && b != ' ':
+		r.shape.picture = append(r.shape.picture, b)
 	case r.destination == "fonttbl" && len(r.fontNames[r.font]) < 100:
 		r.fontNames[r.font] += string(rune(b))
 		r.fontKinds[r.font] = kindOfFont(r.fontNames[r.font])
@@ -508,7 +511,9 @@ func (r *rtf) emit(text string) {
 		r.shape.properties[r.shape.name] = decimal(text, 0)
 	case r.destination == "" && !r.deleted && text != "":
 		r.field.hasResult = true
-		if r.inLabel {
+		if sign := bullet(r.fontKinds[r.font], text); r.inLabel && sign != "•" {
+			text = sign
+		} else if r.inLabel {
 			text = strings.Map(bulletForSymbol, text)
 		}
 		r.show(r.look(), text)

@@ -1,13 +1,37 @@
 package extract
 
-// The tables and shapes of RTF.
+// The paragraphs, tables and shapes of RTF.
 
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"slices"
 	"strings"
 )
+
+// arrange handles the words that set a paragraph.
+func (r *rtf) arrange(word string, value int) bool {
+	switch points := float64(value) / 20; word {
+	case "sb":
+		r.set.before = points
+	case "sa":
+		r.set.after = points
+	case "contextualspace":
+		r.set.contextual = true
+	case "li":
+		r.set.indent = points
+	case "fi":
+		r.set.firstLine = points
+	case "sl": // a negative height is fixed
+		r.set.leading = max(-points, 0)
+	case "qc", "qr", "qj", "qd", "rtlpar", "posx", "posxc", "posxr":
+		r.set.flushLeft = false
+	default:
+		return false
+	}
+	return true
+}
 
 // An rtfRow is a row's definition. RTF has no columns, only the edges of each row's cells, in twips.
 type rtfRow struct {
@@ -143,7 +167,7 @@ func (r *rtf) endRow() {
 	}
 	r.cell = [2]int{}
 	r.runes = min(r.runes, 1) // its cells are side by side
-	r.endParagraph(look{})
+	r.endParagraph(look{}, rowSetting)
 }
 
 // endTable is for a paragraph outside a table. One in a note or a shape ends nothing.
@@ -160,6 +184,7 @@ type rtfShape struct {
 	*float
 	words      map[string]float64 // such as shpleft
 	properties map[string]float64 // such as fillColor
+	picture    []byte             // in hexadecimal
 	name       string             // of the property whose value is next
 }
 
@@ -270,6 +295,9 @@ func (r *rtf) placeShape() {
 	const line, connector, picture = 20, 32, 75
 	bgr := int(get("fillColor", 0xffffff))
 	switch kind := get("shapeType", 0); {
+	case kind == picture && s.layer == behind:
+		data, _ := hex.AppendDecode(nil, s.picture)
+		s.fill = pictureFill(data)
 	case kind == picture || s.words["shpgrp"] != 0:
 		s.fill = unresolved
 	case kind == line || kind == connector || s.words["dpline"] != 0 || get("fFilled", 1) == 0 || get("fillOpacity", 1<<16) <= seeThrough*(1<<16):

@@ -39,10 +39,7 @@ func readXLSX(d *document, a *archive, main string) {
 		x.codes[format.number("numFmtId", 0)] = format.attr("formatCode")
 	}
 
-	parts := map[string]string{}
-	for link := range a.links(main) {
-		parts[link.attr("Id")] = target(main, link)
-	}
+	parts := a.targets(main)
 	for entry := range root.child("sheets").all("sheet") {
 		if state := entry.attr("state"); state != "" && state != "visible" {
 			x.hiddenSheets++
