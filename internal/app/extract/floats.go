@@ -16,6 +16,7 @@ const (
 	longestPage = 1200
 	usualPoints = 10 // the size of text if the file gives none
 	thickLine   = 4  // a line that is as wide hides small letters
+	footRoom    = 60 // from the top of a page's last line to the paper's edge
 	outdent     = 18 // how far text is taken to hang into a margin
 )
 
@@ -99,9 +100,9 @@ func (s *shelter) add(fill colour, over bool) {
 
 // mayHide takes an unresolved fill under dark text for stationery.
 func (s shelter) mayHide(l look) bool {
-	return s.covered || (l.paper == white && slices.ContainsFunc(s.under, func(fill colour) bool {
-		return l.ink.fadesInto(white) || cmp.Or(l.ink, black).fadesInto(fill)
-	}))
+	return s.covered || slices.ContainsFunc(s.under, func(fill colour) bool {
+		return (l.paper == white && l.ink.fadesInto(white)) || cmp.Or(l.ink, black).fadesInto(fill)
+	})
 }
 
 // A page is what a reading learns of where things are.
@@ -160,6 +161,9 @@ func (p *page) enter(f *float) {
 }
 
 func (p *page) leave() {
+	if f := p.inside; !f.clips && f.filled > 0 { // it grows with its text, which takes more than the least room
+		f.y.to = max(f.y.to, f.y.from+1.5*f.filled+usualPoints)
+	}
 	p.paragraph = p.inside.anchor
 	if p.inside.layer == inline {
 		p.width = anywhere.to
@@ -203,6 +207,9 @@ func (p *page) shelterLines() {
 		}
 
 		reach := span{max(f.y.from, -longestPage), min(f.y.to, longestPage)}
+		if rise := f.height - footRoom; rise > 0 { // at the foot of a page, a float is moved up until it fits
+			reach.from = min(reach.from, -rise)
+		}
 		if f.onPage {
 			reach.from = -longestPage
 		}

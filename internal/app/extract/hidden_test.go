@@ -196,3 +196,16 @@ func TestTextOnAPictureOfItsOwnColourIsLeftOut(t *testing.T) {
 		}.check(t)
 	}
 }
+
+func TestAFloatHidesTextBeyondItsStatedPlace(t *testing.T) {
+	odt := func(properties, body string) []byte {
+		return odfOf("text", `<style family="graphic" name="g"><graphic-properties wrap="run-through" `+properties+`/></style>`+
+			`<style family="paragraph" name="grey"><paragraph-properties background-color="#dddddd"/></style>`, `<p>a</p>`+strings.Repeat("<p/>", 20)+body)
+	}
+	const want = "a\n" + gone + "\n"
+	samples{
+		"between text and shading": {odt(`fill-color="#000000" run-through="background"`, `<p style-name="grey"><rect style-name="g" width="60pt" height="11pt"/>PLANTED</p>`), want},
+		"grown with its text":      {odt(`background-color="#000000"`, `<p><frame style-name="g" width="60pt"><text-box min-height="3pt"><p/><p/></text-box></frame></p><p>PLANTED</p>`), want},
+		"moved up to fit":          {odt("", `<p>PLANTED</p><p><rect style-name="g" width="60pt" height="140pt"/></p>`), want},
+	}.check(t)
+}

@@ -69,7 +69,7 @@ func (o *odf) floatOf(n *node) *float {
 	case n.name == "frame" || n.name == "control" || n.name == "scene":
 		f.fill = unresolved
 	case n.name != "polyline":
-		f.fill = odfFill(style, nil, rgb(0x729fcf)) // LibreOffice's default
+		f.fill = odfFill(style, nil, cmp.Or(parseColour(style("fill-color")), rgb(0x729fcf))) // LibreOffice's default
 	}
 
 	if transform := n.attr("transform"); transform != "" { // it turns about its corner

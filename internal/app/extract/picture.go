@@ -125,13 +125,35 @@ func (f pictureFormat) read(data []byte) (image.Image, error) {
 	if err == nil {
 		picture, err = f.decode(bytes.NewReader(data))
 	}
-	if _, rare := errors.AsType[jpeg.UnsupportedError](err); rare {
+	// image/jpeg miscounts the restart intervals of a progressive file.
+	progressiveRestarts := f.meta == imagemeta.JPEG && bytes.Contains(data, []byte("\xff\xc2\x00")) && bytes.Contains(data, []byte("\xff\xdd\x00\x04"))
+	if _, rare := errors.AsType[jpeg.UnsupportedError](err); rare || (err != nil && progressiveRestarts) {
 		return nil, errors.New("the JPEG file is of a rare kind that deaddrop cannot read; save it as PNG")
 	}
 	if err != nil || picture.Bounds().Empty() {
 		return nil, damaged(f.name)
 	}
+	if f.meta == imagemeta.WebP {
+		toFullRange(picture)
+	}
 	return picture, nil
+}
+
+// toFullRange converts a lossy WebP's levels, which are those of video (BT.601), to the ones that package image assumes.
+func toFullRange(picture image.Image) {
+	stretch := func(levels []uint8, from, to, factor float64) {
+		for i, level := range levels {
+			levels[i] = uint8(min(max(math.Round((float64(level)-from)*factor+to), 0), 255))
+		}
+	}
+	switch p := picture.(type) {
+	case *image.NYCbCrA:
+		toFullRange(&p.YCbCr)
+	case *image.YCbCr:
+		stretch(p.Y, 16, 0, 255.0/219)
+		stretch(p.Cb, 128, 128, 255.0/224)
+		stretch(p.Cr, 128, 128, 255.0/224)
+	}
 }
 
 // pictureFill returns the average colour of a picture that lies behind text.

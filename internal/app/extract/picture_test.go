@@ -9,6 +9,7 @@ import (
 	"image/color"
 	"image/jpeg"
 	"image/png"
+	"strings"
 	"testing"
 )
 
@@ -108,5 +109,22 @@ func TestWhatIsCoveredOrTransparentDoesNotChangeOneByte(t *testing.T) {
 		if errA != nil || errB != nil || !bytes.Equal(a.Files[2].Data, b.Files[2].Data) {
 			t.Errorf("with %+v, the hidden quarter shows (errors: %v, %v)", c, errA, errB)
 		}
+	}
+}
+
+func TestALossyWebPKeepsItsContrast(t *testing.T) {
+	got, err := convert("", fixture(t, "white.webp"), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sent, _ := jpeg.Decode(bytes.NewReader(got.Files[0].Data))
+	if level, _, _, _ := sent.At(0, 0).RGBA(); level>>8 < 252 {
+		t.Errorf("white became %d of 255", level>>8)
+	}
+}
+
+func TestAProgressiveJPEGWithRestartsIsNotCalledDamaged(t *testing.T) {
+	if _, err := convert("", fixture(t, "restarts.jpg"), Options{}); err != nil && !strings.Contains(err.Error(), "save it as PNG") {
+		t.Error(err)
 	}
 }

@@ -263,12 +263,16 @@ func (r *rtf) placeShape() {
 	s.z = int(s.words["shpz"])
 	s.width = (s.words["shpright"] - s.words["shpleft"]) / 20
 	s.height = (s.words["shpbottom"] - s.words["shptop"]) / 20
+	s.clips = s.height > thickLine && get("fFitShapeToText", 0) == 0
+	if !s.clips {
+		s.height = max(s.height, s.filled)
+	}
 	switch wrap := s.words["shpwr"]; {
 	case get("fPseudoInline", 0) != 0:
 		s.layer = inline
 	case wrap != 0 && wrap != 3:
 		s.layer = beside
-	case get("fBehindDocument", s.words["shpfblwtxt"]) != 0:
+	case s.words["shpfblwtxt"] != 0 && get("fBehindDocument", 1) != 0: // programs differ in which they obey
 		s.layer = behind
 	default:
 		s.layer = inFront

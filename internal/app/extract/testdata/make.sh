@@ -33,3 +33,7 @@ done
 printf '<img src="photo.png" width="300" height="200">' >"$work/scan.html"
 cp photo.png "$work"
 office --convert-to pdf:writer_web_pdf_Export "$work/scan.html"
+
+white() { printf 'P6 64 64 255\n'; head -c 12288 /dev/zero | tr '\0' '\377'; }
+white | cjpeg | cwebp -quiet -o white.webp -- -
+white | cjpeg -progressive -restart 1 >restarts.jpg
