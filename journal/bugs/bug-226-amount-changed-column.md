@@ -11,3 +11,6 @@
 **Tests.** `extract.TestACellKeepsItsColumn` and `extract.TestAPDFKeepsItsMeaning`.
 
 **Cost.** None is known.
+
+**What failed first.** A statement that Chromium printed had its two headings less than 1.5 em apart, so they counted as one. In a table, a gap now also ends a cell if it is much wider than a space, or if the file has no space for it.
+Columns that no row shared were joined, which joined "Paid out" and "Paid in" on a page without headings. Now only a heading is joined to its column, and a table that lines up with an earlier one takes that one's columns.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/xuri/excelize/v2"
+
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 const whiteRun = `<r><rPr><color val="FFFFFF"/></rPr><t>PLANTED</t></r>`
@@ -208,4 +210,27 @@ func TestAFloatHidesTextBeyondItsStatedPlace(t *testing.T) {
 		"grown with its text":      {odt(`background-color="#000000"`, `<p><frame style-name="g" width="60pt"><text-box min-height="3pt"><p/><p/></text-box></frame></p><p>PLANTED</p>`), want},
 		"moved up to fit":          {odt("", `<p>PLANTED</p><p><rect style-name="g" width="60pt" height="140pt"/></p>`), want},
 	}.check(t)
+}
+
+// cutShort has a text in a column of some characters' width, and another beside it.
+func cutShort(width string) []byte {
+	return book{sheet: `<cols><col min="2" max="2" width="` + width + `"/></cols><sheetData><row>` +
+		textCell("a") + textCell("Seen by PLANTED") + textCell("b") + "</row></sheetData>"}.bytes()
+}
+
+func TestASliverOfACellIsLeftOut(t *testing.T) {
+	samples{
+		"column": {cutShort("1"), "a," + gone + ",b\n"},
+		"row":    {book{sheet: "<sheetData><row>" + textCell("a") + `</row><row ht="3">` + textCell("PLANTED") + "</row></sheetData>"}.bytes(), "a\n" + gone + "\n"},
+	}.check(t)
+}
+
+func TestBugExactlyWhatALayoutWouldShowIsSent(t *testing.T) {
+	if knownbug.Fails(t, "(?s)end of the cell is sent.*beside the picture") {
+		return
+	}
+	if got, err := convert("", cutShort("7"), Options{}); err == nil && strings.Contains(string(got.Files[0].Data), "PLANTED") {
+		t.Error("the hidden end of the cell is sent")
+	}
+	samples{"centred line beside the picture": {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph(`<pPr><jc val="center"/></pPr>`, "b"), ""), "a\nb\n"}}.check(t)
 }

@@ -156,7 +156,7 @@ func toFullRange(picture image.Image) {
 	}
 }
 
-// pictureFill returns the average colour of a picture that lies behind text.
+// pictureFill returns the average colour of a picture that lies behind text, or black if a large patch of it is.
 func pictureFill(data []byte) colour {
 	format, ok := pictureFormatOf(data)
 	if !ok {
@@ -169,8 +169,14 @@ func pictureFill(data []byte) colour {
 	sample := image.NewRGBA(image.Rect(0, 0, 64, 64))
 	draw.Draw(sample, sample.Rect, image.White, image.Point{}, draw.Src)
 	draw.NearestNeighbor.Scale(sample, sample.Rect, picture, picture.Bounds(), draw.Over, nil)
-	mean := shrink(sample, 1).RGBAAt(0, 0)
-	return colour{known: true, r: int(mean.R), g: int(mean.G), b: int(mean.B)}
+	var patches []colour
+	for pixel := range slices.Chunk(shrink(sample, 16).Pix, 4) {
+		patches = append(patches, colour{known: true, r: int(pixel[0]), g: int(pixel[1]), b: int(pixel[2])})
+	}
+	if slices.ContainsFunc(patches, black.fadesInto) {
+		return black
+	}
+	return average(patches)
 }
 
 func shrink(picture *image.RGBA, side int) *image.RGBA {

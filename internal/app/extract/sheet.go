@@ -144,7 +144,7 @@ func (s *sheet) addRows(cells []cell, times int, height float64) {
 	}
 }
 
-// hideCovered replaces the cells that a picture or a shape lies on, wholly or in part.
+// hideCovered replaces the cells that a picture or a shape lies on, wholly or in part, and those of which only a sliver shows.
 func (s *sheet) hideCovered(row []cell) {
 	for i, c := range row {
 		x := span{s.left(c.column), s.left(c.column + c.columns)}
@@ -158,7 +158,8 @@ func (s *sheet) hideCovered(row []cell) {
 				x.to = min(x.to, s.left(row[i+1].column))
 			}
 		}
-		if slices.ContainsFunc(s.covers, func(f *float) bool { return f.x.meets(x.grown(-1)) && f.y.meets(y.grown(-min(2, (y.to-y.from)/8))) }) {
+		sliver := y.to-y.from <= thickLine || (x.to-x.from < 3*pointsInCharacter && utf8.RuneCountInString(c.text) > 4 && y.to-y.from < 2*usualRow)
+		if sliver || slices.ContainsFunc(s.covers, func(f *float) bool { return f.x.meets(x.grown(-1)) && f.y.meets(y.grown(-min(2, (y.to-y.from)/8))) }) {
 			s.book.hide(c.text)
 			s.book.note(hiddenMark.note)
 			row[i].text = hiddenMark.text
