@@ -41,12 +41,6 @@ func OpenFileStore(path string) (*FileStore, error) {
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-
-	// The folder may be new. An error is ignored, since we may lack permission to open a folder above it.
-	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		durable.SyncDir(filepath.Dir(dir))
-	}
-
 	lock, err := lockfile.Exclusive(path + ".lock")
 	if errors.Is(err, lockfile.ErrHeld) {
 		err = ErrLocked

@@ -6,7 +6,7 @@
 
 **Cause.** `OpenFileStore` made the folder, and did not sync the folders above it.
 
-**Fix.** It syncs each of them that it may open.
+**Fix.** `durable.MkdirAll` syncs the parent of each folder that it makes.
 
 **Tests.** None shows it, because that needs a power cut on a file system that does not order these writes.
 
