@@ -135,3 +135,24 @@ func TestAWorkersReadinessFollowsItsDisk(t *testing.T) {
 		time.Sleep(period)
 	})
 }
+
+// The worker's own clock is ten minutes ahead of its position's.
+func TestAWorkerWhoseClockWasFastAtItsStartBecomesReady(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{1, 2, 2}})
+		defer w.finish(t, cancel)
+		w.each(w.stop)
+		time.Sleep(10 * time.Minute)
+
+		n := w.nodes[netconf.ID{Position: 2, Role: netconf.Worker}]
+		n.recorder = health.NewRecorder(n.net, n.id)
+		w.each(func(n *node) { n.skew = -10 * time.Minute })
+		w.each(w.start)
+		time.Sleep(3 * period)
+		if got := n.recorder.Report().Waiting; got != "" {
+			t.Errorf("it waits for %s", got)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -130,20 +131,14 @@ func TestAReplyOutlastsHungReads(t *testing.T) {
 
 // A file whose reads fail may be intact, so it is not lost for good although both workers answer without it.
 func TestAReplyOutlastsFailingReads(t *testing.T) {
-	failReads := func(n *node) {
-		n.unreadable = map[string]bool{}
-		for name := range n.files {
-			n.unreadable[name] = strings.HasPrefix(name, entry.RepliesFile)
-		}
-	}
 	for name, other := range map[string]func(*node){
 		"the other worker has lost its disk": func(n *node) { clear(n.files) },
-		"the other's reads fail too":         failReads,
+		"the other's reads fail too":         failTableReads,
 	} {
 		t.Run(name, func(t *testing.T) {
 			fail := func(w *world, keepers [2]*node) {
 				stopBoth(w, keepers)
-				failReads(keepers[0])
+				failTableReads(keepers[0])
 				other(keepers[1])
 				w.start(keepers[0])
 				w.start(keepers[1])
@@ -155,6 +150,33 @@ func TestAReplyOutlastsFailingReads(t *testing.T) {
 				wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
 			})
 		})
+	}
+}
+
+// The last copy has a bad sector. Nothing tells that from the fault of the test above.
+func TestBugAClaimEndsIfTheLastCopyCannotBeRead(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "want expired") {
+		return
+	}
+
+	fail := func(w *world, keepers [2]*node) {
+		stopBoth(w, keepers)
+		failTableReads(keepers[0])
+		clear(keepers[1].files)
+		w.start(keepers[0])
+		w.start(keepers[1])
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.commitOnions(ctx, 35)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Expired)
+	})
+}
+
+func failTableReads(n *node) {
+	n.unreadable = map[string]bool{}
+	for name := range n.files {
+		n.unreadable[name] = strings.HasPrefix(name, entry.RepliesFile)
 	}
 }
 

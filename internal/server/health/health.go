@@ -164,7 +164,8 @@ type Report struct {
 // A Recorder collects a node's Report. It is safe for concurrent use. A nil Recorder
 // ignores what it is given.
 type Recorder struct {
-	net *netconf.Network
+	net     *netconf.Network
+	started time.Time
 
 	mu      sync.Mutex
 	totals  Report
@@ -176,7 +177,7 @@ type Recorder struct {
 
 // NewRecorder returns the recorder of a node that is starting.
 func NewRecorder(n *netconf.Network, self netconf.ID) *Recorder {
-	return &Recorder{net: n, totals: Report{Node: self, Period: n.Period.Seconds(), First: n.RoundAt(time.Now())}, rounds: map[uint64]*Round{}}
+	return &Recorder{net: n, started: time.Now(), totals: Report{Node: self, Period: n.Period.Seconds(), First: n.RoundAt(time.Now())}, rounds: map[uint64]*Round{}}
 }
 
 // AddSource registers a function that fills in part of each Report. It must not block.
@@ -270,6 +271,10 @@ func (d *Recorder) Report() Report {
 		report.Waiting = "its own start"
 	}
 	at := now()
+	d.locked(func() { // the machine's clock may have been fast at the start
+		d.totals.First = min(d.totals.First, d.net.RoundAt(at.Add(-time.Since(d.started))))
+		report.First = d.totals.First
+	})
 	report.Open = d.net.RoundAt(at)
 	report.Edition = d.net.At(report.Open).Edition
 	report.NewestEdition = d.net.Newest().Edition

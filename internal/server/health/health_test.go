@@ -46,3 +46,19 @@ func TestARecorderCountsOnceAndForgets(t *testing.T) {
 		}
 	})
 }
+
+// A gateway is not ready until a round has opened after its first.
+func TestAFastClockAtTheStartDoesNotPostponeTheFirstRound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := netconftest.Found()
+		first := n.RoundAt(time.Now())
+		time.Sleep(2 * time.Hour)
+		d := NewRecorder(n, netconf.ID{Position: 1, Role: netconf.Gateway})
+		d.SetServer(func() time.Time { return time.Now().Add(-2 * time.Hour) }, func(*Report) {})
+
+		time.Sleep(3 * n.Period)
+		if r := d.Report(); r.First != first {
+			t.Errorf("it started in round %d, and reports %d", first, r.First)
+		}
+	})
+}

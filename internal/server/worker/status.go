@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
@@ -59,7 +60,8 @@ func (w *Worker) report(report *health.Report) {
 // assigned. If it was not, it takes no uploads in that round. Waiting for this in every
 // position also means that a rolling restart takes at most one worker out of any round.
 func (w *Worker) startedInTime(round uint64) bool {
-	return w.started.Before(w.Net.Assign(round))
+	started := w.Clock.Now().Add(-time.Since(w.started)) // the machine's clock may have been wrong then
+	return started.Before(w.Net.Assign(round))
 }
 
 // CaughtUp reports whether the worker's store, if it has one, has repaired its disk.
