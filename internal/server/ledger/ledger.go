@@ -20,8 +20,10 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -51,6 +53,8 @@ type Ledger struct {
 	measureDisk func() (time.Duration, error)
 	syncPath    func(path string) error
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
+	awaited     atomic.Bool   // set then too; see watchDisk
+	probing     durable.Stall // see watchDisk
 	damaged     bool          // the disk counts as lost until etcd has started afresh; only Run uses it
 	confirmed   []string      // the addresses, if all replicas confirmed them as this one started first; only Run writes it
 

@@ -82,8 +82,13 @@ func (l *Ledger) Serve(ctx context.Context, from int, req []byte) ([]byte, error
 	var err error
 	switch r.Op {
 	case opStatus:
+		if l.probing.Exceeds(hungAfter) {
+			err = errDiskHangs
+			break
+		}
 		resp.Status = l.swapID(r.NewID)
 		if r.Waiting {
+			l.awaited.Store(true)
 			select {
 			case l.peerWaits <- struct{}{}:
 			default:

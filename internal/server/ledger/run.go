@@ -24,6 +24,8 @@ func (l *Ledger) Run(ctx context.Context) error {
 		return fmt.Errorf("ledger: listen on %s (is another replica running, or the port taken?): %w", l.cfg.Node.LedgerListen, err)
 	}
 	defer stopListening()
+	stopWatching := l.watchDisk()
+	defer stopWatching()
 	lock, err := lockFolder(l.cfg.Dir)
 	if errors.Is(err, errRunning) {
 		return fmt.Errorf("ledger: another replica, or \"deaddrop-server ledger replace\", is using %s; start this one when that has ended", l.cfg.Dir)
