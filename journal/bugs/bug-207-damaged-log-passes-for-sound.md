@@ -2,7 +2,7 @@
 
 **Found by** a review of what the ledger assumes about etcd, at commit 0695a79b.
 
-**How it showed.** We reproduced three cases with real etcd members inside a test process, and the first also on real processes.
+**How it showed.** We reproduced three cases with real etcd members inside a test process, and the first also on real processes. An independent test showed the second on real processes, where 32 clients of a committed round were told *aborted*.
 
 1. One changed bit in a log's last record gave that log a term of about 2⁶⁴, which made it the newest in a cold start, even if it lacked a commit. Its etcd then failed on that entry, and the position stalled. Another bit hid the last entry.
 2. A log whose file or folder was misnamed passed for that of a member which had never run. It counted as a valid disk.

@@ -57,17 +57,25 @@ func (l *Ledger) awaitImport(ctx context.Context, m *member) {
 
 func (l *Ledger) importCommits(ctx context.Context, m *member) error {
 	all := make([]saved, l.cfg.replicas())
-	// The evidence comes first, so that nothing large is fetched again and again while a replica is awaited.
-	for _, fetch := range []func(context.Context, int, uint64, *saved) error{l.fetchEvidence, l.fetchCommits} {
+	fromEach := func(fetch func(replica int) error) error {
 		failures := make([]error, len(all))
 		var calls sync.WaitGroup
 		for i := range all {
-			calls.Go(func() { failures[i] = fetch(ctx, i, m.epoch, &all[i]) })
+			calls.Go(func() { failures[i] = fetch(i) })
 		}
 		calls.Wait()
-		if err := errors.Join(failures...); err != nil {
-			return err
-		}
+		return errors.Join(failures...)
+	}
+
+	if err := fromEach(func(i int) error { return l.fetchEvidence(ctx, i, m.epoch, &all[i]) }); err != nil {
+		return err
+	}
+	below := make([]uint64, len(all))
+	for i := range all {
+		below[i] = firstForged(all, i, m.epoch)
+	}
+	if err := fromEach(func(i int) error { return l.fetchCommits(ctx, i, m.epoch, below[i], &all[i]) }); err != nil {
+		return err
 	}
 
 	commits, dropped := merge(all)
@@ -98,6 +106,19 @@ func (m *member) unlessImported(ctx context.Context, ops ...clientv3.Op) error {
 	defer cancel()
 	_, err := m.client.Do(ctx, ifAbsent(importedKey, ops...))
 	return err
+}
+
+// firstForged returns the round from which on a replica's commits are forged, because it had not closed when they were saved.
+// The latest of the trusted clocks decides, so that one slow clock drops no true commit.
+func firstForged(all []saved, replica int, epoch uint64) uint64 {
+	if all[replica].Open == 0 { // an earlier release left those out as it saved them
+		return epoch
+	}
+	var open uint64
+	for _, s := range withoutStolen(all) {
+		open = max(open, s.Open)
+	}
+	return min(open, epoch)
 }
 
 // merge returns the commits to import, given what each replica has saved, and counts the records that it drops as forged.
@@ -284,11 +305,11 @@ func (l *Ledger) fetchEvidence(ctx context.Context, replica int, epoch uint64, i
 	return err
 }
 
-// fetchCommits fetches a replica's saved commits of the rounds before an epoch, newest first.
-func (l *Ledger) fetchCommits(ctx context.Context, replica int, epoch uint64, into *saved) error {
+// fetchCommits fetches a replica's saved commits of the rounds under below, newest first.
+func (l *Ledger) fetchCommits(ctx context.Context, replica int, epoch, below uint64, into *saved) error {
 	into.commits = commitRecords{}
 	size := 0
-	ask := request{Op: opCommits, Epoch: epoch, Before: epoch}
+	ask := request{Op: opCommits, Epoch: epoch, Before: below}
 	for len(into.commits) < maxSaved && size < maxSavedSize {
 		resp, err := l.askSaved(ctx, replica, ask)
 		if err != nil {

@@ -48,6 +48,7 @@ func (all commitRecords) rounds() []uint64 { return slices.Sorted(maps.Keys(all)
 type evidence struct {
 	Aborted record.Spans // rounds that any of them closed without a commit, which count against the other replicas' commits
 	Last    closedRounds `json:",omitzero"`  // the aborts that the next ledger may import
+	Open    uint64       `json:",omitzero"`  // the round that was open when the commits were saved, by this replica's clock
 	Stolen  []int        `json:",omitempty"` // the replicas that the operator named at this replacement
 }
 
@@ -109,8 +110,8 @@ func (s saved) write(dir string) error {
 	return errors.Join(durable.WriteChecked(durable.Dir(dir), evidenceFile, evidence), durable.WriteChecked(durable.Dir(dir), commitsFile, commits))
 }
 
-// Replace is Init for a folder that may hold a ledger. It keeps that ledger's commits from before the round
-// open, which is open now, so any later ones are forged. The new ledger takes no commit from the stolen
+// Replace is Init for a folder that may hold a ledger. It saves that ledger's commits, and the round
+// that is open now, since any later ones are forged (firstForged). The new ledger takes no commit from the stolen
 // replicas. If they include self, whose folder this is, Replace deletes all that the folder holds.
 func Replace(dir string, lowWater, open uint64, self int, stolen ...int) error {
 	lock, err := lockFolder(dir)
@@ -178,6 +179,9 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 		return fmt.Errorf("cannot read the commits of an earlier ledger; check the disk: %w", err)
 	}
 	s.Stolen = stolen
+	if s.Open == 0 || len(namesIn(dir, commitsFile)) == 0 { // or a forged commit would count once its round had passed
+		s.Open = open
+	}
 
 	recent := namesIn(dir, recentPrefix)
 	for _, name := range recent {
@@ -209,7 +213,6 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 		s.Last.Aborted = nil
 	}
 
-	maps.DeleteFunc(s.commits, func(round uint64, _ []byte) bool { return round >= open })
 	if err := s.write(dir); err != nil {
 		return err
 	}

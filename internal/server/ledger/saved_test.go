@@ -276,3 +276,23 @@ func TestTheLedgerOfAWaitingReplicaIsNotReplaced(t *testing.T) {
 	c.stop(0)
 	check(t, Replace(c.cfg[0].Dir, 50, 40, 0))
 }
+
+// Promise: a replacement keeps every commit that one replica has. That replica's clock is slow.
+func TestOneSlowClockDropsNoCommitAtAReplacement(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.commit(2, 3, 30, 45) // the last is in the future by every clock, and so forged
+	c.stop(c.all...)
+	c.restore(0, "")
+	c.restore(1, "")
+	for _, later := range []uint64{0, 8} { // the command is repeated once round 45 has passed
+		for i, open := range []uint64{40, 40, 25} {
+			check(t, Replace(c.cfg[i].Dir, 60+later, open+later, i))
+		}
+	}
+
+	c.start(c.all...)
+	c.closeAll(70, 100)
+	c.wantOutcomes(69, map[uint64]string{3: committed, 30: committed, 45: unknown})
+}

@@ -1,0 +1,15 @@
+# Bug 290: `ledger replace` dropped true commits on a replica with a slow clock
+
+**Found by** an independent test with wrong clocks, on real processes, at commit 43d5925c.
+
+**How it showed.** Two of three replicas lost their disks, and the third's clock was 30 s slow. After `ledger replace`, 224 of 400 replies of committed rounds were *expired*.
+
+**Cause.** A commit of a round that has not closed must be forged, so the command left those out. It judged that by its own machine's clock, and then deleted the only database that had them.
+
+**Fix.** Each replica saves all its commits, with the round that its clock shows. The import, which hears from every replica anyway, cuts at the latest of those rounds, ignoring the replicas that were named as stolen. Repeating the command does not raise a replica's round.
+
+**What remains.** If every trusted replica's clock is slow, the last commits are still dropped. Nothing then tells them from forged ones, and the command's help says to check the clocks.
+
+**Test.** `ledger.TestOneSlowClockDropsNoCommitAtAReplacement`.
+
+**Cost.** The file `evidence1` has one more optional field. Upgrade all of a position's replicas before replacing its ledger, because an earlier release that leads the import does not make the cut.
