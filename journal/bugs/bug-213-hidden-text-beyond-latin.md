@@ -10,4 +10,4 @@
 
 **Tests.** `extract.TestAPDFsFontsNeedNotBeEmbedded`.
 
-**Cost.** White text in such a font leaves a mark, because a stand-in without ink may only have failed to draw.
+**Cost.** A stand-in without ink leaves a mark unless it is white, because it may only have failed to draw.

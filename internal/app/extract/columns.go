@@ -140,7 +140,7 @@ func (t *pdfTables) align(rows []pdfRow) {
 			if len(rows[i].cells) >= len(widest.cells) {
 				widest = rows[i]
 			}
-			if len(rows[i].cells) > 1 || (end == i && !rows[i].isProse()) {
+			if len(rows[i].cells) > 1 || end == i {
 				end = i + 1
 			}
 		}
@@ -153,6 +153,9 @@ func (t *pdfTables) align(rows []pdfRow) {
 func continuesTable(widest, previous, next pdfRow) bool {
 	const furthest = 5 // ems between two rows
 	if math.Abs(previous.baseline-next.baseline) > furthest*max(previous.points, next.points) {
+		return false
+	}
+	if next.isProse() && next.direction > 0 && widest.direction < 0 && previous.isProse() { // it is on the right because of its script
 		return false
 	}
 	return len(next.cells) > 1 || len(overlapping(spansOf(widest.cells), next.cells[0].span)) < 2
@@ -177,10 +180,10 @@ func overlapping(columns []span, cell span) (found []int) {
 
 // alignTable gives all the rows one direction, since a row of numbers has none of its own.
 func (t *pdfTables) alignTable(rows []pdfRow) {
-	rows = slices.DeleteFunc(slices.Clone(rows), pdfRow.isProse)
+	proper := slices.DeleteFunc(slices.Clone(rows), pdfRow.isProse)
 	direction := 0
 	var cells []span
-	for _, row := range rows {
+	for _, row := range proper {
 		direction += row.direction
 	}
 	for _, row := range rows {
@@ -195,7 +198,7 @@ func (t *pdfTables) alignTable(rows []pdfRow) {
 		}
 	}
 
-	columns := t.continued(findColumns(cells, rows))
+	columns := t.continued(findColumns(cells, proper))
 	for _, row := range rows {
 		next := 0
 		for i, c := range row.cells {

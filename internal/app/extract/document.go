@@ -188,7 +188,11 @@ func oneLine(text string) string {
 // row writes one row of a table, with tabs between its cells.
 func (d *document) row(cells []string) {
 	d.endLine()
-	d.write(strings.Join(cells, "\t"))
+	if d.aside > 0 && len(cells) > 1 {
+		d.write(strings.Join(cells, innerCellEnd) + innerRowEnd)
+	} else {
+		d.write(strings.Join(cells, "\t"))
+	}
 	d.endParagraph(look{}, rowSetting)
 }
 
@@ -281,6 +285,7 @@ func character(code string, base int) string {
 const maxListLevels = 10
 
 // ordinal writes the number of a list's item. The style is how 1 is written: 1, 01, a, A, i or I.
+// Any other alphabet gives a mark with the number.
 func ordinal(n int, style string) string {
 	text := ""
 	switch {
@@ -297,8 +302,10 @@ func ordinal(n int, style string) string {
 			text += strings.Repeat(numerals[i], n/value)
 			n %= value
 		}
-	default:
+	case style == "" || strings.ContainsFunc(style, unicode.IsDigit):
 		return strconv.Itoa(n)
+	default:
+		return fmt.Sprintf("[item %d]", n)
 	}
 	if style == "A" || style == "I" {
 		return strings.ToUpper(text)

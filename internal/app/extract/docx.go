@@ -6,6 +6,7 @@ package extract
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -344,11 +345,24 @@ func (w *docxParts) settingOf(properties, style *node) setting {
 	}
 	if get("spacing", "lineRule") == "exact" {
 		s.leading = max(twips(get("spacing", "line")), 0)
+	} else if get("spacing", "lineRule") != "atLeast" {
+		s.spacing = max(decimal(get("spacing", "line"), 0)/singleSpacing, 0)
 	}
 	return s
 }
 
-var docxNumerals = map[string]string{"lowerLetter": "a", "upperLetter": "A", "lowerRoman": "i", "upperRoman": "I", "decimalZero": "01", "none": "none"}
+var (
+	docxNumerals = map[string]string{"lowerLetter": "a", "upperLetter": "A", "lowerRoman": "i", "upperRoman": "I", "decimalZero": "01", "none": "none"}
+	// docxNumbers matches the formats that are numbers, in any script or in words.
+	docxNumbers = regexp.MustCompile(`(?i)^$|decimal|ordinal|cardinal|counting|digital|numbers|legal`)
+)
+
+func docxOrdinal(n int, format string) string {
+	if docxNumerals[format] == "" && docxNumbers.MatchString(format) {
+		return ordinal(n, "1")
+	}
+	return ordinal(n, cmp.Or(docxNumerals[format], "other"))
+}
 
 // number writes a paragraph's label in its list.
 func (w *docx) number(id string, level int, l look) {
@@ -391,11 +405,11 @@ func (w *docx) number(id string, level int, l look) {
 		if i < level && counts[i] == 0 {
 			counts[i] = 1
 		}
-		style := docxNumerals[n.child("numFmt").attr("val")]
+		style := n.child("numFmt").attr("val")
 		if levels[level].child("isLgl").isSet() {
-			style = "1"
+			style = "decimal"
 		}
-		label = strings.ReplaceAll(label, "%"+strconv.Itoa(i+1), ordinal(n.child("start").number("val", 1)+counts[i]-1, style))
+		label = strings.ReplaceAll(label, "%"+strconv.Itoa(i+1), docxOrdinal(n.child("start").number("val", 1)+counts[i]-1, style))
 	}
 	if w.withRunProperties(l, levels[level].child("rPr")).sight() == seen {
 		w.item(level, label)
@@ -421,7 +435,7 @@ func (w *docx) reference(n *node, l look) {
 			return found
 		}
 		format := cmp.Or(setting("numFmt").attr("val"), map[string]string{"endnote": "lowerRoman"}[kind])
-		label = ordinal(setting("numStart").number("val", 1)+w.series[kind], docxNumerals[format])
+		label = docxOrdinal(setting("numStart").number("val", 1)+w.series[kind], format)
 		w.series[kind]++
 	}
 	if w.sight(l) == seen {

@@ -106,8 +106,13 @@ func (t theme) paint(f *float, shape *node) {
 			f.fill = automatic
 		}
 	case "wgp", "grpSp", "wpc":
-		if !slices.ContainsFunc(shape.children, t.isOpaque) {
-			f.fill = automatic
+		f.fill = automatic
+		for _, n := range shape.children {
+			if isShape(n) {
+				var member float
+				t.paint(&member, n)
+				f.fill = f.fill.darker(member.fill)
+			}
 		}
 	}
 	if properties.child("ln", "noFill") == nil {
@@ -118,14 +123,6 @@ func (t theme) paint(f *float, shape *node) {
 	if decimal(properties.child("xfrm").attr("rot"), 0) != 0 {
 		f.turned()
 	}
-}
-
-func (t theme) isOpaque(n *node) bool {
-	var f float
-	if isShape(n) {
-		t.paint(&f, n)
-	}
-	return f.fill != automatic
 }
 
 func isShape(n *node) bool {

@@ -109,6 +109,7 @@ func (s shelter) mayHide(l look) bool {
 type page struct {
 	left, top, right float64 // the edges of the text, from the paper's left and top
 	columns          bool
+	papers           shelter // the colours that the page may have, if that is in doubt
 
 	floats    []*float
 	inside    *float
@@ -137,6 +138,9 @@ func (d *document) readTwice(read func(*document)) {
 	first.shelterLines()
 	first.shelterFloats()
 	d.survey = &first.page
+	if slices.ContainsFunc(first.floats, func(f *float) bool { return f.fill != automatic && f.layer != inline }) {
+		d.note(shapeNote)
+	}
 	read(d)
 }
 
@@ -179,6 +183,9 @@ func (p *page) within(f *float, read func()) {
 
 // mayHide reports whether a float may hide the text that is being read.
 func (p *page) mayHide(l look) bool {
+	if l.paper == white && p.papers.mayHide(l) {
+		return true
+	}
 	for f := p.inside; f != nil; f = f.outer {
 		if f.mayHide(l) {
 			return true
@@ -198,7 +205,8 @@ func (p *page) shelterLines() {
 	text := span{anywhere.from, cmp.Or(max(p.right-p.left, 0), longestPage) + outdent}
 	for _, f := range p.floats {
 		inMargin := !f.x.meets(text) || (f.onPage && f.y.to <= 0)
-		if f.fill == automatic || (f.layer != inFront && f.layer != behind) || (f.parent == nil && inMargin) {
+		overRows := f.layer == beside && f.parent == nil && f.fill.known && f.needed == 0 // a table makes no room for a plain shape
+		if f.fill == automatic || (f.layer != inFront && f.layer != behind && !overRows) || (f.parent == nil && inMargin) {
 			continue
 		}
 		if f.parent != nil {
@@ -217,8 +225,8 @@ func (p *page) shelterLines() {
 			reach = anywhere
 		}
 		shelter := func(i int) {
-			if b := p.blocks[i]; f.x.to > b.left && (flows || f.x.from < b.right) {
-				p.shelters[i].add(f.fill, f.layer == inFront)
+			if b := p.blocks[i]; f.x.to > b.left && (flows || f.x.from < b.right) && (b.isRow || !overRows) {
+				p.shelters[i].add(f.fill, f.layer != behind)
 			}
 		}
 		for i, y := f.line, 0.0; i < len(p.blocks); i++ {

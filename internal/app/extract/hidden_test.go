@@ -1,9 +1,6 @@
 package extract
 
 import (
-	"fmt"
-	"image"
-	"image/png"
 	"strings"
 	"testing"
 
@@ -14,7 +11,7 @@ import (
 
 const whiteRun = `<r><rPr><color val="FFFFFF"/></rPr><t>PLANTED</t></r>`
 
-// trickyWorkbook has conditional formatting in A1 alone.
+// trickyWorkbook has white text in A1 and A7. Each has a rule for a dark fill, which holds only in A7.
 func trickyWorkbook() []byte {
 	const sheet = "Sheet1"
 	f := excelize.NewFile()
@@ -25,7 +22,10 @@ func trickyWorkbook() []byte {
 	f.SetCellStyle(sheet, "A1", "A2", inWhite)
 	f.SetCellStyle(sheet, "A3", "A3", whiteFormat)
 	dark, _ := f.NewConditionalStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{"000080"}}})
-	f.SetConditionalFormat(sheet, "A1", []excelize.ConditionalFormatOptions{{Type: "unique", Criteria: "=", Format: &dark}})
+	f.SetConditionalFormat(sheet, "A1", []excelize.ConditionalFormatOptions{{Type: "duplicate", Criteria: "=", Format: &dark}})
+	f.SetCellInt(sheet, "A7", 7)
+	f.SetCellStyle(sheet, "A7", "A7", inWhite)
+	f.SetConditionalFormat(sheet, "A7", []excelize.ConditionalFormatOptions{{Type: "cell", Criteria: ">", Value: "0", Format: &dark}})
 	f.SetCellRichText(sheet, "A6", []excelize.RichTextRun{{Text: "c"}, {Text: "PLANTED", Font: whiteFont}})
 	saved, _ := f.WriteToBuffer()
 
@@ -57,11 +57,12 @@ func TestLessUsualWaysOfHidingText(t *testing.T) {
 			"<tbl><tr><trPr><hidden/></trPr><tc><p>"+run("", "PLANTED")+"</p></tc></tr></tbl><p>"+a+"</p>",
 			`<styles><style styleId="t"><rPr><vanish/></rPr></style></styles>`), "a\n"},
 
-		"ODT width":     {span(`text-scale="1%"`, "PLANTED"), "a\n"},
-		"ODT opacity":   {span(`opacity="0%"`, "PLANTED"), "a\n"},
-		"ODT per cent":  {span(`font-size="10%"`, "PLANTED"), "a\n"},
-		"ODT scripts":   {span(`font-size-asian="1pt" font-size-complex="1pt"`, "秘密bسري"), "ab\n"},
-		"ODT condition": {odfOf("text", "", `<p>a<line><title>PLANTED</title></line></p><section display="condition"><p>PLANTED</p></section>`), "a\n" + gone + "\n"},
+		"ODT width":                {span(`text-scale="1%"`, "PLANTED"), "a\n"},
+		"ODT opacity":              {span(`opacity="0%"`, "PLANTED"), "a\n"},
+		"ODT per cent":             {span(`font-size="10%"`, "PLANTED"), "a\n"},
+		"ODT scripts":              {span(`font-size-asian="1pt" font-size-complex="1pt"`, "秘密bسري"), "ab\n"},
+		"ODT condition":            {odfOf("text", "", `<p>a<line><title>PLANTED</title></line></p><section display="condition"><p>PLANTED</p></section>`), "a\n" + gone + "\n"},
+		"ODT condition that holds": {odfOf("text", "", `<p>a</p><section display="condition" is-hidden="true"><p>PLANTED</p></section>`), "a\n"},
 		"ODT frame": {odfOf("text", `<style family="text" name="w"><text-properties color="#ffffff"/></style>`,
 			`<p>a<frame><text-box><p><span style-name="w">PLANTED</span></p></text-box></frame></p>`), "a\n"},
 		"ODS": {odfOf("spreadsheet", `<style family="table-column" name="c"><table-column-properties column-width="0.02cm"/></style>`+
@@ -71,7 +72,7 @@ func TestLessUsualWaysOfHidingText(t *testing.T) {
 				`<table-row style-name="r">`+cell+cell+"</table-row></table>"), "a\n"},
 
 		"RTF":  {[]byte(`{\rtf1{\colortbl;\red255\green255\blue255;\red0;}{\charscalex1 PLANTED}{\afs2\u28431?\u1587?}\trowd\clcbpat2\cellx1\cellx2\intbl\cf1 a\cell PLANTED\cell\row}`), "a\n"},
-		"XLSX": {trickyWorkbook(), gone + "\n\nb\n\nc\n"},
+		"XLSX": {trickyWorkbook(), gone + "\n\nb\n\nc\n7\n"},
 	}.check(t)
 }
 
@@ -153,65 +154,6 @@ func TestTextThatAShapeMayCoverIsLeftOut(t *testing.T) {
 	}
 }
 
-// floating is a picture of 100 by 30 points, at a distance in points from the left margin.
-func floating(x int, attributes string) string {
-	return fmt.Sprintf(`<r><anchor %s><positionH relativeFrom="column"><posOffset>%d</posOffset></positionH><positionV relativeFrom="paragraph"><posOffset>0</posOffset></positionV>`+
-		`<extent cx="1270000" cy="381000"/><pic><blip embed="p"/></pic></anchor></r>`, attributes, x*12700)
-}
-
-func TestAFloatLeavesTheTextThatItCannotReach(t *testing.T) {
-	samples{
-		"logo beside a short line": {wordLine(floating(350, ""), "Acme Ltd"), "Acme Ltd\n"},
-		"in the margin":            {wordLine(floating(-105, ""), "a"), "a\n"},
-		"space after":              {docxOf(wordParagraph(`<pPr><spacing after="600"/></pPr>`, floating(0, ""))+wordParagraph("a"), ""), "a\n"},
-		"line on the right":        {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph(`<pPr><jc val="right"/></pPr>`, "PLANTED"), ""), "a\n" + gone + "\n"},
-		"line with a tab":          {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph("<r><tab/></r>", "PLANTED"), ""), "a\n\t" + gone + "\n"},
-	}.check(t)
-}
-
-func TestAParagraphThatIsCrushedOrOffThePaperIsLeftOut(t *testing.T) {
-	word := func(properties string) []byte {
-		return docxOf(wordParagraph("a")+wordParagraph("<pPr>"+properties+"</pPr>", "PLANTED")+`<sectPr><pgSz w="12000"/></sectPr>`, "")
-	}
-	const want = "a\n" + gone + "\n"
-	samples{
-		"DOCX indent": {word(`<ind left="-9000"/>`), want},
-		"DOCX lines":  {word(`<spacing lineRule="exact" line="20"/>`), want},
-		"ODT":         {odfOf("text", `<style family="paragraph" name="s"><paragraph-properties line-height="1pt"/></style>`, `<p>a</p><p style-name="s">PLANTED</p>`), want},
-		"RTF":         {[]byte(`{\rtf1 a\par\sl-20 PLANTED\par}`), want},
-	}.check(t)
-}
-
-func TestTextOnAPictureOfItsOwnColourIsLeftOut(t *testing.T) {
-	for grey, want := range map[uint8]string{0: "a\n" + gone + "\n", 240: "a\nb\n"} {
-		var picture strings.Builder
-		png.Encode(&picture, &image.Gray{Pix: []uint8{grey}, Stride: 1, Rect: image.Rect(0, 0, 1, 1)})
-		samples{
-			"DOCX": {zipped("_rels/.rels", relationships("officeDocument", "/word/d.xml"), "word/p", picture.String(),
-				"word/_rels/d.xml.rels", `<Relationships><Relationship Id="p" Target="p"/></Relationships>`,
-				"word/d.xml", "<document><body>"+wordParagraph("a")+wordParagraph(floating(0, `behindDoc="1"`), "b")+"</body></document>"), want},
-			"ODT": {zipped("mimetype", "application/vnd.oasis.opendocument.text", "p", picture.String(), "content.xml",
-				`<c><automatic-styles><style family="graphic" name="g"><graphic-properties wrap="run-through" run-through="background"/></style></automatic-styles>`+
-					`<body><text><p>a</p><p><frame style-name="g" width="60pt" height="11pt"><image href="p"/></frame>b</p></text></body></c>`), want},
-			"RTF": {fmt.Appendf(nil, `{\rtf1 a\par{\shp{\*\shpinst\shpright1200\shpbottom220\shpwr3\shpfblwtxt1{\sp{\sn shapeType}{\sv 75}}`+
-				`{\sp{\sn pib}{\sv{\pict\pngblip %x}}}}}b\par}`, picture.String()), want},
-		}.check(t)
-	}
-}
-
-func TestAFloatHidesTextBeyondItsStatedPlace(t *testing.T) {
-	odt := func(properties, body string) []byte {
-		return odfOf("text", `<style family="graphic" name="g"><graphic-properties wrap="run-through" `+properties+`/></style>`+
-			`<style family="paragraph" name="grey"><paragraph-properties background-color="#dddddd"/></style>`, `<p>a</p>`+strings.Repeat("<p/>", 20)+body)
-	}
-	const want = "a\n" + gone + "\n"
-	samples{
-		"between text and shading": {odt(`fill-color="#000000" run-through="background"`, `<p style-name="grey"><rect style-name="g" width="60pt" height="11pt"/>PLANTED</p>`), want},
-		"grown with its text":      {odt(`background-color="#000000"`, `<p><frame style-name="g" width="60pt"><text-box min-height="3pt"><p/><p/></text-box></frame></p><p>PLANTED</p>`), want},
-		"moved up to fit":          {odt("", `<p>PLANTED</p><p><rect style-name="g" width="60pt" height="140pt"/></p>`), want},
-	}.check(t)
-}
-
 // cutShort has a text in a column of some characters' width, and another beside it.
 func cutShort(width string) []byte {
 	return book{sheet: `<cols><col min="2" max="2" width="` + width + `"/></cols><sheetData><row>` +
@@ -233,4 +175,15 @@ func TestBugExactlyWhatALayoutWouldShowIsSent(t *testing.T) {
 		t.Error("the hidden end of the cell is sent")
 	}
 	samples{"centred line beside the picture": {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph(`<pPr><jc val="center"/></pPr>`, "b"), ""), "a\nb\n"}}.check(t)
+}
+
+func TestLabelsAndFramesCanBeHiddenToo(t *testing.T) {
+	shrunk := book{sheet: "<sheetData><row>" + textCell("a") + textCell(strings.Repeat("PLANTED ", 20)) + "</row></sheetData>", styles: `<cellXfs><xf><alignment shrinkToFit="1"/></xf></cellXfs>`}
+	samples{
+		"ODT label": {odfOf("text", `<list-style name="L"><list-level-style-number level="1" num-format="1" num-prefix="PLANTED"><text-properties color="#ffffff"/></list-level-style-number></list-style>`,
+			`<list style-name="L"><list-item><p>a</p></list-item></list>`), "a\n"},
+		"DOCX label": {wordItem(`<lvlText val="PLANTED"/><rPr><color val="FFFFFF"/></rPr>`), "a\n"},
+		"frame":      {odtLine("a", `display="none"`, "PLANTED", `<frame anchor-type="char"><text-box><p>PLANTED</p></text-box></frame>`), "a\n" + gone + "\n"},
+		"shrunk":     {shrunk.bytes(), "a," + gone + "\n"},
+	}.check(t)
 }

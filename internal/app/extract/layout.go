@@ -59,6 +59,8 @@ func layOut(glyphs []glyph, inked inkTest, tables *pdfTables) string {
 	rows := make([]pdfRow, len(lines))
 	hasCells := make([]bool, len(lines))
 	for i, line := range lines {
+		line = findOverstruck(line)
+		lines[i] = line
 		findShifts(line)
 		rows[i] = splitCells(line, inked, false, hasSpaces)
 		hasCells[i] = len(rows[i].cells) > 1
@@ -80,12 +82,39 @@ func layOut(glyphs []glyph, inked inkTest, tables *pdfTables) string {
 	return text.String()
 }
 
+// findOverstruck removes each run of / or X that is typed over other glyphs, and marks those as struck out.
+func findOverstruck(line []glyph) []glyph {
+	for first, end := 0, 0; first < len(line); first = end {
+		run := line[first]
+		for end = first + 1; end < len(line) && line[end].char == run.char && run.gap(line[end]) < wordGap; end++ {
+			run.area = run.union(line[end].area)
+		}
+		if (run.char != '/' && run.char != 'X') || end-first < 2 || !run.level {
+			continue
+		}
+		found := false
+		for i, g := range line {
+			if g.char != ' ' && g.char != run.char && g.middle() > run.left && g.middle() < run.right {
+				line[i].struck = true
+				found = true
+			}
+		}
+		if found {
+			line = slices.Delete(line, first, end)
+			end = first
+		}
+	}
+	return line
+}
+
 // findShifts finds the glyphs that are raised or lowered from the one beside them.
 func findShifts(line []glyph) {
 	relate := func(g *glyph, base, beside glyph) {
 		rise := (g.baseline - base.baseline) / max(base.points, 1)
 		smaller := g.points < 0.87*base.points
+		besideCapital := g.points < base.points/2 && unicode.IsUpper(base.char) // which is dropped over several lines
 		switch {
+		case besideCapital:
 		case !g.level || !base.level || g.gap(beside) > 0.5 || g.points < base.points/3 || g.char == barChar:
 		case (smaller && rise > 0.15) || (rise > 0.25 && g.points <= base.points && unicode.IsDigit(g.char) && unicode.IsDigit(base.char)):
 			g.shift = 1

@@ -131,6 +131,14 @@ func (c colour) mixed(other colour, share float64) colour {
 	return colour{known: true, r: mix(c.r, other.r), g: mix(c.g, other.g), b: mix(c.b, other.b)}
 }
 
+// darker returns the fill that stands for two shapes of a group.
+func (c colour) darker(other colour) colour {
+	if other.known && (!c.known || other.r+other.g+other.b < c.r+c.g+c.b) {
+		return other
+	}
+	return cmp.Or(c, other)
+}
+
 // average stands for the colours of a gradient.
 func average(colours []colour) colour {
 	mean := unresolved

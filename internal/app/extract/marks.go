@@ -29,8 +29,13 @@ var (
 )
 
 const (
+	// These are for a table within a cell or a note, which has to fit on one line.
+	innerCellEnd = " | "
+	innerRowEnd  = " [end of row]"
+
 	struckOpening = "[struck out: "
 	struckNote    = "Text that is struck out is sent, and is marked as struck out."
+	shapeNote     = "The file has a floating shape or picture. Text that it may cover is left out, but check that in the preview."
 	symbolNote    = "A symbol that only its font can show is replaced by a question mark in a diamond."
 )
 

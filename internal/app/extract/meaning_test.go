@@ -22,6 +22,11 @@ func TestNumbersAreSentAsTheyAreShown(t *testing.T) {
 		{`"$"General" million"`, "5", "$5 million"},
 		{`[$-FC19]dd\ mm\ yyyy;@`, "45000", "15 03 2023"},
 		{"[h]:mm;-[h]:mm", "-0.25", "-6:00"},
+		{`0" CR";[Red]0" DR"`, "-5", "5 DR"},
+		{"[<-1000]0.0,;0", "-5000", "-5.0"},
+		{"ggge m d h:mm", "45000.6", "2023-03-15 14:24"},
+		{"0.00 kr", "5", "[left out: value]"},
+		{"BOOLEAN", "1", "[left out: value]"},
 		{"WW", "45000", "[left out: value]"},
 		{"h:mm", "-0.25", "[left out: value]"},
 		{"[new]0", "5.25", "[left out: value]"},
@@ -60,6 +65,8 @@ func TestStruckOutTextIsMarked(t *testing.T) {
 		"DOCX": {wordLine("did ", wordRun("<strike/>", "no"), wordRun("<dstrike/>", "t "), "go"), want},
 		"ODT":  {odtLine("did ", `text-line-through-style="solid"`, "not ", "go"), want},
 		"RTF":  {[]byte(`{\rtf1 did {\strike not }go}`), want},
+		"first run": {book{sheet: `<sheetData><row><c t="inlineStr"><is>` + wordRun("<strike/>", "500") + wordRun("", " 900") + "</is></c></row></sheetData>",
+			styles: "<fonts><font><strike/></font></fonts>"}.bytes(), "[struck out: 500] 900\n"},
 		"XLSX": {styledBook("n", "5", "<strike/>", "", "").bytes(), "a,[struck out: 5]\n"},
 	}.check(t)
 }
@@ -69,6 +76,8 @@ func TestACellKeepsItsColumn(t *testing.T) {
 		"DOCX": {docxOf("<tbl><tr>"+wordCell("", "Out")+wordCell("", "In")+`</tr><tr><trPr><gridBefore val="1"/></trPr>`+wordCell("", "900")+"</tr></tbl>", ""), "Out\tIn\n\t900\n"},
 		"RTF": {[]byte(`{\rtf1\trowd\cellx2000\cellx4000\cellx6000\intbl Date\cell Out\cell In\cell\row\trowd\cellx4000\cellx6000\intbl May\cell 900\cell\row}`),
 			"Date\tOut\tIn\nMay\t\t900\n"},
+		"DOCX nested": {docxOf("<tbl><tr><tc><tbl><tr>"+wordCell("", "a")+wordCell("", "b")+"</tr></tbl></tc></tr></tbl>", ""), "a | b [end of row]\n"},
+		"RTF nested":  {[]byte(`{\rtf1\intbl\itap2 a\nestcell b\nestcell{\*\nesttableprops\nestrow}\cell\row}`), "a | b [end of row]\n"},
 		"XLSX merged from a thin column": {book{sheet: `<cols><col min="1" max="1" width="0.1"/></cols><sheetData><row>` + textCell("North") +
 			`<c/><c><v>900</v></c></row></sheetData><mergeCells><mergeCell ref="A1:B1"/></mergeCells>`}.bytes(), "North,900\n"},
 	}.check(t)
@@ -86,7 +95,9 @@ func TestClausesAndNotesKeepTheirNumbers(t *testing.T) {
 		"list style": {docxOf(wordParagraph(`<pPr><numPr><numId val="2"/></numPr></pPr>`, "a"), numbering), "1. a\n"},
 		"skipped level": {odfOf("text", `<list-style name="L"><list-level-style-number level="1" num-format="1" start-value="7"/><list-level-style-number level="2" display-levels="2" num-format="1"/></list-style>`,
 			`<list style-name="L"><list-item><list><list-item><p>a</p></list-item></list></list-item><list-item><p>b</p></list-item></list>`), "  7.1 a\n8 b\n"},
-		"endnote": {odfOf("text", "", "<p>a"+note("i")+note("1")+"</p>"), "a[i][1]\n\n[i] b\n[1] b\n"},
+		"another alphabet": {wordItem(`<numFmt val="russianLower"/><lvlText val="%1."/>`), "[item 1]. a\n"},
+		"own mark":         {[]byte(`{\rtf1 a{\footnote b}\chftn{\footnote c}}`), "a[*][1]\n\n[*] b\n[1] c\n"},
+		"endnote":          {odfOf("text", "", "<p>a"+note("i")+note("1")+"</p>"), "a[i][1]\n\n[i] b\n[1] b\n"},
 	}.check(t)
 }
 
@@ -95,12 +106,11 @@ func TestAFormKeepsItsAnswers(t *testing.T) {
 		return `<r><fldChar fldCharType="begin"><ffData>` + data + `</ffData></fldChar><fldChar fldCharType="end"/></r>`
 	}
 	samples{
-		"bullet": {docxOf(wordParagraph(`<pPr><numPr><numId val="1"/></numPr></pPr>`, "a"),
-			`<numbering><abstractNum><lvl><numFmt val="bullet"/><lvlText val="✗"/></lvl></abstractNum><num numId="1"/></numbering>`), "✗ a\n"},
-		"ticks": {wordLine(field("<checkBox/>"), field("<checkBox><checked/></checkBox>")), "☐☒\n"},
-		"list":  {wordLine(field(`<ddList><result val="1"/><listEntry val="Low"/><listEntry val="Severe"/></ddList>`)), "Severe\n"},
-		"ODT":   {odfOf("text", "", `<p><fieldmark type="x.FORMCHECKBOX"><param name="Checkbox_Checked" value="true"/></fieldmark></p>`), "☒\n"},
-		"RTF":   {[]byte(`{\rtf1 a{\field{\*\fldinst FORMCHECKBOX}{\fldrslt}}}`), "a[left out: form field]\n"},
+		"bullet": {wordItem(`<numFmt val="bullet"/><lvlText val="✗"/>`), "✗ a\n"},
+		"ticks":  {wordLine(field("<checkBox/>"), field("<checkBox><checked/></checkBox>")), "☐☒\n"},
+		"list":   {wordLine(field(`<ddList><result val="1"/><listEntry val="Low"/><listEntry val="Severe"/></ddList>`)), "Severe\n"},
+		"ODT":    {odfOf("text", "", `<p><fieldmark type="x.FORMCHECKBOX"><param name="Checkbox_Checked" value="true"/></fieldmark></p>`), "☒\n"},
+		"RTF":    {[]byte(`{\rtf1 a{\field{\*\fldinst FORMCHECKBOX}{\fldrslt}}}`), "a[left out: form field]\n"},
 	}.check(t)
 }
 
@@ -122,5 +132,19 @@ func TestExportedReportsAreRead(t *testing.T) {
 	samples{
 		"style without an ID": {docxOf(wordParagraph("a"), `<styles><style type="paragraph" default="1" styleId="Normal"/><style><rPr><sz val="2"/></rPr></style></styles>`), "a\n"},
 		"long name":           {book{name: strings.Repeat("n", 40), sheet: "<sheetData><row>" + textCell("a") + "</row></sheetData>"}.bytes(), "a\n"},
+	}.check(t)
+}
+
+func TestConditionsAreEvaluatedAsTheirProgramDoes(t *testing.T) {
+	sheet := func(conditions string) []byte {
+		return odfOf("spreadsheet", `<style family="table-cell" name="white"><text-properties color="#ffffff"/></style>`+
+			`<style family="table-cell" name="navy"><table-cell-properties background-color="#000080"/></style>`,
+			`<table><table-row><table-cell value-type="string"><p>a</p></table-cell><table-cell value="5"><p>5</p></table-cell></table-row>`+
+				`<conditional-formats><conditional-format target-range-address="A1:B1">`+conditions+"</conditional-format></conditional-formats></table>")
+	}
+	samples{
+		"zeros":          {sheet(`<condition apply-style-name="white" value="=0"/>`), "a,5\n"},
+		"errors":         {sheet(`<condition apply-style-name="white" value="is-error"/>`), "a,5\n"},
+		"only the first": {sheet(`<condition apply-style-name="white" value="=5"/><condition apply-style-name="navy" value="=5"/>`), "a\n"},
 	}.check(t)
 }

@@ -45,17 +45,21 @@ var (
 	colourToken = regexp.MustCompile(`(?i)^\[(?:colou?r ?(\d+)|(black|white|red|green|blue|cyan|magenta|yellow))\]$`)
 	// quarterOrWeek is only LibreOffice's.
 	quarterOrWeek = regexp.MustCompile(`^[qwQW]$`)
+	// notADate matches the digits of a number, or a word, that only happens to have one of a date's letters.
+	notADate = regexp.MustCompile(`(?i)[#?cfijkloquvx]|^0|[^.,0]0`)
+	quoted   = regexp.MustCompile(`"[^"]*"|[\\_*].`)
 	// scriptToken only chooses the digits' script.
 	scriptToken = regexp.MustCompile(`(?i)^\[(db|nat)num\d+\]$`)
 )
 
 // A section is the part of a format that is for some of the values.
 type section struct {
-	tokens   []string
-	when     condition
-	ink      colour
-	language string // such as [$-419]
-	unsigned bool   // it is only for negative values, and has to show their sign itself
+	tokens    []string
+	when      condition
+	ink       colour
+	language  string // such as [$-419]
+	ambiguous bool   // only its colour or its condition sets it apart from the first
+	unsigned  bool   // it is only for negative values, and has to show their sign itself
 }
 
 func parseFormat(code string) []section {
@@ -119,7 +123,20 @@ func sectionFor(code string, value float64) section {
 		positives = append(positives, s.when.number, math.Nextafter(s.when.number, math.MaxFloat64))
 	}
 	sections[i].unsigned = !slices.ContainsFunc(positives, func(v float64) bool { return v > 0 && choose(v) == i })
+	sections[i].ambiguous = sections[i].when.operator != "" || (sections[i].ink != automatic && sections[i].words() == sections[0].words())
 	return sections[i]
+}
+
+// words returns the letters that a section adds to a value.
+func (s section) words() (text string) {
+	for _, token := range s.tokens {
+		text += lettersOf(literal(token))
+	}
+	return text
+}
+
+func lettersOf(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) }), "")
 }
 
 func isGeneral(token string) bool { return strings.EqualFold(token, "general") }
@@ -149,7 +166,7 @@ func literal(token string) string {
 	return token
 }
 
-// signed is for a negative amount whose format shows it in a colour, which is lost, and perhaps by nothing else.
+// signed is for a negative amount whose text would otherwise pass for a positive one.
 func signed(text string) string {
 	if strings.ContainsAny(text, "123456789") && !strings.ContainsAny(text, "-−–(▲△▼[") {
 		return "-" + text
@@ -186,7 +203,7 @@ func (f *formatter) format(s section, value float64) (text string, ok bool) {
 	text = strings.TrimSpace(text)
 	if value < 0 && !s.unsigned && strings.ContainsAny(text, "123456789") {
 		return "-" + text, ok
-	} else if value < 0 && s.ink != automatic {
+	} else if value < 0 && s.ambiguous {
 		return signed(text), ok
 	}
 	return text, ok
@@ -212,7 +229,7 @@ func isDuration(tokens []string) bool {
 }
 
 func (f *formatter) date(s section, value float64) (string, bool) {
-	if value >= lastSerial {
+	if value >= lastSerial || notADate.MatchString(quoted.ReplaceAllString(strings.Join(s.tokens, ""), " ")) {
 		return "", false
 	}
 	if isDuration(s.tokens) {
@@ -223,6 +240,9 @@ func (f *formatter) date(s section, value float64) (string, bool) {
 	for _, token := range s.tokens {
 		switch {
 		case len(token) == 1 && strings.ContainsAny(token, "abegnrABEGNR"): // an era, or another calendar
+			if slices.Contains(s.tokens, "h") || slices.Contains(s.tokens, "hh") {
+				return f.inCell(isoDate+" hh:mm", value)
+			}
 			return f.inCell(isoDate, value)
 		case dateToken.MatchString(token) || token == "." || token == "0":
 			code += token
@@ -448,7 +468,7 @@ func fraction(above, below []string, value float64) (string, bool) {
 	for end < len(below) && (isPlaceholder(below[end]) || unicode.IsDigit(rune(below[end][0]))) {
 		end++
 	}
-	if end == 0 || end > 4 || value > 1e12 || slices.Contains(below, "%") {
+	if end == 0 || below[0] == "0" || end > 4 || value > 1e12 || slices.Contains(below, "%") {
 		return "", false
 	}
 	least, most := 1.0, math.Pow10(end)-1

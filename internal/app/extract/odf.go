@@ -14,15 +14,17 @@ import (
 
 type odf struct {
 	*document
-	archive    *archive
-	styles     map[string]*node // by family and name
-	listStyles map[string]*node
-	formats    map[string]*node // of numbers
-	outline    *list            // numbers the headings
-	lists      map[string]*list // by ID, and by style for the latest list that had it
-	deletions  map[string]bool  // the IDs of tracked deletions
-	paper      look             // of the page
-	deleting   int              // how many of them are open
+	odfPages
+	afterHidden bool // the latest text was hidden
+	archive     *archive
+	styles      map[string]*node // by family and name
+	listStyles  map[string]*node
+	formats     map[string]*node // of numbers
+	outline     *list            // numbers the headings
+	lists       map[string]*list // by ID, and by style for the latest list that had it
+	deletions   map[string]bool  // the IDs of tracked deletions
+	paper       look             // of the page
+	deleting    int              // how many of them are open
 }
 
 // A list is a list's style, and the number of its latest item at each level.
@@ -39,6 +41,7 @@ type place struct {
 	inGroup     bool // of shapes
 	list        *list
 	level       int
+	widths      []float64 // of a table's columns
 }
 
 func newODF(d *document, content, styles *node) *odf {
@@ -81,12 +84,8 @@ func readODT(d *document, a *archive) {
 			if width := length(layout.attr("page-width"), 0); width > 0 {
 				d.margins(side("left"), side("top"), width-side("right"))
 			}
-			if fill := odfFill(layout.attr, layout, automatic); fill.known && o.paper.paper == white {
-				o.paper.paper = fill
-			} else if fill != automatic && fill != o.paper.paper { // a picture, or the colour of only some pages
-				d.within(&float{layer: behind, x: anywhere, y: anywhere, fill: fill}, func() {})
-			}
 		}
+		o.readPages(styles)
 		for _, columns := range append(styles.descendants("columns"), content.descendants("columns")...) {
 			d.columns = d.columns || columns.number("column-count", 1) > 1
 		}
@@ -153,6 +152,8 @@ func (o *odf) element(n *node, at place) {
 		o.list(n, at)
 	case "section", "table":
 		at.look = o.styled(at.look, n.name, n.attr("style-name"))
+		at.widths = o.columnWidths(n)
+		o.turnPage(n.name, n.attr("style-name"))
 		o.walk(n, at)
 	case "table-row":
 		o.tableRow(n, at)
@@ -194,16 +195,19 @@ func (o *odf) formField(n *node, at place) {
 
 func (o *odf) run(at place, text string) {
 	if o.deleting == 0 {
+		o.afterHidden = at.hidden
 		o.show(at.look, text)
 	}
 }
 
 func (o *odf) paragraph(p *node, at place) {
+	o.turnPage("paragraph", p.attr("style-name"))
+	o.afterHidden = false
 	at.look = o.styled(at.look, "paragraph", p.attr("style-name"))
 	at.hidden = at.hidden || p.find("hidden-paragraph").attr("is-hidden") == "true"
 	level := p.number("outline-level", 1) - 1
 	if p.name == "h" && at.list == nil && !at.hidden && p.attr("is-list-header") != "true" && level >= 0 && level < maxListLevels {
-		o.item(0, o.outline.next(level, nil, p))
+		o.label(0, o.outline.next(level, nil, p), o.outline.levels()[level], at.look)
 	}
 
 	get := o.property("paragraph", p.attr("style-name"), "paragraph-properties")
@@ -212,7 +216,9 @@ func (o *odf) paragraph(p *node, at place) {
 		indent: length(get("margin-left"), 0), firstLine: length(get("text-indent"), 0),
 		flushLeft: slices.Contains([]string{"", "left", "start"}, get("text-align")) && !strings.HasPrefix(get("writing-mode"), "rl") && at.list == nil,
 	}
-	if height := get("line-height"); !strings.HasSuffix(height, "%") || length(height, 100) < 80 {
+	if height := get("line-height"); strings.HasSuffix(height, "%") {
+		set.spacing = max(length(height, 1), 0)
+	} else {
 		set.leading = max(length(height, 0), 0)
 	}
 	at.unsure = at.unsure || o.displaces(set)
@@ -243,22 +249,32 @@ func (o *odf) list(n *node, at place) {
 		}
 		if item.name == "list-item" && first != nil {
 			label := at.list.next(at.level, item, item)
-			if !o.styled(at.look, "paragraph", first.attr("style-name")).hidden && o.deleting == 0 {
-				o.item(at.level, label)
-			}
+			o.label(at.level, label, at.list.levels()[at.level], o.styled(at.look, "paragraph", first.attr("style-name")))
 		}
 		o.walk(item, at)
 	}
 }
 
-// next counts an item, or a heading if the item is nil, and returns its label. The start may give its number.
-func (l *list) next(level int, item, start *node) string {
-	var styles [maxListLevels]*node
+// label writes an item's label if the style of its level lets it be seen.
+func (o *odf) label(depth int, text string, level *node, l look) {
+	l = withTextProperties(o.styled(l, "text", level.attr("style-name")), level.child("text-properties"))
+	if l.sight() == seen && o.deleting == 0 {
+		o.item(depth, text)
+	}
+}
+
+func (l *list) levels() (styles [maxListLevels]*node) {
 	for style := range l.style.all("*") {
 		if i := style.number("level", 0) - 1; i >= 0 && i < maxListLevels {
 			styles[i] = style
 		}
 	}
+	return styles
+}
+
+// next counts an item, or a heading if the item is nil, and returns its label. The start may give its number.
+func (l *list) next(level int, item, start *node) string {
+	styles := l.levels()
 	style := styles[level]
 	l.numbers[level]++
 	for i := range level + 1 {
@@ -284,6 +300,14 @@ func (l *list) next(level int, item, start *node) string {
 	return style.attr("num-prefix") + strings.Join(parts, ".") + style.attr("num-suffix")
 }
 
+func (o *odf) columnWidths(table *node) (widths []float64) {
+	for column := range table.all("table-column") {
+		width := length(o.property(column.name, column.attr("style-name"), "table-column-properties")("column-width"), 0)
+		widths = append(widths, slices.Repeat([]float64{width}, min(column.number("number-columns-repeated", 1), maxSpan))...)
+	}
+	return widths
+}
+
 func (o *odf) tableRow(row *node, at place) {
 	at.look = o.styled(at.look, "table-row", row.attr("style-name"))
 	height := length(o.styles["table-row "+row.attr("style-name")].child("table-row-properties").attr("row-height"), 0)
@@ -292,8 +316,13 @@ func (o *odf) tableRow(row *node, at place) {
 		text := ""
 		if cell.name == "table-cell" {
 			inside := place{look: o.styled(at.look, "table-cell", cell.attr("style-name"))}
+			box := &float{cell: true, clips: cell.number("number-rows-spanned", 1) == 1, height: height}
+			for x := len(cells); x < min(len(cells)+cell.number("number-columns-spanned", 1), len(at.widths)); x++ {
+				box.width += at.widths[x]
+			}
+			box.width = cmp.Or(box.width, (o.right-o.left)/float64(max(len(at.widths), 1)))
 			text = o.capture(func() {
-				o.within(&float{cell: true, clips: cell.number("number-rows-spanned", 1) == 1, height: height}, func() { o.walk(cell, inside) })
+				o.within(box, func() { o.walk(cell, inside) })
 			})
 		} else if cell.name != "covered-table-cell" {
 			continue

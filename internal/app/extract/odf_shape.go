@@ -56,9 +56,7 @@ func (o *odf) floatOf(n *node) *float {
 			m := o.floatOf(member)
 			f.x = span{min(f.x.from, m.x.from), max(f.x.to, m.x.to)}
 			f.y = span{min(f.y.from, m.y.from), max(f.y.to, m.y.to)}
-			if m.fill != automatic {
-				f.fill = unresolved
-			}
+			f.fill = f.fill.darker(m.fill)
 		}
 		return f
 	case n.name == "line" || n.name == "connector" || n.name == "measure":
@@ -128,7 +126,7 @@ func (o *odf) shape(n *node, at place) {
 
 	inside := place{look: o.styled(o.paper, "graphic", n.attr("style-name")), inGroup: n.name == "g"}
 	inside.hidden = at.hidden
-	inside.unsure = at.unsure
+	inside.unsure = at.unsure || (anchor == "char" && o.afterHidden)
 	inside.paper = at.paper
 	if n.name != "g" {
 		inside.paper = cmp.Or(f.fill, at.paper)

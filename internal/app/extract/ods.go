@@ -91,7 +91,9 @@ func (s *odsSheet) row(row *node) {
 			}
 			c := cell{column: x, columns: n.number("number-columns-spanned", 1), rows: n.number("number-rows-spanned", 1)}
 			c.text = s.cellText(n, style, cellRange{x, s.y, x + 1, s.y + times})
-			if n.attr("value") == "" && s.property("table-cell", style, "table-cell-properties")("wrap-option") != "wrap" {
+			property := s.property("table-cell", style, "table-cell-properties")
+			c.shrinks = property("shrink-to-fit") == "true"
+			if n.attr("value") == "" && property("wrap-option") != "wrap" {
 				c.points = cmp.Or(s.styled(s.paper, "table-cell", style).points, usualPoints)
 			}
 			cells = append(cells, c)
@@ -121,7 +123,7 @@ func (s *odsSheet) cellText(n *node, style string, at cellRange) string {
 		l.hidden = true
 	}
 	formatInk := s.formatInk(format, value)
-	l = underRules(l, append(s.sheet.rulesAt(at), rules...), value)
+	l = underRules(l, append(s.sheet.rulesAt(at), rules...), operand{value, n.attr("value-type") == "string", n.attr("formula") != "" && errorValue.MatchString(n.child("p").content())})
 	l.ink = cmp.Or(formatInk, l.ink)
 
 	end := s.divert()
@@ -135,7 +137,8 @@ func (s *odsSheet) cellText(n *node, style string, at cellRange) string {
 		s.show(l, odsValue(n))
 	}
 	text := strings.TrimSpace(end())
-	if value < 0 && formatInk != automatic {
+	positive := s.formats[s.formats[format].child("map").attr("apply-style-name")]
+	if value < 0 && formatInk != automatic && lettersOf(positive.content()) == lettersOf(text) {
 		return signed(text)
 	}
 	return text
@@ -155,7 +158,7 @@ func (s *odsSheet) formatInk(name string, value float64) colour {
 			break
 		}
 	}
-	if math.IsNaN(value) && format.child("map") != nil && format.name != "text-style" {
+	if math.IsNaN(value) && format != nil && format.name != "text-style" {
 		return automatic
 	}
 	return parseColour(format.child("text-properties").attr("color"))
@@ -167,11 +170,13 @@ func (s *odsSheet) rule(condition, style string) rule {
 		style = strings.ReplaceAll(style, " ", "_20_")
 	}
 	styles := s.ancestry("table-cell", style)
-	return rule{when: parseCondition(condition), apply: func(l look) look {
+	return rule{when: parseCondition(condition), stops: true, apply: func(l look) look {
 		l.unsure = l.unsure || len(styles) == 0
 		return s.styled(l, "table-cell", style)
 	}}
 }
+
+var errorValue = regexp.MustCompile(`^(#[A-Z/0]+[!?]?|Err:\d+)$`)
 
 var sheetName = regexp.MustCompile(`('([^']|'')*'|[^ :.']*)\.`)
 

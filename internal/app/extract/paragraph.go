@@ -16,22 +16,29 @@ type setting struct {
 	contextual        bool // those spaces may be dropped
 	indent, firstLine float64
 	leading           float64 // the height of its lines, if that is fixed
+	spacing           float64 // or else its share of the usual, if that is given
+	isRow             bool
 	flushLeft         bool
 }
 
+// singleSpacing is the unit of line spacing in DOCX and RTF.
+const singleSpacing = 240
+
 // rowSetting allows for a table that hangs into the margin.
-var rowSetting = setting{indent: -outdent}
+var rowSetting = setting{indent: -outdent, isRow: true}
 
 // A paragraph is what has been read of one.
 type paragraph struct {
 	setting
-	runes  int     // that can be seen
-	points float64 // the size of the smallest of those
-	width  float64 // the most that all its text can take on one line
+	runes            int     // that can be seen
+	breaks, trailing int     // the line breaks before the last of those, and after it
+	points           float64 // the size of the smallest of those
+	width            float64 // the most that all its text can take on one line
 }
 
 // A block is a paragraph or a table's row in the body.
 type block struct {
+	isRow                 bool
 	before, height, after float64 // at least
 	left, right           float64 // the furthest that its text can be, from the left margin
 }
@@ -41,13 +48,18 @@ func (p *page) displaces(s setting) bool {
 	p = cmp.Or(p.survey, p) // which knows all the margins
 	start := s.indent + s.firstLine
 	offPaper := min(start, s.indent) < -p.left-outdent || max(start, s.indent) > p.right
-	return (s.leading > 0 && s.leading < thickLine) || (p.right > 0 && offPaper)
+	return (s.leading > 0 && s.leading < thickLine) || (s.spacing > 0 && s.spacing < 0.3) || (p.right > 0 && offPaper)
 }
 
 func (p *paragraph) count(l look, text string) {
 	if l.sight() != unseen && strings.TrimSpace(text) != "" {
+		p.breaks += p.trailing
+		p.trailing = 0
 		p.runes += utf8.RuneCountInString(text)
 		p.points = min(cmp.Or(p.points, l.points), cmp.Or(l.points, p.points))
+	}
+	if text == "\n" && !l.hidden {
+		p.trailing++
 	}
 	em := max(l.points, l.asianPoints, l.complexPoints, 12)
 	for _, r := range text {
@@ -62,20 +74,28 @@ func (p *paragraph) count(l look, text string) {
 	}
 }
 
+// These are average widths in ems.
+const (
+	narrowLetter = 0.4
+	usualLetter  = 0.45
+)
+
+// lines takes the width of a letter, and that of a line if it is known.
+func (p *paragraph) lines(letter, width float64) float64 {
+	return 1 + max(float64(p.breaks), math.Floor(float64(p.runes)*letter/cmp.Or(max(width, 0), longestPage)))
+}
+
 // measure ends a paragraph or a row. Its size is that of its smallest text, or else the one given.
 func (p *page) measure(points float64) {
 	points = cmp.Or(p.points, points, usualPoints)
-	height := func(width float64) float64 {
-		lines := 1 + math.Floor(float64(p.runes)*points*0.4/width) // letters are wider than that on average
-		return lines * cmp.Or(p.leading, points)
-	}
+	line := cmp.Or(p.leading, p.spacing*points, points)
 	if f := p.inside; f != nil {
-		f.filled += height(cmp.Or(f.width, longestPage))
+		f.filled += line * p.lines(usualLetter*points, f.width)
 		if p.runes > 0 {
-			f.needed = f.filled - cmp.Or(p.leading, points)/2
+			f.needed = f.filled - line/2
 		}
 	} else if p.aside == 0 {
-		b := block{height: height(cmp.Or(max(p.right-p.left, 0), longestPage)), right: anywhere.to}
+		b := block{height: line * p.lines(narrowLetter*points, p.right-p.left), right: anywhere.to, isRow: p.isRow}
 		b.left = min(p.indent, p.indent+p.firstLine, 0)
 		if !p.contextual {
 			b.before = max(p.before, 0)

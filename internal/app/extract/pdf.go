@@ -239,7 +239,7 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 	hidden := p.findHidden(glyphs, inked)
 	p.findPartlyCovered(glyphs, hidden)
 	for i, g := range glyphs {
-		glyphs[i].barred = g.barred || (hidden[i] && !g.invisible() && (g.standsIn || p.onBar(g.ink)))
+		glyphs[i].barred = g.barred || (hidden[i] && !g.invisible() && ((g.standsIn && !p.isWhite(g.object)) || p.onBar(g.ink)))
 	}
 	p.separate(glyphs, hidden)
 	if undrawn > drawn { // a scan has its recognised text as an invisible layer

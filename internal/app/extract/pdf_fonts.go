@@ -19,6 +19,12 @@ func (p *pdfPage) hasEmbeddedFont(object references.FPDF_PAGEOBJECT) bool {
 	return must(p.FPDFFont_GetIsEmbedded(&requests.FPDFFont_GetIsEmbedded{Font: font})).IsEmbedded
 }
 
+// isWhite explains why a stand-in has no ink. Otherwise it may only have failed to draw.
+func (p *pdfPage) isWhite(object references.FPDF_PAGEOBJECT) bool {
+	fill, err := p.FPDFPageObj_GetFillColor(&requests.FPDFPageObj_GetFillColor{PageObject: object})
+	return err == nil && min(fill.FillColor.R, fill.FillColor.G, fill.FillColor.B) > 255-leastContrast
+}
+
 // widen keeps PDFium from skipping an object that has no width, as a space or an undrawn letter. The bounds
 // of stroked text include the stroke, and a transformation measures them again.
 func (p *pdfPage) widen(object references.FPDF_PAGEOBJECT) {

@@ -87,8 +87,8 @@ func TestAPDFsFontsNeedNotBeEmbedded(t *testing.T) {
 		return "/G 12 Tf" + textAt(50, 700, shown) + textAt(50, 670, hidden) + "45 660 200 28 re f 1 g" + textAt(50, 630, hidden)
 	}
 	samples{
-		"Russian":       {pdfWith("", page("AB", "CDE"), fontOf("данет")), "да\n" + gone + "\n" + gone + "\n"},
-		"Chinese":       {pdfWith("", page("\x51\x6c\x5f\x00", "\x79\xd8\x5b\xc6"), chineseFont), "公开\n" + gone + "\n" + gone + "\n"},
+		"Russian":       {pdfWith("", page("AB", "CDE"), fontOf("данет")), "да\n" + gone + "\n"},
+		"Chinese":       {pdfWith("", page("\x51\x6c\x5f\x00", "\x79\xd8\x5b\xc6"), chineseFont), "公开\n" + gone + "\n"},
 		"one character": {pdfWith("", "/G 12 Tf"+textAt(50, 700, "\x67\x2a")+textAt(62, 700, "\x62\x79\x51\xc6"), chineseFont), "未批准\n"},
 	}.check(t)
 }
@@ -113,6 +113,9 @@ func TestAPDFKeepsItsMeaning(t *testing.T) {
 			"Date\tPaid out\tPaid in\nMay\t\t900\n"},
 		"no headings":     {pdfOf("", row(700, "May", "800", "")+row(680, "June", "", "900")), "May\t800\nJune\t\t900\n"},
 		"continued table": {pdfOf("", textAt(20, 700, "No")+row(700, "Date", "Out", "In")+textAt(20, 300, "1")+row(300, "May", "", "900")), "No\tDate\tOut\tIn\n1\tMay\t\t900\n"},
+		"lone cell":       {pdfOf("", row(700, "Out", "In", "")+row(680, "", "EUR 9", "")), "Out\tIn\n\tEUR 9\n"},
+		"drop capital":    {pdfOf("", "BT /F 30 Tf 50 690 Td (I) Tj /F 12 Tf 10 Ts (n 2020) Tj ET"), "In 2020\n"},
+		"slashes":         {pdfOf("", textAt(50, 700, "did not")+textAt(69, 700, "/////")+textAt(86, 700, " go")), "did [struck out: not] go\n"},
 		"right to left":   {pdfWith("", "/G 12 Tf"+row(700, "CC", "BB", "AA")+row(680, "3", "2", "1"), fontOf("אבג")), "אא\tבב\tגג\n1\t2\t3\n"},
 		"stamped scan":    {pdfOf("", "q 595 0 0 800 0 42 cm /Scan Do Q"+textAt(50, 20, "Page 2")), "[left out: scanned page]\nPage 2\n"},
 		"form":            {pdfOf("/Annots[<</Subtype/Widget/FT/Tx/V(No)/Rect[100 690 200 710]>>]", textAt(50, 700, "Safe:")), "Safe:\n[left out: form field]\n"},

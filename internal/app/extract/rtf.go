@@ -53,6 +53,8 @@ type rtf struct {
 	field       *rtfField // the latest
 	paper       colour
 	series      [2]int // the numbers of the latest footnote and endnote
+	lineHeight  int    // the latest that was given
+	numbered    bool   // the note that is being read has no mark of its own
 	endnote     bool   // the note that is being read is one
 	rtfTables
 	rtfPaper
@@ -118,6 +120,7 @@ func readRTF(d *document, data []byte) (err error) {
 		r := &rtf{document: d, codePage: 1252, fontPages: map[int]int{}, fontNames: map[int]string{}, fontKinds: map[int]fontKind{}, styles: map[string]look{}, field: new(rtfField), paper: white}
 		r.fallback = 1
 		r.surveyed = surveyed
+		r.found = rtfLayout{cut: map[[2]int]bool{}, edges: map[int][]int{}}
 		r.rtfPaper = rtfPaper{width: 612, marginLeft: 90, marginTop: 72, marginRight: 90}
 		err = r.read(data)
 		surveyed = r.found
@@ -277,8 +280,13 @@ func (r *rtf) beginNote() {
 		if r.endnote {
 			kind, style = 1, "i"
 		}
-		r.series[kind]++
-		r.footnote(ordinal(r.series[kind], style), text)
+		label := "*"
+		if r.numbered {
+			r.series[kind]++
+			label = ordinal(r.series[kind], style)
+		}
+		r.numbered = false
+		r.footnote(label, text)
 	})
 }
 
@@ -311,6 +319,8 @@ func (r *rtf) define(word string, value int) bool {
 		r.series[0] = value - 1
 	case "aftnstart":
 		r.series[1] = value - 1
+	case "chftn":
+		r.numbered = true
 	case "ftnalt":
 		r.endnote = true
 	case "fcharset":
@@ -438,10 +448,14 @@ func (r *rtf) print(word string, value int) {
 	case word == "u":
 		r.unicode(rune(uint16(value)))
 	case r.destination != "" || r.deleted:
-	case (word == "tab" || word == "line") && r.inTable:
+	case word == "line" && r.inTable:
+		r.trailing++
+		r.emit(" ")
+	case word == "tab" && r.inTable:
 		r.emit(" ")
 	case word == "par" || word == "\n" || word == "\r" || word == "sect" || word == "page":
 		if r.inTable {
+			r.trailing++
 			r.write(" ")
 		} else {
 			r.endTable()

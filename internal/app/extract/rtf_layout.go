@@ -25,6 +25,10 @@ func (r *rtf) arrange(word string, value int) bool {
 		r.set.firstLine = points
 	case "sl": // a negative height is fixed
 		r.set.leading = max(-points, 0)
+		r.set.spacing = 0
+		r.lineHeight = max(value, 0)
+	case "slmult":
+		r.set.spacing = float64(value*r.lineHeight) / singleSpacing
 	case "qc", "qr", "qj", "qd", "rtlpar", "posx", "posxc", "posxr":
 		r.set.flushLeft = false
 	default:
@@ -35,10 +39,10 @@ func (r *rtf) arrange(word string, value int) bool {
 
 // An rtfRow is a row's definition. RTF has no columns, only the edges of each row's cells, in twips.
 type rtfRow struct {
-	left  int
-	paper colour
-	short bool // its height is fixed, and too small for text
-	cells []rtfCell
+	left   int
+	paper  colour
+	height float64 // in points, if it is fixed
+	cells  []rtfCell
 }
 
 type rtfCell struct {
@@ -48,8 +52,9 @@ type rtfCell struct {
 }
 
 type rtfLayout struct {
-	rows  [2][]rtfRow   // of outer and of nested tables
-	edges map[int][]int // of all the cells of each outer table
+	rows  [2][]rtfRow     // of outer and of nested tables
+	cut   map[[2]int]bool // by row and cell, whether its text is higher than the row
+	edges map[int][]int   // of all the cells of each outer table
 }
 
 type rtfTables struct {
@@ -76,9 +81,10 @@ func (r *rtf) currentCell() (cell rtfCell) {
 	for level, i := range r.cell {
 		if row := r.surveyedRow(level); i < len(row.cells) && (level == 0 || r.nested) {
 			cell.paper = cmp.Or(row.cells[i].paper, row.paper, cell.paper)
-			cell.merged = cell.merged || row.cells[i].merged || row.short
+			cell.merged = cell.merged || row.cells[i].merged || (row.height > 0 && row.height < thickLine)
 		}
 	}
+	cell.merged = cell.merged || r.surveyed.cut[[2]int{len(r.found.rows[0]), r.cell[0]}]
 	return cell
 }
 
@@ -90,7 +96,7 @@ func (r *rtf) table(word string, value int) bool {
 	case "trleft":
 		r.definition.left = value
 	case "trrh":
-		r.definition.short = value < 0 && value > -20*thickLine
+		r.definition.height = max(-float64(value)/20, 0)
 	case "trcbpat":
 		r.definition.paper = r.colourAt(value)
 	case "clcbpat":
@@ -110,8 +116,13 @@ func (r *rtf) table(word string, value int) bool {
 		r.atEnd(func() { r.definition = outer })
 	case "nestcell":
 		r.cell[1]++
-		r.write(" ")
+		r.write(innerCellEnd)
 	case "nestrow":
+		r.text = bytes.TrimSuffix(r.text, []byte(innerCellEnd))
+		if r.cell[1] > 1 {
+			r.write(innerRowEnd)
+		}
+		r.write(" ")
 		r.found.rows[1] = append(r.found.rows[1], r.definition)
 		r.cell[1] = 0
 	case "cell":
@@ -128,6 +139,8 @@ func (r *rtf) table(word string, value int) bool {
 func (r *rtf) endCell() {
 	row, i := r.surveyedRow(0), r.cell[0]
 	r.cell[0]++
+	content := r.paragraph
+	r.paragraph = paragraph{points: r.points} // the cells are side by side
 	edgesBetween := func(left, right int) (n int) {
 		for _, edge := range r.surveyed.edges[r.tables] {
 			if edge > left && edge < right-edgeTolerance {
@@ -151,13 +164,16 @@ func (r *rtf) endCell() {
 		r.text = slices.Insert(r.text, bytes.LastIndexByte(r.text, '\n')+1, []byte(skipped)...)
 	}
 	r.write(strings.Repeat("\t", edgesBetween(left+edgeTolerance, row.cells[i].right)))
+
+	points := cmp.Or(content.points, usualPoints)
+	needed := points * (content.lines(usualLetter*points, float64(row.cells[i].right-left)/20) - 0.5)
+	if row.height > 0 && needed > row.height+unreadablePoints {
+		r.found.cut[[2]int{len(r.found.rows[0]), i}] = true
+	}
 }
 
 func (r *rtf) endRow() {
 	r.found.rows[0] = append(r.found.rows[0], r.definition)
-	if r.found.edges == nil {
-		r.found.edges = map[int][]int{}
-	}
 	for _, cell := range r.definition.cells {
 		edges := r.found.edges[r.tables]
 		near := func(edge int) bool { return max(edge-cell.right, cell.right-edge) <= edgeTolerance }
@@ -166,7 +182,6 @@ func (r *rtf) endRow() {
 		}
 	}
 	r.cell = [2]int{}
-	r.runes = min(r.runes, 1) // its cells are side by side
 	r.endParagraph(look{}, rowSetting)
 }
 
@@ -303,7 +318,7 @@ func (r *rtf) placeShape() {
 		data, _ := hex.AppendDecode(nil, s.picture)
 		s.fill = pictureFill(data)
 	case kind == picture || s.words["shpgrp"] != 0:
-		s.fill = unresolved
+		s.fill = s.fill.darker(unresolved)
 	case kind == line || kind == connector || s.words["dpline"] != 0 || get("fFilled", 1) == 0 || get("fillOpacity", 1<<16) <= seeThrough*(1<<16):
 		s.fill = automatic
 	case get("fillType", 0) != 0 || bgr>>24 != 0:
@@ -316,6 +331,7 @@ func (r *rtf) placeShape() {
 		s.turned()
 	}
 	if s.parent != nil { // its position is in the units of its group
+		s.parent.fill = s.parent.fill.darker(s.fill)
 		s.layer = beside
 		s.x, s.y = anywhere, anywhere
 	}

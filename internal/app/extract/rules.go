@@ -1,7 +1,7 @@
 package extract
 
-// Conditional formatting. Only a comparison of a cell's number with a constant is evaluated. Any other
-// rule may or may not apply, and a cell is sent only if it can be read either way.
+// Conditional formatting. Only a comparison of a cell's number with a constant, and a test for an error, are evaluated.
+// Any other rule may or may not apply, and a cell is sent only if it can be read either way.
 
 import (
 	"math"
@@ -42,6 +42,9 @@ type condition struct {
 var comparison = regexp.MustCompile(`^(?:value\(\)|cell-content\(\))?(<=|>=|<>|!=|<|>|=)\s*(-?[\d.]+(?:[eE][+-]?\d+)?)$`)
 
 func parseCondition(text string) condition {
+	if text == isError {
+		return condition{operator: isError}
+	}
 	match := comparison.FindStringSubmatch(strings.TrimSpace(text))
 	if match == nil {
 		return condition{}
@@ -54,7 +57,27 @@ func (c condition) holds(value float64) bool {
 	return (has("<") && value < c.number) || (has(">") && value > c.number) || (has("=") && value == c.number)
 }
 
+const isError = "is-error"
+
+// An operand is what a cell holds. Its number is NaN if it has none.
+type operand struct {
+	number          float64
+	isText, isError bool
+}
+
+// decide leaves it open whether a text is greater than a number, because programs differ.
+func (c condition) decide(o operand) (holds, decided bool) {
+	switch {
+	case c.operator == isError:
+		return o.isError, true
+	case o.isText:
+		return false, c.operator != "" && !strings.Contains(c.operator, ">")
+	}
+	return c.holds(o.number), c.operator != "" && !math.IsNaN(o.number)
+}
+
 type rule struct {
+	stops bool // if it holds, the later ones do not apply
 	cells []cellRange
 	when  condition
 	apply func(look) look
@@ -87,14 +110,17 @@ func (s *sheet) rulesAt(at cellRange) (rules []rule) {
 // maxLooks limits the combinations of rules that are tried for one cell.
 const maxLooks = 256
 
-// underRules returns a cell's look. Its value is NaN if it is not a number.
-func underRules(l look, rules []rule, value float64) look {
+// underRules returns a cell's look.
+func underRules(l look, rules []rule, value operand) look {
 	looks := []look{l}
 	for _, r := range slices.Backward(rules) {
-		decided := r.when.operator != "" && !math.IsNaN(value)
+		holds, decided := r.when.decide(value)
 		for i, before := range looks {
+			if r.stops {
+				before = l
+			}
 			switch {
-			case decided && r.when.holds(value):
+			case decided && holds:
 				looks[i] = r.apply(before)
 			case !decided && !slices.Contains(looks, r.apply(before)):
 				looks = append(looks, r.apply(before))

@@ -49,6 +49,11 @@ func wordCell(properties, text string) string {
 	return "<tc><tcPr>" + properties + "</tcPr>" + wordParagraph(text) + "</tc>"
 }
 
+// wordItem has "a" in a list whose level has some properties.
+func wordItem(level string) []byte {
+	return docxOf(wordParagraph(`<pPr><numPr><numId val="1"/></numPr></pPr>`, "a"), "<numbering><abstractNum><lvl>"+level+`</lvl></abstractNum><num numId="1"/></numbering>`)
+}
+
 // odtLine has one span with some properties between two texts.
 func odtLine(before, properties, text, after string) []byte {
 	return odfOf("text", `<style family="text" name="s"><text-properties `+properties+`/></style>`,

@@ -55,6 +55,7 @@ type cell struct {
 	text          string
 	columns, rows int     // that are merged into it
 	points        float64 // the size of its text, if that runs on into empty neighbours
+	shrinks       bool    // its text is made as small as it takes to fit
 	row           int     // which is set for the first cell of each
 }
 
@@ -144,11 +145,12 @@ func (s *sheet) addRows(cells []cell, times int, height float64) {
 	}
 }
 
-// hideCovered replaces the cells that a picture or a shape lies on, wholly or in part, and those of which only a sliver shows.
+// hideCovered replaces the cells that a picture or a shape lies on, wholly or in part, and those of which only a speck or a sliver shows.
 func (s *sheet) hideCovered(row []cell) {
 	for i, c := range row {
 		x := span{s.left(c.column), s.left(c.column + c.columns)}
 		y := span{s.top(row[0].row), s.top(row[0].row + c.rows)}
+		speck := c.shrinks && isTiny((x.to-x.from)/usualLetter/float64(utf8.RuneCountInString(c.text)))
 		if spill := float64(utf8.RuneCountInString(c.text))*c.points*0.6 - (x.to - x.from); spill > 0 && c.columns == 1 {
 			x = x.grown(spill)
 			if i > 0 {
@@ -159,7 +161,7 @@ func (s *sheet) hideCovered(row []cell) {
 			}
 		}
 		sliver := y.to-y.from <= thickLine || (x.to-x.from < 3*pointsInCharacter && utf8.RuneCountInString(c.text) > 4 && y.to-y.from < 2*usualRow)
-		if sliver || slices.ContainsFunc(s.covers, func(f *float) bool { return f.x.meets(x.grown(-1)) && f.y.meets(y.grown(-min(2, (y.to-y.from)/8))) }) {
+		if speck || sliver || slices.ContainsFunc(s.covers, func(f *float) bool { return f.x.meets(x.grown(-1)) && f.y.meets(y.grown(-min(2, (y.to-y.from)/8))) }) {
 			s.book.hide(c.text)
 			s.book.note(hiddenMark.note)
 			row[i].text = hiddenMark.text

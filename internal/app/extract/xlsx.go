@@ -18,8 +18,9 @@ type xlsx struct {
 	workbook
 	theme
 	formatter
-	archive *archive
-	strings []*node
+	archive  *archive
+	strings  []*node
+	fromCalc bool // LibreOffice saved it, which applies only the first condition that holds
 
 	fonts, fills, styles, differences, palette []*node
 	codes                                      map[int]string // of number formats
@@ -34,6 +35,7 @@ func readXLSX(d *document, a *archive, main string) {
 		fonts: list("fonts", "font"), fills: list("fills", "fill"), styles: list("cellXfs", "xf"), differences: list("dxfs", "dxf"),
 		palette: list("colors", "rgbColor"), codes: map[int]string{},
 	}
+	x.fromCalc = root.child("fileVersion").attr("appName") == "Calc"
 	x.from1904 = isOn(root.child("workbookPr").attr("date1904"), false)
 	for _, format := range list("numFmts", "numFmt") {
 		x.codes[format.number("numFmtId", 0)] = format.attr("formatCode")
@@ -156,6 +158,7 @@ func (s *xlsxSheet) readRows(usual float64) {
 			if kind := n.attr("t"); kind != "" && kind != "n" && !isOn(style.child("alignment").attr("wrapText"), false) {
 				c.points = cmp.Or(l.points, usualPoints)
 			}
+			c.shrinks = isOn(style.child("alignment").attr("shrinkToFit"), false)
 			end := s.divert()
 			s.cell(n, style, l, at)
 			c.text = strings.TrimSpace(end())
@@ -195,19 +198,20 @@ func (s *xlsxSheet) cell(n, style *node, l look, at cellRange) {
 		value = decimal(raw, unknown)
 	}
 
+	content := operand{value, slices.Contains([]string{"s", "str", "inlineStr"}, n.attr("t")), n.attr("t") == "e"}
 	rules := s.sheet.rulesAt(at)
 	for _, r := range slices.Backward(rules) {
-		if r.code != "" && r.when.holds(value) {
+		if holds, _ := r.when.decide(content); holds && r.code != "" {
 			code = r.code
 		}
 	}
 	section := sectionFor(code, value)
 	for _, r := range rules {
-		undecided := r.when.operator == "" || math.IsNaN(value)
-		l.unsure = l.unsure || (r.code != "" && undecided && !sectionFor(r.code, value).showsValue())
+		_, decided := r.when.decide(content)
+		l.unsure = l.unsure || (r.code != "" && !decided && !sectionFor(r.code, value).showsValue())
 	}
 	show := func(l look, text string) {
-		l = underRules(l, rules, value)
+		l = underRules(l, rules, content)
 		l.ink = cmp.Or(section.ink, l.ink)
 		l.unsure = l.unsure || (l.ink == automatic && l.paper.resembles(black)) // Excel leaves it black
 		l.unsure = l.unsure || (l.paper == white && l.ink.resembles(white) && slices.ContainsFunc(s.tables, at.meets))
@@ -239,8 +243,6 @@ func (s *xlsxSheet) cell(n, style *node, l look, at cellRange) {
 				own.ink = automatic
 				own.effect = effect{}
 				own = s.withFont(own, font)
-				own.struck = own.struck || l.struck
-				own.ink = cmp.Or(own.ink, l.ink)
 			}
 			show(own, unescape(run.child("t").content()))
 		}
@@ -273,7 +275,13 @@ func (s *xlsxSheet) readRules() {
 		for n := range group.all("cfRule") {
 			difference := cmp.Or(n.child("dxf"), nth(s.differences, n.number("dxfId", -1)))
 			r := rule{cells: ranges(cmp.Or(group.attr("sqref"), group.child("sqref").content())), code: difference.child("numFmt").attr("formatCode")}
-			if n.attr("type") == "cellIs" {
+			r.stops = s.fromCalc || isOn(n.attr("stopIfTrue"), false)
+			switch n.attr("type") {
+			case "containsErrors":
+				r.when.operator = isError
+			case "colorScale", "dataBar", "iconSet":
+				r.stops = false
+			case "cellIs":
 				r.when = parseCondition(operators[n.attr("operator")] + cmp.Or(n.child("formula"), n.child("f")).content())
 			}
 			r.apply = func(l look) look {

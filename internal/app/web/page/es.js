@@ -500,6 +500,7 @@ export default {
     "[left out: may not be visible]": "[omitido: puede no ser visible]",
     "Text that is blacked out, or that may be hidden, is replaced by a mark. If it can be read in an office file, save that as PDF and send the PDF.": "El texto tapado, o que puede estar oculto, se sustituye por una marca. Si se puede leer en un archivo de ofimática, guárdelo como PDF y envíe el PDF.",
     "A value whose number format is not understood is replaced by a mark. Give it a plainer format, or save the file as PDF.": "Un valor cuyo formato de número no se entiende se sustituye por una marca. Dele un formato más sencillo, o guarde el archivo como PDF.",
+    "The file has a floating shape or picture. Text that it may cover is left out, but check that in the preview.": "El archivo tiene una forma o una imagen flotante. El texto que puede tapar se omite, pero compruébelo en la vista previa.",
     "[left out: form field]": "[omitido: campo de formulario]",
     "A form's fields are replaced by a mark. To send the answers, print the form to a PDF file and send that.": "Los campos de un formulario se sustituyen por una marca. Para enviar las respuestas, imprima el formulario en un archivo PDF y envíelo.",
     "An equation is replaced by a mark. Type it on one line, or send it as a picture.": "Una ecuación se sustituye por una marca. Escríbala en una línea, o envíela como imagen.",
