@@ -55,7 +55,7 @@ func (b *Injector) Outcomes() []Outcome {
 
 // Run injects and repairs faults until the schedule or ctx ends. first is the number
 // of the first measured round. An error is a failure of the injector, not of the
-// system under test.
+// system under test. A schedule with a fault that is never repaired does not end.
 func (b *Injector) Run(ctx context.Context, first uint64) error {
 	b.mu.Lock()
 	for _, f := range b.faults {
@@ -130,7 +130,11 @@ func (j *job) run(ctx context.Context) error {
 		o.At = began
 	})
 	repair, err := j.strike(ctx)
-	if err != nil || j.Repair.Never || !sleep.For(ctx, time.Until(began.Add(j.Repair.Of(period)))) {
+	if err == nil && j.Repair.Never {
+		<-ctx.Done() // Run cancels ctx when it returns, which would end a slow fault
+		return nil
+	}
+	if err != nil || !sleep.For(ctx, time.Until(began.Add(j.Repair.Of(period)))) {
 		return err
 	}
 	j.note(func(o *Outcome) { o.Repaired = time.Now() })
@@ -241,7 +245,9 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 	case workload.Slow:
 		var cycle sync.WaitGroup
 		ctx, stop := context.WithCancel(ctx)
-		cycle.Go(func() { slow(ctx, j.chosen, j.Factor) })
+		j.note(func(o *Outcome) { o.NotRun = "none of its victims was running" })
+		struck := func() { j.note(func(o *Outcome) { o.NotRun = "" }) }
+		cycle.Go(func() { slow(ctx, j.chosen, j.Factor, struck) })
 		return func() error { stop(); cycle.Wait(); return nil }, nil
 	case workload.PowerLoss:
 		j.note(func(o *Outcome) { o.Partly = "unsynced writes were not lost, which takes a real machine" })

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,10 +104,13 @@ func (v *victim) supervise(ctx context.Context) (err error) {
 
 const dutyCycle = 100 * time.Millisecond
 
-// slow lets the nodes run for a part of each cycle, until ctx ends.
-func slow(ctx context.Context, victims []*victim, factor float64) {
+// slow lets the nodes run for a part of each cycle, until ctx ends. It calls struck in each cycle that stops a process.
+func slow(ctx context.Context, victims []*victim, factor float64, struck func()) {
 	running := time.Duration(float64(dutyCycle) / factor)
 	for ctx.Err() == nil {
+		if slices.ContainsFunc(victims, (*victim).Running) {
+			struck()
+		}
 		for _, step := range []struct {
 			n int
 			d time.Duration
