@@ -6,9 +6,12 @@ package lockfile
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"github.com/gofrs/flock"
+
+	"github.com/harborline/deaddrop/internal/host/durable"
 )
 
 var (
@@ -56,10 +59,11 @@ func (l *Lock) InPlace() bool {
 // Close releases the lock, and leaves the file.
 func (l *Lock) Close() error { return l.file.Close() }
 
-// Remove releases the lock and removes the file, but never one that someone else has just locked.
+// Remove releases the lock and removes the file durably, but never one that someone else has just locked.
 func (l *Lock) Remove() error {
+	path := l.file.Path()
 	if runtime.GOOS == "windows" { // it removes no file that is open, whether here or elsewhere
-		return errors.Join(l.Close(), os.Remove(l.file.Path()))
+		return errors.Join(l.Close(), os.Remove(path))
 	}
-	return errors.Join(os.Remove(l.file.Path()), l.Close())
+	return errors.Join(os.Remove(path), l.Close(), durable.SyncDir(filepath.Dir(path)))
 }
