@@ -2,13 +2,14 @@
 """Audit files, a store with one old file, and journalists' access, on a healthy network with rounds of 1 s.
 
     python3 audit/files.py bin /dev/shm/files --seed 1    # about 2 minutes, 5 cores; Linux
+    python3 audit/files.py bin /dev/shm/files --plants    # tests the audit: each fault in files_plants.py must fail its check
 
 Each case has messengers of its own, and ends at its first violation. The exit status is 0 only if there was none.
 """
 import argparse, os, random, shutil, signal, sys, threading, time, traceback, urllib.error, urllib.request, zipfile
 from pathlib import Path
 
-import device
+import device, files_plants
 from device import User, must, pair, running, within
 
 PASSPHRASE = "correct horse battery staple five six"
@@ -38,7 +39,7 @@ def transfer(name, r):
         u.kill(), u.start()
     assert not is_delivered(a), "untested: the kills came too late"
     for u, v in (a, b), (b, a):
-        assert within(90, lambda: is_delivered(u)), u.messages(True)
+        assert within(90, lambda: is_delivered(u)), f"not delivered: {u.messages(True)}"
         assert received_files(v) == [sent[u]], "a delivered file is missing, changed or doubled"
 
 
@@ -61,11 +62,11 @@ def conversion(name, r):
     must(a.run("send", a.contact, "--file", path))
     must(a.run("send", a.contact, text="mark\u200bed"))
     ok, refusal = a.run("send", a.contact, text=f"it is {PASSPHRASE}")
-    assert not ok and "passphrase" in refusal["error"], refusal
-    assert within(120, lambda: is_delivered(a)), a.messages(True)
+    assert not ok and "passphrase" in refusal["error"], f"the passphrase was not refused: {refusal}"
+    assert within(120, lambda: is_delivered(a)), f"not delivered: {a.messages(True)}"
     assert received_files(b) == [preview.read_bytes()], "the file differs from its preview"
-    assert preview.read_text().strip() == "plain words", preview.read_text()
-    assert "SECRET" not in str(b.messages(False)) and "marked" in b.texts(False), b.messages(False)
+    assert preview.read_text().strip() == "plain words", f"the file has other words: {preview.read_text()}"
+    assert "SECRET" not in str(b.messages(False)) and "marked" in b.texts(False), f"a name or a mark arrived: {b.messages(False)}"
 
 
 def old_file(name, r, file):
@@ -99,39 +100,48 @@ def journalists(name, r):
     ana, ben = (must(desk.run("journalist", "add", who))["url"] for who in ("Ana", "Ben"))
     stranger = ana.rsplit("/", 2)[0] + "/" + "a" * 26 + "/"
     def readers(): return [url for url in (ana, ben, stranger) if can_read(url, contact)]
-    assert readers() == [ana, ben], readers()
+    assert readers() == [ana, ben], f"the readers at first: {readers()}"
     must(desk.run("restrict", contact, "Ana"))
-    assert readers() == [ana], readers()
+    assert readers() == [ana], f"the readers after a restriction: {readers()}"
     must(desk.run("journalist", "revoke", "Ana"))
-    assert readers() == [], readers()
+    assert readers() == [], f"the readers after a revocation: {readers()}"
 
 
-def run(seed):
+def run(seed, plants):
     device.P = 1
     device.launch("network", "deaddrop-lab", "dev", "--clients", 20, "--period", "1s")
     device.NETWORK = next(Path.cwd().glob("deaddrop-dev-*/*/network.toml"))
     cases, bad = [(transfer,), (transfer,), (conversion,), (old_file, "pages.1"), (old_file, "pages.2"), (journalists,)], []
+    if plants:
+        by_name = {case[0].__name__: case for case in cases}
+        cases = [by_name[plant.case] for plant in files_plants.PLANTS]
+        files_plants.install()
     def guarded(i, case, *args):
-        name = f"{case.__name__}{i}"
+        name, failure = f"{case.__name__}{i}", ""
         try: case(name, random.Random(f"{seed} {name}"), *args)
-        except Exception: bad.append(name), print("BROKEN", name, traceback.format_exc(), flush=True)
+        except Exception: failure = traceback.format_exc()
+        if plants and f"AssertionError: {files_plants.PLANTS[i].check}" not in failure:
+            bad.append(name), print("NOT CAUGHT", name, failure, flush=True)
+        elif failure and not plants:
+            bad.append(name), print("BROKEN", name, failure, flush=True)
     threads = [threading.Thread(target=guarded, args=(i, *case), daemon=True) for i, case in enumerate(cases)]
     for t in threads: t.start(), time.sleep(1)
     for t in threads: t.join()
-    print(f"{len(cases) - len(bad)} of {len(cases)} cases held")
+    print(f"{len(cases) - len(bad)} of {len(cases)}", "plants were caught" if plants else "cases held")
     return 1 if bad else 0
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("programs"), parser.add_argument("folder"), parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--plants", action="store_true")
     args = parser.parse_args()
     device.BIN = Path(args.programs).resolve()
     os.mkdir(args.folder), os.chdir(args.folder)
     os.environ.update(DEADDROP_PASSPHRASE=PASSPHRASE, TMPDIR=os.getcwd(), HOME=os.getcwd())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     try:
-        sys.exit(run(args.seed))
+        sys.exit(run(args.seed, args.plants))
     finally:
         for process in list(running.values()): process.send_signal(signal.SIGINT)
         for process in list(running.values()): process.wait()
