@@ -197,7 +197,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 188 | [A starved worker kept punctual uploads out of rounds](bug-188-starved-worker-gets-intake-logs.md) | fixed |
 | 189 | [Replies expired on workers that had not heard of their commit](bug-189-workers-that-missed-a-commit.md) | fixed |
 | 190 | [One worker's hung reads stopped another worker's repair loop](bug-190-a-hung-source-stops-repair.md) | fixed |
-| 191 | [Replies expired on a restarted worker whose reads failed slowly](bug-191-failing-reads-after-a-restart.md) | **open in part** |
+| 191 | [Replies expired on a restarted worker whose reads failed slowly](bug-191-failing-reads-after-a-restart.md) | fixed |
 | 192 | [A cold start forgot a commit](bug-192-cold-start-forgets-a-commit.md) | fixed |
 | 193 | [An edition that changed a zone lost replies and boards that a healthy worker had](bug-193-an-edition-loses-copies.md) | fixed |
 | 194 | [A restart skipped a scrub, and a worker was ready with damage that it had not looked for](bug-194-a-restart-skips-a-scrub.md) | fixed |
