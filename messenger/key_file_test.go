@@ -3,6 +3,7 @@ package messenger
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/device/store"
@@ -12,6 +13,10 @@ func TestARunningMessengerRestoresItsKeyFile(t *testing.T) {
 	for name, damage := range map[string]func(path string) error{
 		"emptied": func(path string) error { return os.Truncate(path, 0) },
 		"deleted": os.Remove,
+		"deleted with the lock": func(path string) error {
+			os.Remove(filepath.Join(filepath.Dir(path), "lock"))
+			return os.Remove(path)
+		},
 	} {
 		withFixtureOver(t, false, func(b fixture) {
 			alice, bob, toBob, toAlice := b.pair()
@@ -84,5 +89,19 @@ func TestAnOldKeyFileDoesNotUndoANewPassphrase(t *testing.T) {
 		check(os.WriteFile(key, old, 0o600))
 		b.want(u.store.ChangeSecret(otherSecret, otherSecret, func() {}), ErrPassphrase)
 		u.reopen().sees(id)
+	})
+}
+
+func TestAShreddedKeyFileIsNotRestored(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("the store cannot keep its key file open")
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		u := b.create(Options{})
+		key := filepath.Join(u.dir, "key")
+		check(os.WriteFile(key, make([]byte, 8192), 0o600))
+		check(os.Remove(key))
+		check(u.Close())
+		b.want(errorOf(os.Stat(key)), os.ErrNotExist)
 	})
 }

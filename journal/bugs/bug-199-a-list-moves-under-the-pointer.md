@@ -11,3 +11,5 @@
 **Tests.** `web.TestAClickOnARowThatHasMovedOpensNothing` and `TestAClickOnAMessageThatHasMovedOpensNothing` fail without the fix. The first failed once by chance while it was written, and not in 18 further runs. The likely cause is the banner about gateways, which moves the whole page, so the test now hides banners.
 
 **Cost.** A user sometimes has to click twice.
+
+**The tester of this fix** sent a text to the wrong person with a double click, whose second press counted as a new aim. A refusal now lasts a second, and the test clicks twice.

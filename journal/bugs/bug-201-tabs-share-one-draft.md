@@ -11,3 +11,6 @@
 **Tests.** `web.TestASecondTabDoesNotDestroyADraft`, `TestAClosedTabsDraftIsTheNextToBeLoaded` and `TestADraftThatAnotherTabFinishedAndSentDoesNotComeBack` fail without the fix. `TestADraftStaysIfAnotherTabSentSomethingElseInItsPlace` guards against dropping too much.
 
 **Cost.** Drafts can take 16 times as much memory.
+
+**The tester of this fix found** a regression. A text that replaced a draft in another tab counted as made from it if both began with the same letter, so sending it destroyed the first tab's draft.
+It must now keep over three quarters of that draft's words. The guarding test has such a text.

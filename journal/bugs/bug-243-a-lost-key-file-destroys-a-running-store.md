@@ -12,3 +12,10 @@ A wipe first changes the date of the lock file, which needs no room on the disk.
 **Tests.** `messenger.TestARunningMessengerRestoresItsKeyFile`, `TestNothingIsConfirmedWhileTheKeyFileCannotBeRestored` and `TestAnOldKeyFileDoesNotUndoANewPassphrase` fail without the fix. `TestARunningMessengerDoesNotUndoAWipe` guards the wipe.
 
 **Cost.** A running messenger reads 8 KiB ten times a period. Deleting the key file by hand no longer destroys a running store. Both copies of the key are still in one file, so losing that while the messenger is stopped loses the store.
+
+**The tester of this fix found** three faults.
+
+- The check read the kernel's cache, and so missed damage on the device. On Linux it now reads the device every ten periods and at the close, and a page that cannot be read is written again. Only a test on a loop device shows that, and CI has none.
+- Any change to the lock file counted as a wipe. The mark is now one particular date.
+- The second release's `wipe` sets no mark, nor does `shred`, so a process that had the store open undid them. A key file that was overwritten and then deleted now counts as wiped.
+  A check that falls between those two steps still restores it, so the changelog says to wipe with the new program.

@@ -11,3 +11,6 @@
 **Tests.** `messenger.TestCancelledPostsAreNotTakenForARestore` fails without the fix.
 
 **Cost.** None.
+
+**The tester of this fix found** a regression. If a cancelled post held the oldest place, a restore of the desk left earlier lost posts unmarked. The oldest real record now decides that (`convo.TestACancelledPostHidesNoEarlierLoss`).
+After 16 cancelled posts in a row, rows no longer show the loss of earlier ones, and only a line does.

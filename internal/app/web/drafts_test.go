@@ -102,7 +102,7 @@ func TestADraftStaysIfAnotherTabSentSomethingElseInItsPlace(t *testing.T) {
 	first.fill(composer, "A long account")
 	first.saved()
 
-	first.another(s).say("ok")
+	first.another(s).say("A bit")
 	first.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('A long account'))")
 	first.requireValue(composer, "A long account")
 }

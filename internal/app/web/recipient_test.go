@@ -84,6 +84,7 @@ func TestAClickOnARowThatHasMovedOpensNothing(t *testing.T) {
 				wait()
 			}
 			b.clickAt(aim)
+			b.clickAt(aim) // some people double-click
 			if !b.holds(visible("#name", "Ines")) {
 				t.Fatalf("a click at Jonas has opened %s", b.eval("document.querySelector('#name').textContent"))
 			}

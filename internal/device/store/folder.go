@@ -111,7 +111,9 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 			lock.Close()
 		}
 	}()
-	locked := wipeMark(dir)
+	if err := clearWipeMark(dir); err != nil {
+		return nil, c, err
+	}
 	copies, readErr := readKey(filepath.Join(dir, keyFile))
 	keys, sealed, err := openKey(copies, readErr, secret)
 	defer clear(keys)
@@ -122,7 +124,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	if err != nil {
 		return nil, c, err
 	}
-	v.sealedKey, v.wipeMark = sealed, locked
+	v.sealedKey = sealed
 	repaired, err := v.repairKey(0, copies)
 	if err == nil {
 		c, err = v.recover()

@@ -1,8 +1,8 @@
 package store
 
 // An open store keeps its sealed key in memory, and puts it back if the key file is damaged, replaced or
-// deleted. A wipe destroys that file too, so it first changes the date of the lock file, which needs no room on
-// the disk. A store that finds another date there never writes its key again.
+// deleted. A wipe destroys that file too, so it first gives the lock file a special date, which needs no room on
+// the disk. A store that finds that date never writes its key again.
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
@@ -30,9 +31,21 @@ func (v *Store) KeepKey() (restored bool, err error) {
 		return false, nil // a check or a change of the passphrase does the same
 	}
 	defer v.keying.Unlock()
+	if v.keyChecks++; v.keyChecks%evictEvery == 0 {
+		v.evictKey()
+	}
 	err = v.restoreKey()
 	restored, v.keyRestored = v.keyRestored, false
 	return restored, err
+}
+
+// evictEvery says how often KeepKey reads the disk, and not the kernel's cache, which would hide damage there.
+const evictEvery = 100
+
+func (v *Store) evictKey() {
+	for _, f := range v.heldKeys {
+		durable.Evict(f)
+	}
 }
 
 // restoreKey needs v.keying held.
@@ -41,33 +54,36 @@ func (v *Store) restoreKey() error {
 	if v.nextKey != nil && bytes.Equal(copies[0], v.nextKey) { // a failed write has reached the file, so Open would use it
 		v.sealedKey = v.nextKey
 	}
-	sound := func(page []byte) bool { return page == nil || bytes.Equal(page, v.sealedKey) }
+	sound := func(page []byte) bool { return bytes.Equal(page, v.sealedKey) }
 	if v.Moved() {
 		return nil
 	}
 	if v.keyLost.Load() != nil {
-		copies = [2][]byte{{}, {}} // what a failed write left may be only in the kernel's cache
+		copies = [2][]byte{} // what a failed write left may be only in the kernel's cache
 	} else if sound(copies[0]) && sound(copies[1]) {
-		return readErr
+		return nil
+	}
+	for i := range copies {
+		copies[i] = append([]byte{}, copies[i]...) // so that a page which cannot be read is written too
 	}
 
 	err := v.rewriteKey(copies)
 	if err == nil {
 		v.keyLost.Store(nil)
 		v.keyRestored = true
-	} else if !sound(copies[0]) && !sound(copies[1]) {
+	} else if !sound(copies[0]) && !sound(copies[1]) && !errors.Is(readErr, syscall.EMFILE) { // that says nothing about the file
 		v.keyLost.Store(&err)
 	}
 	return err
 }
 
 func (v *Store) rewriteKey(copies [2][]byte) error {
-	if v.wiped() {
+	if wiped(v.dir) || v.keyShredded() {
 		return ErrWiped
 	}
 	_, err := v.repairKey(os.O_CREATE, copies)
 	v.holdKey()
-	if v.wiped() {
+	if wiped(v.dir) {
 		return errors.Join(ErrWiped, DestroyKey(v.dir))
 	}
 	if err := cmp.Or(err, durable.SyncDir(v.dir)); err != nil {
@@ -87,23 +103,42 @@ func (v *Store) repairKey(flags int, copies [2][]byte) (repaired int, err error)
 	return repaired, err
 }
 
-func (v *Store) wiped() bool { return !wipeMark(v.dir).Equal(v.wipeMark) }
-
-// wipeMark is zero if there is no lock file.
-func wipeMark(dir string) time.Time {
-	info, err := os.Stat(filepath.Join(dir, lockFile))
-	if err != nil {
-		return time.Time{}
+// keyShredded reports whether the key file has been overwritten and then deleted, which no accident does.
+func (v *Store) keyShredded() bool {
+	if len(v.heldKeys) == 0 {
+		return false
 	}
-	return info.ModTime()
+	f, start := v.heldKeys[len(v.heldKeys)-1], make([]byte, len(magic))
+	_, err := f.ReadAt(start, 0)
+	return err == nil && !bytes.HasPrefix(v.sealedKey, start) && unlinked(f)
+}
+
+// wipeDate is a date that every file system can store, and at which no reset clock starts.
+var wipeDate = time.Date(1991, 6, 15, 0, 0, 0, 0, time.UTC)
+
+func wiped(dir string) bool {
+	info, err := os.Stat(filepath.Join(dir, lockFile))
+	return err == nil && info.ModTime().Sub(wipeDate).Abs() < 48*time.Hour // FAT stores local times
 }
 
 func markWipe(dir string) error {
-	mark := wipeMark(dir)
-	if mark.IsZero() {
+	path := filepath.Join(dir, lockFile)
+	err := os.Chtimes(path, time.Time{}, wipeDate)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !Remains(dir) {
 		return nil
 	}
-	return os.Chtimes(filepath.Join(dir, lockFile), time.Time{}, mark.Add(2*time.Second)) // the least step that FAT can store
+	return cmp.Or(os.WriteFile(path, nil, 0o600), os.Chtimes(path, time.Time{}, wipeDate))
+}
+
+// clearWipeMark removes the mark of an earlier store. Call it before reading the key.
+func clearWipeMark(dir string) error {
+	if !wiped(dir) {
+		return nil
+	}
+	return os.Chtimes(filepath.Join(dir, lockFile), time.Time{}, time.Now())
 }
 
 // holdKey opens the key file, so that Wipe can reach it after a move. It does nothing if it cannot,
@@ -112,7 +147,7 @@ func (v *Store) holdKey() {
 	if runtime.GOOS == "windows" || slices.ContainsFunc(v.heldKeys, v.isKeyFile) {
 		return
 	}
-	if f, err := os.OpenFile(filepath.Join(v.dir, keyFile), os.O_WRONLY, 0); err == nil {
+	if f, err := os.OpenFile(filepath.Join(v.dir, keyFile), os.O_RDWR, 0); err == nil {
 		v.heldKeys = append(v.heldKeys, f)
 	}
 }

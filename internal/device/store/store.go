@@ -31,7 +31,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
@@ -105,9 +104,9 @@ type Store struct {
 	sealedKey   []byte                // a page of the key file as it should be; guarded by keying
 	nextKey     []byte                // the latest page that was given to the key file, even if that failed; guarded by keying
 	heldKeys    []*os.File            // see holdKey; guarded by keying
+	keyChecks   int                   // calls of KeepKey; guarded by keying
 	keyRestored bool                  // see KeepKey; guarded by keying
 	keyLost     atomic.Pointer[error] // why the folder has no key, or nil
-	wipeMark    time.Time             // as it was when the store was opened
 
 	ancestry    []byte      // encoded; nil for a new store
 	ancestryDue atomic.Bool // this opening has yet to write it
@@ -389,6 +388,7 @@ func (v *Store) Close() error {
 	if v.version.Load() != v.opened {
 		v.WriteAncestry()
 	}
+	v.evictKey()
 	_, err := v.KeepKey()
 	if v.keyLost.Load() == nil || errors.Is(err, ErrWiped) {
 		err = nil

@@ -15,5 +15,5 @@ func setDirect(f *os.File, direct bool) {
 	unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
 }
 
-// evict drops a synced file from the page cache.
-func evict(f *os.File) { unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+// Evict drops a synced file from the page cache.
+func Evict(f *os.File) { unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -6,4 +6,4 @@ import "os"
 
 func setDirect(*os.File, bool) {}
 
-func evict(*os.File) {}
+func Evict(*os.File) {}

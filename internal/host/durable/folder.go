@@ -160,7 +160,7 @@ type dirFile struct {
 }
 
 func (f dirFile) Close() error { return f.file.Close() }
-func (f dirFile) evict()       { evict(f.file) }
+func (f dirFile) evict()       { Evict(f.file) }
 
 // A cachedFile may be read from memory until it is evicted.
 type cachedFile interface{ evict() }

@@ -166,7 +166,8 @@ func (d *deliveries) addCancelled() {
 
 // doubt reports records that the partner has lost, each once.
 func (d *deliveries) doubt(lost idList, events *Events) {
-	allButOldest := d.IDs.last(max(d.IDs.count()-1, 0))
+	named := d.IDs.without(noID.has)
+	allButOldest := named.last(max(named.count()-1, 0))
 	for id := range lost.without(d.Doubted.has).all() {
 		events.Restored |= RestoredThere
 		events.Missing = append(events.Missing, RecordID(binary.BigEndian.Uint32(id)))

@@ -11,6 +11,7 @@ const noteTime = 4000; // milliseconds
 const movedAt = new WeakMap(); // by item
 let rest = { x: -Infinity, y: -Infinity, at: 0 }; // where the pointer is, and since when
 let refused = false; // the latest press
+let refusedAt = -Infinity; // when a press last met an item that had moved
 let noteTimer;
 
 // places gives each item's distance from the window's top, or NaN if it is hidden.
@@ -32,7 +33,9 @@ function follow({ clientX: x, clientY: y }) {
 function press(event) {
   follow(event);
   const aimedAt = Math.min(rest.at, performance.now() - reactionTime);
-  refused = movedAt.get(event.target.closest("button")?.closest("[data-key]")) > aimedAt;
+  const item = event.target.closest("button")?.closest("[data-key]");
+  if (movedAt.get(item) > aimedAt) refusedAt = performance.now();
+  refused = !!item && performance.now() - refusedAt < reactionTime; // a double click has only one aim
   rest.at = performance.now();
   if (!refused) return;
 

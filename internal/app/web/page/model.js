@@ -257,6 +257,13 @@ function settleDraft(id, sent, sends) {
   draw();
 }
 
+// keepsMostOf reports whether a text still has three quarters of the words of the one that it was made from.
+function keepsMostOf(original, text) {
+  const wordsOf = all => all.match(/[\p{L}\p{N}]+/gu) ?? [];
+  const [was, now] = [wordsOf(original), new Set(wordsOf(text))];
+  return text.includes(original) || was.filter(word => now.has(word)).length > was.length * 0.75;
+}
+
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
   const was = model.drafts.get(id) ?? "";
@@ -265,6 +272,7 @@ export async function keepDraft(id, text) {
     model.origins.set(id, randomNumber());
     model.parents.delete(id);
   }
+  if (!keepsMostOf(model.parents.get(id)?.text ?? "", text)) model.parents.delete(id);
   model.drafts.set(id, text);
   unsaved.set(id, { text, copy: model.copies.has(id), origin: model.origins.get(id), tab, replaces: model.revisions.get(id) });
   prepareClosing();
@@ -314,7 +322,7 @@ async function loadDrafts(signal) {
   const drafts = Object.entries(await call(`drafts?tab=${tab}`, { signal }));
   model.drafts = new Map(drafts.map(([id, draft]) => [id, draft.text]));
   model.origins = new Map(drafts.map(([id]) => [id, randomNumber()]));
-  model.parents = new Map(drafts.map(([id, { origin, revision }]) => [id, { origin, revision }]));
+  model.parents = new Map(drafts.map(([id, { origin, revision, text }]) => [id, { origin, revision, text }]));
   model.revisions = new Map(drafts.map(([id, { revision }]) => [id, revision]));
   model.copies = new Set(model.drafts.keys());
   prepareClosing();
