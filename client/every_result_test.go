@@ -101,3 +101,13 @@ func TestBugAStoreThatKeepsFailingRepeatsNoResult(t *testing.T) {
 		knownbug.FailsWith(t, failure)
 	})
 }
+
+// A paused process wakes periods late. Its round needs a result all the same.
+func TestASleepThatLastsTwoPeriodsStillReachesItsTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := &Line{net: gw.New(t, 1).Net}
+		if !l.sleepUntil(t.Context(), time.Now().Add(2*gw.Period)) {
+			t.Error("the line gave up, although the time had come")
+		}
+	})
+}

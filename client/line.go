@@ -663,10 +663,10 @@ func (l *Line) unstored(round uint64) bool { return !slices.Contains(l.stored, r
 // it checks the clock every few seconds. The clock can also be set back, so it gives up after
 // two periods.
 func (l *Line) sleepUntil(ctx context.Context, t time.Time) bool {
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < 2*l.net.Period; {
+	for start := time.Now(); ctx.Err() == nil; {
 		left := time.Until(t)
-		if left <= 0 {
-			return true
+		if left <= 0 || time.Since(start) >= 2*l.net.Period {
+			return left <= 0
 		}
 		select {
 		case <-time.After(min(left, 5*time.Second)):

@@ -251,7 +251,7 @@ translates them.
 
 ## The numbered bugs
 
-Each has a page in [bugs/](bugs/README.md).
+Each has a page in [bugs/](bugs/README.md). [cost-of-the-fixes](cost-of-the-fixes.md) measures those from 192 on together.
 
 ## Old names
 

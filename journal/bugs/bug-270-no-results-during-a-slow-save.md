@@ -11,3 +11,5 @@
 **Tests.** `client.TestRoundsThatPassDuringASlowSaveAreReported`.
 
 **Cost.** None.
+
+**The tester of this fix found** that a pause of two periods or more still gave no results, because the line gave up its sleep without looking at the clock. It now looks first (`client.TestASleepThatLastsTwoPeriodsStillReachesItsTime`).

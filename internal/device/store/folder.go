@@ -106,8 +106,11 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	if err != nil {
 		return nil, c, err
 	}
+	early := &Store{dir: dir} // the key may be shredded while the passphrase is being stretched
+	early.holdKey()
 	defer func() {
 		if err != nil {
+			early.closeMirrors()
 			lock.Close()
 		}
 	}()
@@ -139,7 +142,7 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 	v.ancestryDue.Store(true)
 	v.opened = v.version.Load()
 	v.lock = lock
-	v.holdKey()
+	v.heldKeys = early.heldKeys
 	c.Repaired += repaired
 	return v, c, nil
 }

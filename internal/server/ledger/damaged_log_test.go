@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
@@ -124,4 +125,18 @@ func TestAShortenedLogAndALostZoneDoNotAbortACommittedRound(t *testing.T) {
 	}
 	c.start(c.all...)
 	c.wantOutcomes(1, map[uint64]string{1: committed})
+}
+
+func TestBugAFolderThatLostItsLogAndItsDatabaseDoesNotPassForANewMembers(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "passes for a new member's") {
+		return
+	}
+	c := bootCluster(t)
+	c.commit(0, 1)
+	c.stop(c.all...)
+	check(t, os.RemoveAll(datadir.ToMemberDir(dataDir(c.cfg[0].Dir, 0))))
+	if nt.Must(inspectDisk(c.cfg[0])).Valid {
+		t.Error("the folder passes for a new member's")
+	}
 }
