@@ -2,6 +2,16 @@
 
 [docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
+## Planted faults in files.py
+
+`files.py --plants` has 18 faults, at least one for each check. Most change what a command reports, and so test the check and not the product. These runs had two shared cores, where the script asks for five.
+
+| run | result |
+|---|---|
+| all plants | **Failed:** 16 were caught. Two cases timed out before their checks, after the first 60 rounds had passed without a commit. |
+| those two plants alone | Both were caught. |
+| no plants | **Failed:** five of six cases held. One transfer had sent 1,601 of its 2,000 bytes when its 90 s were over, and 79 rounds of the run had aborted. It was not run again. |
+
 ## The whole check at 13d2d771
 
 The auditor wrote none of the product. The seeds of `three`, `early`, `pauses`, `calls`, `halves`, `flicker`, `answers` and `files` are new, and the others had failed in earlier checks. No rule, limit or fault of a plan was changed.
