@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/health"
 )
@@ -127,11 +126,9 @@ func TestAShortenedLogAndALostZoneDoNotAbortACommittedRound(t *testing.T) {
 	c.wantOutcomes(1, map[uint64]string{1: committed})
 }
 
-func TestBugAFolderThatLostItsLogAndItsDatabaseDoesNotPassForANewMembers(t *testing.T) {
+func TestAFolderThatLostItsLogAndItsDatabaseDoesNotPassForANewMembers(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "passes for a new member's") {
-		return
-	}
+	t.Parallel()
 	c := bootCluster(t)
 	c.commit(0, 1)
 	c.stop(c.all...)

@@ -10,6 +10,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -51,6 +52,9 @@ func checkDatabase(data string, cluster *membership.RaftCluster, log logEnds) (a
 // checkUnused checks a data folder whose log has no record. Its database must have none either, or the log was lost.
 // A crash may leave a new database unfinished, so one that cannot be read shows nothing.
 func checkUnused(data string, cluster *membership.RaftCluster) error {
+	if _, err := os.Stat(filepath.Join(filepath.Dir(data), usedName)); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, errors.New("the log has held commits, and is missing"))
+	}
 	paths, _ := fs.Glob(os.DirFS(data), "*/snap/db") // the folder that holds the log and the database may be misnamed
 	for _, path := range paths {
 		applied, err := checkDatabaseAt(filepath.Join(data, path), cluster)

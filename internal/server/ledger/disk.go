@@ -22,7 +22,7 @@ import (
 // A replica's folder holds one etcd data folder, named v4-from-N. N is the ledger's epoch: the
 // low-water mark with which it began. Only Init creates that folder, or a replica that learns the
 // epoch from replicas that are running it. If the folder has no log, the member has not yet
-// acknowledged anything.
+// acknowledged anything, unless checkUnused finds otherwise.
 //
 // A folder in an earlier format, from-N, v2-from-N or v3-from-N, is refused, and members with different
 // formats cannot join each other. The earlier formats have no tally.
@@ -33,6 +33,7 @@ const (
 	trashName    = "trash"
 	probeName    = "probe"
 	lockName     = "lock"
+	usedName     = "used" // an empty file, which says that the present log has held a commit
 	spaceToStart = 4 * walSegment
 
 	damagedMessage = "the ledger's disk is damaged, and counts as lost"
@@ -147,7 +148,7 @@ func latestEpoch(dir string) (epoch uint64, found bool, err error) {
 func reset(dir string, epoch uint64) error {
 	data := dataDir(dir, epoch)
 	trash := filepath.Join(dir, trashName)
-	if err := errors.Join(os.MkdirAll(data, 0o700), os.RemoveAll(trash)); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(dir, usedName)), os.MkdirAll(data, 0o700), os.RemoveAll(trash)); err != nil {
 		return err
 	}
 	// Rename first, so that a crash leaves all of a log or none.
@@ -164,6 +165,15 @@ func reset(dir string, epoch uint64) error {
 		}
 	}
 	return errors.Join(err, os.RemoveAll(trash))
+}
+
+// markUsed must succeed before a commit is served.
+func markUsed(dir string) error {
+	path := filepath.Join(dir, usedName)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(os.WriteFile(path, nil, 0o600), durable.SyncDir(dir))
 }
 
 // dropBroken removes the copies that etcd sets aside when it repairs a torn file. It never reads or

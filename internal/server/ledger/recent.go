@@ -35,7 +35,7 @@ func (l *Ledger) noteRecent(kv *mvccpb.KeyValue) error {
 		err = os.WriteFile(path, stored, 0o600)
 	}
 
-	err = errors.Join(err, l.syncPath(path))
+	err = errors.Join(err, l.syncPath(path), markUsed(l.cfg.Dir))
 	if readErr != nil { // the file is new
 		err = errors.Join(err, l.syncPath(l.cfg.Dir))
 	}
