@@ -12,3 +12,6 @@ Each lookup of a recent reply also left a thread behind, and Go ends a process t
 **Test.** `sim.TestAWorkerWhoseReadsHangIsNotReadyAndRefusesLookups`.
 
 **Cost.** None.
+
+**The tester of this fix found** a regression. Once the scrub had met eight files whose reads hung, the worker refused lookups in its sound tables too, and stored a spare copy of each.
+Checks, lookups and copies now count their hung reads apart, lookups may have 1,000, and a check that was refused leads to no spare.

@@ -1,6 +1,8 @@
 package entry
 
 import (
+	"cmp"
+	"fmt"
 	"sync"
 	"time"
 
@@ -11,6 +13,12 @@ import (
 // maxHungCopies is how many files' reads may hang before the whole disk is taken to hang.
 const maxHungCopies = maxConcurrentRepairs
 
+// maxHungLookups is that number for the tables of recent rounds, whose clients are waiting. It only bounds the threads.
+const maxHungLookups = 1000
+
+// errNotTried says nothing about the file.
+var errNotTried = fmt.Errorf("the reads of many other files hang: %w", rpc.ErrUnavailable)
+
 // hungAfter is the limit for reads that a disk which is merely busy must not fail.
 func (s *store) hungAfter() time.Duration { return max(s.Net.Period, durable.MinStall) }
 
@@ -18,6 +26,8 @@ func (s *store) hungAfter() time.Duration { return max(s.Net.Period, durable.Min
 // A call that waits for a read gets heartbeats, so the caller would never give up. The limit is on the read and not on the
 // call, because a large file may rightly take long on a slow link. It is safe for concurrent use.
 type copyReads struct {
+	most int // maxHungCopies if zero
+
 	mu   sync.Mutex
 	hung map[string]bool // the files with a read that exceeded its limit, and has not returned
 }
@@ -26,10 +36,13 @@ type copyReads struct {
 // limit. It returns that error at once while an earlier read of the file hangs, or those of many files do.
 func (c *copyReads) read(name string, limit time.Duration, f func() ([]byte, error)) ([]byte, error) {
 	c.mu.Lock()
-	refused := c.hung[name] || len(c.hung) >= maxHungCopies
+	hangs, others := c.hung[name], len(c.hung)
 	c.mu.Unlock()
-	if refused {
+	if hangs {
 		return nil, rpc.ErrUnavailable
+	}
+	if others >= cmp.Or(c.most, maxHungCopies) {
+		return nil, errNotTried
 	}
 
 	var body []byte

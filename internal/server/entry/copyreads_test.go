@@ -34,6 +34,9 @@ func TestAHungReadForAnotherWorkerIsWaitedForOnlyOnce(t *testing.T) {
 			want(strconv.Itoa(k), hangs, rpc.ErrUnavailable, 0)
 		}
 		want("another", hangs, rpc.ErrUnavailable, 0)
+		want("good", works, errNotTried, 0)
+		c.most = maxHungLookups
+		want("good", works, nil, 0)
 
 		close(released)
 		time.Sleep(time.Second)

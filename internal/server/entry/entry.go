@@ -39,20 +39,20 @@ func (c Config) diskIsFull() bool { return c.DiskIsFull != nil && c.DiskIsFull()
 type store struct {
 	Config
 	*worker.Worker
-	boards     *boardstore.Store
-	wake       chan struct{} // tells the repair loop that a round has stopped
-	rechecks   rechecks
-	lost       lostFiles
-	copies     copyReads
-	coldReads  chan struct{}                  // a semaphore; see lookUpCold
-	commits    atomic.Pointer[record.Commits] // the repair loop's list; never nil
-	caughtUp   atomic.Bool
-	oldestRead atomic.Uint64                    // every stored file has been read or written since this round opened
-	placement  atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
-	unneeded   atomic.Pointer[[]netconf.ID]     // see health.Report; never nil
-	readOnly   atomic.Bool                      // the last write of ProbeFile failed
-	probing    durable.Stall
-	lastShard  atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
+	boards                  *boardstore.Store
+	wake                    chan struct{} // tells the repair loop that a round has stopped
+	rechecks                rechecks
+	lost                    lostFiles
+	copies, checks, lookups copyReads                      // apart, so that the hung reads of one kind refuse none of another
+	coldReads               chan struct{}                  // a semaphore; see lookUpCold
+	commits                 atomic.Pointer[record.Commits] // the repair loop's list; never nil
+	caughtUp                atomic.Bool
+	oldestRead              atomic.Uint64                    // every stored file has been read or written since this round opened
+	placement               atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
+	unneeded                atomic.Pointer[[]netconf.ID]     // see health.Report; never nil
+	readOnly                atomic.Bool                      // the last write of ProbeFile failed
+	probing                 durable.Stall
+	lastShard               atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
 }
 
 // CheckFormat returns an error if a folder holds intake logs or reply tables from before they had
@@ -79,6 +79,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 		wake:   make(chan struct{}, 1),
 
 		coldReads: make(chan struct{}, maxColdReads),
+		lookups:   copyReads{most: maxHungLookups},
 	}
 	s.commits.Store(new(record.Commits))
 	s.unneeded.Store(new([]netconf.ID))

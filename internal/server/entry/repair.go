@@ -257,7 +257,7 @@ func (s *store) restore(ctx context.Context, r repair, from []netconf.ID, call r
 
 // check reads a file. A read that hangs counts as one that failed.
 func (s *store) check(f storedFile) error {
-	_, err := s.copies.read(f.name, s.hungAfter(), func() ([]byte, error) { return nil, f.verify() })
+	_, err := s.checks.read(f.name, s.hungAfter(), func() ([]byte, error) { return nil, f.verify() })
 	if errors.Is(err, rpc.ErrUnavailable) {
 		s.caughtUp.Store(false) // the pass may have many more reads to wait for
 	}
@@ -269,8 +269,8 @@ func (s *store) check(f storedFile) error {
 func (s *store) fetchIfNeeded(ctx context.Context, r repair, from []netconf.ID, call rpc.Call, f storedFile) error {
 	found := s.check(f)
 	switch {
-	case found == nil:
-		return nil
+	case found == nil || errors.Is(found, errNotTried):
+		return found
 	case s.diskIsFull() && s.commits.Load().IsCold(s.Net, r.round, s.Clock.Now()):
 		return errors.New("the disk's last room is needed for new rounds")
 	case errors.Is(found, fs.ErrNotExist):

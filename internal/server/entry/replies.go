@@ -255,7 +255,7 @@ func (s *store) serveLookup(ctx context.Context, req rpc.Request, args api.Shard
 	if s.commits.Load().IsCold(s.Net, args.Round, s.Clock.Now()) {
 		answers, err = s.lookUpCold(ctx, name, lookUp)
 	} else {
-		answers, err = s.copies.read(name, s.hungAfter(), lookUp)
+		answers, err = s.lookups.read(name, s.hungAfter(), lookUp)
 	}
 
 	if errors.Is(err, rpc.ErrMissing) && s.lost.has(name) {
