@@ -225,7 +225,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 216 | [DOCX text that showed as a plain bar was sent](bug-216-text-in-a-bar-was-sent.md) | fixed |
 | 217 | [Text under a merged cell of a DOCX or RTF was sent](bug-217-text-under-a-merged-cell.md) | fixed |
 | 218 | [A PDF with a line before its header was sent as its source code](bug-218-pdf-sent-as-its-source.md) | fixed |
-| 219 | [An office file's text was sent although a shape covered it](bug-219-text-under-a-shape.md) | fixed |
+| 219 | [An office file's text was sent although a shape covered it](bug-219-text-under-a-shape.md) | **open in part** |
 | 220 | [A cell that showed No was sent as Yes](bug-220-no-was-sent-as-yes.md) | fixed |
 | 221 | [A PDF's minus signs were removed](bug-221-minus-sign-was-removed.md) | fixed |
 | 222 | [A raised digit joined the number before it](bug-222-raised-digit-joined-a-number.md) | fixed |
@@ -295,3 +295,26 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 286 | [A tip that is written under a clock over two days slow fails without sending a piece](bug-286-a-slow-clock-fails-a-tip.md) | **open** |
 | 287 | [A lifetime that was chosen under a fast clock undoes the partner's later choice](bug-287-a-fast-clock-wins-the-lifetime.md) | **open** |
 | 288 | [A cancelled tip stays on its way, and a cancelled post may always have arrived](bug-288-cancellations-are-reported-vaguely.md) | **open** |
+| 289 | [One replica's hung disk kept four others from starting](bug-289-hung-disk-blocks-a-cold-start.md) | fixed |
+| 290 | [`ledger replace` dropped true commits on a replica with a slow clock](bug-290-slow-clock-drops-commits.md) | fixed |
+| 291 | [Text that its place on the page hid was sent](bug-291-text-hidden-by-its-place.md) | fixed |
+| 292 | [A list's ticks and crosses became dots](bug-292-ticked-bullet-became-a-dot.md) | fixed |
+| 293 | [A lossy WebP lost contrast](bug-293-webp-lost-contrast.md) | fixed |
+| 294 | [A sound JPEG was called damaged](bug-294-sound-jpeg-was-called-damaged.md) | fixed |
+| 295 | [A node that started with a fast clock stayed unready after that was corrected](bug-295-a-fast-clock-at-the-start-keeps-a-node-unready.md) | fixed |
+| 296 | [Claims wait while the last copy of their replies gives read errors](bug-296-claims-wait-for-an-unreadable-copy.md) | **open** |
+| 297 | [A coloured cover made white text on other pages count as visible](bug-297-cover-page-colour.md) | fixed |
+| 298 | [A shape covered text that it was not thought to reach](bug-298-shape-covered-more.md) | fixed |
+| 299 | [Lines that a fixed height cut off were sent](bug-299-cut-off-lines-were-sent.md) | fixed |
+| 300 | [A sheet's conditional formats were misread](bug-300-conditions-were-misread.md) | fixed |
+| 301 | [White labels, frames in hidden text and shrunken cells were sent](bug-301-hidden-label-was-sent.md) | fixed |
+| 302 | [A PDF's lone cells, drop capitals and slashes were misread](bug-302-pdf-lines-were-misread.md) | fixed |
+| 303 | [The format of a cell's first word spread over the cell](bug-303-first-run-spread.md) | fixed |
+| 304 | [Number formats gained or lost a minus sign](bug-304-format-gained-a-minus.md) | fixed |
+| 305 | [A nested table became one line](bug-305-nested-table-became-a-line.md) | fixed |
+| 306 | [Clause letters of other alphabets became digits](bug-306-clause-letters-became-digits.md) | fixed |
+| 307 | [The bench counted a `slow` fault that did nothing](bug-307-a-slow-fault-that-did-nothing.md) | fixed |
+| 308 | [A power cut brought back an operator's lock file](bug-308-a-lock-file-came-back.md) | fixed |
+| 309 | [Full disks make gateways refuse uploads as *full*](bug-309-full-disks-refuse-as-full.md) | **open** |
+| 314 | [A replica that has lost both its log and its database passed for a new member](bug-314-a-lost-member-folder-passes-for-new.md) | fixed |
+| 315 | [What clients still believe without proof, and which revocations they miss](bug-315-what-clients-still-believe.md) | **open** |
