@@ -55,7 +55,7 @@ func (c Call) Allocate(length int64) ([]byte, error) {
 // A Caller is the end of a connection that makes calls. It is safe for concurrent use.
 type Caller struct {
 	out    sender
-	slots  chan struct{} // a semaphore for maxCalls
+	slots  chan struct{} // a semaphore for MaxCalls
 	closed chan struct{}
 
 	mu       sync.Mutex
@@ -88,7 +88,7 @@ type openCall struct {
 // sends padding instead, which keeps the server from closing.
 func NewCaller(conn net.Conn, below *Socket, idle time.Duration, keep func() bool) *Caller {
 	conn, below = takeOver(conn, below, true)
-	c := &Caller{slots: make(chan struct{}, maxCalls), closed: make(chan struct{}), open: map[uint64]*openCall{}, lastSent: time.Now()}
+	c := &Caller{slots: make(chan struct{}, MaxCalls), closed: make(chan struct{}), open: map[uint64]*openCall{}, lastSent: time.Now()}
 	c.out = sender{conn: conn, socket: below, fail: c.fail}
 
 	c.mu.Lock()

@@ -67,8 +67,8 @@ const (
 
 	maxPath = 256
 
-	// maxCalls is the most calls that a caller has open on one connection. Further ones wait.
-	maxCalls = 1024
+	// MaxCalls is the most calls that a caller has open on one connection. Further ones wait.
+	MaxCalls = 1024
 
 	// BodyTimeout is how long a server waits for each MaxData bytes of a request.
 	BodyTimeout = 10 * time.Second

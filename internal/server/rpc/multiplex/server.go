@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxHandlers is the most calls that a server has open on one connection. It exceeds maxCalls because
+	// maxHandlers is the most calls that a server has open on one connection. It exceeds MaxCalls because
 	// a cancelled call stays open until its handler has returned.
-	maxHandlers = 2 * maxCalls
+	maxHandlers = 2 * MaxCalls
 
 	// heartbeatSpacing lets the calls on a connection share their heartbeats.
 	heartbeatSpacing = time.Second

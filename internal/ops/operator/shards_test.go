@@ -1,0 +1,38 @@
+package operator_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/ops/operator"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+)
+
+func TestShardsThatWouldBlockTheirWorkersAreRefused(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+
+	for _, c := range []struct {
+		workers      string // the zones of position 1's
+		shards, next int
+		want         string
+	}{
+		{"abc", 62, 62, ""},
+		{"abc", 64, 64, "position 1: its 64 shards feed 64, so if 2 workers are left"},
+		{"abc", 90, 90, "position 1: its 90 shards"},
+		{"aabbcc", 90, 90, ""},
+		{"aaaabc", 90, 90, "if 2 workers are left"},
+		{"abc", 512, 3, ""},
+		{"abc", 8, 512, "lower shards in this position or the next"},
+	} {
+		t.setInventory(fmt.Sprintf("shards = %d\n%s", c.shards, zoned("abc", c.workers, "abc")))
+		next := nt.Must(t.ops[1].Part(t.now))
+		next.Shards = c.next
+
+		_, err := t.ops[0].Draft(operator.Terms{From: 1000}, []operator.Part{next}, t.now)
+		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
