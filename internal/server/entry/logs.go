@@ -224,6 +224,9 @@ func (s *store) serveAppend(ctx context.Context, req rpc.Request, args api.LogAr
 		}
 		return err
 	})
+	if err != nil && local.IsFrozen() && !r.Clock.Now().Before(r.Net.Deadline(r.Number)) {
+		return nil, rpc.ErrGone // the shard's other logs are being frozen too
+	}
 	return binary.BigEndian.AppendUint32(nil, uint32(local.Confirmed())), err
 }
 

@@ -181,7 +181,8 @@ func (l *Log) Append(ctx context.Context, onions []byte, syncInterval time.Durat
 		if from >= end {
 			return nil
 		}
-		if data == nil {
+		// Each batch that waited would otherwise send the tail the whole backlog again, and in vain.
+		if data == nil || l.IsFrozen() {
 			return errFrozen
 		}
 
@@ -428,6 +429,13 @@ func (l *Log) Freeze() Frozen {
 	defer l.mu.Unlock()
 	l.freeze()
 	return Frozen{l.source(), l.state}
+}
+
+// IsFrozen reports whether the log will confirm nothing more.
+func (l *Log) IsFrozen() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.frozen
 }
 
 func (l *Log) freeze() {
