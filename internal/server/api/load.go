@@ -1,7 +1,12 @@
 package api
 
+import "github.com/harborline/deaddrop/internal/protocol/ticket"
+
 // Load is served by position 1's replicas. Its body is one byte: the share of its clients that a gateway can carry, as in wire.Answer.
 var Load = define[None]("/load", 1, 0, gateways)
+
+// Congested is the Load of a gateway that is under strain, although it has the processor time for all its clients.
+const Congested = ticket.HighestDraw
 
 // LoadPeriods is for how long a gateway's Load counts, and a replica's PollAnswer.Shed.
 const LoadPeriods = 3

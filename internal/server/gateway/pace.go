@@ -87,6 +87,9 @@ func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outb
 		for u == background && g.hurrying.Load() > 0 && sleep.For(g.ctx, paceInterval) {
 		}
 		g.backoff.wait(g.ctx)
+		if p == g.datagramPace && g.Datagrams == 0 {
+			g.awaitLink()
+		}
 		if p.limiter.WaitN(g.ctx, len(some)) != nil {
 			return
 		}

@@ -192,7 +192,7 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 
 	overloaded := g.load.provesDenials()
 	ready, unproved := g.divide(p, end, &answers, overloaded)
-	if p.urgency == background && g.load.surprised() {
+	if p.urgency == background && (g.load.surprised() || g.linkIsNeeded(end.Round)) {
 		// Nearly all of these are second copies, and clients claim the others again.
 		for _, k := range ready {
 			atomic.StoreUint32(&p.rows[k].sent, 1)

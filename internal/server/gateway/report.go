@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/harborline/deaddrop/internal/server/api"
 )
 
 // Processors tells a gateway how much processor time it uses, and how much it could.
@@ -38,11 +40,12 @@ const (
 // A reporter measures a gateway's rounds, and tells the replicas what it can carry.
 type reporter struct {
 	*Gateway
-	estimate estimate
-	enough   float64 // cores, for the present round's quota
-	warning  rate.Sometimes
-	lagged   bool    // in the last round
-	since    reading // the last deadline
+	estimate   estimate
+	congestion congestion
+	enough     float64 // cores, for the present round's quota
+	warning    rate.Sometimes
+	lagged     bool    // in the last round
+	since      reading // the last deadline
 	// scarce is the cores of a gateway that lets everybody in, but has little to spare. Otherwise it is zero.
 	scarce float64
 }
@@ -71,6 +74,7 @@ func (g *Gateway) reportLoad() {
 		g.Relay.SleepUntil(g.ctx, deadline.Add(-period/2))
 		m := r.measure(deadline)
 		r.estimate.update(m)
+		r.congestion.update(m, g.Relay.TakeConfirmations())
 		r.report()
 		r.warn()
 	}
@@ -194,6 +198,9 @@ func (r *reporter) probe(wanted float64) float64 {
 
 func (r *reporter) report() {
 	share := r.estimate.share(r.enough)
+	if r.congestion > 0 {
+		share = min(share, api.Congested)
+	}
 	r.load.setWish(share)
 	r.setCores(cmp.Or(r.estimate.cores, r.scarce))
 	r.tasks.Go(func() { r.Relay.ReportLoad(r.ctx, share) })
@@ -205,6 +212,10 @@ func (r *reporter) warn() {
 	r.lagged = r.load.lagged.Swap(false)
 	if r.load.overloaded() || (r.lagged && laggedBefore) {
 		r.warning.Do(func() { r.Log.Warn("this gateway is short of processor time; give it more, or add gateways") })
+	} else if r.congestion > 0 {
+		r.warning.Do(func() {
+			r.Log.Warn("the intake logs confirm uploads late; check position 1's links and disks, or add machines")
+		})
 	}
 }
 

@@ -38,7 +38,7 @@ func (in *inbox) handleUpload(req *request) {
 		req.age = min(max(age-g.Relay.Now().Sub(in.now), 0), maxAge)
 	}
 
-	if req.conn == nil && in.lag > g.Net.Period/6 && g.load.overloaded() && !g.isHome(req.Round, req.Shard) {
+	if req.conn == nil && in.cannotKeepUp() && !g.isHome(req.Round, req.Shard) {
 		return // it is a repeat of one that waits at another gateway, and serving those would double the work
 	}
 
@@ -72,6 +72,15 @@ func (in *inbox) handleUpload(req *request) {
 	default:
 		in.out.answer(&req.requester, req.key, status, req.Round+1)
 	}
+}
+
+// cannotKeepUp reports whether uploads wait long, for this gateway's processors or for the intake logs.
+func (in *inbox) cannotKeepUp() bool {
+	g := in.gateway
+	if g.load.overloaded() {
+		return in.lag > g.Net.Period/6
+	}
+	return g.Relay.LogsAreLate() && g.load.taken.Load() >= congestingUploads
 }
 
 // upload takes an onion, or a repeat of one, and returns the status of its Answer. refusal says why a new onion

@@ -24,16 +24,23 @@ import (
 // Faults make rounds late too, and so do floods, and neither may silence the clients. So the second falls only after
 // several late rounds in a row, each with enough uploads to be the cause. And it never falls below the part of the
 // network's capacity that would have been in time. If the workers are fast enough for the capacity, that is all of it.
+//
+// Full links keep most uploads out of the input, so few uploads prove nothing while most gateways report congestion
+// (gateway/congestion.go). The first round that aborts then lowers the share at once.
 
 const (
 	// These are parts of the period after the deadline. A round that has not committed by 5/6 counts as 1.
 	wantedLatency = 0.6
 	lateLatency   = 0.7
+	// narrowLatency replaces wantedLatency on full links, which a round must leave before the next one's uploads begin.
+	narrowLatency = 0.45
 
 	// lateRounds must be late before the share first falls. A new share takes two rounds to act.
 	lateRounds = 3
 	// fewUploads is the uploads for each shard and second of the period that any worker mixes with ease.
 	fewUploads = 2000
+	// firstCutLimit is the least part of the clients that one aborted round leaves in, since a fault may have caused it.
+	firstCutLimit = 1.0 / 8
 )
 
 // A throttle is safe for concurrent use. Its zero value lets everybody in.
@@ -44,6 +51,7 @@ type throttle struct {
 	shed     float64                     // the part of the clients that the workers cannot take
 	recent   [ticket.BlockRounds]float64 // the part that was shed for any reason in each of the last rounds, the latest first
 	late     int                         // rounds in a row
+	narrow   bool                        // the shedding began with congestion
 }
 
 type reportedLoad struct {
@@ -69,8 +77,11 @@ func (t *throttle) serveLoad(_ context.Context, req rpc.Request, _ api.None) ([]
 func (t *throttle) share(period time.Duration) uint8 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	share := uint8((1 - t.shed) * wire.Everybody)
+	return min(uint8((1-t.shed)*wire.Everybody), t.gatewaysShare(period))
+}
 
+// gatewaysShare is the median of the recent reports. The caller holds t.mu.
+func (t *throttle) gatewaysShare(period time.Duration) uint8 {
 	var reported []uint8
 	for _, load := range t.gateways {
 		if time.Since(load.received) < api.LoadPeriods*period {
@@ -80,9 +91,9 @@ func (t *throttle) share(period time.Duration) uint8 {
 	// A lone report counts only once the other gateways have had time to send theirs.
 	if len(reported) > 1 || (len(reported) == 1 && time.Since(t.first) >= api.LoadPeriods*period) {
 		slices.Sort(reported)
-		share = min(share, reported[len(reported)/2])
+		return reported[len(reported)/2]
 	}
-	return share
+	return wire.Everybody
 }
 
 // noteRound takes a round's uploads and its latency, as a part of the period.
@@ -94,16 +105,28 @@ func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
 	copy(t.recent[1:], t.recent[:])
 	t.recent[0] = 1 - float64(share)/wire.Everybody
 
-	inTime := wantedLatency / max(latency, 0.01) // the part of these uploads that would have been
+	wanted := wantedLatency
+	if t.narrow {
+		wanted = narrowLatency
+	}
+	inTime := wanted / max(latency, 0.01) // the part of these uploads that would have been
 	floor := float64(uploads) * inTime / float64(e.Capacity)
 	few := float64(uploads) < fewUploads*e.Period.Seconds()*float64(e.Positions[0].Shards)
+	congested := t.gatewaysShare(e.Period) == api.Congested
 	carried := 1 - t.shed
 
 	switch {
 	case latency <= lateLatency:
 		t.late = 0
+		if t.narrow {
+			t.late = lateRounds - 1 // one late round makes the next one later
+		}
 		carried = max(carried, max(present, 1.0/wire.Everybody)*inTime, floor)
-	case few:
+	case congested && latency >= 1 && t.shed == 0:
+		t.late = lateRounds - 2
+		t.narrow = true
+		carried = max(floor, firstCutLimit)
+	case few && !congested:
 		t.late = 0
 	case t.late+1 < lateRounds:
 		t.late++
@@ -112,6 +135,7 @@ func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
 		carried = max(min(carried, present*inTime), floor)
 	}
 	t.shed = 1 - min(carried, 1)
+	t.narrow = t.narrow && t.shed > 0
 }
 
 // timeRound tells the throttle how long a round took. It runs from the round's deadline to its cutoff.

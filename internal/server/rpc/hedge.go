@@ -45,6 +45,10 @@ type Hedge struct {
 	Due <-chan struct{}
 	// After is how long HedgeGroup waits before it begins this request.
 	After time.Duration
+	// MoreDelay, if set, is added to Delay each time that a wait begins.
+	MoreDelay func() time.Duration
+	// Repeats, if set, limits the backups that are asked because a node is late.
+	Repeats *RepeatBudget
 
 	Once  bool  // give up when every call has failed, instead of starting again
 	Final error // give up as soon as a call fails with this error
@@ -118,7 +122,8 @@ const (
 // An event is the end of a call, or of its probe.
 type event struct {
 	Answer
-	err error
+	err  error
+	took time.Duration
 }
 
 // fanOutState is one Hedge or Broadcast in progress. Only fanOut's goroutine touches it.
@@ -141,6 +146,7 @@ type fanOutState struct {
 	doubtful     bool
 	lookingAhead bool // see lookAhead
 	overBudget   bool // a backup is wanted, and the budget has refused it
+	charges      int  // backups that Repeats has allowed
 	missing      int  // calls that failed with ErrMissing
 	answers      []Answer
 	lastErr      error
@@ -248,11 +254,13 @@ func (f *fanOutState) start(i int, state callState) {
 
 	f.underWay.Go(func() {
 		e := event{Answer: Answer{Index: i}}
+		began := time.Now()
 		if state == probing {
 			e.err = f.client.probe(f.ctx, call.To)
 		} else {
 			e.Body, e.err = f.client.do(f.ctx, call, late)
 		}
+		e.took = time.Since(began)
 
 		if f.ctx.Err() != nil {
 			context.AfterFunc(f.lingering, unwatch)
@@ -286,6 +294,9 @@ func (f *fanOutState) handle(e event) {
 	case was == running:
 		f.states[e.Index] = answered
 		f.answers = append(f.answers, e.Answer)
+		if e.took < max(f.Delay, MinHedgeDelay) {
+			f.Repeats.credit(f.size(), f.charges)
+		}
 	case f.shortfall() > 0:
 		f.start(e.Index, running)
 	default:
@@ -321,9 +332,16 @@ func (f *fanOutState) failure() error {
 	return nil
 }
 
+// size is the most bytes that one call moves.
+func (f *fanOutState) size() int { return len(f.Calls[0].Body) + f.Calls[0].Limit }
+
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
-	return max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
+	delay := max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
+	if f.MoreDelay != nil {
+		delay += f.MoreDelay()
+	}
+	return delay
 }
 
 // fanOut implements Hedge and Broadcast, which differ in how many calls run at first.
@@ -389,6 +407,11 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 				addBackup = time.After(f.hedgeDelay())
 			}
 		case <-addBackup:
+			if !f.Repeats.charge(f.size()) {
+				addBackup = time.After(minBackoff)
+				break
+			}
+			f.charges++
 			if f.blameNext() {
 				addBackup = time.After(3 * f.hedgeDelay())
 			}

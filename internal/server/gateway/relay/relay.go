@@ -42,6 +42,8 @@ type Relay struct {
 	started  time.Time
 	accepted acceptedLengths
 	proofs   proofCache
+	lateness lateness
+	repeats  *rpc.RepeatBudget // for batches
 
 	heardWorker       atomic.Bool // see workers.go
 	cutOffFromWorkers atomic.Bool
@@ -70,6 +72,7 @@ func New(n *netconf.Network, self netconf.ID, client *rpc.Client) *Relay {
 	positionClock := clock.New(n, 1)
 	r := &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, self: self, client: client, started: time.Now()}
 	r.proofs.calls = rate.NewLimiter(rate.Every(proofInterval), proofBurst)
+	r.repeats = rpc.NewRepeatBudget(n.Period)
 	return r
 }
 
@@ -189,9 +192,17 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 			calls[k] = api.Append.Call(api.LogArgs{Round: round, Log: log.Number}, body).At(head)
 		}
 		attempt, stop := r.untilReserve(ctx, intake, calls, more)
-		answers, err := r.client.Hedge(attempt, rpc.Hedge{Calls: calls, Once: true, Eager: true, Settle: true, Delay: r.net.HedgeDelay()})
+		request := rpc.Hedge{Calls: calls, Once: true, Eager: true, Settle: true, Delay: r.net.HedgeDelay(), Repeats: r.repeats}
+		if r.LogsAreLate() {
+			request.Final = rpc.ErrGone // intake has closed, and the batch would not reach another log in time
+		}
+		began := time.Now()
+		answers, err := r.client.Hedge(attempt, request)
 		stop()
 		if err == nil {
+			if answers[0].Index == 0 {
+				r.noteConfirmed(len(body)/onion.Size, time.Since(began))
+			}
 			// A process that starts before intake opens relies on this: nothing has been accepted yet.
 			if err := r.SleepUntil(ctx, r.net.Opens(round)); err != nil {
 				return err

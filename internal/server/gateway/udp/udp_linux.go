@@ -106,6 +106,17 @@ func (s *socket) LimitQueue(datagrams int) {
 	}
 }
 
+// Unsent is the kernel's memory for the written datagrams that are still queued for the interface.
+func (s *socket) Unsent() int {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	if s.closed.Load() {
+		return 0
+	}
+	bytes, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ) // zero after an error, so nothing waits
+	return bytes
+}
+
 // KeepOnly attaches a socket filter, with which the kernel drops datagrams of any other length before they
 // take room in the receive buffer. Zero removes it. If the kernel refuses the filter, it keeps all as before.
 // Only the reader may call it. ReadBatch does not wait meanwhile, so that the reader can always remove the filter.
