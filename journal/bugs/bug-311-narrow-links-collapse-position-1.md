@@ -56,11 +56,12 @@ Each row is one run, on two to four cores of a busy machine. Rounds at 16 Mbit/s
 | 16 | all but fix 1; two runs, with the last reply after 19 s | 5 and 4 of 5 | 100%, 94% | 0 |
 | 16 | all; two runs, with the last reply after 7 s | 5 and 5 of 5 | 100% | 0 |
 | 16 | all, and one machine slow for a round; two runs | 9 and 9 of 9 | 99%, 100% | 0 |
+| 16 | the final code, with that fault, on two shared cores | 9 of 9 | 99.8% of those sent in time, but the generator lagged | 0 |
 | 10 | all, for 17 rounds | all but the first | 45% to 65% | 0 |
 | 5 | all, from round 2 to round 17 | 5 of 16, with the last four | 11% in those four | 14, all *full* |
 | 5 | all, from a cold start, for 13 rounds | none | none | 0 |
 
-Two changes came after the runs at 16 Mbit/s and the cold start: the rarer overdrafts and the earlier commit, both under the failed attempts.
+Two changes came after the earlier runs at 16 Mbit/s and the cold start: the rarer overdrafts and the earlier commit, both under the failed attempts.
 After the limits of 10 and 5 Mbit/s ended, 99% were back in the sixth and the seventh round. Memory, open files and goroutines were not measured.
 
 ## Attempts that failed
@@ -69,7 +70,7 @@ After the limits of 10 and 5 Mbit/s ended, 99% were back in the sixth and the se
 - Waiting for the link without leaving out second copies. Hardly a datagram was dropped, but every copy then crossed the link, and three of 14 rounds aborted.
 - Holding second copies back while logs are late. One of five rounds aborted, against none beside it.
 - A budget of 128 KiB, with one charge for all of a batch's backups. That left 2 MB of backups in a round, where there are now 0.4 to 1.3.
-- The same budget for lookups. It was in all the runs of changed code above, and saved under 1 MB a round. But lookups are rare and large, so they earn nothing, and one backup could have held up the others for seconds.
+- The same budget for lookups. Only the run of the final code lacked it, and it saved under 1 MB a round. But lookups are rare and large, so they earn nothing, and one backup could have held up the others for seconds.
 - One overdraft in each 0.5 s. At a period of 30 s that is as often as batches leave, so it limited nothing.
 - Aiming at a commit after 0.6 periods, as for slow workers. At 10 Mbit/s the share rose to 74%, and five rounds in a row aborted.
 
