@@ -88,6 +88,9 @@ After the limits of 10 and 5 Mbit/s ended, 99% were back in the sixth and the se
 `intake.TestAFrozenLogSendsItsTailNothingMore`, `gateway.TestBatchesAreRepeatedOnlyWhileThatHelps`, `TestLateLogsAreCongestionOnlyUnderLoad`, `TestANarrowLinkDropsNoUploadersOutcome` and `replica.TestACongestedPositionShedsUntilRoundsCommit`.
 Fix 5 and the second half of fix 4 have no test of their own.
 
+`TestZonesFail` and `TestHostileClients/tls` failed once, when each test's two networks shared three cores. The first lost a round in both networks, and the second had 15 onions that its generator sent late.
+They passed with one network on each set of cores, as CI runs them. The old code was not run on shared cores, so we have not ruled out that fix 5 added to that loss.
+
 ## Cost
 
 While logs are late under load, a failed gateway's datagram clients can miss that round. For four rounds after congestion, clients send no hedged claims and leave a silent gateway more slowly.
