@@ -11,3 +11,5 @@
 **Tests.** `extract.TestStruckOutTextIsMarked` and `extract.TestAPDFKeepsItsMeaning`.
 
 **Cost.** None is known.
+
+**What failed first.** A double line through small print was missed, and a chart's grid line struck out a label. A line that goes well past both ends of the text now gives `[may be struck out: …]`.

@@ -149,6 +149,7 @@ const (
 	raisedChar  = '\ue000'
 	loweredChar = '\ue001'
 	struckChar  = '\ue002'
+	crossedChar = '\ue003' // it may be struck out
 )
 
 func (g glyph) tags() (tags []rune) {
@@ -157,7 +158,9 @@ func (g glyph) tags() (tags []rune) {
 	} else if g.shift < 0 {
 		tags = append(tags, loweredChar)
 	}
-	if g.struck {
+	if g.mayBeStruck {
+		tags = append(tags, crossedChar)
+	} else if g.struck {
 		tags = append(tags, struckChar)
 	}
 	return tags
@@ -165,9 +168,9 @@ func (g glyph) tags() (tags []rune) {
 
 var (
 	bars        = regexp.MustCompile(`\x{fffc}( ?\x{fffc})*`)
-	shiftedRuns = regexp.MustCompile(`(.\x{e000}\x{e002}?)+|(.\x{e001}\x{e002}?)+`)
-	struckRuns  = regexp.MustCompile(`.\pM*\x{e002}( ?\pM*.\pM*\x{e002})*`)
-	withoutTags = strings.NewReplacer(string(raisedChar), "", string(loweredChar), "", string(struckChar), "")
+	shiftedRuns = regexp.MustCompile(`(.\x{e000}[\x{e002}\x{e003}]?)+|(.\x{e001}[\x{e002}\x{e003}]?)+`)
+	struckRuns  = regexp.MustCompile(`.\pM*[\x{e002}\x{e003}]( ?\pM*.\pM*[\x{e002}\x{e003}])*`)
+	withoutTags = strings.NewReplacer(string(raisedChar), "", string(loweredChar), "", string(struckChar), "", string(crossedChar), "")
 )
 
 // lineText returns the text of a line or a cell.
@@ -184,12 +187,16 @@ func lineText(line []glyph, inked inkTest) string {
 			e.shift = -1
 		}
 		shifted := e.apply(withoutTags.Replace(run))
-		if strings.ContainsRune(run, struckChar) {
-			return strings.Join(strings.Split(shifted, ""), string(struckChar)) + string(struckChar)
+		for _, tag := range []string{string(crossedChar), string(struckChar)} {
+			if strings.Contains(run, tag) {
+				return strings.Join(strings.Split(shifted, ""), tag) + tag
+			}
 		}
 		return shifted
 	})
-	text = struckRuns.ReplaceAllStringFunc(text, func(run string) string { return effect{struck: true}.apply(withoutTags.Replace(run)) })
+	text = struckRuns.ReplaceAllStringFunc(text, func(run string) string {
+		return effect{struck: true, mayBeStruck: strings.ContainsRune(run, crossedChar)}.apply(withoutTags.Replace(run))
+	})
 	return bars.ReplaceAllString(withoutTags.Replace(text), hiddenMark.text)
 }
 
@@ -225,7 +232,10 @@ func splitLines(glyphs []glyph) (lines [][]glyph) {
 			continue
 		}
 
-		if broken && !previous.sharesLineWith(g) {
+		// PDFium takes single characters above each other for vertical writing, and gives no break.
+		stacked := previous.level && g.level && max(previous.char, g.char) < '\u3000' && !unicode.IsMark(g.char) && !unicode.IsMark(previous.char) &&
+			math.Abs(previous.baseline-g.baseline) > 0.8*max(previous.points, g.points)
+		if stacked || (broken && !previous.sharesLineWith(g)) {
 			lines = append(lines, nil)
 			spaces = nil
 		} else if broken && previous.gap(g) > wordGap && len(spaces) == 0 {

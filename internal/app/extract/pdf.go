@@ -245,6 +245,7 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 	if undrawn > drawn { // a scan has its recognised text as an invisible layer
 		p.keepRecognised(glyphs, hidden)
 	}
+	p.findStruck(glyphs, hidden)
 	for i, g := range glyphs {
 		if g.char == ' ' && i > 0 && i+1 < count && splitsSyllables(glyphs[i-1].glyph, glyphs[i+1].glyph, inked) {
 			continue
@@ -255,8 +256,6 @@ func (p *pdfPage) visibleGlyphs() (visible []glyph, inked inkTest) {
 			if g.barred {
 				g.char = barChar
 			}
-		} else if g.object != "" && !g.invisible() {
-			g.struck = p.isStruck(g)
 		}
 		visible = append(visible, g.glyph)
 	}

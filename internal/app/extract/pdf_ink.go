@@ -4,6 +4,7 @@ package extract
 
 import (
 	"image"
+	"math"
 	"slices"
 	"unicode"
 )
@@ -69,29 +70,59 @@ func (p *pdfPage) showsOnlyPart(g pdfGlyph) bool {
 	return (box.Dy() >= leastPixels && rows*2 <= box.Dy()) || (box.Dx() >= leastPixels && columns*2 <= box.Dx())
 }
 
-// isStruck looks for a line through the middle of a glyph, with plain paper above and below it.
-func (p *pdfPage) isStruck(g pdfGlyph) bool {
-	origin, em := g.along(0, 0), g.along(1, 0)
-	width := (g.right - g.left) / max(em.left-origin.left, origin.left-em.left, 0.1)
-	if !g.level {
-		width = 0.3
+// findStruck marks the visible glyphs that a line passes through. If the line goes on well past both ends of
+// them, it may belong to a chart or a box instead.
+func (p *pdfPage) findStruck(glyphs []pdfGlyph, hidden []bool) {
+	var run []*pdfGlyph
+	endRun := func() {
+		if len(run) > 0 && p.hasLine(*run[0], -2, -1) && p.hasLine(*run[len(run)-1], 1.7, 2.7) {
+			for _, g := range run {
+				g.mayBeStruck = true
+			}
+		}
+		run = nil
 	}
+	for i := range glyphs {
+		g := &glyphs[i]
+		if g.object == "" || hidden[i] || g.invisible() {
+			continue
+		}
+		width := 0.3 // in ems
+		if g.level {
+			width = (g.right - g.left) / max(math.Abs(g.along(1, 0).left-g.start), 0.1)
+		}
+		g.struck = p.hasLine(*g, 0.25*width, 0.75*width)
+		if len(run) > 0 && (!g.struck || !g.sharesLineWith(run[0].glyph)) {
+			endRun()
+		}
+		if g.struck {
+			run = append(run, g)
+		}
+	}
+	endRun()
+}
+
+// hasLine looks for a line at the height of a glyph's middle, with plain paper above and below it.
+// Its ends are in ems from the glyph's origin.
+func (p *pdfPage) hasLine(g pdfGlyph, left, right float64) bool {
 	strip := func(from, to float64) (darkest, lightest int) {
-		return p.greysIn(g.along(0.25*width, from).union(g.along(0.75*width, to)))
+		return p.greysIn(g.along(left, from).union(g.along(right, to)))
 	}
-	const low, high = 0.12, 0.52 // in ems
+	const low, high = 0.12, 0.52
 	if darkest, lightest := strip(low, high); lightest-darkest < 2*grain {
 		return false
 	}
-	paper, below := strip(low-0.04, low-0.04)
-	above, aboveLightest := strip(high+0.04, high+0.04)
-	if max(below, aboveLightest)-min(paper, above) >= leastContrast {
-		return false
-	}
-	for step := range 21 {
-		y := low + (high-low)*float64(step)/20
-		if darkest, lightest := strip(y, y); lightest-darkest < grain && max(paper-lightest, darkest-paper) >= 2*grain {
-			return true
+	for _, margin := range []float64{0.04, 0.16} { // a double line takes more room
+		paper, below := strip(low-margin, low-margin)
+		above, aboveLightest := strip(high+margin, high+margin)
+		if max(below, aboveLightest)-min(paper, above) >= leastContrast {
+			continue
+		}
+		for step := range 21 {
+			y := low + (high-low)*float64(step)/20
+			if darkest, lightest := strip(y, y); lightest-darkest < grain && max(paper-lightest, darkest-paper) >= 2*grain {
+				return true
+			}
 		}
 	}
 	return false
