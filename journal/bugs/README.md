@@ -316,5 +316,9 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 307 | [The bench counted a `slow` fault that did nothing](bug-307-a-slow-fault-that-did-nothing.md) | fixed |
 | 308 | [A power cut brought back an operator's lock file](bug-308-a-lock-file-came-back.md) | fixed |
 | 309 | [Full disks make gateways refuse uploads as *full*](bug-309-full-disks-refuse-as-full.md) | **open** |
+| 310 | [Digits above each other in a PDF were joined](bug-310-stacked-digits-were-joined.md) | fixed |
+| 311 | [Narrow links made position 1 collapse](bug-311-narrow-links-collapse-position-1.md) | **open in part** |
+| 312 | [Many shards for each worker made rounds abort](bug-312-many-shards-block-their-workers.md) | fixed |
+| 313 | [Uploads are refused as *full* without a flood](bug-313-full-without-a-flood.md) | **open in part** |
 | 314 | [A replica that has lost both its log and its database passed for a new member](bug-314-a-lost-member-folder-passes-for-new.md) | fixed |
 | 315 | [What clients still believe without proof, and which revocations they miss](bug-315-what-clients-still-believe.md) | **open** |
