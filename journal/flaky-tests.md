@@ -141,3 +141,11 @@ These are single runs of a fresh clone, with an empty build cache and downloaded
 
 Two packages run at once, so the tests now take about 80 s. The other 205 s go to compiling, vetting and linking, which varied by more than the second step saved.
 **We aimed at four minutes, and moving tests cannot reach that on so busy a machine.** We did not measure an idle one.
+
+## A deadline in the middle of a frame
+
+`gateway.TestClaimsForOldRoundsAreCheap` failed once under `-race`, with outcomes for 9 of its 60 claims. Its tenth claim is the first for an aborted round, whose proof the fixture withholds.
+The gateway asks for that proof twice, for 0.5 s each time, and the test listens for 1 s on a fake clock. So the outcome and the read's deadline fall on one instant.
+If the deadline came between a frame's length and its body, the fixture's client lost the length, and could read no later frame. It now keeps what it has read.
+
+We inferred that cause from the code, and did not reproduce the failure: nine more runs passed before the change, and five after it. No limit, timing or check of a test has changed.

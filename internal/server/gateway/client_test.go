@@ -190,6 +190,7 @@ type connection struct {
 	server   *server
 	written  chan struct{} // closed when its last write has ended
 	welcomes []wire.Welcome
+	begun    bytes.Buffer // what has come of a frame that a read's deadline has interrupted
 }
 
 // connectFrom opens a connection, and greets. It need not wait for the Welcome, since it has a ticket.
@@ -229,10 +230,12 @@ func (c *connection) request(requests ...wire.Request) {
 // next returns the next response, and keeps any Welcome that comes first.
 func (c *connection) next() (response, error) {
 	for {
-		message, err := wire.ToClient().Read(c)
+		message, err := wire.ToClient().Read(io.MultiReader(bytes.NewReader(c.begun.Bytes()), io.TeeReader(c, &c.begun)))
 		if err != nil {
 			return response{}, err
 		}
+		c.begun.Reset()
+
 		welcome, err := wire.ParsePlainWelcome(message)
 		if err != nil {
 			return c.open(c.server, message), nil
