@@ -1,6 +1,6 @@
 # Bug 311: narrow links made position 1 collapse
 
-**Open in part.** Links that are a little short now carry every round, and links that are far short shed clients. But the first rounds of a shortage abort, and a sudden deep one stalls the ledger.
+**Open in part.** Links that are a little short carried every round in the runs below, and links that are far short shed clients. But the first rounds of a shortage abort, and a sudden deep one stalls the ledger.
 
 **Found by** the runs on [thirty machines](../thirty-machines.md#why-10000000-collapse), and then on one machine by an independent stress test of commit 0695a79b. We have not shown that the two have the same causes.
 
@@ -40,7 +40,8 @@ The first round commits after 2.8 s, just as the next one's uploads begin. Then:
 2. A gateway whose logs confirm late ignores datagram uploads for other gateways' shards, as one that is short of processor time already did.
 3. Backups of appends have a budget in bytes: a tenth of what was answered in time (`rpc/repeats.go`). A backup that answers in time is refunded, so one hung log is still bypassed.
 4. A frozen log sends nothing more. While logs are late, a batch that meets a closed log after the deadline tries no other.
-5. In a slow round, replicas wait up to a sixth of a period longer before they ask a third worker.
+5. In a slow round, replicas waited up to a sixth of a period longer before they asked a third worker. **This was undone,** because one starved worker could then cost a round.
+   One case of `sim.TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs` failed in 52 of 96 runs with it, and in none of 40 without it. The results below include it.
 6. A gateway reports congestion if over an eighth of its onions were confirmed late. That sheds nobody, but clients repeat less. If a round then aborts, the replicas shed at once, and aim at a commit before the next uploads begin.
 
 ## Results
@@ -86,7 +87,7 @@ After the limits of 10 and 5 Mbit/s ended, 99% were back in the sixth and the se
 ## Tests
 
 `intake.TestAFrozenLogSendsItsTailNothingMore`, `gateway.TestBatchesAreRepeatedOnlyWhileThatHelps`, `TestLateLogsAreCongestionOnlyUnderLoad`, `TestANarrowLinkDropsNoUploadersOutcome` and `replica.TestACongestedPositionShedsUntilRoundsCommit`.
-Fix 5 and the second half of fix 4 have no test of their own.
+The second half of fix 4 has no test of its own.
 
 `TestZonesFail` and `TestHostileClients/tls` failed once, when each test's two networks shared three cores. The first lost a round in both networks, and the second had 15 onions that its generator sent late.
 They passed with one network on each set of cores, as CI runs them. The old code was not run on shared cores, so we have not ruled out that fix 5 added to that loss.
@@ -94,4 +95,4 @@ They passed with one network on each set of cores, as CI runs them. The old code
 ## Cost
 
 While logs are late under load, a failed gateway's datagram clients can miss that round. For four rounds after congestion, clients send no hedged claims and leave a silent gateway more slowly.
-A slow round waits longer for a hung disk. Old and new were not timed against each other on wide links. No format changes, and nodes can be upgraded one at a time.
+Old and new were not timed against each other on wide links. No format changes, and nodes can be upgraded one at a time.

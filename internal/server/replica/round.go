@@ -288,14 +288,6 @@ func (r round) shardHedgeDelay(shards int) time.Duration {
 	return r.Net.HedgeDelay() + r.Net.WorkOn(r.Net.At(r.number).Capacity/shards)
 }
 
-// slowness lengthens the wait for a reply table's second copy in a round that is slow already. Its links are
-// probably full, and a third worker would fetch the table over the same link as the second.
-func (r round) slowness() time.Duration {
-	const quick = 1500 * time.Millisecond // one failover can take so long
-	overrun := r.clock.Now().Sub(r.Net.Deadline(r.number)) - max(r.Net.Period/4, quick)
-	return min(max(overrun, 0), r.Net.Period/6)
-}
-
 // collectInput makes the input record of position 2 or 3. It asks the workers what
 // they have received. If one is late or silent it asks a backup worker, which then
 // fetches that shard itself.
@@ -383,7 +375,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	hedges := make([]rpc.Hedge, assignment.Shards())
 	for i, order := range assignment.Orders(edition, working) {
 		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
-		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges)), MoreDelay: r.slowness}
+		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges))}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {

@@ -45,8 +45,6 @@ type Hedge struct {
 	Due <-chan struct{}
 	// After is how long HedgeGroup waits before it begins this request.
 	After time.Duration
-	// MoreDelay, if set, is added to Delay each time that a wait begins.
-	MoreDelay func() time.Duration
 	// Repeats, if set, limits the backups that are asked because a node is late.
 	Repeats *RepeatBudget
 
@@ -337,11 +335,7 @@ func (f *fanOutState) size() int { return len(f.Calls[0].Body) + f.Calls[0].Limi
 
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
-	delay := max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
-	if f.MoreDelay != nil {
-		delay += f.MoreDelay()
-	}
-	return delay
+	return max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
 }
 
 // fanOut implements Hedge and Broadcast, which differ in how many calls run at first.
