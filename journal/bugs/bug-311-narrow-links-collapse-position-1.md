@@ -1,6 +1,6 @@
 # Bug 311: narrow links made position 1 collapse
 
-**Open in part.** Links that are a little short carried every round in the runs below, and links that are far short shed clients. But the first rounds of a shortage abort, and a sudden deep one stalls the ledger.
+**Open in part.** Links that are a little short now carry most rounds, and links that are far short shed clients. But the first rounds of a shortage abort, and a sudden deep one stalls the ledger.
 
 **Found by** the runs on [thirty machines](../thirty-machines.md#why-10000000-collapse), and then on one machine by an independent stress test of commit 0695a79b. We have not shown that the two have the same causes.
 
@@ -41,7 +41,7 @@ The first round commits after 2.8 s, just as the next one's uploads begin. Then:
 3. Backups of appends have a budget in bytes: a tenth of what was answered in time (`rpc/repeats.go`). A backup that answers in time is refunded, so one hung log is still bypassed.
 4. A frozen log sends nothing more. While logs are late, a batch that meets a closed log after the deadline tries no other.
 5. In a slow round, replicas waited up to a sixth of a period longer before they asked a third worker. **This was undone,** because one starved worker could then cost a round.
-   One case of `sim.TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs` failed in 52 of 96 runs with it, and in none of 40 without it. The results below include it.
+   One case of `sim.TestAnyOfThreeWorkersMayStarveAfterItWasGivenLogs` failed in 52 of 96 runs with it, and in none of 40 without it. All results below but one include it.
 6. A gateway reports congestion if over an eighth of its onions were confirmed late. That sheds nobody, but clients repeat less. If a round then aborts, the replicas shed at once, and aim at a commit before the next uploads begin.
 
 ## Results
@@ -57,7 +57,8 @@ Each row is one run, on two to four cores of a busy machine. Rounds at 16 Mbit/s
 | 16 | all but fix 1; two runs, with the last reply after 19 s | 5 and 4 of 5 | 100%, 94% | 0 |
 | 16 | all; two runs, with the last reply after 7 s | 5 and 5 of 5 | 100% | 0 |
 | 16 | all, and one machine slow for a round; two runs | 9 and 9 of 9 | 99%, 100% | 0 |
-| 16 | the final code, with that fault, on two shared cores | 9 of 9 | 99.8% of those sent in time, but the generator lagged | 0 |
+| 16 | all, with the two later changes and that fault, on two shared cores | 9 of 9 | 99.8% of those sent in time, but the generator lagged | 0 |
+| 16 | the present code, which lacks fix 5, with that fault, on eight cores | 8 of 9 | 79% | 0 |
 | 10 | all, for 17 rounds | all but the first | 45% to 65% | 0 |
 | 5 | all, from round 2 to round 17 | 5 of 16, with the last four | 11% in those four | 14, all *full* |
 | 5 | all, from a cold start, for 13 rounds | none | none | 0 |
@@ -71,7 +72,7 @@ After the limits of 10 and 5 Mbit/s ended, 99% were back in the sixth and the se
 - Waiting for the link without leaving out second copies. Hardly a datagram was dropped, but every copy then crossed the link, and three of 14 rounds aborted.
 - Holding second copies back while logs are late. One of five rounds aborted, against none beside it.
 - A budget of 128 KiB, with one charge for all of a batch's backups. That left 2 MB of backups in a round, where there are now 0.4 to 1.3.
-- The same budget for lookups. Only the run of the final code lacked it, and it saved under 1 MB a round. But lookups are rare and large, so they earn nothing, and one backup could have held up the others for seconds.
+- The same budget for lookups. Only the last two runs at 16 Mbit/s lacked it, and it saved under 1 MB a round. But lookups are rare and large, so they earn nothing, and one backup could have held up the others for seconds.
 - One overdraft in each 0.5 s. At a period of 30 s that is as often as batches leave, so it limited nothing.
 - Aiming at a commit after 0.6 periods, as for slow workers. At 10 Mbit/s the share rose to 74%, and five rounds in a row aborted.
 
