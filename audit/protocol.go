@@ -210,14 +210,20 @@ func (s sealing) read(b, replyKey []byte) (response, error) {
 	return r, fmt.Errorf("a malformed Outcome with status %d", r.status)
 }
 
-// proves reports whether position 1 has signed a denial of a claim.
-func (d *description) proves(r response, q question) bool {
+// proves reports whether position 1 has signed a denial of a claim that was made while a round was open.
+// It takes an expiry for a young round too, which an honest gateway sends if it cannot get the loss signed.
+func (d *description) proves(r response, q question, open int) bool {
 	round := q.round
 	switch r.status {
 	case aborted:
 		return d.signedBoard(round, r.proof, nil)
 	case notIncluded:
 		return d.signedByEntry(round, join([]byte("deaddrop exclusion"), d.id(), u64(round), u16(q.shard), q.body), r.proof)
+	}
+	for _, shard := range [][]byte{u16(q.shard), {0xff, 0xff}} {
+		if r.status == expired && open < r.before && d.signedByEntry(round, join([]byte("deaddrop loss"), d.id(), u64(round), shard, u64(r.before)), r.proof) {
+			return true
+		}
 	}
 	return r.status == expired && round < r.before && d.signedByEntry(r.before, join([]byte("deaddrop expiry"), d.id(), u64(r.before)), r.proof)
 }

@@ -175,7 +175,7 @@ func (e *endpoint) take(a answer, conn int) (answer, bool) {
 	case isHello:
 		e.expectSigned(r.gateway, "a statement", func(d *description) bool { return d.signedStatement(a.statement) })
 	case r.onion != nil && !bytes.Equal(a.proof, make([]byte, len(a.proof))):
-		e.expectSigned(r.gateway, "a denial's proof", func(d *description) bool { return d.proves(a.response, r.onion.claim()) })
+		e.expectSigned(r.gateway, "a denial's proof", func(d *description) bool { return d.proves(a.response, r.onion.claim(), int(r.created)+1) })
 		e.rec.add(Event{Kind: "tally", Path: fmt.Sprint("denials with a proof, status ", a.status)})
 	}
 

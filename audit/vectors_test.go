@@ -185,7 +185,7 @@ func fieldsOf(r response, v vector) map[string]string {
 	case r.reply != nil:
 		all["reply"] = r.reply
 	case r.isOutcome:
-		maps.Copy(all, map[string]any{"renew_in": r.renewIn, "proved": vectorNetwork().proves(r, question{claim, v.Round, v.Shard, v.OnionID})})
+		maps.Copy(all, map[string]any{"renew_in": r.renewIn, "proved": vectorNetwork().proves(r, question{claim, v.Round, v.Shard, v.OnionID}, v.Round)})
 	case r.ticket != nil:
 		maps.Copy(all, map[string]any{"ticket": r.ticket.opaque, "key": r.ticket.key})
 	default:

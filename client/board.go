@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/fetch"
+	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/price"
@@ -78,13 +79,16 @@ type Boards struct {
 }
 
 // NewBoards connects to nothing until Read. dial is as in Config, and may be nil.
-// It refuses the gateways that a line on the same Network has learned to be revoked.
+// It refuses the gateways that a line on the same Network has learned to be revoked. If no line is running,
+// it gets that list itself before it takes any gateway's word that a board is lost.
 func NewBoards(n *Network, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Boards {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
 	plain := fetch.Plain(n.n, dial)
-	return &Boards{n.n, fetch.NewReader(n.n, plain, fetch.TLS(n.n, plain, wire.FilesALPN))}
+	reader := fetch.NewReader(n.n, plain, fetch.TLS(n.n, plain, wire.FilesALPN))
+	reader.Follow = func(ctx context.Context) func() { return session.FollowRevocations(ctx, n.n, dial) }
+	return &Boards{n.n, reader}
 }
 
 // Read waits for a round to end, and returns its whole board or an error. After

@@ -12,6 +12,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -125,6 +126,7 @@ func TestAClaimThatCrossesItsOutcomeIsNotSentAHoldLater(t *testing.T) {
 // replies may be opened again after an upload, so its reply joins a hold that is 100 ms old.
 // The second one's Outcome comes just after that hold's end, when the gate must be open too.
 func TestNoClaimIsChosenWhileTheGateIsShut(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	onBothTransports(t, func(t *testing.T, datagrams bool) {
 		play := func(compose func(uint64) *Message) (late []time.Duration) {
 			bubble.Test(t, func(t *testing.T) {

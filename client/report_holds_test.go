@@ -7,6 +7,7 @@ import (
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // Promise: "A client sends nothing while it handles a reply, even if it is provoked"
@@ -59,6 +60,7 @@ func TestABacklogOfReportsKeepsClearOfTraffic(t *testing.T) {
 // A Report that takes much of a period runs through some of the line's holds. It must still catch up
 // with a backlog, as long as it is quicker than the rounds.
 func TestASlowReportCatchesUp(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, takes := range []time.Duration{10 * time.Second, 20 * time.Second} {
 		for _, phase := range []uint16{0, 1 << 15, 1<<16 - 1} {
 			bubble.Test(t, func(t *testing.T) {

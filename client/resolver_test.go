@@ -2,18 +2,16 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
-	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
-
 	"github.com/harborline/deaddrop/internal/device/session"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/fakedns"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -22,41 +20,14 @@ import (
 func privacySlowDNS(t *testing.T) (asked <-chan struct{}, release func()) {
 	first, released := make(chan struct{}), make(chan struct{})
 	noteQuery := sync.OnceFunc(func() { close(first) })
-	serve := func(conn net.Conn) {
-		defer conn.Close()
-		var size uint16
-		binary.Read(conn, binary.BigEndian, &size)
-		query := make([]byte, size)
-		io.ReadFull(conn, query)
-		var m dnsmessage.Message
-		if m.Unpack(query) != nil || len(m.Questions) != 1 {
-			return
-		}
+	fakedns.Use(t, func() []netip.Addr {
 		noteQuery()
 		<-released
-
-		m.Response, m.Authoritative, m.Additionals = true, true, nil
-		if q := m.Questions[0]; q.Type == dnsmessage.TypeA {
-			m.Answers = []dnsmessage.Resource{{
-				Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class},
-				Body:   &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}},
-			}}
-		}
-		answer, _ := m.Pack()
-		conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
-	}
-
-	usual := net.DefaultResolver
-	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go serve(far)
-		return near, nil
-	}}
-	release = sync.OnceFunc(func() { close(released) })
-	t.Cleanup(func() {
-		release()
-		net.DefaultResolver = usual
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}
 	})
+
+	release = sync.OnceFunc(func() { close(released) })
+	t.Cleanup(release)
 	return first, release
 }
 

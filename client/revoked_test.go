@@ -14,7 +14,11 @@ import (
 )
 
 // Promises P70 and P84. Both gateways say inside TLS that a board is gone, with no signature.
-func TestNoBoardIsSkippedOnTheWordOfRevokedKeys(t *testing.T) {
+func TestNoBoardIsSkippedOnTheWordOfRevokedKeys(t *testing.T) { readALostBoard(t, true) }
+
+func TestAReaderWithoutALineLearnsOfRevocations(t *testing.T) { readALostBoard(t, false) }
+
+func readALostBoard(t *testing.T, withLine bool) {
 	for name, c := range map[string]struct {
 		arrange func(*gw.World)
 		skips   bool
@@ -44,7 +48,9 @@ func TestNoBoardIsSkippedOnTheWordOfRevokedKeys(t *testing.T) {
 				n := nt.Must(client.ParseNetwork(w.Net.Text()))
 				store := nt.Must(client.OpenFileStore(filepath.Join(t.TempDir(), "line")))
 				defer store.Close()
-				go nt.Must(client.New(client.Config{Network: n, Store: store, Dial: w.Dial})).Run(t.Context())
+				if withLine {
+					go nt.Must(client.New(client.Config{Network: n, Store: store, Dial: w.Dial})).Run(t.Context())
+				}
 				time.Sleep(3 * gw.Period)
 
 				if _, err := client.NewBoards(n, w.Dial).Read(t.Context(), 1); errors.Is(err, client.ErrExpired) != c.skips {

@@ -101,6 +101,7 @@ func TestALineWaitsForAReplyWhileLaterRoundsAbort(t *testing.T) {
 // Nor do rounds that commit without the line's onion. They may have had none at all, as when the
 // gateways cannot reach the workers.
 func TestALineWaitsForAReplyWhileLaterRoundsAreEmpty(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const last = 2 + Backlog + 10
 	bubble.Test(t, func(t *testing.T) {
 		w := gw.New(t, 1)

@@ -141,6 +141,7 @@ translates them.
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
 | [price](price.md) | A proof of work for each knock, hidden in the ephemeral key of its box, and why it is not memory-hard |
 | [spool](spool.md) | A desk writes every board to disk before it searches it, which replaces four mechanisms and drops no paid request |
+| [promises-not-kept](promises-not-kept.md) | The promises that had been narrowed have their words back, and the limits that break one are open bugs |
 
 ### Waiting answers
 
@@ -242,6 +243,8 @@ translates them.
 | [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
 | [hostile-clients-in-ci](hostile-clients-in-ci.md) | A false violation that the load generator caused, and five more rare failures, most of them found with an imitated busy disk |
 | [chance-failures-on-real-processes](chance-failures-on-real-processes.md) | Three tests were wrong. Syncs of 100 ms abort nearly all rounds of 1 or 2 s, and we did not find what slowed the disk |
+| [margins-of-timed-tests](margins-of-timed-tests.md) | A gateway's restart needs four cores to leave a safe margin for TLS handshakes. Slow syncs came while the disk had little work |
+| [weakened-tests-decided](weakened-tests-decided.md) | A second verdict on the tests that became weaker, and which of them were made strict again |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | An independent verdict on 18 changes to tests, of which two were rejected in part. What a longer timeout for dials costs |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
 | [datagram-load](datagram-load.md) | The test bed runs the real state machine, thousands of clients to a socket, for 2 µs of its own on each reply datagram while the servers are timed |

@@ -6,6 +6,21 @@ We ran `deaddrop-lab bench workloads/calm.toml --period 8s`, with 100,000 client
 |---|---|---|
 | 0695a79b | 16.0, 16.2 and 15.7 s | 0.69, 0.70 and 0.68 s |
 | 7af5b02d | 17.3, 15.4 and 16.7 s | 0.69, 0.64 and 0.70 s |
+| 0695a79b, in a second series | 17.3, 16.6 and 16.0 s | 0.71, 0.70 and 0.66 s |
+| c824b585 | 16.1, 17.2 and 16.9 s | 0.65, 0.70 and 0.71 s |
+| 0695a79b, in a third series | 25.1, 14.8 and 15.8 s | 1.08, 0.67 and 0.68 s |
+| d703beb4 | 17.6, 15.9 and 16.0 s | 0.77, 0.68 and 0.71 s |
 
-Every run committed its four rounds with no violation. The median time rose by 4%, but the ranges overlap, so three runs do not show a cost. Memory, calls between servers and clients' traffic did not change.
+Every run committed its four rounds with no violation. The median time rose by 4% in the first series, 2% in the second and 1% in the third, whose first pair ran on a busy host. But the ranges overlap, so three runs do not show a cost. Memory, calls between servers and clients' traffic did not change.
 Each bug's [page](bugs/README.md) has the costs that a calm round does not show.
+
+## Under faults
+
+These ran once each at d703beb4, side by side on one machine, with eight or nine cores each.
+
+| run | result |
+|---|---|
+| `workloads/faults.toml` | All 18 rounds committed with every on-time upload, and no violation. In the worst, 99.9% of replies were in by 7.7 s. Of 3,757 reads of the table, 5 brought no cell. |
+| `workloads/zones.toml` | All 11 rounds committed with every on-time upload, and no violation. In the worst, 99.9% of replies were in by 4.3 s. |
+| `audit/files.py`, seed 1 | All 6 cases held. |
+| the audit's standard plan, seed 1 | **It failed,** by [bug 393](bugs/bug-393-an-extra-denial-after-a-stall.md) alone. |

@@ -10,6 +10,8 @@ Both are now erased. `multiplex.TestTheCopiesOfABodyAreErased` failed for each b
 
 ## Left as it is
 
+The second of these has since been fixed as [bug 317](bugs/bug-317-spare-answers-are-not-erased.md), and the third by keeping a copy.
+
 | finding | why it stays |
 |---|---|
 | `crypto/tls` keeps the last record that it decrypted. A request of up to 8 KiB, such as a share, is copied to Go's heap. | It was so before. [privacy.md](../docs/privacy.md#assumed-or-not-bounded) now names these buffers. |

@@ -1,7 +1,7 @@
 # Which limits are bugs, and why the others stay
 
 At 4cd39cd the documents listed many limits under "None of the following breaks a promise". A review named [ten places](first-promise-list.md#where-the-documents-weaken-a-promise), W1 to W10, where they did weaken one,
-and the history showed several promises that had been narrowed after a test failed. This page says what became of each. The reasons are arguments, and not measurements, unless they give figures.
+and the history showed several promises that had been narrowed after a test failed. This page says what became of each. The reasons are arguments, and not measurements, unless they give figures. [promises.md](../docs/promises.md) has the present limits, such as the retention of a day that replaced the 24 commits below.
 
 ## Fixed, or now counted as bugs
 

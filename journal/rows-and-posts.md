@@ -63,3 +63,8 @@ We removed or broke 32 rules, one at a time, and saw these tests fail.
 | All of a box is encrypted | `privacy.TestAPostsBoxesLookLikeFakeKnocks` |
 | A forgotten repeat is refused | `TestATextThatMayBeAForgottenRepeatWaitsForALine` |
 | Repeats on the line, an entry's round, three rules of rank, and old rows raising no doubt (6) | `TestRowsPostsAndALineDeliverExactlyOnce`, within 110 histories each |
+
+## With repeated knocks
+
+The histories now also knock again, give a knock up, and borrow a line. That found [bugs 348 to 350](bugs/README.md) within a few thousand. After their fixes, 58,000 histories passed and one failed, with the seed 4175210815456417505 in `TestRowsAndPostsSurviveRestoresWithRepeatedKnocks`.
+In that one, a desk is restored to the last step of a turn, days after a post has confirmed the turn, and the source has opened no row since. The source is advised to reconnect, although one more post would probably do. We have not fixed that.

@@ -48,6 +48,16 @@ the operator's certificate, and works out why a round failed from the first reco
 writes that record knows only that the cutoff came. A gateway has no port for operators, so `status` visits it as a client. At first any announcement
 counted as ready, and gateways looked well in the middle of a stall; it must be the open round's.
 
+These fields of a node's JSON report are absent unless they apply. `status --json` does not repeat them, but shows what follows from them under `problems`, `survives` and `nodes`.
+
+| field | meaning | why it may be shown |
+|---|---|---|
+| `unreached` | the replicas and workers of its own position to which the node cannot connect | Its dials show that. |
+| `unheard` | the gateways that have not polled this replica for 10 s | The missing polls show that. |
+| `bad_files` | A key, its certificate or its `network.toml` cannot be reloaded, so it would not start again. | Its traffic does not show that, but it depends on no client. |
+| `cut_off` | A gateway reaches no worker. This appears only as a metric. | It comes from regular probes, and `/readyz` shows it. |
+| `out_of_service` | A gateway is drained, or runs ahead of its edition. Gateways serve no JSON, so this appears only as a metric. | The configuration shows that. |
+
 ## The stall alert
 
 It counts rounds and not seconds, so it needs no `for`, fits any period, and the test can run the shipped file. It takes the position's best node: a count of

@@ -62,7 +62,7 @@ The page and the commands refuse a tip that has been written to that desk alread
 
 ## A desk that is off for over a day
 
-This is a limit. While the desk is off, only the servers and the source have the tip. The servers cannot keep it until the desk has read it, because they must not know which boxes are real, or whom they are for. So they keep all for a fixed time, and some absence is always longer.
+This is [an open bug](promises-not-kept.md#a-desk-that-is-off-for-over-a-day). While the desk is off, only the servers and the source have the tip. The servers cannot keep it until the desk has read it, because they must not know which boxes are real, or whom they are for. So they keep all for a fixed time, and some absence is always longer.
 The source could post again by itself, but cannot tell an absent desk from a slow journalist, and each posting spends up to 81 of its 1,194 knocks. Keeping boards for a week would move the limit, at seven times the disk, and a withheld board would keep a daily key alive for a week.
 
 So both sides are told the truth. The desk names the time that it missed. The source is shown until when its tip is kept, and to knock again after that, which costs one knock and brings the text once the desk accepts.

@@ -64,7 +64,8 @@ func (m *Messenger) visible() []*contact.Contact {
 }
 
 // SetReaders lets only these journalists, and the desk's owner, see a conversation or a request. With no
-// names, every journalist can. A name stays on the list while its access is revoked.
+// names, every journalist can. A name stays on the list while its access is revoked. A request that claims to continue
+// the conversation gets the same readers, unless it has been given others.
 //
 // This keeps journalists' views apart. It is no protection against someone who has the store's passphrase.
 func (m *Messenger) SetReaders(id ID, journalists []string) error {
@@ -80,12 +81,25 @@ func (m *Messenger) SetReaders(id ID, journalists []string) error {
 		return errTooManyReaders
 	}
 
-	return m.edit(id, func(s *contact.Snapshot) error {
+	restrict := func(s *contact.Snapshot) error {
 		s.Restricted = len(readers) > 0
 		s.Readers = readers
 		if !s.ReadableBy(m.journalist) {
 			return errNotAReader
 		}
 		return nil
-	})
+	}
+	c, err := m.find(id)
+	if err != nil {
+		return err
+	}
+	// The requests go first, so that a call that fails can be repeated.
+	for _, other := range m.all() {
+		if s := other.Now(); s.Note != nil && s.Continues == id && slices.Equal(s.Readers, c.Now().Readers) {
+			if err := m.edit(other.ID(), restrict); err != nil {
+				return err
+			}
+		}
+	}
+	return m.edit(id, restrict)
 }

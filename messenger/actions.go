@@ -26,6 +26,12 @@ func cleanName(name, otherwise string) (string, error) {
 	return name, nil
 }
 
+// CheckName returns the error that a new contact with this name would give.
+func CheckName(name string) error {
+	_, err := cleanName(name, "unnamed")
+	return err
+}
+
 // all lists every contact, whoever asks. What a caller is shown must come from visible.
 func (m *Messenger) all() []*contact.Contact {
 	m.mu.Lock()
@@ -220,17 +226,19 @@ func (m *Messenger) SetVerified(id ID, verified bool) error {
 // SetExpiry makes later messages disappear, on both sides, that long after they
 // are delivered or read. Zero keeps them. Either side can change the setting, and the later
 // choice wins. A message keeps the lifetime that it was written with. Nothing makes a partner
-// honour it.
+// honour it. The setting travels like a message, so it also resumes a conversation that had only a tip.
 //
 // It is off by default, because a message that has disappeared cannot be had back. Turn it on if
 // either device may be seized: the thief then finds fewer messages. That gain was not measured. See
 // journal/lifetimes.md.
 func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
-	return m.edit(id, func(s *contact.Snapshot) error {
-		if err := s.Usable(); err != nil {
-			return err
-		}
-		return s.Talk.SetLifetime(d, m.clock.Round())
+	return m.write(id, func(c *contact.Contact) error {
+		return c.Update(func(s *contact.Snapshot) error {
+			if err := s.Usable(); err != nil {
+				return err
+			}
+			return s.Talk.SetLifetime(d, m.clock.Round())
+		})
 	})
 }
 
@@ -249,6 +257,10 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 			return err
 		}
 	}
+	if err := m.saveInheritedReaders(ids); err != nil {
+		return err
+	}
+	m.rememberClaims(gone)
 	err = m.configure(func(s *settings) {
 		oldest := slices.SortedFunc(maps.Keys(s.Removed), func(a, b ID) int { return s.Removed[a].Compare(s.Removed[b]) })
 		for _, id := range oldest[:max(0, len(oldest)+len(ids)-maxRemoved)] {
@@ -277,6 +289,35 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 	return cmp.Or(m.pruneKnocks(), err)
 }
 
+// saveInheritedReaders saves the contacts that have their restriction only from one that is about to be removed.
+func (m *Messenger) saveInheritedReaders(removed []ID) (err error) {
+	for _, c := range m.all() {
+		if s := c.Now(); s.Unsaved && s.Restricted && slices.Contains(removed, s.Continues) && !slices.Contains(removed, c.ID()) {
+			err = cmp.Or(err, c.Update(func(*contact.Snapshot) error { return nil }))
+		}
+	}
+	return err
+}
+
+// maxDeclinedClaims is how many declined requests a conversation remembers.
+const maxDeclinedClaims = 8
+
+// rememberClaims notes which conversations some requests claim to continue, in case they knock again. If that
+// cannot be saved, they are declined all the same, because that is how the user frees room in a full store.
+func (m *Messenger) rememberClaims(declined []*contact.Contact) {
+	for _, c := range declined {
+		request := c.Now()
+		old := inbox{m}.Contact(string(request.Continues))
+		if request.Note == nil || old == nil || slices.Contains(old.Now().Declined, m.knocker(*request.Note)) {
+			continue
+		}
+		old.Update(func(s *contact.Snapshot) error {
+			s.Declined = append([]ID{m.knocker(*request.Note)}, s.Declined[:min(len(s.Declined), maxDeclinedClaims-1)]...)
+			return nil
+		})
+	}
+}
+
 // removalTime is what the store records about the removal of a contact. That is normally rounded up to
 // the hour. For a source that may knock again it is a time that has certainly passed, so that no
 // later knock counts as declined, whatever the clock says.
@@ -296,13 +337,15 @@ func (m *Messenger) Park(id ID) error {
 		if err != nil {
 			return err
 		}
-		if s := c.Now(); s.Line > 0 && s.Posting() {
-			return c.Update(func(s *contact.Snapshot) error {
-				s.Borrows = true
-				return nil
-			})
+		park := func(s *contact.Snapshot) error {
+			s.Borrows = s.Line > 0
+			s.OnlyTipped = false
+			return nil
 		}
-		return m.move(c, nil, nil)
+		if s := c.Now(); s.Line > 0 && s.Posting() {
+			return c.Update(park)
+		}
+		return m.move(c, nil, park)
 	})
 }
 
@@ -310,21 +353,37 @@ func (m *Messenger) Park(id ID) error {
 func (m *Messenger) Resume(id ID) error {
 	return m.doExclusive(func() error {
 		c, err := m.find(id)
-		if err != nil || !c.Now().Parked() {
+		if err != nil || !(c.Now().Parked() || c.Now().OnlyTipped) {
 			return err
 		}
+		resume := func(s *contact.Snapshot) error {
+			s.Borrows = false
+			s.OnlyTipped = false
+			return nil
+		}
 		if c.Now().Line > 0 {
-			return c.Update(func(s *contact.Snapshot) error {
-				s.Borrows = false
-				return nil
-			})
+			return c.Update(resume)
 		}
 		if err := c.Now().Usable(); err != nil {
 			return err
 		}
 		if l := freeLine(m.lines); l != nil {
-			return m.move(c, l, nil)
+			return m.move(c, l, resume)
 		}
 		return ErrNoLine
 	})
+}
+
+// write is with for a call that queues a message or a setting. It also resumes a conversation that had only a tip. If no line is
+// free, or that cannot be saved, the message waits in a conversation that is shown as parked.
+func (m *Messenger) write(id ID, queue func(*contact.Contact) error) error {
+	resumes := false
+	err := m.with(id, func(c *contact.Contact) error {
+		resumes = c.Now().OnlyTipped
+		return queue(c)
+	})
+	if err == nil && resumes {
+		m.Resume(id)
+	}
+	return err
 }

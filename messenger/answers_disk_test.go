@@ -91,7 +91,7 @@ func TestAReadCausesTheSameWritesWhateverItBrings(t *testing.T) {
 		users := map[string]*user{"idle": b.create(Options{})}
 		answers := map[string][]string{
 			"unanswered": nil, "short": {"yes"}, "long": {longAnswer(1)}, "expanding": slices.Repeat([]string{strings.Repeat("<", MaxMessage)}, 8),
-			"parked": nil, "parked and answered": {longAnswer(2)},
+			"parked": nil, "parked and answered": {longAnswer(2)}, "disappearing": slices.Repeat([]string{strings.Repeat("<", MaxMessage)}, 7),
 		}
 		for name := range answers {
 			users[name] = b.create(Options{})
@@ -107,6 +107,9 @@ func TestAReadCausesTheSameWritesWhateverItBrings(t *testing.T) {
 			}
 			if answers[name] != nil {
 				check(desk.AcceptParked(u.atDesk(desk), ""))
+			}
+			if name == "disappearing" { // each entry then has room for its timers
+				check(desk.SetExpiry(u.atDesk(desk), 24*time.Hour))
 			}
 			for _, text := range answers[name] {
 				must(desk.Send(u.atDesk(desk), text))

@@ -52,9 +52,7 @@ func (b *tableFixture) listAndAccept() {
 func (b *tableFixture) comeBack() {
 	check(b.source.Close())
 	b.rounds(issueRounds + 4)
-	b.source.reopen()
-	b.source.env.Random = tabletest.SameSchedule{Reader: b.source.env.Random} // or stopping could cut off a second read, and waste its turn
-	b.source.start()
+	b.source.reopen().start()
 	b.rounds(1)
 }
 
@@ -93,6 +91,7 @@ func (b fixture) wantStates(u *user, id ID, want ...MessageState) {
 }
 
 func TestAnAnswerWaitsAndAPostIsHeard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "a tip", func(b *tableFixture) {
 		check(b.desk.AcceptParked(b.toSource, ""))
 		must(b.desk.Send(b.toSource, "written before the listing"))
@@ -161,6 +160,7 @@ func TestASourceAddsToItsTip(t *testing.T) {
 }
 
 func TestARepeatedKnockShowsAndTakesNoLine(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "", func(b *tableFixture) {
 		check(b.desk.AcceptParked(b.toSource, ""))
 		b.rounds(2)
@@ -216,7 +216,9 @@ func TestAParkedSourceReadsAndPostsAndVisitsNoMailbox(t *testing.T) {
 		check(b.source.Park(b.toDesk))
 		b.listAndAccept()
 		check(b.desk.Resume(b.toSource))
-		b.post("an addition")
+		if cost := b.post("an addition"); !cost.Addition {
+			b.Fatal("the source has already read a row")
+		}
 		must(b.desk.Send(b.toSource, "an answer"))
 		b.comeBack()
 

@@ -24,13 +24,24 @@ var (
 // the caller must give. The lines keep running, and never wait for it.
 //
 // Whoever has the file and the passphrase has what a thief of the device would have had at this
-// moment: every message and file that has not certainly expired, every conversation's keys, and a desk's identity and card keys.
+// moment: every message and file that has not disappeared, every conversation's keys, and a desk's identity and card keys.
 // Nothing that the messenger erases later is erased from the file.
 func (m *Messenger) Backup(passphrase []byte) ([]byte, error) {
 	return m.backup(store.Passphrase(passphrase))
 }
 
-func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
+// BackupCounted is Backup, and also says how many messages it left out although only the machine's clock says
+// that they have disappeared. Tell the user: if the clock is ahead, they should set it and make another backup.
+func (m *Messenger) BackupCounted(passphrase []byte) (file []byte, leftOut int, err error) {
+	return m.backupCounted(store.Passphrase(passphrase))
+}
+
+func (m *Messenger) backup(secret store.Secret) ([]byte, error) {
+	file, _, err := m.backupCounted(secret)
+	return file, err
+}
+
+func (m *Messenger) backupCounted(secret store.Secret) (file []byte, leftOut int, err error) {
 	err = m.do(func() error {
 		if err := m.store.CheckSecret(secret); err != nil {
 			return err
@@ -47,7 +58,7 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 		}
 
 		m.clock.CountUptime()
-		contact.DropExpired(set, m.clock.TimerStart(), m.clock.ConfirmedTime())
+		leftOut = contact.DropExpired(set, m.clock)
 
 		// A boot's ID would tie the backup to the logs of this machine.
 		var saved savedClock
@@ -74,11 +85,11 @@ func (m *Messenger) backup(secret store.Secret) (file []byte, err error) {
 		}
 		return nil
 	})
-	return file, err
+	return file, leftOut, err
 }
 
 // Restore makes a store from a backup, whole or not at all, with the backup's passphrase. It
-// never replaces a store. Every journalist's access is revoked in the new store. A conversation
+// never replaces a store. Every journalist's access is revoked in the new store, as by RevokeJournalist. A conversation
 // whose keys were renewed after the backup keeps its messages, but cannot go on. The new store
 // requires a proxy until it is told otherwise; see ProxyUnknown. Messages that were queued are Held, because
 // the user may have cancelled them after the backup.
@@ -109,7 +120,7 @@ func restoreWith(dir string, secret store.Secret, backup []byte, direct bool) er
 		return ErrBackupVersion
 	}
 	first.upgrade(set)
-	contact.MarkRestored(set)
+	contact.MarkRestored(set, set[desk.JournalistsRecord] != nil)
 	desk.MarkRestored(set)
 
 	var s settings

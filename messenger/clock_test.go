@@ -125,6 +125,7 @@ func TestBoardsThatAWrongClockSkippedKeepTheirKey(t *testing.T) {
 }
 
 func TestWithheldKeysKeepNoConversationKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		withheld := b.blackout()
 		alice, bob, toBob, toAlice := b.pair()
@@ -154,6 +155,7 @@ func TestWithheldKeysKeepNoConversationKey(t *testing.T) {
 
 // Bob is told that his clock is wrong, quits, and runs a command before he sets it.
 func TestADisputedClockErasesNothingAfterARestart(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	m := &timeMachine{t: t}
 	m.sendFleeting()
 	m.run(func(b fixture, _, bob *user) {
@@ -200,6 +202,7 @@ func TestAClockThatStaysWrongKeepsNoMessageForEver(t *testing.T) {
 
 // Bob's clock is five hours behind, and he reads a message before the messenger has connected.
 func TestReadingBeforeTheClockIsFoundBehindErasesNoMessageEarly(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	m := &timeMachine{t: t}
 	m.sendFleeting()
 	m.run(func(b fixture, _, bob *user) {

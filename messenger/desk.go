@@ -25,7 +25,7 @@ func (m *Messenger) loadDesk(set records.Set) {
 
 	m.desk = desk.Load(desk.Config{
 		Network: m.net, Clock: m.clock, Storage: m.writer, Inbox: inbox{m}, Contacts: &m.env, Changed: m.notify,
-		Folder: m.dir, SpoolKey: []byte(m.origin.Salt),
+		Folder: m.dir, FirstSpoolKey: []byte(m.origin.Salt),
 	}, set)
 	if m.desk == nil {
 		m.warn("desk", "The desk's keys were lost to damage, so nobody new can reach it. Its conversations go on. Make a new desk, and publish its card.")
@@ -41,7 +41,17 @@ type inbox struct{ m *Messenger }
 
 func (in inbox) LocalID(id convo.ID) string { return string(in.m.localID(id)) }
 
-func (in inbox) Requests() int { return len(in.m.requests()) }
+func (in inbox) Requests() (all, paid int) {
+	for _, c := range in.m.all() {
+		if s := c.Now(); s.Note != nil {
+			all++
+			if !s.Unpaid {
+				paid++
+			}
+		}
+	}
+	return all, paid
+}
 
 func (in inbox) Contact(id string) *contact.Contact {
 	in.m.mu.Lock()
@@ -68,13 +78,22 @@ func (in inbox) Standing(id string) (st desk.Standing) {
 }
 
 func (in inbox) AddRequest(k desk.Knock) {
-	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, k.Paid, tipOfKnock(k), contentOfKnock(k)))
+	knocker := in.m.knocker(k.Note)
+	for _, c := range in.m.all() {
+		if slices.Contains(c.Now().Declined, knocker) {
+			k.Continues = string(c.ID())
+		}
+	}
+	in.m.register(contact.NewRequest(&in.m.env, ID(k.ID), k.Note, k.Posted, k.Paid, tipOfKnock(k), in.contentOf(k)))
 	in.m.notify()
 }
 
+// knocker is the same for every knock with one note, unlike the IDs of their requests.
+func (m *Messenger) knocker(note convo.Note) ID { return m.localID(convo.ID(note[:])) }
+
 func (in inbox) ShowTip(k desk.Knock) bool {
 	c := in.Contact(k.ID)
-	return c == nil || c.ShowTip(tipOfKnock(k), contentOfKnock(k))
+	return c == nil || c.ShowTip(tipOfKnock(k), in.contentOf(k))
 }
 
 var tipStates = map[knocklog.Kind]TipState{
@@ -85,8 +104,12 @@ func tipOfKnock(k desk.Knock) contact.Tip {
 	return contact.Tip{State: tipStates[k.Kind], Pieces: k.Pieces, Total: k.Total}
 }
 
-func contentOfKnock(k desk.Knock) contact.TipContent {
-	return contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: ID(k.Continues)}
+func (in inbox) contentOf(k desk.Knock) contact.TipContent {
+	content := contact.TipContent{Text: k.Content.Text, Secret: k.Content.Secret, Continues: ID(k.Continues)}
+	if old := in.Contact(k.Continues); old != nil {
+		content.Earlier = old.Now()
+	}
+	return content
 }
 
 // pruneKnocks erases what an action of the user has made unnecessary in a desk's log, and gives away any row that it has freed.
@@ -111,7 +134,7 @@ func (m *Messenger) deskKeys() (*convo.Desk, error) {
 }
 
 // Card is the text that a desk publishes. It is good for about half a year from
-// now, and older cards stay good until they run out: publish it every few months.
+// now, and older cards stay good until they run out: publish it every month.
 func (m *Messenger) Card() (string, error) {
 	keys, err := m.deskKeys()
 	if err != nil {

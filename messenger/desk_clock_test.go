@@ -8,9 +8,11 @@ import (
 	"github.com/harborline/deaddrop/internal/device/desk"
 	"github.com/harborline/deaddrop/internal/device/records"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 func TestADeskThatWasMadeUnderAFastClockMissesNoTip(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		const fast = 60 // rounds
 		u, made := b.create(Options{Desk: "Desk"}), records.Set{}
@@ -32,6 +34,7 @@ func TestADeskThatWasMadeUnderAFastClockMissesNoTip(t *testing.T) {
 }
 
 func TestAClockThatIsSetBackRereadsNoBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
 		var reads atomic.Int32
 		b.ScriptBoards = func(d *gw.Download) bool {

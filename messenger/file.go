@@ -77,7 +77,7 @@ func (m *Messenger) SendFile(id ID, a Attachment) (number uint64, err error) {
 		return 0, ErrHasPassphrase
 	}
 
-	err = m.with(id, func(c *contact.Contact) (err error) {
+	err = m.write(id, func(c *contact.Contact) (err error) {
 		number, err = c.SendFile(m.journalist, f)
 		return err
 	})

@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/table/tabletest"
 )
 
 const pageSize = 4096
@@ -154,7 +155,8 @@ func (u *user) reopen() *user {
 	}
 	u.disk = new(disk)
 	u.host = newHost()
-	u.Messenger = must(open(u.dir, secret, u.disk.tap, u.host, cryptorand.Reader))
+	// On a random schedule, a read of the table could fall between any two steps of a test.
+	u.Messenger = must(open(u.dir, secret, u.disk.tap, u.host, tabletest.SameSchedule{Reader: cryptorand.Reader}))
 	if !u.fixture.compress {
 		u.pack = func(text string) []byte { return []byte(text) }
 	}

@@ -249,7 +249,7 @@ func TestAKnockOutlastsAFlood(t *testing.T) {
 		}
 		b.knock(desk, flood[MaxRequests/2:]...) // repeats take no room
 		toDesk := must(source.Knock("", must(desk.Card())))
-		if b.rounds(4); !desk.warned(" 151 more") || source.sees(toDesk).Problem != "" {
+		if b.rounds(4); !desk.warned(" 150 more") || len(desk.requests()) != MaxRequests+1 || source.sees(toDesk).Problem != "" {
 			t.Fatalf("%+v\n%+v", desk.Status(), source.sees(toDesk))
 		}
 		check(desk.Close())

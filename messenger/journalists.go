@@ -1,6 +1,9 @@
 package messenger
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
@@ -60,9 +63,34 @@ func (m *Messenger) AddJournalist(name string) (token string, err error) {
 }
 
 // RevokeJournalist ends someone's access. Their answers keep their name, and their
-// conversations keep their lines and count as unassigned.
+// conversations keep their lines and count as unassigned. Every open invitation ends too, because they could
+// use one to pass for its source. Even a restricted one was visible when it was made.
 func (m *Messenger) RevokeJournalist(name string) error {
-	return m.changeNewsroom(func() error { return m.newsroom.Revoke(name) })
+	return m.changeNewsroom(func() error {
+		m.admin.Lock()
+		defer m.admin.Unlock()
+		if m.newsroom.Named(name) == "" {
+			return ErrNoJournalist
+		}
+
+		open := m.withdrawInvitations() // first, so that a revocation which a crash cuts short can be repeated
+		if err := m.newsroom.Revoke(name); err != nil || open == nil {
+			return err
+		}
+		return fmt.Errorf("their access is revoked, but an invitation that they may know is still open, so remove it: %w", open)
+	})
+}
+
+func (m *Messenger) withdrawInvitations() (err error) {
+	for _, c := range m.all() {
+		if c.Now().State() == Invited {
+			err = cmp.Or(c.Update(func(s *contact.Snapshot) error {
+				s.WithdrawInvitation()
+				return nil
+			}), err)
+		}
+	}
+	return err
 }
 
 // Authenticate returns the name of the journalist who was given a token. It returns ErrRevoked
@@ -70,13 +98,16 @@ func (m *Messenger) RevokeJournalist(name string) error {
 func (m *Messenger) Authenticate(token string) (string, error) { return m.newsroom.Authenticate(token) }
 
 // Assign makes a journalist responsible for a conversation, or nobody if the name is empty.
-// It is only a label: SetReaders decides who can read and answer.
+// It is only a label: SetReaders decides who can read and answer, and nobody else counts as responsible.
 func (m *Messenger) Assign(id ID, journalist string) error {
 	assignee := m.newsroom.Named(journalist)
 	if journalist != "" && assignee == "" {
 		return ErrNoJournalist
 	}
 	return m.edit(id, func(s *contact.Snapshot) error {
+		if !s.ReadableBy(assignee) {
+			return errors.New("that journalist cannot read this conversation; add them to its readers first")
+		}
 		s.Assignee = assignee
 		return nil
 	})

@@ -47,7 +47,7 @@ type smallSource struct {
 func (s *smallSource) backup() memoryStore { return maps.Clone(s.env.Storage.(memoryStore)) }
 
 func (s *smallSource) restore(backup memoryStore) {
-	contact.MarkRestored(records.Set(backup))
+	contact.MarkRestored(records.Set(backup), false)
 	s.env.Storage = backup
 	s.Contact = must(contact.Load(s.env, records.Set(backup), func(ID) bool { return false }))[s.ID()]
 	s.Update(func(s *contact.Snapshot) error { return s.Release(0) }) // it may hold nothing
@@ -76,9 +76,9 @@ func (w *crowd) useDesk(u *user) {
 
 // knock adds a source, which has a tip unless that is empty.
 func (w *crowd) knock(card, tip string) {
-	env := &contact.Env{Network: w.desk.net, Storage: memoryStore{}, Random: cryptorand.Reader, Changed: func() {}}
+	env := &contact.Env{Listed: w.desk.listed, Network: w.desk.net, Storage: memoryStore{}, Random: cryptorand.Reader, Changed: func() {}}
 	env.Clock = clock.New(newHost(), env.Network, clock.State{})
-	s := contact.Snapshot{Fingerprint: "the desk's", Line: 1}
+	s := contact.Snapshot{Fingerprint: w.desk.desk.Keys().Fingerprint(), Line: 1}
 	if tip == "" {
 		s.Talk = must(convo.Knock(env.Network, card, w.desk.round()))
 	} else {

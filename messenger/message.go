@@ -55,7 +55,7 @@ type Message struct {
 	CanPost   bool `json:"canPost,omitempty"`
 	NeedsLine bool `json:"needsLine,omitempty"`
 	// MayBeMissing says that it was delivered, and that the partner's store has since been
-	// restored from a backup that may not have it.
+	// restored from a backup that may not have it, or that a listed desk no longer publishes anything for this source.
 	MayBeMissing bool `json:"mayBeMissing,omitempty"`
 	// MayHaveArrived says that it was cancelled when its last piece may already have left. If the
 	// partner turns out to have it, the state becomes Delivered. If they do not, the mark stays only
@@ -142,6 +142,7 @@ func (m *Messenger) message(c *contact.Contact, s *contact.Snapshot, e *history.
 		Sent: f.Sent, Total: f.Total, Left: time.Duration(f.Rounds) * m.net.Period(),
 	}
 	v.NeedsLine = f.NeedsLine
+	v.MayBeMissing = v.MayBeMissing || (v.State == Delivered && c.CutOff(s))
 	if v.State == Queued && s.Fingerprint != "" {
 		_, err := m.planPost(c, s, contact.PostWish{Number: e.Number})
 		v.CanPost = err == nil
@@ -177,7 +178,7 @@ func (m *Messenger) SendAs(journalist string, id ID, text string) (number uint64
 		return 0, err
 	}
 
-	err = m.with(id, func(c *contact.Contact) (err error) {
+	err = m.write(id, func(c *contact.Contact) (err error) {
 		if !c.Now().ReadableBy(journalist) {
 			return ErrNoContact
 		}

@@ -361,6 +361,9 @@ func (m *Messenger) doExclusive(call func() error) error {
 	return m.do(func() error {
 		m.admin.Lock()
 		defer m.admin.Unlock()
+		if !m.hasAccess() { // it may have waited for its own revocation
+			return ErrRevoked
+		}
 		return call()
 	})
 }

@@ -13,6 +13,7 @@ import (
 // Over TLS an edition comes with the next answer. A datagram client is told of it then, and
 // fetches it at a random time before its first round is planned.
 func TestAStoreFollowsEditions(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Run("over TLS", func(t *testing.T) { testFollowingEditions(t, true, 1) })
 	t.Run("by datagram", func(t *testing.T) { testFollowingEditions(t, false, netconf.Notice-1) })
 }

@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -21,6 +22,8 @@ var ErrTrivial = errors.New("that passphrase is too easy to guess; use several r
 
 // ErrHasPassphrase is the error for a message or a tip that holds the store's own passphrase.
 var ErrHasPassphrase = errors.New("this text holds your passphrase, which nobody else ever needs; nothing was sent, so take it out and try again")
+
+var errSamePassphrase = errors.New("the new passphrase is the same as the old one, so nothing was changed")
 
 var errNotUTF8 = errors.New("the new passphrase is not text in UTF-8; save its file as UTF-8, or set the terminal to UTF-8")
 
@@ -111,11 +114,24 @@ func (m *Messenger) ChangePassphrase(old, next []byte) error {
 	if err := CheckNewPassphrase(next); err != nil {
 		return err
 	}
-	err := m.do(func() error { return m.store.ChangeSecret(store.Passphrase(old), store.Passphrase(next), m.awaitQuiet) })
+	if bytes.Equal(old, next) {
+		return errSamePassphrase
+	}
+	err := m.changeSecret(store.Passphrase(old), store.Passphrase(next))
 	if !errors.Is(err, ErrPassphrase) {
 		m.passphrases.add(next) // an interrupted change may have taken effect
 	}
 	return err
+}
+
+func (m *Messenger) changeSecret(old, next store.Secret) error {
+	return m.do(func() error {
+		change := func() error { return m.store.ChangeSecret(old, next, m.awaitQuiet) }
+		if m.desk == nil {
+			return change()
+		}
+		return m.desk.ChangeSpoolKey(change, m.awaitQuiet)
+	})
 }
 
 // passphrases recognises, inside a text, the passphrases that the store has had since it was opened.

@@ -63,7 +63,7 @@ type Posting struct {
 
 func (m *Messenger) offline(c *contact.Contact, s *contact.Snapshot) *Offline {
 	if s.IsSource() {
-		return &Offline{Answered: c.HasRow(s)}
+		return &Offline{Answered: c.HasRow(s) && m.listed(m.desk.Keys().Fingerprint())}
 	}
 	if s.Fingerprint == "" || s.Usable() != nil {
 		return nil
@@ -233,6 +233,7 @@ func (m *Messenger) Reconnect(id ID, card string) (ID, error) {
 	if err != nil {
 		return "", err
 	}
+	talk.InheritLifetime(old.Talk.LifetimeChoice())
 	if m.Status().FreeLines == 0 { // the old conversation has no more use for its line
 		if err := m.Park(id); err != nil {
 			return "", err
@@ -240,6 +241,9 @@ func (m *Messenger) Reconnect(id ID, card string) (ID, error) {
 	}
 
 	s := contact.Snapshot{Fingerprint: desk.Fingerprint, Continues: id}
+	if old.Parked() { // so is the new one, and for the same reason
+		s.OnlyTipped, s.Borrows = old.OnlyTipped, !old.OnlyTipped
+	}
 	s.Add(history.Entry{Mine: true, Text: reconnectText, Item: convo.TipItem}, m.clock.Now())
 	next, err := m.add(old.Name, desk.Name, s, desk, func() (*convo.Conversation, error) { return talk, nil })
 	if err != nil && !old.Parked() {

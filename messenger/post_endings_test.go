@@ -15,6 +15,7 @@ import (
 )
 
 func TestAParkedSourceCanKnockAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "a tip", func(b *tableFixture) {
 		check(b.source.Park(b.toDesk))
 		before := b.knocksSent()
@@ -44,6 +45,7 @@ func TestAKnockThatWasParkedBlocksNoPost(t *testing.T) {
 }
 
 func TestKnockingAgainIsRefusedDuringAnAddition(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "", func(b *tableFixture) {
 		number := must(b.source.Send(b.toDesk, "an addition"))
 		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
@@ -104,7 +106,48 @@ func TestCancelledPostsAreNotTakenForARestore(t *testing.T) {
 	})
 }
 
+func TestALineShowsThatADeskHasLostAPost(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withEmptyTable(t, func(f fixture) {
+		var gone atomic.Bool
+		f.ScriptBoards = func(d *gw.Download) bool {
+			withheld := gone.Load()
+			if withheld {
+				d.SendAbort()
+			}
+			return withheld
+		}
+		b := &tableFixture{fixture: f, desk: f.create(Options{Desk: "Desk"}).start()}
+		b.source, b.toDesk = b.sendTip(b.desk, shortTip)
+		b.until("it is posted", func() bool { return b.source.tipState(b.toDesk) == TipPosted })
+		b.toSource = b.desk.requests()[0]
+		b.listAndAccept()
+		b.comeBack()
+		check(b.desk.Close())
+		old := b.copyStore(b.desk.dir)
+		b.desk.reopen().start()
+		b.post("lost")
+		b.comeBack()
+		b.wantStates(b.source, b.toDesk, Delivered, Delivered)
+
+		check(b.desk.Close())
+		gone.Store(true)
+		b.desk = b.open(old).start()
+		check(b.desk.Resume(b.toSource))
+		for i := range 20 {
+			must(b.source.Send(b.toDesk, fmt.Sprint(i)))
+		}
+		b.until("all are delivered", func() bool { return b.source.Messages(b.toDesk)[21].State == Delivered })
+		for _, m := range b.source.Messages(b.toDesk) {
+			if m.MayBeMissing != (m.Text == "lost") {
+				b.Errorf("the source sees %+v", m)
+			}
+		}
+	})
+}
+
 func TestLongAnswersKeepTheirOrderAndAreConfirmedOnce(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "a tip", func(b *tableFixture) {
 		b.listAndAccept()
 		b.desk.pack = func(text string) []byte { return []byte(text) }
@@ -147,6 +190,7 @@ func TestNoPostIsOfferedWithoutALineForIt(t *testing.T) {
 }
 
 func TestARefusedReconnectLeavesTheLine(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "", func(b *tableFixture) {
 		b.source.reopen().clockError.Store(int64(400 * day))
 		b.want(errorOf(b.source.Reconnect(b.toDesk, must(b.desk.Card()))), convo.ErrCardExpired)

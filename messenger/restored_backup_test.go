@@ -2,6 +2,7 @@ package messenger
 
 import (
 	"bytes"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,15 +42,19 @@ func TestABackupHoldsNoMessageThatHasDisappeared(t *testing.T) {
 	})
 }
 
-func TestABackupUnderAClockThatIsAheadHoldsEveryLiveMessage(t *testing.T) {
+func TestABackupUnderAClockThatIsAheadSaysWhatItLeavesOut(t *testing.T) {
 	m := &timeMachine{t: t}
 	m.sendFleeting()
 	m.run(func(b fixture, _, bob *user) {
 		time.Sleep(48*time.Hour + 10*time.Minute)
 		check(bob.MarkRead(m.ids[1]))
 		bob.clockError.Store(int64(2 * time.Hour))
+		if _, leftOut, err := bob.backupCounted(secret); err != nil || leftOut != 1 {
+			b.Errorf("%d messages are said to be left out: %v", leftOut, err)
+		}
+
 		dir := b.TempDir()
-		check(restore(dir, secret, must(bob.backup(secret))))
+		check(restore(dir, secret, must(bob.reopen().backup(secret)))) // the clock has been set
 		if len(bob.reopen().Messages(m.ids[1])) != 1 || len(b.open(dir).Messages(m.ids[1])) != 1 {
 			b.Error("the store or its backup lacks the message")
 		}
@@ -222,6 +227,30 @@ func TestAQueuedMessageInABackupFromBeforeTheMeetingMayHaveArrived(t *testing.T)
 		must(alice.Send(toBob, "after the restore"))
 		if m := alice.Messages(toBob); !m[0].MayHaveArrived || m[1].MayHaveArrived {
 			b.Errorf("the messages are %+v", m)
+		}
+	})
+}
+
+func TestABackupHoldsNoMessageThatDisappearedWhileTheMachineWasOff(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		alice, bob, toBob, toAlice := b.pair()
+		must(alice.Send(toBob, "lasting"))
+		check(alice.SetExpiry(toBob, time.Hour))
+		must(alice.Send(toBob, "fleeting"))
+		b.until("both arrive", func() bool { return len(bob.Messages(toAlice)) == 2 })
+		check(bob.MarkRead(toAlice))
+		check(alice.Close())
+		check(bob.Close())
+
+		time.Sleep(day)
+		file, leftOut, err := bob.reopen().backupCounted(secret)
+		check(err)
+		all := bytes.Join(slices.Collect(maps.Values(must(store.OpenBackup(secret, file)))), nil)
+		if bytes.Contains(all, []byte("fleeting")) || !bytes.Contains(all, []byte("lasting")) || leftOut != 1 {
+			b.Errorf("the backup has the wrong messages, or miscounts %d as left out", leftOut)
+		}
+		if !bob.holds("fleeting") {
+			b.Error("the store has erased a message on the word of the clock")
 		}
 	})
 }

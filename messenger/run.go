@@ -152,6 +152,9 @@ func (m *Messenger) maintain(r *run) {
 		if s.State != was.State || s.Transport != was.Transport || clockChanged || s.Round != was.Round || s.Edition != was.Edition {
 			m.notify()
 		}
+		if s.Round != was.Round {
+			m.keepMirrors()
+		}
 		was = s
 		m.trackNoise()
 		reached = m.trackNetwork(s, reached)
@@ -190,6 +193,18 @@ func (m *Messenger) keepKey() {
 		m.warn("key", "The store may not open again: "+err.Error()+".")
 	} else {
 		m.warn("key", "")
+	}
+}
+
+func (m *Messenger) keepMirrors() {
+	repaired, err := m.store.KeepMirrors(m.awaitQuiet)
+	if repaired {
+		m.warn("mirror repaired", "One of the store's two files of pages was deleted or damaged, and has been written again. Nothing was lost. Have the disk checked.")
+	}
+	if err != nil {
+		m.warn("mirror", "The store has only one good copy: "+records.Explain(err).Error()+".")
+	} else {
+		m.warn("mirror", "")
 	}
 }
 

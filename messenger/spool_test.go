@@ -125,7 +125,7 @@ func TestATipInAFullLogStillGetsItsPieces(t *testing.T) {
 	})
 }
 
-// An unpaid flood has filled the inbox and all the room that it can get. A source's tip must be kept, and shown next.
+// An unpaid flood has filled the inbox and all the room that it can get. A source's tip must be kept, and shown at once.
 func TestAnUnpaidFloodKeepsNoSourceOut(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
@@ -139,9 +139,12 @@ func TestAnUnpaidFloodKeepsNoSourceOut(t *testing.T) {
 			b.Errorf("the warnings are %q", desk.Status().Warnings)
 		}
 
-		check(desk.DeclineAll())
-		desk.reopen()
-		if !slices.ContainsFunc(desk.requests(), func(id ID) bool { return desk.tipState(id) == TipWhole }) {
+		isTip := func(id ID) bool { return desk.tipState(id) == TipWhole }
+		if !slices.ContainsFunc(desk.requests(), isTip) {
+			b.Error("the tip is not shown beside the flood")
+		}
+		check(desk.DeclineMany(slices.DeleteFunc(desk.requests(), isTip)...))
+		if !slices.ContainsFunc(desk.reopen().requests(), isTip) {
 			b.Error("the tip is not among the next requests")
 		}
 	})
@@ -343,6 +346,102 @@ func TestARequestSaysWhetherItHasPaid(t *testing.T) {
 		b.rounds(3)
 		if list := desk.reopen().Contacts(); len(list) != 2 || list[0].Unpaid || !list[1].Unpaid {
 			b.Errorf("the requests are %+v", list)
+		}
+	})
+}
+
+func TestANewPassphraseChangesTheSpoolsKey(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		check(desk.Close())
+		stolen := b.open(b.copyStore(desk.dir))
+
+		waiting := must(desk.reopen().desk.OpenSpool())
+		check(waiting.Add(1, true, []byte("before")))
+		check(desk.changeSecret(secret, secret))
+		check(waiting.Add(2, true, []byte("after")))
+		check(waiting.Close())
+
+		if got := stolen.opensSpoolOf(desk); got != nil {
+			b.Errorf("an earlier copy of the store opens %q", got)
+		}
+		if got := desk.reopen().opensSpoolOf(desk); !slices.Equal(got, []string{"before", "after"}) {
+			b.Errorf("the desk opens %q", got)
+		}
+	})
+}
+
+// opensSpoolOf lists the boards in a desk's spool for which u has the key.
+func (u *user) opensSpoolOf(desk *user) (boards []string) {
+	u.desk.Folder = desk.dir
+	waiting := must(u.desk.OpenSpool())
+	defer waiting.Close()
+	for _, e := range waiting.Entries() {
+		if data, err := waiting.Read(e, func() {}); err == nil {
+			boards = append(boards, string(data))
+		}
+	}
+	return boards
+}
+
+func TestTheSpoolsKeyChangesAlthoughTheDeskStopsJustAfterItsPassphrase(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		check(desk.Close())
+		stolen := b.open(b.copyStore(desk.dir))
+
+		b.want(desk.reopen().desk.ChangeSpoolKey(func() error {
+			check(desk.store.ChangeSecret(secret, secret, func() {}))
+			return ErrClosed
+		}, func() {}), ErrClosed)
+		desk.reopen().start()
+		b.rounds(1)
+
+		waiting := must(desk.reopen().desk.OpenSpool())
+		check(waiting.Add(1, true, []byte("after")))
+		check(waiting.Close())
+		if thief, own := stolen.opensSpoolOf(desk), desk.opensSpoolOf(desk); thief != nil || !slices.Contains(own, "after") {
+			b.Errorf("an earlier copy of the store opens %q, and the desk %q", thief, own)
+		}
+	})
+}
+
+func TestADeskKeepsTryingToChangeItsSpoolsKey(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"})
+		check(desk.Close())
+		stolen := b.open(b.copyStore(desk.dir))
+
+		b.want(desk.reopen().desk.ChangeSpoolKey(func() error { return ErrClosed }, func() {}), ErrClosed)
+		desk.reopen().disk.set(func(int64) error { return errDisk })
+		desk.start()
+		if b.rounds(2); !desk.warned("old key") {
+			b.Errorf("the warnings are %q", desk.Status().Warnings)
+		}
+		desk.disk.set(nil)
+		if b.rounds(4); desk.warned("old key") {
+			b.Error("the warning stays")
+		}
+
+		waiting := must(desk.reopen().desk.OpenSpool())
+		check(waiting.Add(1, true, []byte("after")))
+		check(waiting.Close())
+		if thief, own := stolen.opensSpoolOf(desk), desk.opensSpoolOf(desk); thief != nil || !slices.Contains(own, "after") {
+			b.Errorf("an earlier copy of the store opens %q, and the desk %q", thief, own)
+		}
+	})
+}
+
+func TestAPaidKnockIsShownInAnInboxThatIsFullOfUnpaidOnes(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withFixtureOver(t, false, func(b fixture) {
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.knock(desk, randomNotes(MaxRequests+10)...)
+		b.until("the inbox is full", func() bool { return len(desk.requests()) == MaxRequests })
+		b.knockAndPay(desk, randomNotes(1)...)
+		b.rounds(3)
+		if all, paid := (inbox{desk.Messenger}).Requests(); all != MaxRequests+1 || paid != 1 {
+			b.Errorf("%d requests are shown, and %d of them are paid", all, paid)
 		}
 	})
 }

@@ -146,6 +146,7 @@ func (m *Messenger) load(c store.Contents, machine clock.Machine) (err error) {
 	m.store.Reserve(clockRecord, clockRecordSize)
 	m.env.Network = m.net
 	m.env.Clock = m.clock
+	m.env.Listed = m.listed
 	m.env.AtDesk = m.origin.Desk != ""
 
 	m.reads.Store(new(reads))

@@ -6,6 +6,7 @@ package messenger
 import (
 	"cmp"
 	"encoding/hex"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -118,10 +119,15 @@ func (m *Messenger) Listing() (Listing, error) {
 	return l, nil
 }
 
-// listed reports whether the desk with a fingerprint is listed for the present issue, or for a later one.
+// listed reports whether the desk with a fingerprint is listed for the present issue, or for the next.
 func (m *Messenger) listed(fingerprint string) bool {
+	return m.listedBy(m.clock.Round()+table.TimetableOf(m.net.Configuration()).Rounds, fingerprint)
+}
+
+// listedBy reports whether a desk is listed for the present issue, or from a later round that is not after the given one.
+func (m *Messenger) listedBy(round uint64, fingerprint string) bool {
 	has := func(d netconf.Desk) bool { return convo.Fingerprint(d.Key) == fingerprint }
-	lists := func(e *netconf.Edition) bool { return slices.ContainsFunc(e.Desks, has) }
+	lists := func(e *netconf.Edition) bool { return e.From <= round && slices.ContainsFunc(e.Desks, has) }
 	n := m.net.Configuration()
 	return fingerprint != "" && slices.ContainsFunc(n.Since(table.TimetableOf(n).IssueOf(m.clock.Round())), lists)
 }
@@ -184,8 +190,11 @@ func fingerprints(heads []table.Head) (list []string) {
 // readers lists the conversations that take turns, in a fixed order. One that has been reconnected drops
 // out once the new one has opened a row.
 func (m *Messenger) readers() []*contact.Contact {
-	list := slices.DeleteFunc(m.all(), func(c *contact.Contact) bool { return c.Now().Usable() != nil || c.Now().Fingerprint == "" })
-	listed := slices.DeleteFunc(slices.Clone(list), func(c *contact.Contact) bool { return !m.listed(c.Now().Fingerprint) })
+	list := slices.DeleteFunc(m.all(), func(c *contact.Contact) bool {
+		s := c.Now() // a row can show that a restored reconnection has not failed after all
+		return (s.Usable() != nil && !s.Reconnecting()) || s.Fingerprint == ""
+	})
+	listed := slices.DeleteFunc(slices.Clone(list), func(c *contact.Contact) bool { return !m.listedBy(math.MaxUint64, c.Now().Fingerprint) })
 	if len(listed) > 0 { // otherwise all do, since the first read comes before any edition that the store has missed
 		list = listed
 	}

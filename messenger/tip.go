@@ -144,6 +144,9 @@ func costOfKnocks(usual, most, noise int, period time.Duration) (TipCost, error)
 // on the boards, and the desk reads it before accepting. If the desk does not get all of it, it
 // is sent again as the conversation's first message.
 //
+// If the desk is listed, or becomes so before the two have met, the conversation is parked until the user sends
+// something or calls Resume. It still gets the desk's answers, and whoever seizes the desk cannot find it by blocking clients.
+//
 // An observer sees when the messenger runs. Decide how long to stay online before writing, and
 // do not stop when the tip is posted.
 func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
@@ -160,7 +163,7 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 		return "", err
 	}
 
-	s := contact.Snapshot{Fingerprint: desk.Fingerprint}
+	s := contact.Snapshot{Fingerprint: desk.Fingerprint, OnlyTipped: true}
 	s.Add(history.Entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.clock.Now())
 	return m.add(name, desk.Name, s, desk, func() (*convo.Conversation, error) {
 		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since

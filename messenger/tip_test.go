@@ -114,7 +114,7 @@ func TestATipResumesAfterRestartsAndAborts(t *testing.T) {
 		source, toDesk := b.sendTip(desk, shortTip)
 		b.rounds(6)
 		toSource := desk.requests()[0]
-		if c := desk.sees(toSource); c.Tip.State != TipArriving || c.Tip.Pieces == 0 || c.Last != nil || !strings.Contains(c.Problem, "on its way") {
+		if c := desk.sees(toSource); c.Tip.State != TipArriving || c.Tip.Pieces == 0 || c.Last != nil || !strings.Contains(c.Problem, "has begun a tip") {
 			b.Fatalf("the request is %+v", c)
 		}
 		check(desk.Accept(toSource, ""))

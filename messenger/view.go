@@ -37,6 +37,8 @@ type Contact struct {
 	State    State  `json:"state"`
 	Parked   bool   `json:"parked"` // it has no line, so nothing comes or goes, except as Offline says
 	Verified bool   `json:"verified"`
+	// BorrowsLine says that it is parked, and that a knock, a tip or a post of it is going out all the same.
+	BorrowsLine bool `json:"borrowsLine,omitempty"`
 	// Invitation is the text to hand over, while the state is Invited.
 	Invitation   string `json:"invitation,omitempty"`
 	SafetyNumber string `json:"safetyNumber,omitempty"`
@@ -176,13 +178,16 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 		ID: c.ID(), Name: s.Name, State: s.State(), Parked: s.Parked() && s.Note == nil, Verified: s.Verified,
 		Fingerprint: s.Fingerprint, Knocks: s.Knocks, Added: s.Added, Present: s.Present(m.clock.Round()),
 	}
+	v.BorrowsLine = s.Borrows && s.UsesLine()
 	v.Problem = c.Problem(s)
 	v.Tip = m.showTip(s)
 	v.Dismissible = s.Dismissible()
 	v.Accepted = s.Accepted
 	v.Unpaid = s.Unpaid
 	v.Restored = s.Unheard || s.Notice.FromBackup
-	v.Assignee = m.newsroom.Named(s.Assignee)
+	if s.ReadableBy(s.Assignee) {
+		v.Assignee = m.newsroom.Named(s.Assignee)
+	}
 	v.Unread, _ = s.Unread(m.clock.Now())
 	v.Read = s.Read
 	v.Restricted = s.Restricted

@@ -11,6 +11,7 @@ import (
 )
 
 func TestPostsWaitWhileTooMuchIsUnread(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "a tip", func(b *tableFixture) {
 		b.listAndAccept()
 		b.comeBack()
@@ -51,6 +52,7 @@ func TestAdditionsBeyondARequestsRoomWaitUntilItIsAccepted(t *testing.T) {
 }
 
 func TestAnAnswerThatARestoreHasLostIsMarkedOnALine(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "a tip", func(b *tableFixture) {
 		b.listAndAccept()
 		b.comeBack()
@@ -78,6 +80,7 @@ func TestAnAnswerThatARestoreHasLostIsMarkedOnALine(t *testing.T) {
 }
 
 func TestASpareThatWasRestoredEarlierCanAnswer(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "", func(b *tableFixture) {
 		b.listAndAccept()
 		b.comeBack()
@@ -97,6 +100,7 @@ func TestASpareThatWasRestoredEarlierCanAnswer(t *testing.T) {
 }
 
 func TestAPostLeavesTheLogWhenItIsShown(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withTable(t, "", func(b *tableFixture) {
 		b.listAndAccept()
 		b.comeBack()

@@ -17,6 +17,15 @@ groups:
         annotations:
           summary: "The ledger of position {{ $labels.position }} has no majority."
           runbook: docs/alerts.md#deaddropnomajority
+      - alert: DeaddropNoGateway
+        expr: >-
+          count by (position) (deaddrop_majority{position="1",role="replica"} == 1)
+          unless count by (position) (deaddrop_majority{role="gateway"} == 1 unless deaddrop_out_of_service == 1 unless deaddrop_cut_off == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway in service works, so no client gets into a round."
+          runbook: docs/alerts.md#deaddropnogateway
       - alert: DeaddropNoMetrics
         expr: absent(deaddrop_open_round)
         for: 2m
@@ -124,7 +133,7 @@ groups:
           summary: "{{ $labels.node }} lacks replies or boards of which no worker has a copy."
           runbook: docs/alerts.md#deaddropdatalost
       - alert: DeaddropGatewaysFull
-        expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_connection_slots) > 0.8
+        expr: sum by (position) (deaddrop_clients) / sum by (position) (deaddrop_connection_slots unless deaddrop_out_of_service == 1) > 0.8
         for: 10m
         labels: {severity: ticket}
         annotations:

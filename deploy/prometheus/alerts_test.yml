@@ -270,6 +270,20 @@ tests:
           - exp_labels: {position: "1", severity: "ticket"}
             exp_annotations: {summary: "Over 80% of the gateways' connection slots are in use.", runbook: "docs/alerts.md#deaddropgatewaysfull"}
 
+  - name: "DeaddropGatewaysFull: a gateway that is out of service adds no room"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_clients{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x30}
+      - {series: 'deaddrop_connection_slots{node="gateway0.p1",role="gateway",position="1"}', values: 100+0x30}
+      - {series: 'deaddrop_connection_slots{node="gateway1.p1",role="gateway",position="1"}', values: 100+0x30}
+      - {series: 'deaddrop_out_of_service{node="gateway1.p1",role="gateway",position="1"}', values: 1+0x30}
+    alert_rule_test:
+      - alertname: DeaddropGatewaysFull
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "ticket"}
+            exp_annotations: {summary: "Over 80% of the gateways' connection slots are in use.", runbook: "docs/alerts.md#deaddropgatewaysfull"}
+
   - name: "DeaddropNetworkFull: the recommended load does not fire it"
     interval: 30s
     input_series:
@@ -331,6 +345,38 @@ tests:
         exp_alerts:
           - exp_labels: {node: "gateway0.p1", role: "gateway", position: "1", severity: "ticket"}
             exp_annotations: {summary: "The kernel of gateway0.p1 keeps dropping datagrams.", runbook: "docs/alerts.md#deaddropdatagramsdropped"}
+
+  - name: "DeaddropNoGateway: one gateway is enough, if it is in service and has a majority"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_majority{node="replica0.p1",role="replica",position="1"}', values: 1+0x40}
+      - {series: 'deaddrop_majority{node="replica0.p2",role="replica",position="2"}', values: 1+0x40}
+      - {series: 'deaddrop_majority{node="gateway0.p1",role="gateway",position="1"}', values: 1 stale}
+      - {series: 'deaddrop_majority{node="gateway1.p1",role="gateway",position="1"}', values: 1+0x19 stale}
+      - {series: 'deaddrop_majority{node="gateway2.p1",role="gateway",position="1"}', values: 1+0x40}
+      - {series: 'deaddrop_out_of_service{node="gateway2.p1",role="gateway",position="1"}', values: 1+0x40}
+      - {series: 'deaddrop_majority{node="gateway3.p1",role="gateway",position="1"}', values: 0+0x40}
+    alert_rule_test:
+      - {alertname: DeaddropNoGateway, eval_time: 9m}
+      - alertname: DeaddropNoGateway
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "page"}
+            exp_annotations: {summary: "No gateway in service works, so no client gets into a round.", runbook: "docs/alerts.md#deaddropnogateway"}
+
+  - name: "DeaddropNoGateway: one that reaches no worker does not count"
+    interval: 30s
+    input_series:
+      - {series: 'deaddrop_majority{node="replica0.p1",role="replica",position="1"}', values: 1+0x40}
+      - {series: 'deaddrop_majority{node="gateway0.p1",role="gateway",position="1"}', values: 1+0x40}
+      - {series: 'deaddrop_cut_off{node="gateway0.p1",role="gateway",position="1"}', values: 0+0x19 1+0x20}
+    alert_rule_test:
+      - {alertname: DeaddropNoGateway, eval_time: 9m}
+      - alertname: DeaddropNoGateway
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {position: "1", severity: "page"}
+            exp_annotations: {summary: "No gateway in service works, so no client gets into a round.", runbook: "docs/alerts.md#deaddropnogateway"}
 
   - name: "DeaddropTableDown: one server that serves is enough"
     interval: 30s

@@ -49,7 +49,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 41 | [A corrupt position 1 could make a desk keep its dated keys](bug-41-desk-keeps-dated-keys.md) | **open in part** |
 | 42 | [A page that had stopped kept wiped and expired messages, and could not be locked](bug-42-stopped-page-keeps-messages.md) | fixed |
 | 43 | [Disappearing messages stayed in the store while the clock was in doubt](bug-43-messages-kept-in-doubt.md) | fixed, except for a case that has no fix |
-| 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | **open in part** |
+| 44 | [A new backup held messages that had disappeared](bug-44-backup-holds-expired-messages.md) | fixed |
 | 44 | [The list showed a disappearing message without starting its lifetime](bug-44-list-shows-disappearing-messages.md) | fixed |
 | 45 | [A corrupt position 1 could nearly triple the knocks of a tip](bug-45-uncounted-boxes.md) | fixed |
 | 46 | [A tip was called hidden after the knock budget was spent](bug-46-tip-budget.md) | fixed |
@@ -112,7 +112,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 101 | [After a restore, `revoke` reported success and left the stolen node in](bug-101-restored-folder-revokes-an-old-key.md) | fixed |
 | 102 | [A message that a restored partner had read was called certainly cancelled](bug-102-cancelled-after-the-partners-restore.md) | fixed |
 | 103 | [A tip that could not move was shown as being posted](bug-103-stuck-tip-shown-as-sending.md) | fixed |
-| 104 | [Expired certificates cost a line its results, and a right clock is called wrong](bug-104-expired-certificates.md) | **open in part** |
+| 104 | [Expired certificates cost a line its results, and a right clock is called wrong](bug-104-expired-certificates.md) | fixed |
 | 105 | [Draining a removed worker's successor took its copies away](bug-105-drained-successor.md) | fixed |
 | 106 | [A worker that had failed the tests of its links reported that it was ready](bug-106-ready-with-broken-links.md) | fixed |
 | 107 | [The recovery from a theft never ended if most replicas were newer than the backup](bug-107-recovery-with-replicas-enrolled-again.md) | fixed |
@@ -135,7 +135,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 126 | [Losing a line's record refilled the budget of rounds](bug-126-lost-line-resets-the-rounds.md) | fixed |
 | 127 | [A starved gateway went on pinging the workers](bug-127-starved-gateway-pings.md) | fixed |
 | 128 | [A wait at the turnstile made an upload late](bug-128-turnstile-makes-uploads-late.md) | fixed |
-| 129 | [A running replica can crash if its database is overwritten](bug-129-overwritten-database-crashes-a-replica.md) | **open in part** |
+| 129 | [A running replica can crash if its database is overwritten](bug-129-overwritten-database-crashes-a-replica.md) | fixed |
 | 130 | [A path that lost only long datagrams kept a client out of every round](bug-130-long-datagrams.md) | fixed |
 | 131 | [A tip that had no line was shown as being posted](bug-131-parked-tip.md) | fixed |
 | 132 | [A desk that started on a full disk shut its owner out until it was restarted](bug-132-desk-started-on-a-full-disk.md) | fixed |
@@ -164,7 +164,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 155 | [`ledger init` ran beside a replica that was waiting](bug-155-init-beside-a-waiting-replica.md) | fixed |
 | 156 | [A removed line's record could be written while it was being deleted](bug-156-removed-line-written-again.md) | fixed |
 | 157 | [A desk that could not read the boards gave no warning](bug-157-desk-behind-without-a-warning.md) | fixed |
-| 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | **open in part** |
+| 158 | [Replies expired while their clients waited for a handshake](bug-158-replies-expire-without-a-handshake.md) | fixed |
 | 159 | [Replies expired although a removed worker's successor had them](bug-159-lookups-ignored-a-successor.md) | fixed |
 | 160 | [After a late edition, a removed worker got no successor](bug-160-late-edition-left-no-successor.md) | fixed |
 | 161 | [Workers were ready before a lost worker's data had been copied](bug-161-ready-before-successors-had-copied.md) | fixed |
@@ -178,7 +178,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 169 | [The recovery from the loss of all replicas' disks left the network stalled](bug-169-recovery-left-out-the-renewal.md) | fixed |
 | 170 | [With five replicas, one that died as a new ledger began kept a healthy fourth out](bug-170-new-ledger-keeps-a-fourth-out.md) | fixed |
 | 171 | [A client that kept a silent connection sent no Claim by datagram](bug-171-silent-connection-stopped-claims-by-datagram.md) | fixed |
-| 172 | [A replica whose clock was days wrong made its peers repeat handshakes until rounds were lost](bug-172-refused-handshakes-take-the-processors.md) | fixed |
+| 172 | [A replica whose clock was days wrong made its peers repeat handshakes until rounds were lost](bug-172-refused-handshakes-take-the-processors.md) | **open in part** |
 | 173 | [A successor was ready before it had read the outcomes of earlier rounds](bug-173-successor-ready-before-reading-outcomes.md) | fixed |
 | 174 | [After `ledger replace`, an emptied replica called a committed round gone](bug-174-emptied-replica-calls-a-board-gone.md) | fixed |
 | 175 | [Two commands in one operator's folder could undo each other's writes](bug-175-operator-commands-overlap.md) | fixed |
@@ -190,7 +190,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 181 | [`doctor` passed a data folder on which the node would not start](bug-181-doctor-passes-old-files.md) | fixed |
 | 182 | [A late edition with a new signing key took away a ticket key that was in use](bug-182-late-rekey-drops-a-ticket-key.md) | fixed |
 | 183 | [After a partition healed, handshakes between the servers kept them overloaded](bug-183-overload-after-a-partition.md) | fixed |
-| 184 | [Hung disks cost rounds on servers with little processor time to spare](bug-184-hung-disks-on-busy-processors.md) | **open in part** |
+| 184 | [Hung disks cost rounds on servers with little processor time to spare](bug-184-hung-disks-on-busy-processors.md) | fixed |
 | 185 | [After a revocation had expired, an emptied replica did not copy the ticket key in use](bug-185-expired-revocation-and-ticket-keys.md) | fixed |
 | 186 | [An error of `ledger replace` advised a deletion that lost replies](bug-186-advice-deletes-the-commits.md) | fixed |
 | 187 | [With UDP blocked, a client dialled hung gateways again and again beside a healthy one](bug-187-lost-datagrams-chose-the-next-dial.md) | fixed |
@@ -289,12 +289,12 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 280 | [A desk that was restored ahead of time published answers that its sources could not open](bug-280-a-spare-desk-seals-for-erased-keys.md) | fixed |
 | 281 | [A `reconnect` that was refused parked the conversation](bug-281-a-refused-reconnect-parks.md) | fixed |
 | 282 | [An expired post stayed in a desk's store, and entered its backups](bug-282-an-expired-post-stays-in-the-log.md) | fixed |
-| 283 | [A seized desk can find a source that only reads](bug-283-a-reading-source-visits-its-mailbox.md) | **open** |
-| 284 | [An invitation that a revoked journalist left open still works](bug-284-an-invitation-outlives-its-journalist.md) | **open** |
-| 285 | [A file of pages that is deleted while the messenger runs is not made again](bug-285-a-deleted-file-of-pages.md) | **open** |
-| 286 | [A tip that is written under a clock over two days slow fails without sending a piece](bug-286-a-slow-clock-fails-a-tip.md) | **open** |
-| 287 | [A lifetime that was chosen under a fast clock undoes the partner's later choice](bug-287-a-fast-clock-wins-the-lifetime.md) | **open** |
-| 288 | [A cancelled tip stays on its way, and a cancelled post may always have arrived](bug-288-cancellations-are-reported-vaguely.md) | **open** |
+| 283 | [A seized desk can find a source that only reads](bug-283-a-reading-source-visits-its-mailbox.md) | fixed |
+| 284 | [An invitation that a revoked journalist left open still works](bug-284-an-invitation-outlives-its-journalist.md) | fixed |
+| 285 | [A file of pages that is deleted while the messenger runs is not made again](bug-285-a-deleted-file-of-pages.md) | fixed |
+| 286 | [A tip that is written under a clock over two days slow fails without sending a piece](bug-286-a-slow-clock-fails-a-tip.md) | fixed |
+| 287 | [A lifetime that was chosen under a fast clock undoes the partner's later choice](bug-287-a-fast-clock-wins-the-lifetime.md) | **open in part** |
+| 288 | [A cancelled tip stays on its way, and a cancelled post may always have arrived](bug-288-cancellations-are-reported-vaguely.md) | **open in part** |
 | 289 | [One replica's hung disk kept four others from starting](bug-289-hung-disk-blocks-a-cold-start.md) | fixed |
 | 290 | [`ledger replace` dropped true commits on a replica with a slow clock](bug-290-slow-clock-drops-commits.md) | fixed |
 | 291 | [Text that its place on the page hid was sent](bug-291-text-hidden-by-its-place.md) | fixed |
@@ -315,10 +315,106 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 306 | [Clause letters of other alphabets became digits](bug-306-clause-letters-became-digits.md) | fixed |
 | 307 | [The bench counted a `slow` fault that did nothing](bug-307-a-slow-fault-that-did-nothing.md) | fixed |
 | 308 | [A power cut brought back an operator's lock file](bug-308-a-lock-file-came-back.md) | fixed |
-| 309 | [Full disks make gateways refuse uploads as *full*](bug-309-full-disks-refuse-as-full.md) | **open** |
+| 309 | [Full disks make gateways refuse uploads as *full*](bug-309-full-disks-refuse-as-full.md) | **open in part** |
 | 310 | [Digits above each other in a PDF were joined](bug-310-stacked-digits-were-joined.md) | fixed |
 | 311 | [Narrow links made position 1 collapse](bug-311-narrow-links-collapse-position-1.md) | **open in part** |
 | 312 | [Many shards for each worker made rounds abort](bug-312-many-shards-block-their-workers.md) | fixed |
 | 313 | [Uploads are refused as *full* without a flood](bug-313-full-without-a-flood.md) | **open in part** |
 | 314 | [A replica that has lost both its log and its database passed for a new member](bug-314-a-lost-member-folder-passes-for-new.md) | fixed |
-| 315 | [What clients still believe without proof, and which revocations they miss](bug-315-what-clients-still-believe.md) | **open** |
+| 315 | [Clients believed some denials without proof, and missed some revocations](bug-315-what-clients-still-believe.md) | **open in part** |
+| 316 | [Silent gateways in a row cost TLS clients rounds](bug-316-silent-gateways-in-a-row.md) | fixed |
+| 317 | [Spare answers kept a round's secret and its cells](bug-317-spare-answers-are-not-erased.md) | fixed |
+| 318 | [Nodes dialled a revoked peer without a pause](bug-318-revoked-peers-are-dialled-without-pause.md) | fixed |
+| 319 | [An issuer's thief can displace revocations](bug-319-a-thief-fills-the-revocations.md) | **open** |
+| 320 | [An operator cannot withdraw a stolen signing key alone](bug-320-a-signing-key-cannot-be-withdrawn.md) | **open** |
+| 321 | [One stolen gateway has every gateway's ticket key](bug-321-gateways-share-a-ticket-key.md) | **open** |
+| 322 | [A small flood can displace a failed gateway's clients](bug-322-a-flood-can-name-a-shard.md) | **open** |
+| 323 | [One address can keep four of a gateway's cores busy](bug-323-a-flood-of-hellos.md) | **open in part** |
+| 325 | [A stale leader's log hid that another log had lost its end](bug-325-stale-leader-hides-a-shortened-log.md) | fixed |
+| 326 | [A new passphrase did not change the spool's key](bug-326-spool-key-outlives-passphrase.md) | fixed |
+| 327 | [A restricted source that reconnected was shown to every journalist](bug-327-reconnection-lifts-a-restriction.md) | fixed |
+| 328 | [A desk that was taken off the list kept its last keys for renewals](bug-328-delisted-desk-keeps-offers.md) | fixed |
+| 329 | [A reload could undo the padlock, and five smaller faults of the page](bug-329-small-faults-of-the-page.md) | fixed |
+| 330 | [One hung disk kept 45% of the uploads out of a round](bug-330-one-hung-disk-spends-the-repeat-budget.md) | **open in part** |
+| 331 | [A slow disk passed for congestion](bug-331-a-slow-disk-passes-for-congestion.md) | **open in part** |
+| 332 | [A parked source was not told that a restored desk had lost its texts](bug-332-parked-source-not-told.md) | fixed |
+| 333 | [`save` misled when the running messenger was of the other release](bug-333-save-across-releases.md) | fixed |
+| 334 | [1,000 unpaid knocks kept a paid request out of the inbox](bug-334-unpaid-knocks-fill-the-inbox.md) | fixed |
+| 335 | [With a cut link, `status` promised to survive any machine](bug-335-a-cut-link-is-not-counted.md) | **open in part** |
+| 336 | [With every gateway dead, nothing paged](bug-336-no-gateway-and-no-page.md) | fixed |
+| 337 | [After `ledger replace`, a dead gateway holds up readers of boards](bug-337-a-dead-gateway-holds-up-boards.md) | **open** |
+| 338 | [DeaddropTableDown missed table servers that were cut off](bug-338-wrong-alerts-of-the-table.md) | fixed |
+| 339 | [`ledger replace` as root left replicas that could not start](bug-339-a-ledger-that-belongs-to-root.md) | fixed |
+| 340 | [A replica with a damaged key file was ready](bug-340-ready-with-a-damaged-key-file.md) | fixed |
+| 341 | [An edition with fewer rows dropped a desk's published answers](bug-341-fewer-rows-drop-answers.md) | fixed |
+| 343 | [Two tests of floods failed whenever a socket overflowed](bug-343-flood-tests-never-repeat.md) | fixed |
+| 344 | [One aborted round failed the test of a client's costs](bug-344-cost-test-and-aborted-round.md) | fixed |
+| 345 | [A pause of the load generator failed the test of hostile clients](bug-345-generators-pause-blamed-on-product.md) | fixed |
+| 346 | [A late answer drew clients back to a drained gateway](bug-346-late-answer-from-a-drained-gateway.md) | fixed |
+| 347 | [A first `go test ./...` took over five minutes](bug-347-first-test-run-too-slow.md) | **open in part** |
+| 348 | [A source erased a renewal that a restored desk could still take](bug-348-lapsed-renewal-is-erased-too-soon.md) | fixed |
+| 349 | [A late result made the partners change places in their first turn](bug-349-partners-swap-epochs.md) | fixed |
+| 350 | [A knock was not counted if a post began before its result came](bug-350-knock-overtaken-by-a-post.md) | fixed |
+| 351 | [A store that failed to double kept all the free room](bug-351-failed-growth-fills-the-disk.md) | fixed |
+| 352 | [The page said "Connected" while every round was missed](bug-352-connected-while-rounds-are-missed.md) | fixed |
+| 353 | [A sheet's text was sent although a neighbour's fill or its row's height hid it](bug-353-cell-beyond-its-room.md) | fixed |
+| 354 | [A condition's number format was ignored, and simple conditions marked visible cells](bug-354-condition-changes-format.md) | fixed |
+| 355 | [Text under a shape that is anchored in a header was sent](bug-355-shape-in-a-header.md) | **open in part** |
+| 356 | [White text was sent although its inherited fill was set to none](bug-356-fill-set-to-none.md) | fixed |
+| 357 | [A PDF's words, cells and amounts left their places](bug-357-pdf-order-of-painting.md) | **open in part** |
+| 358 | [A PDF's drawn check boxes and pale strikes vanished](bug-358-pdf-boxes-and-pale-lines.md) | fixed |
+| 359 | [Two lines of a cell became one number](bug-359-lines-of-a-cell-join.md) | fixed |
+| 360 | [Clauses, list labels and footnotes got other numbers](bug-360-labels-and-notes-change.md) | fixed |
+| 361 | [A letter with a logo at the foot of its page was refused](bug-361-logo-at-the-foot.md) | fixed |
+| 362 | [Shedding never ended in a network whose rounds are slow](bug-362-shedding-outlasts-congestion.md) | fixed |
+| 363 | [A test of the ledger sometimes staged two lost disks](bug-363-a-test-cut-a-log-that-had-voted.md) | fixed |
+| 364 | [A source can be advised to reconnect although one more post would do](bug-364-needless-advice-to-reconnect.md) | **open** |
+| 365 | [After reconnecting, messages no longer disappeared](bug-365-reconnecting-drops-the-lifetime.md) | fixed |
+| 366 | [A crash after a change of passphrase kept the spool's old key](bug-366-a-crash-keeps-the-spools-key.md) | fixed |
+| 367 | [A desk relied on one table server](bug-367-a-block-confirmed-on-one-disk.md) | **open in part** |
+| 368 | [The end of a cell was sent although its column cut it off](bug-368-cell-cut-short.md) | **open in part** |
+| 369 | [A PDF's box that was ticked by a solid fill vanished](bug-369-solid-check-box.md) | fixed |
+| 370 | [A PDF's second column gained a leading tab](bug-370-second-column-gains-a-tab.md) | **open** |
+| 371 | [A PDF's stacked fraction was broken up](bug-371-stacked-fraction.md) | **open** |
+| 372 | [A listing that had not begun kept answers from a source](bug-372-an-announced-listing-blocks-answers.md) | fixed |
+| 373 | [A parked source was not told that its desk had left the list](bug-373-a-delisted-desk-goes-unnoticed.md) | fixed |
+| 374 | [A lifetime that was chosen after a tip never reached the desk](bug-374-a-lifetime-never-left-a-parked-source.md) | fixed |
+| 375 | [A restored source was promised a recovery that needed a line](bug-375-a-restored-source-stays-parked.md) | fixed |
+| 376 | [The changelog let clients upgrade before the gateways](bug-376-clients-upgrade-after-position-1.md) | **open in part** |
+| 377 | [`status` counted on a table server that reached no other position](bug-377-status-counts-on-an-isolated-table-server.md) | fixed |
+| 378 | [A gateway that served nobody silenced DeaddropGatewaysFull](bug-378-an-idle-gateway-hides-full-ones.md) | fixed |
+| 379 | [A test of the page ended with its own request under way](bug-379-a-test-left-a-request-under-way.md) | fixed |
+| 380 | [After a stall, requests for keys kept a narrow link full](bug-380-requests-for-keys-keep-a-link-full.md) | fixed |
+| 381 | [A loss was proved for the wrong shard](bug-381-a-loss-proved-for-the-wrong-shard.md) | fixed |
+| 382 | [Lapsed files were reported as lost](bug-382-lapsed-files-reported-as-lost.md) | fixed |
+| 383 | [A spare worker that was switched off hid a loss](bug-383-a-spare-worker-hides-a-loss.md) | **open in part** |
+| 384 | [A worker with a hung disk leaked threads](bug-384-a-hung-disk-leaks-threads.md) | fixed |
+| 385 | [A failed sync left a hole in a replica's log, and a commit was later called aborted](bug-385-a-failed-sync-leaves-a-hole-in-the-log.md) | fixed |
+| 386 | [A desk said that a source which read its answers had not come back](bug-386-a-desk-misses-a-source-that-reads.md) | fixed |
+| 387 | [Guesses in the converter changed values and removed visible text](bug-387-guesses-in-conversion.md) | fixed |
+| 388 | [A restricted source whose reconnecting tip failed was shown to every journalist](bug-388-a-failed-reconnection-is-unrestricted.md) | **open in part** |
+| 389 | [`status` named no risk for a drained worker with the last copy of replies](bug-389-no-risk-for-a-drained-worker.md) | fixed |
+| 390 | [After a failed change, the passphrase that worked changed back at a power cut](bug-390-a-new-key-only-in-the-cache.md) | fixed |
+| 391 | [A post that a desk has lost can stay delivered](bug-391-a-lost-post-leaves-the-checked-deliveries.md) | **open in part** |
+| 392 | [A restored source could erase the keys of a renewal that its desk had taken](bug-392-a-restore-erases-a-finished-renewal.md) | fixed |
+| 393 | [A gateway could send one more denial than it was asked for](bug-393-an-extra-denial-after-a-stall.md) | fixed |
+| 394 | [A scheduled read could fall between two steps of a test](bug-394-a-scheduled-read-inside-a-test.md) | fixed |
+| 401 | [Some narrow links abort every round, and nobody is shed](bug-401-narrow-links-that-shed-nobody.md) | **open** |
+| 402 | [A zone's failure could make boards unreadable](bug-402-both-homes-in-one-zone.md) | fixed |
+| 404 | [The test of a closing tab failed on a starved machine](bug-404-a-closing-tab-is-killed.md) | fixed |
+| 405 | [A desk that was listed again called answers *published* that were in no block](bug-405-a-new-listing-revives-published.md) | fixed |
+| 395 | [A reconnection that the desk had confirmed was called failed](bug-395-a-reconnection-is-judged-by-its-own-pieces.md) | fixed |
+| 396 | [A restored reconnection talked before its tip, and every journalist could read it](bug-396-a-restored-reconnection-talks-first.md) | fixed |
+| 397 | [A request to continue a restricted conversation could be open to every journalist](bug-397-a-request-loses-its-restriction.md) | fixed |
+| 398 | [Reconnecting a conversation that was parked by hand brought the source to its mailbox](bug-398-a-reconnection-leaves-its-parking.md) | fixed |
+| 399 | [A desk tried only once to finish changing its spool's key](bug-399-the-spools-key-is-tried-once.md) | fixed |
+| 400 | [A folder that was put back could erase the keys of a renewal that its desk had taken](bug-400-a-cancelled-renewal-in-a-folder-put-back.md) | fixed |
+| 403 | [A source was advised to post a receipt that ended its conversation](bug-403-a-receipt-ends-a-recovery.md) | fixed |
+| 406 | [A replica with a full disk was ready, and `status` counted on it](bug-406-a-full-replica-is-ready.md) | fixed |
+| 407 | [`status` called a position stalled if its own machine's clock was wrong](bug-407-status-trusts-its-own-clock.md) | fixed |
+| 408 | [Over a slow link, `status` invented faults of the gateways](bug-408-status-over-a-slow-link.md) | fixed |
+| 409 | [`table_rounds` could be changed under a running table](bug-409-table-rounds-under-a-running-table.md) | fixed |
+| 410 | [Nothing paged while the gateways were cut off from the workers](bug-410-no-page-for-gateways-without-workers.md) | fixed |
+| 411 | [A replica's start could fill its disk](bug-411-a-start-fills-the-disk.md) | fixed |
+| 413 | [A node whose name has an IPv4 and an IPv6 address listens only on IPv4](bug-413-a-name-with-two-addresses.md) | **open** |
+| 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | **open** |

@@ -21,3 +21,5 @@ The cost is that a client's error no longer says that the certificate has expire
 **What is still open, because no fix is possible.** A corrupt gateway, or whoever has an old key that was not revoked, can still show an expired certificate. Saying what an honest gateway said last month gives a device with a right clock the same input
 as that gateway gave, last month, to a device whose clock was a month ahead. The second must be reported ([bug 15](bug-15-wrong-clock-erases-early.md)). Reading the greeting, or asking the gateway for its time, does not help, because the liar chooses those too.
 Signed keys that are newer than the certificate do refute it, and the messenger already uses them. `client.TestBugExpiredCertificatesDoNotCallARightClockWrong` shows the rest, as an expected failure.
+
+**That rest was fixed later,** in 71ae7ba4. A client now reports that the dates disagree, and does not blame the clock. The test is no longer an expected failure.

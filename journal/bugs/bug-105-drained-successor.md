@@ -9,6 +9,6 @@ If it drained both, nobody was asked who had the round's replies or its board.
 
 **Fix.** It takes them from each later edition in turn. A new edition only extends that order.
 
-**Test.** `record.TestASuccessorStaysAHolderUntilItIsRemoved`.
+**Test.** `record.TestASuccessorStaysAHolderUntilItIsRemoved`, which `TestADrainedSuccessorIsReplacedAndStaysASource` has since replaced.
 
 **Cost.** None.

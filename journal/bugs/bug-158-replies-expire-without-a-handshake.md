@@ -2,7 +2,7 @@
 
 **Found by** a developer, who followed a reviewer's question about [bug 33](bug-33-overload.md).
 
-**This bug is fixed only in part.** The last section says what is still open.
+**What this page calls open was fixed later,** in 5abc838b, which [keeps every reply for a day of commits](../retention.md).
 
 **How it showed.** Three gateways served 14,000 clients, 70% of them over TLS, with two thirds of the processor time that they need. Every connection was reset at the deadline of the overload's first round.
 The clients dialed at once and never stopped, but 777 of them were told *expired*, and 391 of those had seen Accepted.

@@ -25,7 +25,7 @@ and `connlimit.TestACrashThatEndsManyNewConnectionsCausesNoPause` check the back
 **Cost.** Once the clock or the certificate is put right, the two nodes may take up to a second longer to connect.
 
 **The tester of this fix found** a regression. `doctor` took the word "refused" in the error of a skipped dial for a refused connection, and said that nothing listened at a running replica. The error is reworded, and `doctor.TestAdviceIsTheSameWhileAPeerIsNotDialled` fails without that.
-The tester also found that a node does not back off from a revoked peer that still runs, which cost about 150 connections a second in a small network, and no round. That is unchanged.
+The tester also found that a node does not back off from a revoked peer that still runs, which cost about 150 connections a second in a small network, and no round. That is [bug 318](bug-318-revoked-peers-are-dialled-without-pause.md).
 After a late renewal of expired certificates, nodes were ready in 1.6 to 3.8 s, against 1.3 to 2.5 s without the fix.
 
 **What is left.** Such a replica still counts as down, so if one of the other two is down as well, the position stalls until either returns. That takes a clock which is ahead by more than the certificates have left, at most seven days by default,
@@ -35,3 +35,10 @@ A second run with the fix, at e888bbd2, also passed. Run 71 lost a fifth round, 
 
 **Rejected.** A running node could check certificates against the position's agreed time. But to a node, a jump of its clock looks like the end of a suspension, after which the agreed time is the one that is wrong.
 It could learn which only from peers whose certificates may really have expired, so stolen keys would outlive their certificates. We did not try it.
+
+**A later review of that argument** found it right for the agreed time, and for a node that starts with a fast clock, which sees the same as one whose certificate has expired. It does not rule out two partial fixes:
+
+- A node's own certificate shows a time that has certainly passed. Using that in place of an earlier clock would help with a slow clock.
+- A node whose clock jumps while it runs could go by its monotonic clock, for as long as its own certificate lasts by that. After a suspension it would trust expired keys for up to seven days, as a node with a slow clock does today, but without anyone having to set its clock.
+
+Neither was built. Both change every check of a certificate or a revocation, to spare one replica that a position of five can lose anyway.

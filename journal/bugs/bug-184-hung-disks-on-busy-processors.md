@@ -30,3 +30,5 @@ Carrying many calls on one connection, as HTTP/2 does, would make cancelling a c
 
 **Test.** `relay.TestBugAHungIntakeLogDoesNotCostAConnectionForEachBatch` is an expected failure, and shows the gateways' cancelled calls. No reliable test shows the lost round, which depends on the machine's speed.
 To see it, run `audit/all.sh CORES FOLDER hung` on two cores.
+
+**That was fixed later** by [carrying many calls on one connection](../framed-calls.md), and the test has not been an expected failure since 25c0fce6.

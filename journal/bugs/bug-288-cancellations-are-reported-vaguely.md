@@ -1,6 +1,6 @@
 # Bug 288: a cancelled tip stays on its way, and a cancelled post may always have arrived
 
-**Open.** No fix has been tried yet.
+**Open in part.** A desk still awaits a cancelled tip for two days.
 
 **Found by** an independent test of the web page.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A desk is not told of a cancellation, and waits two days for the rest. A source does not record how much of a cancelled post had left.
 
-**A possible fix.** Let the desk say when the last piece came. Call a cancellation certain if the text's last piece has never been composed.
+**Fix.** A cancellation is certain if the text is in its first post or addition, and the boxes that were counted, with the three that may be outstanding, are too few to make it up. A desk cannot tell a cancelled tip from a source that has gone offline, and telling it would cost the source a knock. So it now says that a tip has begun, and that the rest never comes if it was cancelled. The page says the same of a message or a file that has stopped.
 
-**Tests.** Expected to fail: `messenger.TestBugADeskStopsAwaitingACancelledTip`, `messenger.TestBugAPostThatWasCancelledAtOnceCannotHaveArrived`.
+**Tests.** `messenger.TestACancelledPostMayHaveArrivedOnlyNearItsEnd` and `TestADeskSaysThatAnUnfinishedTipMayBeCancelled`. Expected to fail: `TestBugADeskStopsAwaitingACancelledTip`.
+
+**Cost.** None. The tip's state in JSON stays `arriving` for two days.

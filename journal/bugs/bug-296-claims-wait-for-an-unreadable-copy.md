@@ -9,6 +9,9 @@
 **Cause.** A table is called lost only if it is absent or damaged. A worker cannot tell a bad sector from a read error that will end, and *expired* is final.
 `sim.TestAReplyOutlastsFailingReads` stages the same faults, mends the disk after 28 commits, and demands the reply. Any limit short of the retention would break that for a longer fault.
 
+**The attempt that failed.** A worker answered *gone* for an unreadable table once its repair loop had found no other copy. That ended the claim. But it told a client *expired* in `sim.TestAReplyOutlastsFailingReads`, whose disk recovers with the reply intact.
+A limit between that test's 28 commits and this one's 35 would pass both, and would lose the replies of any disk that recovers later.
+
 **What ends the wait.** The round lapses, the disk recovers, or the operator deletes the file that the log names, as the runbook for DeaddropDataLost says.
 
 **Test.** `sim.TestBugAClaimEndsIfTheLastCopyCannotBeRead` is expected to fail.

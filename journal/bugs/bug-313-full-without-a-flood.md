@@ -1,6 +1,6 @@
 # Bug 313: uploads are refused as *full* without a flood
 
-**Open in part.**
+**Open in part.** Full disks still refuse uploads, and so do the last gateways in the first round or two after most have failed.
 
 **Found by** [the audit](../audit-runs.md#the-whole-check-at-13d2d771), a [reading of the gateway](../batched-gateway.md), and an independent stress test of commit 0695a79b.
 
@@ -8,15 +8,29 @@
 
 **Causes.**
 
-1. Late intake logs made clients repeat their uploads at several gateways, and each copy used up a place in a quota.
-2. While the workers' disks are full, a gateway admits one onion a round. The intake record says so 7/6 periods before the deadline and is written once, so the refusal outlasts the fault by a round.
-3. The quotas are fixed by the edition, so the gateways that are left have too little room once most have failed.
+1. Late or silent intake logs made clients repeat their uploads at several gateways, and each copy used up a place in a quota.
+2. The refusal for full disks outlasted them by a round. That is [bug 309](bug-309-full-disks-refuse-as-full.md).
+3. The quotas were fixed by the edition, so the gateways that were left had too little room once most had failed.
+4. A third of a gateway's room in other gateways' shards was kept for its own TLS connections, which hardly name those. After zones had failed in turn, the clients of the next one did not fit in the rest.
 
-**Fix.** The fixes of [bug 311](bug-311-narrow-links-collapse-position-1.md) reduce the first cause. Its 1,302 refusals at 16 Mbit/s became none, and there were none at 10. At 5 Mbit/s 14 remained, where most logs confirmed nothing at all.
+**Fix.**
 
-No fix was attempted for the other two. Full disks must refuse, since the only other way is to delete replies that were confirmed. To keep P37 they need a status of their own, which changes the wire format. To end the refusal sooner, the reassignment record could withdraw the intake record's word.
-For the third cause, the replicas could allot the quotas in each intake record. Their sum must not grow, because it bounds the workers' memory.
+1. The fixes of [bug 311](bug-311-narrow-links-collapse-position-1.md) removed the repeats that narrow links caused. If another gateway's shard has confirmed nothing for P/12, datagram uploads beyond its quota get no Answer, as those within it do. They no longer start a draw.
+2. See bug 309.
+3. If too few gateways poll for their quotas to reach the capacity, the intake record lists the silent ones. Each lends its quota for connections to the others' arrivals. A gateway uses that quota only once it has the record, so the sum does not grow. One that is wrongly listed keeps two quotas.
+4. At the first draw, nine tenths of the connections' unused room in such a shard go to the draw, unless the shard is flooded.
 
-**Tests.** `gateway.TestBugFullDisksRefuseNobodyAsFull` and `TestBugTheLastGatewayOfSixRefusesNobodyAsFull` are expected failures.
+**What was rejected.** Lending all three quotas would leave none to a gateway that returns, or that one replica cannot hear. Our first form of fix 4 gave the room to floods too, and failed `TestAFloodThatNamesOneShardFitsItsLogsAndDisplacesNobody`.
 
-**Cost.** None beyond that of bug 311.
+**What is still open.**
+
+- Full disks must refuse; see bug 309.
+- The record is written 7/6 periods before the deadline, and cannot list a gateway that fails later. The others cannot take its quota without that agreement, since it may only be cut off from them.
+- Fix 1 does not cover repeats over TLS, or those that name a home shard of several gateways. Nor does it cover a shard whose logs recover just before the draw.
+
+**Tests.** `gateway.TestSilentLogsRefuseNobodyAsFull`, `TestSilentGatewaysLendOneQuotaEach`, `TestAFailedZonesClientsFitEvenIfTheyAreNearlyAll` and `sim.TestTheLastGatewayHasRoomForEverybody` fail without the fixes. We did not stage these cases on real processes.
+The simulator's limit on each gateway now follows the record, and its limit on the round is unchanged.
+`gateway.TestBugFullDisksRefuseNobodyAsFull` and `TestBugTheLastGatewayOfSixRefusesNobodyAsFull` are expected failures.
+
+**Cost.** In a flood, old connections have no quota of their own at a gateway that is listed, or that lacks the round's intake record. The record has one more optional field.
+A listed gateway that has not been upgraded keeps the quota that it has lent, so a flood could then exceed `max_uploads`. The intake logs keep their own limits.

@@ -249,11 +249,63 @@ We count that as a limit, and not as a bug. A stolen machine is outside [the fau
 Keeping the replies for longer would not help either. A client that gets no answer asks each gateway in turn, and so reaches the thief, which can say *expired* at once. The client takes that as final (`core.TestOneGatewaysWordThatAReplyHasExpiredIsFinal`).
 Only outcomes that position 1 signs would prevent that, which would be a new protocol. The messenger sends a message again after *expired*.
 
+## The cold start: handshakes displaced claims
+
+**Found by** runs of 2,000,000 clients that [started cold](../thirty-machines.md#16-cores-a-position), and by an independent stress test on one machine.
+That has 30,000 clients, a period of 4 s and three gateways, which get 0.06 of a core each from their start. Of 4,400 to 7,900 uploaders, 1,349 to 2,790 were never told their outcome.
+
+**Cause.** It was not the cost of denials. We counted what each gateway read, and over nine datagrams in ten were key queries and Hellos, from the clients that had no ticket yet.
+Those kept the sockets full, so the kernel dropped about nine uploads and claims in ten with them. The answers to queries came seconds too late to count, and for three periods a gateway got no Hello at all.
+
+**Fix.** No message changes.
+
+- Handshakes have sockets of their own. A program for `SO_REUSEPORT` steers datagrams by their length (`gateway/udp/steer_linux.go`).
+- A key query that its client has given up is not answered.
+- An overloaded gateway gives a quarter of its time to reading those sockets, and a quarter to Hellos. The lobby then keeps up, so desks get in.
+- A client whose key query was answered, and whose dial times out, waits two to four periods before the next dial, as one with a ticket did.
+- A starved gateway does not probe for cores while it has a queue. That took about 6% of its time.
+
+| code | runs | accepted onions | never told | boards unread |
+|---|--:|--:|--:|--:|
+| before | 2 | 968, 1,616 | 1,349, 2,790 | 3, 0 |
+| the first two changes | 2 | 5,972, 10,015 | 0 | 1 |
+| also a lobby that makes up for lost time; rejected, since readers waited for the end of its longer passes | 2 | 5,359, 8,272 | 0 | 1 |
+| all but the limit on Hellos | 1 | 9,053 | 0 | 0, and the last took 22 s |
+| all | 3 | 5,827 to 8,012 | 0 | 0, and the last took 6 to 12 s |
+| all, with bug 311's watch on the link, on a crowded machine | 1 | 1,630 | 0 | **1** |
+| all, with the later fixes, on six cores of its own | 1 | 6,065 | 0 | 0, and the last took 15 s |
+
+**Tests.** `udp.TestAStormOfHandshakesDisplacesNoClaim`, and in `gateway`, `TestAQueryThatItsClientHasGivenUpIsNotAnswered` and `TestHandshakesTakeOnlyAPartOfAnOverloadedGatewaysTime`. The last two changes have no test of their own.
+
+**Cost.** A gateway has up to four more sockets, with 8 MB of the kernel's memory each in a storm. Only Linux has them. We have not repeated the cold start at full size.
+
+## Three more attempts at a tenth of the need
+
+Here the overload begins at once, so all clients upload in one round and hardly any get in. All three attempts failed, and none was kept.
+
+| attempt | result |
+|---|---|
+| Batches begin one at a time with a rest between them, so that the process is never stopped for seconds and its calls end sooner. | The gateway woke more often, and its timers, polls and scheduler then took nearly all of its time. No board was read. It sent a quarter as many denials, in one run in which it also misjudged its cores for four periods. |
+| A desk keeps a connection that answers 404 until another gateway responds, and the lobby gets half of the time while few claims wait. | The desk kept its connection, but the gateway's own calls for the board timed out. No board was read. |
+| As well as keeping that connection, those calls may take four periods, and all readers pause while a new board is copied. | The first board had not come after nine periods. No board was read, and 3,413 outcomes were missing after 36 periods, against 552. |
+
+**No order of work can send these outcomes in time.** A healthy gateway spent 34 µs on each client in a period, for two requests and three responses. A tenth of that is 3.4 µs, and sending one outcome takes about 8 µs.
+So the test's limit of one period is short by a factor of over two, even if a gateway read no claim and did nothing else. The stress test gives 14 µs for each client before it ends. Reading a claim and answering it take 11 µs, and about three times that over TLS, which leaves nothing for the gateway's own calls.
+Only clients that are shed before they upload cost less, or outcomes that do not pass through the gateways.
+
+**Accepted onions without an outcome at the end of such a run are only late.** That test ends about six periods after the first overloaded round, and in one of our runs 200 were left then.
+In three runs of 36 periods, each of 1,851 to 2,319 accepted onions had its reply, within 4.1, 6.6 and 10.2 periods. The last two had the attempts above.
+A short run on a crowded machine, whose generator lagged by 1.9 s, ended with 26,283 accepted onions waiting. We did not follow those.
+
+With the code that was kept, 1,509 other outcomes were missing after 36 periods, in one run. Earlier runs left from 45 to a fifth of the clients, and we made no run of the old code beside it.
+
+Two later runs of the stress test, on six cores of their own, ended with 28,663 and 26,456 uploaders never told, and three and four boards unread. The second release left 27,991. The generator lagged by under 0.9 s.
+
 ## What is still open
 
 With a tenth of their need, two things still go wrong. `bench.TestBugADeepOverloadDelaysNoBoardAndNoOutcome` marks each as an expected failure of its own, and fails once either is fixed.
 
-- **Desks read no board while that lasts** (the subtest `boards`). The gateways do fetch and store boards meanwhile, and only the desk's handshake fails.
+- **Desks read no board while that lasts** (the subtest `boards`). The gateways cannot copy a board in time, and accept no connection.
 - **Outcomes come tens of periods late** (the subtest `outcomes`, which allows one period). An outcome that its sender is still asking for at the end of the run counts as late, unless the onion was accepted.
   There was none in seven runs. But the margin is only about ten periods, and the gateways' time follows from a measurement of two rounds, so a check of that alone could fail by chance.
 

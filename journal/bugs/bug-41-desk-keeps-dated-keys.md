@@ -37,3 +37,5 @@ Readings are now compared only if their shifts are equal (`TestAShiftedClockIsNo
   The desk can then erase the coefficients on time, and keep only the keys of the missing boards. With n = 2, 13 and 100, the keys of n − 1 withheld boards did not open another board, but interpolating those of n did.
   The card would grow from 61 KB to 70, 172 and 983 KB. Any linear combination of n keys has this limit, and position 1 can withhold 100 boards as easily as one. That would have passed the test and left the fault, so it was not adopted.
   The expected failure is `TestBugAWithheldBoardKeepsNoKeyToTheDaysOtherBoards`.
+
+**A fourth review** checked both arguments, and found no gap. A question to the user could confirm the date after a time spent switched off, but a desk runs unattended, and a wrong answer would erase keys for good.

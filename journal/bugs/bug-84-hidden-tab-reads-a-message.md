@@ -9,6 +9,6 @@
 
 **Fix.** Only an opening that the user chose counts.
 
-**Test.** `web.TestAJournalistsPageThatOpensADraftReadsNothing`.
+**Test.** `web.TestAJournalistsPageReadsOnlyWhenTheJournalistActs`.
 
 **Cost.** After a reload, a journalist must click or type in the conversation before it counts as read.

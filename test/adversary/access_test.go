@@ -55,9 +55,9 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/publish": own(operator),
 
 		"/secret/R": own(replica, worker), "/share/R": own(replica), "/rejoin": own(replica),
-		"/epochshare/R": own(replica), "/expiry": own(gateway), "/exclusions/R/0": own(gateway), "/load": own(gateway),
+		"/epochshare/R": own(replica), "/expiry": own(gateway), "/exclusions/R/0": own(gateway), "/loss/R/0": own(gateway), "/load": own(gateway),
 		"/poll": own(replica, worker, gateway, table, operator), "/stats": own(operator), "/leader": own(operator),
-		"/status": own(operator),
+		"/status": own(operator), "/probe": own(replica, worker, gateway),
 
 		"/plan/R": own(worker), "/keys/R": own(worker), "/roster/R": own(worker), "/input/R": own(worker), "/replies/R": own(worker),
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),

@@ -23,6 +23,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -52,9 +53,15 @@ func TestTheOperatorsScriptFollowsTheGuide(t *testing.T) {
 	}
 }
 
-func TestOperatorsRefuseBadInput(t *testing.T) { runParties(t, "testdata/operators/refusals.txt") }
+func TestOperatorsRefuseBadInput(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	runParties(t, "testdata/operators/refusals.txt")
+}
 
-func TestOperatorsListADesk(t *testing.T) { runParties(t, "testdata/operators/desks.txt") }
+func TestOperatorsListADesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	runParties(t, "testdata/operators/desks.txt")
+}
 
 // shapes lists the commands in a text, each with the names of its flags.
 func shapes(pattern, text string) (all []string) {

@@ -104,6 +104,7 @@ func vectorFiles() (all, valid []string) {
 }
 
 func FuzzParsersAgree(f *testing.F) {
+	effort.SkipUnlessFull(f)
 	all, _ := vectorFiles()
 	for _, text := range all {
 		f.Add(text)

@@ -24,12 +24,13 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
 // These are attacks by a stranger who has only the network configuration. Each of them
 // worked against version 2 of the protocol. They are judged by what honest clients see,
-// and those clients send each request only once.
+// and those clients send each request only once, unless the kernel has dropped it.
 
 var (
 	pollers    = flag.Int("pollers", 12_000, "hostile TLS connections at the attacked gateway")
@@ -39,11 +40,16 @@ var (
 
 func startAttacked(t *testing.T, cfg cluster.Config) *fixture {
 	cfg.Noise = 600
-	return &fixture{Cluster: testnet.Start(t, cfg), t: t}
+	b := &fixture{Cluster: testnet.New(t, cfg), t: t}
+	b.gateway(0).File.Metrics = nt.Must(b.SpareAddress())
+	b.must(b.Start(t.Context()))
+	return b
 }
 
-// sleepTo waits until a percentage of a round's window has passed.
+// sleepTo waits until a percentage of a round's window has passed. It gets the round's keys meanwhile.
 func (b *fixture) sleepTo(round uint64, percent int) {
+	time.Sleep(time.Until(b.Net.Opens(round)))
+	b.route(round)
 	time.Sleep(time.Until(b.Net.Opens(round).Add(b.Net.Period * time.Duration(percent) / 100)))
 }
 
@@ -55,11 +61,15 @@ func (b *fixture) sparseClients(first, n int) (clients []*datagramClient) {
 	return clients
 }
 
-// uploadAll sends in bursts that a socket's default buffer can hold.
 func uploadAll(round uint64, gateway int, clients []*datagramClient) {
+	inBursts(clients, func(c *datagramClient) { c.upload(gateway, round) })
+}
+
+// inBursts has each client send, in bursts that a socket's default buffer can hold.
+func inBursts(clients []*datagramClient, send func(*datagramClient)) {
 	for burst := range slices.Chunk(clients, 25) {
 		for _, c := range burst {
-			c.send(gateway, c.randomUpload(round))
+			send(c)
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -114,7 +124,7 @@ func TestPollsOnManyConnectionsCostNoClientItsRound(t *testing.T) {
 	b.sleepTo(round, 85)
 	for _, r := range victims {
 		r.SetDeadline(b.Net.Cutoff(round))
-		r.send(r.randomUpload(round))
+		r.send(r.realUpload(round, b.route(round)))
 	}
 	for _, r := range victims {
 		r.expect(wire.Accepted)
@@ -150,9 +160,7 @@ func TestInventedClaimsDelayNoOutcome(t *testing.T) {
 		b.sleepTo(round, 85)
 		var claims []wire.Request
 		for k, c := range honest {
-			upload := c.randomUpload(round)
-			c.send(k%2, upload)
-			claims = append(claims, claimOf(upload))
+			claims = append(claims, claimOf(c.upload(k%2, round)))
 		}
 		b.requireReplies("uploaders", round, honest, 1)
 
@@ -242,10 +250,7 @@ func TestAReplayedDatagramCostsNoClientItsRound(t *testing.T) {
 			t.Logf("round %d: one %s was replayed %d times", round, kind, sent)
 		})
 
-		for k, c := range honest {
-			b.sleepTo(round, 50+35*k/len(honest))
-			c.send(0, c.randomUpload(round))
-		}
+		b.uploadDuring(datagramFlood{rate: *replayRate, cores: 1}, round, honest)
 		b.requireReplies("clients", round, honest, 1)
 		stop()
 		attack.Wait()
@@ -334,7 +339,7 @@ func TestAFloodFromFewPrefixesDisplacesNobody(t *testing.T) {
 			for age := range rounds {
 				round := first + uint64(age)
 				b.sleepTo(round, 25)
-				uploadAll(round, 0, hostile)
+				inBursts(hostile, func(c *datagramClient) { c.send(0, c.randomUpload(round)) })
 
 				groups := map[string][]*datagramClient{"regulars": regulars, "newcomers": b.sparseClients(100+10*age, 10)}
 				if age == 0 || age == rounds-1 {
@@ -392,7 +397,7 @@ func TestAFloodDoesNotDisplaceAnOpenConnection(t *testing.T) {
 	b.sleepTo(round, 85)
 	for _, r := range victims {
 		r.SetDeadline(b.Net.Cutoff(round))
-		r.send(r.randomUpload(round))
+		r.send(r.realUpload(round, b.route(round)))
 	}
 	for _, r := range victims {
 		r.expect(wire.Accepted)

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -33,6 +34,8 @@ type asker struct {
 	shard  uint16 // the one that its Welcome named
 	count  uint8
 	sent   map[uint8]sentRequest // by the first byte of the nonce
+	// replyKeys are those of the real onions, by round.
+	replyKeys map[uint64]onion.ReplyKeys
 }
 
 type sentRequest struct {
@@ -41,7 +44,7 @@ type sentRequest struct {
 }
 
 func newAsker(held ticket.Credential, shard uint16) asker {
-	return asker{ticket: held, shard: shard, sent: map[uint8]sentRequest{}}
+	return asker{ticket: held, shard: shard, sent: map[uint8]sentRequest{}, replyKeys: map[uint64]onion.ReplyKeys{}}
 }
 
 func (a *asker) seal(gateway int, r wire.Request) []byte {
@@ -62,7 +65,8 @@ type response struct {
 	answer *wire.Answer
 }
 
-// open takes any Outcome that is no denial for a reply, since the onions are random and have no reply key.
+// open requires that the reply to a real onion opens under its keys. A random onion has none, so any
+// Outcome that is no denial counts as its reply.
 func (a *asker) open(message []byte) (response, error) {
 	request, ok := a.sent[message[0]]
 	if !ok {
@@ -73,8 +77,12 @@ func (a *asker) open(message []byte) (response, error) {
 		return response{wire.Outcome{Round: request.round, Status: answer.Status}, &answer}, err
 	}
 
-	outcome, err := request.OpenOutcome(message, request.round, func(*onion.Reply) bool { return false })
-	if err != nil {
+	keys, isReal := a.replyKeys[request.round]
+	outcome, err := request.OpenOutcome(message, request.round, func(reply *onion.Reply) bool {
+		_, genuine := keys.Open(*reply)
+		return genuine
+	})
+	if err != nil && !isReal {
 		outcome, err = request.OpenOutcome(message, request.round, func(*onion.Reply) bool { return true })
 	}
 	return response{Outcome: outcome}, err
@@ -84,6 +92,26 @@ func (a *asker) randomUpload(round uint64) wire.Request {
 	upload := wire.Request{Kind: wire.Upload, Round: round, Shard: a.shard, Onion: new(onion.Onion)}
 	rand.Read(upload.Onion[:])
 	return upload
+}
+
+// realUpload wraps an onion for a random mailbox.
+func (a *asker) realUpload(round uint64, route *onion.Route) wire.Request {
+	var core onion.Core
+	rand.Read(core[:])
+	shard := a.shard % uint16(route.Shards())
+	o, keys, err := route.Wrap(&core, shard, rand.Reader)
+	a.replyKeys[round] = nt.Must(keys, err)
+	return wire.Request{Kind: wire.Upload, Round: round, Shard: shard, Onion: &o}
+}
+
+// route asks the replicas only once for each round.
+func (b *fixture) route(round uint64) *onion.Route {
+	route, known := b.routes.Load(round)
+	if !known {
+		route = nt.Must(onion.NewRoute(b.keysOf(round)))
+		b.routes.Store(round, route)
+	}
+	return route.(*onion.Route)
 }
 
 func claimOf(upload wire.Request) wire.Request {
@@ -247,6 +275,17 @@ func (c *datagramClient) send(gateway int, request wire.Request) []byte {
 	datagram := wire.Pad(c.seal(gateway, request), to.Addr())
 	c.WriteToUDPAddrPort(datagram, to)
 	return datagram
+}
+
+// upload sends a real onion, and returns the request.
+func (c *datagramClient) upload(gateway int, round uint64) wire.Request {
+	route := c.host.b.route(round)
+	c.mu.Lock()
+	request := c.realUpload(round, route)
+	c.mu.Unlock()
+
+	c.send(gateway, request)
+	return request
 }
 
 // count returns how many of the clients satisfy a condition.

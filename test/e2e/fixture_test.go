@@ -32,6 +32,7 @@ type fixture struct {
 	round uint64
 	// flooded says that honest uploads may have to win a draw.
 	flooded bool
+	routes  sync.Map // of *onion.Route, by round
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureOf(t, 90*time.Second, 100) }
@@ -71,10 +72,12 @@ func (b *fixture) start() {
 }
 
 // keys is the key set that position 1 has logged for the round under test.
-func (b *fixture) keys() onion.KeySet {
+func (b *fixture) keys() onion.KeySet { return b.keysOf(b.round) }
+
+func (b *fixture) keysOf(round uint64) onion.KeySet {
 	client, err := b.Connect(netconf.ID{Position: 1, Role: netconf.Worker})
 	b.must(err)
-	keys, err := replicaclient.Get(b.t.Context(), replicaclient.New(b.Net, 1, client), record.Keys, b.round)
+	keys, err := replicaclient.Get(b.t.Context(), replicaclient.New(b.Net, 1, client), record.Keys, round)
 	b.must(err)
 	return keys
 }

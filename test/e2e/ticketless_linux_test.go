@@ -25,7 +25,7 @@ import (
 var ticketlessRate = flag.Int("ticketless", 30_000, "datagrams a second in a flood without a ticket")
 
 // Promise P39, for what a stranger can send without a ticket. Each flood lasts for a round. Clients that have tickets
-// upload once, and a newcomer starts during the flood, with datagrams only.
+// upload to the flooded gateway, and a newcomer starts during the flood, with datagrams only.
 func TestFloodsWithoutATicketCostNoClientItsRound(t *testing.T) {
 	const batch = 50
 	b := startAttacked(t, cluster.Config{Period: 6 * time.Second, Clients: 100})
@@ -35,15 +35,16 @@ func TestFloodsWithoutATicketCostNoClientItsRound(t *testing.T) {
 
 	for _, flood := range []struct {
 		name     string
+		cores    int
 		datagram func() []byte
 	}{
-		{"queries for the key", func() []byte { return query }},
-		{"Hellos with a good cookie", func() []byte {
+		{"queries for the key", 1, func() []byte { return query }},
+		{"Hellos with a good cookie", 3, func() []byte {
 			half := b.askForKey(attacker, query)
 			hello := append(half.Cookie[:], half.Epoch)
 			return append(hello, randomBytes(wire.HelloSize-len(hello))...)
 		}},
-		{"forged tickets", func() []byte {
+		{"forged tickets", 1, func() []byte {
 			return append([]byte{b.askForKey(attacker, query).Epoch}, randomBytes(wire.LongDatagram4-1)...)
 		}},
 	} {
@@ -74,10 +75,7 @@ func TestFloodsWithoutATicketCostNoClientItsRound(t *testing.T) {
 			defer close(joined)
 			b.joinAndDeliver(ctx, round)
 		})
-		for k, c := range honest {
-			b.sleepTo(round, 50+35*k/len(honest))
-			c.send(0, c.randomUpload(round))
-		}
+		b.uploadDuring(datagramFlood{rate: *ticketlessRate, cores: flood.cores}, round, honest)
 		b.requireReplies("clients", round, honest, 1)
 		<-joined
 		stop()

@@ -12,7 +12,7 @@ var (
 	publicMetrics = strings.Fields(`ready majority format edition newest_edition certificate_expiry_timestamp_seconds
 		configuration_expiry_timestamp_seconds clock_skew_seconds period_seconds first_round open_round last_good_round disk_headroom_ratio moment_seconds
 		ledger_leader ledger_replicas rounds_total backup_requests_total clients connection_slots spare
-		capacity uploads shed_ratio refused_full_total left_out_total datagrams_dropped_total disk_full lost_files`)
+		out_of_service cut_off capacity uploads shed_ratio refused_full_total left_out_total datagrams_dropped_total disk_full lost_files`)
 	tableMetrics = strings.Fields(`table_served table_blocks table_desks table_reads_total`) // only a network with a table has these
 	allMetrics   = slices.Concat(publicMetrics, tableMetrics)
 
@@ -23,6 +23,6 @@ var (
 		"outcome": `committed|aborted|answered|refused`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|replicas|spare|format|edition|newest_edition|expires|configuration_expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links|disk_full|lost_files|` +
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links|unreached|unheard|bad_files|disk_full|lost_files|` +
 		`table|issue|served|blocks|desks|answered|refused`
 )

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/record"
+	"github.com/harborline/deaddrop/internal/server/replicaclient"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m) }
@@ -44,7 +47,7 @@ type cost struct {
 	up, down, packets float64 // the bytes are TCP's payload, so TLS is in them
 	cpu               time.Duration
 	sockets           string
-	at                time.Time
+	late              bool
 }
 
 func (p *process) cost(n *netconf.Network) (c cost) {
@@ -72,8 +75,34 @@ func (p *process) cost(n *netconf.Network) (c cost) {
 		c.packets += count("segs_in") + count("segs_out")
 		c.sockets += strings.Fields(line)[2] + " "
 	}
-	c.at = time.Now()
 	return c
+}
+
+// addRounds adds up the rounds between readings. It leaves out those that were read late, or in which a connection changed.
+func addRounds(readings []cost) (total cost, rounds int) {
+	for k, to := range readings[1:] {
+		from := readings[k]
+		if from.late || to.late || from.sockets != to.sockets {
+			continue
+		}
+		total.up += to.up - from.up
+		total.down += to.down - from.down
+		total.packets += to.packets - from.packets
+		total.cpu += to.cpu - from.cpu
+		rounds++
+	}
+	return total, rounds
+}
+
+// abortedRounds counts those from one round up to another, by position 1's ledger.
+func abortedRounds(t *testing.T, c *cluster.Cluster, from, to uint64) (count uint64) {
+	replicas := replicaclient.New(c.Net, 1, nt.Must(c.Connect(netconf.ID{Position: 1, Role: netconf.Worker})))
+	for round := from; round < to; round++ {
+		if !nt.Must(replicaclient.Get(t.Context(), replicas, record.Outcome, round)).Committed {
+			count++
+		}
+	}
+	return count
 }
 
 func TestCostOfStayingOnline(t *testing.T) {
@@ -93,34 +122,59 @@ func TestCostOfStayingOnline(t *testing.T) {
 	}
 	alice, bob := start(), start()
 	bob.do("join", "Alice", alice.do("invite", "Bob"))
-	watched := map[string]*process{"an idle source": start(), "a desk with one line": start("--desk", "A desk")}
+	const desk = "a desk with one line"
+	watched := map[string]*process{"an idle source": start(), desk: start("--desk", "A desk")}
 
 	// A third into a window the last round has ended, and nobody has composed for this one.
 	first := c.Net.RoundAt(time.Now()) + 4
-	during := func(round uint64) { time.Sleep(time.Until(c.Net.Opens(round).Add(period * 34 / 100))) }
-	during(first)
-	before := map[string]cost{}
-	for name, p := range watched {
-		before[name] = p.cost(c.Net)
-	}
+	quiet := func(round uint64) time.Time { return c.Net.Opens(round).Add(period * 34 / 100) }
+	during := func(round uint64) { time.Sleep(time.Until(quiet(round))) }
+	readings := map[string][]cost{}
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		for round := first; round <= first+rounds; round++ {
+			during(round)
+			for name, p := range watched {
+				read := p.cost(c.Net)
+				read.late = time.Since(quiet(round)) > time.Second
+				readings[name] = append(readings[name], read)
+			}
+		}
+	})
 
-	during(first + 2)
+	sent := first + 2
+	during(sent)
 	alice.do("send", "Bob", randomText(280))
 	var inbox struct{ Contacts []struct{ Unread int } }
 	check(json.Unmarshal([]byte(bob.do("inbox", "--json", "--wait", "5m")), &inbox))
-	took := c.Net.RoundAt(time.Now()) - (first + 2)
-	if t.Logf("280 characters arrived in %d rounds", took); took > 4 || inbox.Contacts[0].Unread != 1 {
+	took := c.Net.RoundAt(time.Now()) - sent
+	lost := abortedRounds(t, c, sent, sent+took)
+	t.Logf("280 characters arrived in %d rounds, of which %d aborted", took, lost)
+	// An abort can cost two rounds, since the next onion may have been built before the abort is known.
+	if took > 4+2*lost || inbox.Contacts[0].Unread != 1 {
 		t.Error("that is too slow")
 	}
 
-	during(first + rounds)
-	for name, p := range watched {
-		from, to := before[name], p.cost(c.Net)
-		if from.sockets == "" || from.sockets != to.sockets || (to.at.Sub(from.at)-rounds*period).Abs() > time.Second {
-			t.Errorf("%s changed connections, or was read late: these are not the counts of %d rounds", name, rounds)
+	reading.Wait()
+	aborted := abortedRounds(t, c, first-2, max(first+rounds, sent+took))
+	if aborted > 1 {
+		t.Errorf("%d rounds aborted, and a stall of the machine excuses only one", aborted)
+	}
+
+	// An aborted round has no board, and a desk closes its connection for boards once that has been idle for two periods.
+	for name, costs := range readings {
+		from, to := costs[0].sockets, costs[rounds].sockets
+		if excused := aborted > 0 && name == desk; from == "" || (from != to && !excused) {
+			t.Errorf("%s changed its connections from %q to %q", name, from, to)
 		}
+		total, counted := addRounds(costs)
+		if counted < rounds/2 {
+			t.Fatalf("%s could be measured in only %d of %d rounds: %+v", name, counted, rounds, costs)
+		}
+
 		const header = 52 // IPv4, and TCP with timestamps
-		up, down, packets, cpu := (to.up-from.up)/rounds, (to.down-from.down)/rounds, (to.packets-from.packets)/rounds, (to.cpu-from.cpu)/rounds
+		n := float64(counted)
+		up, down, packets, cpu := total.up/n, total.down/n, total.packets/n, total.cpu/time.Duration(counted)
 		times := float64(month / period)
 		t.Logf("%s, a round: %.0f bytes up, %.0f down, %.1f packets, %v of CPU", name, up, down, packets, cpu)
 		t.Logf("%s, 30 days: %.1f MB up, %.1f MB down, %.1f MB in all with TCP/IP headers, %.0f s of CPU",

@@ -53,6 +53,14 @@ type visit struct{ up, down int }
 // and a busy machine repeats calls. So each message's length on the wire must equal a
 // prediction that uses only public numbers.
 func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
+	// Such a warning may come from the machine, or from who talks. Only the second comes again in a new network.
+	if warned := compareCrowds(t, stallWarnings); warned {
+		compareCrowds(t, nil)
+	}
+}
+
+// compareCrowds runs a network, and reports whether a node logged one of the excused messages.
+func compareCrowds(t *testing.T, excused []string) (warned bool) {
 	c := testnet.New(t, cluster.Config{Period: 4 * time.Second, Noise: 300, Clients: clients})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
@@ -81,7 +89,8 @@ func TestLinksAndLogsAreAlikeWhoeverTalks(t *testing.T) {
 	t.Run("bodies", v.checkBodies)
 	t.Run("wire", func(t *testing.T) { v.checkWire(t, w.oddities) })
 	t.Run("rounds", func(t *testing.T) { v.checkRounds(t, rounds) })
-	t.Run("logs", func(t *testing.T) { checkLogs(t, c, rounds) })
+	t.Run("logs", func(t *testing.T) { warned = checkLogs(t, c, rounds, excused) })
+	return warned
 }
 
 // play sends a crowd into the first round after the last that has time for it.

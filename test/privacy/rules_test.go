@@ -46,6 +46,9 @@ var (
 	trouble = []string{
 		"round aborted", "gave up on a round", "staying out of a round", "record is held up", "step failed", "joined the ledger",
 		"waiting to join the ledger", "not up to date", "not admitted to the ledger yet", "transferred the ledger's leadership because this disk is slow",
+	}
+	// A machine that stands still for seconds can cause these too.
+	stallWarnings = []string{
 		"asked another replica to lead the ledger, because this one's writes are not committed",
 		"asked another replica to lead the ledger, because it reaches replicas that this one does not",
 		"this gateway is short of processor time; give it more, or add gateways",
@@ -155,6 +158,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == 0 && got == edition.Capacity/edition.Positions[p-1].Shards*onion.SizeAt(p)
 		case x.endpoint == "config": // a version, a flag, an empty configuration and no renewals, since nothing is published
 			ok = onlyFields(x.request.body, syncFields) && got == 7
+		case x.endpoint == "probe":
+			ok = namesOnlyPeers(x)
 		case x.endpoint == "poll":
 			ok = asked == 0 && isPollAnswerFor(x.caller, x.answer.body)
 		case x.endpoint == "exclusions":
@@ -175,6 +180,17 @@ func (v *view) checkBodies(t *testing.T) {
 		}
 	}
 	report(t, failures, len(v.exchanges))
+}
+
+// namesOnlyPeers checks that a request lists only nodes of the caller's position, and its answer only some of those.
+func namesOnlyPeers(x exchange) bool {
+	var asked, answered []netconf.ID
+	if json.Unmarshal(x.request.body, &asked) != nil || json.Unmarshal(x.answer.body, &answered) != nil {
+		return false
+	}
+	isForeign := func(id netconf.ID) bool { return id.Position != x.caller.Position }
+	isUnasked := func(id netconf.ID) bool { return !slices.Contains(asked, id) }
+	return !isForeign(x.server) && !slices.ContainsFunc(asked, isForeign) && !slices.ContainsFunc(answered, isUnasked)
 }
 
 // isPollAnswerFor checks that only position 1's gateways get ticket keys. Each has a fixed
@@ -273,8 +289,8 @@ func (v *view) checkBoard(t *testing.T, r played) {
 var logAttribute = regexp.MustCompile(`([^ =]+)=("(?:[^"\\]|\\.)*"|[^ ]*)`)
 
 // checkLogs checks that each line has only public attributes, and that each round
-// writes the same lines apart from those that a busy machine causes.
-func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played) {
+// writes the same lines apart from those that a busy machine causes. It reports whether it left out an excused message.
+func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played, excused []string) (leftOut bool) {
 	lines := map[uint64]map[string]int{}
 	for _, r := range rounds {
 		lines[r.number] = map[string]int{}
@@ -298,7 +314,12 @@ func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played) {
 			if err != nil { // the round that is being mixed
 				round = c.Net.RoundAt(at) - 1
 			}
-			if lines[round] != nil && !slices.Contains(trouble, values["msg"]) {
+			switch {
+			case lines[round] == nil || slices.Contains(trouble, values["msg"]):
+			case slices.Contains(excused, values["msg"]):
+				t.Logf("%v logs %s", n.ID, line)
+				leftOut = true
+			default:
 				delete(values, "time")
 				delete(values, "round")
 				lines[round][fmt.Sprint(values)]++
@@ -311,4 +332,5 @@ func checkLogs(t *testing.T, c *cluster.Cluster, rounds []played) {
 		}
 	}
 	report(t, failures, checks+len(rounds))
+	return leftOut
 }

@@ -117,6 +117,7 @@ func TestAReleasedStoreOpensWholeAndSurvivesANewKey(t *testing.T) {
 }
 
 func TestAReleasedBackupIsRestoredWhole(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	forEachStore(t, func(t *testing.T, r release, f folder, name string) {
 		dir := f.path(name + "-restored")
 		check(t, messenger.RestoreDirect(dir, []byte(passphrase), f.bytes(name+".backup")))
@@ -144,6 +145,7 @@ func TestAReleasedBackupIsRestoredWhole(t *testing.T) {
 }
 
 func TestAReleasedDeskKnowsItsJournalists(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	forEachRelease(t, func(t *testing.T, r release) {
 		f := r.unpack(t, "desk")
 		f.after(t, time.Minute, func(t *testing.T) {
@@ -159,6 +161,7 @@ func TestAReleasedDeskKnowsItsJournalists(t *testing.T) {
 }
 
 func TestAReleasedMessageStillDisappears(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	forEachRelease(t, func(t *testing.T, r release) {
 		f := r.unpack(t, "desk")
 		f.after(t, 8*24*time.Hour, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -71,6 +72,7 @@ func (f folder) chain(node string) []*x509.Certificate {
 
 // By then the issuers and the configuration have expired too.
 func TestReleasedOperatorsRenewAndNameZonesAfterTwoYears(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	forEachRelease(t, func(t *testing.T, r release) {
 		f := r.unpack(t, "office")
 		f.after(t, 2*365*24*time.Hour, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	mrand "math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -58,11 +60,18 @@ func (w *world) noteAdmission(client, gateway int, round uint64) {
 	w.admitted[at][client] = true
 }
 
-// checkCapacity holds each gateway to two quotas, and a third for uploads on streams. It allows
+// checkCapacity holds each gateway to two quotas, and a third for uploads on streams, which a silent one lends to the others. It allows
 // for gateways that restarted, since each then starts to count again.
 func (w *world) checkCapacity(round uint64) {
 	edition := w.net.At(round)
 	quota := edition.GatewayQuota()
+	intake, _ := record.Intake.Decode(w.value(1, round, string(record.Intake))) // a round may have none
+	left := len(edition.Serving(1, netconf.Gateway)) - len(intake.Silent)
+	if len(intake.Silent) > 0 && (left == 0 || left >= edition.Positions[0].GatewaysNeeded()) {
+		w.violate("round %d: the gateways %v lend their quotas, although %d are left", round, intake.Silent, left)
+		return
+	}
+	borrowed := quota * len(intake.Silent) / left
 	most := 0
 	for gateway := range edition.Nodes(1, netconf.Gateway) {
 		at := [2]int{int(round), gateway}
@@ -73,7 +82,11 @@ func (w *world) checkCapacity(round uint64) {
 				streamed++
 			}
 		}
-		if limit := 2*quota*runs + min(streamed, quota*runs); len(w.admitted[at]) > limit {
+		limit := (2*quota+borrowed)*runs + min(streamed, quota*runs)
+		if slices.Contains(intake.Silent, gateway) {
+			limit = 2 * quota * runs
+		}
+		if len(w.admitted[at]) > limit {
 			w.violate("round %d: gateway %d accepted %d onions, and may admit %d", round, gateway, len(w.admitted[at]), limit)
 		}
 		most += 3 * quota * runs
@@ -225,4 +238,22 @@ func (w *world) startSteadyClient(client int, r *mrand.Rand) {
 			}
 		})
 	}
+}
+
+// Four gateways of five are down, and the network has as many clients as its capacity.
+func TestTheLastGatewayHasRoomForEverybody(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	const gateways, round = 5, 4
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, capacity: smallCapacity, machines: [3]int{gateways, 3, 3}, shards: [3]int{2, 2, 2}})
+		defer w.finish(t, cancel)
+		w.sleepUntil(period)
+		for gateway := 1; gateway < gateways; gateway++ {
+			w.change(func() { w.stop(w.nodes[gatewayID(gateway)[0]]) })
+		}
+		if got := w.knockAndCount(round, smallCapacity); got != smallCapacity {
+			t.Errorf("the round took %d of %d uploads", got, smallCapacity)
+		}
+	})
 }

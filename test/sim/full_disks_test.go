@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -17,6 +18,7 @@ import (
 
 // Promise P37: without a flood, nobody is refused as full.
 func TestBugFullDisksRefuseNobodyAsFull(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	if knownbug.Fails(t, "was refused as full") {
 		return
 	}
@@ -41,5 +43,23 @@ func TestBugFullDisksRefuseNobodyAsFull(t *testing.T) {
 			w.running.Go(func() { p.deliver(ctx, c, round) })
 		}
 		time.Sleep(time.Until(w.net.Deadline(round + 1)))
+	})
+}
+
+func TestRefusalsEndWithinTheRoundInWhichTheDisksGetRoom(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	const round, clients = 3, 20
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{3, 2, 2}})
+		defer w.finish(t, cancel)
+		w.position1(netconf.Worker, func(n *node) { n.replyRoom = 1 })
+		w.knockAndCount(1, clients)
+
+		time.Sleep(time.Until(w.net.Opens(round).Add(period / 3)))
+		w.position1(netconf.Worker, func(n *node) { n.replyRoom = 0 })
+		if got := w.knockAndCount(round, clients); got != clients {
+			t.Errorf("the round took %d of %d uploads", got, clients)
+		}
 	})
 }

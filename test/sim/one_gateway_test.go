@@ -24,11 +24,7 @@ func TestOneGatewayEndsEveryWait(t *testing.T) {
 		w := newWorld(ctx, schedule{seed: 1, machines: [3]int{3, 3, 3}, shards: [3]int{2, 2, 2}})
 		defer w.finish(t, cancel)
 		w.sendOne(ctx, 1, true)
-		w.change(func() {
-			for _, id := range w.net.All(1, netconf.Gateway)[1:] {
-				w.stop(w.nodes[id])
-			}
-		})
+		w.stopAllGatewaysButOne()
 
 		claim := func(when string, round uint64, id onion.ID) {
 			asking, stop := context.WithTimeout(ctx, 3*period)
@@ -54,5 +50,41 @@ func TestOneGatewayEndsEveryWait(t *testing.T) {
 		claim("the zero ID", 1, onion.ID{})
 		claim("an old round", 1, onion.ID{3})
 		claim("an old empty round", 2, onion.ID{4})
+	})
+}
+
+func (w *world) stopAllGatewaysButOne() {
+	w.change(func() {
+		for _, id := range w.net.All(1, netconf.Gateway)[1:] {
+			w.stop(w.nodes[id])
+		}
+	})
+}
+
+func TestOneGatewayEndsTheWaitForALostReply(t *testing.T) {
+	wipeBoth := func(w *world, keepers [2]*node) {
+		for _, n := range keepers {
+			w.stop(n)
+			clear(n.files)
+			w.start(n)
+		}
+	}
+	afterUnfetchedCommit(t, 0, wipeBoth, func(_ context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.stopAllGatewaysButOne()
+		time.Sleep(2 * period)
+		wantStatus(t, "after both disks were lost", w.claimAnew(1, client.parcel), wire.Expired)
+	})
+}
+
+func TestOneGatewayEndsTheWaitForARoundOfALostLedger(t *testing.T) {
+	afterUnfetchedCommit(t, 0, func(*world, [2]*node) {}, func(_ context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.position1(netconf.Replica, w.stop)
+		w.replaceLedger()
+		w.position1(netconf.Replica, w.start)
+		time.Sleep(8 * period)
+		w.position1(netconf.Gateway, w.stop)
+		w.position1(netconf.Gateway, w.start)
+		w.stopAllGatewaysButOne()
+		wantStatus(t, "after the ledger was replaced", w.claimAnew(1, client.parcel), wire.Expired)
 	})
 }

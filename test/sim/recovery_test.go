@@ -104,6 +104,7 @@ func TestATicketOutlivesANewLedger(t *testing.T) {
 // Promise: a power cut at all of position 1's gateways and replicas costs a datagram client
 // neither its place in the next round nor a handshake, which every client would make at once.
 func TestATicketOutlivesARestartOfEveryGatewayAndReplica(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

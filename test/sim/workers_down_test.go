@@ -223,3 +223,27 @@ func TestTheZeroClaimNeedsNoWorker(t *testing.T) {
 		wantStatus(t, "the zero ID", outcome.Status, wire.NotIncluded)
 	})
 }
+
+// The fault model allows one damaged disk and one lost zone, and a reply has only two copies.
+func TestBugAReplyOutlastsADamagedCopyAndALostZone(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "want replied") {
+		return
+	}
+
+	fail := func(w *world, keepers [2]*node) {
+		stopBoth(w, keepers)
+		for name, data := range keepers[0].files {
+			if strings.HasPrefix(name, entry.RepliesFile) {
+				keepers[0].files[name] = make([]byte, len(data))
+			}
+		}
+		clear(keepers[1].files)
+		w.start(keepers[0])
+		w.start(keepers[1])
+	}
+	afterUnfetchedCommit(t, 0, fail, func(ctx context.Context, t *testing.T, w *world, _ [2]*node, client *sender) {
+		w.commitOnions(ctx, 35)
+		wantStatus(t, "a client that kept asking", client.told(), wire.Replied)
+	})
+}

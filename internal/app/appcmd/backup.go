@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
@@ -42,12 +43,18 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		if err := s.post("backup", web.Request{RawPassphrase: passphrase}, &backup); err != nil {
 			return cli.Answer{}, err
 		}
-		if err := writeNew(c.File, backup); err != nil {
+		if err := writeNew(c.File, backup.content); err != nil {
 			return cli.Answer{}, fmt.Errorf("write the backup: %w", err)
 		}
 		text := "Wrote " + c.File + ". Whoever has it and the passphrase has your messages and keys, so keep the two apart. " +
 			"It can continue a conversation only until that conversation's keys are renewed, about once a day."
-		return cli.Answer{Value: map[string]string{"backup": c.File}, Text: text}, nil
+		value := map[string]any{"backup": c.File}
+		if leftOut, _ := strconv.Atoi(backup.header.Get(web.LeftOutHeader)); leftOut > 0 {
+			value["leftOut"] = leftOut
+			text += fmt.Sprintf(" It leaves out the messages that have disappeared by this computer's clock, but that the store still holds: %d. "+
+				"If the clock is ahead, set it and make another backup.", leftOut)
+		}
+		return cli.Answer{Value: value, Text: text}, nil
 	})
 }
 

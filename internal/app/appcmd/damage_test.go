@@ -8,10 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 func TestAnyCommandReportsTheRepairThatItMakes(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	f := securityDesk(t)
 	pages := filepath.Join(f.Store, "pages.1")
 	securityCheck(t, os.WriteFile(pages, make([]byte, len(nt.Must(os.ReadFile(pages)))), 0o600))

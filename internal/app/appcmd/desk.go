@@ -152,7 +152,7 @@ type journalistRevokeCommand struct {
 }
 
 func (*journalistRevokeCommand) Help() string {
-	return `Their address stops working at once, and their open page is cleared. Their answers keep their name, and their conversations become unassigned. What they have already read or exported stays with them.
+	return `Their address stops working at once, and their open page is cleared. Their answers keep their name, and their conversations become unassigned. All open invitations end, because they may have kept one. What they have already read or exported stays with them.
 
 Example:
 
@@ -162,7 +162,7 @@ Example:
 func (c *journalistRevokeCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(s *store) (cli.Answer, error) {
 		err := s.post("journalists/revoke", web.Request{Name: c.Name}, nil)
-		return cli.Answer{Value: map[string]string{"revoked": c.Name}, Text: "Revoked the access of " + c.Name + "."}, err
+		return cli.Answer{Value: map[string]string{"revoked": c.Name}, Text: "Revoked the access of " + c.Name + ". Any open invitation has ended too."}, err
 	})
 }
 

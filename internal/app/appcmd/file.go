@@ -131,7 +131,7 @@ func (c *saveCommand) Run(ctx context.Context) error {
 }
 
 func (s *store) file(c messenger.Contact, number uint64) (file web.SavedFile, err error) {
-	err = s.post("contacts/"+string(c.ID)+"/file", web.Request{Number: number}, &file)
+	err = s.post("contacts/"+string(c.ID)+"/peek", web.Request{Number: number}, &file)
 	return file, err
 }
 

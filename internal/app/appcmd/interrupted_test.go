@@ -173,6 +173,7 @@ func wipeARenamedStore(t *testing.T, rename func(from, to string) error) {
 
 // A second inbox --new starts while the first has fetched a message, and has yet to print and mark it.
 func TestTwoInboxesThatOverlapPrintAMessageOnce(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	c := inboxCommand{New: true, storeFlags: securityDesk(t)}
 	chat := httptest.NewServer(&securityChat{unread: map[string]int{"ana": 1}})
 	defer chat.Close()

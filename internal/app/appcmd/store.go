@@ -264,7 +264,9 @@ func (s *store) call(method, path string, body []byte, out any) error {
 	reply := json.NewDecoder(io.LimitReader(resp.Body, maxAnswer))
 	if resp.StatusCode != http.StatusOK {
 		failure := struct{ Error string }{"the running chat answered " + resp.Status}
-		reply.Decode(&failure)
+		if reply.Decode(&failure) != nil && resp.StatusCode == http.StatusNotFound {
+			return errOtherVersion
+		}
 		return errors.New(failure.Error)
 	}
 	if content, ok := out.(*fileAnswer); ok {
@@ -273,14 +275,20 @@ func (s *store) call(method, path string, body []byte, out any) error {
 	return reply.Decode(&out)
 }
 
+var errOtherVersion = errors.New("the running chat is from another version of deaddrop; restart it")
+
 // A fileAnswer receives an answer that is not JSON.
-type fileAnswer []byte
+type fileAnswer struct {
+	content []byte
+	header  http.Header
+}
 
 func (f *fileAnswer) read(resp *http.Response) (err error) {
 	if resp.Header.Get("Content-Type") != web.FileType {
-		return errors.New("the running chat is from another version of deaddrop; restart it")
+		return errOtherVersion
 	}
-	*f, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+	f.header = resp.Header
+	f.content, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
 	return err
 }
 

@@ -23,7 +23,8 @@ type pdfCell struct {
 type pdfRow struct {
 	cells            []pdfCell // from the left, until alignTable puts them in the order of reading
 	baseline, points float64
-	direction        int // by how many its right-to-left letters outnumber the others
+	direction        int  // by how many its right-to-left letters outnumber the others
+	turned           bool // like a watermark, which is in no column
 }
 
 func (r pdfRow) String() string {
@@ -65,13 +66,13 @@ func cellStarts(letters, spaces []glyph, inTable, pageHasSpaces bool) []bool {
 		isSyllable := unicode.IsMark(letters[i].char) || unicode.IsMark(letters[i+1].char) // whose box may be too small
 		unexplained := pageHasSpaces && gap > wordGap/2 && !isSyllable && !slices.ContainsFunc(spaces, isBetween)
 		spacedOut := math.Abs(gap-gaps[i]) < 0.1 || (i+2 < len(gaps) && math.Abs(gap-gaps[i+2]) < 0.1) // like the letters of a heading
-		starts[i+1] = gap > cellGap || (inTable && (gap > max(2.2*space, 0.7) || (unexplained && !spacedOut)))
+		starts[i+1] = gap > cellGap || letters[i].part != letters[i+1].part || (inTable && (gap > max(2.2*space, 0.7) || (unexplained && !spacedOut)))
 	}
 	return starts
 }
 
 func splitCells(line []glyph, inked inkTest, inTable, pageHasSpaces bool) pdfRow {
-	row := pdfRow{baseline: line[0].baseline, points: line[0].points}
+	row := pdfRow{baseline: line[0].baseline, points: line[0].points, turned: !line[0].level}
 	letters := slices.DeleteFunc(slices.Clone(line), func(g glyph) bool { return g.char == ' ' })
 	spaces := slices.DeleteFunc(slices.Clone(line), func(g glyph) bool { return !isRealSpace(g) })
 	slices.SortStableFunc(letters, func(a, b glyph) int { return cmp.Compare(a.left, b.left) })
@@ -82,6 +83,9 @@ func splitCells(line []glyph, inked inkTest, inTable, pageHasSpaces bool) pdfRow
 		}
 		last := &row.cells[len(row.cells)-1]
 		last.to = max(last.to, g.right)
+		if g.part != line[0].part { // a tall cell begins above the rest of its row
+			row.baseline = max(row.baseline, g.baseline)
+		}
 		if isRightToLeft(g.char) {
 			row.direction++
 		} else if bidiClass(g.char) == bidi.L {
@@ -136,7 +140,9 @@ func (t *pdfTables) continued(columns []span) []span {
 func (t *pdfTables) align(rows []pdfRow) {
 	for len(rows) > 0 {
 		end, widest := 1, rows[0]
-		for i := 1; len(widest.cells) > 1 && i < len(rows) && continuesTable(widest, rows[i-1], rows[i]); i++ {
+		height := span{widest.baseline, widest.baseline}
+		for i := 1; len(widest.cells) > 1 && i < len(rows) && continuesTable(height, widest, rows[i-1], rows[i]); i++ {
+			height = span{min(height.from, rows[i].baseline), max(height.to, rows[i].baseline)}
 			if len(rows[i].cells) >= len(widest.cells) {
 				widest = rows[i]
 			}
@@ -149,10 +155,12 @@ func (t *pdfTables) align(rows []pdfRow) {
 	}
 }
 
+// furthestRow is the most ems between a table and its next line.
+const furthestRow = 5
+
 // continuesTable allows a line of one cell, such as the rest of a long one, unless it runs across columns.
-func continuesTable(widest, previous, next pdfRow) bool {
-	const furthest = 5 // ems between two rows
-	if math.Abs(previous.baseline-next.baseline) > furthest*max(previous.points, next.points) {
+func continuesTable(height span, widest, previous, next pdfRow) bool {
+	if near := height.grown(furthestRow * max(previous.points, next.points)); next.baseline < near.from || next.baseline > near.to {
 		return false
 	}
 	if next.isProse() && next.direction > 0 && widest.direction < 0 && previous.isProse() { // it is on the right because of its script
@@ -200,6 +208,9 @@ func (t *pdfTables) alignTable(rows []pdfRow) {
 
 	columns := t.continued(findColumns(cells, proper))
 	for _, row := range rows {
+		if row.turned {
+			continue
+		}
 		next := 0
 		for i, c := range row.cells {
 			reached := slices.IndexFunc(columns, func(column span) bool { return column.to > c.from })

@@ -162,6 +162,9 @@ func (d *document) divert() func() string {
 	outer := d.text
 	d.text = nil
 	d.latest = passage{}
+	if d.aside == 0 && d.right > 0 {
+		d.asides = append(d.asides, nil)
+	}
 	d.aside++
 	return func() string {
 		inner := string(d.text)
@@ -179,10 +182,26 @@ func (d *document) capture(write func()) string {
 	return oneLine(end())
 }
 
-var lineBreaks = regexp.MustCompile(`[ \t]*[\n\t][ \n\t]*`)
+// These stand for a line break and a tab until their cell ends, where the usual ones would end a row or a cell.
+const (
+	innerBreak = "\r"
+	innerTab   = "\v"
+)
 
+var (
+	lineBreaks   = regexp.MustCompile(`[ \t\v]*[\n\r][\s\v]*`)
+	tabsInNumber = regexp.MustCompile(`(\d) *[\t\v][ \t\v]*(\d)`)
+	tabs         = regexp.MustCompile(` *[\t\v][ \t\v]*`)
+)
+
+// oneLine keeps lines apart, and numbers that a tab separates, since a space can also be part of a number.
 func oneLine(text string) string {
-	return lineBreaks.ReplaceAllString(strings.Trim(text, " \t\n"), " ")
+	text = strings.ReplaceAll(strings.Trim(text, " \t\n\r\v"), innerRowEnd+"\n", innerRowEnd+" ")
+	text = lineBreaks.ReplaceAllString(text, innerLineEnd)
+	for range 2 { // matches can share a digit
+		text = tabsInNumber.ReplaceAllString(text, "${1}"+innerCellEnd+"${2}")
+	}
+	return tabs.ReplaceAllString(text, " ")
 }
 
 // row writes one row of a table, with tabs between its cells.
@@ -207,6 +226,7 @@ func (d *document) footnote(label, text string) {
 func (d *document) item(level int, label string) {
 	if label != "" {
 		d.width = anywhere.to // the list has indents of its own
+		d.listIndent = 36 * float64(level+1)
 		d.write(strings.Repeat("  ", level) + label + " ")
 	}
 }

@@ -15,12 +15,13 @@ import (
 type docx struct {
 	*document
 	*docxParts
-	cited     map[string]bool // the notes that have been written
-	series    map[string]int  // how many footnotes and endnotes have been numbered
-	counters  map[string]*[maxListLevels]int
-	restarted map[string]bool // the levels of lists whose own start has been applied
-	fields    []*field        // those that are open, outermost first
-	paper     look            // of the page
+	cited                         map[string]bool // the notes that have been written
+	footnoteSeries, endnoteSeries noteSeries
+	counters                      map[string]*[maxListLevels]int
+	restarted                     map[string]bool       // the levels of lists whose own start has been applied
+	fields                        []*field              // those that are open, outermost first
+	paper                         look                  // of the page
+	headers                       map[string]docxHeader // by "header" or "footer" and type
 }
 
 type docxParts struct {
@@ -76,17 +77,24 @@ func readDOCX(d *document, a *archive, main string) {
 	paper = parts.withRunProperties(paper, styles.child("docDefaults", "rPrDefault", "rPr"))
 	d.readTwice(func(d *document) {
 		for _, section := range parts.sections {
-			margins := section.child("pgMar")
-			d.margins(twips(margins.attr("left")), twips(margins.attr("top")), twips(section.child("pgSz").attr("w"))-twips(margins.attr("right")))
+			d.margins(docxForm(section))
+			d.unbounded = d.unbounded || cmp.Or(section.child("docGrid").attr("type"), "default") != "default" || cmp.Or(section.child("vAlign").attr("val"), "top") != "top"
 			d.columns = d.columns || section.child("cols").number("num", 1) > 1
 		}
-		w := &docx{
-			document: d, docxParts: parts, paper: paper,
-			cited: map[string]bool{}, series: map[string]int{}, counters: map[string]*[maxListLevels]int{}, restarted: map[string]bool{},
-		}
+		w := newDOCX(d, parts, paper)
+		w.hasAllTurns = parts.body.find("lastRenderedPageBreak") != nil
+		w.statedPages = int(decimal(a.properties("docProps/app.xml").find("Pages").content(), 0))
+		w.nextSection()
 		w.walk(parts.body, paper)
 	})
 	d.note(wordProcessorNote)
+}
+
+func newDOCX(d *document, parts *docxParts, paper look) *docx {
+	return &docx{
+		document: d, docxParts: parts, paper: paper, headers: map[string]docxHeader{},
+		cited: map[string]bool{}, counters: map[string]*[maxListLevels]int{}, restarted: map[string]bool{},
+	}
 }
 
 // twips reads a length in points. Without a unit, it is in twentieths of one.
@@ -115,7 +123,12 @@ func (w *docx) element(n *node, l look) {
 		w.run(l, n.content())
 	case "tab", "ptab":
 		w.run(l, "\t")
+	case "lastRenderedPageBreak":
+		w.turn()
 	case "br", "cr":
+		if n.attr("type") == "page" {
+			w.turn()
+		}
 		w.run(l, "\n")
 	case "noBreakHyphen":
 		w.run(l, "-")
@@ -202,7 +215,7 @@ func (w *docx) drawing(n *node, l look) {
 func (w *docx) shape(n *node, f *float, l look) {
 	w.paint(f, n)
 	if n.name == "pic" && f.layer == behind {
-		f.fill = w.archive.fillOf(w.linked[n.find("blip").attr("embed")])
+		f.depict(w.archive.backdrop(w.linked[n.find("blip").attr("embed")]))
 	}
 	w.within(f, func() {
 		switch n.name {
@@ -230,8 +243,7 @@ func (w *docx) inBox(anchor look, f *float) look {
 	l.hidden = anchor.hidden
 	l.unsure = anchor.unsure
 	l.ink = anchor.ink
-	l.paper = cmp.Or(f.fill, anchor.paper)
-	return l
+	return l.on(cmp.Or(f.fill, anchor.paper))
 }
 
 func (w *docx) oldShape(n *node, l look) {
@@ -300,14 +312,14 @@ func (w *docx) emptyField(f *field, l look) {
 func (w *docx) paragraph(p *node, l look) {
 	properties := p.child("pPr")
 	style := cmp.Or(w.styles[properties.child("pStyle").attr("val")], w.normal)
-	l = w.shaded(w.styled(l, style), properties.child("shd"))
+	l = w.shaded(w.styled(l, style), paragraphFill, properties.child("shd"))
 	set := w.settingOf(properties, style)
 	l.unsure = l.unsure || w.displaces(set)
 
 	mark := properties.child("rPr")
 	deleted := mark.child("del") != nil || mark.child("moveFrom") != nil
 	end := w.withRunProperties(l, mark)
-	if !deleted && !end.hidden {
+	if !deleted { // a hidden item is counted too
 		list, level := properties.child("numPr", "numId"), properties.child("numPr", "ilvl")
 		for _, style := range w.ancestry(style) {
 			list = cmp.Or(list, style.child("pPr", "numPr", "numId"))
@@ -319,9 +331,13 @@ func (w *docx) paragraph(p *node, l look) {
 	if !deleted { // or else it runs on into the next
 		w.endParagraph(end, set)
 	}
+	if properties.child("sectPr") != nil {
+		w.nextSection()
+	}
 }
 
-func (w *docxParts) settingOf(properties, style *node) setting {
+// settingOf also turns the page, if the paragraph asks for that.
+func (w *docx) settingOf(properties, style *node) setting {
 	sources := []*node{properties}
 	for _, style := range w.ancestry(style) {
 		sources = append(sources, style.child("pPr"))
@@ -337,16 +353,30 @@ func (w *docxParts) settingOf(properties, style *node) setting {
 		return slices.ContainsFunc(sources, func(source *node) bool { return source.child(element).isSet() })
 	}
 
+	if has("pageBreakBefore") {
+		w.turn()
+	}
 	s := setting{
 		before: twips(get("spacing", "before")), after: twips(get("spacing", "after")), contextual: has("contextualSpacing"),
-		indent:    twips(cmp.Or(get("ind", "left"), get("ind", "start"))),
-		firstLine: cmp.Or(-twips(get("ind", "hanging")), twips(get("ind", "firstLine"))),
-		flushLeft: slices.Contains([]string{"", "left", "start"}, get("jc", "val")) && !has("bidi") && !has("framePr") && !has("numPr"),
+		indent:      twips(cmp.Or(get("ind", "left"), get("ind", "start"))),
+		rightIndent: twips(cmp.Or(get("ind", "right"), get("ind", "end"))),
+		firstLine:   cmp.Or(-twips(get("ind", "hanging")), twips(get("ind", "firstLine"))),
+		flushLeft:   slices.Contains([]string{"", "left", "start"}, get("jc", "val")) && !has("bidi") && !has("framePr") && !has("numPr"),
 	}
 	if get("spacing", "lineRule") == "exact" {
 		s.leading = max(twips(get("spacing", "line")), 0)
 	} else if get("spacing", "lineRule") != "atLeast" {
 		s.spacing = max(decimal(get("spacing", "line"), 0)/singleSpacing, 0)
+	} else {
+		s.atLeast = twips(get("spacing", "line"))
+	}
+	for _, source := range sources {
+		for side := range source.child("pBdr").all("*") {
+			s.padding = max(s.padding, decimal(side.attr("space"), 0)+decimal(side.attr("sz"), 0)/8)
+		}
+	}
+	if has("framePr") { // it can be anywhere
+		s.atLeast = longestPage
 	}
 	return s
 }
@@ -428,15 +458,17 @@ func (w *docx) reference(n *node, l look) {
 	label := "*" // the note's own mark follows it, and begins its text
 	if !isOn(n.attr("customMarkFollows"), false) {
 		setting := func(name string) *node {
-			found := w.settings.child(kind+"Pr", name)
-			if len(w.sections) > 0 {
-				found = cmp.Or(w.sections[0].child(kind+"Pr", name), found)
-			}
-			return found
+			return cmp.Or(nth(w.sections, w.sectionsBegun-1).child(kind+"Pr", name), w.settings.child(kind+"Pr", name))
 		}
 		format := cmp.Or(setting("numFmt").attr("val"), map[string]string{"endnote": "lowerRoman"}[kind])
-		label = docxOrdinal(setting("numStart").number("val", 1)+w.series[kind], format)
-		w.series[kind]++
+		series := &w.footnoteSeries
+		if kind == "endnote" {
+			series = &w.endnoteSeries
+		}
+		series.skipped = setting("numStart").number("val", 1) - 1
+		series.byPage = setting("numRestart").attr("val") == "eachPage"
+		series.bySection = setting("numRestart").attr("val") == "eachSect"
+		label = series.next(&w.page, func(n int) string { return docxOrdinal(n, format) })
 	}
 	if w.sight(l) == seen {
 		w.footnote(label, w.capture(func() { w.walk(w.noteBodies[key], w.paper) }))
@@ -453,7 +485,7 @@ func (w *docxParts) ancestry(style *node) (styles []*node) {
 
 func (w *docxParts) styled(l look, style *node) look {
 	for _, style := range slices.Backward(w.ancestry(style)) {
-		l = w.withRunProperties(w.shaded(l, style.child("pPr", "shd")), style.child("rPr"))
+		l = w.withRunProperties(w.shaded(l, paragraphFill, style.child("pPr", "shd")), style.child("rPr"))
 	}
 	return l
 }
@@ -493,25 +525,30 @@ func (w *docxParts) withRunProperties(l look, properties *node) look {
 		ink, _ := w.fillIn(fill)
 		l.ink = cmp.Or(ink, l.ink)
 	}
-	l = w.shaded(l, properties.child("shd"))
-	l.highlight(parseColour(properties.child("highlight").attr("val")))
+	l = w.shaded(l, runFill, properties.child("shd"))
+	if marker := properties.child("highlight"); marker != nil {
+		l.fill(markerFill, parseColour(marker.attr("val")))
+	}
 	return l
 }
 
 // shaded puts a fill behind the text, with a pattern in a second colour on it.
-func (w *docxParts) shaded(l look, shading *node) look {
+func (w *docxParts) shaded(l look, level fillLevel, shading *node) look {
+	if shading == nil {
+		return l
+	}
 	fill := cmp.Or(parseColour(shading.attr("fill")), w.named(shading.attr("themeFill")))
 	share := 0.5 // of stripes and grids
 	switch pattern := shading.attr("val"); {
 	case pattern == "" || pattern == "nil" || pattern == "clear":
-		l.paper = cmp.Or(fill, l.paper)
+		l.fill(level, fill)
 		return l
 	case pattern == "solid":
 		share = 1
 	case strings.HasPrefix(pattern, "pct"):
 		share = decimal(pattern[3:], 50) / 100
 	}
-	l.paper = cmp.Or(fill, white).mixed(cmp.Or(parseColour(shading.attr("color")), w.named(shading.attr("themeColor")), black), share)
+	l.fill(level, cmp.Or(fill, white).mixed(cmp.Or(parseColour(shading.attr("color")), w.named(shading.attr("themeColor")), black), share))
 	return l
 }
 

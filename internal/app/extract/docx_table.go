@@ -31,9 +31,9 @@ func (w *docx) table(table *node, l look) {
 		texts := make([]string, min(properties.child("gridBefore").number("val", 0), maxSpan))
 		cells := members(row, "tc")
 		for x, cell := range cells {
-			inside := w.tableStyled(l, table.child("tblPr"), x, len(cells), y, len(rows))
+			inside := w.tableStyled(l.on(l.paper), table.child("tblPr"), x, len(cells), y, len(rows))
 			for _, shading := range []*node{table.child("tblPr", "shd"), row.child("tblPrEx", "shd"), cell.child("tcPr", "shd")} {
-				inside = w.shaded(inside, shading)
+				inside = w.shaded(inside, cellFill, shading)
 			}
 			inside.hidden = inside.hidden || properties.child("hidden").isSet()
 			inside.unsure = inside.unsure || continuesMerge(cell.child("tcPr", "vMerge")) || continuesMerge(cell.child("tcPr", "hMerge"))
@@ -88,9 +88,8 @@ func (w *docx) tableStyled(l look, table *node, x, width, y, height int) look {
 	}
 
 	apply := func(format *node) {
-		for _, owner := range []string{"tblPr", "tcPr", "pPr"} {
-			l = w.shaded(l, format.child(owner, "shd"))
-		}
+		l = w.shaded(l, cellFill, cmp.Or(format.child("tcPr", "shd"), format.child("tblPr", "shd")))
+		l = w.shaded(l, paragraphFill, format.child("pPr", "shd"))
 		l = w.withRunProperties(l, format.child("rPr"))
 	}
 	slices.Reverse(styles)

@@ -165,6 +165,7 @@ func oldShape(n *node, p *page) (f *float, hidden bool) {
 	case n.child("imagedata") != nil || n.name == "image" || n.name == "group":
 		f.fill = unresolved
 	case !isOn(n.attr("filled"), true) || !isOn(n.child("fill").attr("on"), true) || n.name == "line" || n.attr("connectortype") != "":
+	case n.child("textpath") != nil && p.isMargin: // a watermark fills only its letters
 	case kind != "" && kind != "solid":
 		f.fill = unresolved
 	default:

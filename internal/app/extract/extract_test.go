@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
@@ -162,6 +163,7 @@ func TestRowsAndColumnsOfNoSizeAreHidden(t *testing.T) {
 }
 
 func TestARefusalNamesItsCause(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	half := func(name string) string { return string(fixture(t, name)[:len(fixture(t, name))/2]) }
 	for file, cause := range map[string]string{
 		"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1":                                              "DOC, XLS",

@@ -54,8 +54,10 @@ type float struct {
 	onPage        bool    // y is from the page's top margin instead. In a group, both are from the group's corner
 	width, height float64 // zero if they are not known
 	fill          colour
-	cell          bool // it is a table's cell, which a float in it can reach out of
-	clips         bool // it does not grow with its text
+	bars          [][2]span // of its backdrop
+	isBar         bool      // it stands for one of those
+	cell          bool      // it is a table's cell, which a float in it can reach out of
+	clips         bool      // it does not grow with its text
 
 	outer  *float  // the float or the cell that it is in
 	parent *float  // the nearest of those that is not a cell
@@ -107,28 +109,49 @@ func (s shelter) mayHide(l look) bool {
 
 // A page is what a reading learns of where things are.
 type page struct {
-	left, top, right float64 // the edges of the text, from the paper's left and top
-	columns          bool
-	papers           shelter // the colours that the page may have, if that is in doubt
+	left, top, right       float64  // the edges of the text, from the paper's left and top
+	narrowest              float64  // the least width of the text
+	unbounded              bool     // something, such as a grid, can push the text any distance down
+	lowestTop              float64  // the furthest down that the text can begin, below a header
+	form                   pageForm // of the latest section
+	shortest               float64  // the least distance from the paper's top to the foot of the text
+	headerRoom, footerRoom float64  // about how much each takes beyond its margin
+	statedPages            int      // how many the file says that it has, if it does
+	columns                bool
+	papers                 shelter // the colours that the page may have, if that is in doubt
 
-	floats    []*float
+	floats     []*float
+	stationery []*stationery
+	progress
+	isMargin  bool // this is the reading of a header or a footer
 	inside    *float
 	blocks    []block
-	paragraph     // that is being read
-	aside     int // how many cells and notes are open
+	paragraph          // that is being read
+	aside     int      // how many cells and notes are open
+	asides    [][]bulk // the paragraphs of each cell or note since the latest block
 
 	survey   *page     // the first reading, during the second
 	shelters []shelter // of each line
 }
 
-// margins takes those of one section, and keeps the narrowest.
-func (p *page) margins(left, top, right float64) {
+// A pageForm is the size of a section's paper, and its margins.
+type pageForm struct{ width, height, marginLeft, marginTop, marginRight, marginBottom float64 }
+
+// margins takes those of one section, and keeps the extremes.
+func (p *page) margins(form pageForm) {
+	right, foot := form.width-form.marginRight, form.height-form.marginBottom
 	if p.right == 0 {
-		p.left, p.top = left, top
+		p.left, p.top = form.marginLeft, form.marginTop
+		p.narrowest = right
+		p.shortest = foot
 	}
-	p.left = min(p.left, left)
-	p.top = min(p.top, top)
+	p.form = form
+	p.left = min(p.left, form.marginLeft)
+	p.top = min(p.top, form.marginTop)
 	p.right = max(p.right, right)
+	p.narrowest = min(p.narrowest, right-form.marginLeft)
+	p.lowestTop = max(p.lowestTop, form.marginTop)
+	p.shortest = min(p.shortest, foot)
 }
 
 // readTwice gives a reader a document for the survey, and then the real one.
@@ -137,6 +160,7 @@ func (d *document) readTwice(read func(*document)) {
 	read(first)
 	first.shelterLines()
 	first.shelterFloats()
+	first.shelterFromStationery()
 	d.survey = &first.page
 	if slices.ContainsFunc(first.floats, func(f *float) bool { return f.fill != automatic && f.layer != inline }) {
 		d.note(shapeNote)
@@ -171,7 +195,9 @@ func (p *page) leave() {
 	p.paragraph = p.inside.anchor
 	if p.inside.layer == inline {
 		p.width = anywhere.to
+		p.pictures += cmp.Or(max(p.inside.height, 2*p.inside.filled), anywhere.to)
 	}
+	p.addBars(p.inside)
 	p.inside = p.inside.outer
 }
 
@@ -197,10 +223,29 @@ func (p *page) mayHide(l look) bool {
 	return p.survey != nil && p.survey.shelters[min(len(p.blocks), len(p.survey.shelters)-1)].mayHide(l)
 }
 
+// sound finds how far down its page each block can reach.
+func (p *page) sound() {
+	depth := p.lowestTop - p.top
+	for _, f := range p.floats {
+		if f.layer == beside && f.parent == nil { // it pushes text down
+			depth += max(f.height, 2*f.filled) + 3*usualPoints
+		}
+	}
+	if p.columns || p.unbounded {
+		depth = anywhere.to
+	}
+	for i := range p.blocks {
+		depth += p.blocks[i].most
+		p.blocks[i].deepest = depth
+	}
+}
+
 func (p *page) shelterLines() {
 	// Text that flows in columns or around a float need not begin at the margin.
 	flows := p.columns || slices.ContainsFunc(p.floats, func(f *float) bool { return f.layer == beside && f.parent == nil })
-	p.blocks = append(p.blocks, block{right: anywhere.to}) // for text that no paragraph ends
+	p.blocks = append(p.blocks, block{right: anywhere.to, most: anywhere.to}) // for text that no paragraph ends
+	p.sound()
+	feet := p.likelyFeet()
 	p.shelters = make([]shelter, len(p.blocks))
 	text := span{anywhere.from, cmp.Or(max(p.right-p.left, 0), longestPage) + outdent}
 	for _, f := range p.floats {
@@ -215,7 +260,8 @@ func (p *page) shelterLines() {
 		}
 
 		reach := span{max(f.y.from, -longestPage), min(f.y.to, longestPage)}
-		if rise := f.height - footRoom; rise > 0 { // at the foot of a page, a float is moved up until it fits
+		fits := p.blocks[f.line].deepest+f.y.to < p.shortest-p.top
+		if rise := f.height - footRoom; rise > 0 && !fits { // at the foot of a page, a float is moved up until it fits
 			reach.from = min(reach.from, -rise)
 		}
 		if f.onPage {
@@ -225,7 +271,10 @@ func (p *page) shelterLines() {
 			reach = anywhere
 		}
 		shelter := func(i int) {
-			if b := p.blocks[i]; f.x.to > b.left && (flows || f.x.from < b.right) && (b.isRow || !overRows) {
+			b := p.blocks[i]
+			above := f.onPage && b.deepest < min(f.y.from, p.shortest-p.top-(f.y.to-f.y.from))
+			endsEarlier := f.isBar && f.onPage && !flows && heightDoubt*feet[i]+p.headerRoom < f.y.from
+			if !above && !endsEarlier && f.x.to > b.left && (flows || f.x.from < b.right) && (b.isRow || !overRows) {
 				p.shelters[i].add(f.fill, f.layer != behind)
 			}
 		}
@@ -252,11 +301,17 @@ func (p *page) shelterLines() {
 	}
 }
 
-func (p *page) shelterFloats() {
-	tops := make([]float64, len(p.blocks)+1) // the least distance of each line from the first
+// tops returns the least distance of each block from the first.
+func (p *page) tops() []float64 {
+	tops := make([]float64, len(p.blocks)+1)
 	for i, b := range p.blocks {
 		tops[i+1] = tops[i] + b.height
 	}
+	return tops
+}
+
+func (p *page) shelterFloats() {
+	tops := p.tops()
 	opaque := slices.DeleteFunc(slices.Clone(p.floats), func(f *float) bool { return f.fill == automatic || f.layer == inline })
 	for i, f := range p.floats {
 		offPage := f.parent == nil && f.layer != inline && p.right > 0 && (f.x.to < -p.left || f.x.from > p.right+p.left || f.y.from > longestPage)
@@ -317,8 +372,10 @@ func (p *page) place(f *float, horizontal, vertical position) {
 	} else if horizontal.aligned != "" {
 		x = unknown
 	}
-	if vertical.aligned == "top" {
-		y = 0
+	tall := map[string]float64{"page": p.form.height, "margin": p.form.height - p.form.marginTop - p.form.marginBottom}
+	tall["page-content"] = tall["margin"]
+	if share := map[string]float64{"center": 0.5, "middle": 0.5, "bottom": 1}[vertical.aligned]; vertical.aligned == "top" || share*tall[down] > 0 {
+		y = share * (tall[down] - f.height)
 	} else if vertical.aligned != "" {
 		y = unknown
 	}

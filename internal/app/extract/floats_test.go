@@ -3,10 +3,13 @@ package extract
 import (
 	"fmt"
 	"image"
+	"image/draw"
 	"image/png"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // floating is a picture of 100 by 30 points, at a distance in points from the left margin.
@@ -100,7 +103,7 @@ func TestLinesThatAFixedHeightCutsOffAreLeftOut(t *testing.T) {
 	const want = "a\n" + gone + "\n"
 	samples{
 		"DOCX": {docxOf(wordParagraph("a")+`<tbl><tr><trPr><trHeight hRule="exact" val="240"/></trPr>`+wordCell("", "<r><br/><t>PLANTED</t></r>")+"</tr></tbl>", ""), want},
-		"RTF":  {[]byte(`{\rtf1 a\par\trowd\trrh-240\cellx900\intbl\line PLANTED\cell\row}`), "a\n " + gone + "\n"},
+		"RTF":  {[]byte(`{\rtf1 a\par\trowd\trrh-240\cellx900\intbl\line PLANTED\cell\row}`), want},
 		"ODT": {odfOf("text", `<style family="table-row" name="r"><table-row-properties row-height="12pt"/></style><style family="table-column" name="c"><table-column-properties column-width="40pt"/></style>`,
 			`<p>a</p><table><table-column style-name="c"/><table-row style-name="r"><table-cell><p>Seen by PLANTED</p></table-cell></table-row></table>`), want},
 	}.check(t)
@@ -114,4 +117,96 @@ func TestEachPageStyleHasItsOwnColour(t *testing.T) {
 			`<body><text><p>a</p><p style-name="w">PLANTED</p></text></body></c>`
 	)
 	samples{"cover": {zipped("mimetype", "application/vnd.oasis.opendocument.text", "styles.xml", pages, "content.xml", content), "a\n"}}.check(t)
+}
+
+const rtfBanner = `{\rtf1{\header{\shp{\*\shpinst\shpright1200\shpbottom1200\shpwr3}}\par}`
+
+func docxWithHeader(header, body string) []byte {
+	const section = `<sectPr><headerReference type="default" id="h"/><pgSz w="12000" h="16000"/><pgMar top="240"/></sectPr>`
+	return zipped("_rels/.rels", relationships("officeDocument", "/word/d.xml"), "word/h.xml", "<hdr>"+header+"</hdr>",
+		"word/_rels/d.xml.rels", `<Relationships><Relationship Id="h" Target="h.xml"/></Relationships>`, "word/d.xml", "<document><body>"+body+section+"</body></document>")
+}
+
+func TestAShapeInAHeaderOrAtTheFootOfAPageHidesOnlyWhatItReaches(t *testing.T) {
+	gap := strings.Repeat("<p/>", 5)
+	logo := strings.Replace(floating(0, ""), `"paragraph"><posOffset>0`, `"page"><posOffset>9000000`, 1)
+	const want = gone + "\na\n"
+	samples{
+		"DOCX": {docxWithHeader(wordParagraph(floating(0, "")), wordParagraph("PLANTED")+gap+wordParagraph("a")+wordParagraph(`<r><br type="page"/></r>`)+wordParagraph("PLANTED")), want + "\n" + gone + "\n"},
+		"ODT": {zipped("mimetype", "application/vnd.oasis.opendocument.text", "content.xml", "<c><body><text><p>PLANTED</p>"+gap+"<p>a</p></text></body></c>", "styles.xml",
+			`<s><page-layout><page-layout-properties page-width="600pt" page-height="800pt"/></page-layout>`+
+				`<master-page name="Standard"><header><p><rect width="90pt" height="30pt"/></p></header></master-page></s>`), want},
+		"RTF":           {[]byte(rtfBanner + `PLANTED\par\par\par\par\par a\par}`), want},
+		"full RTF page": {[]byte(rtfBanner + strings.Repeat(`\par`, 44) + ` a\par}`), "a\n"},
+		"long RTF":      {[]byte(rtfBanner + `\par\par\par\par\par a` + strings.Repeat(`\par`, 88) + ` PLANTED\par}`), "a\n" + gone + "\n"},
+		"short letter":  {docxWithHeader("", wordParagraph(logo, "a")+wordParagraph("b")), "a\nb\n"},
+		"wide border":   {docxWithHeader("", wordParagraph(logo, "a")+wordParagraph(`<pPr><pBdr><top space="680"/></pBdr></pPr>`, "PLANTED")), "a\n" + gone + "\n"},
+		"long letter":   {docxWithHeader("", wordParagraph(logo, "a")+strings.Repeat(gap, 10)+wordParagraph("PLANTED")), "a\n" + gone + "\n"},
+	}.check(t)
+}
+
+func TestAHeadersShapeCoversASecondPageThatTheFileDoesNotShow(t *testing.T) {
+	letter := func(body string) []byte { return []byte(rtfBanner + `\par\par\par\par\par a` + body + ` PLANTED\par}`) }
+	const want = "a\n" + gone + "\n"
+	samples{
+		"estimated": {letter(strings.Repeat(`\par`, 42)), want},
+		"counted":   {letter(`{\info\nofpages2}` + strings.Repeat(`\par`, 36)), want},
+		"table":     {letter(`\par\fs24` + strings.Repeat(`\trowd\cellx900\intbl\line\line\line\cell\row`, 14) + `\pard`), want},
+	}.check(t)
+}
+
+// rtfPicture is 400 points square, and black in one rectangle of its 200 by 200 pixels. The rest is transparent.
+func rtfPicture(words string, ink image.Rectangle) string {
+	picture := image.NewRGBA(image.Rect(0, 0, 200, 200))
+	draw.Draw(picture, ink, image.Black, image.Point{}, draw.Src)
+	var file strings.Builder
+	png.Encode(&file, picture)
+	return fmt.Sprintf(`{\shp{\*\shpinst\shpright8000\shpbottom8000\shpwr3%s{\sp{\sn shapeType}{\sv 75}}{\sp{\sn pib}{\sv{\pict\pngblip %x}}}}}`, words, file.String())
+}
+
+func rtfFooterPicture(ink image.Rectangle) []byte {
+	return []byte(`{\rtf1{\footer` + rtfPicture(`\shptop-7400\shpbottom600`, ink) + `\par}a` + strings.Repeat(`\par`, 88) + ` b\par}`)
+}
+
+func TestBugAHeadersOrFootersPictureHidesText(t *testing.T) {
+	if knownbug.Fails(t, "(?s)opaque in the body gave.*bar behind the text gave") {
+		return
+	}
+	samples{"opaque in the body": {rtfFooterPicture(image.Rect(0, 0, 200, 200)), "a\n" + gone + "\n"}}.check(t)
+	bar := rtfPicture(`\shpfblwtxt1\shpbymargin`, image.Rect(0, 0, 20, 6))
+	samples{"bar behind the text": {[]byte(`{\rtf1{\header` + bar + `\par}PLANTED\par\par\par a\par}`), gone + "\na\n"}}.check(t)
+}
+
+func TestAPicturesPixelsDecideWhatItHides(t *testing.T) {
+	band := rtfPicture(`\shpfblwtxt1\shpbypage`, image.Rect(0, 194, 200, 198))
+	letter := `\fs24 a` + strings.Repeat(`\par`, 19) + ` b\par}`
+	behind := func(ink image.Rectangle) []byte {
+		return []byte(`{\rtf1\pard a\par` + rtfPicture(`\shpfblwtxt1`, ink) + `b\par}`)
+	}
+	samples{
+		"opaque in the margin": {rtfFooterPicture(image.Rect(0, 190, 200, 200)), "a\nb\n"},
+		"band below the text":  {[]byte(`{\rtf1` + band + letter), "a\nb\n"},
+		"header's band":        {[]byte(`{\rtf1{\header` + band + `\par}` + letter), "a\nb\n"},
+		"bar under the text":   {behind(image.Rect(0, 0, 20, 6)), "a\n" + gone + "\n"},
+		"bar beside it":        {behind(image.Rect(150, 0, 170, 6)), "a\nb\n"},
+		"thin rule":            {behind(image.Rect(0, 0, 200, 1)), "a\nb\n"},
+	}.check(t)
+}
+
+func odtBox(paragraphs string) []byte {
+	return odfOf("text", "", `<p>a</p><p><frame width="170pt" height="85pt"><text-box>`+paragraphs+"</text-box></frame></p>")
+}
+
+func TestABoxOverflowsInAnyAlphabet(t *testing.T) {
+	samples{
+		"fits":     {odtBox(strings.Repeat("<p/>", 6) + "<p>b</p>"), "a\nb\n"},
+		"Georgian": {odtBox("<p>" + strings.Repeat("გადახდა ", 50) + "</p>"), "a\n" + gone + "\n"},
+	}.check(t)
+}
+
+func TestBugOneLineTooManyForABoxIsLeftOut(t *testing.T) {
+	if knownbug.Fails(t, "overflows gave") {
+		return
+	}
+	samples{"overflows": {odtBox(strings.Repeat("<p/>", 8) + "<p>b</p>"), "a\n" + gone + "\n"}}.check(t)
 }

@@ -167,14 +167,86 @@ func TestASliverOfACellIsLeftOut(t *testing.T) {
 	}.check(t)
 }
 
-func TestBugExactlyWhatALayoutWouldShowIsSent(t *testing.T) {
-	if knownbug.Fails(t, "(?s)end of the cell is sent.*beside the picture") {
+func TestWhatAColumnHasNoRoomForIsLeftOut(t *testing.T) {
+	const cut, long = "[left out: cut off]", "Seen by the PLANTED"
+	xlsx := func(font, alignment, cells string) []byte {
+		return book{sheet: "<sheetData><row>" + textCell("a") + cells + "</row></sheetData>",
+			styles: `<fonts><font><name val="` + font + `"/></font></fonts><cellXfs><xf><alignment ` + alignment + `/></xf></cellXfs>`}.bytes()
+	}
+	ods := func(attributes, text string) []byte {
+		return odfOf("spreadsheet", "", "<table><table-row><table-cell "+attributes+"><p>"+text+"</p></table-cell><table-cell><p>b</p></table-cell></table-row></table>")
+	}
+	next := textCell("b")
+	samples{
+		"XLSX":                {cutShort("8"), "a,Seen by " + cut + ",b\n"},
+		"ODS":                 {ods("", long), "Seen by the " + cut + ",b\n"},
+		"first column":        {book{sheet: "<sheetData><row>" + textCell("PLANTED saw the file") + "</row></sheetData>", styles: `<cellXfs><xf><alignment horizontal="right"/></xf></cellXfs>`}.bytes(), cut + " saw the file\n"},
+		"runs on":             {xlsx("", "", textCell(long)+"<c/>"+next), "a," + long + ",,b\n"},
+		"wraps":               {xlsx("", `wrapText="1"`, textCell(long)+next), "a," + long + ",b\n"},
+		"turned":              {xlsx("", `textRotation="90"`, textCell(long)+next), "a," + long + ",b\n"},
+		"on the right":        {xlsx("", `horizontal="right"`, textCell("PLANTED saw the file")), "a," + cut + " saw the file\n"},
+		"Arial":               {xlsx("Arial", "", textCell("it is illicit, Jill")+next), "a,\"it is illicit, Jill\",b\n"},
+		"Courier":             {xlsx("Courier New", "", textCell("it is ill Jill")+next), "a,it is ill " + cut + ",b\n"},
+		"fill":                {xlsx("", `horizontal="fill"`, textCell(long)), "a,Seen by the " + cut + "\n"},
+		"padded":              {ods("", `ACME<s c="40"/>`), "ACME,b\n"},
+		"padded on the right": {xlsx("", `horizontal="right"`, textCell(strings.Repeat(" ", 40)+"12.50")), "a,12.50\n"},
+		"two sizes":           {xlsx("", "", `<c t="inlineStr"><is><r><rPr><sz val="22"/></rPr><t>Paid </t></r><r><rPr><sz val="7"/></rPr><t>to Roe and the board</t></r></is></c>`+next), "a,Paid to " + cut + ",b\n"},
+		"pushed out":          {ods("", `<s c="40"/>PLANTED`), cut + ",b\n"},
+		"narrow letters":      {ods("", "її і її ліні її її"), "її і її ліні її її,b\n"},
+		"small number":        {styledBook("n", "1.49E-09", "", "", "General").bytes(), "a,0.00000000149\n"},
+	}.check(t)
+}
+
+func TestANeighbourThatShowsNothingStillCutsACell(t *testing.T) {
+	const long, cut = "Seen by the PLANTED", "Seen by the [left out: cut off]\n"
+	xlsx := func(cells, more string) []byte {
+		return book{sheet: "<sheetData><row>" + cells + "</row></sheetData>" + more}.bytes()
+	}
+	ods := func(next string) []byte {
+		return odfOf("spreadsheet", "", "<table><table-row><table-cell><p>"+long+"</p></table-cell>"+next+"</table-row></table>")
+	}
+	samples{
+		"formula":       {xlsx(textCell(long)+`<c t="str"><f>""</f><v/></c>`, ""), cut},
+		"space":         {xlsx(textCell(long)+textCell(" "), ""), cut},
+		"merged":        {xlsx(textCell(long), `<mergeCells><mergeCell ref="B1:B2"/></mergeCells>`), cut},
+		"ODS formula":   {ods(`<table-cell formula="of:=T(1)"/>`), cut},
+		"ODS space":     {ods("<table-cell><p><s/></p></table-cell>"), cut},
+		"ODS merged":    {ods("<covered-table-cell/>"), cut},
+		"its own merge": {xlsx(textCell("Seen")+textCell("b"), `<cols><col min="1" max="1" hidden="1"/></cols><mergeCells><mergeCell ref="A1:B1"/></mergeCells>`), "Seen\n"},
+		"really empty":  {xlsx(textCell(long)+"<c><v/></c>", ""), long + "\n"},
+		"ODS empty":     {ods("<table-cell><p/></table-cell>"), long + "\n"},
+	}.check(t)
+}
+
+func TestTextRunsTowardsTheFirstColumnOfARightToLeftSheet(t *testing.T) {
+	sheet := func(cells string) []byte {
+		return book{sheet: `<sheetViews><sheetView rightToLeft="1"/></sheetViews><sheetData><row>` + cells + "</row></sheetData>"}.bytes()
+	}
+	samples{
+		"stopped": {sheet(textCell("a") + textCell("Seen by the PLANTED")), "a,Seen by the [left out: cut off]\n"},
+		"free":    {sheet("<c/>" + textCell("Seen by the whole board") + textCell("b")), ",Seen by the whole board,b\n"},
+	}.check(t)
+}
+
+func TestBugAGeneralNumberHasOnlyTheDecimalsThatShow(t *testing.T) {
+	if knownbug.Fails(t, "General gave") {
 		return
 	}
-	if got, err := convert("", cutShort("7"), Options{}); err == nil && strings.Contains(string(got.Files[0].Data), "PLANTED") {
-		t.Error("the hidden end of the cell is sent")
+	samples{"General": {styledBook("n", "1234.56789012345", "", "", "General").bytes(), "a,1234.56789\n"}}.check(t)
+}
+
+func TestBugExactlyWhatALayoutWouldShowIsSent(t *testing.T) {
+	if knownbug.Fails(t, "(?s)number with no room.*unknown font.*Hebrew.*beside the picture.*top of the second page") {
+		return
 	}
+	samples{"number with no room": {styledBook("n", "123456789012345", "", "", "0.00").bytes(), "a,[left out: cut off]\n"}}.check(t)
+	wide := book{sheet: "<sheetData><row>" + textCell("Seen by Ann Lee") + textCell("b") + "</row></sheetData>", styles: `<fonts><font><name val="Tahoma"/></font></fonts>`}
+	samples{"unknown font": {wide.bytes(), "Seen by Ann [left out: cut off],b\n"}}.check(t)
+	hebrew := book{sheet: "<sheetData><row>" + textCell("a") + textCell("אושר על ידי מועצת המנהלים") + "</row></sheetData>"}
+	samples{"Hebrew": {hebrew.bytes(), "a,אושר על [left out: cut off]\n"}}.check(t)
 	samples{"centred line beside the picture": {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph(`<pPr><jc val="center"/></pPr>`, "b"), ""), "a\nb\n"}}.check(t)
+	tall := rtfBanner + `{\fonttbl{\f1 Segoe UI;}}\f1\fs24`
+	samples{"top of the second page": {[]byte(tall + `\par\par\par\par\par a` + strings.Repeat(`\par`, 35) + ` PLANTED\par}`), "a\n" + gone + "\n"}}.check(t)
 }
 
 func TestLabelsAndFramesCanBeHiddenToo(t *testing.T) {
@@ -185,5 +257,77 @@ func TestLabelsAndFramesCanBeHiddenToo(t *testing.T) {
 		"DOCX label": {wordItem(`<lvlText val="PLANTED"/><rPr><color val="FFFFFF"/></rPr>`), "a\n"},
 		"frame":      {odtLine("a", `display="none"`, "PLANTED", `<frame anchor-type="char"><text-box><p>PLANTED</p></text-box></frame>`), "a\n" + gone + "\n"},
 		"shrunk":     {shrunk.bytes(), "a," + gone + "\n"},
+	}.check(t)
+}
+
+func TestAFillThatIsSetToNoneIsGone(t *testing.T) {
+	word := func(inherited, own string) []byte {
+		return docxOf(wordParagraph(`<pPr><pStyle val="h"/></pPr>`, "a", wordRun(own, "PLANTED")), `<styles><style styleId="h"><rPr><color val="FFFFFF"/>`+inherited+"</rPr></style></styles>")
+	}
+	samples{
+		"DOCX shading":     {word(`<shd fill="000080"/>`, `<shd fill="auto"/>`), "a\n"},
+		"DOCX highlighter": {word(`<highlight val="blue"/>`, `<highlight val="none"/>`), "a\n"},
+		"DOCX cell":        {docxOf(wordParagraph("a")+`<tbl><tblPr><shd fill="000080"/></tblPr><tr>`+wordCell(`<shd fill="auto"/>`, whiteRun)+"</tr></tbl>", ""), "a\n"},
+		"ODT": {odfOf("text", `<style family="paragraph" name="h"><text-properties color="#ffffff" background-color="#000080"/></style>`+
+			`<style family="text" name="s"><text-properties background-color="transparent"/></style>`, `<p style-name="h">a<span style-name="s">PLANTED</span></p>`), "a\n"},
+		"RTF style": {[]byte(`{\rtf1{\colortbl;\red255\green255\blue255;\red0\blue128;}{\stylesheet{\s1\chcbpat2 H;}}a\par\s1\cf1\chcbpat2 PLANTED}`), "a\n" + gone + "\n"},
+	}.check(t)
+}
+
+func TestWhatASheetDoesNotShowOfACellIsLeftOut(t *testing.T) {
+	const long = "It was reported by PLANTED"
+	ods := func(row string) []byte {
+		return odfOf("spreadsheet", `<style family="table-cell" name="k"><table-cell-properties background-color="#000000"/></style>`+
+			`<style family="table-row" name="r"><table-row-properties row-height="13pt"/></style><number-style name="n"><text/></number-style>`+
+			`<style family="table-cell" name="blank" data-style-name="n"/><style family="table-cell" name="c"><map condition="cell-content()>1" apply-style-name="blank"/></style>`,
+			`<table><table-row style-name="r"><table-cell><p>a</p></table-cell>`+row+"</table-row></table>")
+	}
+	xlsx := func(row string) []byte {
+		return book{sheet: `<sheetData><row ht="13" customHeight="1">` + textCell("a") + row + "</row></sheetData>",
+			styles: `<fills><fill/><fill><patternFill patternType="solid"/></fill></fills><cellXfs><xf/><xf fillId="1"/><xf><alignment wrapText="1"/></xf></cellXfs>`}.bytes()
+	}
+	const want = "a," + gone + "\n"
+	samples{
+		"ODS onto black":    {ods("<table-cell><p>" + long + `</p></table-cell><table-cell style-name="k"/>`), want},
+		"XLSX onto black":   {xlsx(textCell(long) + `<c s="1"/>`), want},
+		"XLSX beside black": {xlsx(textCell("b") + `<c s="1"/>`), "a,b\n"},
+		"ODS lines":         {ods("<table-cell><p>PLANTED</p><p>b</p></table-cell>"), want},
+		"XLSX lines":        {xlsx(`<c s="2" t="str"><v>` + long + "</v></c>"), want},
+		"XLSX one line":     {xlsx(`<c s="2" t="str"><v>b c</v></c>`), "a,b c\n"},
+		"ODS condition":     {ods(`<table-cell style-name="c" value="666"><p>666</p></table-cell>`), "a,[left out: value]\n"},
+	}.check(t)
+}
+
+func TestACellsFontIndentAndAlignmentDecideWhatIsHidden(t *testing.T) {
+	ods := func(setting, shape, text string) []byte {
+		return odfOf("spreadsheet", `<style family="table-cell" name="c"><paragraph-properties `+setting+`/></style><style family="table-row" name="r"><table-row-properties row-height="13pt"/></style>`,
+			`<table><table-row style-name="r"><table-cell style-name="c">`+shape+"<p>"+text+"</p></table-cell></table-row><table-row><table-cell><p>a</p></table-cell></table-row></table>")
+	}
+	bar := func(x string) string { return `<rect x="` + x + `" y="0pt" width="30pt" height="13pt"/>` }
+	xlsx := func(alignment, cells string) []byte {
+		return book{sheet: `<sheetData><row ht="13" customHeight="1">` + cells + "</row><row>" + textCell("a") + "</row></sheetData>",
+			styles: `<fills><fill/><fill><patternFill patternType="solid"/></fill></fills><cellXfs><xf><alignment ` + alignment + `/></xf><xf fillId="1"/></cellXfs>`}.bytes()
+	}
+	const want = gone + "\na\n"
+	samples{
+		"typewriter":     {ods("", bar("280pt"), strings.Repeat("it ", 15)+"PLANTED"), want},
+		"ODS indent":     {ods(`margin-left="60pt"`, bar("80pt"), "PLANTED"), want},
+		"no indent":      {ods("", bar("80pt"), "VISIBLE"), "VISIBLE\na\n"},
+		"XLSX indent":    {xlsx(`indent="3"`, textCell("PLANTED")+`<c s="1"/>`), want},
+		"ODS justified":  {ods(`text-align="justify"`, "", "It was reported by PLANTED"), want},
+		"XLSX justified": {xlsx(`horizontal="justify"`, textCell("It was reported by PLANTED")), want},
+	}.check(t)
+}
+
+// A program shows a row at its stored height until it fits the row again.
+func TestAnAutomaticRowHidesTheLinesBeyondItsStoredHeight(t *testing.T) {
+	xlsx := func(height string) []byte {
+		return book{sheet: `<sheetData><row ` + height + `>` + textCell("one&#10;two") + "</row><row>" + textCell("a") + "</row></sheetData>",
+			styles: `<cellXfs><xf><alignment wrapText="1"/></xf></cellXfs>`}.bytes()
+	}
+	samples{
+		"too low":    {xlsx(`ht="13"`), gone + "\na\n"},
+		"fitted":     {xlsx(`ht="26"`), "\"one\ntwo\"\na\n"},
+		"not stored": {xlsx(""), "\"one\ntwo\"\na\n"},
 	}.check(t)
 }

@@ -39,6 +39,9 @@ type glyph struct {
 	points   float64 // the font's size
 	baseline float64
 	level    bool // its baseline is horizontal
+	inverted bool // it is upside down
+	isBox    bool // it stands for a check box that is drawn
+	part     int  // which differs between cells that were painted apart
 	effect
 }
 
@@ -54,7 +57,7 @@ func (g glyph) sharesLineWith(other glyph) bool {
 
 // layOut returns a page's lines. A wide gap becomes a tab, which keeps the cells of a table apart.
 func layOut(glyphs []glyph, inked inkTest, tables *pdfTables) string {
-	lines := splitLines(glyphs)
+	lines := readingOrder(splitLines(glyphs))
 	hasSpaces := slices.ContainsFunc(glyphs, isRealSpace)
 	rows := make([]pdfRow, len(lines))
 	hasCells := make([]bool, len(lines))
@@ -114,7 +117,7 @@ func findShifts(line []glyph) {
 		smaller := g.points < 0.87*base.points
 		besideCapital := g.points < base.points/2 && unicode.IsUpper(base.char) // which is dropped over several lines
 		switch {
-		case besideCapital:
+		case besideCapital, g.part != base.part:
 		case !g.level || !base.level || g.gap(beside) > 0.5 || g.points < base.points/3 || g.char == barChar:
 		case (smaller && rise > 0.15) || (rise > 0.25 && g.points <= base.points && unicode.IsDigit(g.char) && unicode.IsDigit(base.char)):
 			g.shift = 1
@@ -146,6 +149,7 @@ func findShifts(line []glyph) {
 // While a line is put in order, these private characters stand for a mark, and follow a character that has an effect.
 const (
 	barChar     = '\ufffc'
+	fieldChar   = '\ue004'
 	raisedChar  = '\ue000'
 	loweredChar = '\ue001'
 	struckChar  = '\ue002'
@@ -197,6 +201,7 @@ func lineText(line []glyph, inked inkTest) string {
 	text = struckRuns.ReplaceAllStringFunc(text, func(run string) string {
 		return effect{struck: true, mayBeStruck: strings.ContainsRune(run, crossedChar)}.apply(withoutTags.Replace(run))
 	})
+	text = strings.ReplaceAll(text, string(fieldChar), formMark.text)
 	return bars.ReplaceAllString(withoutTags.Replace(text), hiddenMark.text)
 }
 
@@ -235,7 +240,7 @@ func splitLines(glyphs []glyph) (lines [][]glyph) {
 		// PDFium takes single characters above each other for vertical writing, and gives no break.
 		stacked := previous.level && g.level && max(previous.char, g.char) < '\u3000' && !unicode.IsMark(g.char) && !unicode.IsMark(previous.char) &&
 			math.Abs(previous.baseline-g.baseline) > 0.8*max(previous.points, g.points)
-		if stacked || (broken && !previous.sharesLineWith(g)) {
+		if stacked || g.isBox || previous.level != g.level || (broken && !previous.sharesLineWith(g)) {
 			lines = append(lines, nil)
 			spaces = nil
 		} else if broken && previous.gap(g) > wordGap && len(spaces) == 0 {

@@ -15,7 +15,9 @@ type look struct {
 	unsure bool    // something that is not evaluated may hide it
 	points float64 // zero if the size is not known
 	ink    colour  // if it is automatic, the program picks one that can be read
-	paper  colour
+	paper  colour  // the uppermost of the fills
+	fills  [markerFill + 1]colour
+	format string // the number format that a condition may give to a cell
 
 	asianPoints, complexPoints float64 // the sizes of East Asian letters, and of scripts such as Arabic
 	squeezed                   bool    // its letters are narrower than leastPercent of their usual width
@@ -58,13 +60,45 @@ func (l look) sight() sight {
 	return seen
 }
 
-// highlight puts a highlighter's colour behind the text. Text with no colour of its own stays black
-// under it, whereas on dark shading it turns white.
-func (l *look) highlight(c colour) {
-	if c != automatic {
-		l.paper = c
+// A fillLevel is what a fill belongs to. Each lies on those before it, which show again if it is set to none.
+type fillLevel int
+
+const (
+	groundFill fillLevel = iota
+	cellFill
+	paragraphFill
+	runFill
+	markerFill
+)
+
+// fill replaces the fill at one level. Text with no colour of its own stays black under a highlighter,
+// whereas on dark shading it turns white.
+func (l *look) fill(level fillLevel, c colour) {
+	if cmp.Or(l.fills[cellFill:]...) == automatic {
+		l.fills[groundFill] = l.paper
+	}
+	l.fills[level] = c
+	for _, fill := range l.fills {
+		l.paper = cmp.Or(fill, l.paper)
+	}
+	if level == markerFill && c != automatic {
 		l.ink = cmp.Or(l.ink, black)
 	}
+}
+
+// on returns the look on a new ground, such as a box or an outer table.
+func (l look) on(ground colour) look {
+	l.paper = ground
+	clear(l.fills[:])
+	return l
+}
+
+// drawnInk resolves an automatic colour.
+func (l look) drawnInk() colour {
+	if l.paper.within(4*leastContrast, black) {
+		return cmp.Or(l.ink, white)
+	}
+	return cmp.Or(l.ink, black)
 }
 
 // A colour is known, unresolved or automatic.

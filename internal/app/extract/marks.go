@@ -17,6 +17,8 @@ type mark struct{ text, note string }
 var (
 	hiddenMark = mark{"[left out: may not be visible]",
 		"Text that is blacked out, or that may be hidden, is replaced by a mark. If it can be read in an office file, save that as PDF and send the PDF."}
+	cutMark = mark{"[left out: cut off]",
+		"Text for which its column is too narrow is replaced by a mark. To send it, widen the column or let the cell wrap, and save the file again."}
 	valueMark = mark{"[left out: value]",
 		"A value whose number format is not understood is replaced by a mark. Give it a plainer format, or save the file as PDF."}
 	formMark = mark{"[left out: form field]",
@@ -29,7 +31,8 @@ var (
 )
 
 const (
-	// These are for a table within a cell or a note, which has to fit on one line.
+	// These are for what is within a cell or a note, which has to fit on one line.
+	innerLineEnd = " ¶ "
 	innerCellEnd = " | "
 	innerRowEnd  = " [end of row]"
 
@@ -96,11 +99,15 @@ func shifted(text, forms, sign string) string {
 	return sign + "(" + text + ")"
 }
 
-// A fontKind says whether a font draws other characters than the file names.
+// A fontKind says how wide a font is, or that it draws other characters than the file names.
 type fontKind int
 
 const (
-	textFont fontKind = iota
+	textFont fontKind = iota // as wide as Arial
+	slimFont
+	wideFont
+	typedFont
+	otherFont // for text, of unknown width
 	symbolFont
 	wingdingsFont
 	pictureFont // any other of that sort
@@ -111,7 +118,8 @@ var pictureFonts = regexp.MustCompile(`dings|dingbats|^marlett|^mt extra|^monoty
 // kindOfFont ignores the number that OpenDocument adds to a name that it has used before.
 func kindOfFont(name string) fontKind {
 	name = strings.ToLower(strings.Trim(name, `'"; `))
-	switch base := strings.TrimRight(name, "0123456789"); {
+	base := strings.TrimRight(name, "0123456789")
+	switch {
 	case base == "symbol" || base == "symbolmt" || base == "symbol mt" || strings.HasPrefix(base, "standard symbols"):
 		return symbolFont
 	case base == "wingdings":
@@ -119,7 +127,12 @@ func kindOfFont(name string) fontKind {
 	case pictureFonts.MatchString(name):
 		return pictureFont
 	}
-	return textFont
+	for _, font := range fontsByWidth {
+		if font.names.MatchString(base) {
+			return font.kind
+		}
+	}
+	return otherFont
 }
 
 // These are Adobe's Symbol encoding from 0x20 and from 0xa0, without the pieces of tall brackets at its end.
@@ -139,7 +152,7 @@ func (f fontKind) draws(r rune) rune {
 		code -= 0xf000
 	}
 	switch {
-	case (f == textFont || code > 0xff) && !unicode.Is(unicode.Co, r):
+	case (f < symbolFont || code > 0xff) && !unicode.Is(unicode.Co, r):
 		return r
 	case unicode.IsSpace(code):
 		return code
@@ -160,10 +173,11 @@ func checkBox(ticked bool) string {
 	return "☐"
 }
 
-// bullet keeps a tick, a cross or a box, which says something about its item.
+// bullet keeps a tick, a cross, a box or a sign, which says something about its item.
 func bullet(font fontKind, label string) string {
-	if r, _ := utf8.DecodeRuneInString(label); strings.ContainsRune("☐☑☒✓✔✗✘", font.draws(r)) {
-		return string(font.draws(r))
+	r, _ := utf8.DecodeRuneInString(label)
+	if drawn := font.draws(r); strings.ContainsRune("☐☑☒✓✔✗✘✕✖✅❌?!", drawn) || unicode.In(drawn, unicode.Sm, unicode.Sc, unicode.Pd) {
+		return string(drawn)
 	}
 	return "•"
 }

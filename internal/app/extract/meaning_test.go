@@ -145,6 +145,47 @@ func TestConditionsAreEvaluatedAsTheirProgramDoes(t *testing.T) {
 	samples{
 		"zeros":          {sheet(`<condition apply-style-name="white" value="=0"/>`), "a,5\n"},
 		"errors":         {sheet(`<condition apply-style-name="white" value="is-error"/>`), "a,5\n"},
+		"another word":   {sheet(`<condition apply-style-name="white" value='="b"'/>`), "a,5\n"},
+		"that word":      {sheet(`<condition apply-style-name="white" value='="a"'/>`), ",5\n"},
+		"out of range":   {sheet(`<condition apply-style-name="white" value="between(6,9)"/>`), "a,5\n"},
+		"in range":       {sheet(`<condition apply-style-name="white" value="between(1,9)"/>`), "a\n"},
 		"only the first": {sheet(`<condition apply-style-name="white" value="=5"/><condition apply-style-name="navy" value="=5"/>`), "a\n"},
+	}.check(t)
+}
+
+func TestTheLinesOfACellStayApart(t *testing.T) {
+	const want = "12 ¶ 500 | 7\n"
+	samples{
+		"DOCX": {docxOf("<tbl><tr>"+wordCell("", "<r><t>12</t><br/><t>500</t><tab/><t>7</t></r>")+"</tr></tbl>", ""), want},
+		"ODT":  {odfOf("text", "", "<table><table-row><table-cell><p>12</p><p>500<tab/>7</p></table-cell></table-row></table>"), want},
+		"RTF":  {[]byte(`{\rtf1\intbl 12\par 500\tab 7\cell\row}`), want},
+	}.check(t)
+}
+
+func TestLabelsAreSentAsTheyAreShown(t *testing.T) {
+	const item = `<list style-name="L" continue-numbering="true"><list-item><p>a</p></list-item></list>`
+	odt := func(level, body string) []byte {
+		return odfOf("text", `<list-style name="L"><list-level-style-`+level+` level="1"/></list-style>`, body)
+	}
+	const numbered = `<numPr><numId val="1"/></numPr>`
+	samples{
+		"after a hidden section": {odt(`number num-format="1"`, `<section display="none">`+item+"</section>"+item), "2 a\n"},
+		"after a hidden paragraph": {docxOf(wordParagraph("<pPr>"+numbered+"<rPr><vanish/></rPr></pPr>")+wordParagraph("<pPr>"+numbered+"</pPr>", "a"),
+			`<numbering><abstractNum><lvl><lvlText val="%1"/></lvl></abstractNum><num numId="1"/></numbering>`), "2 a\n"},
+		"past z":  {odt(`number num-format="a" start-value="28"`, item), "ab a\n"},
+		"pattern": {odt(`number num-format="1" num-list-format="(%1%)"`, item), "(1) a\n"},
+		"words":   {odt(`number num-prefix="No" num-suffix=":"`, item), "No: a\n"},
+		"minus":   {odt(`bullet bullet-char="−"`, item), "− a\n"},
+	}.check(t)
+}
+
+func TestNotesCanStartAgainOnEachPage(t *testing.T) {
+	note := func(id string) string { return wordParagraph(`<r><footnoteReference id="` + id + `"/></r>`) }
+	const rtfNote = `\chftn{\footnote a}\par`
+	samples{
+		"DOCX": {docxOf(note("1")+"<p><pPr><pageBreakBefore/></pPr></p>"+note("2")+`<sectPr><footnotePr><numRestart val="eachPage"/></footnotePr></sectPr>`,
+			`<footnotes><footnote id="1">`+wordParagraph("a")+`</footnote><footnote id="2">`+wordParagraph("b")+"</footnote></footnotes>"), "[1]\n[1]\n\n[1] a\n[1] b\n"},
+		"page that is not known": {[]byte(`{\rtf1\ftnrstpg` + rtfNote + strings.Repeat(`\par`, 50) + rtfNote + "}"),
+			"[1]\n[note 2 of the document]\n\n[1] a\n[note 2 of the document] a\n"},
 	}.check(t)
 }

@@ -105,7 +105,7 @@ func sectionFor(code string, value float64) section {
 		return section{tokens: []string{"General"}, ink: text.ink}
 	}
 
-	usual := [][]condition{{{}}, {{">=", 0}, {}}, {{">", 0}, {"<", 0}, {}}}[len(sections)-1]
+	usual := [][]condition{{{}}, {{operator: ">="}, {}}, {{operator: ">"}, {operator: "<"}, {}}}[len(sections)-1]
 	choose := func(value float64) int {
 		for i, s := range sections {
 			if when := cmp.Or(s.when, usual[i]); when.operator == "" || when.holds(value) {

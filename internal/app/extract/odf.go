@@ -77,15 +77,8 @@ func readODT(d *document, a *archive) {
 		o := newODF(d, content, styles)
 		o.archive = a
 		o.paper = o.styled(onWhite(), "default", "paragraph")
-		for _, layout := range styles.descendants("page-layout-properties") {
-			side := func(name string) float64 {
-				return length(cmp.Or(layout.attr("margin-"+name), layout.attr("margin")), 0)
-			}
-			if width := length(layout.attr("page-width"), 0); width > 0 {
-				d.margins(side("left"), side("top"), width-side("right"))
-			}
-		}
 		o.readPages(styles)
+		o.statedPages = a.properties("meta.xml").find("document-statistic").number("page-count", 0)
 		for _, columns := range append(styles.descendants("columns"), content.descendants("columns")...) {
 			d.columns = d.columns || columns.number("column-count", 1) > 1
 		}
@@ -117,6 +110,11 @@ var (
 func (o *odf) element(n *node, at place) {
 	if n.attr("display") == "none" || n.attr("is-hidden") == "true" || odfIdentifying.MatchString(n.name) {
 		o.hide(n.content())
+		if n.name == "section" { // its items and headings are still counted
+			unsent := *o
+			unsent.document = new(document)
+			unsent.walk(n, at)
+		}
 		return
 	}
 	// Not every program saves the result of a condition.
@@ -139,6 +137,8 @@ func (o *odf) element(n *node, at place) {
 		o.walk(n, at)
 	case "s":
 		o.run(at, strings.Repeat(" ", min(n.number("c", 1), 200)))
+	case "soft-page-break":
+		o.turns = true
 	case "tab":
 		o.run(at, "\t")
 	case "line-break":
@@ -151,7 +151,9 @@ func (o *odf) element(n *node, at place) {
 	case "list":
 		o.list(n, at)
 	case "section", "table":
-		at.look = o.styled(at.look, n.name, n.attr("style-name"))
+		at.look = o.styled(at.on(at.paper), n.name, n.attr("style-name"))
+		indent := o.property("section", n.attr("style-name"), "section-properties")
+		o.unbounded = o.unbounded || length(indent("margin-left"), 0)+length(indent("margin-right"), 0) > 0
 		at.widths = o.columnWidths(n)
 		o.turnPage(n.name, n.attr("style-name"))
 		o.walk(n, at)
@@ -206,7 +208,7 @@ func (o *odf) paragraph(p *node, at place) {
 	at.look = o.styled(at.look, "paragraph", p.attr("style-name"))
 	at.hidden = at.hidden || p.find("hidden-paragraph").attr("is-hidden") == "true"
 	level := p.number("outline-level", 1) - 1
-	if p.name == "h" && at.list == nil && !at.hidden && p.attr("is-list-header") != "true" && level >= 0 && level < maxListLevels {
+	if p.name == "h" && at.list == nil && p.attr("is-list-header") != "true" && level >= 0 && level < maxListLevels {
 		o.label(0, o.outline.next(level, nil, p), o.outline.levels()[level], at.look)
 	}
 
@@ -214,13 +216,19 @@ func (o *odf) paragraph(p *node, at place) {
 	set := setting{
 		before: length(get("margin-top"), 0), after: length(get("margin-bottom"), 0), contextual: get("contextual-spacing") == "true",
 		indent: length(get("margin-left"), 0), firstLine: length(get("text-indent"), 0),
+		rightIndent: length(get("margin-right"), 0), atLeast: max(length(get("line-height-at-least"), 0), 2*length(get("line-spacing"), 0)+at.points),
 		flushLeft: slices.Contains([]string{"", "left", "start"}, get("text-align")) && !strings.HasPrefix(get("writing-mode"), "rl") && at.list == nil,
+	}
+	for _, side := range []string{"", "-top", "-bottom", "-left", "-right"} {
+		border, _, _ := strings.Cut(get("border"+side), " ")
+		set.padding = max(set.padding, length(get("padding"+side), 0)+length(border, 0))
 	}
 	if height := get("line-height"); strings.HasSuffix(height, "%") {
 		set.spacing = max(length(height, 1), 0)
 	} else {
 		set.leading = max(length(height, 0), 0)
 	}
+	o.turns = o.turns || get("break-before") == "page" || get("break-after") == "page"
 	at.unsure = at.unsure || o.displaces(set)
 	at.inParagraph = true
 	o.walk(p, at)
@@ -290,14 +298,28 @@ func (l *list) next(level int, item, start *node) string {
 		font := style.child("text-properties")
 		return bullet(withTextProperties(look{}, font).font, style.attr("bullet-char"))
 	}
-	if style.attr("num-format") == "" {
-		return ""
-	}
+	pattern := style.attr("num-list-format") // such as %1%(%2%)
 	var parts []string
-	for i := max(0, level+1-style.number("display-levels", 1)); i <= level; i++ {
-		parts = append(parts, ordinal(l.numbers[i], styles[i].attr("num-format")))
+	for i := range level + 1 {
+		number := odfOrdinal(l.numbers[i], styles[i])
+		pattern = strings.ReplaceAll(pattern, "%"+strconv.Itoa(i+1)+"%", number)
+		if number != "" && i > level-style.number("display-levels", 1) && style.attr("num-format") != "" {
+			parts = append(parts, number)
+		}
+	}
+	if pattern != "" && len(parts) > 0 {
+		return pattern
 	}
 	return style.attr("num-prefix") + strings.Join(parts, ".") + style.attr("num-suffix")
+}
+
+// odfOrdinal goes on from z with aa and ab, unless the style asks for aa and bb.
+func odfOrdinal(n int, style *node) string {
+	format := cmp.Or(style.attr("num-format"), "none")
+	if n > 26 && strings.EqualFold(format, "a") && style.attr("num-letter-sync") != "true" {
+		return odfOrdinal((n-1)/26, style) + ordinal(1+(n-1)%26, format)
+	}
+	return ordinal(n, format)
 }
 
 func (o *odf) columnWidths(table *node) (widths []float64) {
@@ -309,13 +331,13 @@ func (o *odf) columnWidths(table *node) (widths []float64) {
 }
 
 func (o *odf) tableRow(row *node, at place) {
-	at.look = o.styled(at.look, "table-row", row.attr("style-name"))
+	at.look = o.styled(at.on(at.paper), "table-row", row.attr("style-name"))
 	height := length(o.styles["table-row "+row.attr("style-name")].child("table-row-properties").attr("row-height"), 0)
 	var cells []string
 	for cell := range row.all("*") {
 		text := ""
 		if cell.name == "table-cell" {
-			inside := place{look: o.styled(at.look, "table-cell", cell.attr("style-name"))}
+			inside := place{look: o.styled(at.on(at.paper), "table-cell", cell.attr("style-name"))}
 			box := &float{cell: true, clips: cell.number("number-rows-spanned", 1) == 1, height: height}
 			for x := len(cells); x < min(len(cells)+cell.number("number-columns-spanned", 1), len(at.widths)); x++ {
 				box.width += at.widths[x]
@@ -356,14 +378,18 @@ func (o *odf) property(family, name, kind string) func(string) string {
 
 // styled applies a style, after those that it inherits from.
 func (o *odf) styled(l look, family, name string) look {
-	around := l.paper
 	for _, style := range slices.Backward(o.ancestry(family, name)) {
 		for properties := range style.all("*") {
-			if properties.name != "text-properties" && (properties.attr("fill") == "none" || properties.attr("background-color") == "transparent") {
-				l.paper = around
-			}
-			if family != "graphic" && family != "default" {
-				l.paper = cmp.Or(odfFill(properties.attr, properties, automatic), l.paper)
+			fill := odfFill(properties.attr, properties, automatic)
+			given := fill != automatic || properties.attr("fill") != "" || properties.attr("background-color") != ""
+			switch {
+			case !given || family == "graphic" || family == "default":
+			case properties.name == "text-properties":
+				l.fill(runFill, fill)
+			case family == "paragraph":
+				l.fill(paragraphFill, fill)
+			default:
+				l.fill(cellFill, fill)
 			}
 			if display := properties.attr("display"); display != "" {
 				l.hidden = display == "none" || display == "false"

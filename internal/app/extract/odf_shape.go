@@ -112,7 +112,7 @@ func (o *odf) shape(n *node, at place) {
 	case style("run-through") == "background":
 		f.layer = behind
 		if picture := n.child("image"); picture != nil {
-			f.fill = o.archive.fillOf(picture.attr("href"))
+			f.depict(o.archive.backdrop(picture.attr("href")))
 		}
 	default:
 		f.layer = inFront

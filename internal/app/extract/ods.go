@@ -20,6 +20,7 @@ func readODS(d *document, content, styles *node) {
 			continue
 		}
 		s := odsSheet{odf: o, sheet: book.add(table.attr("name")), protected: table.attr("protected") == "true"}
+		s.sheet.mirrored = o.property("table", table.attr("style-name"), "table-properties")("writing-mode") == "rl-tb"
 		s.readRules(table.child("conditional-formats"))
 		s.shapes(table.child("shapes"), 0, 0)
 		s.walk(table)
@@ -72,6 +73,21 @@ func (s *odsSheet) row(row *node) {
 	times := row.number("number-rows-repeated", 1)
 	height := s.extent(row, "row-height", usualRow)
 	var cells []cell
+	sizes := s.property("table-row", row.attr("style-name"), "table-row-properties")
+	fixed := sizes("row-height") != "" && sizes("use-optimal-row-height") != "true"
+	var ends []int      // the column after each run of cells
+	var styles []string // of each run
+	styleAt := func(x int) string {
+		style := row.attr("default-cell-style-name")
+		if i, _ := slices.BinarySearch(ends, x+1); i < len(ends) {
+			style = cmp.Or(styles[i], style)
+		}
+		if x < len(s.styleOf) {
+			style = cmp.Or(style, s.styleOf[x])
+		}
+		return style
+	}
+
 	next := 0 // the column of the next cell
 	for n := range row.all("*") {
 		if n.name != "table-cell" && n.name != "covered-table-cell" {
@@ -79,28 +95,43 @@ func (s *odsSheet) row(row *node) {
 		}
 		first := next
 		next = min(next+n.number("number-columns-repeated", 1), maxColumns)
+		ends = append(ends, next)
+		styles = append(styles, n.attr("style-name"))
 		s.shapes(n, s.sheet.left(first), s.sheet.top(s.y))
-		if n.name == "covered-table-cell" || (n.child("p") == nil && odsValue(n) == "") {
+		if n.name == "covered-table-cell" || isEmptyCell(n) {
+			if n.name == "covered-table-cell" || n.number("number-columns-spanned", 1) > 1 || n.number("number-rows-spanned", 1) > 1 || n.attr("formula") != "" {
+				cells = append(cells, cell{column: first, columns: next - first}) // it stops a neighbour's text
+			}
 			continue
 		}
 
 		for x := first; x < next; x++ {
-			style := cmp.Or(n.attr("style-name"), row.attr("default-cell-style-name"))
-			if x < len(s.styleOf) {
-				style = cmp.Or(style, s.styleOf[x])
-			}
+			style := styleAt(x)
 			c := cell{column: x, columns: n.number("number-columns-spanned", 1), rows: n.number("number-rows-spanned", 1)}
-			c.text = s.cellText(n, style, cellRange{x, s.y, x + 1, s.y + times})
+			c.setText(s.document, func() string { return s.cellText(n, style, cellRange{x, s.y, x + 1, s.y + times}) })
 			property := s.property("table-cell", style, "table-cell-properties")
-			c.shrinks = property("shrink-to-fit") == "true"
-			if n.attr("value") == "" && property("wrap-option") != "wrap" {
-				c.points = cmp.Or(s.styled(s.paper, "table-cell", style).points, usualPoints)
+			setting := s.property("table-cell", style, "paragraph-properties")
+			c.fit = fit{
+				spills: n.attr("value") == "", wraps: property("wrap-option") == "wrap", shrinks: property("shrink-to-fit") == "true",
+				clips: fixed || c.rows > 1, aligned: setting("text-align"), indent: max(length(setting("margin-left"), 0), 0),
 			}
+			c.turned = !slices.Contains([]string{"", "0"}, property("rotation-angle")) || property("direction") == "ttb"
+			c.repeats = property("repeat-content") == "true"
+			c.wraps = c.wraps || justifies(c.aligned)
 			cells = append(cells, c)
 		}
 	}
-	s.sheet.addRows(cells, times, height)
+	s.sheet.addRows(cells, times, height, func(x int) colour { return s.styled(s.paper, "table-cell", styleAt(x)).paper })
 	s.y += times
+}
+
+func isEmptyCell(n *node) bool {
+	for p := range n.all("p") {
+		if len(p.children) > 0 {
+			return false
+		}
+	}
+	return odsValue(n) == ""
 }
 
 // odsValue is for writers that save no paragraph.
@@ -123,10 +154,15 @@ func (s *odsSheet) cellText(n *node, style string, at cellRange) string {
 		l.hidden = true
 	}
 	formatInk := s.formatInk(format, value)
-	l = underRules(l, append(s.sheet.rulesAt(at), rules...), operand{value, n.attr("value-type") == "string", n.attr("formula") != "" && errorValue.MatchString(n.child("p").content())})
+	l = underRules(l, append(s.sheet.rulesAt(at), rules...), operand{value, n.attr("value-type") == "string", n.attr("formula") != "" && errorValue.MatchString(n.child("p").content()), cmp.Or(n.attr("string-value"), n.child("p").content())})
 	l.ink = cmp.Or(formatInk, l.ink)
 
 	end := s.divert()
+	reformatted := l.format != "" && l.format != format // the paragraphs are saved in the cell's own format
+	if given := s.formats[l.format]; reformatted && (n.attr("value-type") != "string" || given == nil || given.name == "text-style") {
+		s.unread(l, valueMark)
+		return end()
+	}
 	for p := range n.all("p") {
 		s.odf.walk(p, place{look: l, inParagraph: true})
 		s.write("\n")
@@ -170,7 +206,15 @@ func (s *odsSheet) rule(condition, style string) rule {
 		style = strings.ReplaceAll(style, " ", "_20_")
 	}
 	styles := s.ancestry("table-cell", style)
+	format := ""
+	for _, ancestor := range styles {
+		format = cmp.Or(format, ancestor.attr("data-style-name"))
+	}
+	if s.isGeneral(format) {
+		format = ""
+	}
 	return rule{when: parseCondition(condition), stops: true, apply: func(l look) look {
+		l.format = format
 		l.unsure = l.unsure || len(styles) == 0
 		return s.styled(l, "table-cell", style)
 	}}

@@ -24,10 +24,10 @@ var errExpands = fmt.Errorf("the file expands to more than %d MiB of XML or %d M
 
 // An archive reads parts by name. It keeps the first error, and a part that it cannot read is nil.
 type archive struct {
-	parts map[string]*zip.File
-	left  uint64 // bytes that may still be read
-	err   error
-	fills map[string]colour
+	parts     map[string]*zip.File
+	left      uint64 // bytes that may still be read
+	err       error
+	backdrops map[string]backdrop
 }
 
 func readOffice(d *document, data []byte) error {
@@ -73,7 +73,7 @@ func openArchive(data []byte) (*archive, error) {
 	if err != nil {
 		return nil, damaged("Office/ZIP")
 	}
-	a := &archive{parts: map[string]*zip.File{}, left: maxExpanded, fills: map[string]colour{}}
+	a := &archive{parts: map[string]*zip.File{}, left: maxExpanded, backdrops: map[string]backdrop{}}
 	var all, markup uint64
 	for _, part := range reader.File {
 		if part.Flags&1 != 0 {
@@ -112,13 +112,19 @@ func (a *archive) read(name string) []byte {
 	return content
 }
 
-// fillOf returns a picture's average colour. The limit on XML does not apply to it.
-func (a *archive) fillOf(name string) colour {
-	if _, done := a.fills[name]; !done {
+// backdrop reads a picture. The limit on XML does not apply to it.
+func (a *archive) backdrop(name string) backdrop {
+	if _, done := a.backdrops[name]; !done {
 		unlimited := archive{parts: a.parts, left: maxArchive}
-		a.fills[name] = pictureFill(unlimited.read(name))
+		a.backdrops[name] = backdropOf(unlimited.read(name))
 	}
-	return a.fills[name]
+	return a.backdrops[name]
+}
+
+// properties reads a part that the text does not need, so damage to it is no error.
+func (a *archive) properties(name string) *node {
+	apart := archive{parts: a.parts, left: 1 << 20}
+	return apart.xml(name)
 }
 
 func (a *archive) xml(name string) *node {

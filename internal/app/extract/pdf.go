@@ -41,6 +41,7 @@ const (
 	// gets that many too, up to drawnPixels.
 	drawnSide   = 1700
 	drawnPixels = 20_000_000
+	maxSquares  = 2000 // small paths that are looked at on one page
 )
 
 var errScan = errors.New("the PDF has no text, so it is probably a scan; save a page as JPEG or PNG and send it as a picture, or type the part that matters")
@@ -151,17 +152,20 @@ func (p *pdfPage) read() (text string, scanned bool) {
 	p.side = max(drawnSide, int(longer*min(2, math.Sqrt(drawnPixels/max(size.Width*size.Height, 1)))))
 
 	objects, pictured := 0, 0.0
+	var small []area
 	p.eachObject(func(object references.FPDF_PAGEOBJECT, kind enums.FPDF_PAGEOBJ, scale float64) {
 		objects++
 		if kind == enums.FPDF_PAGEOBJ_TEXT {
 			p.widen(object)
 		} else if kind == enums.FPDF_PAGEOBJ_IMAGE {
 			pictured += p.bounds(object).size() * scale
+		} else if kind == enums.FPDF_PAGEOBJ_PATH && len(small) < maxSquares && isBoxSized(p.bounds(object)) {
+			small = append(small, p.bounds(object))
 		}
 	})
 
 	glyphs, inked := p.visibleGlyphs()
-	text = layOut(glyphs, inked, p.tables)
+	text = layOut(append(glyphs, p.checkBoxes(small, glyphs)...), inked, p.tables)
 	p.shown = p.shown || text != ""
 	if strings.Contains(text, hiddenMark.text) {
 		p.note(hiddenMark.note)
@@ -182,6 +186,8 @@ func (p *pdfPage) read() (text string, scanned bool) {
 	}
 	if p.hasForm() {
 		text += formMark.text + "\n"
+	}
+	if strings.Contains(text, formMark.text) {
 		p.note(formMark.note)
 	}
 	return text, scanned
@@ -284,6 +290,7 @@ func (p *pdfPage) glyph(i int) (g pdfGlyph) {
 	g.start = origin.X
 	g.baseline = origin.Y
 	g.level = math.Abs(float64(m.B)) < math.Abs(float64(m.A))/10
+	g.inverted = float64(m.D)*size < 0
 	if object, err := p.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: p.text, Index: i}); err == nil {
 		g.object = object.TextObject
 		g.matrix = m

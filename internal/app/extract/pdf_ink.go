@@ -3,6 +3,7 @@ package extract
 // What the page's pixels say about a glyph, beyond whether it has any ink.
 
 import (
+	"cmp"
 	"image"
 	"math"
 	"slices"
@@ -109,10 +110,12 @@ func (p *pdfPage) hasLine(g pdfGlyph, left, right float64) bool {
 		return p.greysIn(g.along(left, from).union(g.along(right, to)))
 	}
 	const low, high = 0.12, 0.52
-	if darkest, lightest := strip(low, high); lightest-darkest < 2*grain {
+	if darkest, lightest := strip(low, high); lightest-darkest < leastContrast {
 		return false
 	}
-	for _, margin := range []float64{0.04, 0.16} { // a double line takes more room
+	darkest, lightest := greys(p.drawing, p.pixelsOf(g.ink).Inset(-1))
+	contrast := min(max((lightest-darkest)/2, leastContrast), 2*grain) // pale text has a pale line
+	for _, margin := range []float64{0.04, 0.16} {                     // a double line takes more room
 		paper, below := strip(low-margin, low-margin)
 		above, aboveLightest := strip(high+margin, high+margin)
 		if max(below, aboveLightest)-min(paper, above) >= leastContrast {
@@ -120,10 +123,94 @@ func (p *pdfPage) hasLine(g pdfGlyph, left, right float64) bool {
 		}
 		for step := range 21 {
 			y := low + (high-low)*float64(step)/20
-			if darkest, lightest := strip(y, y); lightest-darkest < grain && max(paper-lightest, darkest-paper) >= 2*grain {
+			if darkest, lightest := strip(y, y); lightest-darkest < contrast/2 && max(paper-lightest, darkest-paper) >= contrast {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isBoxSized takes the bounds of a path.
+func isBoxSized(a area) bool {
+	width, height := a.right-a.left, a.top-a.bottom
+	return width > 6.5 && width < 24 && math.Abs(width-height) < width/10
+}
+
+// corners returns the four areas between the corners of one area and those of another inside it.
+func corners(outer, inner area) []area {
+	return []area{
+		{outer.left, outer.bottom, inner.left, inner.bottom}, {inner.right, outer.bottom, outer.right, inner.bottom},
+		{outer.left, inner.top, inner.left, outer.top}, {inner.right, inner.top, outer.right, outer.top},
+	}
+}
+
+// checkBoxes returns glyphs for those small paths that are check boxes or radio buttons on a line of text. One with
+// something in it may be an icon, so it counts as ticked only if there is an empty one of its size. A solid one then
+// gets a mark, since its fill may be an answer or only shading.
+func (p *pdfPage) checkBoxes(paths []area, text []glyph) (boxes []glyph) {
+	slices.SortStableFunc(paths, func(a, b area) int { return cmp.Compare(b.size(), a.size()) })
+	var solid []glyph
+	for _, a := range paths {
+		side := a.right - a.left
+		inset := func(share float64) area {
+			return area{a.left + share*side, a.bottom + share*side, a.right - share*side, a.top - share*side}
+		}
+		box := glyph{char: fieldChar, area: a, ink: a, level: true, isBox: true}
+		beside := slices.IndexFunc(text, func(g glyph) bool { return g.char != '\n' && g.sharesLineWith(box) && side > g.points/2 })
+		if beside < 0 || slices.ContainsFunc(text, box.touches) || slices.ContainsFunc(boxes, box.touches) {
+			continue
+		}
+		box.points = text[beside].points
+		box.baseline = text[beside].baseline
+
+		// It has an edge on all four sides.
+		x, y, outer, inner := a.middle(), (a.bottom+a.top)/2, inset(-0.1), inset(0.2)
+		edges := []area{{outer.left, y, inner.left, y + 1}, {inner.right, y, outer.right, y + 1}, {x, outer.bottom, x + 1, inner.bottom}, {x, inner.top, x + 1, outer.top}}
+		isFlat := func(a area) bool {
+			darkest, lightest := p.greysIn(a)
+			return lightest-darkest < leastContrast
+		}
+		within := func(other area) bool { return other.size() < 0.6*a.size() && a.union(other) == a }
+		centre, _ := p.greysIn(inset(0.5))
+		paper, _ := p.greysIn(area{outer.left, outer.top, outer.left, outer.top})
+		filled := centre < paper-leastContrast
+		empty := !filled && isFlat(inset(0.3)) && !slices.ContainsFunc(paths, within)
+		inkedCorners := func(from, to float64) int { return len(slices.DeleteFunc(corners(inset(from), inset(to)), isFlat)) }
+		switch {
+		case slices.ContainsFunc(edges, isFlat):
+			continue
+		case filled && isFlat(area{inset(0.15).left, y, inset(0.85).left, y + 1}): // such as a bullet, or a chart's key
+			solid = append(solid, box)
+			continue
+		case empty && inkedCorners(-0.2, -0.08) == 1: // an icon with a handle
+			continue
+		case !empty && inkedCorners(-0.05, 0.12) == 0 && !(filled && isFlat(inset(0.42))): // a round icon, since a radio button has a dot
+			continue
+		case empty:
+			box.char = '☐'
+		}
+		boxes = append(boxes, box)
+	}
+
+	hasTwin := func(box glyph) bool {
+		return slices.ContainsFunc(boxes, func(g glyph) bool {
+			return g.char == '☐' && math.Abs((g.right-g.left)-(box.right-box.left)) < unreadablePoints
+		})
+	}
+	for i, box := range boxes {
+		if box.char == fieldChar && hasTwin(box) {
+			boxes[i].char = '☒'
+		}
+	}
+	for _, box := range solid {
+		if hasTwin(box) && !slices.ContainsFunc(boxes, box.touches) {
+			boxes = append(boxes, box)
+		}
+	}
+	return boxes
+}
+
+func (g glyph) touches(other glyph) bool {
+	return other.sharesLineWith(g) && span{other.left, other.right}.meets(span{g.left, g.right})
 }

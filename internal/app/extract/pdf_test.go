@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // pdfOf is one page with a content stream. PDFium rebuilds the missing table of objects.
@@ -123,4 +125,97 @@ func TestAPDFKeepsItsMeaning(t *testing.T) {
 		"stamped scan":    {pdfOf("", "q 595 0 0 800 0 42 cm /Scan Do Q"+textAt(50, 20, "Page 2")), "[left out: scanned page]\nPage 2\n"},
 		"form":            {pdfOf("/Annots[<</Subtype/Widget/FT/Tx/V(No)/Rect[100 690 200 710]>>]", textAt(50, 700, "Safe:")), "Safe:\n[left out: form field]\n"},
 	}.check(t)
+}
+
+func TestAPDFIsReadByPositionAndNotByItsOrderOfPainting(t *testing.T) {
+	stack := func(x, y int, lines ...string) (content string) {
+		for i, line := range lines {
+			content += textAt(x, y-14*i, line)
+		}
+		return content
+	}
+	head := textAt(50, 700, "Payee") + textAt(200, 700, "Out") + textAt(300, 700, "In")
+	samples{
+		"word":    {pdfOf("", textAt(50, 700, "did")+textAt(89, 700, "go")+textAt(50, 680, "End")+textAt(69, 700, "not")), "did not go\nEnd\n"},
+		"heading": {pdfOf("", textAt(50, 700, "First")+textAt(50, 660, "Third")+textAt(50, 680, "Second")), "First\nSecond\nThird\n"},
+		"wrapped cell": {pdfOf("", head+textAt(200, 672, "10")+textAt(300, 672, "20")+textAt(50, 658, "Bolt")+textAt(200, 658, "30")+stack(50, 686, "Acme", "Ltd")),
+			"Payee\tOut\tIn\nAcme\t10\t20\nLtd\nBolt\t30\n"},
+		"cells at the bottom": {pdfOf("", head+textAt(50, 672, "Acme")+textAt(300, 672, "10")+textAt(50, 644, "Bolt")+textAt(300, 644, "20")+stack(200, 686, "aa", "bb", "cc", "dd")),
+			"Payee\tOut\tIn\nAcme\taa\t10\n\tbb\nBolt\tcc\t20\n\tdd\n"},
+		"centred cell": {pdfOf("", head+textAt(50, 672, "Bob")+stack(200, 686, "aa", "bb", "cc")), "Payee\tOut\tIn\nBob\taa\n\tbb\n\tcc\n"},
+		"two cells at the bottom": {pdfOf("", head+textAt(50, 658, "Bob")+stack(200, 686, "aa", "bb", "cc")+stack(300, 672, "dd", "ee")+textAt(400, 658, "20")),
+			"Payee\tOut\tIn\nBob\taa\tdd\n\tbb\n\tcc\n\t\tee\t20\n"},
+		"two headings": {pdfOf("", textAt(50, 680, "aa")+textAt(50, 640, "bb")+textAt(50, 700, "First")+textAt(50, 660, "Second")), "First\naa\nSecond\nbb\n"},
+		"under a header": {pdfOf("", textAt(50, 714, "News")+textAt(400, 714, "Page")+stack(50, 700, "The auditor wrote that it was", "bb")+textAt(300, 700, "cc")),
+			"News\tPage\nThe auditor wrote that it was\nbb\n\tcc\n"},
+		"short column":   {pdfOf("", stack(50, 700, "aa", "bb")+textAt(300, 700, "cc")), "aa\nbb\ncc\n"},
+		"caption":        {pdfOf("", stack(200, 700, "aa", "bb", "cc")+textAt(50, 680, "dd")), "aa\nbb\ncc\ndd\n"},
+		"addresses":      {pdfOf("", stack(50, 672, "aa", "bb", "cc")+stack(300, 700, "dd", "ee", "ff", "gg")), "aa\nbb\ncc\ndd\nee\nff\ngg\n"},
+		"tall cell":      {pdfOf("", head+stack(50, 686, "aa", "bb", "cc", "dd", "ee", "ff")+textAt(300, 686, "900")), "Payee\tOut\tIn\naa\t\t900\nbb\ncc\ndd\nee\nff\n"},
+		"two tall cells": {pdfOf("", head+stack(50, 686, "aa", "bb", "cc")+stack(200, 686, "10", "20", "30")), "Payee\tOut\tIn\naa\t10\nbb\t20\ncc\t30\n"},
+		"wide spaces":    {pdfOf("", textAt(50, 700, "did")+textAt(97, 700, "go")+textAt(50, 680, "End")+textAt(73, 700, "not")), "did not go\nEnd\n"},
+		"columns":        {pdfOf("", stack(50, 700, "aa", "bb", "cc", "dd")+stack(300, 700, "ee", "ff", "gg")), "aa\nbb\ncc\ndd\nee\nff\ngg\n"},
+		"watermark":      {pdfOf("", head+textAt(50, 686, "Acme")+textAt(300, 686, "900")+"0.8 g BT /F 90 Tf .87 .5 -.5 .87 330 686 Tm (DRAFT) Tj ET"), "Payee\tOut\tIn\nAcme\t\t900\nDRAFT\n"},
+	}.check(t)
+}
+
+func TestWhatAPDFDrawsBesideItsTextIsRead(t *testing.T) {
+	const empty, ticked = " 50 699 10 10 re S", " 50 679 10 10 re S 52 684 m 54 681 l 58 687 l S"
+	const ring = " 60 704 m 60 706.8 57.8 709 55 709 c 52.2 709 50 706.8 50 704 c 50 701.2 52.2 699 55 699 c 57.8 699 60 701.2 60 704 c S"
+	samples{
+		"radio button": {pdfOf("", textAt(70, 700, "Yes")+ring), "☐ Yes\n"},
+		"lens":         {pdfOf("", textAt(70, 700, "Find")+ring+" 58.5 700.5 m 64 695 l S"), "Find\n"},
+		"clock":        {pdfOf("", textAt(70, 700, "Late")+ring+" 55 707 m 55 704 l 58 704 l S"), "Late\n"},
+		"pale line":    {pdfOf("", "0.8 g"+textAt(50, 700, "did not go")+"69 703 17 0.7 re f"), "did [struck out: not] go\n"},
+		"boxes":        {pdfOf("", textAt(66, 700, "Gift")+textAt(66, 680, "Rules")+empty+ticked), "☐ Gift\n☒ Rules\n"},
+		"dot":          {pdfOf("", textAt(66, 700, "Yes")+textAt(66, 680, "No")+empty+" 50 679 10 10 re S 52.3 681.3 5.4 5.4 re f"), "☐ Yes\n☒ No\n"},
+		"box or icon":  {pdfOf("", textAt(66, 680, "Rules")+ticked), "[left out: form field] Rules\n"},
+		"solid box":    {pdfOf("", textAt(66, 700, "Yes")+textAt(66, 680, "No")+empty+" 50 679 10 10 re B"), "☐ Yes\n[left out: form field] No\n"},
+		"chart's key":  {pdfOf("", textAt(66, 700, "Sales")+"50 699 10 10 re f"), "Sales\n"},
+	}.check(t)
+}
+
+func TestBugAStackedFractionStaysInItsLine(t *testing.T) {
+	if knownbug.Fails(t, "fraction gave") {
+		return
+	}
+	half := textAt(50, 700, "Took 3") + textAt(89, 707, "1") + textAt(89, 692, "2") + textAt(102, 700, "shares") + "87 703 10.6 0.7 re f"
+	samples{"fraction": {pdfOf("", half), "Took 3 1/2 shares\n"}}.check(t)
+}
+
+func TestALineBetweenTwoNumbersDoesNotJoinThem(t *testing.T) {
+	samples{
+		"sum":       {pdfOf("", textAt(89, 707, "10")+textAt(89, 692, "20")+"87 703 17 0.7 re f"), "10\n20\n"},
+		"underline": {pdfOf("", textAt(50, 700, "Took 3")+textAt(80, 686, "2")+"80 698 7 0.7 re f"), "Took 3\n2\n"},
+	}.check(t)
+}
+
+const proseLine = "The auditor wrote that it was"
+
+func twoColumns(headingAt int) []byte {
+	return pdfOf("", textAt(50, 714, "News")+textAt(headingAt, 714, "Page")+textAt(50, 700, proseLine)+textAt(50, 686, "bb")+
+		textAt(300, 700, proseLine)+textAt(300, 686, "cc")+textAt(300, 672, "dd"))
+}
+
+func TestACellOfProseStaysUnderItsHeading(t *testing.T) {
+	samples{"table": {twoColumns(300), "News\tPage\n" + proseLine + "\nbb\n\t" + proseLine + "\n\tcc\n\tdd\n"}}.check(t)
+}
+
+func TestBugAPagesHeaderMakesNoTableOfItsColumns(t *testing.T) {
+	if knownbug.Fails(t, "header gave") {
+		return
+	}
+	samples{"header": {twoColumns(425), "News\tPage\n" + proseLine + "\nbb\n" + proseLine + "\ncc\ndd\n"}}.check(t)
+}
+
+func TestBugAllThatAPDFPaintsLateReturnsToItsPlace(t *testing.T) {
+	if knownbug.Fails(t, "(?s)late cell.*late heading.*left sidebar") {
+		return
+	}
+	const long = "Acme Holdings Limited of Jersey"
+	table := textAt(50, 700, "Payee") + textAt(300, 700, "Note") + textAt(50, 686, long) + textAt(50, 672, "Bolt") + textAt(50, 658, "Cole") + textAt(300, 686, "paid")
+	samples{"late cell": {pdfOf("", table), "Payee\tNote\n" + long + "\tpaid\nBolt\nCole\n"}}.check(t)
+	samples{"late heading": {pdfOf("", textAt(50, 700, "aa")+textAt(50, 660, "bb")+textAt(300, 680, "Title")), "aa\nTitle\nbb\n"}}.check(t)
+	sidebar := textAt(50, 714, "News") + textAt(400, 714, "Page") + textAt(50, 700, "aa") + textAt(50, 686, "bb") + textAt(250, 700, long) + textAt(250, 686, long)
+	samples{"left sidebar": {pdfOf("", sidebar), "News\tPage\naa\nbb\n" + long + "\n" + long + "\n"}}.check(t)
 }

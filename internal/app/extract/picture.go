@@ -156,29 +156,6 @@ func toFullRange(picture image.Image) {
 	}
 }
 
-// pictureFill returns the average colour of a picture that lies behind text, or black if a large patch of it is.
-func pictureFill(data []byte) colour {
-	format, ok := pictureFormatOf(data)
-	if !ok {
-		return unresolved
-	}
-	picture, err := format.read(data)
-	if err != nil {
-		return unresolved
-	}
-	sample := image.NewRGBA(image.Rect(0, 0, 64, 64))
-	draw.Draw(sample, sample.Rect, image.White, image.Point{}, draw.Src)
-	draw.NearestNeighbor.Scale(sample, sample.Rect, picture, picture.Bounds(), draw.Over, nil)
-	var patches []colour
-	for pixel := range slices.Chunk(shrink(sample, 16).Pix, 4) {
-		patches = append(patches, colour{known: true, r: int(pixel[0]), g: int(pixel[1]), b: int(pixel[2])})
-	}
-	if slices.ContainsFunc(patches, black.fadesInto) {
-		return black
-	}
-	return average(patches)
-}
-
 func shrink(picture *image.RGBA, side int) *image.RGBA {
 	size := picture.Rect.Size()
 	longer := max(size.X, size.Y)

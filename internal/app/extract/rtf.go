@@ -52,10 +52,10 @@ type rtf struct {
 	styles      map[string]look
 	field       *rtfField // the latest
 	paper       colour
-	series      [2]int // the numbers of the latest footnote and endnote
-	lineHeight  int    // the latest that was given
-	numbered    bool   // the note that is being read has no mark of its own
-	endnote     bool   // the note that is being read is one
+	series      [2]noteSeries // of footnotes and endnotes
+	lineHeight  int           // the latest that was given
+	numbered    bool          // the note that is being read has no mark of its own
+	endnote     bool          // the note that is being read is one
 	rtfTables
 	rtfPaper
 
@@ -120,8 +120,8 @@ func readRTF(d *document, data []byte) (err error) {
 		r := &rtf{document: d, codePage: 1252, fontPages: map[int]int{}, fontNames: map[int]string{}, fontKinds: map[int]fontKind{}, styles: map[string]look{}, field: new(rtfField), paper: white}
 		r.fallback = 1
 		r.surveyed = surveyed
-		r.found = rtfLayout{cut: map[[2]int]bool{}, edges: map[int][]int{}}
-		r.rtfPaper = rtfPaper{width: 612, marginLeft: 90, marginTop: 72, marginRight: 90}
+		r.found = newRTFLayout()
+		r.rtfPaper = rtfPaper{pageForm{612, 792, 90, 72, 90, 72}, 36, 36}
 		err = r.read(data)
 		surveyed = r.found
 	})
@@ -134,7 +134,7 @@ func (r *rtf) read(data []byte) error {
 		data = data[r.token(data):]
 		if len(r.outer) == 0 || r.full() {
 			r.endLine()
-			r.margins(r.marginLeft, r.marginTop, r.width-r.marginRight)
+			r.margins(r.pageForm)
 			return r.err
 		}
 	}
@@ -163,7 +163,7 @@ func (r *rtf) token(data []byte) int {
 func (r *rtf) closeGroup() {
 	r.flush()
 	if r.destination == "stylesheet" && r.style != "" {
-		r.styles[r.style] = r.character
+		r.styles[r.style] = r.character.on(r.runShading.colour())
 	}
 	if r.ending != nil {
 		r.ending()
@@ -194,9 +194,14 @@ func (r *rtf) control(data []byte) int {
 		r.addByte(word[0])
 	case word == "bin":
 		return min(len(match[0])+max(value, 0), len(data))
+	case word == "nofpages":
+		r.statedPages = value
 	case r.destination != rtfSkipped:
 		r.flush()
 		r.skip = 0
+		if r.destination == "" && rtfMargin.MatchString(word) {
+			r.surveyMargin(word, data[len(match[0]):])
+		}
 		if !r.redirect(word) && !r.define(word, value) && !r.format(word, value) && !r.arrange(word, value) && !r.table(word, value) && !r.drawing(word, value) {
 			r.print(word, value)
 		}
@@ -272,6 +277,7 @@ func (r *rtf) beginNote() {
 		r.destination = rtfSkipped
 		return
 	}
+	r.margins(r.pageForm)
 	r.endnote = false
 	r.character.effect = effect{}
 	r.inTable = false
@@ -282,8 +288,7 @@ func (r *rtf) beginNote() {
 		}
 		label := "*"
 		if r.numbered {
-			r.series[kind]++
-			label = ordinal(r.series[kind], style)
+			label = r.series[kind].next(&r.page, func(n int) string { return ordinal(n, style) })
 		}
 		r.numbered = false
 		r.footnote(label, text)
@@ -316,9 +321,15 @@ func (r *rtf) define(word string, value int) bool {
 		r.defaultFont = value
 		r.font = value
 	case "ftnstart":
-		r.series[0] = value - 1
+		r.series[0].skipped = value - 1
 	case "aftnstart":
-		r.series[1] = value - 1
+		r.series[1].skipped = value - 1
+	case "ftnrstpg":
+		r.series[0].byPage = true
+	case "ftnrestart":
+		r.series[0].bySection = true
+	case "aftnrestart":
+		r.series[1].bySection = true
 	case "chftn":
 		r.numbered = true
 	case "ftnalt":
@@ -433,12 +444,16 @@ func (r *rtf) look() look {
 	if r.shape != nil {
 		box = r.shape.fill
 	}
-	l.paper = cmp.Or(r.runShading.colour(), r.shading.colour(), cell.paper, box, r.paper)
+	l.paper = cmp.Or(r.shading.colour(), cell.paper, box, r.paper)
+	if fill := r.runShading.colour(); fill != automatic {
+		l.unsure = l.unsure || (fill == r.styles[r.style].paper && l.sight() != seen) // LibreOffice does not draw a style's
+		l.paper = fill
+	}
 	l.unsure = l.unsure || cell.merged || r.displaces(r.set)
 	if !r.inLabel {
 		l.font = r.fontKinds[r.font]
 	}
-	l.highlight(r.marker)
+	l.fill(markerFill, r.marker)
 	return l
 }
 
@@ -450,13 +465,19 @@ func (r *rtf) print(word string, value int) {
 	case r.destination != "" || r.deleted:
 	case word == "line" && r.inTable:
 		r.trailing++
-		r.emit(" ")
+		r.emit(innerBreak)
 	case word == "tab" && r.inTable:
-		r.emit(" ")
+		r.emit(innerTab)
 	case word == "par" || word == "\n" || word == "\r" || word == "sect" || word == "page":
+		if word == "sect" {
+			r.sectionsBegun++
+		}
+		if word == "sect" || word == "page" {
+			r.turn()
+		}
 		if r.inTable {
 			r.trailing++
-			r.write(" ")
+			r.write(innerBreak)
 		} else {
 			r.endTable()
 			r.endParagraph(r.look(), r.set)
@@ -525,7 +546,7 @@ func (r *rtf) emit(text string) {
 		r.shape.properties[r.shape.name] = decimal(text, 0)
 	case r.destination == "" && !r.deleted && text != "":
 		r.field.hasResult = true
-		if sign := bullet(r.fontKinds[r.font], text); r.inLabel && sign != "•" {
+		if sign := bullet(r.fontKinds[r.font], text); r.inLabel && sign != "•" && len([]rune(strings.TrimSpace(text))) == 1 {
 			text = sign
 		} else if r.inLabel {
 			text = strings.Map(bulletForSymbol, text)

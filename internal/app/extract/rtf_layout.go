@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -21,11 +22,16 @@ func (r *rtf) arrange(word string, value int) bool {
 		r.set.contextual = true
 	case "li":
 		r.set.indent = points
+	case "ri":
+		r.set.rightIndent = points
+	case "pagebb":
+		r.turn()
 	case "fi":
 		r.set.firstLine = points
 	case "sl": // a negative height is fixed
 		r.set.leading = max(-points, 0)
 		r.set.spacing = 0
+		r.set.atLeast = points
 		r.lineHeight = max(value, 0)
 	case "slmult":
 		r.set.spacing = float64(value*r.lineHeight) / singleSpacing
@@ -149,7 +155,8 @@ func (r *rtf) endCell() {
 		}
 		return min(n, maxSpan)
 	}
-	r.text = bytes.TrimRight(r.text, " ")
+	start := bytes.LastIndexAny(r.text, "\t\n") + 1
+	r.text = append(r.text[:start], oneLine(string(r.text[start:]))...)
 	r.latest = passage{}
 	r.write("\t")
 	if i >= len(row.cells) {
@@ -166,6 +173,7 @@ func (r *rtf) endCell() {
 	r.write(strings.Repeat("\t", edgesBetween(left+edgeTolerance, row.cells[i].right)))
 
 	points := cmp.Or(content.points, usualPoints)
+	r.asides = append(r.asides, []bulk{content.bulk(points)})
 	needed := points * (content.lines(usualLetter*points, float64(row.cells[i].right-left)/20) - 0.5)
 	if row.height > 0 && needed > row.height+unreadablePoints {
 		r.found.cut[[2]int{len(r.found.rows[0]), i}] = true
@@ -192,8 +200,33 @@ func (r *rtf) endTable() {
 	}
 }
 
-// An rtfPaper is the page's width and margins, in points.
-type rtfPaper struct{ width, marginLeft, marginTop, marginRight float64 }
+// An rtfPaper also has the distances of the header and the footer from its edges, in points.
+type rtfPaper struct {
+	pageForm
+	headerEdge, footerEdge float64
+}
+
+var rtfMargin = regexp.MustCompile(`^(head|foot)er[lrf]?$`)
+
+// surveyMargin takes the rest of a header's or a footer's group, and all that follows it.
+func (r *rtf) surveyMargin(word string, data []byte) {
+	m := margin{isFooter: word[0] == 'f', once: strings.HasSuffix(word, "f"), edge: r.headerEdge}
+	if m.isFooter {
+		m.edge = r.footerEdge
+	}
+	r.margins(r.pageForm)
+	r.readMargin(m, func(d *document) {
+		inner := *r
+		inner.document = d
+		inner.rtfGroup = rtfGroup{fallback: r.fallback}
+		inner.outer = make([]rtfGroup, 1)
+		inner.field = new(rtfField)
+		inner.rtfTables = rtfTables{found: newRTFLayout()}
+		r.err = inner.read(data)
+	})
+}
+
+func newRTFLayout() rtfLayout { return rtfLayout{cut: map[[2]int]bool{}, edges: map[int][]int{}} }
 
 type rtfShape struct {
 	*float
@@ -207,13 +240,23 @@ type rtfShape struct {
 func (r *rtf) drawing(word string, value int) bool {
 	switch points := float64(value) / 20; {
 	case word == "paperw":
-		r.width = points
+		r.pageForm.width = points
+	case word == "paperh" || word == "pghsxn":
+		r.pageForm.height = points
+	case word == "margb" || word == "margbsxn":
+		r.marginBottom = points
+	case word == "headery":
+		r.headerEdge = points
+	case word == "footery":
+		r.footerEdge = points
 	case word == "margl":
 		r.marginLeft = points
-	case word == "margt":
+	case word == "margt" || word == "margtsxn":
 		r.marginTop = points
 	case word == "margr":
 		r.marginRight = points
+	case word == "vertalc" || word == "vertalb" || word == "vertalj" || word == "sectlinegrid":
+		r.unbounded = true
 	case word == "cols":
 		r.columns = r.columns || value > 1
 	case word == "shp" || word == "shpgrp" || word == "do":
@@ -242,6 +285,7 @@ func (r *rtf) beginShape(kind string) {
 		r.destination = kind
 	}
 	r.shape = &rtfShape{float: new(float), words: map[string]float64{kind: 1}, properties: map[string]float64{}}
+	r.setting = r.set
 	r.enter(r.shape.float)
 	inTable := r.inTable
 	r.atEnd(func() {
@@ -305,10 +349,14 @@ func (r *rtf) placeShape() {
 	}
 	across := position{origin("shpbx", "posrelh"), map[float64]string{1: "left", 2: "center", 3: "right", 4: "inside", 5: "outside"}[get("posh", 0)], s.words["shpleft"] / 20}
 	down := position{origin("shpby", "posrelv"), map[float64]string{1: "top", 2: "center", 3: "bottom", 4: "inside", 5: "outside"}[get("posv", 0)], s.words["shptop"] / 20}
+	if across.from == "line" && s.anchor.width == 0 && s.anchor.flushLeft && r.isMargin { // its character is the paragraph's first
+		across.from = "text"
+		across.offset += s.anchor.indent + s.anchor.firstLine
+	}
 	if s.words["do"] != 0 {
 		down = position{}
 	}
-	r.margins(r.marginLeft, r.marginTop, r.width-r.marginRight)
+	r.margins(r.pageForm)
 	r.place(s.float, across, down)
 
 	const line, connector, picture = 20, 32, 75
@@ -316,7 +364,7 @@ func (r *rtf) placeShape() {
 	switch kind := get("shapeType", 0); {
 	case kind == picture && s.layer == behind:
 		data, _ := hex.AppendDecode(nil, s.picture)
-		s.fill = pictureFill(data)
+		s.depict(backdropOf(data))
 	case kind == picture || s.words["shpgrp"] != 0:
 		s.fill = s.fill.darker(unresolved)
 	case kind == line || kind == connector || s.words["dpline"] != 0 || get("fFilled", 1) == 0 || get("fillOpacity", 1<<16) <= seeThrough*(1<<16):

@@ -1,9 +1,10 @@
 package extract
 
-// Conditional formatting. Only a comparison of a cell's number with a constant, and a test for an error, are evaluated.
+// Conditional formatting. Only a comparison of a cell's value with constants, and a test for an error, are evaluated.
 // Any other rule may or may not apply, and a cell is sent only if it can be read either way.
 
 import (
+	"cmp"
 	"math"
 	"regexp"
 	"slices"
@@ -37,11 +38,25 @@ func ranges(list string) (all []cellRange) {
 type condition struct {
 	operator string
 	number   float64
+	upper    float64 // of a range that begins at the number
+	text     string  // in place of the number
 }
 
 var comparison = regexp.MustCompile(`^(?:value\(\)|cell-content\(\))?(<=|>=|<>|!=|<|>|=)\s*(-?[\d.]+(?:[eE][+-]?\d+)?)$`)
 
+var (
+	textComparison  = regexp.MustCompile(`^(?:cell-content\(\))?=\s*"([^"]+)"$`)
+	rangeComparison = regexp.MustCompile(`^(?:cell-content-is-)?between\((-?[\d.]+),(-?[\d.]+)\)$`)
+)
+
 func parseCondition(text string) condition {
+	if match := textComparison.FindStringSubmatch(text); match != nil {
+		return condition{text: match[1]}
+	}
+	if match := rangeComparison.FindStringSubmatch(text); match != nil {
+		a, b := decimal(match[1], 0), decimal(match[2], 0)
+		return condition{operator: isBetween, number: min(a, b), upper: max(a, b)}
+	}
 	if text == isError {
 		return condition{operator: isError}
 	}
@@ -49,20 +64,27 @@ func parseCondition(text string) condition {
 	if match == nil {
 		return condition{}
 	}
-	return condition{strings.Replace(match[1], "!=", "<>", 1), decimal(match[2], 0)}
+	return condition{operator: strings.Replace(match[1], "!=", "<>", 1), number: decimal(match[2], 0)}
 }
 
 func (c condition) holds(value float64) bool {
+	if c.operator == isBetween {
+		return c.number <= value && value <= c.upper
+	}
 	has := func(sign string) bool { return strings.Contains(c.operator, sign) }
 	return (has("<") && value < c.number) || (has(">") && value > c.number) || (has("=") && value == c.number)
 }
 
-const isError = "is-error"
+const (
+	isError   = "is-error"
+	isBetween = "between"
+)
 
 // An operand is what a cell holds. Its number is NaN if it has none.
 type operand struct {
 	number          float64
 	isText, isError bool
+	text            string
 }
 
 // decide leaves it open whether a text is greater than a number, because programs differ.
@@ -70,6 +92,9 @@ func (c condition) decide(o operand) (holds, decided bool) {
 	switch {
 	case c.operator == isError:
 		return o.isError, true
+	case c.text != "": // programs differ in whether case matters
+		fold := func(text string) string { return strings.ToLower(strings.Join(strings.Fields(text), "")) }
+		return o.text == c.text, (o.isText && o.text == c.text) || fold(o.text) != fold(c.text)
 	case o.isText:
 		return false, c.operator != "" && !strings.Contains(c.operator, ">")
 	}
@@ -136,6 +161,7 @@ func underRules(l look, rules []rule, value operand) look {
 		if other.sight() != looks[0].sight() {
 			l.unsure = true
 		}
+		l.format = cmp.Or(l.format, other.format)
 		l.mayBeStruck = l.mayBeStruck || other.struck != l.struck
 	}
 	return l

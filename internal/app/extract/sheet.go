@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
@@ -36,12 +35,14 @@ type sheet struct {
 	rows  [][]cell
 	width int
 
-	rights  []float64 // the edge of each column, in points. A hidden one has no width
-	bands   []band
-	carried []cell // merged cells that begin in a hidden row
-	rules   []rule
-	covers  []*float
-	unread  bool // it has a text box or a control
+	mirrored bool      // its columns run from right to left
+	unit     look      // if it has a size, a column's real width is measured in its digits
+	rights   []float64 // the edge of each column, in points. A hidden one has no width
+	bands    []band
+	carried  []cell // merged cells that begin in a hidden row
+	rules    []rule
+	covers   []*float
+	unread   bool // it has a text box or a control
 }
 
 // A band is a run of rows of one height.
@@ -53,10 +54,16 @@ type band struct {
 type cell struct {
 	column        int
 	text          string
-	columns, rows int     // that are merged into it
-	points        float64 // the size of its text, if that runs on into empty neighbours
-	shrinks       bool    // its text is made as small as it takes to fit
-	row           int     // which is set for the first cell of each
+	columns, rows int // that are merged into it
+	row           int // which is set for the first cell of each
+	fit
+	points float64 // the size of its text
+	inks   []colour
+	font   fontKind
+	width  span // about the least and the most that its text takes
+
+	blankStart, blankEnd span // the same for its padding
+	free                 span // between its neighbours
 }
 
 func (b *workbook) add(name string) *sheet {
@@ -98,7 +105,7 @@ func (s *sheet) addShape(f *float, hasText bool) {
 
 // addRows adds a row a number of times. It has no height if it is hidden. A run of empty rows becomes one,
 // and a merged cell goes to the first of its rows and columns that shows.
-func (s *sheet) addRows(cells []cell, times int, height float64) {
+func (s *sheet) addRows(cells []cell, times int, height float64, fillAt func(column int) colour) {
 	if times == 0 {
 		return
 	}
@@ -108,9 +115,10 @@ func (s *sheet) addRows(cells []cell, times int, height float64) {
 	s.bands = append(s.bands, band{first + times, next.top + float64(times)*height, usualRow})
 
 	var shown []cell
-	carried := s.carried
+	all := append(s.carried, cells...)
 	s.carried = nil
-	for _, c := range append(carried, cells...) {
+	s.findNeighbours(all)
+	for _, c := range all {
 		for c.columns > 1 && c.column < maxColumns-1 && s.isHidden(c.column) {
 			c.column++
 			c.columns--
@@ -127,7 +135,7 @@ func (s *sheet) addRows(cells []cell, times int, height float64) {
 		}
 	}
 	slices.SortStableFunc(shown, func(a, b cell) int { return cmp.Compare(a.column, b.column) })
-	if len(cells) == 0 {
+	if !slices.ContainsFunc(cells, func(c cell) bool { return c.text != "" }) {
 		times = 1 // of what was carried
 	}
 	if len(shown) == 0 {
@@ -137,35 +145,16 @@ func (s *sheet) addRows(cells []cell, times int, height float64) {
 		return
 	}
 
+	for i := range shown {
+		if fillAt != nil && s.spillsOntoItsColour(shown[i], first, fillAt) {
+			s.obscure(&shown[i])
+		}
+	}
 	s.width = max(s.width, shown[len(shown)-1].column+1)
 	for i := 0; i < times && !s.book.full(); i++ {
 		s.book.written += len(shown) // each costs at least a byte, so this bounds the rows that are kept
 		s.rows = append(s.rows, slices.Clone(shown))
 		s.rows[len(s.rows)-1][0].row = first + i
-	}
-}
-
-// hideCovered replaces the cells that a picture or a shape lies on, wholly or in part, and those of which only a speck or a sliver shows.
-func (s *sheet) hideCovered(row []cell) {
-	for i, c := range row {
-		x := span{s.left(c.column), s.left(c.column + c.columns)}
-		y := span{s.top(row[0].row), s.top(row[0].row + c.rows)}
-		speck := c.shrinks && isTiny((x.to-x.from)/usualLetter/float64(utf8.RuneCountInString(c.text)))
-		if spill := float64(utf8.RuneCountInString(c.text))*c.points*0.6 - (x.to - x.from); spill > 0 && c.columns == 1 {
-			x = x.grown(spill)
-			if i > 0 {
-				x.from = max(x.from, s.left(row[i-1].column+1))
-			}
-			if i+1 < len(row) {
-				x.to = min(x.to, s.left(row[i+1].column))
-			}
-		}
-		sliver := y.to-y.from <= thickLine || (x.to-x.from < 3*pointsInCharacter && utf8.RuneCountInString(c.text) > 4 && y.to-y.from < 2*usualRow)
-		if speck || sliver || slices.ContainsFunc(s.covers, func(f *float) bool { return f.x.meets(x.grown(-1)) && f.y.meets(y.grown(-min(2, (y.to-y.from)/8))) }) {
-			s.book.hide(c.text)
-			s.book.note(hiddenMark.note)
-			row[i].text = hiddenMark.text
-		}
 	}
 }
 

@@ -75,10 +75,11 @@ func unescape(text string) string {
 
 type xlsxSheet struct {
 	*xlsx
-	sheet  *sheet
-	layout *node
-	merged []cellRange // in the order of their first rows. Only the first cell of each is shown
-	tables []cellRange // which a style may shade
+	sheet   *sheet
+	layout  *node
+	styleOf [maxColumns]int // of each column
+	merged  []cellRange     // in the order of their first rows. Only the first cell of each is shown
+	tables  []cellRange     // which a style may shade
 }
 
 // pointsInCharacter is the usual unit of a column's width.
@@ -98,12 +99,15 @@ func (s *xlsxSheet) read(part string) {
 	widths := slices.Repeat([]float64{extent(defaults, "defaultColWidth", pointsInCharacter, usualColumn)}, maxColumns)
 	for _, column := range s.layout.child("cols").descendants("col") {
 		for x := max(column.number("min", 1), 1); x <= min(column.number("max", 0), maxColumns); x++ {
+			s.styleOf[x-1] = column.number("style", 0)
 			widths[x-1] = extent(column, "width", pointsInCharacter, usualColumn)
 		}
 	}
 	for _, width := range widths {
 		s.sheet.addColumns(1, width)
 	}
+	s.sheet.mirrored = isOn(s.layout.child("sheetViews", "sheetView").attr("rightToLeft"), false)
+	s.sheet.unit = s.withFont(look{}, nth(s.fonts, 0))
 	for merge := range s.layout.child("mergeCells").all("mergeCell") {
 		s.merged = append(s.merged, ranges(merge.attr("ref"))...)
 	}
@@ -130,7 +134,7 @@ func (s *xlsxSheet) readRows(usual float64) {
 	next := 0
 	for row := range s.layout.child("sheetData").all("row") {
 		y := max(row.number("r", next+1)-1, next)
-		s.sheet.addRows(nil, y-next, usual)
+		s.sheet.addRows(nil, y-next, usual, nil)
 		next = y + 1
 		for ; len(s.merged) > 0 && s.merged[0].top <= y; s.merged = s.merged[1:] {
 			open = append(open, s.merged[0])
@@ -138,12 +142,14 @@ func (s *xlsxSheet) readRows(usual float64) {
 		open = slices.DeleteFunc(open, func(r cellRange) bool { return r.bottom <= y })
 
 		var cells []cell
+		styles := map[int]int{} // by column
 		x := -1
 		for n := range row.all("c") {
 			x++
 			if column, _, err := excelize.CellNameToCoordinates(n.attr("r")); err == nil {
 				x = column - 1
 			}
+			styles[x] = n.number("s", 0)
 			if x >= maxColumns || len(n.children) == 0 || s.full() {
 				continue
 			}
@@ -155,18 +161,39 @@ func (s *xlsxSheet) readRows(usual float64) {
 				l.hidden = open[i].left != x || open[i].top != y
 				c.columns, c.rows = open[i].right-x, open[i].bottom-y
 			}
-			if kind := n.attr("t"); kind != "" && kind != "n" && !isOn(style.child("alignment").attr("wrapText"), false) {
-				c.points = cmp.Or(l.points, usualPoints)
+			alignment := style.child("alignment")
+			c.fit = fit{
+				spills: cmp.Or(n.attr("t"), "n") != "n", wraps: isOn(alignment.attr("wrapText"), false),
+				shrinks: isOn(alignment.attr("shrinkToFit"), false), aligned: alignment.attr("horizontal"),
+				indent: 2 * pointsInCharacter * float64(alignment.number("indent", 0)), // a step is three spaces
 			}
-			c.shrinks = isOn(style.child("alignment").attr("shrinkToFit"), false)
-			end := s.divert()
-			s.cell(n, style, l, at)
-			c.text = strings.TrimSpace(end())
-			cells = append(cells, c)
+			c.wraps = c.wraps || justifies(c.aligned) || justifies(alignment.attr("vertical"))
+			c.turned = alignment.number("textRotation", 0) != 0
+			c.repeats = c.aligned == "fill"
+			c.clips = c.wraps && (row.attr("ht") != "" || c.rows > 1 || c.columns > 1)
+			c.setText(s.document, func() string {
+				end := s.divert()
+				s.cell(n, style, l, at)
+				return strings.TrimSpace(end())
+			})
+			if c.text != "" || n.content() != "" || n.child("f") != nil {
+				cells = append(cells, c)
+			}
 		}
-		s.sheet.addRows(cells, 1, extent(row, "ht", 1, max(usual, unreadablePoints)))
+		if len(cells) > 0 {
+			for _, r := range open { // even an empty one stops a neighbour's text
+				cells = append(cells, cell{column: r.left, columns: r.right - r.left})
+			}
+		}
+		s.sheet.addRows(cells, 1, extent(row, "ht", 1, max(usual, unreadablePoints)), func(x int) colour {
+			style, given := styles[x]
+			if !given {
+				style = row.number("s", s.styleOf[x])
+			}
+			return s.lookOf(nth(s.styles, style)).paper
+		})
 	}
-	s.sheet.addRows(nil, maxRows, usual)
+	s.sheet.addRows(nil, maxRows, usual, nil)
 }
 
 // cell writes the visible part of a cell.
@@ -198,7 +225,10 @@ func (s *xlsxSheet) cell(n, style *node, l look, at cellRange) {
 		value = decimal(raw, unknown)
 	}
 
-	content := operand{value, slices.Contains([]string{"s", "str", "inlineStr"}, n.attr("t")), n.attr("t") == "e"}
+	content := operand{value, slices.Contains([]string{"s", "str", "inlineStr"}, n.attr("t")), n.attr("t") == "e", ""}
+	for _, run := range runs {
+		content.text += unescape(run.child("t").content())
+	}
 	rules := s.sheet.rulesAt(at)
 	for _, r := range slices.Backward(rules) {
 		if holds, _ := r.when.decide(content); holds && r.code != "" {
@@ -283,11 +313,16 @@ func (s *xlsxSheet) readRules() {
 				r.stops = false
 			case "cellIs":
 				r.when = parseCondition(operators[n.attr("operator")] + cmp.Or(n.child("formula"), n.child("f")).content())
+				if ends := n.descendants("formula"); n.attr("operator") == isBetween && len(ends) == 2 {
+					r.when = parseCondition("between(" + ends[0].content() + "," + ends[1].content() + ")")
+				}
 			}
 			r.apply = func(l look) look {
 				l = s.withFont(l, difference.child("font"))
 				fill := difference.child("fill", "patternFill")
-				if fill.attr("patternType") != "none" {
+				if fill.attr("patternType") == "none" {
+					l.paper = white
+				} else {
 					l.paper = cmp.Or(s.colourOf(fill.child("bgColor")), s.colourOf(fill.child("fgColor")), l.paper)
 				}
 				return l

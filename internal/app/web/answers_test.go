@@ -74,7 +74,9 @@ func TestBrowserADeskHearsSourcesThatHoldNoLine(t *testing.T) {
 			b.work(".contact", "The Harbor Ledger")
 			b.receives(s.answer())
 			t.Logf("%s had its answer after %v", s.name, time.Since(started).Round(100*time.Millisecond))
-			if i < 2 { // it holds one of the desk's lines
+			if i < 2 { // it holds one of the desk's lines, and uses it once its user says so
+				b.press("Talk faster…")
+				b.finish("Give it the line")
 				b.sees("#presence", "Online")
 				b.say(s.reply())
 			} else {

@@ -12,7 +12,7 @@ package web
 //	                           "tab","replaces"}             also whether it {"needsLine"}, and any {"post"}, a PostCost.
 //	                                                         The draft of a note is ID.note
 //	POST   api/closing        sealed drafts; see closing.go  {}
-//	POST   api/inspect                 {"card"}              {"name","fingerprint"}
+//	POST   api/inspect                 {"card","name"}       {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
 //	GET    api/contacts/ID/messages                          [Message]
@@ -32,7 +32,8 @@ package web
 //	POST   api/contacts/ID/convert     {"name"} and extract.Options, followed at once by a file's bytes; see files.go
 //	POST   api/contacts/ID/filecost    {"name","type","data"} FileCost
 //	POST   api/contacts/ID/sendfile    {"name","type","data"} {"number"}
-//	POST   api/contacts/ID/file        {"number"}            SavedFile
+//	POST   api/contacts/ID/file        {"number"}            SavedFile; starts its lifetime
+//	POST   api/contacts/ID/peek        {"number"}            SavedFile
 //	POST   api/contacts/ID/saved       {"number"}            starts that file's lifetime
 //	POST   api/contacts/ID/note        {"text","draft"}      {"number"}
 //	POST   api/contacts/ID/unnote      {"number"}
@@ -56,7 +57,7 @@ package web
 //	POST   api/stay                    {"stayUntil"}         in Unix milliseconds
 //	POST   api/journalists/add         {"name"}              {"token"}
 //	POST   api/journalists/revoke      {"name"}
-//	POST   api/backup                  {"passphrase"}        the backup's bytes
+//	POST   api/backup                  {"passphrase"}        the backup's bytes, with LeftOutHeader
 //	POST   api/passphrase              {"passphrase","next"}
 //	POST   api/wipe
 //
@@ -202,7 +203,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		},
 		"GET /api/listing":      func(r Request) (any, error) { return a.as(r).Listing() },
 		"POST /api/drafts/{id}": a.saveDraft,
-		"POST /api/inspect":     func(r Request) (any, error) { return a.as(r).Inspect(r.Card) },
+		"POST /api/inspect":     a.inspect,
 		"POST /api/invite":      a.invite,
 		"POST /api/join":        func(r Request) (any, error) { return a.made(a.as(r).Join(r.Name, r.Invitation)) },
 		"GET /api/contacts/{id}/messages": func(r Request) (any, error) {
@@ -226,6 +227,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/filecost": a.fileCost,
 		"POST /api/contacts/{id}/sendfile": a.sendFile,
 		"POST /api/contacts/{id}/file":     a.saveFile,
+		"POST /api/contacts/{id}/peek":     a.peekFile,
 		"POST /api/contacts/{id}/saved":    func(r Request) (any, error) { return nil, a.as(r).MarkShown(r.id, r.Number) },
 		"POST /api/contacts/{id}/refuse":   func(r Request) (any, error) { return nil, a.as(r).RefuseFile(r.id) },
 		"POST /api/contacts/{id}/restrict": a.restrict,
@@ -276,16 +278,21 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 			return nil, err
 		},
 		"POST /api/backup": func(r Request) (any, error) {
-			backup, err := m.Backup([]byte(r.Passphrase))
+			backup, leftOut, err := m.BackupCounted([]byte(r.Passphrase))
 			if len(backup) > MaxBackup {
 				return nil, errors.New("the store is too large for a backup; decline some requests, and try again")
 			}
-			return file(backup), err
+			return backupFile{backup, leftOut}, err
 		},
 		"POST /api/passphrase": func(r Request) (any, error) {
 			return nil, m.ChangePassphrase([]byte(r.Passphrase), []byte(r.Next))
 		},
 	}
+}
+
+func (a *api) inspect(r Request) (any, error) {
+	claim, err := a.as(r).Inspect(r.Card)
+	return claim, cmp.Or(err, messenger.CheckName(r.Name))
 }
 
 func (a *api) knock(r Request) (any, error) {
@@ -389,7 +396,19 @@ func (f endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // A file is an answer that is sent as it is, because a browser cannot hold a long one in a string.
 type file []byte
 
+// LeftOutHeader comes with a backup, and gives the count of messenger.BackupCounted.
+const LeftOutHeader = "Left-Out"
+
+type backupFile struct {
+	file
+	leftOut int
+}
+
 func reply(w http.ResponseWriter, status int, value any) {
+	if backup, ok := value.(backupFile); ok {
+		w.Header().Set(LeftOutHeader, strconv.Itoa(backup.leftOut))
+		value = backup.file
+	}
 	if content, ok := value.(file); ok {
 		w.Header().Set("Content-Type", FileType)
 		w.Header().Set("Content-Length", strconv.Itoa(len(content)))

@@ -55,7 +55,7 @@ func TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText(t *testing.T) {
 		b.fill("#composer textarea", "first")
 		await("first")
 		b.fillAndSeal(text)
-		must(t, chromedp.Cancel(b.ctx))
+		b.close()
 
 		await(text)
 		if body := <-posted; len(body) != closingSize || bytes.Contains(body, []byte("first")) {
@@ -82,6 +82,14 @@ func TestAClosingTabsRequestsMayComeInAnyOrder(t *testing.T) {
 			t.Errorf("after %s, the draft is %q", order, got)
 		}
 	}
+}
+
+// close closes the tab. Chromium gives the tab's process half a second before it kills it, which a starved
+// machine can miss. An empty window in the same process keeps it alive.
+func (b tab) close() {
+	b.t.Helper()
+	b.eval(`window.open().name`)
+	must(b.t, chromedp.Cancel(b.ctx))
 }
 
 // stopTimers lets the page make one more ordinary save, and never end the pause after it.

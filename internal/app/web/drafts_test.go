@@ -4,7 +4,9 @@ package web
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -26,6 +28,21 @@ func (b tab) saved() {
 	b.t.Helper()
 	b.await(`import("./model.js").then(({ model }) => (window.pageModel = model, ""))`)
 	b.until("[...pageModel.drafts].every(([id, text]) => pageModel.costs.get(id)?.text === text)")
+}
+
+// awaitDraft waits until the server's newest draft has the text. It leaves no request under way,
+// because one that the end of the test cut off would put an error on the console.
+func (b tab) awaitDraft(text string) {
+	b.t.Helper()
+	for limit := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		held := b.await(`fetch("api/drafts").then(r => r.text())`)
+		if strings.Contains(held, text) {
+			return
+		}
+		if time.Now().After(limit) {
+			b.t.Fatalf("the drafts are %s, and none has %q", held, text)
+		}
+	}
 }
 
 func (b tab) reload() {
@@ -103,7 +120,7 @@ func TestADraftStaysIfAnotherTabSentSomethingElseInItsPlace(t *testing.T) {
 	first.saved()
 
 	first.another(s).say("A bit")
-	first.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('A long account'))")
+	first.awaitDraft("A long account")
 	first.requireValue(composer, "A long account")
 }
 
@@ -153,7 +170,7 @@ func TestTheTimeToStayOnlineOutlastsOtherTabsAndARestart(t *testing.T) {
 
 func TestATipWithoutAFreeLineIsSaidToWait(t *testing.T) {
 	tab, server := alone(t)
-	tab.eval(`fetch("api/invite", {method: "POST", headers: {"Content-Type": "application/json"}, body: '{"name":"Bob"}'}) && ""`)
+	caller{t, server.URL()}.post("invite", Request{Name: "Bob"}, nil)
 	tab.sees("#contacts", "Bob")
 	tab.chooseDesk(server)
 	tab.press("Continue")

@@ -119,9 +119,17 @@ func (a *api) sendFile(r Request) (any, error) {
 	return map[string]uint64{"number": number}, err
 }
 
-// saveFile gives a journalist every file at one size. Whoever watches their tunnel could otherwise
-// work out for how long its source was online.
 func (a *api) saveFile(r Request) (any, error) {
+	saved, err := a.peekFile(r)
+	if err != nil {
+		return nil, err
+	}
+	return saved, a.as(r).MarkShown(r.id, r.Number)
+}
+
+// peekFile gives a journalist every file at one size. Whoever watches their tunnel could otherwise
+// work out for how long its source was online.
+func (a *api) peekFile(r Request) (any, error) {
 	f, err := a.as(r).PeekFile(r.id, r.Number)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func TestReloadingKeepsADraftsLastKeystrokes(t *testing.T) {
 	b.stopTimers()
 	b.eval(`window.beforeReload = true; ""`)
 	b.fill("#composer textarea", "first")
-	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('first'))")
+	b.awaitDraft("first")
 	b.fillAndSeal("first and last")
 	b.do(chromedp.Reload())
 	b.until("!window.beforeReload")

@@ -157,6 +157,10 @@ func TestAJournalistsUpdatesKeepTheirSizeAndTime(t *testing.T) {
 			t.Errorf("%d bytes after %v without news, and %d after %v with", quiet.Body.Len(), quietTook, busy.Body.Len(), busyTook)
 		}
 
+		if quietTook != 3*time.Second { // the guide's limit for clearing a revoked journalist's page
+			t.Errorf("an update takes %v", quietTook)
+		}
+
 		time.AfterFunc(pacedInterval-pacedLead/2, func() { m.RevokeJournalist("Ana") })
 		if last, _ := poll(); last.Code != http.StatusUnauthorized {
 			t.Errorf("a request that was waiting at the revocation gets %d", last.Code)

@@ -267,8 +267,8 @@ func TestAWipeClearsTheJournalistsPages(t *testing.T) {
 	}
 }
 
-// A page that starts with a draft lists it. That is no sign that the journalist is there.
-func TestAJournalistsPageThatOpensADraftReadsNothing(t *testing.T) {
+// Neither a draft nor an open conversation is a sign that the journalist is there.
+func TestAJournalistsPageReadsOnlyWhenTheJournalistActs(t *testing.T) {
 	chromium := browser(t)
 	_, network := runningNetwork(t)
 	server, desk := edgeDesk(t, network)
@@ -296,7 +296,21 @@ func TestAJournalistsPageThatOpensADraftReadsNothing(t *testing.T) {
 
 	ana.press("Ferry source")
 	if !edgeWithin(patience, func() bool { return !unread() }) {
-		t.Error("choosing the conversation did not mark it as read")
+		t.Fatal("choosing the conversation did not mark it as read")
+	}
+
+	ana.until("!document.querySelector('.contact.unread')")
+	_, err = source.Send(toDesk, "Come alone")
+	must(t, err)
+	ana.sees(".text", "Come alone")
+	if edgeWithin(2*time.Second, func() bool { return !unread() }) {
+		t.Fatal("the open conversation marked a new message as read, with no click and no key")
+	}
+
+	ana.focus(composer, "")
+	edgeEnter(ana)
+	if !edgeWithin(patience, func() bool { return !unread() }) {
+		t.Error("a key in the conversation did not mark it as read")
 	}
 }
 
@@ -422,7 +436,7 @@ func TestASentDraftLeavesASecondTab(t *testing.T) {
 	first := newTab(t, chromium, server.URL())
 	first.invite("Maya Okafor")
 	first.fill("#composer textarea", text)
-	first.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes(%q))", text)
+	first.awaitDraft(text)
 
 	second := newTab(t, chromium, server.URL())
 	second.press("Maya")
@@ -482,8 +496,7 @@ func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
 	isSaved := func() bool { return strings.Contains(owner.expect(200, "GET", "drafts", Request{}), text) }
 	sender := newTab(t, chromium, server.URL())
 	sender.invite("Maya Okafor")
-	sender.until("(fetch('api/state').then(r => r.json()).then(s => window.id = s.contacts[0].id), !!window.id)")
-	id := sender.eval("window.id")
+	id := string(owner.state("").Contacts[0].ID)
 	owner.expect(200, "POST", "drafts/"+id, Request{Text: text, Origin: 1})
 
 	loaded := newTab(t, chromium, server.URL())
@@ -511,7 +524,7 @@ func TestASendKeepsADraftThatHasBranchedOff(t *testing.T) {
 	writer.invite("Maya Okafor")
 	write := func(text string) {
 		writer.fill(composer, text)
-		writer.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes(%q))", text)
+		writer.awaitDraft(text)
 	}
 	write("Hi")
 	sender := newTab(t, chromium, server.URL())

@@ -27,7 +27,7 @@ func TestBrowserSearchesOldMessagesAndKeepsADraft(t *testing.T) {
 	b.screen("search-old")
 
 	b.fill("#composer textarea", "Half a thought")
-	b.until("(fetch('api/drafts').then(r => r.text()).then(text => window.held = text), window.held?.includes('Half a thought'))")
+	b.awaitDraft("Half a thought")
 	b.do(chromedp.Reload())
 	b.press("Maya")
 	b.until("document.querySelector('#composer textarea').value === 'Half a thought'")

@@ -30,6 +30,16 @@ func TestThePageOpensNoConversationByItself(t *testing.T) {
 	b.press("Unlock")
 	requireNone("a lock")
 
+	// The rest of the passphrase would go to the conversation that has a draft.
+	owner := caller{t, server.URL()}
+	owner.post("drafts/"+string(owner.state("").Contacts[0].ID), Request{Text: "A draft"}, nil)
+	owner.post("lock", Request{}, nil)
+	b.fill("#unlock input", passphrase[:3])
+	owner.post("unlock", Request{Passphrase: passphrase}, nil)
+	b.sees(".preview", "A draft")
+	requireNone("a command has unlocked the store")
+	b.requireFocus("#composer textarea", false)
+
 	b = newTab(t, b.ctx, server.URL())
 	requireNone("a load")
 }

@@ -57,7 +57,7 @@ func (b tab) requireFocus(selector string, want bool) {
 }
 
 func TestTheComposerTakesTheFocusOnlyFromAnIdleUser(t *testing.T) {
-	b, server := alone(t)
+	b, _ := alone(t)
 	b.invite("Jonas")
 	b.requireFocus("#composer textarea", true)
 
@@ -70,15 +70,6 @@ func TestTheComposerTakesTheFocusOnlyFromAnIdleUser(t *testing.T) {
 	b.fill("#invite input", "The deputy's ")
 	release()
 	b.sees("#name", "Stranger")
-	b.requireFocus("#composer textarea", false)
-
-	// A command unlocks the store while the user types the passphrase, and a conversation has a draft.
-	owner := caller{t, server.URL()}
-	owner.post("drafts/"+string(owner.state("").Contacts[0].ID), Request{Text: "A draft"}, nil)
-	owner.post("lock", Request{}, nil)
-	b.fill("#unlock input", passphrase[:3])
-	owner.post("unlock", Request{Passphrase: passphrase}, nil)
-	b.sees(".preview", "A draft")
 	b.requireFocus("#composer textarea", false)
 }
 

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // compare shares the key if bit 0 of shared is set, and the message if bit 1 is.
@@ -36,6 +38,7 @@ func compare(t *testing.T, m *MAC, via path, random *rand.ChaCha8, n, length int
 }
 
 func TestEveryCountAndLength(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	m, random := new(MAC), rand.NewChaCha8([32]byte{})
 	for length := MaxMessage; length >= 0; length-- {
 		for n := 1; n <= Lanes; n++ {

@@ -51,6 +51,7 @@ type Env struct {
 	Random  io.Reader // for message IDs and backoff
 	Changed func()    // is called after a change that no caller asked for
 	AtDesk  bool
+	Listed  func(fingerprint string) bool // whether a desk's answers wait in the table
 
 	publishing atomic.Pointer[Publishing]
 }
@@ -94,6 +95,8 @@ type Snapshot struct {
 	Accepted bool   `json:",omitzero"` // it began as a request at this desk
 	Unpaid   bool   `json:",omitzero"` // it is a request whose knock had no proof of work
 	Assignee string `json:",omitzero"` // the journalist who is responsible for it
+	// Withdrawn says that its invitation was ended because a journalist lost access.
+	Withdrawn bool `json:",omitzero"`
 	// Restricted says that of a desk's journalists only the Readers may see it.
 	Restricted bool     `json:",omitzero"`
 	Readers    []string `json:",omitzero"` // never changed, only replaced
@@ -103,10 +106,15 @@ type Snapshot struct {
 	// A request keeps these for its conversation.
 	TipSecret convo.TipSecret  `json:",omitzero"`
 	Additions []convo.RecordID `json:",omitzero"` // never changed, only replaced
+	// EarlierLifetime is the setting of the conversation that a request continues, until the request is accepted.
+	EarlierLifetime convo.LifetimeChoice `json:",omitzero"`
 	// Continues is the conversation that its source claims to continue.
-	Continues ID     `json:",omitzero"`
-	Place     uint64 `json:",omitzero"` // rises with each request that the desk accepts
-	Tended    uint64 `json:",omitzero"` // the round of the last call of Tend
+	Continues ID `json:",omitzero"`
+	// Declined are the latest requests that claimed to continue this conversation and were removed. A repeated knock
+	// carries no tip, and so no claim. It is never changed, only replaced.
+	Declined []ID   `json:",omitzero"`
+	Place    uint64 `json:",omitzero"` // rises with each request that the desk accepts
+	Tended   uint64 `json:",omitzero"` // the round of the last call of Tend
 
 	Line       int    // from 1; 0 if it has none
 	From       uint64 // its first round on that line
@@ -114,6 +122,9 @@ type Snapshot struct {
 	// Borrows says that it is parked, and has the line only for a post. It keeps the line afterwards, until
 	// another contact needs that, because giving it back would be a write that shows when the post ended.
 	Borrows bool `json:",omitzero"`
+	// OnlyTipped says that the user has sent nothing but a tip, and has neither parked nor resumed the conversation. It
+	// is parked as soon as its desk is listed, because whoever seizes a desk can find those who visit its mailboxes.
+	OnlyTipped bool `json:",omitzero"`
 	// LeftKnocking says that it left a line on which knocks may have been waiting for their results,
 	// and has had no result since.
 	LeftKnocking bool `json:",omitzero"`
@@ -199,6 +210,9 @@ func (c *Contact) updatePadded(size int, change func(*Snapshot) error) error {
 	}
 	if s.Talk != nil {
 		s.Talk.Rand = c.env.Random
+	}
+	if s.OnlyTipped && s.Line > 0 && s.Talk.LastHeard() == 0 && c.env.Listed(s.Fingerprint) {
+		s.Borrows = true
 	}
 	s.noteFailures()
 	s.Unsaved = false

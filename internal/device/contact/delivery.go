@@ -127,6 +127,7 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
 		s.Talk.BoardRounds = uint64(net.BoardKeptUntil(r.Round).Sub(net.Deadline(r.Round)) / net.Period())
+		s.Talk.Present = c.env.Clock.Round()
 		s.Talk.FileRoom = func() int { return c.fileRoom(s) }
 		s.apply(s.Talk.HandleResult(r), now)
 		s.Talk.FileRoom = nil
@@ -286,8 +287,8 @@ func (s *Snapshot) followTip(t *history.Transit) {
 
 	t.Done = p.Posted
 	t.Size = p.Pieces
-	t.Posted = left == 0 && s.State() != Active    // or else a row has failed to confirm it
-	t.Moving = left > 0 && !p.Stuck && !s.Parked() // or else it waits for the user to knock again, or to give it a line
+	t.Posted = left == 0 && s.State() != Active   // or else a row has failed to confirm it
+	t.Moving = left > 0 && !p.Stuck && s.Line > 0 // or else it waits for the user to knock again, or to give it a line
 	t.Rounds = 0
 	if t.Moving {
 		t.Rounds = left

@@ -90,7 +90,7 @@ func (c *Contact) Compose(line int, round uint64) *client.Message {
 	m := t.Compose(round)
 	if m != nil && m.Knock != nil {
 		m.Knock.Ephemeral = key
-	} else if s.Borrows {
+	} else if s.Borrows || s.Reconnecting() {
 		return nil
 	}
 	return m

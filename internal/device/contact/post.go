@@ -26,6 +26,10 @@ func (c *Contact) HandleCell(head table.Head, cell *table.Cell) error {
 	defer c.mu.Unlock()
 	err := c.updatePadded(readSize, func(s *Snapshot) error {
 		if now := c.env.Clock.Now(); s.hasRoom(now) {
+			if convo.Fingerprint(head.Desk[:]) != s.Fingerprint {
+				head.Issue = 0 // another desk's block does not show that our row is absent
+			}
+			s.Talk.Present = c.env.Clock.Round()
 			s.apply(s.Talk.HandleCell(head.Issue, head.Salt, cell), now)
 		}
 		s.Age(c.env.Clock.TimerStart(), time.Time{})
@@ -38,6 +42,11 @@ func (c *Contact) HandleCell(head table.Head, cell *table.Cell) error {
 		err = c.updatePadded(readSize, func(*Snapshot) error { return nil })
 	}
 	return err
+}
+
+// CutOff reports whether a listed desk's blocks suggest that it has lost this source's conversation.
+func (c *Contact) CutOff(s *Snapshot) bool {
+	return s.State() == Active && s.Talk.Row().CutOff && c.env.Listed(s.Fingerprint)
 }
 
 // A PostWish is what the user asks to post. The zero value is a confirmation with no text.
@@ -60,6 +69,8 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 	switch {
 	case s.Usable() != nil:
 		return p, s.Usable()
+	case s.Reconnecting() && (s.Line == 0 || !t.Knocking()):
+		return p, errReconnectionWaits
 	case s.Fingerprint == "":
 		return p, ErrCannotPost
 	case wish.Packed != nil:

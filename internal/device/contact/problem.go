@@ -66,12 +66,21 @@ func (c *Contact) problem(s *Snapshot) string {
 		return "This conversation could not be saved, and waits until it can be. Check that the disk has room."
 	case state == Expired && s.Talk == nil:
 		return "This conversation's keys and latest messages were lost to damage in the store. What is shown is intact. To go on, start a new one."
+	case s.Withdrawn:
+		return "This invitation was ended when a journalist's access was revoked, because they may have kept it. Remove this contact, and hand over a new invitation."
 	case state == Expired:
 		return "The invitation ran out before you were both online. Remove this contact, and start again with a new invitation."
 	case s.AfterRestore > 0 && s.Talk != nil && slices.ContainsFunc(s.Talk.Pending(), func(p convo.Progress) bool { return p.Held }):
 		return "Messages that were waiting in the backup are held, since you may have cancelled them later. Confirm or cancel each one."
 	case unread >= MaxUnread:
 		return "So much is unread that this conversation waits until you have looked at it."
+	case s.OnlyTipped && s.Parked() && (state == Active || c.awaitsFirstAnswer(s)) && !c.env.Listed(s.Fingerprint):
+		return "This desk is not listed, so its answers come only on a line, which this conversation gets when you write in it."
+	case state == Active && s.Talk.LineDue():
+		return "The desk's answers cannot be read, perhaps because it has restored a backup. For up to a day, meeting on a line can repair that. Keep this conversation on a line, and post nothing meanwhile."
+	case c.CutOff(s):
+		return "The desk has published nothing that you can read since it was last heard. It may have restored an older backup, removed this conversation, or have no room for it. " +
+			"So it may lack even messages that were delivered: start a new conversation with its card, and repeat what still matters."
 	case state == Active && s.Talk.Stalled() && !c.waitedLong(s):
 		return "When last heard, their messenger was running but was not storing what you send. Their disk may be full, or they may have too much unread. " +
 			"Your messages wait, and none is lost."
@@ -80,8 +89,12 @@ func (c *Contact) problem(s *Snapshot) string {
 	case state == Waiting && !s.Talk.Posted():
 		return "The knock may not have reached the desk, and is not tried again unless you ask."
 	case state == Waiting && c.env.Clock.Since(s.Knocked) > client.BoardsKept:
-		return "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again. " +
+		advice := "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again. " +
 			"If the desk had already answered and you have since restored a backup, remove this contact and knock afresh."
+		if s.OnlyTipped && s.Parked() {
+			advice += " A desk that has too many sources answers only on a line, which this conversation gets when you write in it."
+		}
+		return advice
 	case state == Invited && c.waitedLong(s):
 		return "Nobody has used this invitation for over a day. If it had been used and you have since restored a backup, make a new one."
 	case state == Joining && s.Accepted && c.waitedLong(s):
@@ -90,8 +103,15 @@ func (c *Contact) problem(s *Snapshot) string {
 		return neverAnswers
 	case state == Joining && s.Line > 0 && c.env.Clock.Confirmed() > s.From+4*PresentFor && !c.env.AtDesk:
 		return "Nobody has answered yet. You must both be online. An invitation works once, so if someone else has used this one, ask for another."
+	case s.Talk != nil && s.Talk.LifetimeUnconfirmed() && c.env.Listed(s.Fingerprint):
+		return "The desk has not confirmed your choice of how long messages stay, and its answers follow that only once it has it. Your choice goes with any post after the desk has accepted you, or when you both have a line."
 	}
 	return ""
+}
+
+// awaitsFirstAnswer reports whether a source's knock is on the boards, and the desk has not been heard.
+func (c *Contact) awaitsFirstAnswer(s *Snapshot) bool {
+	return s.State() == Waiting && s.Talk.Posted() && c.env.Clock.Since(s.Knocked) <= client.BoardsKept
 }
 
 // explain puts a contact's notice into sentences, together with any sign that two
@@ -109,6 +129,9 @@ func (s *Snapshot) explain() string {
 	} else if n.FromBackup {
 		say("This conversation comes from a backup, and they have not been heard since. If its keys have had their daily renewal since the backup was made, it cannot go on. " +
 			"Otherwise it goes on within minutes of your both being online.")
+	}
+	if n.FromBackup && s.OnlyTipped && s.Parked() {
+		say("If you wrote in it after the backup was made, resume it, because it then needs a line to recover.")
 	}
 	if n.FromBackup {
 		say(s.wayBack())
@@ -182,7 +205,7 @@ const neverAnswers = "Nothing has been heard from them for over a day. They may 
 // nothing heard from the partner in that time. The silence alone is enough, except at a desk,
 // whose sources are usually away.
 func (c *Contact) waitedLong(s *Snapshot) bool {
-	if s.Talk == nil || s.Parked() || (c.HasRow(s) && s.State() == Active) { // an answer in a row waits for any time
+	if s.Talk == nil || s.Parked() || c.HasRow(s) { // an answer in a row waits for any time, and a desk cannot see it being read
 		return false
 	}
 	long := func(t time.Time) bool { return c.env.Clock.Since(t) > LongSilence }

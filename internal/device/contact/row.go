@@ -22,7 +22,7 @@ type Publishing struct {
 	Listed   bool
 	Rowless  map[ID]bool // the accepted contacts for which the block has no room
 	Built    uint64      // the latest issue whose build has begun
-	Uploaded uint64      // the latest issue whose block a server has taken
+	Uploaded uint64      // the latest issue whose block a server has taken, unless a listing has ended since
 }
 
 // SetPublishing must return before the desk asks any contact for its RowState.
@@ -101,6 +101,7 @@ func (c *Contact) HasRoom() bool {
 func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.Offers) {
 	c.show(func(s *Snapshot) {
 		if s.IsSource() {
+			s.Talk.Present = max(c.env.Clock.Round(), round)
 			s.apply(s.Talk.HandlePost(pieces, round, offers), c.env.Clock.Now())
 		}
 	})

@@ -52,5 +52,17 @@ func (s *Snapshot) Usable() error {
 	case Expired:
 		return ErrEnded
 	}
+	if s.reconnectionFailed() {
+		return errReconnectionFailed
+	}
 	return nil
+}
+
+// WithdrawInvitation ends the contact's invitation if that is still open, because someone who may have seen it has lost access.
+func (s *Snapshot) WithdrawInvitation() {
+	if s.State() == Invited {
+		s.Talk.EndInvitation()
+		s.Withdrawn = true
+		s.noteFailures()
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/device/clock"
 	"github.com/harborline/deaddrop/internal/device/history"
@@ -209,13 +208,24 @@ func (c *Contact) Settle(keepsLine, lostResults bool) {
 	}
 }
 
-// DropExpired removes from a copy of a store's records the messages that the store may erase, and
-// still holds because it is not running. One that the clock only hides stays, since the clock may be ahead.
-func DropExpired(set records.Set, now clock.Moment, confirmed time.Time) {
+// DropExpired removes from a copy of a store's records the messages that the store may erase, and those that
+// the clock hides. It counts the latter, because they are still alive if the clock is ahead.
+func DropExpired(set records.Set, c *clock.Clock) (hidden int) {
+	now, moment, confirmed := c.Now(), c.TimerStart(), c.ConfirmedTime()
+	type message struct {
+		contact ID
+		number  uint64
+	}
+	counted := map[message]bool{} // one may be both in a record and in its archive
+
 	for name, data := range set {
 		prefix, id, _, _ := splitName(name)
 		expired := func(e history.Entry) bool {
-			gone := e.Erasable(now, confirmed)
+			gone := e.Erasable(moment, confirmed)
+			if !gone && e.Expired(now) {
+				gone = true
+				counted[message{id, e.Number}] = true
+			}
 			if gone && e.Body != "" {
 				clear(set[bodyName(id, e.Body)])
 				delete(set, bodyName(id, e.Body))
@@ -236,11 +246,12 @@ func DropExpired(set records.Set, now clock.Moment, confirmed time.Time) {
 			clear(data)
 		}
 	}
+	return len(counted)
 }
 
 // MarkRestored changes the records of a backup, so that every conversation knows that it comes from one,
-// and holds its queued messages.
-func MarkRestored(set records.Set) {
+// and holds its queued messages. If the backup revokes journalists, its invitations end as at any revocation.
+func MarkRestored(set records.Set, revokes bool) {
 	for name := range set {
 		var s Snapshot
 		if strings.HasPrefix(name, contactPrefix) && set.Decode(name, &s) && s.Talk != nil && s.State() != Expired {
@@ -249,6 +260,9 @@ func MarkRestored(set records.Set) {
 			s.NoteRestore()
 			s.Talk.AnnounceRestore()
 			s.Talk.HoldAll()
+			if revokes {
+				s.WithdrawInvitation()
+			}
 			set[name] = records.Encode(s)
 		}
 	}

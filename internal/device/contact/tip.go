@@ -1,7 +1,10 @@
 package contact
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/history"
@@ -36,10 +39,11 @@ type TipContent struct {
 	Text      string
 	Secret    convo.TipSecret
 	Continues ID
+	Earlier   *Snapshot // that conversation, if the desk has it
 }
 
 // NewRequest returns a source's request, which has no record until the user changes it. The tip is zero if
-// there is none, and its content matters only if it is whole.
+// there is none, and its text and secret matter only if it is whole.
 func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, paid bool, tip Tip, content TipContent) *Contact {
 	s := Snapshot{Name: "Source " + string(id[:6]), Added: posted, Note: &note, Unpaid: !paid}
 	s.showTip(tip, content)
@@ -63,12 +67,22 @@ func (c *Contact) ShowTip(tip Tip, content TipContent) bool {
 func (s *Snapshot) showTip(tip Tip, content TipContent) {
 	s.Unsaved = true
 	s.Tip = tip
+	s.Continues = cmp.Or(content.Continues, s.Continues)
+	if old := content.Earlier; old != nil && old.Restricted {
+		s.Restricted = true
+		s.Readers = slices.DeleteFunc(slices.Clone(s.Readers), func(name string) bool { return !old.ReadableBy(name) })
+		if len(s.Readers) == 0 {
+			s.Readers = old.Readers
+		}
+	}
+	if old := content.Earlier; old != nil && old.Talk != nil {
+		s.EarlierLifetime = old.Talk.LifetimeChoice()
+	}
 	if tip.State != TipWhole {
 		return
 	}
 	s.Add(history.Entry{Text: content.Text}, s.Added)
 	s.TipSecret = content.Secret
-	s.Continues = content.Continues
 	if s.Talk != nil {
 		s.confirmTip()
 	}
@@ -78,6 +92,8 @@ func (s *Snapshot) confirmTip() {
 	s.Talk.ConfirmTip()
 	s.Talk.UseTipSecret(s.TipSecret)
 	s.TipSecret = convo.TipSecret{}
+	s.Talk.InheritLifetime(s.EarlierLifetime)
+	s.EarlierLifetime = convo.LifetimeChoice{}
 }
 
 // AwaitsTip is false once the source has been met, because it then sends the text again.
@@ -109,6 +125,25 @@ func (s *Snapshot) TipProgress() *Tip {
 	return t
 }
 
+var (
+	errReconnectionFailed = errors.New("this request to continue has failed; remove it, and reconnect again from the earlier conversation")
+	errReconnectionWaits  = errors.New("this request to continue has not been posted in full; confirm it if it is held, and resume it if it is parked")
+)
+
+// Reconnecting reports whether a source has yet to tell its desk which conversation this one continues. Until then it
+// sends nothing else, because the desk would show that to journalists from whom the earlier one is hidden.
+func (s *Snapshot) Reconnecting() bool {
+	return s.Continues != "" && s.Talk != nil && s.Talk.TipUnreadable()
+}
+
+func (s *Snapshot) reconnectionFailed() bool {
+	if !s.Reconnecting() {
+		return false
+	}
+	tip, _ := s.Talk.Tip()
+	return !tip.Sending
+}
+
 // missedTip reports whether a desk has met a source whose tip it could not read. If the source has
 // cancelled the tip, it never comes.
 func (s *Snapshot) missedTip() bool {
@@ -117,16 +152,19 @@ func (s *Snapshot) missedTip() bool {
 
 // explainTip says what is wrong with a contact's tip, if anything.
 func (s *Snapshot) explainTip() string {
+	if s.reconnectionFailed() {
+		return "The request to continue could not be posted in full, so nothing is sent here. Remove this contact, and reconnect again from the earlier one."
+	}
 	t := s.TipProgress()
 	if t == nil {
 		return ""
 	}
 
-	again := "If you accept, the source's messenger sends it again as its first message, unless the source has cancelled it."
+	again := "If you accept, the source's messenger sends it again, or asks them to, unless the source has cancelled it."
 	if s.AfterRestore > 0 { // another copy may have confirmed it
 		again = "This store has been restored, so ask the source to repeat it if it does not come by itself."
 	} else if s.Note == nil {
-		again = "The source's messenger sends it again while you are both online, unless the source has cancelled it."
+		again = "The source's messenger sends it again while you are both online, or asks them to, unless the source has cancelled it."
 	}
 	pieces := "None of its pieces has come."
 	if t.Pieces > 0 {
@@ -136,6 +174,8 @@ func (s *Snapshot) explainTip() string {
 	switch {
 	case (t.State == TipPosted || t.State == TipFailed) && s.State() == Active:
 		return "The desk has answered without confirming your tip, so it may lack it. Post any message, which renews your keys. If the tip is still queued after the desk's next answer, post it too."
+	case t.State == TipFailed && s.Parked():
+		return "The tip could not be posted in full, so the desk may not be able to read it yet. Once the desk has accepted, post it again, or give this conversation a line."
 	case t.State == TipFailed:
 		return "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online."
 	case t.State == TipDamaged:
@@ -143,7 +183,7 @@ func (s *Snapshot) explainTip() string {
 	case t.State == TipIncomplete || (t.State == TipArriving && !s.AwaitsTip()):
 		return "This source's tip is incomplete, and none of it can be read. " + pieces + " " + again
 	case t.State == TipArriving:
-		return "A tip from this source is on its way, and can be read once it is whole. " + pieces
+		return "This source has begun a tip, which can be read once it is whole. The rest comes only while they are online, and never if they have cancelled it. " + pieces
 	}
 	return ""
 }

@@ -129,6 +129,7 @@ func (d *Desk) Run(ctx context.Context, slots quiet.Slots, dial quiet.DialFunc) 
 	var tending sync.WaitGroup
 	defer tending.Wait()
 	tending.Go(func() { d.keepTending(ctx, slots) })
+	tending.Go(func() { d.keepFinishingSpoolKey(ctx, func() { slots.Await(ctx) }) })
 
 	for ctx.Err() == nil {
 		waiting, err := d.OpenSpool()
@@ -143,7 +144,7 @@ func (d *Desk) Run(ctx context.Context, slots quiet.Slots, dial quiet.DialFunc) 
 
 // OpenSpool opens the folder in which boards wait for the filer.
 func (d *Desk) OpenSpool() (*spool.Spool, error) {
-	return spool.Open(d.Folder, d.SpoolKey, d.progress.Load().Filed.firstUnused())
+	return spool.Open(d.Folder, d.spoolKeys, d.progress.Load().Filed.firstUnused())
 }
 
 func (d *Desk) runPipeline(running context.Context, slots quiet.Slots, dial quiet.DialFunc, waiting *spool.Spool) {

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/desk/knocklog"
 	"github.com/harborline/deaddrop/internal/device/records"
+	"github.com/harborline/deaddrop/internal/device/spool"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
@@ -26,7 +27,9 @@ const (
 	MaxRequests = 1000    // knocks that have been shown, and neither accepted nor declined
 	MaxOverflow = 100_000 // knocks that wait for room among the requests; only paid ones are kept beyond it
 
-	maxKnown = 11_000 // at least as many contacts as an Inbox holds, or remembers as removed
+	paidPlaces = 100 // paid requests that are shown even if unpaid ones have filled the inbox
+
+	maxKnown = 11_000 + paidPlaces // at least as many contacts as an Inbox holds, or remembers as removed
 )
 
 // The names of a desk's records, apart from those of its log and its journalists.
@@ -50,7 +53,8 @@ type Config struct {
 	Contacts *contact.Env // that of the Inbox's contacts
 	Changed  func()       // is called when a status or a tip may have changed
 	Folder   string       // of the spool
-	SpoolKey []byte
+
+	FirstSpoolKey []byte // the spool's key until ChangeSpoolKey
 }
 
 // Limits bound what a desk keeps. Tests lower them before Run.
@@ -97,6 +101,12 @@ type Desk struct {
 	published atomic.Pointer[published] // as saved
 	assigning sync.Mutex                // held by assignRows
 
+	spoolKeys       *spool.Keys
+	rekeying        sync.Mutex // held by ChangeSpoolKey
+	savedSpoolKeys  [][]byte   // guarded by rekeying
+	spoolKeyIsFresh bool       // the newest was made since the store's key last changed; guarded by rekeying
+	resealFails     atomic.Bool
+
 	full            atomic.Bool // the inbox had no room when knocks were last moved to it
 	logFull         atomic.Bool // paid knocks wait in the spool
 	spoolFull       atomic.Bool
@@ -135,6 +145,7 @@ func Load(c Config, set records.Set) *Desk {
 	d := &Desk{Config: c, Limits: Limits{unpaidRoom, paidRoom, maxSpool}, Knocks: knocklog.Load(c.Storage, set), shown: map[string]bool{}}
 	d.added = map[string]string{}
 	d.loadPublished(set)
+	d.loadSpoolKeys(set)
 	d.keys.Store(keys)
 	d.progress.Store(p)
 	d.counted.Store(p.Next)
@@ -180,6 +191,9 @@ func (d *Desk) Warnings() (list []string) {
 	}
 	if d.spoolFull.Load() || d.spoolFails.Load() || d.spoolUnreadable.Load() {
 		list = append(list, "The desk has stopped reading boards, because it has no room for them or its disk is failing. Boards that stay unread for a day are lost. Accept or decline requests, and check the disk.")
+	}
+	if d.resealFails.Load() {
+		list = append(list, "Boards that wait on the disk may still have the old key, because a change of the passphrase could not be finished. Check that the disk has room, and restart the desk if this warning stays.")
 	}
 	if d.Clock.Since(p.FullAt) < client.BoardsKept {
 		list = append(list, "Too many knocks came without a proof of work, and some of those were dropped. They come from a flood, or from sources whose deaddrop is out of date. Such sources must update it, and knock again.")

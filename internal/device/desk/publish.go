@@ -74,10 +74,24 @@ func (d *Desk) Key() ed25519.PublicKey { return d.Keys().Signer().Public().(ed25
 // Rows is the size of the desk's latest block. If it is not listed for that issue, it is the size in the
 // next edition that lists it, or zero.
 func (d *Desk) Rows() int {
-	n := d.Network.Configuration()
-	times := table.TimetableOf(n)
-	rows, _ := n.NextListing(nextBuild(times, d.Clock.Now())-times.Rounds, d.Key())
+	rows, _ := d.Network.Configuration().NextListing(d.latestIssue(), d.Key())
 	return rows
+}
+
+// latestIssue is the last whose build has been due.
+func (d *Desk) latestIssue() uint64 {
+	times := table.TimetableOf(d.Network.Configuration())
+	return nextBuild(times, d.Clock.Now()) - times.Rounds
+}
+
+// listedSince reports whether the desk has been listed from an issue to the latest. If not, the servers delete its block.
+func (d *Desk) listedSince(issue uint64) bool {
+	for _, e := range d.Network.Configuration().Since(issue) {
+		if _, listed := e.Desk(d.Key()); !listed && e.From <= d.latestIssue() {
+			return false
+		}
+	}
+	return true
 }
 
 // LastUpload returns when a server last took a block, and why the latest attempt has failed, if it has.
@@ -97,7 +111,10 @@ func (d *Desk) assignRows(rows int) []*contact.Contact {
 	sources := d.Inbox.Sources()
 	room := min(len(sources), table.Capacity(rows))
 	p := d.published.Load()
-	state := contact.Publishing{Listed: rows > 0, Rowless: map[contact.ID]bool{}, Built: p.Built, Uploaded: p.Uploaded}
+	state := contact.Publishing{Listed: rows > 0, Rowless: map[contact.ID]bool{}, Built: p.Built}
+	if d.listedSince(p.Uploaded) {
+		state.Uploaded = p.Uploaded
+	}
 
 	if state.Listed && room < len(sources) {
 		slices.SortFunc(sources, func(a, b *contact.Contact) int {
@@ -134,6 +151,8 @@ func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 		var err error
 		if listed, ok := n.At(issue).Desk(d.Key()); ok {
 			err = d.publish(ctx, slots, servers, issue, listed.Rows)
+		} else {
+			d.eraseOldOffers()
 		}
 		if ctx.Err() == nil {
 			d.mu.Lock()
@@ -141,6 +160,15 @@ func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 			d.mu.Unlock()
 			d.Changed()
 		}
+	}
+}
+
+// eraseOldOffers does for a desk that is no longer listed what each Build does. If it fails, the next issue repeats it.
+func (d *Desk) eraseOldOffers() {
+	p := *d.published.Load()
+	if offers, changed := p.Offers.After(d.savedThrough()); changed {
+		p.Offers = offers
+		d.savePublished(p)
 	}
 }
 

@@ -25,8 +25,8 @@ type Inbox interface {
 	Contact(id string) *contact.Contact
 	// Sources lists the contacts that began as requests, in any order.
 	Sources() []*contact.Contact
-	// Requests counts the requests that have been neither accepted nor declined.
-	Requests() int
+	// Requests counts the requests that have been neither accepted nor declined, and the paid ones among them.
+	Requests() (all, paid int)
 	AddRequest(Knock)
 	// ShowTip brings a contact's tip up to date. It reports false if it must be called again.
 	ShowTip(Knock) bool
@@ -118,21 +118,24 @@ func (d *Desk) ShowRequests(pace func()) {
 		return
 	}
 
-	room := MaxRequests - d.Inbox.Requests()
-	for room > 0 {
+	all, paid := d.Inbox.Requests()
+	for all < MaxRequests || paid < paidPlaces {
 		pace()
-		id, ok := d.Knocks.Next()
+		id, ok := d.Knocks.Next(all >= MaxRequests)
 		if !ok {
 			break
 		}
 
 		if k, ok := d.Knocks.Get(id); ok && !d.known(id) && k.Note != (convo.Note{}) {
 			d.Inbox.AddRequest(d.unpack(k))
-			room--
+			all++
+			if k.Paid {
+				paid++
+			}
 		}
 		d.markShown(id)
 	}
-	d.full.Store(room <= 0)
+	d.full.Store(all >= MaxRequests)
 }
 
 func (d *Desk) markShown(id string) {

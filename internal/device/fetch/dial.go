@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
@@ -26,7 +27,8 @@ func Address(n *netconf.Network, gateway int) (address string, listed bool) {
 type RawDial = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // DialNode connects to a node where the servers look for it, which is at its newest address. Until the edition that
-// moves it begins, its old machine may be the one that runs. So that is tried next, and has half of the time.
+// moves it begins, its old machine may be the one that runs. So that is dialed too, once the first dial has
+// failed or has had half of the time. The first goes on meanwhile, since the delay may be a proxy's.
 func DialNode(ctx context.Context, n *netconf.Network, dial RawDial, id netconf.ID) (net.Conn, error) {
 	node, listed := n.Node(id)
 	if !listed {
@@ -37,16 +39,45 @@ func DialNode(ctx context.Context, n *netconf.Network, dial RawDial, id netconf.
 		return dial(ctx, "tcp", node.Address)
 	}
 
-	limit := readTimeout
+	headStart := readTimeout
 	if deadline, limited := ctx.Deadline(); limited {
-		limit = time.Until(deadline) / 2
+		headStart = time.Until(deadline) / 2
 	}
-	first, cancel := context.WithTimeout(ctx, limit)
+	return dialEither(ctx, dial, node.Address, inForce[id.Index].Address, headStart)
+}
+
+// dialEither returns the connection that is made first, as in Happy Eyeballs (RFC 8305).
+func dialEither(ctx context.Context, dial RawDial, first, second string, headStart time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if conn, err := dial(first, "tcp", node.Address); err == nil || ctx.Err() != nil {
-		return conn, err
+	alone, endHeadStart := context.WithTimeout(ctx, headStart)
+	defer endHeadStart()
+
+	var conns [2]net.Conn
+	var errs [2]error
+	try := func(k int, address string) {
+		conns[k], errs[k] = dial(ctx, "tcp", address)
+		if errs[k] == nil {
+			cancel()
+		}
+		endHeadStart()
 	}
-	return dial(ctx, "tcp", inForce[id.Index].Address)
+	var dials sync.WaitGroup
+	dials.Go(func() { try(0, first) })
+	<-alone.Done()
+	errs[1] = ctx.Err()
+	if errs[1] == nil {
+		try(1, second)
+	}
+	dials.Wait()
+
+	if errs[0] != nil {
+		return conns[1], errs[1]
+	}
+	if errs[1] == nil {
+		conns[1].Close()
+	}
+	return conns[0], nil
 }
 
 // Plain makes a Dial that adds nothing to the connection.

@@ -34,6 +34,7 @@ const (
 
 var (
 	errUnconfirmed = errors.New("a gateway says that the board has expired, but the others have not confirmed that")
+	errConfirmed   = errors.New("confirmed without proof")
 	errWrongPage   = errors.New("a gateway sent a page that position 1 did not sign")
 	errMixedPage   = errors.New("one of the gateways that sent parts of a page sent a wrong part")
 	errSurveyEnd   = errors.New("the reader has surveyed a page, and must fetch it again")
@@ -50,6 +51,10 @@ var (
 // its responses, keeps the reader for at most two turns, and is then avoided (debts.go); stay has the one
 // exception. What the reader sends depends only on the clock and on what it receives, for it opens no box.
 type Reader struct {
+	// Follow, if set, learns which gateways are revoked, as a line does, until stop is called. It returns
+	// once it has, or has given up. The reader calls it before it takes gateways' word while no line runs.
+	Follow func(ctx context.Context) (stop func())
+
 	net           *netconf.Network
 	plain, secure Dial
 
@@ -113,6 +118,15 @@ func (r *Reader) read(ctx context.Context, round uint64, limit int64, earlier fu
 		owed: map[netconf.ID]time.Duration{}, credit: r.net.Period, turn: r.turn(),
 	}
 	err := r.fetch(ctx, &in, earlier)
+	if err == errConfirmed && r.Follow != nil && !r.net.Told.Followed() {
+		stop := r.Follow(ctx)
+		err = r.fetch(ctx, &in, earlier)
+		stop()
+	}
+	if err == errConfirmed {
+		err = ErrExpired
+	}
+
 	// If no gateway could answer, or the desk is still up to date, nobody has held it back.
 	if (err == nil || err == ErrExpired) && r.isLate(&in) {
 		r.debts.add(in.owed)
@@ -151,7 +165,7 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 		case err == errSectionEnd:
 			earlier(in.takeSection())
 			s = search{}
-		case err == ErrExpired, err == errUnconfirmed && round < r.net.OldestBoard(time.Now()):
+		case err == ErrExpired:
 			return ErrExpired
 		case err == errMixedPage: // this gateway may be the honest one, so it sends the page again
 			choices = []netconf.ID{gateway}
@@ -171,7 +185,7 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 			s.asked = append(s.asked, gateway)
 		}
 		if r.hasExpired(round, s) {
-			return ErrExpired
+			return errConfirmed
 		}
 		if s.failures == maxFailures {
 			return err
@@ -188,11 +202,14 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 	}
 }
 
-// hasExpired reports whether a board that is less than a day old is certainly gone. Each of its two
+// hasExpired reports whether enough gateways have said that a board is gone. Each of its two
 // home gateways keeps a copy, so both must say that they have lost it. They may have become
 // its homes only lately, so other gateways must say so as well. One that hangs up, is silent or cannot be
-// reached may have it.
+// reached may have it. After a day any two are enough, but not one, since the clock may be fast.
 func (r *Reader) hasExpired(round uint64, s search) bool {
+	if round < r.net.OldestBoard(time.Now()) {
+		return len(s.expired) >= min(len(r.serving()), 2)
+	}
 	homes := board.Homes(r.net.Current(), round)
 	return len(without(homes, s.expired...)) == 0 && len(s.expired) >= min(len(r.serving()), maxFailures)
 }
@@ -205,10 +222,10 @@ func (r *Reader) nextChoices(in *download, s search, last netconf.ID) []netconf.
 	}
 
 	round := in.next.Round
-	// After a flood of knocks, an old board's home gateways may be the only ones that still have it.
+	// After a flood of knocks, an old board's home gateways and their deputy may be the only ones that still have it.
 	var homes []netconf.ID
 	if len(s.expired) > 0 || (s.failures > 0 && round+board.Recent < r.net.RoundAt(time.Now())) {
-		homes = board.Homes(r.net.Current(), round)
+		homes = board.Keepers(r.net.Current(), round)
 	}
 
 	for _, choices := range [][]netconf.ID{without(homes, s.asked...), without(serving, s.asked...), without(serving, last)} {

@@ -16,6 +16,8 @@ import (
 	"github.com/harborline/deaddrop/internal/device/fetch"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -165,6 +167,7 @@ var lies = map[string]responder{
 
 // Promise: one stolen gateway can neither hide a board nor alter one, nor keep a desk from catching up.
 func TestOneGatewayCannotHideOrAlterABoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const backlog, limit = 60, 6 * time.Minute
 	for name, lie := range lies {
 		for _, gateways := range []int{2, 5} {
@@ -304,6 +307,7 @@ func TestOneOfTwoGatewaysCannotKeepADeskBehindInAFlood(t *testing.T) {
 // Hostile readers crowd the honest gateways, which therefore end each connection after one chunk. The
 // stolen gateway spoils every page that it is asked for, and a page takes many connections.
 func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersAreCrowded(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const chunk = 8 << 10
 	crowded := func(int) responder {
 		return func(th *theft, f ask, w io.Writer) error {
@@ -480,6 +484,64 @@ func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersOftenSendNothing(t *tes
 				t.Errorf("round %d: got %d bytes and the error %v", round, len(boxes), err)
 			}
 		}
+		time.Sleep(3 * gw.Period)
+	})
+}
+
+// The reader's clock may be fast, and a stall keeps boards for longer than a day.
+func TestOneGatewayCannotHideABoardThatSeemsADayOld(t *testing.T) {
+	for _, gateways := range []int{2, 5} {
+		bubble.Test(t, func(t *testing.T) {
+			th := newTheft(gateways)
+			time.Sleep(netconf.BoardsKept + time.Hour)
+			if boxes, err := th.reader(t.Context(), says(http.StatusGone), honest)(1); err != nil || len(boxes) == 0 {
+				t.Errorf("with %d gateways, the reader got %d bytes and the error %v", gateways, len(boxes), err)
+			}
+			time.Sleep(3 * gw.Period)
+		})
+	}
+}
+
+// After a ledger was replaced, nobody can sign what became of the rounds between the two ledgers.
+func TestBugADeadGatewayHoldsUpNoRoundOfALostLedger(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const gateways, round = 3, 6 // its homes are gateways 0 and 1
+		th := newTheft(gateways)
+		time.Sleep(2 * round * gw.Period)
+		reader := newReader(th.net, func(_ context.Context, gateway int) (net.Conn, error) {
+			if gateway == 0 {
+				return nil, &net.OpError{Op: "dial", Err: context.DeadlineExceeded}
+			}
+			return th.serve(says(http.StatusGone)), nil
+		})
+
+		var waiting error
+		for range 20 {
+			if _, waiting = reader.Read(t.Context(), round); waiting == fetch.ErrExpired {
+				waiting = nil
+				break
+			}
+		}
+		knownbug.FailsWith(t, waiting)
+		time.Sleep(3 * gw.Period)
+	})
+}
+
+// Under a short retention, position 1 signs an expiry that covers a round whose abort the gateways still keep.
+func TestBugOneGatewayCannotCallAnAbortedRoundsBoardExpired(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		th := newTheft(3)
+		time.Sleep(time.Hour)
+		expired := sends(func(th *theft, f ask) []byte {
+			return response(http.StatusGone, wire.SignExpiry(th.founders.SigningKeys[0], th.net, f.Round+1).File())
+		})
+		aborted := sends(func(th *theft, f ask) []byte { return answerOf(th.summary(f.Round), nil, f) })
+
+		_, err := th.reader(t.Context(), expired, func(int) responder { return aborted })(1)
+		if err != nil && err != fetch.ErrExpired {
+			t.Error(err)
+		}
+		knownbug.FailsWith(t, err)
 		time.Sleep(3 * gw.Period)
 	})
 }

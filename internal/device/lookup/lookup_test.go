@@ -311,6 +311,7 @@ func TestTrafficDoesNotDependOnTheRow(t *testing.T) {
 }
 
 func TestAClientReadsAtItsStartAndThenOnceAnInterval(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorld(t, func(t *testing.T, w *world) {
 		interval := w.times().ReadInterval()
 		ctx, stop := context.WithTimeout(t.Context(), 3*interval)

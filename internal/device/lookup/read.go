@@ -81,21 +81,27 @@ type attempt struct {
 	manifests [table.Servers]table.Manifest
 }
 
+// takeManifest fails unless the server's key has a permit for the issue, which no revoked one gets.
+func (l *link) takeManifest(n *netconf.Network, issue uint64) error {
+	answer, err := l.call(table.KindManifest, binary.BigEndian.AppendUint64(nil, issue), table.MaxPermittedSize)
+	if err != nil {
+		return err
+	}
+	l.manifest, err = table.VerifyManifest(answer, n, l.id.Position, l.key(), issue)
+	return err
+}
+
+func (l *link) key() table.Hash {
+	return table.Hash(netconf.KeyHash(l.ConnectionState().PeerCertificates[0]))
+}
+
 // connect gets the issue's manifest from a server of each position. The links last until ctx ends.
 func (a *attempt) connect(ctx context.Context, used *servers) error {
 	n := a.cfg.Net
 	if n.Expired(a.round()) {
 		return errExpired
 	}
-	greet := func(l *link) error {
-		answer, err := l.call(table.KindManifest, binary.BigEndian.AppendUint64(nil, a.issue), table.MaxPermittedSize)
-		if err != nil {
-			return err
-		}
-		key := table.Hash(netconf.KeyHash(l.ConnectionState().PeerCertificates[0]))
-		l.manifest, err = table.VerifyManifest(answer, n, l.id.Position, key, a.issue)
-		return err
-	}
+	greet := func(l *link) error { return l.takeManifest(n, a.issue) }
 
 	var orders [table.Servers][]server
 	for p := range orders {

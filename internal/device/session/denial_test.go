@@ -1,12 +1,14 @@
 package session_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -32,6 +34,7 @@ func firstGateway(c *gw.Conn) bool { return c.Gateway == 0 }
 
 // Promise: one stolen gateway cannot end a client's wait for a reply that the others have.
 func TestOneGatewaysDenialEndsNoWait(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, status := range []wire.Status{wire.Aborted, wire.NotIncluded, wire.Expired} {
 		playBoth(t, status.String(), func(s *scenario) {
 			s.steal(firstGateway, status)
@@ -68,6 +71,59 @@ func TestAFalseAbortEndsNoWait(t *testing.T) {
 	})
 }
 
+// Promise P18. Under a short retention, position 1 soon signs an expiry that covers an aborted round.
+func TestASignedExpiryHidesNoAbortOfTheLastDay(t *testing.T) {
+	playBoth(t, "aborted", func(s *scenario) {
+		s.Takes = func(uint64) (time.Duration, bool) { return gw.Latency, true }
+		s.onUpload(func(c *gw.Conn) {
+			c.Answer(wire.Accepted)
+			c.Send(wire.Outcome{Status: wire.Expired, Before: 2, Proof: wire.SignExpiry(s.Founders().SigningKeys[0], s.Net, 2).Signature})
+		})
+		s.wantOutcome(-10, wire.Aborted, 2*gw.Period)
+	})
+}
+
+func TestOneGatewaysSignedExpiryEndsTheWaitOnlyAfterADay(t *testing.T) {
+	const day = 24 * time.Hour
+	for age, ends := range map[time.Duration]bool{day - 5*gw.Period: false, day + 2*gw.Period: true} {
+		playBoth(t, age.String(), func(s *scenario) {
+			s.Set(1, gw.Down)
+			s.Set(2, gw.Down)
+			s.Script = func(c *gw.Conn) bool {
+				if c.Kind == wire.Claim {
+					c.Send(wire.Outcome{Status: wire.Expired, Before: 2, Proof: wire.SignExpiry(s.Founders().SigningKeys[0], s.Net, 2).Signature})
+				}
+				return c.Kind == wire.Claim
+			}
+			s.at(age.Seconds())
+			s.start()
+
+			ctx, cancel := context.WithTimeout(s.Context(), 3*gw.Period)
+			defer cancel()
+			out, err := s.c.Claim(ctx, 1, 0, anOnion.ID(0), nil)
+			if ended := err == nil && out.Status == wire.Expired; ended != ends || len(s.Claims()) == 0 {
+				s.Errorf("got %v, %v after %d claims", out.Status, err, len(s.Claims()))
+			}
+		})
+	}
+}
+
+func TestTheLossOfOtherRepliesEndsNoWait(t *testing.T) {
+	for name, loss := range map[string]wire.Loss{
+		"another round":      {Round: 2, Shard: wire.AllShards, Before: 9},
+		"another shard":      {Round: 1, Shard: 1, Before: 9},
+		"it no longer holds": {Round: 1, Shard: wire.AllShards, Before: 1},
+	} {
+		playBoth(t, name, func(s *scenario) {
+			s.onUpload(func(c *gw.Conn) {
+				s.Take(c.Request)
+				c.Send(wire.Outcome{Status: wire.Expired, Before: loss.Before, Proof: loss.Sign(s.Founders().SigningKeys[0], s.Net)})
+			})
+			s.wantOutcome(-10, wire.Replied, gw.Period)
+		})
+	}
+}
+
 func TestAFalseRefusalEndsNoWait(t *testing.T) {
 	playBoth(t, "full", func(s *scenario) {
 		s.Script = func(c *gw.Conn) bool {
@@ -102,18 +158,19 @@ func TestAProvedDenialCostsNoTimeAndNoHandshake(t *testing.T) {
 	}
 }
 
-// With two gateways, a client waits for the other while it answers, and not for ever if it is down.
+// With two gateways too, a client waits for the other, whether that is slow or down (bug 315).
 func TestDenialsInANetworkOfTwoGateways(t *testing.T) {
 	for _, datagrams := range []bool{false, true} {
-		for mode, want := range map[gw.Mode]wire.Status{gw.Up: wire.Replied, gw.Down: wire.NotIncluded} {
+		for mode, within := range map[gw.Mode]time.Duration{gw.Up: 10 * gw.Period, gw.Down: 25 * gw.Period} {
 			bubble.Test(t, func(t *testing.T) {
 				w := gw.New(t, 2)
 				s := &scenario{t, w, newSession(t.Name(), w, w.Net, 0, datagrams), datagrams}
 				s.Takes = func(uint64) (time.Duration, bool) { return 10 * gw.Period, false }
 				s.steal(firstGateway, wire.NotIncluded)
 				s.Set(1, mode)
-				within := map[gw.Mode]time.Duration{gw.Up: 10 * gw.Period, gw.Down: 3 * gw.Period}[mode]
-				s.wantOutcome(-10, want, within)
+				repair := time.AfterFunc(21*gw.Period, func() { s.Set(1, gw.Up) })
+				defer repair.Stop()
+				s.wantOutcome(-10, wire.Replied, within)
 			})
 		}
 	}

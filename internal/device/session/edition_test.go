@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/session"
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -207,6 +208,18 @@ func TestAMovedGatewayIsFoundBeforeItsEditionBegins(t *testing.T) {
 		move(s)
 		s.start()
 		everyRound(s.T, s.Net, s.c, 1, 3)
+	})
+	play(t, "behind a slow proxy", func(s *scenario) {
+		move(s)
+		slow := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if !sleep.For(ctx, 22*time.Second) {
+				return nil, ctx.Err()
+			}
+			return s.Dial(ctx, network, address)
+		}
+		if _, err := fetch.Edition(s.Context(), s.Net, fetch.Plain(s.Net, slow), 0); err != nil {
+			s.Error(err)
+		}
 	})
 	play(t, "on its old machine", func(s *scenario) {
 		move(s)

@@ -3,10 +3,12 @@ package session
 import (
 	"context"
 	"crypto/sha256"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -22,6 +24,27 @@ type revocations struct {
 	// unverified has the statements that may be under a signing key of an edition that is still to
 	// be fetched. It is by gateway, so that a stolen one cannot displace an honest one's.
 	unverified map[int]wire.Statement
+}
+
+// followPeriods is longer than a client of a full network waits before its first fetch.
+const followPeriods = 24
+
+// FollowRevocations runs a session that uploads nothing, until ctx ends or stop is called. It returns once
+// the Network enforces the present list of revoked gateways, or after followPeriods.
+func FollowRevocations(ctx context.Context, n *netconf.Network, dial fetch.RawDial) (stop func()) {
+	defer n.Told.Follow()() // Run does that only once it has started
+	ctx, cancel := context.WithCancel(ctx)
+	s := New(Config{Net: n, Dial: TLS(n, dial), Files: fetch.Plain(n, dial), Proxied: true, Gateway: -1})
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+
+	end := time.Now().Add(followPeriods * n.Period)
+	for n.Told.Awaited() && time.Now().Before(end) && sleep.For(ctx, n.Period/30) {
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 // noteStatement takes a signed statement, and has its list fetched if necessary. The caller must hold s.mu.

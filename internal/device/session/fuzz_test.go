@@ -46,10 +46,16 @@ func FuzzGatewayStream(f *testing.F) {
 				}()
 				return near, nil
 			}
-			sent := 0
+			var forOnion, others int
 			c := session.New(session.Config{Net: n, Dial: dial, Sent: func(a core.Action) {
-				if sent++; sent > 192 || (a.Message == core.Upload || a.Message == core.Claim) && a.Round != 1 {
-					t.Errorf("message %d was %+v", sent, a)
+				isForOnion := a.Message == core.Upload || a.Message == core.Claim
+				if isForOnion {
+					forOnion++
+				} else {
+					others++
+				}
+				if forOnion > 64 || others > 128 || (isForOnion && a.Round != 1) {
+					t.Errorf("after %d uploads and claims, and %d other messages, the last was %+v", forOnion, others, a)
 				}
 			}})
 			go c.Run(ctx)

@@ -223,6 +223,7 @@ func TestAnOutcomeThroughFaults(t *testing.T) {
 }
 
 func TestASlowRoundMakesNobodyReconnect(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for range 30 { // the times of the claims are random
 		playBoth(t, "slow", func(s *scenario) {
 			s.Takes = func(uint64) (time.Duration, bool) { return 25 * time.Second, true }
@@ -443,6 +444,7 @@ func TestAnIdleSessionStaysInTouch(t *testing.T) {
 
 // Promise: a paused or dead gateway costs a datagram client nothing, and a TLS client under 3 s.
 func TestAGatewayFailsAfterTheDeadline(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for name, mode := range map[string]gw.Mode{"paused": gw.Paused, "killed": gw.Down} {
 		for tenths := 1; tenths < 40; tenths += 2 {
 			playBoth(t, name, func(s *scenario) {

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
 // Promise P73: a new machine may take over a gateway's name.
 func TestASilentNameIsLookedUpAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	listen := func() *net.UDPConn {
 		conn := nt.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		t.Cleanup(func() { conn.Close() })

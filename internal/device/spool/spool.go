@@ -48,7 +48,7 @@ func (e Entry) name() string { return fmt.Sprintf(nameFormat, e.Number, e.Round,
 // only one goroutine may call Add.
 type Spool struct {
 	folder *os.Root
-	key    []byte
+	keys   *Keys
 
 	mu      sync.Mutex // never held across a read or write
 	entries []Entry
@@ -57,7 +57,7 @@ type Spool struct {
 }
 
 // Open lists the files in a folder. New entries get numbers of at least first.
-func Open(dir string, key []byte, first uint64) (*Spool, error) {
+func Open(dir string, keys *Keys, first uint64) (*Spool, error) {
 	folder, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,11 @@ func Open(dir string, key []byte, first uint64) (*Spool, error) {
 		return nil, errors.Join(err, folder.Close())
 	}
 
-	s := &Spool{folder: folder, key: key, next: first}
+	keys.mu.RLock()
+	defer keys.mu.RUnlock()
+	folder.Remove(resealedName) // a crash may have left it
+
+	s := &Spool{folder: folder, keys: keys, next: first}
 	for _, file := range files {
 		var e Entry
 		fmt.Sscanf(file.Name(), nameFormat, &e.Number, &e.Round, &e.Last)
@@ -75,7 +79,9 @@ func Open(dir string, key []byte, first uint64) (*Spool, error) {
 			continue
 		}
 		info, err := folder.Lstat(e.name())
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // another Spool has removed it meanwhile
+			continue
+		} else if err != nil {
 			return nil, errors.Join(err, folder.Close())
 		}
 		e.size = info.Size()
@@ -111,24 +117,44 @@ func (s *Spool) Size() int64 {
 }
 
 // cipher returns a file's cipher. Each key seals one message, so the nonce is zeros.
-func (s *Spool) cipher(e Entry, salt []byte) (aead cipher.AEAD, nonce []byte) {
-	key, _ := hkdf.Key(sha256.New, s.key, salt, "deaddrop "+e.name(), chacha20poly1305.KeySize) // the length is valid
+func fileCipher(spoolKey []byte, e Entry, salt []byte) (aead cipher.AEAD, nonce []byte) {
+	key, _ := hkdf.Key(sha256.New, spoolKey, salt, "deaddrop "+e.name(), chacha20poly1305.KeySize) // the length is valid
 	defer clear(key)
 	aead, _ = chacha20poly1305.New(key) // likewise
 	return aead, make([]byte, aead.NonceSize())
+}
+
+// seal needs s.keys.mu held.
+func (s *Spool) seal(e Entry, data []byte) []byte {
+	salt := make([]byte, saltSize)
+	rand.Read(salt)
+	aead, nonce := fileCipher(s.keys.list[0], e, salt)
+	return aead.Seal(salt, nonce, data, nil)
+}
+
+func unseal(keys [][]byte, e Entry, file []byte) ([]byte, error) {
+	if len(file) < saltSize {
+		return nil, ErrDamaged
+	}
+	for _, key := range keys {
+		aead, nonce := fileCipher(key, e, file[:saltSize])
+		if data, err := aead.Open(nil, nonce, file[saltSize:], nil); err == nil {
+			return data, nil
+		}
+	}
+	return nil, ErrDamaged
 }
 
 // Add writes a file, whose size depends only on the length of the data. One without data has
 // nothing to lose, and is not synced.
 func (s *Spool) Add(round uint64, last bool, data []byte) error {
 	e := Entry{Number: s.next, Round: round, Last: last}
-	salt := make([]byte, saltSize)
-	rand.Read(salt)
-	aead, nonce := s.cipher(e, salt)
-	sealed := aead.Seal(salt, nonce, data, nil)
+	s.keys.mu.RLock()
+	defer s.keys.mu.RUnlock()
+	sealed := s.seal(e, data)
 	e.size = int64(len(sealed))
 
-	if err := s.write(e, os.O_CREATE|os.O_TRUNC, sealed); err != nil {
+	if err := s.write(e.name(), e, os.O_CREATE|os.O_TRUNC, sealed); err != nil {
 		s.folder.Remove(e.name()) // if this fails too, the next Add overwrites the file
 		return err
 	}
@@ -137,8 +163,8 @@ func (s *Spool) Add(round uint64, last bool, data []byte) error {
 }
 
 // write writes the start of an entry's file, and syncs it unless the entry has no data.
-func (s *Spool) write(e Entry, flags int, data []byte) error {
-	f, err := s.folder.OpenFile(e.name(), os.O_WRONLY|flags, 0o600)
+func (s *Spool) write(name string, e Entry, flags int, data []byte) error {
+	f, err := s.folder.OpenFile(name, os.O_WRONLY|flags, 0o600)
 	if err != nil {
 		return err
 	}
@@ -163,27 +189,23 @@ func (s *Spool) syncFolder() error {
 // Read returns a file's data. It calls pace before it reads, and again before it decrypts.
 func (s *Spool) Read(e Entry, pace func()) ([]byte, error) {
 	pace()
+	s.keys.mu.RLock()
+	keys := s.keys.list
 	file, err := s.folder.ReadFile(e.name())
+	s.keys.mu.RUnlock()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if len(file) < saltSize {
-		return nil, ErrDamaged
-	}
-
 	pace()
-	aead, nonce := s.cipher(e, file[:saltSize])
-	data, err := aead.Open(file[saltSize:saltSize], nonce, file[saltSize:], nil)
-	if err != nil {
-		return nil, ErrDamaged
-	}
-	return data, nil
+	return unseal(keys, e, file)
 }
 
 // Remove overwrites a file's salt, and deletes it. A full disk may refuse the first, and must not
 // prevent the second.
 func (s *Spool) Remove(e Entry) error {
-	s.write(e, 0, make([]byte, saltSize))
+	s.keys.mu.RLock()
+	defer s.keys.mu.RUnlock()
+	s.write(e.name(), e, 0, make([]byte, saltSize))
 	if err := s.folder.Remove(e.name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -199,7 +221,7 @@ func (s *Spool) Remove(e Entry) error {
 
 // Destroy removes every spooled file from a folder. It needs no key.
 func Destroy(dir string) error {
-	s, err := Open(dir, nil, 0)
+	s, err := Open(dir, new(Keys), 0)
 	if err != nil {
 		return err
 	}

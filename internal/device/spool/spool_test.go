@@ -20,7 +20,7 @@ func check(err error) {
 }
 
 func open(t *testing.T, dir, key string) *Spool {
-	s := must(Open(dir, []byte(key), 9))
+	s := must(Open(dir, NewKeys([]byte(key)), 9))
 	t.Cleanup(func() { s.Close() })
 	return s
 }

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
@@ -61,5 +64,29 @@ func TestFailedSyncsAreNotTakenForDamage(t *testing.T) {
 				t.Errorf("seed %d: the record %s has lost its confirmed value", seed, name)
 			}
 		}
+	}
+}
+
+// The cache keeps a page whose sync has failed, so the new passphrase would seem to work until a power cut.
+func TestANewKeyWhoseSyncFailedIsWrittenAgain(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	v, _ := mustOpen(t, created(t))
+	defer v.Close()
+	var synced []int64
+	failure := errDisk
+	v.writeKey = func(path string, flags int, at int64, page []byte) error {
+		if failure == nil {
+			synced = append(synced, at)
+		}
+		return cmp.Or(durable.WriteAt(path, flags, at, page), failure)
+	}
+	next := Passphrase([]byte("another passphrase"))
+	if err := v.ChangeSecret(passphrase, next, unpaced); err == nil {
+		t.Fatal("the change has not failed")
+	}
+
+	failure = nil
+	if err := v.CheckSecret(next); err != nil || !slices.Equal(synced, []int64{0, pageSize}) {
+		t.Errorf("the copies at %v were saved: %v", synced, err)
 	}
 }

@@ -156,19 +156,16 @@ func attach(dir string, keys *keyring, flags int, tap Tap) (*Store, error) {
 
 	v := &Store{dir: dir, folder: folder, keys: keys, writeKey: durable.WriteAt, opening: newOpening(), records: map[string]*record{}}
 	for m, name := range mirrorFiles {
-		f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|flags, 0o600)
+		file := &mirrorFile{path: filepath.Join(dir, name), tap: tap}
+		f, err := os.OpenFile(file.path, os.O_RDWR|os.O_CREATE|flags, 0o600)
+		if err == nil {
+			err = file.use(f)
+		}
 		if err != nil {
 			v.closeMirrors()
 			return nil, err
 		}
-		v.mirrors[m] = f
-		if v.files[m], err = f.Stat(); err != nil {
-			v.closeMirrors()
-			return nil, err
-		}
-		if tap != nil {
-			v.mirrors[m] = tap(f)
-		}
+		v.files[m], v.mirrors[m] = file, file
 	}
 	if err := durable.SyncDir(dir); err != nil {
 		v.closeMirrors()
@@ -211,7 +208,7 @@ func (v *Store) Moved() bool {
 		now, err := os.Stat(filepath.Join(v.dir, name))
 		return errors.Is(err, fs.ErrNotExist) || (err == nil && !os.SameFile(opened, now))
 	}
-	return gone(v.folder, ".") || (gone(v.files[0], mirrorFiles[0]) && gone(v.files[1], mirrorFiles[1]))
+	return gone(v.folder, ".") || (gone(v.files[0].identity(), mirrorFiles[0]) && gone(v.files[1].identity(), mirrorFiles[1]))
 }
 
 // Gone reports whether both mirrors have been deleted, or replaced in their folder. A store that has
@@ -224,7 +221,7 @@ func (v *Store) Gone() bool {
 	sameFolder := err == nil && os.SameFile(v.folder, folder)
 	for m, f := range v.mirrors {
 		now, err := os.Stat(filepath.Join(v.dir, mirrorFiles[m]))
-		replaced := sameFolder && err == nil && !os.SameFile(v.files[m], now)
+		replaced := sameFolder && err == nil && !os.SameFile(v.files[m].identity(), now)
 		if !replaced && !unlinked(f) {
 			return false
 		}

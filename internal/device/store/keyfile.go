@@ -51,10 +51,11 @@ func (v *Store) evictKey() {
 // restoreKey needs v.keying held.
 func (v *Store) restoreKey() error {
 	copies, readErr := readKey(filepath.Join(v.dir, keyFile))
-	if v.nextKey != nil && bytes.Equal(copies[0], v.nextKey) { // a failed write has reached the file, so Open would use it
-		v.sealedKey = v.nextKey
-	}
 	sound := func(page []byte) bool { return bytes.Equal(page, v.sealedKey) }
+	if v.nextKey != nil && bytes.Equal(copies[0], v.nextKey) && !sound(v.nextKey) { // a failed write has reached the file, so Open would use it
+		v.sealedKey = v.nextKey
+		v.keyLost.Store(new(error(syscall.EIO)))
+	}
 	if v.Moved() {
 		return nil
 	}

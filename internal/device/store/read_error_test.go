@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // A messengerFlakyFile is on a device that fails every read for a while, as in a reset of a USB
@@ -159,6 +161,7 @@ func TestAReadErrorInTheOnlyGoodCopyDestroysNothing(t *testing.T) {
 }
 
 func TestAKeyThatCannotBeReadIsNotCalledDamaged(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	f, err := os.Open(filepath.Join(created(t), keyFile))
 	if err != nil {
 		t.Fatal(err)

@@ -31,7 +31,9 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/lockfile"
 )
 
@@ -91,7 +93,7 @@ type File interface {
 type Store struct {
 	dir     string
 	folder  os.FileInfo    // what dir named when the store was opened
-	files   [2]os.FileInfo // likewise, the mirrors
+	files   [2]*mirrorFile // the mirrors, except in tests
 	lock    *lockfile.Lock
 	keys    *keyring
 	mirrors [2]File
@@ -105,6 +107,7 @@ type Store struct {
 	nextKey     []byte                // the latest page that was given to the key file, even if that failed; guarded by keying
 	heldKeys    []*os.File            // see holdKey; guarded by keying
 	keyChecks   int                   // calls of KeepKey; guarded by keying
+	watch       watch                 // guarded by keying
 	keyRestored bool                  // see KeepKey; guarded by keying
 	keyLost     atomic.Pointer[error] // why the folder has no key, or nil
 
@@ -349,8 +352,13 @@ func (v *Store) double(from int, pace func()) error {
 		return fmt.Errorf("the store has reached %d MiB; remove some conversations", maxPages*pageSize>>20)
 	}
 	// A size record whose write failed may be on the disk. The new pages then count, so they must not be torn again.
+	kept := max(from, v.blanked)
+	v.cutTo(kept)
+	if free, known := durable.Free(v.dir); known && free < 2*int64(to-kept)*pageSize {
+		return syscall.ENOSPC // trying would fill the disk for a moment, again and again
+	}
 	for m, f := range v.mirrors {
-		for start := max(from, v.blanked); start < to; start += growStep {
+		for start := kept; start < to; start += growStep {
 			pace()
 			blank := make([]byte, growStep*pageSize)
 			for i := range growStep {
@@ -361,6 +369,7 @@ func (v *Store) double(from int, pace func()) error {
 				return err
 			})
 			if err != nil {
+				v.cutTo(kept)
 				return err
 			}
 		}

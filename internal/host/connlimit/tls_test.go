@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -51,6 +52,7 @@ func (c choppedConn) Read(b []byte) (int, error) { return c.Conn.Read(b[:min(len
 // However the bytes are cut up, none of an honest peer's may count as overhead. The client
 // writes as soon as its handshake ends, so its first data can arrive with the handshake.
 func TestHonestDataIsNeverCountedAsOverhead(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	clientConfig, serverConfig := configs()
 	sent := make([]byte, 100_000)
 	rand.Read(sent)

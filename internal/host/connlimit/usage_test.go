@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 const module = "github.com/harborline/deaddrop/"
@@ -26,6 +28,7 @@ var (
 )
 
 func TestNoOtherPackageMakesATLSConnection(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const format = `{{range .GoFiles}}{{$.ImportPath}} {{$.Dir}}/{{.}}{{"\n"}}{{end}}` +
 		`{{range .IgnoredGoFiles}}{{$.ImportPath}} {{$.Dir}}/{{.}}{{"\n"}}{{end}}`
 	listing, err := exec.Command("go", "list", "-f", format, module+"...").Output()

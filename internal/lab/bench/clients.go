@@ -16,6 +16,8 @@ type ClientFigures struct {
 	// machine, unless the run is direct.
 	RealShare float64     `json:"real_client_share"`
 	Bytes     ClientBytes `json:"client_bytes_per_round,omitzero"`
+	// Pauses counts the deadlines just before which a generator's process was held up.
+	Pauses int64 `json:"-"`
 }
 
 // ClientBytes is the mean traffic of one honest client in a round in which it uploads. A transport
@@ -30,6 +32,7 @@ func (r *Result) addClientFigures(spec load.Spec, n *netconf.Network, counted ma
 		r.NotRun = append(r.NotRun, "client_bytes_per_round: a direct run has no connections")
 		return
 	}
+	r.Pauses = counted[check.Pauses]
 	all := int64(spec.Covers(n).Clients)
 	r.RealShare = float64(all-counted[check.IssuedTickets]) / float64(all)
 

@@ -21,8 +21,14 @@ func testHostileClients(t *testing.T, over transport) {
 		t.Error("the run did not test all that it should")
 	}
 	wantAllCommitted(t, r)
-	if h := r.Honest; h.Stranded+h.Delayed+h.Unanswered > 0 {
-		t.Errorf("honest onions missed their round: %d sent in good time, %d sent late and %d unanswered", h.Stranded, h.Delayed, h.Unanswered)
+	if h := r.Honest; h.Stranded+h.Unanswered > 0 || r.OnTime.In < r.OnTime.Uploads {
+		t.Errorf("honest onions missed their round: %d that their clients had in good time, %d sent in good time and %d unanswered",
+			r.OnTime.Uploads-r.OnTime.In, h.Stranded, h.Unanswered)
+	}
+	// A pause of the generator just before a deadline is no fault of the product. But it must not thin the load.
+	t.Logf("the generator paused before %d deadlines", r.Pauses)
+	if late := r.Honest.Delayed; late > r.OnTime.Uploads/30 || (late > 0 && r.Pauses == 0) {
+		t.Errorf("%d honest onions were sent too late", late)
 	}
 
 	tlsShare := w.TLSShare

@@ -133,7 +133,6 @@ func (r *Report) AddBetween(b ViolationKind, round uint64, piece string) {
 // A Run says what a record covers.
 type Run struct {
 	Clients     int
-	Gateways    int // the fewest that the network had
 	First, Last uint64
 	Deadline    func(round uint64) time.Time
 	// Grace is how far position 1's clock may be behind the record's, and so how late an upload may be.
@@ -268,7 +267,6 @@ func newChecker(run Run) *checker {
 	return &checker{
 		Report:     Report{ByKind: map[ViolationKind]int{}, Counters: map[Counter]int64{}},
 		requests:   newRequestCounts(run),
-		gateways:   run.Gateways,
 		blameDraws: run.FaultFree && !run.NoDrawLost,
 		grace:      int64(run.Grace),
 		wrong:      map[Digest][]Violation{},
@@ -281,10 +279,9 @@ func newChecker(run Run) *checker {
 
 type checker struct {
 	Report
-	grace    int64
-	gateways int
-	clients  []client        // of the current round
-	asked    map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first two
+	grace   int64
+	clients []client        // of the current round
+	asked   map[stream]bool // the streams that have sent an upload or a claim, beyond each client's first two
 	// wrong holds the replies that were not due, by what they held, until trace
 	// finds out where that came from.
 	wrong map[Digest][]Violation

@@ -76,22 +76,15 @@ func TestARefusalCountsAsTheDenialOfTheOnlyGatewayThatHadTheOnion(t *testing.T) 
 	}
 }
 
-func TestOneGatewayOfTwoIsBelievedInTheEnd(t *testing.T) {
-	for _, tc := range []struct{ gateways, denials, hasty int }{{2, lonelyDenials, 0}, {2, lonelyDenials - 1, 1}, {3, lonelyDenials, 1}} {
-		s := correctRun()
-		s.drop(alone, Accepted, Outcome)
-		s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)})
-		for range tc.denials {
-			s.add(2, Event{Kind: Outcome, Client: alone, Status: wire.NotIncluded})
-		}
-		s.add(2, Event{Kind: Delivered, Client: alone, Status: wire.NotIncluded})
-
-		sized := run
-		sized.Gateways = tc.gateways
-		if report, err := Check(sized, s.record); err != nil || report.Violations() != tc.hasty || report.ByKind[HastyDenial] != tc.hasty {
-			t.Errorf("%+v: got %v, %v", tc, report.Examples, err)
-		}
+func TestOneGatewayIsNeverBelievedWithoutAProof(t *testing.T) {
+	s := correctRun()
+	s.drop(alone, Accepted, Outcome)
+	s.add(2, Event{Kind: Handed, Client: alone, At: at(2, -10)})
+	for range 3 {
+		s.add(2, Event{Kind: Outcome, Client: alone, Status: wire.NotIncluded})
 	}
+	s.add(2, Event{Kind: Delivered, Client: alone, Status: wire.NotIncluded})
+	expect(t, "three denials", run, s, map[ViolationKind]int{HastyDenial: 1})
 }
 
 // expectFinal checks a script as it is, and again with the denial given to the application.

@@ -42,7 +42,7 @@ const (
 	Refused // an Answer that neither takes the upload nor keeps it for the draw; none is final
 	Stalled
 	Outcome
-	Handed   // the generator gave the onion to the client, which may have no connection
+	Handed   // the generator gave the onion to the client, which may have no connection; or it released one that it withheld
 	Dropped  // the workload ended the client's connection
 	Rejoined // and it has another
 
@@ -82,6 +82,8 @@ const (
 	DatagramUploads
 	TLSBytes
 	TLSUploads
+
+	Pauses // deadlines just before which a generator's process was held up
 )
 
 // Count returns the event that adds to a counter.

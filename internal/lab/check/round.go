@@ -50,10 +50,6 @@ type libraryOutcomes struct {
 
 const severalGateways = math.MaxUint16
 
-// lonelyDenials is how many denials from one gateway are enough if the network has only two. Two
-// cannot allow for both a theft and a failure.
-const lonelyDenials = 3
-
 func (l *libraryOutcomes) note(e Event) {
 	from := e.Gateway + 1
 	switch {
@@ -85,8 +81,8 @@ func (l *libraryOutcomes) isFinal(e Event) bool {
 	return final
 }
 
-func (l *libraryOutcomes) mayBelieve(status wire.Status, gateways int) bool {
-	return status == wire.Replied || l.final&(1<<status) != 0 || (gateways == 2 && l.denials >= lonelyDenials)
+func (l *libraryOutcomes) mayBelieve(status wire.Status) bool {
+	return status == wire.Replied || l.final&(1<<status) != 0
 }
 
 // keptToOneGateway reports whether a hostile client has given its library no second gateway to ask.
@@ -164,7 +160,7 @@ func (c *checker) read(round uint64, record Record) error {
 			c.outcome(round, s, e)
 		case Delivered:
 			s.deliveries++
-			if s.handed != 0 && !s.library.mayBelieve(e.Status, c.gateways) && !s.keptToOneGateway() {
+			if s.handed != 0 && !s.library.mayBelieve(e.Status) && !s.keptToOneGateway() {
 				c.add(HastyDenial, round, s.id)
 			}
 			c.compare(round, s, e)

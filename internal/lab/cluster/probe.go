@@ -35,6 +35,14 @@ func (n *Node) Files() int {
 	return 0
 }
 
+// PID returns the ID of the node's latest process, or 0 if there is none.
+func (n *Node) PID() int {
+	if p, err := n.latest(); err == nil {
+		return p.PID()
+	}
+	return 0
+}
+
 // FillDisk makes all of the running process's file writes fail, or succeed again. If
 // the node exits while its disk is full, Failed does not report it.
 func (n *Node) FillDisk(full bool) error {

@@ -375,7 +375,10 @@ func (l *loop) hand(c *client, p pendingOnion) {
 		l.uploadOnRawConn(c, p, 0)
 	case group.Withhold > 0:
 		// A datagram cannot be sent in parts, so all of it is withheld.
-		l.at(l.g.at(p.plan.round, part.Due+group.Withhold), c, func(c *client) { l.upload(c, p) })
+		l.at(l.g.at(p.plan.round, part.Due+group.Withhold), c, func(c *client) {
+			l.g.recorder.mark(p.plan.round, int(c.number), check.Handed)
+			l.upload(c, p)
+		})
 	default:
 		l.upload(c, p)
 	}

@@ -65,7 +65,6 @@ func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 
 func (s Spec) Covers(n *netconf.Network) check.Run {
 	return check.Run{
 		Clients:    s.Workload.Clients + s.floodClients(n),
-		Gateways:   len(n.At(s.First).Nodes(1, netconf.Gateway)),
 		First:      s.First,
 		Last:       s.Last(),
 		Deadline:   n.Deadline,
@@ -235,6 +234,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		g.backend.arrange(run, p)
 		finished, finish := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
 		rounds.Go(func() { g.readBoards(run, round) })
+		rounds.Go(func() { g.watchForPause(run, round) })
 		rounds.Go(func() {
 			g.play(run, p)
 			if p := g.recorder.finishRound(round); ctx.Err() == nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -153,7 +154,11 @@ func (u *rawUpload) send(ctx context.Context) (unknown bool) {
 	if hold := u.plan.group(u.part).Withhold; hold > 0 {
 		conn.Write(request[:len(request)-1])
 		request = request[len(request)-1:]
-		sleep.For(ctx, time.Until(g.at(round, u.part.Due+hold)))
+		// If the handshake has outlasted the hold, the delay may be the gateway's, so the first date stands.
+		if left := time.Until(g.at(round, u.part.Due+hold)); left > 0 {
+			sleep.For(ctx, left)
+			g.recorder.mark(round, u.client, check.Handed)
+		}
 	}
 	g.recorder.sent(round, u.client, u.stream, wire.Upload, time.Now(), 0)
 	if u.part.Reader != workload.Never {

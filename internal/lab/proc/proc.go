@@ -70,6 +70,9 @@ func Start(cmd *exec.Cmd, log string, cores []int) (*Process, error) {
 // Done is closed once the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
+// PID returns the process's ID.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
 // Running reports whether the process is alive. A paused one is.
 func (p *Process) Running() bool {
 	select {

@@ -75,8 +75,6 @@ func peersCalledBy(n *config.Node) (groups [][]netconf.ID) {
 
 // peers makes all its calls at once, so that dead peers cost one wait in all.
 func (r *Report) peers(ctx context.Context, n *config.Node) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
 	client := rpc.Connect(n)
 	groups := peersCalledBy(n)
 	if n.ID.Role == netconf.Gateway { // it calls no gateway, but can try them as a client
@@ -88,7 +86,7 @@ func (r *Report) peers(ctx context.Context, n *config.Node) {
 	wg.Go(func() { offsets = readClocks(ctx, client, n) })
 	answers := make([][]survey.Answer, len(groups))
 	for i, ids := range groups {
-		wg.Go(func() { answers[i] = survey.Nodes(ctx, n, client, ids) })
+		wg.Go(func() { answers[i] = survey.Nodes(ctx, n, client, ids, peerTimeout) })
 	}
 	wg.Wait()
 
@@ -138,6 +136,8 @@ func remedy(err error) string {
 // readClocks returns how far this machine's clock is ahead of each replica that answers.
 // Each offset is the smallest that the round trip allows, so a slow answer raises no alarm.
 func readClocks(ctx context.Context, client *rpc.Client, n *config.Node) (offsets []time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, id := range n.Net.All(n.ID.Position, netconf.Replica) {

@@ -29,6 +29,20 @@ func changeDesks(d *netconf.Configuration, changes []netconf.Desk) error {
 	return nil
 }
 
+// checkRows refuses a draft that gives a desk fewer rows. The table servers would drop its block, with its published answers.
+func checkRows(d netconf.Configuration) error {
+	if len(d.Earlier) == 0 {
+		return nil
+	}
+	for _, desk := range d.Desks {
+		if before, _ := d.Earlier[len(d.Earlier)-1].Desk(desk.Key); desk.Rows < before.Rows {
+			return fmt.Errorf("the desk %x has %d rows, and with %d its published answers would be lost; give it at least as many, or 0 to remove it",
+				desk.Key, before.Rows, desk.Rows)
+		}
+	}
+	return nil
+}
+
 // tableFacts name each desk by the fingerprint on its cards, which is what an operator can check.
 func tableFacts(d netconf.Configuration) (facts []Fact) {
 	if d.HasTable() || d.TableRounds != 0 {

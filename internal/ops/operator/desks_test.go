@@ -64,6 +64,7 @@ func TestARunningNetworkTakesUpATableAndListsDesks(tt *testing.T) {
 	if kept := nt.Must(draft(nil)); kept.TableRows() != 2304 {
 		t.Errorf("an edition that mentions no desk lists %v", kept.Desks)
 	}
+	refuse("its published answers would be lost", nil, 256)
 	sign("-> not listed", nil, 0)
 
 	o := t.ops[2]

@@ -109,6 +109,7 @@ func TestNoIssuerOfTheStolenFolderOutlastsTheRecovery(t *testing.T) {
 // The stolen folder holds a revocation that keeps its issuer, and that no replica has seen. The thief
 // passes it on after the recovery. That must neither let its issuer back in nor shut the new one out.
 func TestAWithheldRevocationDoesNotUndoTheRecovery(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	p := startPosition(t, 0)
 	backup := p.copyFolder()
@@ -128,6 +129,7 @@ func TestAWithheldRevocationDoesNotUndoTheRecovery(t *testing.T) {
 // A revocation that is interrupted before a majority has it must give no issuer the next generation,
 // because a later recovery could not learn of that. Nor may an edition leave the revocation out.
 func TestNoGenerationBeginsUntilAMajorityHasTheRevocation(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	t.Parallel()
 	p := startPosition(t, 0)
 	o := p.ops[0]

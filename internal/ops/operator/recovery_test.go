@@ -100,6 +100,7 @@ func (p *position) admitted(name string) bool {
 
 // Promise: restoring an old backup of the operator's folder does not let a revoked key back in.
 func TestAnOldBackupDoesNotReadmitARevokedKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := startPosition(t, 0)
 	ctx := t.Context()
 	backup := p.copyFolder()
@@ -121,6 +122,7 @@ func TestAnOldBackupDoesNotReadmitARevokedKey(t *testing.T) {
 
 // The replicas that the thief revoked have restarted, and cannot catch up until they are readmitted.
 func TestAThiefsRevocationsAreUndoneOnlyForTheNodesNamed(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := startPosition(t, 3)
 	ctx := t.Context()
 	o, victims := p.ops[0], p.ids("replica0", "replica1", "worker1")

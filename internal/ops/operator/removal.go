@@ -66,10 +66,8 @@ func (o *Operator) askIfSpare(ctx context.Context, ids []netconf.ID, now time.Ti
 	if err != nil {
 		return fmt.Errorf("cannot tell whether %s keeps replies; run deaddrop-server operator part in the folder that has your keys: %w", ShortName(ids[0]), err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, spareWait)
-	defer cancel()
 
-	for _, a := range survey.Nodes(ctx, cfg, rpc.Connect(cfg), ids) {
+	for _, a := range survey.Nodes(ctx, cfg, rpc.Connect(cfg), ids, spareWait) {
 		if a.Err != nil {
 			return fmt.Errorf("cannot tell whether %s keeps replies; start it and run deaddrop-server operator part, or, if its machine is gone, list it with lost = true: %w", ShortName(a.ID), a.Err)
 		}

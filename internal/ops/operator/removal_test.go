@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/ops/servercmd"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -26,6 +27,7 @@ import (
 // A worker of position 1 was drained, and still keeps replies. No command may let an edition remove it until it says that
 // it keeps nothing, and all must then. A stall can make that take over a day, and a short retention much less.
 func TestAWorkerThatStillKeepsRepliesIsNotRemoved(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, ago := range []time.Duration{2 * day, time.Hour} {
 		t.Run(fmt.Sprint("drained ", ago, " ago"), func(t *testing.T) { removeDrainedWorker(t, ago) })
 	}

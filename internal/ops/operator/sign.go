@@ -46,6 +46,9 @@ func (o *Operator) Review(d netconf.Configuration, now time.Time) (*Review, erro
 	if err := checkShards(d); err != nil {
 		return nil, err
 	}
+	if err := checkRows(d); err != nil {
+		return nil, err
+	}
 	if !d.Expires.After(begins(d)) || d.Expires.After(now.Add(maxLife)) {
 		return nil, fmt.Errorf("it expires at %s, which is not between its beginning and two years from now; draft it again with another --expires", formatTime(d.Expires))
 	}

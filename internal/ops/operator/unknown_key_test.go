@@ -113,6 +113,7 @@ func TestANewIssuerDoesNotHideALaterKey(t *testing.T) {
 // The first revocation is on a replica that is down, and was on one that has lost its disk. The two that answer
 // are a majority, but both are stale, and neither has heard of it.
 func TestAStaleMajorityDoesNotRuleOutALaterKey(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	p := startPosition(t, 2)
 	backup, worker := p.copyFolder(), p.ids("worker0")
 	route(p, backup, p.replicas[2].ID, "127.0.0.1:1")

@@ -158,10 +158,19 @@ func (c ledgerResumeCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+// loadReplica also makes this process the replica's user.
 func loadReplica(path string) (*config.Node, error) {
 	cfg, err := config.Load(path)
-	if err == nil && cfg.ID.Role != netconf.Replica {
-		err = fmt.Errorf("%s is the file of %v; only replicas keep a ledger", path, cfg.ID)
+	if err != nil {
+		return nil, err
 	}
-	return cfg, err
+	if cfg.ID.Role != netconf.Replica {
+		return nil, fmt.Errorf("%s is the file of %v; only replicas keep a ledger", path, cfg.ID)
+	}
+
+	folder := node.LedgerDir(cfg)
+	if _, err := os.Stat(folder); err != nil {
+		folder = cfg.Data
+	}
+	return cfg, becomeOwnerOf(folder)
 }

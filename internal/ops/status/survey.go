@@ -37,13 +37,11 @@ func Survey(ctx context.Context, operator *config.Node, client *rpc.Client) []su
 	configsync.Learn(learning, client, operator)
 	cancel()
 
-	ctx, cancel = context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	var ids []netconf.ID
 	for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Table} {
 		ids = append(ids, operator.Net.All(operator.ID.Position, role)...)
 	}
-	return survey.Nodes(ctx, operator, client, ids)
+	return survey.Nodes(ctx, operator, client, ids, requestTimeout)
 }
 
 // briefError says why a node gave no answer, in a few words where it can.

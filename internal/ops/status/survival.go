@@ -59,7 +59,7 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 	full := map[netconf.ID]bool{}
 	for i, node := range v.Nodes {
 		works := (node.State == Ready || node.State == Slow) && (node.ID.Role != netconf.Replica || answers[i].Report.Majority)
-		down[node.ID] = !works
+		down[node.ID] = !works || isIsolated(answers[i])
 		full[node.ID] = answers[i].Report.DiskFull
 	}
 	all := layout.Of(v.Position, n.Located(v.Open).Positions[v.Position-1])
@@ -70,8 +70,9 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 
 	s := &Survival{AnyMachine: true, Zones: []string{}, Risks: []Risk{}, PowerCut: v.restart(n, answers)}
 	stores := v.stores(n, answers)
+	cut := cutLinks(n, answers)
 	survives := func(kind Unit, name string, fails func(layout.Node) bool) bool {
-		left := working.Without(fails)
+		left := connected(working.Without(fails), cut, netconf.Majority(v.Replicas))
 		lacks := left.Lacks()
 		if working.Count(netconf.Table) == 0 { // checkTable reports that, and no further loss is to blame
 			lacks = slices.DeleteFunc(lacks, func(lack layout.Lack) bool { return lack == layout.NoTable })
@@ -91,15 +92,21 @@ func (v *View) checkSurvival(n *netconf.Network, answers []survey.Answer) {
 		return len(lacks) == 0
 	}
 
+	// A drained worker has no part in rounds, but may have the last copy of some replies.
+	drained := stores.Without(func(w layout.Node) bool {
+		return slices.ContainsFunc(all.Nodes, func(n layout.Node) bool { return n.ID == w.ID })
+	})
+	units := layout.Layout{Nodes: slices.Concat(all.Nodes, drained.Nodes)}
+
 	var needed []string
-	for _, zone := range all.Zones() {
-		if survives(Zone, zone, func(n layout.Node) bool { return n.Zone == zone }) {
-			s.Zones = append(s.Zones, zone)
-		} else {
+	for _, zone := range units.Zones() {
+		if !survives(Zone, zone, func(n layout.Node) bool { return n.Zone == zone }) {
 			needed = append(needed, zone)
+		} else if slices.Contains(all.Zones(), zone) {
+			s.Zones = append(s.Zones, zone)
 		}
 	}
-	for _, machine := range all.Machines() {
+	for _, machine := range units.Machines() {
 		if !survives(Machine, machine, func(n layout.Node) bool { return n.Machine == machine }) {
 			s.AnyMachine = false
 		}
@@ -178,7 +185,7 @@ func (v *View) restart(n *netconf.Network, answers []survey.Answer) Restart {
 
 // mayNotStart reports whether a replica that runs might refuse to start again. A start needs some free space.
 func mayNotStart(r health.Report) bool {
-	return r.LacksKey || (r.DiskHeadroom != nil && *r.DiskHeadroom == 0)
+	return r.LacksKey || r.BadFiles || (r.DiskHeadroom != nil && *r.DiskHeadroom == 0)
 }
 
 // print gives one line to the risks of each kind that have the same effect.

@@ -174,3 +174,19 @@ func TestASpareWorkerThatIsSwitchedOffIsNoRisk(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainedWorkerWithALastCopyIsARisk(t *testing.T) {
+	n, _ := nt.Found(machines("abc"), func(d *netconf.Configuration) {
+		d.Positions[0].Workers = append(d.Positions[0].Workers, netconf.Node{Address: "m3:1", Zone: "d", Drained: true})
+	})
+	if v := viewIn(n, 101)(); len(v.Survives.Risks) > 0 {
+		t.Errorf("with all workers up:\n%s", v.Text(false))
+	}
+
+	v := viewIn(n, 101, "worker0")()
+	for _, name := range []string{"d", "m3"} {
+		if !slices.ContainsFunc(v.Survives.Risks, func(r Risk) bool { return r.Name == name && r.Leaves == string(noCopy) }) {
+			t.Errorf("%s is no risk:\n%s", name, v.Text(false))
+		}
+	}
+}

@@ -41,6 +41,9 @@ func (v *View) checkTable(e *netconf.Edition, answers []survey.Answer) {
 	}
 }
 
+// isIsolated reports whether a node is a table server that gets blocks only through its position's other servers.
+func isIsolated(a survey.Answer) bool { return a.Report.Table != nil && a.Report.Table.Isolated }
+
 func (t *Table) print(p *screen) {
 	p.line("Table    served by %d of %d servers, with the blocks of %d of %d desks", t.Serving, t.Servers, t.Blocks, t.Desks)
 }

@@ -24,3 +24,20 @@ func TestItIsAProblemIfNoTableServerCopiesFromOtherPositions(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIsolatedTableServerReplacesNoOther(t *testing.T) {
+	n, _ := nt.Found(nt.Tables(2, 4), machines("---"), func(d *netconf.Configuration) {
+		d.Positions[0].Tables = []netconf.Node{{Address: "m0:2"}, {Address: "m1:2"}}
+	})
+	for _, cut := range []bool{false, true} {
+		answers := answersIn(n, 101)
+		for _, id := range n.All(1, netconf.Table) {
+			report := answers[0].Report
+			report.Table = &health.Table{Served: true, Isolated: cut && id.Index == 1}
+			answers = append(answers, survey.Answer{ID: id, Report: report})
+		}
+		if v := Summarize(n, 1, n.Opens(101), answers); v.Survives.AnyMachine == cut || (v.State == Well) == cut {
+			t.Errorf("with an isolated server %v:\n%s", cut, v.Text(false))
+		}
+	}
+}

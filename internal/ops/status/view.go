@@ -14,8 +14,8 @@ import (
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// The states of a position, besides Stalled: its last two rounds failed, or its
-// ledger has no majority.
+// The states of a position, besides Stalled: its last two rounds failed, its
+// ledger has no majority, or none of its gateways in service works.
 const (
 	Well     = "well"
 	Degraded = "degraded" // rounds go through, but something needs a look
@@ -144,7 +144,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	for _, a := range answers {
 		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
-	v.State = v.checkRounds(answers)
+	v.State = v.checkRounds(n.At(v.Open), answers)
 	v.Expires, _ = n.Expires(now)
 	if err := n.CheckExpiry(now); err != nil {
 		v.problem("A new edition is due: %v.", err)
@@ -153,7 +153,8 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	v.checkFormats(n.At(v.Open), answers)
 	v.checkMachines(n, answers)
 	v.checkSurvival(n, answers)
-	v.checkLinks(answers)
+	v.checkLinks(n, answers)
+	v.checkOwnClock(answers)
 	if v.LeftOutRound > 0 && v.LeftOutRound+recentRounds >= v.Open {
 		v.problem("Round %d committed without some uploads that came in time. Check the workers' disks, and the gateways' links to them.", v.LeftOutRound)
 	}
@@ -227,7 +228,7 @@ func (v *View) problem(format string, args ...any) {
 	v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
 }
 
-func (v *View) checkRounds(answers []survey.Answer) (state string) {
+func (v *View) checkRounds(e *netconf.Edition, answers []survey.Answer) (state string) {
 	if v.Quorum == 0 && slices.ContainsFunc(answers, func(a survey.Answer) bool { return errors.Is(a.Err, rpc.ErrOldRelease) }) {
 		v.problem("Nodes run an earlier release, which this program cannot ask, so rounds may be running after all. Use that release's status, or finish the upgrade.")
 		return Stalled
@@ -238,6 +239,10 @@ func (v *View) checkRounds(answers []survey.Answer) (state string) {
 	}
 	if v.Quorum == 0 {
 		v.problem("The ledger has no majority, so no round can run. %s", ledgerAdvice(answers))
+		return Stalled
+	}
+	if v.started() && !v.takesClients(e, answers) {
+		v.problem("No gateway in service works, so no client gets into a round.")
 		return Stalled
 	}
 	// Workers that crash in every round have always forgotten it. A rolling restart leaves some worker ready.
@@ -296,23 +301,23 @@ func (v *View) checkMachines(n *netconf.Network, answers []survey.Answer) {
 	})
 	reportNodes("Clock off by over a second", func(_ Node, a survey.Answer) bool { return math.Abs(a.Report.Skew) > maxSkew })
 	reportNodes("Replies or boards are lost, and the other workers have no copy", func(_ Node, a survey.Answer) bool { return a.Report.LostFiles > 0 })
+	reportNodes("Unable to copy blocks from the other positions", func(_ Node, a survey.Answer) bool { return isIsolated(a) })
 	reportNodes("Disk too full for more uploads", func(_ Node, a survey.Answer) bool { return a.Report.DiskFull })
 	reportNodes("Disk nearly full", func(_ Node, a survey.Answer) bool {
 		return a.Report.DiskHeadroom != nil && *a.Report.DiskHeadroom < minHeadroom
 	})
 }
 
-// checkLinks names the gateways that, by the replicas' reports, do not reach some workers.
-func (v *View) checkLinks(answers []survey.Answer) {
-	var links []string
+// checkOwnClock blames this machine if most replicas disagree with it about the open round.
+func (v *View) checkOwnClock(answers []survey.Answer) {
+	disagree := 0
 	for _, a := range answers {
-		for _, link := range a.Report.BrokenLinks {
-			links = append(links, name(link[0])+" to "+name(link[1]))
+		if a.ID.Role == netconf.Replica && a.Report.Majority && a.ClockError.Seconds() > maxSkew {
+			disagree++
 		}
 	}
-	if len(links) > 0 {
-		slices.Sort(links)
-		v.problem("Gateways do not reach workers that are up, so check these links and their firewalls: %s.", joinFew(slices.Compact(links)))
+	if disagree >= netconf.Majority(v.Replicas) {
+		v.problem("This machine's clock differs from the position's by over a second.")
 	}
 }
 

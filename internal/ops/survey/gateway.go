@@ -1,14 +1,18 @@
 package survey
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"iter"
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/host/plainhttp"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -19,8 +23,7 @@ import (
 
 const (
 	retransmitAfter = 300 * time.Millisecond
-	answerWait      = 4 * time.Second // after the handshake
-	fetchWait       = time.Second
+	answerWait      = 4 * time.Second // for each step after the handshake
 )
 
 // A Gateway is what a gateway has shown after a successful handshake.
@@ -32,13 +35,16 @@ type Gateway struct {
 	CutOff    bool      // it said that it cannot reach its position
 	NoBoards  bool      // it said that it cannot store new boards
 	DiskFull  bool      // it said that it has too little room for more uploads
+	BadFiles  bool      // it said that a file which it needs to start again is invalid
 }
 
 // report makes up the report that a gateway does not serve.
 func (g Gateway) report() health.Report {
-	r := health.Report{Expires: g.Expires, DiskFull: g.DiskFull}
+	r := health.Report{Expires: g.Expires, DiskFull: g.DiskFull, BadFiles: g.BadFiles}
 	switch {
 	case g.Expires.IsZero(): // there was no handshake
+	case g.BadFiles:
+		r.Waiting = health.ValidFiles
 	case !g.Ticket:
 		r.Waiting = "a key for tickets"
 	case !g.Keys:
@@ -53,58 +59,82 @@ func (g Gateway) report() health.Report {
 	return r
 }
 
-// tryGateway asks for a ticket by TLS, and tries it by UDP. It never uploads, so it
-// takes no part in a round. It returns an error only if the handshake fails.
-func tryGateway(ctx context.Context, from *config.Node, id netconf.ID) (Gateway, error) {
-	conn, err := handshake(ctx, from, id)
+// tryGateway asks for a ticket by TLS, and tries it by UDP. It never uploads, so it takes no part in a round.
+// It returns an error if the handshake fails or takes longer than wait, or if the gateway then falls silent.
+//
+// Each later step has its own time limit, so that a slow link is not taken for a fault of the last step.
+func tryGateway(ctx context.Context, from *config.Node, id netconf.ID, wait time.Duration, clocks iter.Seq[time.Time]) (Gateway, error) {
+	connecting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	conn, err := handshake(connecting, from, id)
 	if err != nil {
 		return Gateway{}, err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
 
 	r := Gateway{Expires: health.Expiry(conn.ConnectionState().PeerCertificates)}
-	open := from.Net.RoundAt(time.Now())
-	welcome, err := greet(conn, open)
-	if now := from.Net.RoundAt(time.Now()); err == nil && now != open {
-		open = now
-		welcome, err = greet(conn, open)
+	welcome, open, err := greetInOpenRound(ctx, conn, from.Net, clocks)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return Gateway{}, err
 	}
 	if err != nil {
 		return r, nil
 	}
 	r.Ticket = true
-	r.Keys = welcome.HasKeys || welcome.Status == wire.Busy
+	r.Keys = hasKeys(welcome)
 	r.CutOff = welcome.Status == wire.Elsewhere
 
+	ctx, cancel = context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	var asking sync.WaitGroup
 	if r.Keys {
-		r.NoBoards, r.DiskFull = askAboutDisk(ctx, from, id, open+netconf.RecentRounds)
+		asking.Go(func() { r.askAboutDisk(ctx, from, id, open+netconf.RecentRounds) })
 	}
 	r.Datagrams = answersDatagrams(ctx, conn.RemoteAddr().String(), id.Index, &welcome.Credential, open)
+	asking.Wait()
 	return r, nil
 }
 
-func greet(conn net.Conn, round uint64) (wire.Welcome, error) {
-	if _, err := conn.Write(wire.AppendFramed(nil, wire.Greeting(round))); err != nil {
-		return wire.Welcome{}, err
+func hasKeys(w wire.Welcome) bool { return w.HasKeys || w.Status == wire.Busy }
+
+// greetInOpenRound asks for the keys of the round that is open by this machine's clock. That clock may be
+// wrong, or the round may just have closed, so it goes on to the other clocks until it gets keys.
+func greetInOpenRound(ctx context.Context, conn *connlimit.Conn, n *netconf.Network, clocks iter.Seq[time.Time]) (w wire.Welcome, open uint64, err error) {
+	sent := time.Now()
+	open = n.RoundAt(sent)
+	if w, err = greet(ctx, conn, open); err != nil || hasKeys(w) {
+		return w, open, err
 	}
+
+	roundTrip := time.Since(sent)
+	for now := range clocks {
+		open = n.RoundAt(now.Add(roundTrip)) // when the greeting arrives
+		if w, err = greet(ctx, conn, open); err != nil || hasKeys(w) {
+			break
+		}
+	}
+	return w, open, err
+}
+
+func greet(ctx context.Context, conn *connlimit.Conn, round uint64) (wire.Welcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+
+	conn.Write(wire.AppendFramed(nil, wire.Greeting(round))) // if this fails, so does the read
 	message, err := wire.ToClient().Read(conn)
 	if err != nil {
-		return wire.Welcome{}, err
+		return wire.Welcome{}, cmp.Or(ctx.Err(), err)
 	}
 	return wire.ParsePlainWelcome(message)
 }
 
 // askAboutDisk asks for a board that is far in the future, which is answered at once. A gateway that is
 // merely slow gets no blame. It asks inside TLS, so that nobody on the path can make a gateway seem broken.
-func askAboutDisk(ctx context.Context, from *config.Node, id netconf.ID, round uint64) (noBoards, full bool) {
-	ctx, cancel := context.WithTimeout(ctx, fetchWait)
-	defer cancel()
+func (g *Gateway) askAboutDisk(ctx context.Context, from *config.Node, id netconf.ID, round uint64) {
 	conn, err := connect(ctx, from, id, wire.FilesALPN, wire.InspectALPN)
 	if err != nil {
-		return false, false
+		return
 	}
 	defer conn.NetConn().Close()
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
@@ -112,9 +142,11 @@ func askAboutDisk(ctx context.Context, from *config.Node, id netconf.ID, round u
 	conn.Write(plainhttp.Request(wire.BoardPath(round), 0)) // if this fails, so does the read
 	r, err := plainhttp.New(conn).Response()
 	if err != nil {
-		return false, false
+		return
 	}
-	return r.StatusCode == http.StatusServiceUnavailable, r.Header.Get(wire.DiskFullHeader) != ""
+	g.NoBoards = r.StatusCode == http.StatusServiceUnavailable
+	g.DiskFull = r.Header.Get(wire.DiskFullHeader) != ""
+	g.BadFiles = r.Header.Get(wire.BadFilesHeader) != ""
 }
 
 // answersDatagrams uses a connected socket. Like a NAT, that drops an answer which comes

@@ -2,16 +2,20 @@ package survey
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -24,6 +28,10 @@ type scripted struct {
 	welcome     wire.Answer
 	boards      int
 	noDatagrams bool
+
+	skew  time.Duration // of the caller's clock
+	wait  time.Duration // for the handshake; a minute if it is zero
+	delay time.Duration // before the Welcome
 }
 
 // try runs the gateway in the middle of round 2, and tries it.
@@ -31,7 +39,7 @@ func (g scripted) try(t *testing.T) (Gateway, error) {
 	listener, socket := listenOnBoth(t)
 	n, founders := nt.Found(func(d *netconf.Configuration) {
 		d.Period = time.Hour
-		d.Genesis = time.Now().Add(-90 * time.Minute).UTC()
+		d.Genesis = time.Now().Add(-90*time.Minute - g.skew).UTC()
 		d.Positions[0].Gateways[0].Address = listener.Addr().String()
 	})
 	id := netconf.ID{Position: 1, Role: netconf.Gateway}
@@ -58,7 +66,8 @@ func (g scripted) try(t *testing.T) (Gateway, error) {
 			socket.WriteTo(answer, from)
 		}
 	}()
-	return tryGateway(t.Context(), &config.Node{Net: n}, id)
+	clocks := slices.Values([]time.Time{time.Now().Add(-g.skew)})
+	return tryGateway(t.Context(), &config.Node{Net: n}, id, cmp.Or(g.wait, time.Minute), clocks)
 }
 
 func (g scripted) serve(t *testing.T, conn *tls.Conn) {
@@ -68,14 +77,46 @@ func (g scripted) serve(t *testing.T, conn *tls.Conn) {
 	}
 	if conn.ConnectionState().NegotiatedProtocol == wire.FilesALPN {
 		fmt.Fprintf(conn, "HTTP/1.1 %d X\r\nContent-Length: 0\r\n\r\n", g.boards)
-	} else if greeting, err := wire.ToGateway().Read(conn); err != nil || wire.ParseGreeting(greeting) != 2 {
-		t.Errorf("the greeting is %v, with the error %v; want one for the open round", greeting, err)
-	} else if g.welcome.Status == 0 {
+		io.Copy(io.Discard, conn)
 		return
-	} else {
-		conn.Write(wire.AppendFramed(nil, (&wire.Welcome{Answer: g.welcome}).Plain()))
 	}
-	io.Copy(io.Discard, conn)
+
+	for {
+		greeting, err := wire.ToGateway().Read(conn)
+		if err != nil {
+			return
+		}
+		welcome := wire.Welcome{Answer: g.welcome}
+		if round := wire.ParseGreeting(greeting); round != 2 {
+			welcome.HasKeys = false
+			if g.skew == 0 {
+				t.Errorf("the greeting is for round %d; want one for the open round", round)
+			}
+		}
+		if welcome.Status == 0 || !sleep.For(t.Context(), g.delay) {
+			return
+		}
+		conn.Write(wire.AppendFramed(nil, welcome.Plain()))
+	}
+}
+
+func TestAGatewayIsNotBlamedForTheCallersClockOrLink(t *testing.T) {
+	t.Parallel()
+	for _, g := range []scripted{{skew: -time.Hour}, {skew: 5 * time.Hour}, {wait: 2 * time.Second, delay: 2 * time.Second}} {
+		g.welcome = wire.Answer{Status: wire.Ready, HasKeys: true}
+		g.boards = http.StatusTooEarly
+		if got, err := g.try(t); err != nil || got.report().Waiting != "" {
+			t.Errorf("with a skew of %v and a delay of %v, got %+v and %v", g.skew, g.delay, got, err)
+		}
+	}
+}
+
+func TestAGatewayThatFallsSilentHasGivenNoAnswer(t *testing.T) {
+	t.Parallel()
+	g := scripted{welcome: wire.Answer{Status: wire.Ready}, delay: time.Hour}
+	if got, err := g.try(t); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %+v and %v", got, err)
+	}
 }
 
 func TestAGatewayIsReadyOnlyIfItShowsThatItWorks(t *testing.T) {

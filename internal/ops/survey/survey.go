@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -27,10 +28,14 @@ type Answer struct {
 	Report  health.Report
 	Gateway Gateway // only for a gateway
 	Err     error
+
+	// ClockError is the least by which this machine's clock disagrees with a server's open round.
+	ClockError time.Duration
 }
 
-// Nodes returns an Answer for each ID, in order. Dead nodes cost one wait in all, until ctx ends.
-func Nodes(ctx context.Context, from *config.Node, client *rpc.Client, ids []netconf.ID) []Answer {
+// Nodes returns an Answer for each ID, in order. wait is how long a node has for its first answer.
+// Dead nodes cost one wait in all.
+func Nodes(ctx context.Context, from *config.Node, client *rpc.Client, ids []netconf.ID, wait time.Duration) []Answer {
 	answers := make([]Answer, len(ids))
 	var wg sync.WaitGroup
 	for i, id := range ids {
@@ -38,10 +43,17 @@ func Nodes(ctx context.Context, from *config.Node, client *rpc.Client, ids []net
 		a.ID = id
 		wg.Go(func() {
 			if id.Role == netconf.Gateway {
-				a.Gateway, a.Err = tryGateway(ctx, from, id)
+				clocks := replicaClocks(ctx, client, from.Net.All(id.Position, netconf.Replica), min(wait, answerWait))
+				a.Gateway, a.Err = tryGateway(ctx, from, id, wait, clocks)
 				a.Report = a.Gateway.report()
 			} else {
+				ctx, cancel := context.WithTimeout(ctx, wait)
+				defer cancel()
+				sent := time.Now()
 				a.Report, a.Err = askServer(ctx, from, client, id)
+				if a.Report.Open > 0 {
+					a.ClockError = clockError(from.Net, a.Report.Open, sent, time.Now())
+				}
 			}
 			a.Report.Waiting = rpc.PrintableText(a.Report.Waiting)
 			a.Err = rpc.Printable(a.Err)

@@ -8,6 +8,8 @@
 package board
 
 import (
+	"slices"
+
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -58,7 +60,7 @@ func PageLimit(e *netconf.Edition, page int) int {
 	return (to - from) * PartLimit(e)
 }
 
-// Homes lists the two gateways that keep a round's board until it lapses. The others keep it
+// Homes lists two gateways that keep a round's board until it lapses. Those that are not its Keepers keep it
 // only while they have room, so that together they can hold a flood of knocks that is many
 // times too large for one. The edition is the current one, not the round's.
 func Homes(current *netconf.Edition, round uint64) []netconf.ID {
@@ -69,4 +71,28 @@ func Homes(current *netconf.Edition, round uint64) []netconf.ID {
 
 	first := int(round % uint64(len(gateways)))
 	return []netconf.ID{gateways[first], gateways[(first+1)%len(gateways)]}
+}
+
+// Keepers lists the gateways that keep a round's board until it lapses. They are its homes and, if
+// those share a zone, a deputy in another. Readers could otherwise not get it while that zone is down.
+func Keepers(current *netconf.Edition, round uint64) []netconf.ID {
+	homes := Homes(current, round)
+	deputies := Deputies(current, round)
+	if len(deputies) == 0 {
+		return homes
+	}
+
+	turn := round / uint64(len(current.Serving(1, netconf.Gateway)))
+	return append(homes, deputies[turn%uint64(len(deputies))])
+}
+
+// Deputies lists the gateways that take turns to keep the boards of a round's homes. Homes in two zones have none.
+func Deputies(current *netconf.Edition, round uint64) []netconf.ID {
+	homes := Homes(current, round)
+	if len(homes) < 2 || current.Zone(homes[0]) != current.Zone(homes[1]) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(current.Serving(1, netconf.Gateway)), func(id netconf.ID) bool {
+		return current.Zone(id) == current.Zone(homes[0])
+	})
 }

@@ -124,6 +124,7 @@ func (c *Conversation) AddToTip(n Network, card *CardKeys, item, round uint64) e
 	}
 	m.Tip = newTip(note, key, text)
 	m.Tip.Item = item
+	m.Tip.First = !s.Out.find(item).OffLine
 	m.Tip.encrypt(desk, text, round)
 	m.Desk = desk.keysToKeep(round)
 	m.Posted = false

@@ -77,6 +77,7 @@ func (d disk) backup() disk {
 
 // A party is a source or a desk.
 type party struct {
+	borrows bool // it knocks even while it is parked
 	disk
 	parked, offline bool
 	late            bool // its line reports no result for now
@@ -92,7 +93,8 @@ func newParty(c *Conversation) *party {
 // A block is what the table holds for our one source.
 type block struct {
 	Build
-	cell table.Cell
+	cell   table.Cell
+	unused []uint32 // the tags of the generations that the desk held, and had not heard the source use
 }
 
 // A tableWorld is a source and a desk, with a line, the boards and the table between them.
@@ -294,6 +296,10 @@ func (w *tableWorld) play() *exchange.Message {
 	var fates [2]fate
 	for i, p := range w.parties() {
 		switch fates[i] = w.fate(); {
+		case p.c != nil && !p.offline && p.parked && p.borrows && p.c.Knocking():
+			if m := p.c.Compose(w.round); m != nil && m.Knock != nil {
+				sent[i] = m
+			}
 		case p.c == nil || p.offline || (p.parked && p.c.s.Post == nil):
 			fates[i] = absent
 		case p.parked:
@@ -397,6 +403,11 @@ func (w *tableWorld) runDesk() {
 		b := &block{Build: Build{Issue: issue, Offers: d.offers, Searched: searched}}
 		w.random.Read(b.Salt[:])
 		d.c.Cell(b.Build, &b.cell)
+		for _, g := range d.c.s.Generations {
+			if !g.Shared {
+				b.unused = append(b.unused, g.tag())
+			}
+		}
 		if !w.mute {
 			w.blocks = append(w.blocks, b)
 		}

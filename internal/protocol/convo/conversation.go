@@ -68,6 +68,8 @@ type Conversation struct {
 	// BoardRounds is for how many rounds the board of the next result is kept. It is not saved, and
 	// the default is a day's.
 	BoardRounds uint64
+	// Present is the open round, or zero. Set it before handling anything from the partner, when the clock is known to be right.
+	Present uint64
 	// FileRoom returns the length of the largest body of a file that the partner may begin to send. It is not
 	// saved, and the default refuses every file.
 	FileRoom func() int
@@ -92,6 +94,9 @@ type saved struct {
 	TipNeeded int  `json:",omitzero"` // how many pieces give our tip, if we sent one
 	CutShort  bool `json:",omitzero"` // a tip or a post was stopped, and results of its boxes may be outstanding
 
+	TipCutShort bool `json:",omitzero"` // the meeting ended before we had posted enough of our tip
+	TipNamed    bool `json:",omitzero"` // a row has confirmed our tip, which another copy of this state may have finished
+
 	Meeting *meeting `json:",omitzero"` // nil once met or expired
 	Keys    *ratchet `json:",omitzero"` // nil until both public keys are known
 	Turn    turn
@@ -99,7 +104,9 @@ type saved struct {
 	Out     outbox
 	In      inbox
 	Setting setting `json:",omitzero"`
-	Silence silence `json:",omitzero"`
+	// Overruled is one more than the version that our own choice replaced, until the partner is known to have that choice.
+	Overruled uint64  `json:",omitzero"`
+	Silence   silence `json:",omitzero"`
 
 	PreviousEpoch uint64 `json:",omitzero"` // the round in which the epoch before this one began, or 0
 	Announce      bool   `json:",omitzero"` // see AnnounceRestore
@@ -281,7 +288,7 @@ func (c *Conversation) Compose(round uint64) *exchange.Message {
 	justRestored := s.Announce && s.Met && s.Silence.Rounds < absentAfter
 	if !justRestored && s.Silence.skipsRound(round, s.Met, &secret, c.random()) {
 		step.carried = false
-		if s.mayLookBack() {
+		if s.mayLookBack() && !s.guestMayFollow(round) {
 			secret, _ = s.First.Keys.at(round) // it has the same rounds as s.Keys
 			f = frame{piece: piece{Control: typeAhead}}
 			step.lookedBack = true
@@ -404,6 +411,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		}
 		s.retireBelow(rank{Epoch: step.epoch}, r.Round)
 		step.fileRoom = c.FileRoom
+		step.present = c.Present
 		s.receive(decodeFrame(&payload), step, &events)
 	}
 	if known && !step.knock {
@@ -426,12 +434,12 @@ func (s *saved) receive(f frame, step step, events *Events) {
 	if stored {
 		switch f.Control {
 		case typeSetting:
-			s.receiveSetting(f.Data)
+			s.receiveSetting(f.Data, step.present)
 		case typeRestart, typeRestart | flagFile:
 			s.Out.SettingDue = true // the partner may have lost its own choice
 			s.Out.queueQuery()      // and its report
 		case typeQuery:
-			s.receiveQuery(f.Data)
+			s.receiveQuery(f.Data, events)
 		}
 	}
 	s.acknowledgeTip(f.ack, step.round, events)
@@ -457,6 +465,9 @@ func (s *saved) receive(f frame, step step, events *Events) {
 	if ok && s.Out.Diverged {
 		s.Out.restart(theirs, step.round, events)
 	}
+	if events.Delivered != nil { // never because of a row, or the desk could tell when that was read
+		s.Out.askAboutOffLine()
+	}
 	s.Out.FilesGo = !s.renewsKeys()
 	s.Out.fill(s.Setting)
 }
@@ -479,7 +490,7 @@ func (c *Conversation) Advance(round uint64) {
 	c.s.eraseSendingKeys(round)
 	if m := c.s.Meeting; m != nil {
 		m.Keys.erase(round)
-		if !c.sendsTip(round + 1) {
+		if !c.sendsTip(round+1) && !c.s.tooLate(round+1) { // Redate can still save the latter
 			m.Tip.finish()
 		}
 		if c.s.answered() && !c.knocks(round+1) {
@@ -488,10 +499,7 @@ func (c *Conversation) Advance(round uint64) {
 			m.Desk = nil
 		}
 		if !m.open(round + 1) {
-			*m = meeting{}
-			c.s.Generations = nil
-			c.s.Meeting = nil
-			c.s.Out = outbox{Count: c.s.Out.Count, Acked: c.s.Out.Acked} // no piece was sent yet
+			c.s.expire()
 		}
 	}
 }

@@ -50,6 +50,8 @@ type generation struct {
 	Until uint64 `json:",omitzero"`
 	// Lapsed marks a source's renewal that the desk has searched past. A restored desk may still take it.
 	Lapsed bool `json:",omitzero"`
+	// Abandoned marks a lapsed renewal whose last piece has never been sent.
+	Abandoned bool `json:",omitzero"`
 }
 
 func newGeneration(r rank, seed [32]byte) generation {
@@ -71,24 +73,49 @@ func (g *generation) renewed(secret []byte, round uint64) generation {
 // generations are in the order of their ranks, lowest first.
 type generations []generation
 
-// add makes room by erasing the first renewal that has lapsed, or else the lowest generation.
+// add makes room by erasing a renewal that has lapsed, or else the lowest generation.
 func (list *generations) add(g generation) {
 	*list = append(*list, g)
 	slices.SortStableFunc(*list, func(a, b generation) int { return a.compare(b.rank) })
 	if len(*list) > maxGenerations {
-		i := max(slices.IndexFunc(*list, func(g generation) bool { return g.Lapsed }), 0)
+		i, _ := list.spare(g.Day * day)
+		i = max(i, 0)
 		*list = slices.Delete(*list, i, i+1)
 	}
 }
 
-// abandonRenewal lets a source's outstanding renewal lapse at once, and be the first to be erased. Only another copy of
-// the store can have finished posting it.
-func (list generations) abandonRenewal() {
+// spare returns the index of the lapsed renewal that is least needed in a round, or -1. It also reports whether a
+// restored desk could still find that one on the boards.
+func (list generations) spare(round uint64) (index int, onBoards bool) {
+	oldest := -1
+	for i, g := range list {
+		if g.Lapsed && (oldest < 0 || g.Day < list[oldest].Day) {
+			oldest = i
+		}
+	}
+	if oldest < 0 || round >= (list[oldest].Day+1)*day+postLife+day {
+		return oldest, false
+	}
+	if i := slices.IndexFunc(list, func(g generation) bool { return g.Lapsed && g.Abandoned }); i >= 0 {
+		return i, false
+	}
+	return oldest, true
+}
+
+// hasRoom is false if a renewal in a round would erase one that a restored desk can still take.
+func (list generations) hasRoom(round uint64) bool {
+	_, onBoards := list.spare(round)
+	return len(list) < maxGenerations || !onBoards
+}
+
+// abandonRenewal lets a source's outstanding renewal lapse at once. Only another copy of the store can have finished
+// posting it. If it is certain that none has, it is the first to be erased.
+func (list generations) abandonRenewal(certain bool) {
 	i := slices.IndexFunc(list, func(g generation) bool { return g.Until != 0 })
 	if i < 0 {
 		return
 	}
-	list[i].Until, list[i].Lapsed = 0, true
+	list[i].Until, list[i].Lapsed, list[i].Abandoned = 0, true, certain
 	for ; i > 0 && list[i-1].rank == list[i].rank; i-- {
 		list[i-1], list[i] = list[i], list[i-1]
 	}

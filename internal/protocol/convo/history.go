@@ -27,6 +27,7 @@ type step struct {
 	incoming   frameKey // decrypts the partner's frame, which may arrive after the ratchet has moved on
 
 	fileRoom func() int // Conversation.FileRoom, when the result is handled
+	present  uint64     // as in Conversation
 }
 
 // A history remembers the steps of the latest rounds. Compose cannot wait for a disk, so the
@@ -37,6 +38,7 @@ type history struct {
 	mu     sync.Mutex
 	first  uint64            // the first round composed
 	knock  uint64            // the last round with a knock
+	plain  uint64            // the last round with a knock that is no piece
 	pieces map[uint64]uint64 // the index of the tip's piece, or the label of the post's, in each round that may be outstanding
 	steps  [2 * exchange.Backlog]step
 }
@@ -49,6 +51,9 @@ func (t *history) add(s step) {
 	}
 	if s.knock {
 		t.knock = s.round
+	}
+	if s.knock && !s.tip {
+		t.plain = s.round
 	}
 	if s.tip {
 		if t.pieces == nil {
@@ -112,8 +117,7 @@ func (t *history) knocksIn(after, upTo uint64) (pieces int, knock bool) {
 			pieces++
 		}
 	}
-	_, isPiece := t.pieces[t.knock]
-	return pieces, !isPiece && after < t.knock && t.knock <= upTo
+	return pieces, after < t.plain && t.plain <= upTo
 }
 
 // complete reports whether the history has every knock that was sent after the given round.
@@ -134,5 +138,8 @@ func (t *history) forget(round uint64) {
 	delete(t.pieces, round)
 	if t.knock == round {
 		t.knock = 0
+	}
+	if t.plain == round {
+		t.plain = 0
 	}
 }

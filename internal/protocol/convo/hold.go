@@ -20,7 +20,13 @@ var errTipHeld = errors.New("no knock leaves while the tip is held; confirm the 
 
 // HoldAll sends no more of any queued item, a tip included, until Release. It ends any post or addition. It changes c.
 func (c *Conversation) HoldAll() {
+	if m := c.s.Meeting; m != nil {
+		m.Tip.Restored = m.Tip.sending()
+	}
 	c.s.stopPost()
+	for i := range c.s.Generations { // an earlier backup may have finished any of them
+		c.s.Generations[i].Abandoned = false
+	}
 	c.s.stopAddition()
 
 	o := &c.s.Out

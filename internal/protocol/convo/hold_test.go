@@ -76,3 +76,14 @@ func TestAHeldTipWantsNoKnockAndPromisesNone(t *testing.T) {
 		t.Error("the released tip cannot knock")
 	}
 }
+
+// The desk may have the original's tip, and then seals its rows under that one's secret.
+func TestARestoredTipKeepsItsSecret(t *testing.T) {
+	c := tipped(t).source.c
+	secret := c.s.Meeting.TipSecret
+	c.HoldAll()
+	must(0, c.Release(TipItem))
+	if c.Redate(sharedCard(), firstRound+3*day); c.s.Meeting.TipSecret != secret {
+		t.Error("the tip was encrypted anew")
+	}
+}

@@ -126,6 +126,7 @@ func (s *saved) deliverNamed(ids idList, round uint64, events *Events) {
 
 		r := &o.Queue[i]
 		o.deliver(*r, round+1, events)
+		o.Delivered.addOffLine(id)
 		if s.Met {
 			r.Named = true
 			o.stop(r)
@@ -142,10 +143,14 @@ type deliveries struct {
 	By      uint64 // a desk that has searched up to this round has stored them all
 	More    bool   `json:",omitzero"` // there were earlier ones
 	Doubted idList `json:",omitzero"` // the latest that it has lost
+
+	// OffLine are the latest that a row or a post has delivered, until the line has asked about them.
+	OffLine     idList `json:",omitzero"`
+	MoreOffLine bool   `json:",omitzero"` // there were earlier ones
 }
 
 func (d *deliveries) valid() bool {
-	return d.IDs.valid(namedDelivered) && d.Doubted.valid(namedDelivered)
+	return d.IDs.valid(namedDelivered) && d.Doubted.valid(namedDelivered) && d.OffLine.valid(MaxQuery)
 }
 
 func (d *deliveries) add(id []byte, round uint64) {
@@ -153,6 +158,11 @@ func (d *deliveries) add(id []byte, round uint64) {
 	d.IDs = d.IDs.with(id).last(namedDelivered)
 	d.Doubted = d.Doubted.without(idList(id).has) // a restored side can deliver it again
 	d.By = max(d.By, round)
+}
+
+func (d *deliveries) addOffLine(id []byte) {
+	d.MoreOffLine = d.MoreOffLine || d.OffLine.count() == MaxQuery
+	d.OffLine = d.OffLine.with(id).last(MaxQuery)
 }
 
 // noID holds the place of a cancelled post among a source's deliveries.
@@ -166,15 +176,24 @@ func (d *deliveries) addCancelled() {
 
 // doubt reports records that the partner has lost, each once.
 func (d *deliveries) doubt(lost idList, events *Events) {
-	named := d.IDs.without(noID.has)
-	allButOldest := named.last(max(named.count()-1, 0))
 	for id := range lost.without(d.Doubted.has).all() {
 		events.Restored |= RestoredThere
 		events.Missing = append(events.Missing, RecordID(binary.BigEndian.Uint32(id)))
-		events.MissingEarlier = events.MissingEarlier || (d.More && !allButOldest.has(id))
+		events.MissingEarlier = events.MissingEarlier || d.mayFollowALoss(id)
 	}
 	for id := range lost.all() {
 		d.Doubted = d.Doubted.with(id).last(namedDelivered)
 	}
 	d.IDs = d.IDs.without(lost.has)
+	d.OffLine = d.OffLine.without(lost.has)
+}
+
+// mayFollowALoss reports whether the record that was delivered before a lost one can no longer be checked.
+func (d *deliveries) mayFollowALoss(id []byte) bool {
+	if d.OffLine.has(id) && !d.IDs.has(id) {
+		return d.MoreOffLine && bytes.HasPrefix(d.OffLine, id)
+	}
+	named := d.IDs.without(noID.has)
+	allButOldest := named.last(max(named.count()-1, 0))
+	return d.More && !allButOldest.has(id)
 }

@@ -106,7 +106,7 @@ func (c *Conversation) knock(round uint64) *exchange.Knock {
 // It changes nothing, so the caller can pay for the knock beforehand.
 func (c *Conversation) WantedKnock(round uint64) *exchange.Knock {
 	m := c.s.Meeting
-	if m == nil || m.Desk == nil || c.s.Tries <= 0 || c.s.tipHeld() {
+	if m == nil || m.Desk == nil || c.s.Tries <= 0 || c.s.tipHeld() || c.s.tooLate(round) {
 		return nil
 	}
 	key, err := m.Desk.at(round)
@@ -218,6 +218,8 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 		}
 	case s.Tries > 0 && Confirmed(r.Outcome) && c.TooEarly(r.Round+1):
 		s.Tries = 0
+		m.Tip.finish()
+	case Confirmed(r.Outcome) && s.tooLate(r.Round+1): // Redate has had its chance
 		m.Tip.finish()
 	case s.Tries > 0:
 		if _, err := m.Desk.at(r.Round + 1); errors.Is(err, ErrCardExpired) {

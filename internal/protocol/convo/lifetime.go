@@ -7,6 +7,7 @@ package convo
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -32,7 +33,11 @@ func (s setting) replaces(old setting) bool {
 	if s.Version != old.Version {
 		return s.Version > old.Version && s.Version < maxCount
 	}
-	return s.Seconds != 0 && (old.Seconds == 0 || s.Seconds < old.Seconds)
+	return s.shorter(old)
+}
+
+func (s setting) shorter(other setting) bool {
+	return s.Seconds != 0 && (other.Seconds == 0 || s.Seconds < other.Seconds)
 }
 
 func lifetimeOf(seconds uint32) time.Duration {
@@ -50,16 +55,63 @@ func (c *Conversation) SetLifetime(d time.Duration, round uint64) error {
 	}
 
 	s := &c.s
-	s.Setting = setting{Seconds: uint32(d / time.Second), Version: max(round, s.Setting.Version+1)}
-	s.Out.SettingDue = true
+	if s.Overruled == 0 || !s.Out.settingUnsent() {
+		s.Overruled = s.Setting.Version + 1
+	} else if round+1 < s.Setting.Version { // the clock has been set back, so this choice has its true date
+		s.Overruled = max(s.Overruled, round+1)
+	}
+	s.chooseSetting(uint32(d/time.Second), round)
 	s.Out.fill(s.Setting)
 	return nil
 }
 
+func (o *outbox) settingUnsent() bool {
+	return o.SettingDue || slices.ContainsFunc(o.Window, func(w slot) bool { return w.current().Control == typeSetting })
+}
+
+// LifetimeUnconfirmed reports whether a source has a lifetime that its desk has shown neither on the line nor in a row.
+func (c *Conversation) LifetimeUnconfirmed() bool {
+	s := &c.s
+	return s.Out.settingUnsent() && s.Setting.Seconds != s.Row.Setting.Seconds
+}
+
+// A LifetimeChoice is a conversation's setting, with its date. It is stored as JSON.
+type LifetimeChoice setting
+
+// LifetimeChoice returns the choice that is in force.
+func (c *Conversation) LifetimeChoice() LifetimeChoice { return LifetimeChoice(c.s.Setting) }
+
+// InheritLifetime takes over the choice of a conversation that c continues. Any later choice wins over it. It changes c.
+func (c *Conversation) InheritLifetime(old LifetimeChoice) {
+	if s := &c.s; setting(old).replaces(s.Setting) {
+		s.Setting, s.Out.SettingDue = setting(old), true
+		s.Out.fill(s.Setting)
+	}
+}
+
+func (s *saved) chooseSetting(seconds uint32, round uint64) {
+	s.Setting = setting{Seconds: seconds, Version: max(round, s.Setting.Version+1)}
+	s.Out.SettingDue = true
+}
+
 // receiveSetting takes the data of a setting piece.
-func (s *saved) receiveSetting(data []byte) {
+func (s *saved) receiveSetting(data []byte, round uint64) {
 	var theirs setting
-	if decodeExactly(data, &theirs) && theirs.replaces(s.Setting) {
+	if decodeExactly(data, &theirs) {
+		s.takeSetting(theirs, round)
+	}
+}
+
+// takeSetting takes the partner's setting in the present round, which is zero if unknown. If our own choice is dated later, and
+// theirs is news to us, our clock was ahead and nothing shows which came later. The shorter then wins, as on a tie.
+func (s *saved) takeSetting(theirs setting, round uint64) {
+	unordered := s.Overruled != 0 && theirs.Version >= s.Overruled && round != 0 && s.Setting.Version > round+1
+	switch {
+	case theirs == s.Setting || theirs.replaces(s.Setting):
 		s.Setting = theirs
+		s.Overruled = 0
+	case unordered && theirs.shorter(s.Setting):
+		s.chooseSetting(theirs.Seconds, round)
+		s.Overruled = 0
 	}
 }

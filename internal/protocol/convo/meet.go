@@ -14,11 +14,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"filippo.io/edwards25519/field"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"filippo.io/edwards25519/field"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -230,6 +231,7 @@ func (s *saved) agreeAsHost(guest [32]byte) bool {
 
 // meet erases what is left of the meeting, and moves the line to the conversation's own mailboxes for good.
 func (s *saved) meet() {
+	s.TipCutShort = s.tipUnreadable()
 	if s.Meeting != nil {
 		*s.Meeting = meeting{}
 	}
@@ -292,4 +294,19 @@ func Join(n Network, invitation string, round uint64, others []*Conversation) (*
 	}
 	c.s.Meeting.Expires = expires
 	return c, nil
+}
+
+// EndInvitation makes an unused invitation run out now. It changes c.
+func (c *Conversation) EndInvitation() {
+	if c.State() == Invited {
+		c.s.expire()
+	}
+}
+
+// expire erases an invitation, whose queued items then fail.
+func (s *saved) expire() {
+	*s.Meeting = meeting{}
+	s.Generations = nil
+	s.Meeting = nil
+	s.Out = outbox{Count: s.Out.Count, Acked: s.Out.Acked} // no piece was sent yet
 }

@@ -187,6 +187,8 @@ type outbox struct {
 	// These are never changed, only replaced.
 	Due   []piece `json:",omitzero"` // pieces of no record that have yet to enter Window
 	Query []byte  `json:",omitzero"` // the data of our query, until its report comes
+
+	OwnQuery bool `json:",omitzero"` // the latest query is from askAboutOffLine, and not from the caller
 }
 
 func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
@@ -304,6 +306,7 @@ func (c *Conversation) Cancel(number uint64) (certain bool, err error) {
 	}
 
 	r := &o.Queue[i]
+	r.OffLine = r.OffLine && !c.s.cannotBeWhole(number)
 	certain = !r.OffLine
 	if c.s.Host && r.OffLine {
 		o.Delivered.addCancelled()

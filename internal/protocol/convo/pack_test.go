@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/andybalholm/brotli"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
 // prose is 3,000 characters of a tip, written for this test.
@@ -28,6 +29,7 @@ func TestThreeThousandCharactersTakeAtMostEighteenRounds(t *testing.T) {
 }
 
 func TestTheLongestTextInEveryScript(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, first := range []rune{'a', 'а', 'ا', 'क', '語', '😀'} {
 		var text strings.Builder
 		for i := range rune(MaxText) {

@@ -21,7 +21,7 @@ var (
 	ErrNeedsLine   = errors.New("this is too large or too old to post; it is sent once the desk gives you a line and you are both online")
 	ErrUnconfirmed = errors.New("16 posted messages are waiting for the desk to confirm them; try again once it has")
 	ErrRenewFirst  = errors.New("this tip can be posted again only under stronger keys; renew the keys, and wait for the desk's next answer or receipt")
-	ErrCannotRenew = errors.New("the keys cannot be renewed now, because a renewal is under way or the desk has published nothing usable for a day")
+	ErrCannotRenew = errors.New("the keys cannot be renewed now, because a renewal is under way, several have just failed, or the desk has published nothing usable for a day")
 	ErrHeld        = errors.New("this message is held, because it comes from a backup; confirm it first")
 	ErrNotQueued   = errors.New("this message is not waiting to be sent")
 )
@@ -43,6 +43,10 @@ type posting struct {
 	Left   []byte // the indexes of the pieces that are not on a board yet
 	Tries  int    // boxes still allowed
 	Until  uint64 // the last round for a box
+	// Needed is how many of the first pieces make up the item's text. It is zero if that has been posted before.
+	Needed int `json:",omitzero"`
+
+	begunHere bool // it is not saved, since a folder that is put back cannot know how far its original got
 }
 
 // A lastPost is what a source keeps of its latest post. Its slice is never changed.
@@ -164,7 +168,7 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 	}
 
 	g := *s.Generations.sending()
-	post := &posting{Item: p.Item, Renews: p.Renew, Up: g.Up, Until: max(round, g.Up.From) + postLife}
+	post := &posting{Item: p.Item, Renews: p.Renew, Up: g.Up, Until: max(round, g.Up.From) + postLife, begunHere: true}
 	if p.Renew {
 		renewal, next := s.answerOffer(&g, round)
 		if renewal == nil {
@@ -176,6 +180,9 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 	}
 
 	post.Pieces = piecesOf(list)
+	if r := s.Out.pointerTo(p.Item); r != nil && !r.OffLine && !s.wasTip(r) {
+		post.Needed = len(piecesOf(list[:1])) / TipPieceSize
+	}
 	post.Tries = post.count() + tipRetries
 	for i := range post.count() {
 		post.Left = append(post.Left, byte(i))
@@ -198,6 +205,15 @@ func (o *outbox) notePosted(item, round uint64) {
 	}
 }
 
+// cannotBeWhole reports whether an item is in its first post or addition, and too few boxes of that can have left for the desk to read it.
+func (s *saved) cannotBeWhole(item uint64) bool {
+	if p := s.Post; p != nil && p.Item == item {
+		return p.count()+tipRetries-p.Tries+maxOutstanding < p.Needed
+	}
+	m := s.Meeting
+	return m != nil && m.Tip.Item == item && m.Tip.First && m.Tip.spent()+maxOutstanding < m.Tip.Pieces-sparePieces
+}
+
 // stopPost ends a post before all of it is on the boards.
 func (s *saved) stopPost() {
 	if s.Post != nil {
@@ -209,7 +225,7 @@ func (s *saved) stopPost() {
 // failPost is stopPost for a post whose boxes have all been counted.
 func (s *saved) failPost() {
 	if s.Post.Renews && len(s.Post.Left) > maxOutstanding { // pieces go in order, so the last has never left
-		s.Generations.abandonRenewal()
+		s.Generations.abandonRenewal(s.Post.begunHere)
 	}
 	s.Post = nil
 	s.LastPost = lastPost{Failed: true}
@@ -228,8 +244,11 @@ func (c *Conversation) ConfirmDue() bool {
 	r, last := &c.s.Row, &c.s.LastPost
 	onItsWay := last.By > r.Searched && (last.Reseal || r.Unopened == 0) && slices.Concat(r.Stored, r.Lacking).without(last.Names.has) == nil
 	waits := r.Unfit+r.Unopened+r.Lacking.count() > 0
-	return (waits && !onItsWay) || (r.Advice == AdviseConfirm && r.ConfirmedBy == 0)
+	return (waits && !onItsWay) || (r.Advice == AdviseConfirm && r.ConfirmedBy == 0 && !c.LineDue())
 }
+
+// LineDue reports whether rows are locked while a line could still find a desk that has gone back to epoch 0. A post would end that.
+func (c *Conversation) LineDue() bool { return c.s.Row.Advice == AdviseConfirm && c.s.mayLookBack() }
 
 // posts reports whether a round may be used for a post.
 func (s *saved) posts(round uint64) bool { return s.Post != nil && round <= s.Post.Until }

@@ -29,6 +29,7 @@ type lastRow struct {
 	LockedSince uint64 `json:",omitzero"` // the first of those with a row for which we lack the keys
 	ConfirmedBy uint64 `json:",omitzero"` // the end of our first post after that
 	Advice      Advice `json:",omitzero"`
+	ForADay     bool   `json:",omitzero"` // one of them came a day after the desk was last heard
 }
 
 func (r *lastRow) valid() bool { return r.Stored.valid(maxEntries) && r.Lacking.valid(namedDelivered) }
@@ -38,6 +39,7 @@ func (r *lastRow) withdrawAdvice() {
 	r.LockedSince = 0
 	r.ConfirmedBy = 0
 	r.Advice = AdviseNothing
+	r.ForADay = false
 }
 
 // Advice is what to offer a user whose rows no longer open. It is stored.
@@ -59,6 +61,8 @@ type RowStatus struct {
 	Unopened    int    // texts that we could not take; any post makes the desk seal them again
 	Missing     int    // texts that the desk calls delivered, and that we lack
 	Advice      Advice
+	// CutOff says that no row opens any more, so the desk may have lost the conversation and what it had confirmed.
+	CutOff bool
 }
 
 // Row describes the newest row.
@@ -67,6 +71,7 @@ func (c *Conversation) Row() RowStatus {
 	return RowStatus{
 		Issue: r.Issue, Unfit: r.Unfit, NeedLine: r.NeedLine,
 		Unconfirmed: r.Stored.count(), Unopened: r.Unopened, Missing: r.Lacking.count(), Advice: r.Advice,
+		CutOff: r.ForADay || r.Advice == AdviseReconnect,
 	}
 }
 
@@ -97,6 +102,7 @@ func (c *Conversation) HandleCell(issue uint64, salt table.Salt, cell *table.Cel
 		plain, opened := openOnce(rowKey(down, salt), sealed, header)
 		if body, valid := decodeRowBody(plain); kept && opened && valid {
 			*s = trial.s
+			s.takeSetting(body.Setting, c.Present)
 			s.takeRow(&body, issue, g, &events)
 			return events
 		}
@@ -111,14 +117,17 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 	if s.tipHeld() && s.Meeting != nil { // or else delivering it would set it going again
 		s.stopKnocking()
 	}
-	if body.Setting.replaces(s.Setting) {
-		s.Setting = body.Setting
-	}
+
+	s.TipNamed = s.TipNamed || body.stored.has(s.tipID())
 
 	d := &s.Out.Delivered
 	by := d.By
 	if by <= body.Searched { // so the row was made after all of those
-		d.doubt(d.IDs.without(body.stored.has).without(noID.has), events)
+		checked := d.IDs.without(noID.has)
+		if body.stored.count() < namedStored { // it names all that the desk has
+			checked = append(d.OffLine.without(checked.has), checked...)
+		}
+		d.doubt(checked.without(body.stored.has), events)
 	}
 	s.deliverNamed(body.stored, issue, events)
 	d.By = max(by, min(d.By, body.Searched))
@@ -196,6 +205,7 @@ func (s *saved) noteAbsentRow(issue uint64) {
 	case issue >= r.AbsentSince+daysPerWeek*day:
 		r.Advice = AdviseReconnect
 	}
+	s.noteUnopened(issue)
 }
 
 // noteLockedRow takes a row that is ours, and opens under none of our generations.
@@ -210,7 +220,14 @@ func (s *saved) noteLockedRow(issue uint64) {
 		r.LockedSince = issue
 		r.Advice = AdviseConfirm
 	}
+	s.noteUnopened(issue)
 	if s.Generations.sending() == nil || (r.ConfirmedBy != 0 && issue > r.ConfirmedBy+blur) {
 		r.Advice = AdviseReconnect
+	}
+}
+
+func (s *saved) noteUnopened(issue uint64) {
+	if s.Keys != nil && issue >= max(s.Row.Issue, s.HeardAt)+day {
+		s.Row.ForADay = true
 	}
 }

@@ -36,8 +36,20 @@ type Report struct {
 func (c *Conversation) Query(ids []RecordID) {
 	o := &c.s.Out
 	o.Query = must(binary.Append(nil, binary.BigEndian, ids))
+	o.OwnQuery = false
 	o.queueQuery()
 	o.fill(c.s.Setting)
+}
+
+// askAboutOffLine asks about the records that were delivered off the line, well before later ones keep rows from
+// showing their loss. A partner can lose those and leave the stream unbroken, but not once it has stored the query.
+func (o *outbox) askAboutOffLine() {
+	d := &o.Delivered
+	if o.Query == nil && d.OffLine.without(d.IDs.last(namedDelivered/2).has) != nil {
+		o.Query = d.OffLine
+		o.OwnQuery = true
+		o.queueQuery()
+	}
 }
 
 // Querying reports whether a Query waits for its answer.
@@ -69,7 +81,7 @@ func (o *outbox) queueQuery() {
 }
 
 // receiveQuery takes the data of a query, and queues the report.
-func (s *saved) receiveQuery(ids []byte) {
+func (s *saved) receiveQuery(ids []byte, events *Events) {
 	if len(ids)%idSize != 0 || len(ids) > MaxQuery*idSize {
 		return
 	}
@@ -78,6 +90,8 @@ func (s *saved) receiveQuery(ids []byte) {
 	for i := range len(ids) / idSize {
 		if s.In.holds(ids[i*idSize:][:idSize]) {
 			held |= 1 << i
+		} else if s.In.forgotten() == 0 {
+			events.Restored |= RestoredHere
 		}
 	}
 	data := binary.BigEndian.AppendUint64(nil, s.In.EarlierRestart)
@@ -97,14 +111,22 @@ func (o *outbox) receiveReport(data []byte, events *Events) {
 
 	report := &Report{Unbroken: binary.BigEndian.Uint64(data)}
 	held := binary.BigEndian.Uint16(data[8:])
+	var unknown idList
 	for i := range len(o.Query) / idSize {
 		id := RecordID(binary.BigEndian.Uint32(o.Query[i*idSize:]))
 		if held&(1<<i) != 0 {
 			report.Held = append(report.Held, id)
 		} else {
 			report.Unknown = append(report.Unknown, id)
+			unknown = binary.BigEndian.AppendUint32(unknown, uint32(id))
 		}
 	}
-	events.Report = report
+	if d := &o.Delivered; o.OwnQuery {
+		d.doubt(unknown, events)
+		d.OffLine = d.OffLine.without(idList(o.Query).has)
+		d.MoreOffLine = d.MoreOffLine && d.OffLine.count() == MaxQuery
+	} else {
+		events.Report = report
+	}
 	o.Query = nil
 }

@@ -1,7 +1,7 @@
 package convo
 
 // A knock keeps only the keys for the days around the one on which it was written, by a clock that
-// may have been weeks ahead. This file lets it choose again once the network has shown the date.
+// may have been weeks wrong. This file lets it choose again once the network has shown the date.
 
 import "crypto/mlkem"
 
@@ -33,12 +33,18 @@ func (k *CardKeys) valid() bool {
 	return k.Daily.Span > 0 && len(k.Weekly) == cardWeeks*mlkem.EncapsulationKeySize768 && len(k.Daily.Keys) == cardKeys*32
 }
 
-// Redate makes a knock that is TooEarly as if it had been written in this round, from the keys of
+// tooLate reports whether a tip's time is over in a round although nothing of it has left. Its clock may have been behind.
+func (s *saved) tooLate(round uint64) bool {
+	m := s.Meeting
+	return m != nil && m.Tip.sending() && round > m.Tip.Until && s.Tries == MaxTries && m.Tip.spent() == 0 && !m.Tip.Restored
+}
+
+// Redate makes a knock that is TooEarly, or a tip that is too late, as if it had been written in this round, from the keys of
 // the same card. The round before must have a Confirmed outcome. Redate does nothing once a knock
 // is on a board, since pieces of the tip may then have left. It changes c.
 func (c *Conversation) Redate(keys *CardKeys, round uint64) {
 	m := c.s.Meeting
-	if !c.TooEarly(round) || m.Posted || keys == nil || !keys.valid() {
+	if !(c.TooEarly(round) || c.s.tooLate(round)) || m.Posted || keys == nil || !keys.valid() {
 		return
 	}
 	desk := keys.card()

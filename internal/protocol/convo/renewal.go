@@ -36,12 +36,16 @@ type offerKey struct {
 // Format keeps secrets out of logs.
 func (Offers) Format(f fmt.State, _ rune) { io.WriteString(f, "[redacted]") }
 
-// For returns the offers for building an issue's block. Save them first if they have changed. They lack every key that
-// only posts up to the round searched could have answered.
-func (o Offers) For(issue, searched uint64) (next Offers, changed bool) {
+// After returns the offers without every key that only posts up to the round searched could have answered.
+func (o Offers) After(searched uint64) (next Offers, changed bool) {
 	keys := slices.DeleteFunc(slices.Clone(o.Keys), func(k offerKey) bool { return (k.Day+1)*day+offerLife+postLife <= searched })
-	changed = len(keys) != len(o.Keys)
+	return Offers{keys}, len(keys) != len(o.Keys)
+}
 
+// For is After, with a key for building an issue's block. Save the offers first if they have changed.
+func (o Offers) For(issue, searched uint64) (next Offers, changed bool) {
+	next, changed = o.After(searched)
+	keys := next.Keys
 	if len(keys) == 0 || keys[len(keys)-1].Day < issue/day {
 		private, public := newOffer()
 		keys = append(keys, offerKey{Day: issue / day, Private: private, Public: public})
@@ -100,10 +104,10 @@ func (g *generation) confirm(secret []byte) []byte {
 	return mac[:confirmSize]
 }
 
-// mayRenew reports whether a source has a recent offer, and no renewal outstanding.
+// mayRenew reports whether a source has a recent offer, no renewal outstanding, and room for one.
 func (s *saved) mayRenew(round uint64) bool {
 	outstanding := slices.ContainsFunc(s.Generations, func(g generation) bool { return g.Until != 0 })
-	return s.Row.Offer != nil && round < s.Row.Issue+offerLife && !outstanding
+	return s.Row.Offer != nil && round < s.Row.Issue+offerLife && !outstanding && s.Generations.hasRoom(round)
 }
 
 // RenewalDue reports whether a post that begins in a round should renew the keys. It should if they are a week old,

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
@@ -200,6 +201,7 @@ func (w *forkedWorld) drained() bool {
 // unless the machine that acknowledged it has it. Once each side is down to one machine,
 // all that is queued arrives, and if their histories differ both have been told.
 func TestRollbacksAndForks(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	property.Check(t, func(t *rapid.T) {
 		w := newForkedWorld(t)
 		chance := sampler(t)
@@ -362,6 +364,7 @@ func TestEveryoneInACrowdIsTold(t *testing.T) {
 }
 
 func TestBackoffDelaysAReunionByOneRoundAtMost(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for away := range 100 {
 		w := met(t)
 		for range away {

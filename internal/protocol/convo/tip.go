@@ -40,15 +40,18 @@ type tip struct {
 	Since uint64 `json:",omitzero"`
 
 	// The rest is erased once the tip is posted, or has failed.
-	Note   Note   `json:",omitzero"` // the note that announces it
-	Key    TipKey `json:",omitzero"`
-	Shards []byte `json:",omitzero"` // never changed, only replaced
-	Tries  int    `json:",omitzero"` // boxes still allowed
-	Until  uint64 `json:",omitzero"` // the last round for a box
+	Note     Note   `json:",omitzero"` // the note that announces it
+	Key      TipKey `json:",omitzero"`
+	Shards   []byte `json:",omitzero"` // never changed, only replaced
+	Restored bool   `json:",omitzero"` // it comes from a backup, so the original may have posted it
+	First    bool   `json:",omitzero"` // it is an addition whose item has not been on the boards before
+	Tries    int    `json:",omitzero"` // boxes still allowed
+	Until    uint64 `json:",omitzero"` // the last round for a box
 }
 
 func (t *tip) sending() bool { return t.Shards != nil }
 func (t *tip) posted() int   { return bits.OnesCount64(t.Posted) }
+func (t *tip) spent() int    { return t.Pieces + tipRetries - t.Tries }
 func (t *tip) finish()       { *t = tip{Item: t.Item, Pieces: t.Pieces, Posted: t.Posted, Since: t.Since} }
 
 func (t *tip) valid() bool {
@@ -150,6 +153,20 @@ func (c *Conversation) Tip() (TipProgress, bool) {
 		stuck = false
 	}
 	return TipProgress{Posted: t.posted(), Pieces: t.Pieces, Sending: t.sending(), Since: t.Since, By: c.s.Out.find(TipItem).PostedBy, Stuck: stuck}, true
+}
+
+// TipUnreadable reports whether a source has posted too few pieces to make up its tip, and no row has confirmed it.
+func (c *Conversation) TipUnreadable() bool { return c.s.tipUnreadable() }
+
+func (s *saved) tipUnreadable() bool {
+	if s.TipNamed || s.Meeting == nil {
+		return s.TipCutShort && !s.TipNamed
+	}
+	t := &s.Meeting.Tip
+	if t.Item != 0 {
+		t = &s.Meeting.FirstTip
+	}
+	return t.posted() < t.Pieces-sparePieces
 }
 
 func (s *saved) tipQueued() bool {

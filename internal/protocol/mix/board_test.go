@@ -29,6 +29,7 @@ func (c *chain) parts(inputs [][]byte) (cells [][][]byte, parts [][]byte) {
 // Promise: every knock is on the board once, beside the fakes and nothing else. It
 // meets no other, however few or many there are, and a flood spreads over the buckets.
 func TestTheBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, knocks := range []int{0, 1, 2, 3, 2000} {
 		c := newChain([onion.Positions]int{2, 3, 4})
 		cores := []onion.Core{core(1, 1), core(1, 2), core(2, 3)}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/noise"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
@@ -96,6 +97,7 @@ func (p *lastPosition) leastAllocated() [len(lastSteps)]float64 {
 // a millisecond, when one pair takes that count past a threshold. Position 2 can add onions of
 // its own until the count is at the threshold.
 func TestNoSizeDependsOnWhoSharesAMailbox(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	skipIfRacing(t)
 	for _, size := range []int{1023, 1024, 1025, 1500, 4096} {
 		p := newLastPosition(size)

@@ -112,6 +112,7 @@ func TestAHostileFileCostsLittleMemory(t *testing.T) {
 
 // A corrupt position can sign any revocations of its own, each under a costly issuer.
 func TestHostileRevocationsCostLittleMemory(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	n, f := nt.Found()
 	root := f.Authorities[1]
 	template := &x509.Certificate{

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -94,6 +95,7 @@ func TestRevocation(t *testing.T) {
 }
 
 func TestAFloodDisplacesOnlyItsOwnPosition(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	n, f := nt.Found()
 	own, corrupt := issuer(f, 1), issuer(f, 2)
 	stolen, old := enrol(own, "worker0.p1"), issuer(f, 2)

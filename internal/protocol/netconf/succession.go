@@ -56,7 +56,7 @@ func (d Configuration) Follows(old Configuration, now time.Time) error {
 		return fmt.Errorf("it is edition %d, and edition %d is already signed", d.Edition, old.Edition)
 	case !d.sameReplicaCounts(old):
 		return errReplicaCount
-	case !d.sameIssues(old):
+	case !d.sameIssues(old) || !d.sameIssues(d.lastWithTable()):
 		return errIssueRounds
 	case d.From < soonest:
 		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)

@@ -170,3 +170,13 @@ var errIssueRounds = errors.New("it changes table_rounds, which is fixed while t
 func (d Configuration) sameIssues(other Configuration) bool {
 	return !d.HasTable() || !other.HasTable() || d.IssueRounds() == other.IssueRounds()
 }
+
+// lastWithTable returns the latest of the earlier editions that has table servers, or else d itself.
+func (d Configuration) lastWithTable() Configuration {
+	for _, e := range slices.Backward(d.Earlier) {
+		if e.HasTable() {
+			return e
+		}
+	}
+	return d
+}

@@ -108,6 +108,24 @@ func TestAnIssuesLengthIsChosenWithTheFirstTableServers(t *testing.T) {
 	wantError(t, second.Follows(first, n.Genesis), "changes table_rounds")
 }
 
+func TestARemovalOfTheTableServersDoesNotFreeAnIssuesLength(t *testing.T) {
+	n, _ := nt.Found(nt.Tables(2, 8))
+	removal := n.Newest().Next(1000, n.Genesis)
+	for i := range removal.Positions {
+		removal.Positions[i].Tables = nil
+	}
+
+	for _, from := range []uint64{100, 1001} { // it cancels the removal, or follows it at once
+		next := removal.Next(from, n.Genesis)
+		next.Positions = n.Newest().Positions
+		if err := next.Follows(removal, n.Genesis); err != nil {
+			t.Error(err)
+		}
+		next.TableRounds = 16
+		wantError(t, next.Follows(removal, n.Genesis), "changes table_rounds")
+	}
+}
+
 func TestAListingIsReadOrRefused(t *testing.T) {
 	desk := withTable().Desks[0]
 	if read := nt.Must(netconf.ParseDesks(desk.String())); !reflect.DeepEqual(read[0], desk) {

@@ -13,6 +13,7 @@ import (
 type ToldRevocations struct {
 	mu        sync.Mutex
 	followers int
+	heard     bool // a statement has come since there was last no follower
 
 	list      RevokedKeys
 	listEpoch uint64
@@ -29,6 +30,7 @@ func (t *ToldRevocations) Follow() (stop func()) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.followers += n
+		t.heard = t.heard && t.followers > 0
 	}
 	add(1)
 	return func() { add(-1) }
@@ -46,6 +48,7 @@ func (t *ToldRevocations) Expect(epoch uint64, hash [sha256.Size]byte) {
 	}
 	t.epoch = epoch
 	t.hash = hash
+	t.heard = true
 }
 
 // Take adopts a list that a verified statement of the given epoch named. Position 1 may sign several for one
@@ -67,7 +70,14 @@ func (t *ToldRevocations) Take(epoch uint64, list RevokedKeys) {
 func (t *ToldRevocations) Awaited() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.followers > 0 && !t.complete
+	return t.followers > 0 && !(t.heard && t.complete)
+}
+
+// Followed reports whether any line is running.
+func (t *ToldRevocations) Followed() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.followers > 0
 }
 
 func (t *ToldRevocations) revokes(chain []*x509.Certificate) bool {

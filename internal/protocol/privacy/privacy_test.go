@@ -15,6 +15,7 @@ import (
 // Below 256 each byte is one of the sampler's draws, so every set of draws can
 // be counted. At full size the sampler is held to the distribution by a chi-squared test.
 func TestThePMFMatchesTheSampler(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for n := range 12 {
 		counts, total := make([]float64, n+1), 0.0
 		for set := range uint(1) << (n + noise.Draws) {

@@ -27,6 +27,8 @@ type Assignment struct {
 	DisksFull bool `json:",omitempty"`
 	// Absent lists the gateways that seem to have no clients. It is only a hint, for netconf.Homes.Pick.
 	Absent []int `json:",omitempty"`
+	// Silent lists the gateways that seem to be down, if the others' quotas fall short of the capacity. Each lends them a quota.
+	Silent []int `json:",omitempty"`
 }
 
 // ErrOneZone means that an upload could not be stored in two zones.

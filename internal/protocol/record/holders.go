@@ -8,7 +8,7 @@ import (
 )
 
 // The configuration says where a copy should be made, and whom to ask first. It never says that a copy may be
-// deleted, nor that a worker has none: the configuration may have been different when the copy was made.
+// deleted, nor that a worker which served has none: the configuration may have been different when the copy was made.
 
 // Holders returns the workers that should now store a shard's replies and its page of the board. First come the two
 // that the outcome names, unless an edition has removed them. Successors are then added until the holders are in two
@@ -63,6 +63,7 @@ func presentZone(n *netconf.Network, id netconf.ID) string {
 //
 // Once another edition has followed the round's, any worker may have been a successor. The known editions
 // cannot tell which, because they leave out old ones, and any that was replaced before it began.
+// Only a worker that has been drained since before the round is left out. It took no copy, and may be switched off.
 func Sources(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.ID {
 	sources := Holders(n, round, replyReplicas)
 	if round >= n.Newest().From && slices.Equal(sources, Workers(replyReplicas[:]...)) {
@@ -71,11 +72,22 @@ func Sources(n *netconf.Network, round uint64, replyReplicas [2]int) []netconf.I
 
 	places := len(n.Current().Nodes(1, netconf.Worker)) // a worker that is yet to be added may not have been started
 	for _, id := range n.All(1, netconf.Worker) {
-		if id.Index < places && !slices.Contains(sources, id) {
+		mayHaveCopy := id.Index < places && MayHaveSucceeded(n, round, id)
+		if mayHaveCopy && !slices.Contains(sources, id) {
 			sources = append(sources, id)
 		}
 	}
 	return sources
+}
+
+// MayHaveSucceeded reports whether the known editions leave it possible that a worker has been a successor in a round.
+func MayHaveSucceeded(n *netconf.Network, round uint64, id netconf.ID) bool {
+	return n.Forgot(round) || ServesSince(n, round, id)
+}
+
+// ServesSince reports whether a worker of position 1 serves in a round's edition, or in a later one.
+func ServesSince(n *netconf.Network, round uint64, id netconf.ID) bool {
+	return slices.ContainsFunc(n.Since(round), func(e *netconf.Edition) bool { return slices.Contains(e.Serving(1, netconf.Worker), id) })
 }
 
 // A Placement is what Holders takes from the present configuration. Holders gives the same results while it stays equal.

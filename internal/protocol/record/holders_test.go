@@ -112,3 +112,29 @@ func TestASuccessorIsInAnotherZone(t *testing.T) {
 		}
 	})
 }
+
+// A drained worker may be switched off before the edition that removes it begins. No loss may wait for its word.
+func TestAWorkerThatWasDrainedBeforeARoundIsNoSource(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, founders := nt.Found(func(d *netconf.Configuration) {
+			d.Genesis = time.Now()
+			d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}, {Address: "d:1"}}
+		})
+		for k, worker := range []netconf.Node{{Address: "d:1", Drained: true}, {}} {
+			d := n.Newest().Next(uint64(10+100*k), time.Now())
+			d.Positions[0].Workers[3] = worker
+			nt.Must(n.Adopt(nt.Must(nt.Sign(d, founders).Marshal())))
+		}
+		time.Sleep(time.Until(n.Deadline(20)))
+
+		want := func(round uint64, named [2]int, workers ...int) {
+			t.Helper()
+			if got := record.Sources(n, round, named); !slices.Equal(got, record.Workers(workers...)) {
+				t.Errorf("round %d, stored by %v: the sources are %v, want %v", round, named, got, workers)
+			}
+		}
+		want(10, [2]int{0, 1}, 0, 1, 2)
+		want(9, [2]int{0, 1}, 0, 1, 2, 3)
+		want(10, [2]int{3, 1}, 3, 1, 0, 2) // the edition that drained it came late
+	})
+}

@@ -36,6 +36,8 @@ const (
 	EditionHeader = "Edition"
 	// DiskFullHeader is for the operator's tools. A gateway that refuses uploads for lack of room adds it to a 425.
 	DiskFullHeader = "Disk-Full"
+	// BadFilesHeader is added in the same way by a gateway that cannot reload its keys or the network's configuration.
+	BadFilesHeader = "Bad-Files"
 
 	// FilesALPN selects the same files inside TLS, for a client that needs a gateway's own word.
 	FilesALPN = "http/1.1"

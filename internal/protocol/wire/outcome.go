@@ -14,12 +14,13 @@ type Outcome struct {
 	Status Status
 	Reply  onion.Reply // with Replied
 	// Proof is position 1's signature, or zeros if the gateway has none. With Aborted it is that of the
-	// round's empty board summary. With Expired it is that of the Expiry that ends at Before.
+	// round's empty board summary. With Expired it is that of the Expiry or the Loss that ends at Before.
 	// With NotIncluded it is that of the Exclusion of Shard and ID, which are not sent, and which the client fills in.
 	Proof   netconf.Signature
 	Before  uint64
 	Shard   uint16
 	ID      onion.ID
+	Open    uint64        // the round that is open by the client's clock; it is not sent
 	RenewIn time.Duration // with Renew, as in an Answer
 }
 
@@ -31,9 +32,19 @@ func (o *Outcome) Proved(n *netconf.Network) bool {
 	case NotIncluded:
 		return o.Proof != netconf.Signature{} && Exclusion{o.Round, o.Shard, o.ID}.Verify(n, o.Proof)
 	case Expired:
-		return o.Round < o.Before && Expiry{o.Before, o.Proof}.Verify(n)
+		return o.provesExpiry(n) || o.provesLoss(n, AllShards) || o.provesLoss(n, o.Shard)
 	}
 	return false
+}
+
+// provesExpiry is false for a round of the last day. An Expiry covers aborted rounds too, and those must be called so.
+func (o *Outcome) provesExpiry(n *netconf.Network) bool {
+	lastDay := o.Round < o.Open && o.Round >= n.OldestBoard(n.Opens(o.Open))
+	return !lastDay && o.Round < o.Before && Expiry{o.Before, o.Proof}.Verify(n)
+}
+
+func (o *Outcome) provesLoss(n *netconf.Network, shard uint16) bool {
+	return o.Open < o.Before && Loss{o.Round, shard, o.Before}.Verify(n, o.Proof)
 }
 
 // An Outcome without a reply has the length of one with a reply, so zeros follow its fields.

@@ -55,6 +55,32 @@ func (e Exclusion) message(n *netconf.Network) []byte {
 	return append(be.AppendUint16(be.AppendUint64(b, e.Round), e.Shard), e.ID[:]...)
 }
 
+// A Loss says that a round did or may have committed, and that a shard's replies are gone. A lost disk or
+// ledger may come back, so it holds only while the open round is under Before.
+type Loss struct {
+	Round  uint64
+	Shard  uint16 // or AllShards
+	Before uint64
+}
+
+// AllShards stands for every shard of a round that the ledger no longer knows.
+const AllShards = 1<<16 - 1
+
+// Sign must be called only for what the ledger or the workers have just said.
+func (l Loss) Sign(key ed25519.PrivateKey, n *netconf.Network) netconf.Signature {
+	return netconf.Signature(ed25519.Sign(key, l.message(n)))
+}
+
+// Verify reports whether position 1 signed l.
+func (l Loss) Verify(n *netconf.Network, signature netconf.Signature) bool {
+	return n.SignedByEntry(l.Round, l.message(n), signature)
+}
+
+func (l Loss) message(n *netconf.Network) []byte {
+	b := append([]byte("deaddrop loss"), n.ID[:]...)
+	return be.AppendUint64(be.AppendUint16(be.AppendUint64(b, l.Round), l.Shard), l.Before)
+}
+
 // A Statement describes an epoch, which is the time for which the gateways issue tickets under one key.
 type Statement struct {
 	Epoch      uint64

@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"errors"
 
 	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/table"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 var (
@@ -19,6 +21,11 @@ var (
 	tables    = Caller{netconf.Table, Own}
 	operators = Caller{netconf.Operator, Own}
 )
+
+// MayHaveReplies takes the result of a Lookup, and reports false only if the worker has said that it has no copy.
+func MayHaveReplies(err error) bool {
+	return !errors.Is(err, rpc.ErrGone) && !errors.Is(err, rpc.ErrMissing)
+}
 
 // MaxExclusions is the most IDs in one call of Exclusions.
 const MaxExclusions = 512
@@ -75,6 +82,9 @@ const MaxSecretShare = 6 * len(mix.Secret{})
 // maxCommits holds a day's round numbers twice in JSON, at the shortest period.
 const maxCommits = 2 << 20
 
+// maxProbe holds the names of all of a position's replicas and workers in JSON.
+const maxProbe = 32 * netconf.MaxNodes
+
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
@@ -88,10 +98,12 @@ var (
 	Summary    = define[uint64]("/summary/{round}", 0, board.MaxSummary, gateways)
 	Expiry     = define[None]("/expiry", 0, 512, gateways)
 	Exclusions = define[ShardArgs]("/exclusions/{round}/{shard}", MaxExclusions*intake.IDSize, MaxExclusions*len(netconf.Signature{}), gateways)
+	Loss       = define[ShardArgs]("/loss/{round}/{shard}", 0, 8+len(netconf.Signature{}), gateways)
 	Accepted   = define[uint64]("/accepted/{round}", record.MaxSize, 0, gateways)
 	Reached    = define[uint64]("/reached/{round}", netconf.MaxNodes, 0, gateways)
 	LeftOut    = define[uint64]("/leftout/{round}", 4, 0, gateways)
 	Rejoin     = define[None]("/rejoin", 64<<10, 64<<10, replicas)
+	Probe      = define[None]("/probe", maxProbe, maxProbe, replicas, workers, gateways)
 	Leader     = define[None]("/leader", 0, 0, operators)
 
 	// The longest message holds a configuration, all revocations in under 600 kB, and a
@@ -200,6 +212,9 @@ type PollAnswer struct {
 
 	// Reserved is only for gateways. It is the open round, if that has reserve logs.
 	Reserved uint64 `json:",omitempty"`
+
+	// RoomIn is only for gateways. It is the open round, if the disks that its intake record calls full now have room.
+	RoomIn uint64 `json:",omitempty"`
 
 	// TicketKeys is secret, and only for gateways; see EncodeTicketKeys. A stale replica sends none.
 	TicketKeys []byte `json:",omitempty"`

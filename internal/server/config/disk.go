@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"io/fs"
 	"os"
+	"slices"
 
+	"github.com/harborline/deaddrop/internal/protocol/board"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/table"
@@ -84,6 +86,12 @@ func (n *Node) HasRoomForARound(free int64) bool {
 	return n.ID.Role != netconf.Worker || n.ID.Position != 1 || free >= n.writtenPerRound(e, e.Capacity)+roundOverhead
 }
 
+// RoomForAnIssue is the free space that a table server needs for a new block from every listed desk.
+// A disk of the size of DiskNeeded always has it.
+func (n *Node) RoomForAnIssue() int64 {
+	return min(int64(n.Net.Current().TableRows())*table.RowSize+roundOverhead, n.DiskReserve())
+}
+
 // DiskUsed adds up the files in the node's data folder.
 func (n *Node) DiskUsed() (bytes int64) {
 	fs.WalkDir(os.DirFS(n.Data), ".", func(_ string, entry fs.DirEntry, err error) error {
@@ -102,8 +110,8 @@ func (n *Node) keptPerRound(e *netconf.Edition, uploads int) int64 {
 	switch {
 	case !n.StoresRounds():
 		return 0
-	case n.ID.Role == netconf.Gateway: // a board has two homes, and every gateway keeps its summary
-		return 2*boardSize(e, uploads)/int64(max(len(e.Serving(1, netconf.Gateway)), 2)) + blockSize
+	case n.ID.Role == netconf.Gateway: // every gateway keeps a board's summary
+		return gatewaysShare(e, n.ID, boardSize(e, uploads)) + blockSize
 	default:
 		tables := int64(uploads)*int64(replyRowSize) + int64(e.Positions[0].Shards)*blockSize
 		return workersShare(e, tables+boardSize(e, uploads))
@@ -125,6 +133,18 @@ func (n *Node) writtenPerRound(e *netconf.Edition, uploads int) int64 {
 // boardSize is the size of a board if every upload is a knock, and each position adds the most noise.
 func boardSize(e *netconf.Edition, uploads int) int64 {
 	return int64(uploads+onion.Positions*e.Distribution.K)*onion.BoxSize + int64(e.Positions[0].Shards)*blockSize
+}
+
+// gatewaysShare is how much of a board one gateway keeps on average, as one of its two homes or as their deputy.
+func gatewaysShare(e *netconf.Edition, id netconf.ID, bytes int64) int64 {
+	gateways := len(e.Serving(1, netconf.Gateway))
+	kept := 2 * bytes
+	for round := range uint64(gateways) {
+		if deputies := board.Deputies(e, round); slices.Contains(deputies, id) {
+			kept += bytes / int64(len(deputies))
+		}
+	}
+	return kept / int64(max(gateways, 2))
 }
 
 // workersShare is how much of some data, which is stored twice, one of position 1's workers has. One of the two

@@ -42,3 +42,30 @@ func TestAWorkersDiskIsSizedForAFloodAndItsAftermath(t *testing.T) {
 		}
 	}
 }
+
+// Two of the three gateways share a zone, so the third keeps every board.
+func TestAGatewaysDiskIsSizedForTheBoardsThatItKeeps(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) {
+		d.Capacity = 2_000_000
+		p := &d.Positions[0]
+		for _, nodes := range [][]netconf.Node{p.Replicas, p.Workers} {
+			for k := range nodes {
+				nodes[k].Zone = string(rune('a' + k%3))
+			}
+		}
+		p.Gateways = []netconf.Node{
+			{Address: "gateway0.example.org:443", Zone: "a"},
+			{Address: "gateway1.example.org:443", Zone: "a"},
+			{Address: "gateway2.example.org:443", Zone: "b"},
+		}
+	})
+	e := n.Newest()
+	flood := int64(e.CommitsKept()) * int64(e.MaxUploads()) * onion.BoxSize
+
+	for index, kept := range []int64{flood * 2 / 3, flood * 2 / 3, flood} {
+		node := &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Gateway, Index: index}}
+		if need := node.DiskNeeded(); need < kept || need > kept*5/4 {
+			t.Errorf("gateway %d keeps %d bytes of a flood, and is said to need %d", index, kept, need)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type live struct {
 	files    sync.Mutex        // held by Reload and Persist
 	lastSeen map[string][]byte // by path: what was last read with success, or written
 	revoked  revokedText
+	badFiles atomic.Bool
 }
 
 // Certificate returns the node's newest certificate, from its files or from a renewal.
@@ -69,8 +70,12 @@ func (n *Node) Reload() error {
 	if n.ID.Role == netconf.Replica {
 		err = errors.Join(err, n.ifChanged(n.reloadSigning, n.SigningKey))
 	}
+	n.badFiles.Store(err != nil)
 	return err
 }
+
+// HasBadFiles reports whether the last Reload failed. The node would then probably not start again.
+func (n *Node) HasBadFiles() bool { return n.badFiles.Load() }
 
 func (n *Node) ifChanged(apply func(texts [][]byte) error, paths ...string) (err error) {
 	texts := make([][]byte, len(paths))

@@ -115,7 +115,7 @@ func (s *store) serveStoredPage(_ context.Context, _ rpc.Request, args api.Shard
 }
 
 func (s *store) sweepBoards() {
-	if err := s.boards.Sweep(s.lapsed); err != nil {
+	if err := s.backlogs.pages.Do(func() error { return s.boards.Sweep(s.lapsed) }); err != nil {
 		s.Log.Warn("could not remove old files", "err", err)
 	}
 }

@@ -10,8 +10,8 @@ import (
 // unneededWorkers returns the drained workers that no kept round's outcome names. The repair loop has
 // the rounds in queue, and has not come to those from next on.
 func (s *store) unneededWorkers(queue []repair, next uint64) []netconf.ID {
-	outcomes := s.rechecks.outcomes()
-	for _, r := range queue {
+	var outcomes []*record.Ended
+	for _, r := range append(s.rechecks.outcomes(), queue...) {
 		if r.ended == nil {
 			next = min(next, r.round)
 		} else {
@@ -20,10 +20,19 @@ func (s *store) unneededWorkers(queue []repair, next uint64) []netconf.ID {
 	}
 
 	return slices.DeleteFunc(s.Net.All(1, netconf.Worker), func(id netconf.ID) bool {
-		serves := func(e *netconf.Edition) bool { return slices.Contains(e.Serving(1, netconf.Worker), id) }
 		names := func(ended *record.Ended) bool {
 			return slices.ContainsFunc(ended.ReplyReplicas, func(named [2]int) bool { return slices.Contains(named[:], id.Index) })
 		}
-		return slices.ContainsFunc(s.Net.Since(next), serves) || slices.ContainsFunc(outcomes, names)
+		return record.ServesSince(s.Net, next, id) || slices.ContainsFunc(outcomes, names)
 	})
+}
+
+// isSource reports whether the report of a loss may have to wait for this worker's answer (record.Sources), whether or
+// not it has a copy. Its arguments are those of unneededWorkers.
+func (s *store) isSource(queue []repair, next uint64) bool {
+	asksSelf := func(r repair) bool {
+		mayHaveFiles := r.ended == nil || r.ended.Committed
+		return mayHaveFiles && record.MayHaveSucceeded(s.Net, r.round, s.Self)
+	}
+	return record.ServesSince(s.Net, next, s.Self) || slices.ContainsFunc(append(s.rechecks.outcomes(), queue...), asksSelf)
 }

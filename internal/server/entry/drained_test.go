@@ -1,9 +1,14 @@
 package entry
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -29,4 +34,64 @@ func TestADrainedWorkerIsNeededWhileAKeptRoundNamesIt(t *testing.T) {
 	want([]repair{heldBy(0, 3)})
 	s.rechecks.add(heldBy(3, 1))
 	want(nil)
+}
+
+// The worker was down before it was drained, so no outcome names it. A loss still waits for its answer.
+func TestADrainedWorkerIsNotSpareWhileItIsASource(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := drainedFromRound10()
+		s := &store{Worker: &worker.Worker{Config: worker.Config{Net: n, Self: record.Workers(3)[0]}}}
+		for round, want := range map[uint64]bool{9: true, 10: false} {
+			commit := repair{round: round, ended: &keptCommit}
+			asked := slices.Contains(record.Sources(n, round, keptCommit.ReplyReplicas[0]), s.Self)
+			unread := s.isSource([]repair{{round: round}}, 20)
+			queued := s.isSource([]repair{commit}, 20)
+			s.rechecks.add(commit)
+			repaired := s.isSource(nil, 20)
+			clear(s.rechecks.rounds)
+
+			if got := []bool{asked, s.isSource(nil, round), unread, queued, repaired}; slices.Contains(got, !want) {
+				t.Errorf("round %d: it is a source: %v, want %v throughout", round, got, want)
+			}
+		}
+		if s.isSource([]repair{{round: 9, ended: new(record.Ended)}}, 20) {
+			t.Error("it is a source for an aborted round")
+		}
+
+		s.Disk = durable.Dir(t.TempDir())
+		for _, source := range []bool{true, false} {
+			s.noSource.Store(!source)
+			if s.MayBeAsked() != source {
+				t.Errorf("with an empty disk, it may be asked: %v, want %v", !source, source)
+			}
+		}
+	})
+}
+
+func TestBugASpareWorkerIsNoSourceUntilItsReturnBegins(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, founders := drainedFromRound10()
+		d := n.Newest().Next(100, time.Now())
+		d.Positions[0].Workers[3].Drained = false
+		nt.Must(n.Adopt(nt.Must(nt.Sign(d, founders).Marshal())))
+
+		var failure error
+		if slices.Contains(record.Sources(n, 15, [2]int{0, 1}), record.Workers(3)[0]) {
+			failure = errors.New("a loss waits for a worker that may still be switched off")
+		}
+		knownbug.FailsWith(t, failure)
+	})
+}
+
+// drainedFromRound10 returns a network in round 20 that has drained worker 3. Call it in a bubble.
+func drainedFromRound10() (*netconf.Network, *nt.Founders) {
+	n, founders := nt.Found(func(d *netconf.Configuration) {
+		d.Genesis = time.Now()
+		d.Positions[0].Workers = []netconf.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}, {Address: "d:1"}}
+	})
+	d := n.Newest().Next(10, time.Now())
+	d.Positions[0].Workers[3].Drained = true
+	nt.Must(n.Adopt(nt.Must(nt.Sign(d, founders).Marshal())))
+	time.Sleep(time.Until(n.Opens(20)))
+	return n, founders
 }

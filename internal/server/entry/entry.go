@@ -50,9 +50,11 @@ type store struct {
 	oldestRead              atomic.Uint64                    // every stored file has been read or written since this round opened
 	placement               atomic.Pointer[record.Placement] // as it was when the last finished repair pass began
 	unneeded                atomic.Pointer[[]netconf.ID]     // see health.Report; never nil
+	noSource                atomic.Bool                      // isSource was false after the last repair pass
 	readOnly                atomic.Bool                      // the last write of ProbeFile failed
 	probing                 durable.Stall
-	lastShard               atomic.Pointer[int] // how many onions the last intake shard had; nil before the first
+	backlogs                struct{ probes, logs, tables, pages, lists durable.Backlog } // apart, so that one hung deletion stops no other kind
+	lastShard               atomic.Pointer[int]                                          // how many onions the last intake shard had; nil before the first
 }
 
 // CheckFormat returns an error if a folder holds intake logs or reply tables from before they had
@@ -169,10 +171,13 @@ func (s *store) Sweep() {
 		s.probe()
 	}
 
+	sweep := func(backlog *durable.Backlog, kind string, old func(uint64) bool) error {
+		return backlog.Do(func() error { return durable.Sweep(s.Disk, kind, old, s.Disk.Remove) })
+	}
 	err := errors.Join(
-		durable.Sweep(s.Disk, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }, s.Disk.Remove),
-		durable.Sweep(s.Disk, RepliesFile, s.lapsed, s.Disk.Remove),
-		durable.Sweep(s.Disk, version5RepliesFile, s.lapsed, s.Disk.Remove), // those that ConvertTables could not read
+		sweep(&s.backlogs.logs, IntakeFile, func(r uint64) bool { return !now.Before(s.Net.Cutoff(r)) }),
+		sweep(&s.backlogs.tables, RepliesFile, s.lapsed),
+		sweep(&s.backlogs.tables, version5RepliesFile, s.lapsed), // those that ConvertTables could not read
 	)
 	if err != nil {
 		s.Log.Warn("could not remove old files", "err", err)
@@ -196,9 +201,17 @@ func (s *store) hasRepairedUnder(p record.Placement) bool {
 	return last != nil && last.Equal(p)
 }
 
-// HasCopies implements worker.Store.
-func (s *store) HasCopies() bool {
-	names, err := s.Disk.List()
+// MayBeAsked implements worker.Store.
+func (s *store) MayBeAsked() bool {
+	if !s.noSource.Load() {
+		return true
+	}
+
+	var names []string
+	err := s.backlogs.lists.Do(func() (err error) {
+		names, err = s.Disk.List()
+		return err
+	})
 	return err != nil || slices.ContainsFunc(names, func(name string) bool {
 		_, table := durable.RoundOf(name, RepliesFile)
 		_, page := durable.RoundOf(name, boardstore.PageFile)

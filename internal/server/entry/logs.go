@@ -64,7 +64,9 @@ func (s *store) serveBoot(context.Context, rpc.Request, api.None) ([]byte, error
 
 // probe tests whether the disk takes writes.
 func (s *store) probe() error {
-	err := s.probing.Watch(func() error { return s.Disk.Write(ProbeFile, make([]byte, 4096)) })
+	err := s.backlogs.probes.Do(func() error {
+		return s.probing.Watch(func() error { return s.Disk.Write(ProbeFile, make([]byte, 4096)) })
+	})
 	s.readOnly.Store(err != nil)
 	return err
 }

@@ -8,8 +8,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/server/replicaclient"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // A file is lost if this worker should have it, and neither it nor any other worker that might has an intact copy.
@@ -88,7 +86,7 @@ func (s *store) noteLost(ctx context.Context, r repair, name string) {
 		// The others may merely have heard sooner that the round has lapsed.
 		asking, cancel := context.WithTimeout(ctx, s.Net.RepairTimeout())
 		defer cancel()
-		if _, err := replicaclient.Get(asking, s.Records, record.Outcome, r.round); errors.Is(err, rpc.ErrGone) {
+		if s.Records.Forgot(asking, r.round) {
 			return
 		}
 		s.Log.Error("every copy of a stored file is lost; see DeaddropDataLost in docs/alerts.md", "round", r.round, "file", name)

@@ -50,11 +50,11 @@ func (c *rechecks) note(round uint64, err error) {
 	}
 }
 
-func (c *rechecks) outcomes() (all []*record.Ended) {
+func (c *rechecks) outcomes() (all []repair) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, r := range c.rounds {
-		all = append(all, r.ended)
+	for round, r := range c.rounds {
+		all = append(all, repair{round: round, ended: r.ended})
 	}
 	return all
 }

@@ -99,6 +99,7 @@ func (s *store) Run(ctx context.Context) {
 		s.caughtUp.Store(started > 0 && next >= started && !slices.ContainsFunc(queue, holdsBack))
 		s.oldestRead.Store(s.rechecks.oldestRead(queue, s.Net.RoundAt(now)))
 		s.unneeded.Store(new(s.unneededWorkers(queue, next)))
+		s.noSource.Store(!s.isSource(queue, next))
 		s.placement.Store(&placement)
 
 		select {

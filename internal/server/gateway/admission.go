@@ -11,13 +11,13 @@ import (
 )
 
 // An admission decides which uploads one gateway takes into one round. It uses nothing from
-// earlier rounds, and nothing about the other gateways. It gives out three quotas
+// earlier rounds. It gives out three quotas
 // (netconf.Edition.GatewayQuota):
 //
 //   - one to TLS connections that were open before the round. Tor users share few address
 //     prefixes, and would lose most draws. Its size differs for a few rounds after many
 //     gateways are added (netconf.Network.ConnectionQuota);
-//   - one to uploads in order of arrival. Without a flood, a round needs no more;
+//   - one to uploads in order of arrival. Without a flood, a round needs no more. It grows if most gateways are silent (allot);
 //   - one by a draw among the uploads that came after that, the entrants.
 //
 // The draw is max-min fair among address prefixes: every prefix's first entrant goes before
@@ -30,6 +30,7 @@ import (
 // can buffer its datagrams, so that is done without the lock: see round.draw.
 type admission struct {
 	forConnections, forArrivals, forDraw quota // what is left
+	allotted                             bool  // forConnections may be another gateway's until then
 
 	entrants pile[entrant]
 	vacant   []int32 // places in entrants that can be used again
@@ -93,12 +94,20 @@ func (q *quota) remove(part quota) {
 	}
 }
 
+func (q *quota) add(more quota) { q.remove(more.part(-1, 1)) }
+
+// quotasOf returns the sum of a gateway's quotas, and the one for connections.
+func quotasOf(n *netconf.Network, round uint64, gateway int) (all, forConnections quota) {
+	connections := n.ConnectionQuota(round, gateway)
+	all = quota{2*n.At(round).GatewayQuota() + connections, n.ShardQuotas(round, gateway)}
+	return all, all.part(connections, all.total)
+}
+
 func newAdmission(n *netconf.Network, round uint64, gateway int, m *memory) *admission {
 	one := n.At(round).GatewayQuota()
-	forConnections := n.ConnectionQuota(round, gateway)
-	all := quota{2*one + forConnections, n.ShardQuotas(round, gateway)}
+	all, forConnections := quotasOf(n, round, gateway)
 	return &admission{
-		forConnections: all.part(forConnections, all.total),
+		forConnections: forConnections,
 		forArrivals:    all.part(one, all.total),
 		forDraw:        all.part(one, all.total),
 		entrants:       pile[entrant]{from: &m.entrants},
@@ -110,11 +119,54 @@ func newAdmission(n *netconf.Network, round uint64, gateway int, m *memory) *adm
 	}
 }
 
+// allot takes the gateways that the round's intake record calls silent. Their quotas for connections, which a gateway that
+// has restarted cannot use, are divided among the others' quotas for arrivals. So the sum does not grow, and
+// a gateway that is wrongly called silent still has room for its clients.
+func (a *admission) allot(n *netconf.Network, round uint64, self netconf.ID, silent []int) {
+	a.allotted = true
+	heard := slices.DeleteFunc(n.At(round).Serving(1, netconf.Gateway), func(id netconf.ID) bool { return slices.Contains(silent, id.Index) })
+	lent := a.forConnections.part(0, 1)
+	if slices.Contains(silent, self.Index) {
+		a.forConnections = lent
+	}
+	if !slices.Contains(heard, self) {
+		return
+	}
+
+	for _, id := range n.At(round).Serving(1, netconf.Gateway) {
+		if slices.Contains(silent, id.Index) {
+			_, forConnections := quotasOf(n, round, id.Index)
+			if len(forConnections.byShard) != len(lent.byShard) {
+				return // the round's edition came after this admission was made
+			}
+			lent.add(forConnections)
+		}
+	}
+	a.forArrivals.add(lent.part(1, len(heard)))
+}
+
+// freeForeignShards gives the draw most of the room that connections have left in other gateways' shards. A failed
+// zone's clients name those, and none of them has an old connection here. The totals do not change.
+// A shard whose entrants would not fit even so is flooded, and its room stays with the connections.
+func (a *admission) freeForeignShards(ballots []ballot, isHome func(shard uint16) bool) {
+	entrants := make([]int, len(a.forDraw.byShard))
+	for _, b := range ballots {
+		entrants[b.shard]++
+	}
+
+	for shard, left := range a.forConnections.byShard {
+		if len(a.lost) == 0 && entrants[shard] <= a.forDraw.byShard[shard]+left && !isHome(uint16(shard)) {
+			a.forConnections.byShard[shard] = left / 10
+			a.forDraw.byShard[shard] += left - left/10
+		}
+	}
+}
+
 func (a *admission) hasShard(shard uint16) bool { return int(shard) < len(a.forDraw.byShard) }
 
 // admitNow reports whether an upload gets in without a draw.
 func (a *admission) admitNow(shard uint16, established bool) bool {
-	return (established && a.forConnections.take(shard)) || a.forArrivals.take(shard) || (a.drawn && a.forDraw.take(shard))
+	return (established && a.allotted && a.forConnections.take(shard)) || a.forArrivals.take(shard) || (a.drawn && a.forDraw.take(shard))
 }
 
 // entrant returns a serial's entrant, or nil.

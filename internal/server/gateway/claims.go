@@ -208,22 +208,27 @@ func (in *inbox) sayPending(req *request) {
 	in.out.outcome(&req.requester, &wire.Outcome{Status: status})
 }
 
-// queueClaim answers a claim at once if its outcome is cached, and leaves it to a queue unless that outcome is final.
+// queueClaim either answers a claim from the cache, or leaves it to a queue. A claim earns only one Outcome.
 func (in *inbox) queueClaim(req *request, queue *claimQueue) (queued bool) {
-	outcome, ok := in.gateway.found.get(req.Round, req.Shard, req.ID)
-	if ok && !lacksProof(outcome.Status, outcome.Proof) {
+	g := in.gateway
+	outcome, usable := g.found.get(req.Round, req.Shard, req.ID)
+	if usable && lacksProof(outcome.Status, outcome.Proof) {
+		usable = req.conn != nil && !g.load.provesDenials() && !g.found.retry(req.Round, req.Shard, req.ID)
+	}
+	if usable {
 		in.out.outcome(&req.requester, &outcome)
 		return false
 	}
-	if ok && req.conn != nil && !in.gateway.load.provesDenials() {
-		in.out.outcome(&req.requester, &outcome) // the connection may end before another try for the proof does
-	}
+	in.enqueueClaim(req, queue)
+	return true
+}
+
+func (in *inbox) enqueueClaim(req *request, queue *claimQueue) {
 	if in.gateway.load.overloaded() && queue.has(req.Round, req.ticket.Serial) {
-		return true // a second Outcome would cost another client its first
+		return // a second Outcome would cost another client its first
 	}
 	claim := req.row(req.ID)
 	queue.add(req.Round, &claim, classOf(req))
-	return true
 }
 
 // byShard divides claims by the shard that has their outcomes. A round that did not commit has one shard.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -44,8 +45,10 @@ type queueingSocket interface {
 	KeepOnly(length int)
 }
 
+func (g *Gateway) allSockets() []Socket { return slices.Concat(g.Sockets, g.HelloSockets) }
+
 func (g *Gateway) dropped() (total uint64) {
-	for _, socket := range g.Sockets {
+	for _, socket := range g.allSockets() {
 		if s, ok := socket.(queueingSocket); ok {
 			total += s.Dropped()
 		}
@@ -56,7 +59,7 @@ func (g *Gateway) dropped() (total uint64) {
 // limitQueues makes the sockets hold what so many cores can serve before its clients repeat it. Zero removes the limit.
 // In a longer queue every request would wait, and so be repeated four times. What the kernel drops costs nothing.
 func (g *Gateway) limitQueues(cores float64) {
-	for _, socket := range g.Sockets {
+	for _, socket := range g.allSockets() {
 		if s, ok := socket.(queueingSocket); ok && cores == 0 {
 			s.LimitQueue(0)
 		} else if ok {
@@ -99,6 +102,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 	}
 	in := newInbox(g)
 	filter := claimFilter{socket: socket}
+	forHellos := slices.Contains(g.HelloSockets, socket)
 
 	for g.ctx.Err() == nil {
 		n, err := socket.ReadBatch(datagrams)
@@ -112,7 +116,22 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if n < batchSize || !g.load.starved() { // taking turns would leave all the time to connections, whose batches cost ten times as much
 			in.afterBatch(n == batchSize)
 		}
+		if forHellos && g.load.overloaded() {
+			sleep.For(g.ctx, g.handshakePause(g.costOfHandshakes(datagrams[:n])))
+		}
 	}
+}
+
+// isStale reports whether the client of a KeyQuery will have asked elsewhere, and would ignore the answer.
+func (g *Gateway) isStale(query *Datagram) bool { return query.Age > max(g.Net.Period/4, time.Second) }
+
+// costOfHandshakes is about the processor time of a batch. One that was only read costs a third as much.
+func (g *Gateway) costOfHandshakes(batch []Datagram) time.Duration {
+	cost := time.Duration(len(batch)) * requestCost
+	if len(batch) > 0 && g.isStale(&batch[0]) {
+		return cost / 3
+	}
+	return cost
 }
 
 // manyClaims, in one pass of a starved gateway's reader, show that it owes more outcomes than it can soon send.
@@ -182,6 +201,7 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	in.begin()
 	starved := g.load.starved()
 	uploadsFirst := g.load.overloaded() && !starved && g.isUploadTime(in.now)
+	in.linkQueue = g.linkQueue()
 	in.waited(datagrams[0].Age)
 
 	for k := range datagrams {
@@ -197,6 +217,9 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 			// It has been repeated or given up.
 		case message != nil:
 			in.add(message, peerOf(d), d.Age, nil)
+		case len(d.Data) == wire.KeyQuerySize && in.linkQueue > handshakeQueue:
+			// A handshake is turned away at its first step, so that the link carries only those that will end.
+		case len(d.Data) == wire.KeyQuerySize && g.isStale(d):
 		case len(d.Data) == wire.KeyQuerySize:
 			g.answerKeyQuery(in.out, d, in.open)
 		case len(d.Data) == wire.HelloSize:

@@ -83,15 +83,16 @@ const (
 
 // A measurement describes one round's intake at one gateway. Processor time is in cores.
 type measurement struct {
-	share      uint8 // the position's, when the uploads began
-	strain     strain
-	taken      int // uploads
-	handshakes int
-	used       float64 // on average
-	peak       float64 // the same, in the upload time
-	cores      float64 // while uploads queued
-	probed     float64 // what the gateway could have had at the deadline, if it has only just fallen short
-	enough     float64 // see enoughCores
+	share       uint8 // the position's, when the uploads began
+	strain      strain
+	taken       int // uploads
+	unconfirmed int // of those, at the deadline
+	handshakes  int
+	used        float64 // on average
+	peak        float64 // the same, in the upload time
+	cores       float64 // while uploads queued
+	probed      float64 // what the gateway could have had at the deadline, if it has only just fallen short
+	enough      float64 // see enoughCores
 }
 
 // An estimate turns measurements into shares. It has no clock.

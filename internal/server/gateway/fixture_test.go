@@ -47,6 +47,7 @@ const (
 type fixture struct {
 	*testing.T
 	net      *netconf.Network
+	shards   int // in each intake record
 	founders *nt.Founders
 	ctx      context.Context
 	tasks    sync.WaitGroup
@@ -67,13 +68,17 @@ type fixture struct {
 }
 
 func withFixture(t *testing.T, gateways, capacity int, test func(*fixture)) {
+	withShards(t, gateways, 2, capacity, test)
+}
+
+func withShards(t *testing.T, gateways, shards, capacity int, test func(*fixture)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		f := &fixture{T: t, ctx: ctx, onions: map[uint64][]onion.ID{}}
+		f := &fixture{T: t, ctx: ctx, shards: shards, onions: map[uint64][]onion.ID{}}
 		f.net, f.founders = nt.Found(func(d *netconf.Configuration) {
 			d.Period = period
 			d.Capacity = capacity
-			d.Positions[0].Shards = 2
+			d.Positions[0].Shards = shards
 			d.Positions[0].Gateways = nil
 			for k := range gateways {
 				d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: "gateway" + strconv.Itoa(k) + ".example.org:443"})
@@ -154,7 +159,7 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 		}
 		return record.Announcement.Encode(netconf.Announcement{Keys: keys})
 	case "intake":
-		return record.Intake.Encode(nt.Must(record.NewAssignment(nt.Zoned("..", 2), []record.IntakeReplica{{Worker: 0}, {Worker: 1}})))
+		return record.Intake.Encode(nt.Must(record.NewAssignment(nt.Zoned("..", f.shards), []record.IntakeReplica{{Worker: 0}, {Worker: 1}})))
 	case "append":
 		log, _ := strconv.Atoi(path.Base(at))
 		for o := range slices.Chunk(body, onion.Size) {

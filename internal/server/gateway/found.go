@@ -18,7 +18,12 @@ const maxFound = 1 << 15
 // The zero value is empty, and it is safe for concurrent use.
 type foundOutcomes struct {
 	mu      sync.Mutex
-	byClaim map[foundKey]wire.Outcome
+	byClaim map[foundKey]foundOutcome
+}
+
+type foundOutcome struct {
+	wire.Outcome
+	retrying bool // it lacks its proof, and the latest claim was left to another lookup
 }
 
 // A foundKey has the shard, or a claim that named another could leave a false "not included" for a known ID.
@@ -38,12 +43,12 @@ func (f *foundOutcomes) add(shard uint16, id onion.ID, outcome wire.Outcome) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.byClaim == nil {
-		f.byClaim = map[foundKey]wire.Outcome{}
+		f.byClaim = map[foundKey]foundOutcome{}
 	}
 
-	_, known := f.byClaim[claim]
+	cached, known := f.byClaim[claim]
 	if known && lacksProof(outcome.Status, outcome.Proof) {
-		return
+		outcome = cached.Outcome
 	}
 	if !known && len(f.byClaim) == maxFound {
 		for evicted := range f.byClaim {
@@ -51,13 +56,29 @@ func (f *foundOutcomes) add(shard uint16, id onion.ID, outcome wire.Outcome) {
 			break
 		}
 	}
-	f.byClaim[claim] = outcome
+	f.byClaim[claim] = foundOutcome{Outcome: outcome}
 }
 
 func (f *foundOutcomes) get(round uint64, shard uint16, id onion.ID) (wire.Outcome, bool) {
 	claim := foundKey{round, shard, id}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	outcome, ok := f.byClaim[claim]
-	return outcome, ok
+	cached, ok := f.byClaim[claim]
+	return cached.Outcome, ok
+}
+
+// retry reports whether a claim should wait for another try to prove a cached denial. It should not
+// if the previous claim's try has yet to end, since its connection may not last that long either.
+func (f *foundOutcomes) retry(round uint64, shard uint16, id onion.ID) bool {
+	claim := foundKey{round, shard, id}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	cached, ok := f.byClaim[claim]
+	if !ok {
+		return true
+	}
+
+	cached.retrying = !cached.retrying // that try may have been dropped, so the next claim gets its own
+	f.byClaim[claim] = cached
+	return cached.retrying
 }

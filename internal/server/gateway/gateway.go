@@ -54,6 +54,8 @@ type Config struct {
 	TLS *tls.Config
 	// Sockets take datagrams. Serve closes them. Without any, clients can use only TLS.
 	Sockets []Socket
+	// HelloSockets, if there are any, take the datagrams of handshakes, so that a storm of those displaces no request.
+	HelloSockets []Socket
 	// MaxConns is the most TLS connections at once; connlimit.Queue decides which is then closed.
 	MaxConns int
 	// Handshakes is the most TLS handshakes that compute at once, so that a storm of them
@@ -76,6 +78,8 @@ type Config struct {
 	ExtraBoardRoom int64
 	// DiskIsFull, if set, reports whether Disk lacks room for the boards of more uploads. It must not block.
 	DiskIsFull func() bool
+	// HasBadFiles, if set, reports whether a file that the gateway needs to start again is invalid. It must not block.
+	HasBadFiles func() bool
 	// BoardRate, if not zero, is the most bytes a second to all readers of files together.
 	BoardRate int
 	// Processors may be nil. The gateway then never asks for fewer clients.
@@ -171,14 +175,17 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.tasks.Go(g.followRecentRounds)
 	g.tasks.Go(g.followCommits)
 	g.tasks.Go(g.watchPosition)
+	g.tasks.Go(g.watchLink)
 	g.tasks.Go(g.reportLoad)
 	g.tasks.Go(g.answerClaims)
 	g.tasks.Go(g.answerColdClaims)
 
 	g.tasks.Go(g.readConnections)
-	for _, socket := range g.Sockets {
+	for _, socket := range g.allSockets() {
 		context.AfterFunc(ctx, func() { socket.Close() })
 		g.tasks.Go(func() { g.readDatagrams(socket) })
+	}
+	for range g.Sockets {
 		g.tasks.Go(g.answerHellos)
 	}
 	g.tasks.Go(func() {
@@ -201,7 +208,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 // serveFiles starts the server of boards and editions, and the mirror from which it takes the boards.
 func (g *Gateway) serveFiles() *files.Server {
 	cfg := files.Config{
-		Net: g.Net, Rate: g.BoardRate, MaxConns: files.Share(g.MaxConns), DiskIsFull: g.DiskIsFull,
+		Net: g.Net, Rate: g.BoardRate, MaxConns: files.Share(g.MaxConns), DiskIsFull: g.DiskIsFull, HasBadFiles: g.HasBadFiles,
 		Expiry: func() wire.Expiry {
 			end := g.Relay.KnownDenial(0, wire.Expired)
 			return wire.Expiry{Before: end.Before, Signature: end.Proof}

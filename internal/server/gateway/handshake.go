@@ -19,6 +19,7 @@ import (
 // cookie, which proves its address, and queues it. Other goroutines open the Hellos, taking the prefixes in
 // turn. While the readers are behind, they and those goroutines yield to each other after each piece of work.
 // A batch of requests takes about twice as long as a Hello, so neither kind can starve the other.
+// Hellos are also paced, so that a flood from few prefixes leaves the machine's other processors free.
 
 const (
 	// maxHellos bounds the queue, at about 20 MB and two seconds of one core.
@@ -29,6 +30,13 @@ const (
 	cookieLife = 30 * time.Second
 	// welcomeBatch is the most Welcomes that wait to be sent together.
 	welcomeBatch = 8
+
+	// A gateway opens baseHelloRate Hellos a second, which take under one core, and helloRatePerPrefix more
+	// for each prefix that is waiting. So the pace delays a prefix's turn by at most a tenth of a second.
+	baseHelloRate      = 4000
+	helloRatePerPrefix = 10
+	// helloBurst is the most unused time that the pace saves up.
+	helloBurst = 100 * time.Millisecond
 )
 
 // answerKeyQuery sends half of the newest handshake key, and a cookie.
@@ -75,17 +83,22 @@ func (g *Gateway) answerHellos() {
 			continue
 		}
 
+		var pause time.Duration
 		if time.Since(h.queued) < helloLife {
 			g.answerHello(out, h)
+			pause = g.hellos.pace(time.Now())
 		}
 		g.hellos.free.Put(h)
 		if out.n == welcomeBatch || g.load.behind() {
 			out.flush()
 			runtime.Gosched()
 		}
-		if g.load.starved() { // all the clients that it has not answered want a new ticket
+		if g.load.overloaded() { // all the clients that it has not answered want a new ticket
+			pause = max(pause, g.handshakePause(helloCost))
+		}
+		if pause > 0 {
 			out.flush()
-			sleep.For(g.ctx, g.load.handshakePause()*time.Duration(len(g.Sockets)))
+			sleep.For(g.ctx, pause)
 		}
 	}
 }
@@ -144,6 +157,7 @@ type helloQueue struct {
 	lanes   map[ticket.Prefix]helloLane // those that are not empty
 	turns   []ticket.Prefix             // the same, in the order in which they are served
 	waiting map[uint64]bool             // by digest, since a client that gets no Welcome sends the same bytes again
+	due     time.Time                   // when the pace allows the next Hello
 }
 
 type helloLane struct {
@@ -219,6 +233,16 @@ func (q *helloQueue) take() *queuedHello {
 		signal(q.wake) // there is work for another goroutine
 	}
 	return h
+}
+
+// pace counts a Hello that was opened, and returns how long to wait before the next, as a token bucket does.
+func (q *helloQueue) pace(now time.Time) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	rate := baseHelloRate + helloRatePerPrefix*len(q.turns)
+	wait := max(q.due.Sub(now), -helloBurst) + time.Second/time.Duration(rate)
+	q.due = now.Add(wait)
+	return max(wait, 0)
 }
 
 // signal wakes the goroutine that waits on a channel with room for one value, now or when it next waits.

@@ -105,3 +105,42 @@ func TestAGatewayWithoutAKeyMakesNoHandshake(t *testing.T) {
 		}
 	})
 }
+
+// In a storm such answers would take all the time, and keep every later one too late as well.
+func TestAQueryThatItsClientHasGivenUpIsNotAnswered(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		for age, want := range map[time.Duration]int{time.Second: 1, period / 2: 0} {
+			if got := s.exchange(gateway.Datagram{Peer: addressOf(0), Data: wire.KeyQuery{}.Append(nil), Age: age}); len(got) != want {
+				f.Errorf("a query that had waited for %v got %d responses", age, len(got))
+			}
+		}
+	})
+}
+
+// It has a twentieth of a core, so a Hello takes 4 ms of its time.
+func TestHandshakesTakeOnlyAPartOfAnOverloadedGatewaysTime(t *testing.T) {
+	withMachine(t, func(s *server, m *machine) {
+		s.sleepUntil(3, -period*3/4)
+		hellos := make([]gateway.Datagram, 30)
+		for k := range hellos {
+			hellos[k], _ = s.hello(addressOf(k))
+		}
+		s.sleepUntil(3, -period/2)
+		m.fallShort(s, 3, 5)
+
+		for _, hello := range hellos {
+			s.in <- hello
+		}
+		welcomesIn := func(d time.Duration) (n int) {
+			time.Sleep(d)
+			for _, hello := range hellos {
+				n += len(s.sentTo(hello.Peer))
+			}
+			return n
+		}
+		if soon, later := welcomesIn(250*time.Millisecond), welcomesIn(time.Second); later == 0 || soon+later != len(hellos) {
+			s.Errorf("it made %d handshakes in a quarter of a second, and %d in the next second", soon, later)
+		}
+	})
+}

@@ -15,6 +15,7 @@ import (
 // them all to a tcp.Lobby, and takes readers of files and handshakes from there, each at a rate of its own.
 //
 // The lobby is not fair among prefixes. But a flood does not make a gateway overloaded (estimate.go).
+// The lobby also serves while the link is congested (link.go), which a flood can cause only by filling that link.
 
 const (
 	// These are about the processor time of a handshake by datagram and over TLS, of a reader's
@@ -25,7 +26,8 @@ const (
 	lobbyCost  = 12 * time.Microsecond
 
 	// These are the most of an overloaded gateway's time for each. A starved one owes outcomes, which come first.
-	helloShare        = 0.05
+	helloShare        = 0.25 // for opening Hellos, and as much for the datagrams of handshakes
+	starvedHelloShare = 0.05
 	tlsShare          = 0.1 // and none while clients upload
 	readerShare       = 0.2
 	lobbyShare        = 0.5
@@ -41,9 +43,14 @@ func (l *load) perSecond(cost time.Duration, share float64) float64 {
 	return l.coreShare() * share / cost.Seconds()
 }
 
-// handshakePause follows each Hello that a starved gateway opens.
-func (l *load) handshakePause() time.Duration {
-	return time.Duration(float64(time.Second) / l.perSecond(helloCost, helloShare))
+// handshakePause follows each piece of an overloaded gateway's work on handshakes by datagram.
+func (g *Gateway) handshakePause(cost time.Duration) time.Duration {
+	share := helloShare
+	if g.load.starved() {
+		share = starvedHelloShare
+	}
+	cores := g.load.coreShare() * share / float64(len(g.Sockets))
+	return min(time.Duration(float64(cost)/cores), g.Net.Period)
 }
 
 // A sparingListener has one user, which must call emptyLobby at the end.
@@ -54,6 +61,8 @@ type sparingListener struct {
 	lobby   *tcp.Lobby // if it is nil, only streams.Config.Behind slows handshakes down
 	paces   [tcp.Kinds]rate.Limiter
 	expired time.Time // when the lobby was last rid of old connections
+
+	busyLooks uint64 // the link's count, when the pace was last set
 }
 
 func newSparingListener(l net.Listener, g *Gateway, open func() int) *sparingListener {
@@ -63,9 +72,9 @@ func newSparingListener(l net.Listener, g *Gateway, open func() int) *sparingLis
 func (l *sparingListener) Accept() (net.Conn, error) {
 	g := l.gateway
 	for l.lobby != nil {
-		overloaded := g.load.overloaded()
+		strained := g.load.strained()
 		for kind := range tcp.Kinds {
-			if overloaded && l.paces[kind].Tokens() < 1 {
+			if strained && l.paces[kind].Tokens() < 1 {
 				continue
 			}
 			if conn := l.lobby.Take(kind); conn != nil {
@@ -73,7 +82,7 @@ func (l *sparingListener) Accept() (net.Conn, error) {
 				return conn, nil
 			}
 		}
-		if !overloaded || !sleep.UntilTick(g.ctx, lobbyPause) {
+		if !strained || !sleep.UntilTick(g.ctx, lobbyPause) {
 			break
 		}
 		l.fillLobby()
@@ -84,7 +93,9 @@ func (l *sparingListener) Accept() (net.Conn, error) {
 func (l *sparingListener) fillLobby() {
 	g := l.gateway
 	l.setPace(tcp.Readers, g.load.perSecond(readerCost, readerShare))
-	if g.isUploadTime(g.Relay.Now()) {
+	if !g.load.overloaded() {
+		l.setPace(tcp.Others, l.paceOfLink())
+	} else if g.isUploadTime(g.Relay.Now()) {
 		l.setPace(tcp.Others, 0)
 	} else {
 		l.setPace(tcp.Others, g.load.perSecond(tlsCost, tlsShare))
@@ -101,6 +112,19 @@ func (l *sparingListener) fillLobby() {
 	}
 	most := 1 + int(g.load.perSecond(lobbyCost, share)*lobbyPause.Seconds())
 	l.lobby.Fill(most, min((g.MaxConns-l.open())/2, maxLobby))
+}
+
+// paceOfLink is the handshakes a second for which a congested link has room. It falls by half whenever
+// the link has been busy, and otherwise grows. Its floor keeps a flood that fills the link from stopping them all.
+func (l *sparingListener) paceOfLink() float64 {
+	g := l.gateway
+	pace := float64(l.paces[tcp.Others].Limit()) * 1.25
+	if looks := g.load.link.busyLooks.Load(); looks != l.busyLooks {
+		l.busyLooks = looks
+		pace *= 0.4
+	}
+	quota := max(float64(g.Net.Newest().GatewayQuota())/g.Net.Period.Seconds(), smallQuota)
+	return min(max(pace, quota/64), quota)
 }
 
 func (l *sparingListener) setPace(kind tcp.Kind, perSecond float64) {

@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
 )
 
 // The gateway has time for a handshake in 1.4 s, so in one queue the reader would wait for minutes.
 func TestAReaderGetsPastTheDialsAtAnOverloadedGateway(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	const dials = 100
 	b := newBench(t.Context())
 	defer b.stop()
@@ -53,5 +56,24 @@ func TestAReaderGetsPastTheDialsAtAnOverloadedGateway(t *testing.T) {
 		if first := accept(); first != handshake {
 			t.Fatalf("after the overload, a connection that had waited began with %d", first)
 		}
+	}
+}
+
+func TestHandshakesOverTLSFollowTheRoomOnACongestedLink(t *testing.T) {
+	b := newBench(t.Context())
+	defer b.stop()
+	l := &sparingListener{gateway: b.Gateway}
+	paceAfter := func(ticks int, busyLooks uint64) (pace float64) {
+		for range ticks {
+			b.load.link.busyLooks.Add(busyLooks)
+			pace = l.paceOfLink()
+			l.setPace(tcp.Others, pace)
+		}
+		return pace
+	}
+
+	free, full, freeAgain := paceAfter(25, 0), paceAfter(8, 1), paceAfter(25, 0)
+	if full <= 0 || full > free/50 || freeAgain != free {
+		t.Errorf("the pace went from %.0f to %.0f on a full link, and then to %.0f", free, full, freeAgain)
 	}
 }

@@ -28,7 +28,8 @@ const starvedShare = wire.Everybody / 16
 
 // A load is safe for concurrent use.
 type load struct {
-	net *netconf.Network
+	net  *netconf.Network
+	link linkState
 
 	taken      atomic.Int64  // uploads, since the upload time began
 	handshakes atomic.Int64  // since the last deadline
@@ -88,6 +89,9 @@ func (l *load) surprised() bool { return l.overloaded() && l.enforced.Load() == 
 // overloaded reports whether this gateway has too little processor time for all its clients.
 func (l *load) overloaded() bool { return l.cores.Load() != 0 }
 
+// strained reports whether it is overloaded, or its link is congested.
+func (l *load) strained() bool { return l.overloaded() || l.link.congested.Load() }
+
 func (l *load) starved() bool { return l.wish.Load() < starvedShare }
 
 // coreShare is how much of one core the gateway gets, as far as it knows.
@@ -115,7 +119,7 @@ func (l *load) announced() uint8 {
 	if l.starved() || l.justCut.Load() {
 		return uint8(min(l.share.Load(), l.wish.Load()))
 	}
-	if l.overloaded() { // this leaves nobody out, and makes clients spare the gateway
+	if l.strained() { // this leaves nobody out, and makes clients spare the gateway
 		return uint8(min(l.share.Load(), ticket.HighestDraw))
 	}
 	return uint8(l.share.Load())

@@ -234,6 +234,7 @@ func (d summaryFault) Open(name string) (durable.File, error) {
 // A gateway reads its summaries again after each edition. One that is damaged must be fetched again.
 // One that cannot be read for a moment must not be lost, because the ledger may no longer have it.
 func TestABoardOutlastsAFaultInItsSummarysFile(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, fault := range []string{"damaged", "empty", "another round's", "unreadable"} {
 		withFixture(t, 1, 1000, func(f *fixture) {
 			var failing, ledgerLost atomic.Bool
@@ -278,6 +279,7 @@ func TestABoardOutlastsAFaultInItsSummarysFile(t *testing.T) {
 // Promise: a reader gets all of a board, or an error. While the replicas' clocks were ahead, the gateway stored
 // summaries that call rounds aborted, which a new ledger then commits. It starts before round 4, or after it.
 func TestAStoredAbortDoesNotHideABoardOfALaterLedger(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, start := range []uint64{2, 6, 40} {
 		withFixture(t, 1, 1000, func(f *fixture) {
 			disk := durable.Dir(f.TempDir())
@@ -309,6 +311,7 @@ func TestAStoredAbortDoesNotHideABoardOfALaterLedger(t *testing.T) {
 
 // No client has claimed an old reply, which is the other reason for which a gateway asks for an Expiry.
 func TestAGatewayHasASignedExpiryForALapsedBoard(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withFixture(t, 1, 1000, func(f *fixture) {
 		time.Sleep(netconf.BoardsKept + 5*period)
 		oldest := f.net.OldestBoard(time.Now())

@@ -79,8 +79,12 @@ func (in *inbox) handleColdClaim(req *request) {
 	}
 
 	if denial := denialOf(list, req.Round); denial != 0 {
-		if end := g.Relay.KnownDenial(req.Round, denial); end.Proof != (netconf.Signature{}) {
+		if end := g.Relay.KnownDenial(req.Round, denial); end.Proof != (netconf.Signature{}) && !g.Relay.NeedsLoss(end) {
 			in.out.outcome(&req.requester, &wire.Outcome{Status: denial, Proof: end.Proof, Before: end.Before})
+			return
+		}
+		if cached, ok := g.found.get(req.Round, req.Shard, req.ID); ok && cached.Status != denial { // from before the expiry
+			in.enqueueClaim(req, g.cold.claims)
 			return
 		}
 	}

@@ -120,6 +120,9 @@ func (g *Gateway) describe(a *wire.Answer) {
 		// If its outcomes were only a little later than expected, every client would claim, and they would be later still.
 		a.Expected = wire.SpanOf(2*a.Expected.AsExpected(g.Net.Period), g.Net.Period)
 	}
+	if g.load.link.congested.Load() {
+		a.Expected = wire.SpanOf(g.Net.Period/2, g.Net.Period) // the longest that a client waits
+	}
 	a.Edition = uint8(g.Net.Newest().Edition)
 }
 

@@ -165,6 +165,7 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 	if err != nil {
 		return false
 	}
+	g.Relay.ProveLoss(ctx, &answers)
 
 	// send sends the outcomes of the rows with the given indexes. proofs is nil, or has one for each.
 	send := func(chosen []int, proofs []netconf.Signature) {

@@ -3,12 +3,16 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -79,4 +83,42 @@ func TestProofsByDatagramAreOnlyForLateClaimsAndAreLimited(t *testing.T) {
 			f.Errorf("a thousand late claims at once cost %d signatures", n)
 		}
 	})
+}
+
+// protocol.md: a request earns at most one Outcome. That holds too while the replicas give no proof, as in a stall.
+func TestEachClaimForAnUnprovedDenialGetsOneOutcome(t *testing.T) {
+	for _, denial := range []wire.Status{wire.NotIncluded, wire.Aborted} {
+		for age, open := range map[string]uint64{"recent": 2, "cold": 2 * netconf.RecentRounds} {
+			t.Run(fmt.Sprint(denial, ", ", age), func(t *testing.T) {
+				withFixture(t, 1, 1000, func(f *fixture) {
+					f.aborts = denial == wire.Aborted
+					f.override = func(endpoint string, next uint64) ([]byte, bool) {
+						list := record.Commits{From: 1, Below: f.net.RoundAt(time.Now())}
+						if endpoint != "commits" || !list.Covers(next) {
+							return nil, endpoint == "summary"
+						}
+						for round := max(next, 1); round < list.Below && !f.aborts; round++ {
+							list.Rounds = append(list.Rounds, round)
+						}
+						return nt.Must(json.Marshal(list)), true
+					}
+					s := f.start(0)
+					absent := claimOf(upload(1))
+					f.sleepUntil(open, 0)
+
+					conn, client := s.connect(), s.newClient(1)
+					for k := range 5 {
+						conn.request(absent)
+						client.send(s, absent)
+						if got := listen(conn, 5*time.Second).outcomes(); got.only() != denial {
+							f.Errorf("claim %d on a connection got %v", k, got)
+						}
+						if got := client.receive(s); got.only() != denial {
+							f.Errorf("claim %d by datagram got %v", k, got)
+						}
+					}
+				})
+			})
+		}
+	}
 }

@@ -83,6 +83,8 @@ func (g *Gateway) reportLoad() {
 // lookForCores finds out whether an overloaded gateway has more than it had.
 func (r *reporter) lookForCores() {
 	switch had := r.estimate.cores; {
+	case r.load.starved() && r.load.behind():
+		// Its queue shows what it has, and a probe would take time from the outcomes.
 	case had > 0:
 		r.scarce = 0
 		r.estimate.probed(r.probe(farMore*had), r.enough)
@@ -130,6 +132,7 @@ func (r *reporter) measure(deadline time.Time) measurement {
 	m.strain, m.cores = r.watch(began, deadline)
 	m.peak = r.coresSince(began)
 	m.taken = int(l.taken.Load())
+	m.unconfirmed = int(r.unconfirmed.Load())
 	m.handshakes = int(l.handshakes.Swap(0))
 	m.used = r.coresSince(r.since)
 	r.since = r.read()
@@ -198,7 +201,7 @@ func (r *reporter) probe(wanted float64) float64 {
 
 func (r *reporter) report() {
 	share := r.estimate.share(r.enough)
-	if r.congestion > 0 {
+	if r.congestion > 0 || r.load.link.congested.Load() {
 		share = min(share, api.Congested)
 	}
 	r.load.setWish(share)
@@ -212,6 +215,8 @@ func (r *reporter) warn() {
 	r.lagged = r.load.lagged.Swap(false)
 	if r.load.overloaded() || (r.lagged && laggedBefore) {
 		r.warning.Do(func() { r.Log.Warn("this gateway is short of processor time; give it more, or add gateways") })
+	} else if r.load.link.congested.Load() {
+		r.warning.Do(func() { r.Log.Warn("this machine's link is full; give it more bandwidth, or add machines") })
 	} else if r.congestion > 0 {
 		r.warning.Do(func() {
 			r.Log.Warn("the intake logs confirm uploads late; check position 1's links and disks, or add machines")

@@ -53,6 +53,7 @@ type inbox struct {
 	lastRound *round
 	paused    time.Duration // the length of the reader's last pause
 	lag       time.Duration // how long this batch has waited, apart from a longer pause than usual
+	linkQueue int           // Gateway.linkQueue when a batch of datagrams began
 
 	requests  []request
 	order     []uint32 // a request's epoch, its length and its index
@@ -207,6 +208,9 @@ func (in *inbox) handleKeys(req *request) {
 	g := in.gateway
 	if req.conn != nil && req.Round < in.open && g.load.overloaded() && (g.load.starved() || in.lag > tolerableLag(g.Net.Period)) {
 		return // its round has closed while it waited, and the connection's later requests are behind it
+	}
+	if req.conn == nil && in.linkQueue > keysQueue {
+		return
 	}
 
 	// Positions plan a round when the one two before it is open.

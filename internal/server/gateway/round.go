@@ -47,13 +47,14 @@ type round struct {
 	parcels []*parcel
 	packed  int32 // how many of the table's rows are in them
 
-	mu        sync.Mutex
-	table     *table     // nil once the round has ended
-	admission *admission // nil once nothing more is submitted
-	filling   []*batch   // by shard; nil where all onions are on their way
-	admitted  bool       // it has admitted an onion
-	uploads   counts
-	answering *table // the table, from the round's end until its rows have been answered
+	mu               sync.Mutex
+	table            *table      // nil once the round has ended
+	admission        *admission  // nil once nothing more is submitted
+	filling          []*batch    // by shard; nil where all onions are on their way
+	unconfirmedSince []time.Time // by shard: when the first onion came after its last confirmation, if one has
+	admitted         bool        // it has admitted an onion
+	uploads          counts
+	answering        *table // the table, from the round's end until its rows have been answered
 }
 
 // round returns the state of a round that is open, or can still be claimed.
@@ -76,6 +77,7 @@ func (g *Gateway) round(number uint64) *round {
 		admission:  newAdmission(g.Net, number, g.Self.Index, &g.memory),
 	}
 	r.filling = make([]*batch, len(r.admission.forDraw.byShard))
+	r.unconfirmedSince = make([]time.Time, len(r.filling))
 	g.rounds[number] = r
 	g.tasks.Go(r.run)
 	return r

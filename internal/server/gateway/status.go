@@ -1,20 +1,23 @@
 package gateway
 
 import (
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"slices"
 )
 
 func (g *Gateway) report(r *health.Report) {
 	_, r.Majority = g.Relay.Contact()
+	r.CutOff = !g.Relay.HeardWorker() || g.Relay.CutOffFromWorkers()
 	switch {
 	case !r.Majority:
 	case g.keysOf(r.Open) == nil:
 		r.Waiting = "the open round's keys"
 	case g.keys.Newest() == nil:
 		r.Waiting = "a key for tickets"
-	case !g.Relay.HeardWorker() || g.Relay.CutOffFromWorkers():
+	case r.CutOff:
 		r.Waiting = "an answer from a worker"
 	case g.mirror != nil && g.mirror.DiskFails():
 		r.Waiting = "a data folder that takes writes"
@@ -27,6 +30,7 @@ func (g *Gateway) report(r *health.Report) {
 
 	r.DiskFull = g.diskIsFull()
 	r.Capacity = g.Net.At(r.Open).Capacity
+	r.OutOfService = !slices.Contains(g.Net.At(r.Open).Serving(1, netconf.Gateway), g.Self)
 	r.RefusedFull = g.refusedFull.Load()
 	r.Dropped = g.dropped()
 

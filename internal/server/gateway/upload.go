@@ -74,13 +74,14 @@ func (in *inbox) handleUpload(req *request) {
 	}
 }
 
-// cannotKeepUp reports whether uploads wait long, for this gateway's processors or for the intake logs.
+// cannotKeepUp reports whether uploads wait long, for this gateway's processors or for its link. A slow disk is no reason
+// to ignore other gateways' clients, whose gateway may have failed.
 func (in *inbox) cannotKeepUp() bool {
 	g := in.gateway
 	if g.load.overloaded() {
 		return in.lag > g.Net.Period/6
 	}
-	return g.Relay.LogsAreLate() && g.load.taken.Load() >= congestingUploads
+	return g.Relay.LogsAreLate() && g.load.link.congested.Load()
 }
 
 // upload takes an onion, or a repeat of one, and returns the status of its Answer. refusal says why a new onion
@@ -104,6 +105,9 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 	if status, repeated := r.repeat(&latest); repeated {
 		return status
 	}
+	if !r.admission.allotted && g.Relay.IsOpen(r.number) {
+		r.admission.allot(g.Net, r.number, g.Self, g.Relay.SilentGateways(r.number))
+	}
 
 	switch {
 	case refusal != 0:
@@ -124,6 +128,10 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 		latest.owed = status == answerLater
 		r.enqueue(&latest, req.Onion)
 		return status
+	case req.conn == nil && r.logsAreSilent(req.Shard):
+		// Clients that hear nothing try other gateways, so repeats have probably used up the quota.
+		// A draw would call that a flood, and its winners could only wait too.
+		return answerLater
 	case r.admission.enter(&latest, req.Onion):
 		g.flooded.Store(r.number)
 		if r.admission.isCrowded() {
@@ -135,6 +143,13 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 		g.refusedFull.Add(1)
 	}
 	return wire.Full
+}
+
+// logsAreSilent reports whether another gateway's shard has long confirmed none of this one's onions. The caller holds r.mu.
+func (r *round) logsAreSilent(shard uint16) bool {
+	g := r.gateway
+	since := r.unconfirmedSince[shard]
+	return !since.IsZero() && time.Since(since) > g.Net.HeldInterval()/2 && !g.isHome(r.number, shard)
 }
 
 // whileSubmitted is the status of an upload that is on its way to an intake log. An upload pays for only one
@@ -188,6 +203,9 @@ func (r *round) draw(ctx context.Context, s stage) {
 	r.mu.Lock()
 	ballots := a.ballots
 	a.ballots = nil
+	if s == firstDraw {
+		a.freeForeignShards(ballots, func(shard uint16) bool { return g.isHome(r.number, shard) })
+	}
 	r.mu.Unlock()
 
 	now, later := a.divide(s)
@@ -266,6 +284,9 @@ func (r *round) enqueue(upload *row, o *onion.Onion) {
 		r.filling[shard] = b
 		r.submitting.Go(func() { r.submit(shard, b) })
 	}
+	if r.unconfirmedSince[shard].IsZero() {
+		r.unconfirmedSince[shard] = time.Now()
+	}
 	g.unconfirmed.Add(1)
 	g.load.taken.Add(1)
 
@@ -306,6 +327,9 @@ func (r *round) submit(shard int, b *batch) {
 	// After an error the onions may still be in the round, so their clients are not refused.
 	// They learn the result from the round's outcome.
 	if g.Relay.Submit(g.ctx, r.number, shard, b.onions, func() { r.advance(b, held, wire.Entered) }) == nil {
+		r.mu.Lock()
+		r.unconfirmedSince[shard] = time.Time{}
+		r.mu.Unlock()
 		r.advance(b, accepted, wire.Accepted)
 	}
 	g.unconfirmed.Add(-int64(len(b.onions)))

@@ -23,6 +23,12 @@ import (
 // Step is the finest time that is ever shown.
 const Step = 100 * time.Millisecond
 
+// UnheardAfter is many times the interval between two polls.
+const UnheardAfter = 10 * time.Second
+
+// ValidFiles is what a node with Report.BadFiles waits for.
+const ValidFiles = "a valid copy of the file that its log names; do not restart it"
+
 // Kept is how many rounds a Report goes back.
 const Kept = netconf.RecentRounds
 
@@ -121,6 +127,19 @@ type Report struct {
 
 	// LacksKey says that a replica lacks the newest edition's signing key, without which it would not start again.
 	LacksKey bool `json:"lacks_key,omitempty"`
+	// BadFiles says that a file of keys or of the network's configuration, which it needs to start again, is invalid.
+	BadFiles bool `json:"bad_files,omitempty"`
+	// Unreached lists the nodes of its own position to which it has failed to connect. They may be down.
+	Unreached []netconf.ID `json:"unreached,omitempty"`
+	// Link is like Waiting, for a cut link. It is not sent to the status command, which counts a node
+	// that waits as down, and can judge links more exactly from all the nodes' Unreached.
+	Link string `json:"-"`
+	// Unheard lists the gateways that have not polled a replica for UnheardAfter. They may be down.
+	Unheard []netconf.ID `json:"unheard,omitempty"`
+	// OutOfService says that a gateway is drained, or runs ahead of its edition, so that no client is sent to it.
+	OutOfService bool `json:"out_of_service,omitempty"`
+	// CutOff says that a gateway reaches no worker, so that it can take no upload.
+	CutOff bool `json:"-"`
 
 	// DiskFull says that a gateway, or a worker of position 1, has too little room for more uploads.
 	DiskFull bool `json:"disk_full,omitempty"`
@@ -160,6 +179,9 @@ type Report struct {
 	BackupRequests int     `json:"stand_ins,omitempty"`
 	Rounds         []Round `json:"rounds"` // oldest first
 }
+
+// Unready says what must happen before the next node is restarted. It is empty if the node is ready.
+func (r Report) Unready() string { return cmp.Or(r.Waiting, r.Link) }
 
 // A Recorder collects a node's Report. It is safe for concurrent use. A nil Recorder
 // ignores what it is given.

@@ -418,10 +418,14 @@ func TestADatabaseAheadOfItsLogIsSound(t *testing.T) {
 	path, log := c.logFile(0)
 	c.put(0, 2, "second", "second")
 	c.holds(2, "second")
-	c.stop(0, 1, 2)
+	c.stop(0)
+	// What a crash cuts from a log was committed without it. So replica 2 must have all that replica 0
+	// has applied, including the entries that etcd adds by itself.
+	c.put(2, 3, "third", "third")
+	c.stop(1, 2)
 	check(t, os.WriteFile(path, log, 0o600))
-	if d, err := inspectDisk(c.cfg[0]); err != nil || !d.Valid {
-		t.Fatalf("the disk counts as lost: %+v, %v", d, err)
+	if d, err := inspectDisk(c.cfg[0]); err != nil || !d.Valid || d.Applied <= d.Index {
+		t.Fatalf("the disk counts as lost, or is not ahead of its log: %+v, %v", d, err)
 	}
 	c.restore(1, "")
 	c.start(0, 1, 2)
@@ -503,7 +507,7 @@ func TestTheCheckOfADatabasePassesNoChangedRecord(t *testing.T) {
 		if applied, err := checkDatabaseFile(file, members); err == nil {
 			passed := records()
 			// Damage to the first pages can bring back the transaction before, and etcd applies the rest again.
-			if applied == latest && len(passed) != len(written) {
+			if applied.Index == latest.Index && len(passed) != len(written) {
 				t.Fatalf("with byte %d changed, %d of the %d records passed", at, len(passed), len(written))
 			}
 			for record := range passed {

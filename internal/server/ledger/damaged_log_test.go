@@ -3,10 +3,12 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -135,5 +137,54 @@ func TestAFolderThatLostItsLogAndItsDatabaseDoesNotPassForANewMembers(t *testing
 	check(t, os.RemoveAll(datadir.ToMemberDir(dataDir(c.cfg[0].Dir, 0))))
 	if nt.Must(inspectDisk(c.cfg[0])).Valid {
 		t.Error("the folder passes for a new member's")
+	}
+}
+
+// A leader that is cut off goes on logging, so its log can be longer than the commits that it lacks.
+func TestAStaleLeadersLongLogDoesNotHideAShortenedOne(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.stop(c.all...)
+	c.winsUnheard(1, "stale")
+	path, short := c.logFile(2)
+	stale := nt.Must(inspectDisk(c.cfg[0]))
+
+	c.restore(0, "")
+	c.start(c.all...)
+	c.joinedOrVouched(2)
+	c.commit(2, 1)
+	c.stop(c.all...)
+	check(t, os.WriteFile(path, short, 0o600))
+	hurt := nt.Must(inspectDisk(c.cfg[2]))
+	if !hurt.Valid || hurt.Applied > stale.Index {
+		t.Fatalf("the disks show nothing: %+v and %+v", stale, hurt)
+	}
+
+	all := []status{{Phase: waiting, Disk: stale}, {Phase: waiting}, {Phase: waiting, Disk: hurt}}
+	if needs := next(0, all).needs; needs != health.Replace {
+		t.Errorf("the replica asks for %q, and no log has the commit", needs)
+	}
+}
+
+// After a failed sync, the cache has pages that the disk lacks, and only writing them again saves them.
+func TestAStartWritesTheLogAgainBeforeItCounts(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	t.Parallel()
+	c := bootCluster(t)
+	c.stop(c.all...)
+	path, log := c.logFile(0)
+	long := time.Unix(1, 0)
+	check(t, errors.Join(os.Chtimes(path, long, long), os.Chtimes(databaseOf(c, 0), long, long)))
+
+	c.start(0) // alone, it does not start etcd
+	c.eventually("the replica waits", func() bool { return c.node(0).collect(t.Context())[0].Phase == waiting })
+	for _, file := range []string{path, databaseOf(c, 0)} {
+		if nt.Must(os.Stat(file)).ModTime().Equal(long) {
+			t.Errorf("%s was not written", file)
+		}
+	}
+	if _, now := c.logFile(0); !bytes.Equal(now, log) {
+		t.Error("the log has changed")
 	}
 }

@@ -36,15 +36,15 @@ func isSystemError(err error) bool {
 }
 
 // checkDatabase checks the database from which etcd would start beside the given log. It returns what checkDatabaseFile does.
-func checkDatabase(data string, cluster *membership.RaftCluster, log logEnds) (applied uint64, err error) {
+func checkDatabase(data string, cluster *membership.RaftCluster, log logEnds) (applied logEnd, err error) {
 	applied, err = checkDatabaseAt(datadir.ToBackendFileName(data), cluster)
-	if err == nil && applied < log.snapshot {
+	if err == nil && applied.Index < log.snapshot {
 		// A snapshot had arrived when the replica stopped, and etcd will now put it in place.
 		applied, err = checkDatabaseAt(filepath.Join(datadir.ToSnapDir(data), fmt.Sprintf("%016x.snap.db", log.snapshot)), cluster)
 	}
 	// A sound database may be ahead of its log, because etcd applies entries while it logs them.
-	if err == nil && applied < log.snapshot {
-		return 0, fmt.Errorf("the database is at entry %d, and the log begins at %d", applied, log.snapshot)
+	if err == nil && applied.Index < log.snapshot {
+		return logEnd{}, fmt.Errorf("the database is at entry %d, and the log begins at %d", applied.Index, log.snapshot)
 	}
 	return applied, err
 }
@@ -61,23 +61,23 @@ func checkUnused(data string, cluster *membership.RaftCluster) error {
 		if isSystemError(err) {
 			return err
 		}
-		if applied > uint64(len(cluster.Members())) {
-			return fmt.Errorf("the database is at entry %d, and its log is missing", applied)
+		if applied.Index > uint64(len(cluster.Members())) {
+			return fmt.Errorf("the database is at entry %d, and its log is missing", applied.Index)
 		}
 	}
 	return nil
 }
 
-func checkDatabaseAt(path string, cluster *membership.RaftCluster) (applied uint64, err error) {
+func checkDatabaseAt(path string, cluster *membership.RaftCluster) (applied logEnd, err error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return 0, err
+		return logEnd{}, err
 	}
 	return checkDatabaseFile(file, cluster)
 }
 
-// checkDatabaseFile returns the index of the last entry of the log that the file includes.
-func checkDatabaseFile(file []byte, cluster *membership.RaftCluster) (applied uint64, err error) {
+// checkDatabaseFile returns the last entry of the log that the file includes.
+func checkDatabaseFile(file []byte, cluster *membership.RaftCluster) (applied logEnd, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // an offset or a length in the file is out of range
 			err = fmt.Errorf("read the database: %v", cause)
@@ -100,16 +100,19 @@ func checkDatabaseFile(file []byte, cluster *membership.RaftCluster) (applied ui
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return logEnd{}, err
 	}
 
 	if index, found := meta[string(schema.MetaConsistentIndexKeyName)]; found {
-		applied = binary.BigEndian.Uint64(index)
+		applied.Index = binary.BigEndian.Uint64(index)
 	}
-	if want := len(cluster.Members()); applied >= uint64(want) && members != want {
-		return 0, fmt.Errorf("the database has %d of the %d members", members, want)
+	if term, found := meta[string(schema.MetaTermKeyName)]; found {
+		applied.Term = binary.BigEndian.Uint64(term)
 	}
-	return applied, history.check(meta, applied)
+	if want := len(cluster.Members()); applied.Index >= uint64(want) && members != want {
+		return logEnd{}, fmt.Errorf("the database has %d of the %d members", members, want)
+	}
+	return applied, history.check(meta, applied.Index)
 }
 
 func checkMember(cluster *membership.RaftCluster, key, stored []byte) error {

@@ -28,13 +28,15 @@ import (
 // formats cannot join each other. The earlier formats have no tally.
 
 const (
-	format       = "v4"
-	epochPrefix  = format + "-from-"
-	trashName    = "trash"
-	probeName    = "probe"
-	lockName     = "lock"
-	usedName     = "used" // an empty file, which says that the present log has held a commit
-	spaceToStart = 4 * walSegment
+	format      = "v4"
+	epochPrefix = format + "-from-"
+	trashName   = "trash"
+	probeName   = "probe"
+	lockName    = "lock"
+	usedName    = "used" // an empty file, which says that the present log has held a commit
+
+	// SpaceToStart is the free space, in bytes, without which a replica refuses to start.
+	SpaceToStart = 4 * walSegment
 
 	damagedMessage = "the ledger's disk is damaged, and counts as lost"
 )
@@ -191,7 +193,7 @@ func dropBroken(data string) {
 func inspectDisk(cfg Config) (disk, error) {
 	// An admission may change the leader, so a replica that would only fail again must not ask for one.
 	if err := checkFreeSpace(cfg.Dir); err != nil {
-		return disk{}, fmt.Errorf("cannot write %d MiB; free some space or check the disk: %w", spaceToStart>>20, err)
+		return disk{}, fmt.Errorf("cannot write %d MiB; free some space or check the disk: %w", SpaceToStart>>20, err)
 	}
 	epoch, found, err := latestEpoch(cfg.Dir)
 	if err != nil || !found {
@@ -243,7 +245,7 @@ func inspectLedger(cfg Config, epoch uint64) (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index, Entered: log.entered, Applied: applied}, nil
+	return disk{Valid: true, Epoch: epoch, Term: log.term, Index: log.index, Entered: log.entered, Applied: applied.Index, AppliedTerm: applied.Term}, nil
 }
 
 func checkFreeSpace(dir string) error {
@@ -254,7 +256,7 @@ func checkFreeSpace(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fileutil.Preallocate(f, spaceToStart, true), f.Truncate(0), f.Close())
+	return errors.Join(fileutil.Preallocate(f, SpaceToStart, true), f.Truncate(0), f.Close())
 }
 
 // timeSync measures one small synced write, which is what each entry of the log costs.

@@ -19,7 +19,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
@@ -97,12 +96,9 @@ func TestATransactionThatMeetsADamagedPageIsNotCommitted(t *testing.T) {
 }
 
 // Every 4 s etcd reads its version from the database. On an idle replica, that read is the first to meet the damage.
-func TestBugAnIdleReplicaWhoseDatabaseIsZeroedDoesNotCrash(t *testing.T) {
+func TestAnIdleReplicaWhoseDatabaseIsZeroedDoesNotCrash(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	if knownbug.Fails(t, "a replica crashed") {
-		return
-	}
 	// On a slow disk, a replica may still be applying repeats of its last write. That meets the damage first,
 	// and stops it properly. So every attempt must end without a crash, and the later ones wait longer.
 	for _, rest := range []time.Duration{500 * time.Millisecond, 4 * time.Second, 16 * time.Second} {
@@ -111,12 +107,9 @@ func TestBugAnIdleReplicaWhoseDatabaseIsZeroedDoesNotCrash(t *testing.T) {
 }
 
 // etcd commits its transaction every 100 ms, on a goroutine of its own, and reads pages again as it does.
-func TestBugAReplicaWhoseDatabaseIsZeroedDuringACommitDoesNotCrash(t *testing.T) {
+func TestAReplicaWhoseDatabaseIsZeroedDuringACommitDoesNotCrash(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	t.Parallel()
-	if knownbug.Fails(t, "a replica crashed") {
-		return
-	}
 	c := newProcesses(t, 3)
 	c.start(c.all...)
 	c.must(0, "put", 1, "a plan")

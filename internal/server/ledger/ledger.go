@@ -55,6 +55,7 @@ type Ledger struct {
 	peerWaits   chan struct{} // signalled when a peer that is not running asks for our status
 	awaited     atomic.Bool   // set then too; see watchDisk
 	probing     durable.Stall // see watchDisk
+	answered    sync.Map      // by replica, the time.Time of the last response from its peer port
 	damaged     bool          // the disk counts as lost until etcd has started afresh; only Run uses it
 	confirmed   []string      // the addresses, if all replicas confirmed them as this one started first; only Run writes it
 

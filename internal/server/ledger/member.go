@@ -93,7 +93,7 @@ func startMember(cfg Config, peers http.RoundTripper, epoch uint64, p permit, ke
 	dropBroken(dataDir(cfg.Dir, epoch))
 	m := &member{epoch: epoch, cluster: cluster}
 	m.ctx, m.fail = context.WithCancelCause(context.Background())
-	log := zap.New(zapcore.NewNopCore(), zap.WithFatalHook(m), zap.WithPanicHook(m))
+	log := zap.New(commitGuard{zapcore.NewNopCore(), m.fail}, zap.WithFatalHook(m), zap.WithPanicHook(m))
 	self := strconv.Itoa(cfg.Self)
 	settings := config.ServerConfig{
 		Name: self, PeerURLs: urls[self], DataDir: dataDir(cfg.Dir, epoch),
@@ -141,6 +141,9 @@ func (m *member) open(settings config.ServerConfig, peers http.RoundTripper, p p
 		return err
 	}
 	if err := keepTally(m.server, m.fail); err != nil {
+		return err
+	}
+	if err := guardReads(m.server, m.fail); err != nil {
 		return err
 	}
 	if err := m.enterTerm(p.Term); err != nil {

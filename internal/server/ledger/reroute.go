@@ -18,11 +18,14 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"sync"
 
+	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3"
 )
 
@@ -98,6 +101,35 @@ func keepTally(server *etcdserver.EtcdServer, fail func(error)) error {
 	indexer := (*cindex.ConsistentIndexer)(v.Addr().UnsafePointer())
 	*indexer = tallyKeeper{*indexer, fail}
 	return nil
+}
+
+// guardReads makes etcd's database a guardedBackend, and so any copy that replaces it. Call it before
+// etcd starts. Only the goroutine that applies writes reads that field without its lock while etcd runs.
+func guardReads(server *etcdserver.EtcdServer, fail func(error)) error {
+	database := fieldOf[backend.Backend](server, "be")
+	lock := fieldOf[sync.RWMutex](server, "bemu")
+	users := fieldOf[auth.AuthStore](server, "authStore")
+	if database == nil || lock == nil || users == nil {
+		return errors.New("this version of etcd keeps its database or its users elsewhere")
+	}
+
+	guard := func() {
+		lock.Lock()
+		defer lock.Unlock()
+		*database = guardedBackend{*database, fail}
+	}
+	guard()
+	*users = snapshotWatcher{*users, guard}
+	return nil
+}
+
+// fieldOf returns nil unless etcd has a field of that name and type.
+func fieldOf[T any](server *etcdserver.EtcdServer, name string) *T {
+	v := reflect.ValueOf(server).Elem().FieldByName(name)
+	if !v.IsValid() || v.Type() != reflect.TypeFor[T]() {
+		return nil
+	}
+	return (*T)(v.Addr().UnsafePointer())
 }
 
 // reroute makes etcd send all its requests through peers.

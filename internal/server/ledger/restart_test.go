@@ -132,6 +132,9 @@ func TestEmptyDiskAfterCompaction(t *testing.T) {
 	c.start(2)
 	c.holds(799, "first")
 	c.put(2, 800, "next", "next")
+	if _, guarded := c.node(2).runningMember().server.Backend().(guardedBackend); !guarded {
+		t.Error("damage to the database that came as a snapshot would crash the replica")
+	}
 
 	// The log that began with a snapshot must do for a cold start.
 	c.stop(1)

@@ -71,6 +71,7 @@ type disk struct {
 	Epoch       uint64 // the low-water mark given to Init, which tells one ledger from the next
 	Term, Index uint64 // of the log's last entry; zero before the first
 	Applied     uint64 `json:",omitzero"` // the last entry that its database includes, which was committed
+	AppliedTerm uint64 `json:",omitzero"` // of that entry
 	Entered     uint64 // the latest term in which it may have voted; for one that runs, the term that it began in
 }
 
@@ -210,9 +211,10 @@ func coldStart(self int, all []status) move {
 	missing := count(all, func(p status) bool { return !p.Disk.Valid })
 
 	// A log that has lost its end looks sound. But the newest log has every committed entry, unless a disk has forgotten.
+	// Its length alone does not show that, since a leader that is cut off goes on logging.
 	if len(order) > 0 {
-		last := all[order[0]].Disk.Index
-		shortened := func(i int) bool { return all[i].Disk.Applied > last }
+		last := all[order[0]].Disk
+		shortened := func(i int) bool { return all[i].Disk.Applied > last.Index || all[i].Disk.AppliedTerm > last.Term }
 		missing += count(order, shortened)
 		order = slices.DeleteFunc(order, shortened)
 	}

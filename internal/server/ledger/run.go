@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
@@ -75,6 +76,11 @@ func (l *Ledger) runOnce(ctx context.Context) error {
 	}
 	if l.damaged {
 		d = disk{Epoch: d.Epoch}
+	}
+	if d.Valid { // an earlier process may have ended with a failed sync, and a log that went on from there would have a hole
+		if err := durable.Resave(dataDir(l.cfg.Dir, d.Epoch)); err != nil {
+			return fmt.Errorf("cannot write the ledger; check the disk: %w", err)
+		}
 	}
 	if err := bindToAddress(l.cfg.Dir, l.address); err != nil {
 		return err

@@ -49,7 +49,7 @@ func (t checkedTransport) AddPeer(peer types.ID, urls []string) {
 // handlerFor serves one peer's requests. Call it before etcd starts.
 func (t checkedTransport) handlerFor(peer types.ID) http.Handler {
 	t.Raft = senderFilter{t.server, peer}
-	etcd := etcdhttp.NewPeerHandler(t.Logger, t.server)
+	etcd := limitVersionRequests(etcdhttp.NewPeerHandler(t.Logger, t.server))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) && path.Base(r.URL.Path) != peer.String() {
 			http.Error(w, errFalseSender.Error(), http.StatusBadRequest)

@@ -12,7 +12,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -103,12 +102,7 @@ type tallyKeeper struct {
 }
 
 func (k tallyKeeper) UnsafeSave(tx backend.UnsafeReadWriter) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			k.fail(unreadable(cause))
-			runtime.Goexit() // as in OnWrite: the transaction must not be committed
-		}
-	}()
+	defer exitIfUnreadable(k.fail) // the transaction must not be committed
 	t, err := storedTally(tx)
 	if err == nil {
 		err = t.addWrites(tx)

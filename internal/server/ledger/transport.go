@@ -37,6 +37,8 @@ const (
 	// A stream carries a heartbeat every 1.7 s. Without this timeout, a stream to a machine
 	// that was cut off would block the stream to its replacement.
 	streamTimeout = 5 * time.Second
+	// silentAfter spans three of the probes that etcd sends to each peer.
+	silentAfter = 13 * time.Second
 )
 
 var errReplaced = errors.New("the network configuration has this replica at another address now; " +
@@ -136,11 +138,23 @@ func (c *peerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		r.Header.Set(addressHeader, c.ledger.address)
 		resp, err := c.pools[i].forPath(r.URL.Path).RoundTrip(r)
 		if err == nil {
+			c.ledger.answered.Store(i, time.Now())
 			resp.Body = responseBody{resp.Body, func() bool { return cfg.peers()[i] == address }}
 		}
 		return resp, err
 	}
 	return nil, fmt.Errorf("%s is not a replica", r.URL.Host)
+}
+
+// SilentPeers lists the replicas whose peer ports have not responded lately. While etcd is not running here, that is all of them.
+func (l *Ledger) SilentPeers() (silent []netconf.ID) {
+	for i := range l.cfg.replicas() {
+		last, ever := l.answered.Load(i)
+		if i != l.cfg.Self && (!ever || time.Since(last.(time.Time)) > silentAfter) {
+			silent = append(silent, l.cfg.id(i))
+		}
+	}
+	return silent
 }
 
 // A responseBody, which may be a stream, ends when its sender stops sending or is replaced.

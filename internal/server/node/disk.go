@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
@@ -14,14 +15,14 @@ import (
 // never touches the disk. Its answer is brought up to date once a second, until ctx ends.
 func watchDisk(ctx context.Context, cfg *config.Node, log *slog.Logger) (isFull func() bool) {
 	var full atomic.Bool
-	free, known := diskFree(cfg.Data)
+	free, known := durable.Free(cfg.Data)
 	if !known || !cfg.StoresRounds() {
 		return full.Load
 	}
 
 	room := free + cfg.DiskUsed()
 	check := func() {
-		free, known := diskFree(cfg.Data)
+		free, known := durable.Free(cfg.Data)
 		isFull := known && free < cfg.UploadReserve(room)
 		switch wasFull := full.Swap(isFull); {
 		case isFull && !wasFull:

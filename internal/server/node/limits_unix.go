@@ -18,15 +18,6 @@ func openFileLimit() int {
 	return int(min(limit.Cur, 1<<20))
 }
 
-// diskFree returns the bytes that are available on a folder's disk.
-func diskFree(dir string) (int64, bool) {
-	var fs syscall.Statfs_t
-	if syscall.Statfs(dir, &fs) != nil || fs.Blocks == 0 {
-		return 0, false
-	}
-	return int64(fs.Bavail) * int64(fs.Bsize), true
-}
-
 // processorTime returns how much the process has used.
 func processorTime() time.Duration {
 	var usage syscall.Rusage

@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/health/metrics"
+	"github.com/harborline/deaddrop/internal/server/ledger"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -30,8 +32,9 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, ba
 		r.Format = mix.Format
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)
+		reportFiles(r, cfg)
 		reportSigningKey(r, cfg)
-		if free, ok := diskFree(cfg.Data); ok {
+		if free, ok := durable.Free(cfg.Data); ok {
 			reportDisk(r, cfg, free)
 		}
 	})
@@ -47,6 +50,13 @@ func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, ba
 	return recorder, nil
 }
 
+func reportFiles(r *health.Report, cfg *config.Node) {
+	if cfg.HasBadFiles() {
+		r.BadFiles = true
+		r.Waiting = health.ValidFiles
+	}
+}
+
 func reportSigningKey(r *health.Report, cfg *config.Node) {
 	key := cfg.Net.Newest().Positions[cfg.ID.Position-1].SigningKey
 	if cfg.ID.Role == netconf.Replica && cfg.SigningKeyFor(key) == nil {
@@ -59,6 +69,13 @@ func reportDisk(r *health.Report, cfg *config.Node, free int64) {
 	r.DiskHeadroom = new(health.Headroom(free, cfg.DiskReserve()))
 	if !cfg.HasRoomForARound(free) {
 		r.Waiting = "room on its disk for a round"
+	}
+	if cfg.ID.Role == netconf.Replica && free < ledger.SpaceToStart {
+		// Its log is preallocated, so it would keep its majority until its next snapshot, and then exit.
+		r.Waiting = "room on its disk for the ledger"
+	}
+	if cfg.ID.Role == netconf.Table && free < cfg.RoomForAnIssue() {
+		r.Waiting = "room on its disk for the table's next issue"
 	}
 }
 

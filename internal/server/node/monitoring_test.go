@@ -1,12 +1,16 @@
 package node
 
 import (
+	"net"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Promise: /readyz answers 200 only when it is safe to restart the next node. A disk that takes the
@@ -26,6 +30,19 @@ func TestAWorkerWithoutRoomForARoundIsNotReady(t *testing.T) {
 	}
 }
 
+func TestAReplicaOrTableServerWithAFullDiskIsNotReady(t *testing.T) {
+	n, _ := nt.Found(nt.Tables(2, 8))
+	for _, role := range []netconf.Role{netconf.Replica, netconf.Table} {
+		for free, ready := range map[int64]bool{0: false, 512 << 10: false, 20 << 20: true} {
+			var r health.Report
+			reportDisk(&r, &config.Node{Net: n, ID: netconf.ID{Position: 2, Role: role}}, free)
+			if (r.Waiting == "") != ready {
+				t.Errorf("with %d bytes free, a %s waits for %q", free, role, r.Waiting)
+			}
+		}
+	}
+}
+
 func TestAReplicaWithoutTheNewestSigningKeyIsNotReady(t *testing.T) {
 	n, founders := nt.Found()
 	for position := 1; position <= 2; position++ {
@@ -34,5 +51,33 @@ func TestAReplicaWithoutTheNewestSigningKeyIsNotReady(t *testing.T) {
 		if lacks := position == 2; r.LacksKey != lacks || (r.Waiting != "") != lacks {
 			t.Errorf("with position 1's key, a replica of position %d reports %+v", position, r)
 		}
+	}
+}
+
+func TestANodeThatCannotReloadItsFilesIsNotReady(t *testing.T) {
+	n, _ := nt.Found()
+	cfg := &config.Node{Net: n, File: config.File{Network: filepath.Join(t.TempDir(), "deleted.toml")}}
+	for _, bad := range []bool{false, true} {
+		var r health.Report
+		reportFiles(&r, cfg)
+		if r.BadFiles != bad || (r.Waiting != "") != bad {
+			t.Errorf("with bad files %v, it reports %+v", bad, r)
+		}
+		cfg.Reload()
+	}
+}
+
+func TestANodeReportsThePeersThatItHasFailedToReach(t *testing.T) {
+	n, _ := nt.Found()
+	peer := netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}
+	closed := nt.Must(net.Listen("tcp", "127.0.0.1:0"))
+	closed.Close()
+	cfg := &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Replica}}
+	cfg.Routes = map[string]string{peer.String(): closed.Addr().String()}
+
+	client := rpc.Connect(cfg)
+	client.Do(t.Context(), rpc.Call{To: peer, Path: rpc.PingPath})
+	if got := unreached(cfg, client); !slices.Equal(got, []netconf.ID{peer}) {
+		t.Errorf("it reports %v", got)
 	}
 }

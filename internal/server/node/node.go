@@ -14,6 +14,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -129,6 +130,7 @@ func runOnce(stop context.Context, cfg *config.Node, pool *arena.Pool, log *slog
 	background.Go(func() { follower.Run(ctx) })
 
 	client := rpc.Connect(cfg)
+	recorder.AddSource(func(r *health.Report) { r.Unreached = unreached(cfg, client) })
 	neighbours := &worker.Neighbours{Self: cfg.ID}
 	defer client.KeepConnected(func() []netconf.ID { return peersOf(cfg, neighbours) })()
 	return run(server{cfg, l, client, follower, recorder, log, pool}, stop)
@@ -165,8 +167,15 @@ func (s server) runReplica(stop context.Context) error {
 		report.Leads = report.Majority && records.Leads()
 		report.LedgerNeeds = records.Needs()
 		report.Replicas = s.cfg.Net.Replicas(s.cfg.ID.Position)
+		for _, id := range records.SilentPeers() {
+			if report.Majority && !slices.Contains(report.Unreached, id) {
+				report.Unreached = append(report.Unreached, id)
+			}
+		}
 	})
 	serveStatus(r.Mux, s.recorder)
+	api.Probe.Serve(r.Mux, s.serveProbe)
+	s.watchLinks(stop, records.SilentPeers)
 	api.Rejoin.Serve(r.Mux, func(ctx context.Context, req rpc.Request, _ api.None) ([]byte, error) {
 		return records.Serve(ctx, req.From.Index, req.Body)
 	})
@@ -206,6 +215,7 @@ func (s server) runWorker(ctx context.Context) error {
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), DiskIsFull: watchDisk(ctx, s.cfg, s.log)}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)
+	s.watchLinks(ctx, nil)
 	go trimPool(ctx, s.pool, s.cfg.Net.Period)
 	return untilSetBack(ctx, w.Clock, func(ctx context.Context) error {
 		g, ctx := errgroup.WithContext(ctx)
@@ -218,8 +228,9 @@ func (s server) runWorker(ctx context.Context) error {
 func (s server) runGateway(stop context.Context) error {
 	position := relay.New(s.cfg.Net, s.cfg.ID, s.client)
 	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net)
+	s.watchLinks(stop, nil)
 
-	sockets, _, err := udp.Listen(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
+	sockets, handshakeSockets, _, err := udp.ListenApart(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return fmt.Errorf("listen for datagrams: %w", err)
 	}
@@ -231,12 +242,14 @@ func (s server) runGateway(stop context.Context) error {
 		Net: s.cfg.Net, Relay: position, TLS: streams.WithholdExpired(s.cfg.Present(streams.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
 		Sync:           s.follower.Sync,
 		Sockets:        sockets,
+		HelloSockets:   handshakeSockets,
 		Writes:         int(s.cfg.PaceWrites),
 		Datagrams:      int(s.cfg.PaceDatagrams),
 		Dropped:        interfaceDrops(s.cfg.PaceDatagrams > 0),
 		Self:           s.cfg.ID,
 		Disk:           durable.Dir(s.cfg.Data),
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
+		HasBadFiles:    s.cfg.HasBadFiles,
 		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
 		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,
 		Processors:     processors{},

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"context"
 	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
@@ -26,4 +29,32 @@ func peersOf(cfg *config.Node, neighbours *worker.Neighbours) []netconf.ID {
 		peers = slices.Concat(cfg.Net.All(self.Position, netconf.Replica), neighbours.All(cfg.Net))
 	}
 	return slices.DeleteFunc(peers, func(id netconf.ID) bool { return !cfg.MayDial(id) })
+}
+
+// ownPeers lists the other replicas and workers of a node's own position.
+func ownPeers(cfg *config.Node) []netconf.ID {
+	own := slices.Concat(cfg.Net.All(cfg.ID.Position, netconf.Replica), cfg.Net.All(cfg.ID.Position, netconf.Worker))
+	return slices.DeleteFunc(own, func(id netconf.ID) bool { return id == cfg.ID })
+}
+
+// unreached lists the ownPeers to which a node cannot connect.
+func unreached(cfg *config.Node, client *rpc.Client) []netconf.ID {
+	return slices.DeleteFunc(ownPeers(cfg), func(id netconf.ID) bool { return !client.CannotReach(id) })
+}
+
+// watchLinks makes the node's readiness depend on its links to its ownPeers, until ctx ends. A replica
+// passes the function that lists those whose ledger's port is silent, and any other node passes nil.
+func (s server) watchLinks(ctx context.Context, silentLedgers func() []netconf.ID) {
+	w := &linkWatch{
+		missing: func() []netconf.ID {
+			var silent []netconf.ID
+			if silentLedgers != nil {
+				silent = silentLedgers()
+			}
+			return slices.DeleteFunc(ownPeers(s.cfg), func(id netconf.ID) bool { return s.client.IsConnected(id) && !slices.Contains(silent, id) })
+		},
+		probe: s.probe,
+	}
+	s.recorder.AddSource(func(r *health.Report) { r.Link = w.waiting() })
+	go w.run(ctx)
 }

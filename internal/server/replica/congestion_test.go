@@ -1,16 +1,19 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -64,4 +67,135 @@ func TestBugASuddenShortageOfBandwidthAbortsNoRound(t *testing.T) {
 		failure = fmt.Errorf("rounds aborted; they took %.2f", latencies)
 	}
 	knownbug.FailsWith(t, failure)
+}
+
+// These rounds are slow for a reason that has nothing to do with their uploads.
+func TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow(t *testing.T) {
+	const clients = 64
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = 1000 })
+	for latency, rounds := range map[float64]int{0.44: 45, 0.5: 7, 0.65: 7, 0.8: 7} {
+		var th throttle
+		round := func(report uint8, latency float64) {
+			for index := range 3 {
+				th.serveLoad(t.Context(), rpc.Request{From: netconf.ID{Index: index}, Body: []byte{report}}, api.None{})
+			}
+			th.noteRound(n.Newest(), clients*int(th.share(n.Period))/wire.Everybody, latency)
+		}
+
+		round(api.Congested, 1)
+		cut := th.share(n.Period)
+		for range rounds {
+			round(wire.Everybody, latency)
+		}
+		if share := th.share(n.Period); cut > wire.Everybody/4 || share != wire.Everybody {
+			t.Errorf("in %d rounds of %v periods, the share went from %d to %d", rounds, latency, cut, share)
+		}
+	}
+}
+
+// busyLinks is a position whose gateways report congestion, after two rounds of busyUploads that took so many periods.
+func busyLinks(t *testing.T, latency float64) (*throttle, *netconf.Edition) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = busyUploads * 3 / 2 })
+	th := new(throttle)
+	reportCongestion(t, th)
+	for range 2 {
+		th.noteRound(n.Newest(), busyUploads, latency)
+	}
+	return th, n.Newest()
+}
+
+const busyUploads = 1500
+
+// The links carry everybody. Then another position's outage aborts rounds.
+func TestAnOutageElsewhereShedsNobodyOnBusyLinks(t *testing.T) {
+	th, e := busyLinks(t, 0.1)
+	for round := range 20 {
+		th.noteRound(e, busyUploads-round, 1)
+		if share := th.share(e.Period); share < api.Congested {
+			t.Fatalf("after %d lost rounds, the share fell to %d", round+1, share)
+		}
+	}
+}
+
+func TestBusyLinksThatMayHaveCostARoundShedAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		before  float64
+		uploads int // in the round that aborts
+	}{
+		"uploads were kept out": {0.1, busyUploads * 3 / 4},
+		"more clients came":     {0.1, busyUploads * 5 / 4},
+		"rounds were slow":      {0.5, busyUploads},
+	} {
+		th, e := busyLinks(t, c.before)
+		th.noteRound(e, c.uploads, 1)
+		if share := th.share(e.Period); share > wire.Everybody/2 {
+			t.Errorf("%s: the share is %d", name, share)
+		}
+	}
+}
+
+// The replicas cannot tell this from links that have become a little too narrow.
+func TestBugAnOutageElsewhereShedsNobodyAfterSlowRounds(t *testing.T) {
+	th, e := busyLinks(t, 0.5)
+	th.noteRound(e, busyUploads, 1)
+
+	var failure error
+	if share := th.share(e.Period); share < api.Congested {
+		failure = fmt.Errorf("the share fell to %d", share)
+	}
+	knownbug.FailsWith(t, failure)
+}
+
+// The links to position 2 become too narrow for all the uploads. Every upload still gets into the input,
+// so the replicas cannot tell this from that position's outage, whether or not the gateways' links are busy.
+func TestBugANarrowLinkToTheNextPositionShedsClients(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = busyUploads * 3 / 2 })
+	for _, busy := range []bool{false, true} {
+		var th throttle
+		if busy {
+			reportCongestion(t, &th)
+		}
+		th.noteRound(n.Newest(), busyUploads, 0.1)
+
+		const rounds = 100
+		for range rounds {
+			th.noteRound(n.Newest(), busyUploads, 1)
+		}
+		var failure error
+		if th.share(n.Period) >= api.Congested {
+			failure = fmt.Errorf("with busy = %v, nobody is shed after %d aborted rounds", busy, rounds)
+		}
+		knownbug.FailsWith(t, failure)
+	}
+}
+
+// A stalledLedger has no majority.
+type stalledLedger struct{ Ledger }
+
+func (stalledLedger) Wait(ctx context.Context, _ uint64, _ string) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// The replica has just started, so it does not know that the links have carried everybody.
+func TestAStalledLedgerShedsNobodyOnBusyLinks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := nt.Found(func(d *netconf.Configuration) { d.Genesis = time.Now() })
+		r := &Replica{Config: Config{Net: n, Ledger: stalledLedger{}}, clock: clock.New(n, 1)}
+		time.Sleep(time.Until(n.Deadline(1)))
+		reportCongestion(t, &r.throttle)
+
+		ctx, cancel := context.WithDeadline(t.Context(), n.Cutoff(1))
+		defer cancel()
+		r.timeRound(ctx, 1)
+		if share := r.throttle.share(n.Period); share != api.Congested {
+			t.Errorf("the share is %d", share)
+		}
+	})
+}
+
+func reportCongestion(t *testing.T, th *throttle) {
+	for index := range 3 {
+		th.serveLoad(t.Context(), rpc.Request{From: netconf.ID{Index: index}, Body: []byte{api.Congested}}, api.None{})
+	}
 }

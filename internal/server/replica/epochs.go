@@ -48,6 +48,7 @@ const (
 type epochStore struct {
 	*Replica
 	loaded chan struct{} // closed once epochsFile has been read
+	reads  durable.Backlog
 
 	// Only run uses these.
 	logged       []byte    // the ledger's value, as last read
@@ -74,6 +75,15 @@ func newEpochStore(r *Replica) *epochStore {
 // run keeps a current epoch, and erases old keys, until ctx ends. The erasing needs no ledger, and uses this machine's
 // clock if no replica answers.
 func (s *epochStore) run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { // The rest stops while the disk hangs.
+		for sleep.For(ctx, time.Minute) {
+			open := s.openRound()
+			s.eraseHeld(func(_ mix.Digest, key *heldKey) bool { return s.Net.TicketKeyExpired(key.statement.FirstRound, open) })
+		}
+	})
+
 	if b, err := durable.ReadChecked(s.Disk, epochsFile); err == nil {
 		remembered, _ := record.TicketEpochs.Decode(b)
 		s.setEpochs(remembered)
@@ -264,20 +274,27 @@ func (s *epochStore) give() []byte {
 	return api.EncodeTicketKeys(keys...)
 }
 
-// eraseOld erases the keys that have expired. If the list is current, it also erases the shares that it does
-// not name, unless they may yet be logged.
-func (s *epochStore) eraseOld(open uint64, current bool) {
-	live := slices.DeleteFunc(slices.Clone(s.list().List), func(e record.Epoch) bool { return s.Net.TicketKeyExpired(e.FirstRound, open) })
-
+// eraseHeld erases some keys from memory.
+func (s *epochStore) eraseHeld(isOld func(mix.Digest, *heldKey) bool) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	maps.DeleteFunc(s.held, func(hash mix.Digest, key *heldKey) bool {
-		old := !slices.ContainsFunc(live, func(e record.Epoch) bool { return e.Secret == hash })
+		old := isOld(hash, key)
 		if old {
 			clear(key.secret[:])
 		}
 		return old
 	})
-	s.mu.Unlock()
+}
+
+// eraseOld erases the keys that have expired. If the list is current, it also erases the shares that it does
+// not name, unless they may yet be logged.
+func (s *epochStore) eraseOld(open uint64, current bool) {
+	live := slices.DeleteFunc(slices.Clone(s.list().List), func(e record.Epoch) bool { return s.Net.TicketKeyExpired(e.FirstRound, open) })
+
+	s.eraseHeld(func(hash mix.Digest, _ *heldKey) bool {
+		return !slices.ContainsFunc(live, func(e record.Epoch) bool { return e.Secret == hash })
+	})
 
 	err := durable.Sweep(s.Disk, ticketKeyFile, func(round uint64) bool { return round+2 < open }, func(name string) error {
 		round, _ := durable.RoundOf(name, ticketKeyFile)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -39,6 +40,7 @@ func TestANewNetworkHasOneTicketKeyBeforeItsFirstRound(t *testing.T) {
 
 // Everyone polls the same endpoint, so its list of callers cannot protect the secrets in it.
 func TestOnlyAFreshReplicaGivesOutKeysAndAPollOnlyToGateways(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	withEpochs(t, func(t *testing.T, f *epochFixture) {
 		for range record.MaxEpochs + 2 { // for the longest answer
 			f.enforce(f.revocation(1), everyReplica...)

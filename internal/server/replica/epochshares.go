@@ -77,7 +77,7 @@ func (s *epochStore) keyOrShare(firstRound uint64, hash mix.Digest) ([]byte, err
 		return slices.Clone(key.secret[:]), nil
 	}
 	s.mu.Unlock()
-	return durable.Read(s.Disk, ticketKeyName(firstRound, hash))
+	return s.reads.Read(s.Disk, ticketKeyName(firstRound, hash))
 }
 
 // fetch gets an epoch's key unless this replica has it, and stores this replica's share if that is missing or damaged.
@@ -109,7 +109,9 @@ func (s *epochStore) fetch(ctx context.Context, epoch record.Epoch) {
 	}
 
 	if !key.stored {
+		s.mu.Lock()
 		share := s.secrets.sharing().share(key.secret[:], s.Self.Index)
+		s.mu.Unlock()
 		defer clear(share)
 		key.stored = s.secrets.store(name, share) == nil && durable.WriteChecked(s.Disk, name+knownSuffix, key.known) == nil
 	}

@@ -2,20 +2,16 @@ package replica
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/entry/intake"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
 
@@ -43,8 +39,6 @@ func TestOnlyAnOnionThatTheWorkersLackIsExcluded(t *testing.T) {
 		"aborted":          {path: "/exclusions/1/0"},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			n, founders := nt.Found(func(d *netconf.Configuration) { d.Genesis = time.Now() })
-			time.Sleep(2 * n.Period)
 			peers := rpctest.Peers(func(_ context.Context, _ netconf.ID, path string, _ []byte) []byte {
 				if !strings.HasPrefix(path, "/lookup/1/0") {
 					return rpctest.Poll()
@@ -54,18 +48,13 @@ func TestOnlyAnOnionThatTheWorkersLackIsExcluded(t *testing.T) {
 				}
 				return append([]byte{1}, make([]byte, 2*intake.AnswerSize-1)...)
 			})
-			r := New(Config{
-				Net: n, Self: netconf.ID{Position: 1, Role: netconf.Replica}, Signing: founders.Signing(1), Client: rpc.NewClient(peers),
-				Wall: time.Now, Log: slog.New(slog.DiscardHandler), Ledger: endedLedger{outcome: record.Outcome.Encode(c.ended)},
-			})
-			go r.poll(t.Context())
-			time.Sleep(time.Second)
+			r := afterRoundOne(t, c.ended, peers)
 
 			var got []bool
 			answer := rpctest.Call(t.Context(), r, netconf.ID{Position: 1, Role: netconf.Gateway}, c.path, slices.Concat(present[:], absent[:]))
 			for signature := range slices.Chunk(answer, len(netconf.Signature{})) {
 				e := wire.Exclusion{Round: 1, ID: []onion.ID{present, absent}[len(got)]}
-				got = append(got, e.Verify(n, netconf.Signature(signature)))
+				got = append(got, e.Verify(r.Net, netconf.Signature(signature)))
 			}
 			if !slices.Equal(got, c.want) {
 				t.Errorf("%s: it signed %v, want %v", name, got, c.want)

@@ -21,6 +21,7 @@ type intakeState struct {
 	mu           sync.Mutex
 	stuck        uint64 // the latest round in which a gateway found a shard that accepts nothing
 	reserved     uint64 // the latest round that has reserve logs
+	room         uint64 // the latest round whose full disks were found to have room
 	uploads      int    // how many onions the last input record counted
 	leftOut      uint64 // uploads that gateways admitted in time, but that missed their rounds
 	leftOutRound uint64 // the latest such round
@@ -45,14 +46,16 @@ func (s *intakeState) serveLeftOut(_ context.Context, req rpc.Request, round uin
 	return nil, nil
 }
 
-// reservedIn returns the open round if it has reserve logs, and otherwise zero.
-func (s *intakeState) reservedIn(open uint64) uint64 {
+// describe tells a gateway what has changed since the open round's intake record.
+func (s *intakeState) describe(answer *api.PollAnswer, open uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.reserved != open {
-		return 0
+	if s.reserved == open {
+		answer.Reserved = open
 	}
-	return open
+	if s.room == open {
+		answer.RoomIn = open
+	}
 }
 
 func (s *intakeState) isStuck(round uint64) bool {
@@ -133,10 +136,32 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
 	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live))
 	assignment.Absent = r.absentGateways()
+	assignment.Silent = r.silentGateways()
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
 		return slices.Contains(full, pair[0].Worker) || slices.Contains(full, pair[1].Worker)
 	})
 	return assignment, err
+}
+
+// awaitRoom ends the refusals of a round whose disks were full when its logs were assigned, once all those workers have room.
+func (r round) awaitRoom(ctx context.Context, assignment record.Assignment) {
+	ctx, cancel := r.clock.Until(ctx, r.Net.Deadline(r.number))
+	defer cancel()
+	var workers []netconf.ID
+	for _, pair := range assignment.Logs {
+		workers = append(workers, record.IDs(pair[:])...)
+	}
+	slices.SortFunc(workers, func(a, b netconf.ID) int { return a.Index - b.Index })
+	workers = slices.Compact(workers)
+
+	for more := r.clock.SleepUntil(ctx, r.Net.Opens(r.number)) == nil; more; more = sleep.For(ctx, 2*r.Net.GatewaySyncInterval()) {
+		if _, full, err := r.writableWorkers(ctx, workers, len(workers)); err == nil && len(full) == 0 {
+			r.intake.mu.Lock()
+			r.intake.room = r.number
+			r.intake.mu.Unlock()
+			return
+		}
+	}
 }
 
 // reassign chooses reserve logs if a gateway asks for them in time, or if a shard has lost all its logs, and otherwise
@@ -186,6 +211,9 @@ func (r round) hasDeadShard(assignment record.Assignment) bool {
 func (r round) closeIntake(ctx context.Context, assignment record.Assignment) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	if assignment.DisksFull {
+		wg.Go(func() { r.awaitRoom(ctx, assignment) })
+	}
 	wg.Go(func() {
 		decide(ctx, r, record.Early, func(ctx context.Context) (mix.Manifest, error) { return r.cutEarly(ctx, assignment) })
 	})

@@ -129,6 +129,25 @@ func (r round) absentGateways() (absent []int) {
 	return absent
 }
 
+// silentGateways lists those that have stopped polling, if too few are left for the capacity.
+func (r round) silentGateways() (silent []int) {
+	s := &r.reach
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	edition := r.Net.At(r.number)
+	serving := edition.Serving(1, netconf.Gateway)
+	for _, gateway := range serving {
+		if time.Since(s.polled[gateway]) > max(r.Net.Period/6, 8*r.Net.GatewaySyncInterval()) {
+			silent = append(silent, gateway.Index)
+		}
+	}
+
+	if left := len(serving) - len(silent); left == 0 || left >= edition.Positions[0].GatewaysNeeded() {
+		return nil
+	}
+	return silent
+}
+
 // isUnreached reports whether some gateways' links to a worker are all broken, or so many of them that clients
 // may not find a good one. The link of a gateway that has no uploads is of no use to them. The lock must be held.
 func (s *reachState) isUnreached(round uint64, gateways []netconf.ID, worker int) bool {
@@ -186,6 +205,9 @@ func (r *Replica) reportBrokenLinks(report *health.Report) {
 	defer s.mu.Unlock()
 	workers := r.Net.All(1, netconf.Worker)
 	for _, gateway := range r.Net.All(1, netconf.Gateway) {
+		if r.Self.Position == 1 && time.Since(s.polled[gateway]) > health.UnheardAfter {
+			report.Unheard = append(report.Unheard, gateway)
+		}
 		for _, worker := range workers {
 			broken := s.isBroken(report.Open, gateway, worker.Index) && s.rounds[report.Open].answered(worker.Index)
 			if broken && len(report.BrokenLinks) < maxBrokenLinks {

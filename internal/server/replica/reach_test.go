@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -100,5 +102,37 @@ func TestAWorkerThatMostOfManyGatewaysMissIsNotReached(t *testing.T) {
 		if logs := r.withoutUnreached(live); slices.Contains(logs, live[0]) != c.reached {
 			t.Errorf("%d of %d gateways report %v, and the logs go to %v", c.cut, c.gateways, c.report, logs)
 		}
+	}
+}
+
+// A silent gateway lends its quota, so one that is listed wrongly lets a flood pass the capacity.
+func TestOnlyGatewaysThatStoppedPollingAreSilent(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) {
+		d.Positions[0].Gateways = nil
+		for k := range 6 {
+			d.Positions[0].Gateways = append(d.Positions[0].Gateways, netconf.Node{Address: fmt.Sprintf("g%d:1", k), Zone: fmt.Sprint("z", k/2)})
+		}
+	})
+	gateways := n.All(1, netconf.Gateway)
+
+	// Any four have the capacity.
+	for polling, want := range map[int][]int{6: nil, 5: nil, 4: nil, 3: {3, 4, 5}, 1: {1, 2, 3, 4, 5}, 0: nil} {
+		bubble.Test(t, func(t *testing.T) {
+			r := round{&Replica{Config: Config{Net: n}}, 2}
+			for _, running := range []int{len(gateways), polling} {
+				for range n.Period / n.GatewaySyncInterval() {
+					for _, gateway := range gateways[:running] {
+						r.reach.notePoll(gateway)
+					}
+					time.Sleep(n.GatewaySyncInterval())
+					if silent := r.silentGateways(); len(silent) > 0 && slices.Min(silent) < running {
+						t.Fatalf("the first %d gateways poll, and %v are called silent", running, silent)
+					}
+				}
+			}
+			if got := r.silentGateways(); !slices.Equal(got, want) {
+				t.Errorf("the first %d gateways poll, and %v are called silent; want %v", polling, got, want)
+			}
+		})
 	}
 }

@@ -127,6 +127,7 @@ func New(cfg Config) *Replica {
 		api.Expiry.Serve(r.Mux, r.serveExpiry)
 		r.exclusions = rate.NewLimiter(exclusionsPerSecond, exclusionsPerSecond)
 		api.Exclusions.Serve(r.Mux, r.serveExclusions)
+		api.Loss.Serve(r.Mux, r.serveLoss)
 		r.serve(api.Accepted, r.serveAccepted)
 		r.serve(api.Reached, r.serveReached)
 		api.Load.Serve(r.Mux, r.throttle.serveLoad)
@@ -262,7 +263,7 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 	}
 	if req.From.Role == netconf.Gateway {
 		r.reach.notePoll(req.From)
-		answer.Reserved = r.intake.reservedIn(r.Net.RoundAt(r.clock.Now()))
+		r.intake.describe(&answer, r.Net.RoundAt(r.clock.Now()))
 		answer.Shed = wire.Everybody - r.throttle.share(r.Net.Period)
 		if news := r.monitor.news(); slices.Contains(news, api.CannotWork) {
 			answer.Bulletin = news

@@ -34,6 +34,10 @@ func (r *Replica) drive(ctx context.Context, number uint64) {
 	var wg sync.WaitGroup
 	ctx, end := context.WithCancel(ctx)
 	defer end()
+	wg.Go(func() { // The steps may outlast the round, if the disk hangs.
+		<-ctx.Done()
+		r.secrets.set(number, nil)
+	})
 	logged := false
 	if r.Self.Position == 1 {
 		wg.Go(func() {
@@ -47,7 +51,6 @@ func (r *Replica) drive(ctx context.Context, number uint64) {
 	}
 	<-ctx.Done()
 	wg.Wait()
-	r.secrets.set(number, nil)
 	// If the process is only stopping, the secret share stays for its next start.
 	r.secrets.eraseFiles(func(n uint64) bool { return n == number && (logged || r.secrets.ended(n)) })
 }
@@ -288,6 +291,15 @@ func (r round) shardHedgeDelay(shards int) time.Duration {
 	return r.Net.HedgeDelay() + r.Net.WorkOn(r.Net.At(r.number).Capacity/shards)
 }
 
+// congestionDelay lengthens the wait for a reply table's second copy while most gateways report congestion. A third
+// worker would fetch the table over the same link as the second. One slow worker causes no such reports.
+func (r round) congestionDelay() time.Duration {
+	if !r.throttle.congested(r.Net.Period) {
+		return 0
+	}
+	return max(r.Net.Cutoff(r.number).Sub(r.clock.Now()), 0) / 3
+}
+
 // collectInput makes the input record of position 2 or 3. It asks the workers what
 // they have received. If one is late or silent it asks a backup worker, which then
 // fetches that shard itself.
@@ -375,7 +387,7 @@ func (r round) commit(ctx context.Context, assignment record.Assignment) (record
 	hedges := make([]rpc.Hedge, assignment.Shards())
 	for i, order := range assignment.Orders(edition, working) {
 		calls := api.Keep.Call(api.ShardArgs{Round: r.number, Shard: i}, nil).Each(order)
-		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges))}
+		hedges[i] = rpc.Hedge{Calls: oneForEachZone(zoning, calls), Need: 2, Delay: r.shardHedgeDelay(len(hedges)), MoreDelay: r.congestionDelay}
 	}
 	answers, err := r.Client.HedgeGroup(ctx, hedges)
 	if err != nil {

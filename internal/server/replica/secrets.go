@@ -27,6 +27,8 @@ type secretStore struct {
 	clock   *clock.Clock
 	storing chan struct{} // held while a share is written
 
+	reads, writes, erasures durable.Backlog
+
 	mu      sync.Mutex
 	secrets map[uint64]*roundSecret
 }
@@ -93,7 +95,7 @@ func (s *secretStore) serveShare(_ context.Context, req rpc.Request, round uint6
 	}
 	switch n := len(mix.Digest{}); len(req.Body) {
 	case n:
-		return durable.Read(s.Disk, durable.Name(shareFile, round, mix.Digest(req.Body)))
+		return s.reads.Read(s.Disk, durable.Name(shareFile, round, mix.Digest(req.Body)))
 	case n + s.sharing().shareSize(len(mix.Secret{})):
 		return nil, s.store(durable.Name(shareFile, round, mix.Digest(req.Body)), req.Body[n:])
 	}
@@ -116,14 +118,20 @@ func (s *secretStore) recover(ctx context.Context, round uint64, hash mix.Digest
 	name := durable.Name(shareFile, round, hash)
 	defer clear(own)
 	s.set(round, secret)
+	if ctx.Err() != nil { // drive may have ended the round already
+		s.set(round, nil)
+		return
+	}
 	sleep.Retry(ctx, time.Second, func() (any, error) { return nil, s.store(name, own) })
 }
 
 // store syncs a share. A stored share needs no checksum, since the plan's hash checks the secret.
 func (s *secretStore) store(name string, share []byte) error {
-	s.storing <- struct{}{}
-	defer func() { <-s.storing }()
-	return writeSecret(s.Disk, name, share)
+	return s.writes.Do(func() error {
+		s.storing <- struct{}{}
+		defer func() { <-s.storing }()
+		return writeSecret(s.Disk, name, share)
+	})
 }
 
 // writeSecret makes sure that a file holds a secret. It never writes over a file, which would free the
@@ -184,7 +192,8 @@ func (s *secretStore) serveSecret(ctx context.Context, _ rpc.Request, round uint
 }
 
 func (s *secretStore) eraseFiles(ended func(round uint64) bool) {
-	if err := durable.Sweep(s.Disk, shareFile, ended, s.Disk.Erase); err != nil {
+	err := s.erasures.Do(func() error { return durable.Sweep(s.Disk, shareFile, ended, s.Disk.Erase) })
+	if err != nil {
 		s.Log.Error("could not erase a share of an ended round", "err", err)
 	}
 }

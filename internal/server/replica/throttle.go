@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,8 @@ import (
 // network's capacity that would have been in time. If the workers are fast enough for the capacity, that is all of it.
 //
 // Full links keep most uploads out of the input, so few uploads prove nothing while most gateways report congestion
-// (gateway/congestion.go). The first round that aborts then lowers the share at once.
+// (gateway/congestion.go). The first round that aborts then lowers the share at once. But a link can be busy and still
+// carry everybody. So the links are not blamed for a round with about as many uploads as the last commit, if that was in time.
 
 const (
 	// These are parts of the period after the deadline. A round that has not committed by 5/6 counts as 1.
@@ -35,12 +37,19 @@ const (
 	// narrowLatency replaces wantedLatency on full links, which a round must leave before the next one's uploads begin.
 	narrowLatency = 0.45
 
+	// Once congestion has ended, the share grows by at least calmGrowth in each round, since rounds may be slow for another
+	// reason. Each round in a row that misses narrowLatency without congestion makes that likelier, and adds slowGrowth.
+	calmGrowth = 0.05
+	slowGrowth = 0.1
+
 	// lateRounds must be late before the share first falls. A new share takes two rounds to act.
 	lateRounds = 3
 	// fewUploads is the uploads for each shard and second of the period that any worker mixes with ease.
 	fewUploads = 2000
 	// firstCutLimit is the least part of the clients that one aborted round leaves in, since a fault may have caused it.
 	firstCutLimit = 1.0 / 8
+	// sameUploads is the part by which two rounds' uploads may differ, and still count as the same load.
+	sameUploads = 1.0 / 8
 )
 
 // A throttle is safe for concurrent use. Its zero value lets everybody in.
@@ -52,6 +61,8 @@ type throttle struct {
 	recent   [ticket.BlockRounds]float64 // the part that was shed for any reason in each of the last rounds, the latest first
 	late     int                         // rounds in a row
 	narrow   bool                        // the shedding began with congestion
+	slow     int                         // rounds in a row that count for slowGrowth
+	proven   int                         // the last commit's uploads, if it was in time without shedding
 }
 
 type reportedLoad struct {
@@ -78,6 +89,13 @@ func (t *throttle) share(period time.Duration) uint8 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return min(uint8((1-t.shed)*wire.Everybody), t.gatewaysShare(period))
+}
+
+// congested reports whether most gateways say so.
+func (t *throttle) congested(period time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.gatewaysShare(period) == api.Congested
 }
 
 // gatewaysShare is the median of the recent reports. The caller holds t.mu.
@@ -112,7 +130,7 @@ func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
 	inTime := wanted / max(latency, 0.01) // the part of these uploads that would have been
 	floor := float64(uploads) * inTime / float64(e.Capacity)
 	few := float64(uploads) < fewUploads*e.Period.Seconds()*float64(e.Positions[0].Shards)
-	congested := t.gatewaysShare(e.Period) == api.Congested
+	congested := t.judgeLinks(e.Period, uploads, latency)
 	carried := 1 - t.shed
 
 	switch {
@@ -134,8 +152,31 @@ func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
 		t.late = lateRounds - 2
 		carried = max(min(carried, present*inTime), floor)
 	}
+
+	calm := t.narrow && !congested && (few || latency < wantedLatency)
+	t.slow++
+	if !calm || latency <= narrowLatency {
+		t.slow = 0
+	}
+	if calm {
+		carried = max(carried, max(1-t.shed, 1.0/wire.Everybody)*(1+calmGrowth+slowGrowth*float64(t.slow)))
+	}
 	t.shed = 1 - min(carried, 1)
 	t.narrow = t.narrow && t.shed > 0
+}
+
+// judgeLinks takes a round, and reports whether congestion may explain its latency. The caller holds t.mu.
+func (t *throttle) judgeLinks(period time.Duration, uploads int, latency float64) bool {
+	congested := t.gatewaysShare(period) == api.Congested
+	if latency >= 1 {
+		return congested && math.Abs(float64(uploads-t.proven)) >= sameUploads*float64(t.proven)
+	}
+
+	t.proven = 0
+	if t.shed == 0 && latency <= narrowLatency {
+		t.proven = uploads
+	}
+	return congested
 }
 
 // timeRound tells the throttle how long a round took. It runs from the round's deadline to its cutoff.
@@ -146,7 +187,7 @@ func (r *Replica) timeRound(ctx context.Context, round uint64) {
 	}
 	input, err := wait(ctx, r, record.Input, round)
 	if err != nil {
-		return
+		return // the ledger may have stalled, or another position may have given no keys
 	}
 	uploads := 0
 	for shard := range input.Shards {

@@ -29,11 +29,11 @@ func NewBulletins(n *netconf.Network, position int) *Bulletins {
 	return &Bulletins{majority: n.Majority(position), latest: map[netconf.ID]datedBulletin{}}
 }
 
-// Add replaces a replica's bulletin.
+// Add replaces a replica's bulletin with a copy of the given one.
 func (b *Bulletins) Add(replica netconf.ID, bulletin api.Bulletin) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.latest[replica] = datedBulletin{bulletin, time.Now()}
+	b.latest[replica] = datedBulletin{slices.Clone(bulletin), time.Now()}
 }
 
 // On returns the worst news of a worker that a majority of the replicas have just matched or exceeded.

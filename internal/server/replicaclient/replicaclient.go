@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -75,6 +76,14 @@ func Get[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint6
 	return exchange(ctx, c, kind, round, nil)
 }
 
+// Forgot reports whether the ledger has deleted a round's outcome. A replica that lags still serves the record,
+// so the result is false only once a majority has served it, or ctx has ended.
+func (c *Client) Forgot(ctx context.Context, round uint64) bool {
+	calls := api.Record(record.Outcome).Call(round, nil).Each(c.replicas)
+	_, err := c.rpc.Broadcast(ctx, rpc.Broadcast{Calls: calls, Need: netconf.Majority(len(calls)), Final: rpc.ErrGone})
+	return errors.Is(err, rpc.ErrGone) && round < c.firstDoubted()
+}
+
 // Propose offers a value for a record, and returns the one that is logged,
 // which may be another.
 func Propose[T any](ctx context.Context, c *Client, kind record.Kind[T], round uint64, v T) (T, error) {
@@ -122,23 +131,29 @@ func (c *Client) Commits(ctx context.Context, list record.Commits, now func() ti
 	return updated, nil
 }
 
-// SecretCall asks a replica for the secret that a round's plan names.
-func SecretCall(round uint64, hash mix.Digest) rpc.Call {
+// Secret waits for the secret that a round's plan names. The caller must keep it in memory only, and erase it.
+// Every replica is asked, so each answer is erased as its call ends, which may be after Secret has returned.
+func (c *Client) Secret(ctx context.Context, round uint64, hash mix.Digest) (*mix.Secret, error) {
+	secret := new(mix.Secret)
+	var filled sync.Once
+
 	call := api.Secret.Call(round, nil)
+	call.Memory = func(n int) ([]byte, func(bool)) {
+		answer := make([]byte, n)
+		return answer, func(bool) { clear(answer) }
+	}
 	call.Check = func(b []byte) error {
-		if len(b) != len(mix.Secret{}) || (*mix.Secret)(b).Hash() != hash {
+		if len(b) != len(secret) || (*mix.Secret)(b).Hash() != hash {
 			return errors.New("not the secret that the plan names")
 		}
+		filled.Do(func() { copy(secret[:], b) })
 		return nil
 	}
-	return call
-}
 
-// Secret waits for a round's secret. The caller must keep it in memory only.
-func (c *Client) Secret(ctx context.Context, round uint64, hash mix.Digest) (*mix.Secret, error) {
-	b, err := c.ask(ctx, SecretCall(round, hash), nil)
-	if err != nil {
+	if _, err := c.ask(ctx, call, nil); err != nil {
+		filled.Do(func() {}) // no later answer may fill it
+		clear(secret[:])
 		return nil, err
 	}
-	return (*mix.Secret)(b), nil
+	return secret, nil
 }

@@ -32,8 +32,9 @@ type Call struct {
 	// Arriving must not block.
 	Arriving func(prefix []byte)
 	// Memory, if set, returns at least n bytes for an answer from another node. done is called when this
-	// call will touch them no more, which may be after a hedged request has returned.
-	Memory func(n int) (answer []byte, done func())
+	// call will touch them no more, which may be after a hedged request has returned. If the call failed,
+	// only Arriving and Check have seen them.
+	Memory func(n int) (answer []byte, done func(failed bool))
 }
 
 // At returns the call addressed to one node.
@@ -114,10 +115,10 @@ var (
 )
 
 func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err error) {
-	var done func()
+	var done func(failed bool)
 	defer func() {
 		if done != nil {
-			done()
+			done(err != nil)
 		}
 	}()
 
@@ -139,7 +140,7 @@ func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err
 }
 
 // askOther cancels the call if the peer sends nothing for it during idleTimeout. It sets done if it takes the call's Memory.
-func (c *Client) askOther(ctx context.Context, call Call, late bool, done *func()) ([]byte, error) {
+func (c *Client) askOther(ctx context.Context, call Call, late bool, done *func(bool)) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })

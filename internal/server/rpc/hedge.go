@@ -45,8 +45,12 @@ type Hedge struct {
 	Due <-chan struct{}
 	// After is how long HedgeGroup waits before it begins this request.
 	After time.Duration
+	// MoreDelay, if set, is added to Delay each time that a wait begins.
+	MoreDelay func() time.Duration
 	// Repeats, if set, limits the backups that are asked because a node is late.
 	Repeats *RepeatBudget
+	// Exempt, if set, lifts that limit while it reports true.
+	Exempt func() bool
 
 	Once  bool  // give up when every call has failed, instead of starting again
 	Final error // give up as soon as a call fails with this error
@@ -144,7 +148,7 @@ type fanOutState struct {
 	doubtful     bool
 	lookingAhead bool // see lookAhead
 	overBudget   bool // a backup is wanted, and the budget has refused it
-	charges      int  // backups that Repeats has allowed
+	charged      bool // Repeats has allowed backups
 	missing      int  // calls that failed with ErrMissing
 	answers      []Answer
 	lastErr      error
@@ -292,9 +296,7 @@ func (f *fanOutState) handle(e event) {
 	case was == running:
 		f.states[e.Index] = answered
 		f.answers = append(f.answers, e.Answer)
-		if e.took < max(f.Delay, MinHedgeDelay) {
-			f.Repeats.credit(f.size(), f.charges)
-		}
+		f.Repeats.settle(f.size(), f.charged, e.took < max(f.Delay, MinHedgeDelay))
 	case f.shortfall() > 0:
 		f.start(e.Index, running)
 	default:
@@ -333,9 +335,22 @@ func (f *fanOutState) failure() error {
 // size is the most bytes that one call moves.
 func (f *fanOutState) size() int { return len(f.Calls[0].Body) + f.Calls[0].Limit }
 
+// affordBackup reports whether one more may be asked, and charges Repeats if it must.
+func (f *fanOutState) affordBackup() bool {
+	if f.charged || (f.Exempt != nil && f.Exempt()) {
+		return true
+	}
+	f.charged = f.Repeats.charge(f.size())
+	return f.charged
+}
+
 // hedgeDelay is Delay, plus an allowance for a first choice that has been slow to answer pings.
 func (f *fanOutState) hedgeDelay() time.Duration {
-	return max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
+	delay := max(f.Delay, MinHedgeDelay) + f.client.detector.allowance(f.Calls[0].To)
+	if f.MoreDelay != nil {
+		delay += f.MoreDelay()
+	}
+	return delay
 }
 
 // fanOut implements Hedge and Broadcast, which differ in how many calls run at first.
@@ -401,12 +416,9 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 				addBackup = time.After(f.hedgeDelay())
 			}
 		case <-addBackup:
-			if !f.Repeats.charge(f.size()) {
+			if !f.affordBackup() {
 				addBackup = time.After(minBackoff)
-				break
-			}
-			f.charges++
-			if f.blameNext() {
+			} else if f.blameNext() {
 				addBackup = time.After(3 * f.hedgeDelay())
 			}
 		case <-ctx.Done():

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -140,6 +141,7 @@ func TestAnotherPositionsOpenCallsAreLimited(t *testing.T) {
 }
 
 func TestAnotherPositionsBytesAreReadAtALimitedRate(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	peer := listenAsWorker0(t)
 	mux := NewMux(1)
 	mux.Handle("/take", 2*foreignRate, func(context.Context, Request) ([]byte, error) { return nil, nil }, Group{2, netconf.Worker})

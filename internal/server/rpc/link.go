@@ -30,6 +30,7 @@ type link struct {
 	mu       sync.Mutex
 	current  *connection // nil, or perhaps closed
 	dialing  *dialing    // nil unless a dial is under way
+	failed   bool        // the last dial did
 	pause    time.Duration
 	reopenAt time.Time
 }
@@ -99,6 +100,7 @@ func (l *link) dial(ctx context.Context) *dialing {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.dialing = nil
+		l.failed = d.err != nil && ctx.Err() == nil
 		l.backOff()
 		switch {
 		case d.err != nil:
@@ -120,6 +122,19 @@ func (l *link) backOff() {
 	}
 	l.pause = min(max(2*l.pause, minReopenPause), maxReopenPause)
 	l.reopenAt = time.Now().Add(l.pause/2 + rand.N(l.pause/2))
+}
+
+// isDown reports whether the link has no connection that answers, and has failed to open one.
+func (l *link) isDown() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.failed && (!l.current.isOpen() || l.current.isSilent())
+}
+
+func (l *link) isUp() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current.isOpen() && !l.current.isSilent()
 }
 
 func (l *link) dueToReopen() bool {

@@ -86,6 +86,12 @@ func (c *Client) KeepConnected(peers func() []netconf.ID) (stop func()) {
 	}
 }
 
+// CannotReach reports whether a client from Connect has failed to connect to a node, and has had no answer since.
+func (c *Client) CannotReach(id netconf.ID) bool { return c.pool.link(route{to: id}).isDown() }
+
+// IsConnected reports whether a client from Connect has a connection to a node that is not known to be silent.
+func (c *Client) IsConnected(id netconf.ID) bool { return c.pool.link(route{to: id}).isUp() }
+
 func (p *pool) openMissing(ctx context.Context, peers []netconf.ID) {
 	var opening errgroup.Group
 	opening.SetLimit(maxOpening)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -69,6 +70,34 @@ func TestAPeerThatRefusesCertificatesIsNotDialledForEveryCall(t *testing.T) {
 				t.Errorf("100 attempts in %v made %d handshakes", took, dials)
 			}
 		})
+	}
+}
+
+func TestARevokedPeerThatStillRunsIsNotDialledForEveryCall(t *testing.T) {
+	n, founders := nt.Found()
+	caller := netconf.ID{Position: 1, Role: netconf.Replica}
+	called := netconf.ID{Position: 1, Role: netconf.Replica, Index: 1}
+	node := func(id netconf.ID) *config.Node {
+		return &config.Node{ID: id, Net: n, TLS: nt.Must(nt.Issue(founders.Authorities[0], id, time.Now(), time.Hour))}
+	}
+	revoked := node(called)
+	if err := n.Revoke(founders.Authorities[0].Revoke(revoked.TLS.Leaf, time.Now())); err != nil {
+		t.Fatal(err)
+	}
+	l := &countingListener{Listener: nt.Must(net.Listen("tcp", "127.0.0.1:0"))}
+	defer l.Close()
+	go Serve(t.Context(), l, revoked, NewMux(1), slog.New(slog.DiscardHandler))
+
+	self := node(caller)
+	began := time.Now()
+	for range 100 {
+		if _, err := Dial(t.Context(), self, called, l.Addr().String()); !errors.Is(err, netconf.ErrRevoked) {
+			t.Fatalf("a dial ended with %v", err)
+		}
+	}
+	took := time.Since(began)
+	if dials := l.accepted.Load(); dials > 20+2*int64(took.Seconds()) {
+		t.Errorf("100 attempts in %v made %d handshakes", took, dials)
 	}
 }
 

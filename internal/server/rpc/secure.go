@@ -104,7 +104,11 @@ func authenticate(ctx context.Context, node *config.Node, to netconf.ID, raw net
 	verify := cfg.VerifyConnection
 	cfg.VerifyConnection = func(s tls.ConnectionState) error {
 		node.Net.LearnFrom(s.PeerCertificates)
-		return verify(s)
+		err := verify(s)
+		if errors.Is(err, netconf.ErrRevoked) {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: s.PeerCertificates, Err: err} // so that Refusals counts it
+		}
+		return err
 	}
 	conn, err := connlimit.Client(ctx, raw, cfg)
 	if err != nil {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/server/table/tabletest"
 )
 
 // edit gives all nodes an edition that begins with the next issue.
@@ -43,6 +45,22 @@ func TestADrainedServerDoesNotReportThatItServes(t *testing.T) {
 			if r := w.Report(server(2, index)); r.Table.Served != want || r.Waiting != "" {
 				t.Errorf("server %d waits for %q, and reports %+v", index, r.Waiting, r.Table)
 			}
+		}
+	})
+}
+
+// The manual has operators start new servers days before their edition begins.
+func TestAServerThatIsAheadOfTheFirstTableRaisesNoAlert(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, f := nt.Found()
+		next := n.Newest().Next(n.RoundAt(time.Now())+1000, time.Now())
+		nt.Tables(2, issueRounds)(&next)
+		nt.Must(n.Adopt(nt.Must(nt.Sign(next, f).Marshal())))
+
+		servers := tabletest.Start(n, f)
+		defer servers.Close()
+		if r := servers.Report(server(1, 0)); r.Table != nil || r.Waiting != "" {
+			t.Errorf("it waits for %q, and reports %+v", r.Waiting, r.Table)
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -36,6 +38,7 @@ func hanging(matches func(from netconf.ID, call rpc.Call) bool) tabletest.Filter
 
 // Promise: answers work while a position lacks a zone of table servers. A server that lags must do no more harm than a dead one.
 func TestOneServerThatLagsMakesNoAnswerUnreadable(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	laggard := server(2, 1)
 	blockPath := api.Block.Call(api.None{}, nil).Path
 	for name, hangs := range map[string]func(netconf.ID, rpc.Call) bool{
@@ -85,6 +88,35 @@ func TestAServerSaysThatItCopiesFromNoOtherPosition(t *testing.T) {
 					t.Errorf("with position %d cut off, %v reports isolated = %v", cutOff, id, got)
 				}
 			}
+		}
+	})
+}
+
+// The only server that the desk reaches has confirmed the block, and is then cut off.
+func TestBugAnAnswerIsReadyInTimeAlthoughItsServerFails(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		w.publish(0, "new", server(2, 1))
+		w.SetFilter(hanging(func(_ netconf.ID, c rpc.Call) bool { return c.To == server(2, 1) }))
+		w.skipIssue()
+
+		var late error
+		if got := w.read(0, 7); got != "new for 7" {
+			late = fmt.Errorf("the source read %q", got)
+		}
+		knownbug.FailsWith(t, late)
+	})
+}
+
+// Promise P88. Nobody can copy from one server. It still has its permit, as a revoked one does until the issue ends.
+func TestADeskDoesNotRelyOnOneServer(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	inWorld(t, func(t *testing.T, w world) {
+		w.SetFilter(hanging(func(_ netconf.ID, c rpc.Call) bool { return c.To == server(2, 1) }))
+		for k := range 12 { // the desk begins with that server in two of three uploads
+			text := fmt.Sprint("answer ", k)
+			w.publish(0, text, server(2, 1), server(3, 0))
+			w.skipIssue()
+			w.expect(0, text, zone(0)...)
 		}
 	})
 }

@@ -100,6 +100,10 @@ func (c Config) key() table.Hash { return table.Hash(netconf.KeyHash(c.Certifica
 // Report fills in a table server's part of its health report.
 func (s *Server) Report(r *health.Report) {
 	issue := table.TimetableOf(s.Net).IssueAt(s.Now())
+	if !s.Net.At(issue).HasTable() && !s.Net.Current().HasTable() { // it was started ahead of its edition, so nothing is due from it
+		return
+	}
+
 	r.Table = &health.Table{Issue: issue, Desks: len(s.Net.At(issue).Desks), Answered: s.answered.Load(), Refused: s.refused.Load()}
 	r.Table.Isolated = s.isolated()
 	switch served := s.store.issue(issue); {

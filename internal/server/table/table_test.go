@@ -165,6 +165,7 @@ func TestABlockIsServedFromItsIssueUntilItIsReplaced(t *testing.T) {
 }
 
 func TestEachReaderInABatchGetsItsOwnRow(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorld(t, func(t *testing.T, w world) {
 		w.publish(0, "0")
 		w.publish(1, "1")
@@ -274,6 +275,7 @@ func TestARevokedServerAnswersNobodyAfterItsIssue(t *testing.T) {
 
 // An issue of short rounds would be over before a server that starts alone proposes anything.
 func TestADeskThatSendsTwoBlocksHarmsNoOtherDesk(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorldOf(t, realPeriod, func(t *testing.T, w world) {
 		w.publish(1, "honest")
 		w.publish(0, "one", server(1, 0))
@@ -306,6 +308,7 @@ func TestADeskThatSendsTwoBlocksHarmsNoOtherDesk(t *testing.T) {
 }
 
 func TestPositionsThatCannotCopyDifferForOnlyThatIssue(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorld(t, func(t *testing.T, w world) {
 		w.publish(0, "old")
 		w.publish(1, "unchanged")
@@ -340,6 +343,7 @@ func TestAServerThatStartsBeforeItsPeersDoesNotWaitAWholeStep(t *testing.T) {
 }
 
 func TestABlockOutlastsAMonthButNotItsLifeOrItsListing(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorld(t, func(t *testing.T, w world) {
 		w.publish(0, "grows")
 		w.publish(1, "leaves")
@@ -484,6 +488,7 @@ func (w world) smallServer() netconf.ID {
 }
 
 func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	inWorld(t, func(t *testing.T, w world) {
 		id := w.smallServer()
 		var flood []net.Conn

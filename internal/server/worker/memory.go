@@ -15,7 +15,7 @@ import (
 //	one for a step    the pieces that the step fetches        until that step has used them
 //
 // A call holds an arena too: a handler while its answer is being sent (Lend), and a caller
-// while its answer is arriving (ReceiveInto). A worker's answer to itself is not copied, so the
+// while its answer is arriving (ReceiveInto and receiveCellsInto). A worker's answer to itself is not copied, so the
 // step that asked must hold the arena of that answer.
 
 // Lend returns a buffer as a handler's answer, and holds its arena until the transport is done with it.
@@ -29,16 +29,35 @@ func (r *Round) Lend(req rpc.Request, from *arena.Arena, answer []byte) ([]byte,
 	return answer, nil
 }
 
-// ReceiveInto returns an rpc.Call's Memory.
+// ReceiveInto returns an rpc.Call's Memory, for an answer that is no secret of this position.
 //
 // Only the first answer to begin gets memory from the arena, and any other uses Go's heap. A failed answer may
 // still be being peeled, so it cannot be freed, and a peer could otherwise fill the arena with them.
-func ReceiveInto(a *arena.Arena) func(n int) ([]byte, func()) {
+func ReceiveInto(a *arena.Arena) func(n int) ([]byte, func(bool)) {
 	var taken atomic.Bool
-	return func(n int) ([]byte, func()) {
+	return func(n int) ([]byte, func(bool)) {
 		if taken.Swap(true) || !a.Hold() {
-			return make([]byte, n), func() {}
+			return make([]byte, n), func(bool) {}
 		}
-		return arena.Make[byte](a, n), a.Release
+		return arena.Make[byte](a, n), func(bool) { a.Release() }
+	}
+}
+
+// receiveCellsInto returns the Memory of a call to this position's workers that has no Arriving. Every answer
+// is in the arena, so that it is erased even if another worker's came first. A failed one is freed at once.
+func receiveCellsInto(a *arena.Arena) func(n int) ([]byte, func(bool)) {
+	return func(n int) ([]byte, func(bool)) {
+		if !a.Hold() { // the step that asked has ended
+			unwanted := make([]byte, n)
+			return unwanted, func(bool) { clear(unwanted) }
+		}
+
+		answer := arena.Make[byte](a, n)
+		return answer, func(failed bool) {
+			if failed {
+				arena.Free(a, &answer)
+			}
+			a.Release()
+		}
 	}
 }

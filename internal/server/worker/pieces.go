@@ -212,7 +212,7 @@ func (r *Round) pullAll(into *arena.Arena, n int, request func(k int) (rpc.Hedge
 		if hedges[k], err = request(k); err != nil {
 			return nil, err
 		}
-		memory := ReceiveInto(into)
+		memory := receiveCellsInto(into)
 		for c := range hedges[k].Calls {
 			hedges[k].Calls[c].Memory = memory
 		}

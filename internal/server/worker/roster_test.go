@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/mix/mixtest"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
@@ -16,6 +17,7 @@ import (
 
 // Promise: shards, cells and noise are the same whatever roster the adversary brings about.
 func TestNoPieceDependsOnTheRoster(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	n, _ := nt.Found()
 	lastShard := mixtest.Upstream{}.ShardOf(make([]byte, onion.SizeAt(3)), 2)
 

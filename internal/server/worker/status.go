@@ -67,7 +67,7 @@ func (w *Worker) startedInTime(round uint64) bool {
 // CaughtUp reports whether the worker's store, if it has one, has repaired its disk.
 func (w *Worker) CaughtUp() bool { return w.store == nil || w.store.CaughtUp() }
 
-// Needed reports whether this worker has rounds to come, or stores a reply table or a page.
+// Needed reports whether this worker has rounds to come, or may be asked for a reply table or a page.
 // A drained worker may be switched off once it is false.
 func (w *Worker) Needed() bool {
 	serves := func(e *netconf.Edition) bool {
@@ -76,5 +76,5 @@ func (w *Worker) Needed() bool {
 	if slices.ContainsFunc(w.Net.Since(w.Net.RoundAt(w.Clock.Now())-1), serves) || !w.CaughtUp() {
 		return true
 	}
-	return w.store != nil && w.store.HasCopies()
+	return w.store != nil && w.store.MayBeAsked()
 }

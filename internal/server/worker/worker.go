@@ -60,8 +60,8 @@ type Store interface {
 	// CaughtUp reports whether the disk holds every copy that it should, of the rounds before this
 	// process started, and whether all its copies were intact when they were read, not too long ago.
 	CaughtUp() bool
-	// HasCopies reports whether the disk may hold a reply table or a page of a board.
-	HasCopies() bool
+	// MayBeAsked reports whether the disk may hold a reply table or a page of a board, or other nodes must assume so.
+	MayBeAsked() bool
 }
 
 // A RoundStore is a Store's part in one round.

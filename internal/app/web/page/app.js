@@ -114,13 +114,13 @@ function drawStatus() {
   put($("#level-text"), fromProgram(model.setup.level.headline));
   $("#level").classList.toggle("weak", model.setup.level.weak);
   const state = model.gone ? "offline" : model.silent ? "silent" : status.state;
-  const aborted = state === "connected" && status.lastOutcome === "aborted";
-  put($("#connection"), aborted ? t("Last round called off") : words.connection(state));
+  const lost = state === "connected" && words.lostRoundInBrief(status.lastOutcome);
+  put($("#connection"), lost || words.connection(state));
   $("#connection").title = words.lastRound(status);
   put($("#transport"), model.gone || model.silent ? "" : words.transport(status.transport));
   $("#stay").hidden = !stayUntil();
   for (const reminder of $$(".stay")) put(reminder, stayUntil() ? words.stay(stayUntil()) : "");
-  $("#ring").dataset.state = aborted || state === "silent" ? "slow" : state;
+  $("#ring").dataset.state = lost || state === "silent" ? "slow" : state;
   tick();
 }
 

@@ -42,7 +42,8 @@ const dialogs = {
   release: { submit: ({ number }, c) => tell(c.id, "confirm", { number: +number }) },
 
   export: {
-    fill() {
+    fill(_, c) {
+      $("#export-notes").hidden = !c.notes;
       $("#export-files").hidden = !model.state.messages.some(m => m.file);
     },
     async submit({ files }, c) {
@@ -90,7 +91,8 @@ const dialogs = {
   },
 
   line: {
-    fill(fields) {
+    fill(fields, subject) {
+      $("#line-exposes").hidden = !subject.fingerprint;
       const free = model.state.status.freeLines > 0;
       const holders = free ? [] : model.state.contacts.filter(c => !c.parked && c.state !== "request");
       fields.other.replaceChildren(...holders.map(c => new Option(`${c.name} (${words.presence(c)})`, c.id)));

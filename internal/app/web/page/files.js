@@ -31,7 +31,7 @@ const crop = () => edits.findLast(edit => edit.tool === "crop")?.box ?? whole;
 const chosen = () => converted?.files.find(f => !f.scale || f.scale === scale);
 
 export async function fetchFile(id, number) {
-  const { name, warning = "", data } = await send(path(id, "file"), { number });
+  const { name, warning = "", data } = await send(path(id, "peek"), { number });
   return { name, warning, bytes: decode(data) };
 }
 

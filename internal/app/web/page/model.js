@@ -89,7 +89,7 @@ export function end(reason) {
 // read returns an answer's JSON or its file. A file can fail for want of room, with the server still there.
 function read(response) {
   if (response.headers.get("Content-Type") !== "application/octet-stream") return response.json().catch(() => null);
-  return response.blob().catch(() => {
+  return response.blob().then(file => Object.assign(file, { headers: response.headers }), () => {
     throw new Error(t("The browser could not take the whole file. Use the command deaddrop backup."));
   });
 }
@@ -294,9 +294,15 @@ export function lock() {
   model.setup.open = false;
   model.unconfirmedLock = true;
   forget();
-  locking = inTurn(() => saveDrafts().then(() => send("lock"))).then(() => (model.unconfirmedLock = false), () => end("stopped"));
+  history.replaceState("locking", ""); // a reload may come before the server has heard
+  locking = inTurn(() => saveDrafts().then(() => send("lock"))).then(confirmLock, () => end("stopped"));
   reload();
   draw();
+}
+
+function confirmLock() {
+  model.unconfirmedLock = false;
+  history.replaceState(null, "");
 }
 
 export const unlock = passphrase => inTurn(() => post("unlock", { passphrase }));
@@ -332,6 +338,7 @@ async function refresh(signal) {
   await locking;
   if (!model.state || model.state.status.noise !== model.setup.noise) {
     model.setup = await call("setup", { signal });
+    if (history.state === "locking") (model.setup.open ? lock : confirmLock)();
     if (!model.setup.open) return forget();
   }
   if (!model.state) {

@@ -39,8 +39,13 @@ export const settingsDialogs = {
     async submit({ passphrase }) {
       const backup = await send("backup", { passphrase });
       saveFile(`${new Date().toISOString().slice(0, 10)}.backup`, backup);
+      const n = Number(backup.headers.get("Left-Out"));
+      if (!n || !model.state) return;
+      put($("#left-out-title"), t("The backup leaves out {n} message|The backup leaves out {n} messages", { n }));
+      return { next: "left-out" };
     },
   },
+  "left-out": {},
 
   restore: {
     async submit({ passphrase, backup, direct }) {

@@ -39,7 +39,7 @@ export function drawThread() {
   drawNotes(c);
   drawStage(c);
   markRead(c);
-  const carried = !!c.offline?.posting || ((c.present || c.tip?.state === "sending") && !c.parked);
+  const carried = !!c.offline?.posting || !!c.borrowsLine || ((c.present || c.tip?.state === "sending") && !c.parked);
   const moving = carried && !model.silent && ["connected", "slow"].includes(status.state);
   reconcile($("#messages"), messages, m => m.number, () => clone("#bubble"),
     (item, m, i) => drawBubble(item, m, messages[i - 1], c, moving));

@@ -39,7 +39,12 @@ async function inspect(card) {
 
 async function knock(text) {
   const body = { name: contactName, card: desk.card, text };
+  const typed = textField.value;
   const { id } = await (text ? sendDraft(tipDraft, "knock", body) : post("knock", body));
+  if (!text && typed && model.drafts.get(tipDraft) === typed) { // it waits in the new conversation, and is not offered to the next desk
+    keepDraft(id, typed);
+    keepDraft(tipDraft, "");
+  }
   textField.value = model.drafts.get(tipDraft) ?? ""; // the user may have opened the dialog again
   return { conversation: id };
 }
@@ -60,6 +65,7 @@ export const tipDialogs = {
         await inspect(card || (await readFile(file)));
         throw new Error(t("Compare the fingerprint first, and then go on."));
       }
+      if (name) await send("inspect", { card: desk.card, name }); // the next dialog has no field for it
       if (!stayUntil()) await chooseStay(+hours);
       contactName = name;
       return { next: "tip" };

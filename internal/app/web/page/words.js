@@ -47,6 +47,8 @@ const lostRound = outcome => ({
   "garbled": t("A server damaged the last round's reply. Anything unconfirmed is sent again."),
 })[outcome];
 
+export const lostRoundInBrief = outcome => lostRound(outcome) && (outcome === "aborted" ? t("Last round called off") : t("Last round lost"));
+
 // hidesNothing is true of a toy network, whose cover would not last a day.
 export const hidesNothing = (level, state) => level.rounds * seconds(state.period) < 86400;
 
@@ -139,7 +141,7 @@ export function presence(c) {
   if (c.restored && c.state === "active" && !cutOff(c)) return t("Restored, and not heard from since");
   if (waitsForLine(c)) return t("Parked");
   if (c.tip?.state === "sending" && !tipIsStuck(c)) return t("Posting your tip…");
-  if (c.state === "request" && c.tip?.state === "arriving") return t("A tip is on its way");
+  if (c.state === "request" && c.tip?.state === "arriving") return t("Has begun a tip");
   if (c.state === "request" && c.tip?.state === "whole") return t("Has sent a tip");
   if (c.state === "joining" && c.accepted) return cutOff(c) ? t("Parked") : t("Accepted, and not heard from yet");
   if (c.state !== "active") {
@@ -155,7 +157,8 @@ export function presence(c) {
   if (cutOff(c)) return t("Parked");
   if (c.present) return t("Online");
   if (!c.lastHeard) return t("Not heard from yet");
-  const time = clock(c.lastHeard);
+  const rounded = answered(c) && Date.parse(c.lastHeard) % 3600_000 === 0; // only the hour of a post or an answer is kept
+  const time = rounded ? t("{time} or later", { time: clock(c.lastHeard) }) : clock(c.lastHeard);
   return isToday(c.lastHeard) ? t("Last heard today, {time}", { time }) : t("Last heard {date}, {time}", { date: date(c.lastHeard), time });
 }
 
@@ -228,7 +231,7 @@ const accepting = ({ freeLines }) => (freeLines
 const tipIsStuck = c => c.state === "waiting" && c.problem;
 
 // waitsForLine is true of a knock or a tip that has yet to go out, and has no line to go on.
-export const waitsForLine = c => c.parked && (c.state === "knocking" || c.tip?.state === "sending");
+export const waitsForLine = c => c.parked && !c.borrowsLine && (c.state === "knocking" || c.tip?.state === "sending");
 
 export const unfinished = m => ["queued", "held", "sending", "published"].includes(m.state);
 
@@ -258,7 +261,7 @@ export function notice(c, status, messages, contacts) {
   if (urgent || c.state === "request" || c.state === "expired") return urgent;
   if (answered(c) && !c.present && !waitsForLine(c)) return "";
   const waiting = messages.some(unfinished);
-  if (c.parked) return t("This conversation is parked: it has no line, so nothing comes or goes.");
+  if (c.parked && !c.borrowsLine) return t("This conversation is parked: it has no line, so nothing comes or goes.");
   if (!waiting) return "";
   if (lastRound(status) || c.state !== "active" || c.present || status.state !== "connected") return lastRound(status);
   if (status.desk) return t("They are not online now. The desk delivers your message when they are.");
@@ -284,13 +287,13 @@ export function progress(m, moving) {
 
 // incoming describes a message that has begun to arrive.
 export function incoming({ left }, moving) {
-  if (!moving) return t("Part of a message has come. The rest follows when you are both online.");
+  if (!moving) return t("Part of a message has come. The rest follows when you are both online, unless they have cancelled it.");
   return [t("A message is on its way"), left > 0 && t("about {time} left", { time: span(seconds(left)) })].filter(Boolean).join(" · ");
 }
 
 export function incomingFile({ received, total, left }, moving) {
   const share = percent(received, total);
-  if (!moving) return t("{share} has come. The rest follows when you are both online.", { share });
+  if (!moving) return t("{share} has come. The rest follows when you are both online, unless they have cancelled it.", { share });
   return `${t("Receiving {share}", { share })} · ${t("about {time} left", { time: span(seconds(left)) })}`;
 }
 

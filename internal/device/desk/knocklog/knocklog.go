@@ -307,11 +307,11 @@ func (l *Log) Get(id string) (Knock, bool) {
 }
 
 // Next takes the knock whose turn it is to be shown, unless it may not be on the disk.
-func (l *Log) Next() (string, bool) {
+func (l *Log) Next(onlyPaid bool) (string, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, queue := range l.queues {
-		if len(queue) == 0 {
+		if len(queue) == 0 || (onlyPaid && i > 0) {
 			continue
 		}
 		if s := l.sources[queue[0]]; s == nil || !l.grown[s.head.part] {

@@ -111,7 +111,7 @@ func (m *Machine) chainOn(path uint8) *linkChain {
 	if path == Datagram {
 		return nil
 	}
-	return m.links[path].chain
+	return m.link(path).chain
 }
 
 // isCurrent reports whether a request's chain is still the one for its path.
@@ -171,7 +171,7 @@ func (m *Machine) stepChain() Action {
 		}
 	}
 
-	connected := m.good(&m.links[m.main])
+	connected := m.good(m.link(m.main))
 	if m.tlsOnly || connected || (!due && m.misses < deadTicketMisses) {
 		m.handshake = nil
 		return Action{}

@@ -14,10 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// believedAfter is how many denials of an overdue round end the wait in a network of two gateways. Two cannot
-// allow for both a theft and a failure, so there the client gives up on a gateway that it has asked in vain.
-const believedAfter = 3
-
 // A witness is one more than a gateway's index, or zero for none.
 type witness uint16
 
@@ -30,7 +26,6 @@ type denials struct {
 	last     witness
 	sentTo   witness
 	askNext  witness // another gateway that is known to be alive
-	inRow    uint8   // since another gateway last showed that it was alive
 	refused  bool
 	accepted bool
 	entered  bool // a gateway has kept the onion for a draw
@@ -41,13 +36,6 @@ type denials struct {
 
 // lastDenier returns the gateway that sent the latest denial, or -1.
 func (d *denials) lastDenier() int { return int(d.last) - 1 }
-
-// heardFrom notes that a gateway is alive, and may still give an outcome.
-func (d *denials) heardFrom(gateway uint16) {
-	if d.lastDenier() != int(gateway) {
-		d.inRow = 0
-	}
-}
 
 func (d *denials) noteUpload(gateway uint16) {
 	if d.sentTo != 0 && d.sentTo != witness(gateway+1) {
@@ -84,9 +72,13 @@ func (m *Machine) nextWitness(o *owed) uint16 {
 // believes takes a denial, and reports whether it ends the wait.
 func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
 	gateway := a.exchange.Gateway
-	if denial.Status == wire.NotIncluded {
+	switch denial.Status {
+	case wire.NotIncluded:
 		denial.Shard = o.shard
 		denial.ID = o.id
+	case wire.Expired:
+		denial.Shard = o.shard
+		denial.Open = max(m.round, o.round+1)
 	}
 
 	from := witness(gateway + 1)
@@ -122,13 +114,5 @@ func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
 	}
 	*by = from
 	o.last = from
-	if main := &m.links[m.main]; a.answered || (main.state == open && main.gateway != gateway && m.now < main.silentAt) {
-		return false
-	}
-
-	increment(&o.inRow)
-	if len(m.order) == 2 && o.inRow < believedAfter && !m.usesTLS() {
-		m.check = witness(m.next(gateway) + 1) // it is silent about a claim until the round ends, but answers a long request
-	}
-	return len(m.order) == 2 && o.inRow >= believedAfter && m.check == 0 && m.now > m.instant(m.net.Overdue(o.round))
+	return false
 }

@@ -1,14 +1,12 @@
 package core_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // These tests are the model behind journal/silent-gateways.md.
@@ -68,8 +66,8 @@ func TestALostZonesTLSClientsDialOnlyOnce(t *testing.T) {
 	}
 }
 
-// A dial cannot tell a second silent gateway from a long queue, and its timeout then uses up the time for a third.
-func TestBugAnUploadGetsPastTwoFullGatewaysThatAreSilent(t *testing.T) {
+// A dial cannot tell a second silent gateway from a long queue, and its timeout must not use up the time for a third.
+func TestAnUploadGetsPastTwoFullGatewaysThatAreSilent(t *testing.T) {
 	w := onFullGateways(5 * time.Second)
 	for _, m := range w.members {
 		m.phase = period - 10*time.Second
@@ -83,11 +81,40 @@ func TestBugAnUploadGetsPastTwoFullGatewaysThatAreSilent(t *testing.T) {
 	}
 	w.play(2, 3)
 
-	var failure error
 	if included, _ := w.worst(3, 3); included < 1 {
-		failure = fmt.Errorf("%.0f%% of the uploads got in", 100*included)
+		t.Errorf("%.0f%% of the uploads got in", 100*included)
 	}
-	knownbug.FailsWith(t, failure)
+}
+
+// A third of the clients need handshakes before the deadline, and the other zones need seven seconds for those.
+func TestHedgedDialsDoNotProlongTheQueuesAfterALostZone(t *testing.T) {
+	w := onFullGateways(5 * time.Second)
+	for _, m := range w.members {
+		m.phase = period - 12*time.Second
+	}
+	displaced := len(w.members) / 3
+	w.at(w.net.Deadline(2), func() { w.handshakeTime = 7 * time.Second * 12 / time.Duration(displaced) })
+	w.fail(w.net.Deadline(3).Add(-13*time.Second), silent, inFirstZone)
+	w.play(2, 3)
+
+	t.Log(w.report(3, 3))
+	if included, _ := w.worst(3, 3); included < 0.97 || w.each(3, 3, dialsOf) > 0.7 {
+		t.Fail()
+	}
+}
+
+// Half of the gateways, in all zones, fall silent just after the deadline.
+func TestTLSClientsGetPastManyFullGatewaysThatAreSilent(t *testing.T) {
+	w := onFullGateways(5 * time.Second)
+	w.fail(w.net.Deadline(2), silent, func(gateway int) bool { return gateway < 9 })
+	w.play(2, 2)
+	w.runUntil(w.net.Deadline(20))
+
+	r := w.round(2)
+	t.Logf("90%%, 99%% and all had their replies by %v, %v and %v", r.percentile(900), r.percentile(990), r.percentile(1000))
+	if r.percentile(990) > period {
+		t.Fail()
+	}
 }
 
 // The other zones have so many handshakes to make that a client's first two dials time out.

@@ -197,7 +197,7 @@ func (m *Machine) backupOf(gateway uint16, round uint64) uint16 {
 
 func (m *Machine) gatewayInUse() uint16 {
 	if m.usesTLS() {
-		return m.links[m.main].gateway
+		return m.link(m.main).gateway
 	}
 	return m.gateway
 }

@@ -121,6 +121,40 @@ func TestAClientThatIsDroppedOnItsWayHomeDialsHome(t *testing.T) {
 	}
 }
 
+// A stalled disk holds up every gateway's Answer, so clients try them all. The drained one is asked last, and answers last.
+func TestALateAnswerDrawsNoClientBackToADrainedGateway(t *testing.T) {
+	const drained, slow = 0, 4 + core.MoveRounds
+	w := newCrowd(network(period, 3, 0))
+	w.add(50, core.Config{}, true, 0)
+	next := w.net.Newest().Next(3, w.now)
+	next.Positions[0].Gateways[drained].Drained = true
+	nt.Must(w.net.Adopt(nt.Must(nt.Sign(next, w.net.founders).Marshal())))
+
+	atDrained := map[uint64]int{}
+	w.script = func(r *request) bool {
+		if r.Message != core.Upload {
+			return false
+		}
+		answerAt := w.net.Deadline(slow).Add(-time.Second / 2)
+		if r.Gateway == drained {
+			atDrained[r.Round]++
+			answerAt = answerAt.Add(time.Second / 4)
+		}
+		if r.Round != slow || w.now.After(answerAt) {
+			return false
+		}
+		w.round(slow).included[r.member] = true
+		r.owe()
+		w.at(answerAt, func() { r.answer(wire.Accepted) })
+		return true
+	}
+	w.play(2, slow+1)
+
+	if atDrained[slow] == 0 || atDrained[slow+1] > 0 || w.mostLost(2, slow+1) > 0 {
+		t.Errorf("the drained gateway's uploads by round are %v, and a client lost %d rounds", atDrained, w.mostLost(2, slow+1))
+	}
+}
+
 func TestAnEditionThatOnlyNamesZonesMovesNoClient(t *testing.T) {
 	onEachTransport(t, 9, 0, 50, func(t *testing.T, w *crowd, _ bool) {
 		next := w.net.Newest().Next(3, w.now)
@@ -172,7 +206,8 @@ func TestAClientLeavesAGatewayThatKeepsPuttingItOff(t *testing.T) {
 				w.play(2, 24)
 
 				limit := map[bool]int{false: c.byDatagram, true: c.overTLS}[tlsOnly]
-				if lost := w.mostLost(2, 24); lost > limit || w.mostDials() > 10 {
+				dials := map[bool]int{false: 0, true: 10}[tlsOnly] // a TLS client tries its home five times, and leaves each time
+				if lost := w.mostLost(2, 24); lost > limit || w.mostDials() > dials {
 					t.Errorf("a client lost %d rounds, or dialed %d times", lost, w.mostDials())
 				}
 			})
@@ -211,6 +246,7 @@ func TestHandshakesBackOffInARealStall(t *testing.T) {
 // Only one gateway is on the large side of a partition, where rounds commit. The client must find it
 // while its reply is kept, also if the whole position had stalled for a long time before.
 func TestAClientThatIsOwedAReplyTriesEveryGatewayInTime(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	for _, gateways := range []int{2, 4, 9, 40} {
 		for _, stall := range []uint64{0, 5, 60} {
 			onEachTransport(t, gateways, 0, 10, func(t *testing.T, w *crowd, _ bool) {

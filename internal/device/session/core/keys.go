@@ -46,10 +46,9 @@ func (p *paths) take() uint8 {
 // datagrams is the state of that transport.
 type datagrams struct {
 	fallbackAt instant // from when to use TLS; never while datagrams are answered
-	checkedAt  instant // of the latest check, or probe before a dial
+	checkedAt  instant // of the latest probe before a dial
 	probeAt    instant // when to try a datagram beside a good connection
 	gateway    uint16  // the present one
-	check      witness // a gateway that is to be asked whether it is alive
 	shard      uint16  // the one that it has named
 	misses     uint8   // long requests since the last Answer
 	probes     uint8
@@ -89,7 +88,7 @@ func (m *Machine) paths() paths {
 	switch {
 	case !m.usesTLS():
 		return m.possible() & (1 << Datagram)
-	case m.good(&m.links[m.main]):
+	case m.good(m.link(m.main)):
 		return m.possible() & (1 << m.main)
 	}
 	return m.possible()
@@ -112,7 +111,7 @@ func (m *Machine) Want(now time.Time, round uint64, until time.Time) {
 // TakesPart reports whether the gateways' share lets the client upload in a round. Ask it before building an onion.
 func (m *Machine) TakesPart(round uint64) bool {
 	serial := m.serial
-	if l := &m.links[m.main]; m.usesTLS() && l.state == open && l.chain != nil {
+	if l := m.link(m.main); m.usesTLS() && l.state == open && l.chain != nil {
 		serial = l.chain.serial
 	}
 	return !m.overloaded() || serial.Draw(round) <= m.share
@@ -120,7 +119,7 @@ func (m *Machine) TakesPart(round uint64) bool {
 
 // Shard returns the shard for which to build an onion, in a round in which position 1 has so many.
 func (m *Machine) Shard(shards uint16) uint16 {
-	if l := &m.links[m.main]; m.usesTLS() && l.state == open {
+	if l := m.link(m.main); m.usesTLS() && l.state == open {
 		return l.shard % shards
 	}
 	return m.shard % shards
@@ -163,11 +162,6 @@ func (m *Machine) stepKeys() Action {
 	switch {
 	case w.pending != 0:
 		return m.sendLong(w.pending.take(), Keys, m.neededRound())
-	case m.check != 0 && m.reached(m.checkedAt+m.net.Period/10):
-		a := Action{Kind: Send, Link: Datagram, Message: Keys, Gateway: int(m.check - 1), Round: m.neededRound()}
-		m.check = 0
-		m.checkedAt = m.now
-		return a
 	case !m.usesTLS() && m.returnDue(m.gateway != m.home()):
 		return Action{Kind: Send, Link: Datagram, Message: Keys, Gateway: int(m.home()), Round: m.neededRound()}
 	case m.usesTLS() && !m.tlsOnly && m.reached(m.probeAt):

@@ -19,9 +19,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// Links is the most TLS connections that a client has at once. Actions and events name a
+// Links counts a client's two TLS connections, and a hedged dial (hedge.go). Actions and events name a
 // connection by its link, which is a number below Links.
-const Links = 2
+const Links = 3
 
 var (
 	errUnanswered = errors.New("the gateway did not answer")
@@ -83,20 +83,43 @@ type link struct {
 }
 
 type connections struct {
-	links     [Links]link
+	links     []link  // nil until the first dial, which most clients never make
 	dialAt    instant // no dial begins before this
 	recheckAt instant // see doubtsShare
 	servedAt  instant // when a connection last accepted an onion
 	rtt       time.Duration
 	nextDial  uint16
 	main      uint8
+	spare     uint8
 	dials     uint8 // since a connection was last all that the client needed
 	slowDials uint8 // those of them that timed out
+	hedges    uint8 // the hedged dials beside them
 	alarms    uint8 // responses that came after their timeouts, lately
 	probed    bool  // since the last dial
 	// unwelcomed says that a connection has ended before its Welcome. The cause may be a bad ticket from a stolen
 	// gateway: an honest one resets the connection at that, which can discard the Welcome and its good ticket.
 	unwelcomed bool
+}
+
+func (c *connections) link(path uint8) *link {
+	if c.links == nil {
+		return new(link)
+	}
+	return &c.links[path]
+}
+
+func (c *connections) forgetDials() {
+	c.dials = 0
+	c.slowDials = 0
+	c.hedges = 0
+}
+
+// otherLink returns the spare for the main connection, and otherwise the main one.
+func (c *connections) otherLink(path uint8) *link {
+	if path == c.main {
+		return c.link(c.spare)
+	}
+	return c.link(c.main)
 }
 
 func (m *Machine) good(l *link) bool { return l.state == open && m.now < min(l.silentAt, l.leaveAt) }
@@ -123,7 +146,7 @@ func (m *Machine) awaitedFor(round uint64) (p paths) {
 }
 
 func (m *Machine) write(path uint8, what Message, round uint64) Action {
-	l := &m.links[path]
+	l := m.link(path)
 	l.usedAt = m.now
 	l.silentAt = min(l.silentAt, m.now+m.answerTimeout(what, round))
 	if what == Upload || what == Claim {
@@ -184,12 +207,13 @@ func (m *Machine) heard(l *link) {
 // Connected reports that a link's Dial has succeeded.
 func (m *Machine) Connected(now time.Time, path uint8) {
 	m.advance(now)
-	l := &m.links[path]
+	l := m.link(path)
 	if l.state != dialing {
 		return
 	}
 
 	l.state = open
+	m.endRace(path)
 	m.rtt = min((m.now-l.since)/2, m.maxRTT())
 	m.dialFailed = false
 	m.pause()
@@ -202,8 +226,13 @@ func (m *Machine) maxRTT() time.Duration { return max(m.net.Period/10, time.Seco
 // A HangUp follows, at a time that Hold allows.
 func (m *Machine) Disconnected(now time.Time, path uint8) {
 	m.advance(now)
-	l := &m.links[path]
+	l := m.link(path)
 	if l.state != dialing && l.state != open {
+		return
+	}
+
+	if path == m.hedgeLink() {
+		l.state = failed
 		return
 	}
 
@@ -211,9 +240,8 @@ func (m *Machine) Disconnected(now time.Time, path uint8) {
 	if timedOut {
 		increment(&m.slowDials)
 	}
-	if path == m.main && l.state == open && m.now-l.since >= m.net.Period && m.links[1-path].state == closed {
-		m.dials = 0
-		m.slowDials = 0
+	if path == m.main && l.state == open && m.now-l.since >= m.net.Period && m.link(m.spare).state == closed {
+		m.forgetDials()
 	}
 	m.dialFailed = m.dialFailed || l.state == dialing
 	m.unwelcomed = m.unwelcomed || (l.state == open && l.greeting == greeted)
@@ -221,7 +249,8 @@ func (m *Machine) Disconnected(now time.Time, path uint8) {
 	m.pause()
 
 	// If TCP fares no better than datagrams, the cause is an outage or congestion. A handshake would cure neither.
-	if timedOut && m.hasTicket && !m.tlsOnly && !m.blocked {
+	answered := m.hasTicket || (m.handshake != nil && m.handshake.have != 0)
+	if timedOut && answered && !m.tlsOnly && !m.blocked {
 		m.dialAt = m.after(2 * m.net.Period)
 	}
 }
@@ -229,11 +258,11 @@ func (m *Machine) Disconnected(now time.Time, path uint8) {
 // Drop gives up every connection, without blaming a gateway.
 func (m *Machine) Drop(now time.Time) {
 	m.advance(now)
-	if l := &m.links[m.main]; l.state == open {
+	if l := m.link(m.main); l.state == open {
 		m.nextDial = l.gateway
 		m.pause()
 	}
-	if spare := &m.links[1-m.main]; spare.state == open && spare.preferred {
+	if spare := m.link(m.spare); spare.state == open && spare.preferred {
 		m.nextDial = spare.gateway // the client was moving there
 	}
 	for k := range m.links {
@@ -254,13 +283,12 @@ func (m *Machine) stepLinks() Action {
 		}
 	}
 	m.promote()
-	main, spare := &m.links[m.main], &m.links[1-m.main]
+	main, spare := m.link(m.main), m.link(m.spare)
 
 	needed := m.tlsOnly || m.reached(m.fallbackAt) || (m.handshake != nil && m.reached(m.handshake.dialAt))
 	switch {
 	case !needed:
-		m.dials = 0
-		m.slowDials = 0
+		m.forgetDials()
 		for k := range m.links {
 			if l := &m.links[k]; l.state != closed && !m.carries(l) && !(l.state == open && m.needsChain()) {
 				return m.hangUp(uint8(k), nil)
@@ -277,7 +305,7 @@ func (m *Machine) stepLinks() Action {
 		m.distrust(main.gateway)
 		m.recheckAt = m.after(maxReturnPeriods * m.net.Period)
 		m.rechecked = true
-		a := m.dialGateway(1-m.main, m.next(main.gateway))
+		a := m.dialGateway(m.spare, m.next(main.gateway))
 		spare.preferred = true
 		return a
 	}
@@ -287,9 +315,9 @@ func (m *Machine) stepLinks() Action {
 	spareIsBad := spare.state == open && m.isBad(spare)
 	switch {
 	case seeking && spare.state == closed:
-		return m.dial(1 - m.main)
+		return m.dial(m.spare)
 	case seeking && spareIsBad && m.reached(m.dialAt):
-		return m.hangUp(1-m.main, m.grievance(spare))
+		return m.hangUp(m.spare, m.grievance(spare))
 	case seeking:
 	case spare.state == closed && m.returnDue(main.gateway != m.home() || m.isOld(main)):
 		return m.goHome()
@@ -299,7 +327,7 @@ func (m *Machine) stepLinks() Action {
 	case spare.state == open && m.overloaded() && !m.reached(spare.usedAt+idlePeriods*m.net.Period):
 		// Another round may soon be in doubt.
 	default:
-		return m.hangUp(1-m.main, nil)
+		return m.hangUp(m.spare, nil)
 	}
 	return Action{}
 }
@@ -351,7 +379,7 @@ func (m *Machine) grievance(l *link) error {
 
 // promote lets the spare take the main connection's place, if it is better.
 func (m *Machine) promote() {
-	main, spare := &m.links[m.main], &m.links[1-m.main]
+	main, spare := m.link(m.main), m.link(m.spare)
 	answers := spare.state == open && spare.greeting == welcomed && m.now < spare.silentAt
 	serves := answers && spare.leaveAt == never && (spare.hasServed || spare.preferred)
 	switch {
@@ -368,11 +396,11 @@ func (m *Machine) promote() {
 		m.distrust(main.gateway)
 	}
 	spare.preferred = false
-	m.main = 1 - m.main
+	m.main, m.spare = m.spare, m.main
 }
 
 func (m *Machine) hangUp(path uint8, why error) Action {
-	l := &m.links[path]
+	l := m.link(path)
 	l.state = closed
 	return Action{Kind: HangUp, Link: path, Gateway: int(l.gateway), Err: why}
 }
@@ -404,25 +432,33 @@ func (m *Machine) dial(path uint8) Action {
 	}
 	m.probed = false
 
-	gateway := m.nextDial
-	if other := &m.links[1-path]; other.state != closed && other.gateway == gateway {
-		gateway = m.next(gateway)
-	}
-	if other := &m.links[1-path]; other.state == open && m.now >= other.silentAt && m.dials < dialsElsewhere {
-		gateway = m.outsideZoneOf(other.gateway, gateway)
-	}
-	m.nextDial = m.next(gateway)
+	gateway := m.nextToDial(path)
 	increment(&m.dials)
 	return m.dialGateway(path, gateway)
 }
 
+func (m *Machine) nextToDial(path uint8) uint16 {
+	gateway := m.nextDial
+	if other := m.otherLink(path); other.state != closed && other.gateway == gateway {
+		gateway = m.next(gateway)
+	}
+	if other := m.otherLink(path); other.state == open && m.now >= other.silentAt && m.dials < dialsElsewhere {
+		gateway = m.outsideZoneOf(other.gateway, gateway)
+	}
+	m.nextDial = m.next(gateway)
+	return gateway
+}
+
 func (m *Machine) goHome() Action {
-	a := m.dialGateway(1-m.main, m.home())
+	a := m.dialGateway(m.spare, m.home())
 	m.links[a.Link].preferred = true
 	return a
 }
 
 func (m *Machine) dialGateway(path uint8, gateway uint16) Action {
+	if m.links == nil {
+		m.links = make([]link, Links)
+	}
 	m.links[path] = link{state: dialing, cautious: m.unwelcomed, gateway: gateway, shard: m.Shard(^uint16(0)), since: m.now, silentAt: never, leaveAt: never}
 	return Action{Kind: Dial, Link: path, Gateway: int(gateway), Until: m.net.Genesis.Add(m.now + m.dialTimeout())}
 }
@@ -431,11 +467,15 @@ func (m *Machine) dialGateway(path uint8, gateway uint16) Action {
 // in a storm a handshake waits in a long queue, and a client that gives up goes to the back of another.
 // When a zone fails, that queue grows with the number of a gateway's clients, as S does; see journal/thirty-machines.md.
 func (m *Machine) dialTimeout() time.Duration {
-	first := max(m.net.Period/10, 2*time.Second, 5*m.spreadTime())
+	return doubled(max(m.shortestDial(), 5*m.spreadTime()), m.longestDial(), m.slowDials)
+}
+
+// shortestDial is the timeout for a gateway that has no queue.
+func (m *Machine) shortestDial() time.Duration {
 	if m.proxied {
-		first = proxyDialTimeout
+		return proxyDialTimeout
 	}
-	return doubled(first, m.longestDial(), m.slowDials)
+	return max(m.net.Period/10, 2*time.Second)
 }
 
 func (m *Machine) longestDial() time.Duration { return max(2*m.net.Period, time.Minute) }
@@ -455,7 +495,7 @@ func (m *Machine) pause() {
 	pause := period / 75
 	if quick := m.quickDials(); m.dials > quick {
 		limit := period / 2
-		if main := &m.links[m.main]; m.dialFailed && main.state == open && m.now < main.silentAt {
+		if main := m.link(m.main); m.dialFailed && main.state == open && m.now < main.silentAt {
 			limit = 3 * period // the client is not cut off
 		}
 		pause = doubled(period/15, limit, m.dials-quick-1)

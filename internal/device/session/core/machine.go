@@ -198,6 +198,7 @@ func New(cfg Config, now time.Time) Machine {
 	m.round = m.net.RoundAt(now)
 	m.edition = m.net.At(m.round)
 	m.share = wire.Everybody
+	m.spare = 1
 	m.chooseHome(cfg.Gateway)
 
 	m.holdUntil = m.now
@@ -231,7 +232,7 @@ func (m *Machine) Next(now time.Time) Action {
 
 // stepTimers does everything that Hold postpones.
 func (m *Machine) stepTimers() Action {
-	for _, step := range [...]func() Action{m.stepLinks, m.stepChain, m.stepRounds, m.stepKeys, m.stepFiles} {
+	for _, step := range [...]func() Action{m.stepLinks, m.stepHedge, m.stepChain, m.stepRounds, m.stepKeys, m.stepFiles} {
 		if a := step(); a.Kind != Wait {
 			return a
 		}
@@ -274,7 +275,7 @@ func (m *Machine) Status(now time.Time) Status {
 	// been set would be blamed for as long as rounds stall.
 	s.ClockWrong = m.disputedAt != never && (m.instant(now)-m.disputedAt).Abs() < m.net.Period*9/4
 
-	inReach := s.Datagrams || (m.hasTicket && m.links[m.main].state == open)
+	inReach := s.Datagrams || (m.hasTicket && m.link(m.main).state == open)
 	switch {
 	case !inReach && m.dialFailed:
 		s.State = Offline

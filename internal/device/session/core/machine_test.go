@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -197,6 +198,7 @@ func TestEverybodyRenewsWithinTheTimeThatARevocationAllows(t *testing.T) {
 // The thief of a gateway has the client's key, and sits on its path. He answers its datagrams, and
 // blocks every handshake but those with the key that he has, which he can offer for seven hours.
 func TestAKeyIsGivenUpIfNoHandshakeRenewsIt(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newCrowd(network(period, 3, 0))
 	w.add(3, core.Config{}, true, 0)
 	w.health = func(_ *member, _ int, datagram bool) health { return map[bool]health{false: refusing}[datagram] }

@@ -36,7 +36,7 @@ func (m *Machine) Receive(now time.Time, path uint8, message []byte, e *Event) b
 	e.Signed = false
 
 	if path != Datagram {
-		m.heard(&m.links[path])
+		m.heard(m.link(path))
 	} else if e.IsOutcome && message[0] == m.backup.mark {
 		m.backup.unanswered = 0
 	}
@@ -53,7 +53,7 @@ func (m *Machine) Receive(now time.Time, path uint8, message []byte, e *Event) b
 
 	for k := len(m.sent) - 1; k >= 0; k-- {
 		a := &m.sent[k]
-		onPath := a.path == path && (path == Datagram || a.exchange.Gateway == m.links[path].gateway)
+		onPath := a.path == path && (path == Datagram || a.exchange.Gateway == m.link(path).gateway)
 		if !onPath || !a.exchange.MayAnswer(message) || !m.open(a, message, e) {
 			continue
 		}
@@ -97,7 +97,7 @@ func (m *Machine) open(a *attempt, message []byte, e *Event) bool {
 }
 
 func (m *Machine) receivePlainWelcome(path uint8, message []byte, e *Event) bool {
-	l := &m.links[path]
+	l := m.link(path)
 	var err error
 	e.Welcome, err = wire.ParsePlainWelcome(message)
 	if err != nil || l.state != open || l.greeting != greeted {
@@ -145,7 +145,7 @@ func (m *Machine) receiveWelcome(a *attempt, e *Event) {
 	lacked := m.needsChain() || e.Welcome.Credential.Ticket.Epoch() != m.credential.Ticket.Epoch()
 	m.join(&e.Welcome)
 	if a.path != Datagram {
-		m.links[a.path].chain = &linkChain{m.credential, m.serial, m.number}
+		m.link(a.path).chain = &linkChain{m.credential, m.serial, m.number}
 	}
 	if lacked {
 		m.askAgain(a.path)
@@ -187,9 +187,6 @@ func (m *Machine) receiveAnswer(a *attempt, answer *wire.Answer) {
 	m.takeNumbers(answer, a.exchange.Gateway)
 	m.stalled = answer.Status == wire.Stalled
 	m.judgeClock(a, answer)
-	for k := range m.rounds {
-		m.rounds[k].heardFrom(a.exchange.Gateway)
-	}
 	if answer.Status == wire.Renew && m.isCurrent(a) {
 		m.renewIn(answer.RenewIn)
 	}
@@ -252,12 +249,15 @@ func (m *Machine) patience(a *attempt, answer *wire.Answer, hasKeys bool, round 
 }
 
 func (m *Machine) steerDatagrams(a *attempt, answer *wire.Answer, good, hasKeys bool) {
+	answered := m.misses == 0 // since the latest request
 	m.datagramsWork()
 	gateway := a.exchange.Gateway
 	if !good && m.overloaded() {
 		m.distrust(gateway)
 	}
 	switch {
+	case answered && m.serves(m.gateway) && !m.serves(gateway):
+		// A drained gateway is the last resort, and may soon be stopped.
 	case good && hasKeys:
 		m.gateway = gateway
 		m.shard = answer.Shard
@@ -269,7 +269,7 @@ func (m *Machine) steerDatagrams(a *attempt, answer *wire.Answer, good, hasKeys 
 }
 
 func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Duration, hasKeys bool) {
-	l := &m.links[a.path]
+	l := m.link(a.path)
 	delay := min(m.now-a.at, m.maxRTT())
 	if a.message == Keys || delay < m.rtt {
 		m.rtt = max(delay, 0)
@@ -303,8 +303,7 @@ func (m *Machine) served(a *attempt) {
 		m.rechecked = false
 	}
 	if !m.any(func(o *owed) bool { return m.now >= o.doubtAt }) {
-		m.dials = 0
-		m.slowDials = 0
+		m.forgetDials()
 	}
 	if a.round%4 == 0 && m.alarms > 0 {
 		m.alarms--
@@ -332,9 +331,6 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	gateway := a.exchange.Gateway
 	if status == wire.Renew && m.isCurrent(a) {
 		m.renewIn(e.Outcome.RenewIn)
-	}
-	if status == wire.Pending || status == wire.Stalled {
-		o.heardFrom(gateway)
 	}
 
 	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, a, &e.Outcome))
@@ -377,14 +373,14 @@ const searchPeriods = netconf.RecentRounds * 2 / 3
 
 // judgeLink takes what an Outcome says about the gateway of its connection.
 func (m *Machine) judgeLink(a *attempt, o *owed, e *Event, betrayed bool) {
-	l := &m.links[a.path]
+	l := m.link(a.path)
 	status := e.Outcome.Status
 	if status == wire.Pending || status == wire.Stalled {
 		m.stalled = status == wire.Stalled
 		m.rtt = max(min(m.now-a.at, m.maxRTT()), 0)
 	}
 
-	if other := &m.links[1-a.path]; e.Done && betrayed && other.state == open && o.sentTo == witness(other.gateway+1) {
+	if other := m.otherLink(a.path); e.Done && betrayed && other.state == open && o.sentTo == witness(other.gateway+1) {
 		m.putOff(other, 0)
 		other.distrusted = true
 	}

@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -329,13 +327,12 @@ func TestAWaryClientUploadsWhereItsLastOutcomeCameFrom(t *testing.T) {
 }
 
 // Dials that time out look like a storm of handshakes, so each waits twice as long as the last.
-func TestBugATLSClientGetsPastFourSilentGatewaysWithinAPeriod(t *testing.T) {
+func TestATLSClientGetsPastFourSilentGatewaysWithinAPeriod(t *testing.T) {
 	w := cutHalf(1000, true)
-	var failure error
-	if w.round(2).percentile(1000) > period {
-		failure = errors.New("a reply took more than a period")
+	if last := w.round(2).percentile(1000); last > period {
+		t.Error("a reply took", last)
 	}
-	knownbug.FailsWith(t, failure)
+	t.Log(w.report(2, 2), w.round(2).percentile(1000))
 }
 
 // The gateways' spread says how many clients they have. Handshakes must not come faster than a core can make them.

@@ -271,8 +271,8 @@ func (w *World) Summary(round uint64, pages [][]byte) board.Summary {
 func (w *World) Proved(round uint64, status wire.Status) wire.Outcome {
 	o := wire.Outcome{Round: round, Status: status, Proof: w.Summary(round, nil).Signature}
 	if status == wire.Expired {
-		o.Before = round + 1
-		o.Proof = wire.SignExpiry(w.entryKey(o.Before), w.Net, o.Before).Signature
+		o.Before = w.Net.RoundAt(time.Now()) + netconf.RecentRounds
+		o.Proof = wire.Loss{Round: round, Shard: wire.AllShards, Before: o.Before}.Sign(w.entryKey(round), w.Net)
 	}
 	return o
 }

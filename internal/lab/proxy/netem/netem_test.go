@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
@@ -50,6 +51,7 @@ func expect(t *testing.T, what string, c net.Conn, want error) {
 
 // Only least times are asserted, which no busy machine can spoil.
 func TestDelayAndBandwidth(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := New(Conditions{Delay: 50 * time.Millisecond, Jitter: 20 * time.Millisecond, BytesPerSecond: 2e6})
 	a, b := pair(t, w, nil, nt.Must(net.Listen("tcp", "127.0.0.1:0")))
 	sent, start := make([]byte, 1e6), time.Now()
@@ -75,6 +77,7 @@ func TestOneWayCut(t *testing.T) {
 }
 
 func TestGate(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	far, path := nt.Must(net.Listen("tcp", "127.0.0.1:0")), filepath.Join(t.TempDir(), "gates")
 	n, _ := nt.Found(func(d *netconf.Configuration) { d.Positions[0].Gateways[0].Address = far.Addr().String() })
 	w, gate := New(Conditions{}), Follow(t.Context(), path)

@@ -292,6 +292,7 @@ func TestARenewalHasOneEncodingAndFitsAHandshake(t *testing.T) {
 
 // Operators' names are not listed in any edition, so a thief with an issuer can make up any number.
 func TestRevokingAnIssuerFreesTheRoomThatItsRenewalsTook(t *testing.T) {
+	effort.SkipUnlessFull(t)
 	w := newWorld(t)
 	stolen, issuer := w.issuer(4), w.issuer(3)
 	replica := w.enrolWith(issuer, "replica0.p1", netconf.NodeLife)

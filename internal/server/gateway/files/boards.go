@@ -66,6 +66,9 @@ func (s *Server) serveBoard(w http.ResponseWriter, r *http.Request, round uint64
 		if s.cfg.DiskIsFull != nil && s.cfg.DiskIsFull() {
 			w.Header().Set(wire.DiskFullHeader, "1")
 		}
+		if s.cfg.HasBadFiles != nil && s.cfg.HasBadFiles() {
+			w.Header().Set(wire.BadFilesHeader, "1")
+		}
 		w.WriteHeader(http.StatusTooEarly)
 	default:
 		w.WriteHeader(http.StatusServiceUnavailable)

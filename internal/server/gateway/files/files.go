@@ -35,6 +35,8 @@ type Config struct {
 	Revoked func() []byte
 	// DiskIsFull, if set, reports whether the gateway has too little room for more uploads. It must not block.
 	DiskIsFull func() bool
+	// HasBadFiles, if set, reports whether a file that the gateway needs to start again is invalid. It must not block.
+	HasBadFiles func() bool
 	// MaxConns is the most connections at once; maxConns if zero. See Share.
 	MaxConns int
 	// Rate is the most bytes a second to all readers together; defaultRate if zero.

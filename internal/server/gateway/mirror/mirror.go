@@ -8,7 +8,7 @@
 // In a flood of knocks a board can take longer than a period, and newest first would finish none.
 // So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
-// A board stays on its two homes until it has lapsed (record.Commits.Lapsed). The other gateways' copies only spread
+// A board stays on its keepers (board.Keepers) until it has lapsed (record.Commits.Lapsed). The other gateways' copies only spread
 // the readers' load. A day's flood of knocks would not fit on one disk, so those extra copies have a limited room.
 //
 // A round that is not in the store is unknown, never absent. It counts as expired here only if it has
@@ -142,11 +142,11 @@ func (m *Mirror) openRound() uint64 { return m.cfg.Net.RoundAt(m.cfg.Relay.Now()
 // firstRecent is the oldest of the rounds that every gateway keeps, and copies before any other.
 func (m *Mirror) firstRecent() uint64 { return max(m.openRound(), board.Recent+1) - board.Recent }
 
-// isHome reports whether this gateway is a board's home in its round's edition, or in a later one. A former
+// isHome reports whether this gateway is a board's home, or their deputy, in its round's edition or in a later one. A former
 // home keeps its copy, because the new ones may be unable to get theirs.
 func (m *Mirror) isHome(round uint64) bool {
 	return slices.ContainsFunc(m.cfg.Net.Since(round), func(e *netconf.Edition) bool {
-		return slices.Contains(board.Homes(e, round), m.cfg.Self)
+		return slices.Contains(board.Keepers(e, round), m.cfg.Self)
 	})
 }
 

@@ -37,3 +37,34 @@ func TestAGatewayStaysABoardsHomeAfterAnEdition(t *testing.T) {
 		}
 	})
 }
+
+// Promise P80: the loss of a zone costs no board. Readers get boards only from gateways,
+// and a flood or a full disk removes every copy that its gateway may do without.
+func TestGatewaysInTwoZonesKeepEachBoard(t *testing.T) {
+	for _, zones := range []string{"aab", "abca", "aabbcc", "abcabc"} {
+		n, _ := nt.Found(func(d *netconf.Configuration) {
+			p := &d.Positions[0]
+			for _, nodes := range [][]netconf.Node{p.Replicas, p.Workers} {
+				for k := range nodes {
+					nodes[k].Zone = string(rune('a' + k%3))
+				}
+			}
+			p.Gateways = nil
+			for k, zone := range zones {
+				p.Gateways = append(p.Gateways, netconf.Node{Address: fmt.Sprintf("gateway%d.example.org:443", k), Zone: string(zone)})
+			}
+		})
+
+		for round := uint64(1); round <= 24; round++ {
+			kept := map[rune]bool{}
+			for k, zone := range zones {
+				if New(Config{Net: n, Self: netconf.ID{Position: 1, Role: netconf.Gateway, Index: k}}).isHome(round) {
+					kept[zone] = true
+				}
+			}
+			if len(kept) != 2 {
+				t.Errorf("with gateways in the zones %s, the board of round %d is kept in %d zones", zones, round, len(kept))
+			}
+		}
+	}
+}

@@ -72,6 +72,7 @@ func (e Ending) ShardOf(named uint16, id onion.ID) int {
 // Answers holds the outcomes of the onions of one Lookup.
 type Answers struct {
 	end   Ending
+	shard int    // wire.AllShards if end decides for the whole round; the onions may then be of any shards
 	found []byte // as intake.Lookup returns it; nil unless the round committed with onions
 }
 
@@ -136,20 +137,20 @@ func (r *Relay) Prefetch(ctx context.Context, round uint64, shard int, ids []oni
 // the outcome is Expired, which says only that it can no longer be known.
 func (r *Relay) Lookup(ctx context.Context, end Ending, shard int, ids []onion.ID, early *Prefetched) (Answers, error) {
 	if end.Status != wire.Replied || end.empty {
-		return Answers{end: end}, nil
+		return Answers{end: end, shard: wire.AllShards}, nil
 	}
 	if shard < 0 || shard >= end.Shards() {
 		return Answers{}, errors.New("the outcome record names no such shard")
 	}
 	if found := early.wait(); len(found) == len(ids)*intake.AnswerSize {
-		return Answers{end, found}, nil
+		return Answers{end, shard, found}, nil
 	}
 
 	found, err := r.find(ctx, end, shard, lookupCall(api.Lookup, end.Round, shard, ids))
 	if errors.Is(err, errLost) {
-		return Answers{end: Ending{Round: end.Round, Status: wire.Expired}}, nil
+		return Answers{end: Ending{Round: end.Round, Status: wire.Expired}, shard: shard}, nil
 	}
-	return Answers{end, found}, err
+	return Answers{end, shard, found}, err
 }
 
 // prefetchGrace is how long after the commit a prefetch is still waited for. Its worker may
@@ -195,7 +196,6 @@ var errLost = errors.New("every copy of the reply table is lost")
 // askUnlessLost returns the first answer to a lookup. A holder that lacks the table fetches it from any source, and answers
 // rpc.ErrGone if none has it. That may be out of date, so the error is errLost only if each source then says that it has no copy.
 func (r *Relay) askUnlessLost(ctx context.Context, holders []rpc.Call, sources func() []rpc.Call) ([]byte, error) {
-	mayHaveIt := func(err error) bool { return !errors.Is(err, rpc.ErrGone) && !errors.Is(err, rpc.ErrMissing) }
 	for {
 		found, err := r.client.First(ctx, rpc.Hedge{Calls: holders, Eager: true, Final: rpc.ErrGone})
 		if !errors.Is(err, rpc.ErrGone) {
@@ -206,7 +206,7 @@ func (r *Relay) askUnlessLost(ctx context.Context, holders []rpc.Call, sources f
 		if k := slices.Index(errs, nil); k >= 0 {
 			return bodies[k], nil
 		}
-		if !slices.ContainsFunc(errs, mayHaveIt) {
+		if !slices.ContainsFunc(errs, api.MayHaveReplies) {
 			return nil, errLost
 		}
 		if !sleep.For(ctx, time.Second) {

@@ -22,20 +22,21 @@ import (
 // invent claims for old rounds, so the calls that fetch proofs have a fixed limit.
 
 const (
-	proofTimeout   = 500 * time.Millisecond
-	proofInterval  = 100 * time.Millisecond
-	proofBurst     = 2 * netconf.RecentRounds
-	abortProofKept = 1 << 10
+	proofTimeout  = 500 * time.Millisecond
+	proofInterval = 100 * time.Millisecond
+	proofBurst    = 2 * netconf.RecentRounds
+	proofsKept    = 1 << 10
 )
 
 // A proofCache is safe for concurrent use.
 type proofCache struct {
-	calls *rate.Limiter
+	calls, lossCalls *rate.Limiter
 
 	mu      sync.Mutex
 	edition *netconf.Edition // the newest when the proofs were fetched; another may change the signing key
 	expiry  wire.Expiry
 	aborts  map[uint64]netconf.Signature
+	losses  map[api.ShardArgs]Ending
 }
 
 // Denial returns the Ending of a round that is known to be Aborted or Expired, with a proof if one can be had.
@@ -65,16 +66,23 @@ func (r *Relay) denial(ctx context.Context, round uint64, status wire.Status, ti
 	return r.KnownDenial(round, status)
 }
 
-// KnownDenial is Denial without any call.
-func (r *Relay) KnownDenial(round uint64, status wire.Status) Ending {
+// lockProofs returns the cache with its lock held. A new edition empties it.
+func (r *Relay) lockProofs() *proofCache {
 	c := &r.proofs
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	if newest := r.net.Newest(); c.edition != newest {
 		c.edition = newest
 		c.expiry = wire.Expiry{}
 		c.aborts = map[uint64]netconf.Signature{}
+		c.losses = map[api.ShardArgs]Ending{}
 	}
+	return c
+}
+
+// KnownDenial is Denial without any call.
+func (r *Relay) KnownDenial(round uint64, status wire.Status) Ending {
+	c := r.lockProofs()
+	defer c.mu.Unlock()
 
 	end := Ending{Round: round, Status: status}
 	if status == wire.Aborted {
@@ -105,11 +113,8 @@ func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []o
 	signatures := make([]netconf.Signature, len(ids))
 	size := len(netconf.Signature{})
 
-	// The gateways begin with different replicas.
-	replicas := r.net.All(1, netconf.Replica)
-	first := r.self.Index % len(replicas)
 	call := api.Exclusions.Call(api.ShardArgs{Round: round, Shard: shard}, slices.Clone(flatten(ids)))
-	calls := call.Each(slices.Concat(replicas[first:], replicas[:first]))
+	calls := call.Each(r.replicasInTurn())
 	b, err := r.client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Delay: timeout / 4, Once: true})
 	if err != nil || len(b) != len(ids)*size {
 		return signatures
@@ -121,6 +126,13 @@ func (r *Relay) Exclusions(ctx context.Context, round uint64, shard int, ids []o
 	return signatures
 }
 
+// replicasInTurn begins with another replica for each gateway.
+func (r *Relay) replicasInTurn() []netconf.ID {
+	replicas := r.net.All(1, netconf.Replica)
+	first := r.self.Index % len(replicas)
+	return slices.Concat(replicas[first:], replicas[:first])
+}
+
 func (r *Relay) fetchAbortProof(ctx context.Context, round uint64) {
 	summary, err := r.Summary(ctx, round)
 	if err != nil || summary.Pages() > 0 {
@@ -130,7 +142,7 @@ func (r *Relay) fetchAbortProof(ctx context.Context, round uint64) {
 	c := &r.proofs
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.aborts) == abortProofKept {
+	if len(c.aborts) == proofsKept {
 		clear(c.aborts)
 	}
 	c.aborts[round] = summary.Signature

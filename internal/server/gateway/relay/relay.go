@@ -44,9 +44,11 @@ type Relay struct {
 	proofs   proofCache
 	lateness lateness
 	repeats  *rpc.RepeatBudget // for batches
+	silences silences
 
 	heardWorker       atomic.Bool // see workers.go
 	cutOffFromWorkers atomic.Bool
+	linkCongested     atomic.Bool
 
 	mu sync.Mutex
 	// intakes holds two rounds, because the next round's intake is logged while this one is open.
@@ -72,6 +74,7 @@ func New(n *netconf.Network, self netconf.ID, client *rpc.Client) *Relay {
 	positionClock := clock.New(n, 1)
 	r := &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, self: self, client: client, started: time.Now()}
 	r.proofs.calls = rate.NewLimiter(rate.Every(proofInterval), proofBurst)
+	r.proofs.lossCalls = rate.NewLimiter(rate.Every(proofInterval), proofBurst)
 	r.repeats = rpc.NewRepeatBudget(n.Period)
 	return r
 }
@@ -81,7 +84,7 @@ func (r *Relay) SetStarved(starved func() bool) { r.client.SetStarved(starved) }
 
 // Run polls the replicas until ctx ends, for the relay's clock and for any other subscribers.
 func (r *Relay) Run(ctx context.Context, others ...replicaclient.Subscriber) {
-	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read, r.followBulletins(), r.followReserves}, others...)...)
+	r.Poll(ctx, r.net.GatewaySyncInterval(), append([]replicaclient.Subscriber{r.Clock.Read, r.followBulletins(), r.followReserves, r.followRoom}, others...)...)
 }
 
 // followBulletins has the gateway avoid the workers that the replicas say cannot work. It takes no
@@ -129,11 +132,26 @@ func (r *Relay) Open(ctx context.Context, round uint64) error {
 // IsOpen reports whether Open would return at once.
 func (r *Relay) IsOpen(round uint64) bool { return r.intake(round).round >= round }
 
-// DisksAreFull reports whether a round's intake record says so. It is false until IsOpen.
+// DisksAreFull reports whether a round's intake record says so, and no replica has found room since. It is false until IsOpen.
 func (r *Relay) DisksAreFull(round uint64) bool {
 	intake := r.intake(round)
 	return intake.round == round && intake.DisksFull
 }
+
+// followRoom is a replicaclient.Subscriber. One replica's word is enough, as it is for the intake record.
+func (r *Relay) followRoom(context.Context, netconf.ID) replicaclient.PollHandler {
+	return func(answer api.PollAnswer, _ error) (soon bool) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if intake := &r.intakes[answer.RoomIn%2]; intake.round == answer.RoomIn {
+			intake.DisksFull = false
+		}
+		return false
+	}
+}
+
+// SilentGateways lists those that a round's intake record calls so. The round must be open.
+func (r *Relay) SilentGateways(round uint64) []int { return r.intake(round).Silent }
 
 // Submit hands up to MaxBatch onions to the shard that they name, and returns nil once they are synced in two zones.
 // After an error they may or may not be in the round; only its outcome can tell. A call that is no longer
@@ -193,6 +211,8 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		}
 		attempt, stop := r.untilReserve(ctx, intake, calls, more)
 		request := rpc.Hedge{Calls: calls, Once: true, Eager: true, Settle: true, Delay: r.net.HedgeDelay(), Repeats: r.repeats}
+		r.silences.asked(round, shard)
+		request.Exempt = func() bool { return r.firstLogHangs(shard) }
 		if r.LogsAreLate() {
 			request.Final = rpc.ErrGone // intake has closed, and the batch would not reach another log in time
 		}
@@ -201,6 +221,7 @@ func (r *Relay) submitToShard(ctx context.Context, intake openIntake, shard int,
 		stop()
 		if err == nil {
 			if answers[0].Index == 0 {
+				r.silences.confirmed(shard)
 				r.noteConfirmed(len(body)/onion.Size, time.Since(began))
 			}
 			// A process that starts before intake opens relies on this: nothing has been accepted yet.

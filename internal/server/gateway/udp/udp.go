@@ -5,6 +5,7 @@ package udp
 import (
 	"context"
 	"net"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
@@ -13,13 +14,32 @@ import (
 // net.core.rmem_max. A request takes up to 2.3 kB of it.
 const BufferSize = 4 << 20
 
+// ListenApart is Listen, with as many sockets again for the datagrams of handshakes, where the system allows that.
+func ListenApart(ctx context.Context, address string, n int) (requests, handshakes []gateway.Socket, local *net.UDPAddr, err error) {
+	requests, local, err = Listen(ctx, address, n)
+	if err != nil || maxSockets == 1 {
+		return requests, nil, local, err
+	}
+	handshakes, _, err = Listen(ctx, local.String(), n)
+	if err != nil {
+		closeAll(requests)
+		return nil, nil, nil, err
+	}
+	steer(slices.Concat(requests, handshakes))
+	return requests, handshakes, local, nil
+}
+
+func closeAll(sockets []gateway.Socket) {
+	for _, s := range sockets {
+		s.Close()
+	}
+}
+
 // Listen opens up to n sockets on one address. The kernel spreads the senders over them.
 func Listen(ctx context.Context, address string, n int) (sockets []gateway.Socket, local *net.UDPAddr, err error) {
 	defer func() {
 		if err != nil {
-			for _, s := range sockets {
-				s.Close()
-			}
+			closeAll(sockets)
 		}
 	}()
 

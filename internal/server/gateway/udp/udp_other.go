@@ -45,3 +45,5 @@ func (s socket) WriteBatch(datagrams []gateway.Datagram) {
 		s.WriteToUDPAddrPort(d.Data, d.Peer)
 	}
 }
+
+func steer([]gateway.Socket) {}

@@ -26,7 +26,7 @@ func Handler(report func() health.Report) http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if waiting := report().Waiting; waiting != "" {
+		if waiting := report().Unready(); waiting != "" {
 			http.Error(w, "waiting for "+waiting, http.StatusServiceUnavailable)
 			return
 		}
@@ -50,7 +50,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("deaddrop_"+name, help, nil, labels), kind, value)
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	send(gauge, "ready", boolValue(r.Waiting == ""), "1 if the node has caught up, so that it is safe to restart the next one.")
+	send(gauge, "ready", boolValue(r.Unready() == ""), "1 if the node has caught up, so that it is safe to restart the next one.")
 	send(gauge, "majority", boolValue(r.Majority), "1 if the node can reach a ledger that has a quorum.")
 	send(gauge, "format", float64(r.Format), "The format of the rounds that this program can replay.")
 	send(gauge, "edition", float64(r.Edition), "The edition of the network configuration that is in force.")
@@ -72,7 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		send(gauge, "moment_seconds", seconds, "When each event happened in the last round, measured from its deadline, to 0.1 s.", "moment", string(moment))
 	}
 	if t := r.Table; t != nil {
-		send(gauge, "table_served", boolValue(t.Served), "1 if the table server is in service, and has the present issue's manifest and all of its blocks.")
+		send(gauge, "table_served", boolValue(t.Served && !t.Isolated), "1 if the table server is in service, has the present issue's manifest and blocks, and can copy from another position.")
 		send(gauge, "table_blocks", float64(t.Blocks), "The desks that have a block in the issue that is served.")
 		send(gauge, "table_desks", float64(t.Desks), "The desks that are listed for the present issue.")
 		const help = "Clients' reads of the table. One is refused if its issue is not served, or if it waits too long."
@@ -99,6 +99,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		send(gauge, "clients", float64(r.Clients), "TLS connections that the gateway holds.")
 		send(gauge, "connection_slots", float64(r.Slots), "The most TLS connections that the gateway can hold.")
 		send(gauge, "capacity", float64(r.Capacity), "The capacity of the whole network, in uploads per round.")
+		send(gauge, "out_of_service", boolValue(r.OutOfService), "1 if the gateway is drained, or runs ahead of its edition.")
+		send(gauge, "cut_off", boolValue(r.CutOff), "1 if the gateway reaches no worker.")
 		const help = "Uploads that the gateway took in the last round that ended."
 		send(gauge, "uploads", float64(r.DatagramUploads), help, "transport", "datagram")
 		send(gauge, "uploads", float64(r.TLSUploads), help, "transport", "tls")

@@ -1,0 +1,38 @@
+package relay
+
+import (
+	"sync"
+	"time"
+)
+
+// The budget for backups (rpc.RepeatBudget) is meant for logs that are late because of a queue, and those go on confirming
+// batches. A log that confirms none has probably hung, and its batches get in only through their backups, however slow
+// those are. So they are exempt, unless this machine's own link is congested, which can silence a log too.
+
+// A shard's first log counts as hung once it has confirmed nothing for one in hungOneIn parts of the period.
+const hungOneIn = 8
+
+// silences holds a silence for each shard whose first log has been sent a batch since it last confirmed one.
+// The zero value is ready, and safe for concurrent use.
+type silences struct{ shards sync.Map }
+
+type silence struct {
+	round uint64
+	since time.Time
+}
+
+func (s *silences) asked(round uint64, shard int) {
+	if known, ok := s.shards.Load(shard); !ok || known.(silence).round < round {
+		s.shards.Store(shard, silence{round, time.Now()})
+	}
+}
+
+func (s *silences) confirmed(shard int) { s.shards.Delete(shard) }
+
+// SetLinkCongested tells the relay the state of this machine's link.
+func (r *Relay) SetLinkCongested(congested bool) { r.linkCongested.Store(congested) }
+
+func (r *Relay) firstLogHangs(shard int) bool {
+	known, ok := r.silences.shards.Load(shard)
+	return ok && time.Since(known.(silence).since) > r.net.Period/hungOneIn && !r.linkCongested.Load()
+}

@@ -1,0 +1,57 @@
+package udp
+
+import (
+	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/gateway"
+)
+
+// steer has the kernel give handshakes to the second half of a group of sockets, and all else to the first half.
+// Within each half, a hash of the sender's address and port chooses the socket, as it does by default.
+// If the kernel refuses the program, it spreads all kinds over all the sockets.
+func steer(group []gateway.Socket) {
+	const (
+		ipHeader = 1<<32 - 0x100000 // SKF_NET_OFF
+		load     = unix.BPF_LD | unix.BPF_ABS
+		equals   = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
+	)
+	half := uint32(len(group) / 2)
+	save := unix.SockFilter{Code: unix.BPF_MISC | unix.BPF_TAX}
+	addSaved := unix.SockFilter{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_X}
+	result := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_A}
+
+	program := []unix.SockFilter{
+		// Add the source port to the last word of the source address.
+		{Code: load | unix.BPF_B, K: ipHeader},
+		{Code: unix.BPF_ALU | unix.BPF_RSH, K: 4},
+		{Code: equals, K: 6, Jt: 4},
+		{Code: load | unix.BPF_W, K: ipHeader + 12},
+		save,
+		{Code: load | unix.BPF_H, K: ipHeader + 20},
+		{Code: unix.BPF_JMP | unix.BPF_JA, K: 3},
+		{Code: load | unix.BPF_W, K: ipHeader + 20},
+		save,
+		{Code: load | unix.BPF_H, K: ipHeader + 40},
+		addSaved,
+
+		// Hash that, by multiplying and shifting.
+		{Code: unix.BPF_ALU | unix.BPF_MUL, K: rand.Uint32() | 1},
+		{Code: unix.BPF_ALU | unix.BPF_RSH, K: 24},
+		{Code: unix.BPF_ALU | unix.BPF_MOD, K: half},
+		save,
+
+		// Choose the half.
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		{Code: equals, K: uint32(wire.KeyQuerySize), Jt: 3},
+		{Code: equals, K: uint32(wire.HelloSize), Jt: 2},
+		{Code: unix.BPF_MISC | unix.BPF_TXA},
+		result,
+		{Code: unix.BPF_LD | unix.BPF_IMM, K: half},
+		addSaved,
+		result,
+	}
+	unix.SetsockoptSockFprog(group[0].(*socket).fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}

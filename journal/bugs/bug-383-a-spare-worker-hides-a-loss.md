@@ -1,0 +1,38 @@
+# Bug 383: a spare worker that was switched off hid a loss
+
+**Open in part:** see [the last section](#open-a-spare-worker-that-is-to-return).
+
+**Found by** an independent test of the servers under disk faults, on real processes.
+
+**How it showed.** A drained worker was switched off when `status` allowed that, and the edition that removes it had not begun. Both copies of some new replies were then lost. Nothing was logged, their claims got no answer, and their two workers stayed unready.
+
+**Cause.** Since bug 193, a file counts as lost only if every listed worker denies having it, once another edition has followed its round's. That included a worker which had been drained before the round.
+
+**Fix.** `record.Sources` leaves out a worker that the outcome does not name, and that serves neither in the round's edition nor in a later one. For a round older than every known edition, all workers are still asked.
+
+**Tests.** `record.TestAWorkerThatWasDrainedBeforeARoundIsNoSource`.
+
+**Cost.** A worker may have made a third copy for an edition that was replaced before it began. If the replacement came late and drained that worker from an earlier round, this copy is no longer looked for. The holders' copies are.
+A worker that is down, and that served in the round's edition or since, still delays the report until it returns or is removed, since it may have a copy.
+
+## A worker that was spare too soon
+
+**Found by** an independent test of the fix, on real processes.
+
+**How it showed.** A worker was down, so no round named it. It was drained and started, `status` at once said that it may be switched off, and it was. A loss in a round from before the drain was then hidden as above.
+
+**Cause.** A drained worker called itself spare when its disk had no copies. The other nodes cannot know that without asking it.
+
+**Fix.** It now also waits until every committed round for which `record.Sources` may list it has lapsed (`entry.isSource`). Both use `record.MayHaveSucceeded`.
+
+**Tests.** `entry.TestADrainedWorkerIsNotSpareWhileItIsASource`.
+
+**Cost.** A drained worker with an empty disk now waits for one retention, like any other.
+
+## Open: a spare worker that is to return
+
+Once an edition that returns a drained worker to service has been published, `record.Sources` lists that worker, even before the edition begins. If it is still switched off, a loss is not reported, and its claims get no answer, until it is started. `status` names it as silent.
+
+Counting only the editions that have begun was considered and rejected. A node judges that by its own clock. With a slow one, it would leave out a worker that has returned and may hold the last copy, and so call a stored reply *expired*.
+
+The expected failure is `entry.TestBugASpareWorkerIsNoSourceUntilItsReturnBegins`.

@@ -1,0 +1,92 @@
+package messenger
+
+import (
+	"crypto/rand"
+	"fmt"
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
+)
+
+func TestACancelledPostMayHaveArrivedOnlyNearItsEnd(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	for _, addition := range []bool{true, false} {
+		for _, early := range []bool{true, false} {
+			t.Run(fmt.Sprintf("addition %t, early %t", addition, early), func(t *testing.T) {
+				withTable(t, "", func(b *tableFixture) {
+					if !addition {
+						b.listAndAccept()
+						b.comeBack()
+					}
+					number := must(b.source.Send(b.toDesk, incompressible()))
+					check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
+					b.until("it is time to cancel", func() bool {
+						p := b.source.sees(b.toDesk).Offline.Posting
+						return (early && p.Pieces >= 3) || p.Pieces >= p.Total-2
+					})
+
+					check(b.source.Cancel(b.toDesk, number))
+					if m := b.source.Messages(b.toDesk)[0]; m.MayHaveArrived == early {
+						b.Error(m.Label)
+					}
+				})
+			})
+		}
+	}
+}
+
+// A desk cannot tell a cancelled tip from a source that has gone offline, and must not promise the rest.
+func TestADeskSaysThatAnUnfinishedTipMayBeCancelled(t *testing.T) {
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		id := must(source.KnockWithTip("", must(desk.Card()), "a tip"))
+		b.rounds(6)
+		check(source.Cancel(id, 1))
+		b.rounds(6)
+		if request := desk.requests()[0]; desk.told(request, "on its way") || !desk.told(request, "cancelled") {
+			b.Error(desk.sees(request).Problem)
+		}
+	})
+}
+
+func TestBugADeskErasesThePiecesOfACancelledPost(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "still has its pieces") {
+		return
+	}
+	withTable(t, "", func(b *tableFixture) {
+		b.listAndAccept()
+		b.comeBack()
+		number := must(b.source.Send(b.toDesk, incompressible()))
+		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
+		b.rounds(4)
+		check(b.source.Cancel(b.toDesk, number))
+		if b.rounds(2 * issueRounds); len(b.desk.desk.Knocks.Posts()) > 0 {
+			b.Error("the desk still has its pieces")
+		}
+	})
+}
+
+func incompressible() (text string) {
+	for range 30 {
+		text += rand.Text()
+	}
+	return text
+}
+
+func TestBugADeskStopsAwaitingACancelledTip(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "still on its way") {
+		return
+	}
+	withFixtureOver(t, false, func(b fixture) {
+		desk, source := b.create(Options{Desk: "Desk"}).start(), b.create(Options{}).start()
+		id := must(source.KnockWithTip("", must(desk.Card()), "a tip"))
+		b.rounds(6)
+		check(source.Cancel(id, 1))
+		if b.rounds(80); desk.tipState(desk.requests()[0]) == TipArriving {
+			b.Error("the tip is still on its way")
+		}
+	})
+}
