@@ -216,6 +216,10 @@ func (w *world) receiveRequest(id netconf.ID, from netip.AddrPort, datagram []by
 	f.received += len(datagram) + headerSize
 	f.requests = append(f.requests, datagram)
 
+	if w.budget != nil {
+		n.process.receive(arrival{from: from, data: datagram})
+		return
+	}
 	select {
 	case n.process.datagrams <- arrival{from, datagram, time.Now()}:
 	default:
@@ -256,13 +260,17 @@ func (s socketOf) WriteBatch(datagrams []gateway.Datagram) {
 			}
 			w.do(func() {
 				w.checkResponse(s.id, d.Peer, data)
-				w.carry(s.id, netconf.ID{}, func() { w.receiveResponse(d.Peer, data) })
+				w.carryResponse(s.id, d.Peer, data)
 			})
 		})
 	}
 }
 
 func (socketOf) Close() error { return nil }
+
+func (w *world) carryResponse(from netconf.ID, to netip.AddrPort, datagram []byte) {
+	w.carry(from, netconf.ID{}, func() { w.receiveResponse(to, datagram) })
+}
 
 func (w *world) receiveResponse(to netip.AddrPort, datagram []byte) {
 	if s := w.udp.sockets[to]; s != nil {

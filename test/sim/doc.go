@@ -26,6 +26,7 @@
 // nor what is drawn from math/rand and maphash, so a rare failure may need -same to appear again.
 // With -artifacts, a failure's trace is kept in a file.
 //
-// Three things are not simulated: etcd, which package ledger tests with real members;
-// TLS; and processor time. A slow machine is one whose answers and writes are delayed.
+// Two things are not simulated: etcd, which package ledger tests with real members, and TLS.
+// Processor time and bandwidth are free, unless a schedule has a budget (machine_test.go). Without
+// one, a slow machine is one whose answers and writes are delayed.
 package sim

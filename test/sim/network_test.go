@@ -80,8 +80,11 @@ func (p *process) RoundTrip(req *http.Request) (*http.Response, error) {
 	answered := make(chan *response, 1)
 	w.running.Go(func() {
 		var r *response
-		if w.travel(sending, p.id, to) == nil {
+		if p.chargeRequest(req, to) == nil && w.travel(sending, p.id, to) == nil {
 			r = w.serve(req, p.id, to)
+		}
+		if p.chargeAnswer(req, to, r) != nil {
+			return
 		}
 		passes := false
 		w.do(func() { passes = w.pingsPass && req.URL.Path == rpc.PingPath })
@@ -133,9 +136,8 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 	defer cancel()
 	defer context.AfterFunc(req.Context(), cancel)()
 	r := &response{status: http.StatusOK, heartbeat: func() {
-		var open bool
-		if w.do(func() { open = w.open(to, from) }); open && ctx.Err() == nil {
-			httptrace.ContextClientTrace(req.Context()).Got1xxResponse(http.StatusProcessing, nil)
+		if ctx.Err() == nil {
+			w.heartbeat(req, to, from)
 		}
 	}}
 	r.header = headers.Get().(http.Header)
@@ -147,9 +149,13 @@ func (w *world) serve(req *http.Request, from, to netconf.ID) *response {
 	if from.Role == netconf.Gateway && (route == "leaf" || w.isPastOutcome(req.URL.Path)) {
 		w.do(func() { w.boardCalls++ })
 	}
-	for range workSteps[route] {
-		server.work(30 * time.Millisecond)
-		r.heartbeat()
+	if !w.metered() {
+		for range workSteps[route] {
+			server.work(30 * time.Millisecond)
+			r.heartbeat()
+		}
+	} else if r.status == http.StatusOK {
+		server.chargeWork(ctx, req, r.heartbeat)
 	}
 	if server.ctx.Err() != nil {
 		return nil
@@ -179,7 +185,7 @@ func (r *response) WriteHeader(status int) {
 	}
 }
 
-// dial connects a client whose address does not matter.
+// dial connects a client whose address does not matter. It stands only for itself, so a budget charges it nothing.
 func (w *world) dial(ctx context.Context, gateway int) (net.Conn, error) {
 	return w.dialFrom(ctx, 0, gateway)
 }
@@ -239,17 +245,24 @@ func (w *world) dialFrom(ctx context.Context, prefix, gateway int) (net.Conn, er
 	if w.do(func() { p = w.nodes[id].process }); p == nil {
 		return nil, errReset
 	}
+	read, write := func(int) {}, func(int) {}
+	if prefix != 0 {
+		if err := p.chargeDial(ctx); err != nil {
+			return nil, err
+		}
+		read, write = p.chargeRead, p.chargeWrite
+	}
 	client, near := net.Pipe()
 	server, far := net.Pipe()
 	context.AfterFunc(p.ctx, func() { server.Close() })
-	w.pump(near, far, netconf.ID{}, id)
-	w.pump(far, near, id, netconf.ID{})
+	w.pump(near, far, netconf.ID{}, id, read)
+	w.pump(far, near, id, netconf.ID{}, write)
 	p.clients <- acceptedConn{server, prefix}
 	return client, nil
 }
 
 // pump copies one direction of a connection, including its close.
-func (w *world) pump(src, dst net.Conn, from, to netconf.ID) {
+func (w *world) pump(src, dst net.Conn, from, to netconf.ID, charge func(size int)) {
 	queue := make(chan []byte, 1024)
 	w.running.Go(func() {
 		defer close(queue)
@@ -265,6 +278,7 @@ func (w *world) pump(src, dst net.Conn, from, to netconf.ID) {
 	w.running.Go(func() {
 		defer dst.Close()
 		for chunk := range queue {
+			charge(len(chunk))
 			if w.travel(w.ctx, from, to) == nil {
 				dst.Write(chunk)
 			}

@@ -26,11 +26,12 @@ const (
 type schedule struct {
 	gateways    gatewayLimits
 	datagrams   datagramFaults
-	capacity    int // 100 if zero
-	replicas    int // in each position; three if zero
-	flood       int // further clients, which begin in round 2
-	earlyFrom   int // see replica.Config
-	commitsKept int // by the ledger; a day's worth if zero
+	budget      *budget // nil if processor time and bandwidth are free
+	capacity    int     // 100 if zero
+	replicas    int     // in each position; three if zero
+	flood       int     // further clients, which begin in round 2
+	earlyFrom   int     // see replica.Config
+	commitsKept int     // by the ledger; a day's worth if zero
 	// zones has a letter for each machine of a position, which names its zone, or for each of
 	// equal runs of machines. If it is empty, each machine is its own zone.
 	zones string
@@ -52,6 +53,7 @@ type fault struct {
 	who       []netconf.ID
 	at, until time.Duration // from genesis
 	disk      string        // what a killed node comes back with
+	factor    float64       // by which "narrow" divides their machines' links, and "throttle" their cores
 }
 
 func (s schedule) String() string {
@@ -253,6 +255,9 @@ func (w *world) inject(f fault) {
 }
 
 func (w *world) applyFault(f fault, by int) {
+	if f.what == "narrow" || f.what == "throttle" {
+		w.slowDown(f, by)
+	}
 	crash := func() {
 		for _, id := range f.who {
 			w.stop(w.nodes[id])

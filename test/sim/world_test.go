@@ -55,7 +55,9 @@ type world struct {
 	earlyFrom   int
 	flooded     bool // the schedule has a flood
 	udp         datagramNetwork
-	pingsPass   bool // answers to pings are never held up by a cut
+	pingsPass   bool                // answers to pings are never held up by a cut
+	budget      *budget             // nil if there is none; it never changes
+	machines    map[[2]int]*machine // by position and index
 	checker
 }
 
@@ -70,6 +72,7 @@ type node struct {
 	id        netconf.ID
 	net       *netconf.Network // the configuration that this node knows
 	process   *process         // nil while it is down
+	machine   *machine         // nil without a budget
 	files     map[string][]byte
 	confirmed map[string]bool // the files that it was ever told were synced
 	wiped     map[string]bool // the files that a fault removed, and that it has not synced since
@@ -108,6 +111,11 @@ type process struct {
 	clients   chan net.Conn
 	datagrams chan arrival
 	joined    bool // the replica's ledger has rejoined
+
+	// These are for a budget.
+	used   float64                  // seconds of processor time
+	peeled map[string]chan struct{} // by cell.step; each is closed once that is paid for
+	kernel *gatewayKernel
 }
 
 // A cut blocks traffic in one direction. The zero ID means the clients.
@@ -150,6 +158,8 @@ func newWorld(ctx context.Context, s schedule) *world {
 	}
 	w.flooded = s.flood > 0
 	w.earlyFrom = s.earlyFrom
+	w.budget = s.budget
+	w.machines = map[[2]int]*machine{}
 	for i := range w.ledgers {
 		w.ledgers[i].values = map[key][]byte{}
 	}
@@ -165,6 +175,7 @@ func (w *world) addNodes() {
 				if w.nodes[id] == nil {
 					known := nt.Must(netconf.Parse(w.net.Text()))
 					w.nodes[id] = &node{id: id, net: known, files: map[string][]byte{}, confirmed: map[string]bool{}, wiped: map[string]bool{}, damaged: map[string]bool{}}
+					w.nodes[id].machine = w.machineOf(id)
 					w.hosts[id.String()] = id
 					w.start(w.nodes[id])
 				}
@@ -239,7 +250,7 @@ func (w *world) start(n *node) {
 	if n.process != nil {
 		return
 	}
-	p := &process{node: n, w: w, clients: make(chan net.Conn, 256), datagrams: make(chan arrival, 1024)}
+	p := &process{node: n, w: w, clients: make(chan net.Conn, 256), datagrams: make(chan arrival, 1024), peeled: map[string]chan struct{}{}}
 	p.ctx, p.kill = context.WithCancel(w.ctx)
 	n.process = p
 	client, log := rpc.NewClient(p), slog.New(slog.NewTextHandler(w, nil)).With("node", n.id.String())
@@ -269,6 +280,9 @@ func (w *world) start(n *node) {
 		cfg.Self = n.id
 		cfg.Disk = diskOf{p}
 		cfg.Sockets = []gateway.Socket{socketOf{p}}
+		if w.budget != nil {
+			p.meterGateway(&cfg)
+		}
 		w.running.Go(func() { gateway.Serve(p.ctx, cfg, listenerOf{p}) })
 	}
 }
