@@ -7,12 +7,13 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/check"
 )
 
-// Admission says how many of the honest clients' on-time uploads got into their rounds.
-// A field is absent if there were no such uploads. check.Round defines the groups.
+// Admission says how many of the honest clients, and of their on-time uploads, got into their rounds.
+// A field is absent if there were none. check.Round defines the groups.
 type Admission struct {
-	OnTime      *Included `json:"on_time,omitempty"`
-	WithMargin  *Included `json:"on_time_by_half_s,omitempty"`
-	Established *Included `json:"established_in_flood,omitempty"`
+	Due         *Attendance `json:"due,omitempty"`
+	OnTime      *Included   `json:"on_time,omitempty"`
+	WithMargin  *Included   `json:"on_time_by_half_s,omitempty"`
+	Established *Included   `json:"established_in_flood,omitempty"`
 	// FullestRound is the most onions that any round took, hostile ones included.
 	FullestRound int `json:"fullest_round"`
 }
@@ -20,6 +21,14 @@ type Admission struct {
 // Included is the share of some uploads that got in, over all rounds and in the worst one.
 type Included struct {
 	Uploads int     `json:"uploads"`
+	In      int     `json:"in"`
+	Share   float64 `json:"share"`
+	Worst   float64 `json:"worst_round_share"`
+}
+
+// Attendance is Included for the clients that were due. A client counts once for each round.
+type Attendance struct {
+	Uploads int     `json:"clients"`
 	In      int     `json:"in"`
 	Share   float64 `json:"share"`
 	Worst   float64 `json:"worst_round_share"`
@@ -49,6 +58,7 @@ func (total *Included) with(round check.Inclusion) *Included {
 }
 
 func (a *Admission) add(r check.Round, flood bool) {
+	a.Due = (*Attendance)((*Included)(a.Due).with(r.Due))
 	a.OnTime = a.OnTime.with(r.OnTime)
 	a.WithMargin = a.WithMargin.with(r.WithMargin)
 	if flood {
@@ -64,6 +74,7 @@ func (a *Admission) lines(capacity int) string {
 			fmt.Fprintf(&s, "got in      %.3f%% of %d %s; %.3f%% in the worst round\n", 100*total.Share, total.Uploads, what, 100*total.Worst)
 		}
 	}
+	line((*Included)(a.Due), "honest clients that were due")
 	line(a.OnTime, "honest on-time uploads")
 	line(a.WithMargin, "sent at least 0.5 s before the deadline")
 	line(a.Established, "from established clients during a flood")

@@ -43,6 +43,8 @@ type Row struct {
 	Round    int           `json:"round"`
 	Verdict  check.Verdict `json:"verdict"`
 	Accepted int           `json:"accepted"`
+	Due      int           `json:"due"`     // honest clients that meant to upload
+	In       int           `json:"in"`      // those of them that got in
 	Outside  int           `json:"outside"` // honest onions, due in good time, that the round committed without
 	P50      Seconds       `json:"latency_p50_s"`
 	P999     Seconds       `json:"latency_p999_s"`
@@ -126,6 +128,8 @@ func rows(rounds []check.Round, cost Costs, direct bool) (all []Row) {
 			Round:        i + 1,
 			Verdict:      r.Verdict,
 			Accepted:     r.Accepted,
+			Due:          r.Due.Onions,
+			In:           r.Due.In,
 			Outside:      r.Honest.Stranded + r.Honest.Delayed,
 			P50:          Seconds(r.P50),
 			P999:         Seconds(r.P999),
@@ -194,8 +198,8 @@ func (t FaultReport) Table() string {
 		if row.Verdict == check.Committed {
 			fmt.Fprintf(&s, ", %d outside; half in %5.2f s, 99.9%% in %5.2f s, all in %5.2f s", row.Outside, row.P50, row.P999, row.Max)
 		}
-		if row.OnTime != nil {
-			fmt.Fprintf(&s, "; %.3f%% of on-time uploads in", 100**row.OnTime)
+		if row.Due > 0 {
+			fmt.Fprintf(&s, "; %.3f%% of %d due clients in", 100*float64(row.In)/float64(row.Due), row.Due)
 		}
 		if row.Commit != nil {
 			fmt.Fprintf(&s, "; commit at %.2f s", *row.Commit)

@@ -78,6 +78,8 @@ type Round struct {
 
 	Tally           // of all clients
 	Honest, Hostile Tally
+	// Due is the honest clients that meant to upload, whether or not they could.
+	Due Inclusion
 	// OnTime is the honest onions that were handed to their clients at least GoodTime before
 	// the deadline, and WithMargin those handed over at least Margin before it. Established
 	// is those of OnTime whose clients were in one of the last EstablishedRounds rounds.

@@ -68,6 +68,9 @@ const (
 	Entered
 	// Resumed is a client that waits for the round getting a new connection, or a Welcome.
 	Resumed
+	// Due is an honest client that is there and means to upload in the round. It comes from the
+	// workload's plan, so the client need not have a ticket, the keys or an onion.
+	Due
 )
 
 // A Counter is a total that the generators keep. No promise depends on one.

@@ -32,6 +32,7 @@ type client struct {
 	built, accepted, refused, wrongReason, stalled, expired bool
 	full                                                    bool // a gateway refused it as full
 	entered                                                 bool // a gateway kept it for a draw
+	expected                                                bool // it was Due
 
 	library libraryOutcomes
 }
@@ -132,6 +133,8 @@ func (c *checker) read(round uint64, record Record) error {
 			}
 			s.built, s.mailbox, s.body, s.due = true, e.Mailbox, e.Body, e.At
 			s.marks, s.demanded = e.Marks, e.Status
+		case Due:
+			s.expected = true
 		case Handed:
 			s.handed = e.At
 		case Dropped:

@@ -41,6 +41,10 @@ func (c *checker) countIncluded(r *Round, deadline int64) {
 		if s.taken() {
 			taken++
 		}
+		in := s.presence() == present
+		if s.expected {
+			r.Due.add(in)
+		}
 		began := cmp.Or(s.handed, s.sent)
 		if began == 0 || s.marks&Hostile != 0 {
 			continue
@@ -48,7 +52,6 @@ func (c *checker) countIncluded(r *Round, deadline int64) {
 
 		// Time counts from the hand-over, so a client that fails to send counts as left
 		// out, and a generator that is behind its schedule does not.
-		in := s.presence() == present
 		early := time.Duration(deadline - max(began, s.due))
 		if early >= Margin {
 			r.WithMargin.add(in)

@@ -232,6 +232,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		p.planned = planner.Next(p.Traffic)
 		p.parts = g.ownParts(p)
 		g.backend.arrange(run, p)
+		g.recordDue(p)
 		finished, finish := context.WithDeadline(run, g.at(round+1, min(g.traffic(round+1).Earliest(), -0.5)-0.1))
 		rounds.Go(func() { g.readBoards(run, round) })
 		rounds.Go(func() { g.watchForPause(run, round) })
@@ -276,6 +277,16 @@ func (g *generator) ownParts(p *plan) []workload.Part {
 		parts = append(parts, p.FloodPart(g.numbers.floodFrom+k, most))
 	}
 	return parts
+}
+
+// recordDue records who should be in a round. Nothing that the servers do can change that.
+func (g *generator) recordDue(p *plan) {
+	for client, part := range p.parts {
+		inTime := part.Due+p.group(part).Withhold < 0
+		if part.Act != workload.Silent && !part.Hostile() && inTime {
+			g.recorder.add(p.round, client, check.Event{Kind: check.Due})
+		}
+	}
 }
 
 func (s Spec) traffic(round uint64) workload.Traffic {
