@@ -418,3 +418,4 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 411 | [A replica's start could fill its disk](bug-411-a-start-fills-the-disk.md) | fixed |
 | 413 | [A node whose name has an IPv4 and an IPv6 address listens only on IPv4](bug-413-a-name-with-two-addresses.md) | **open** |
 | 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | **open** |
+| 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |

@@ -65,7 +65,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	if err := w.Validate(); err != nil {
 		return nil, err
 	}
-	b := &Bench{workload: w, binary: binary, began: time.Now(), generators: load.Processes(w, cluster.Capacity(w.Uploads()), cluster.MaxConnections)}
+	b := &Bench{workload: w, binary: binary, began: time.Now(), generators: load.Processes(w, capacity(w), cluster.MaxConnections)}
 	cfg := SizeFor(w, cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Cores: w.Cores})
 	// Sorting and copying a shard is one core's work, so a big machine wants
 	// several, as long as they are large enough for padding to stay small.
@@ -89,11 +89,14 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 	return b, nil
 }
 
+func capacity(w workload.Workload) int { return cmp.Or(w.Capacity, cluster.Capacity(w.Uploads())) }
+
 // SizeFor sets the fields of a cluster's configuration that decide its capacity, its machines
 // and its number of nodes.
 func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
 	_, tls := w.TLSShares()
 	cfg.Clients = w.Uploads()
+	cfg.Capacity = w.Capacity
 	cfg.Connectionless = cfg.Clients - int(math.Ceil(tls*float64(w.Clients)))
 	cfg.MinGateways = cmp.Or(w.Gateways, w.Topology().MachinesIn(1))
 	cfg.Machines = w.Machines
@@ -113,8 +116,8 @@ func (b *Bench) connecting() time.Duration {
 	if b.workload.Launch > 0 {
 		return b.workload.Launch
 	}
-	clients := b.workload.Clients + b.workload.FloodClients(cluster.Capacity(b.workload.Uploads()))
-	tls := int(b.workload.At(1-b.workload.Warmup).TLSShare * float64(b.workload.Clients))
+	clients := b.workload.Starting() + b.workload.FloodClients(capacity(b.workload))
+	tls := int(b.workload.At(1-b.workload.Warmup).TLSShare * float64(b.workload.Starting()))
 	issued := int(float64(clients-tls) * (1 - b.workload.RealShare()))
 	hellos := clients - tls - issued
 
@@ -214,7 +217,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	}
 	group.Go(func() error { defer endFaults(); return b.drive(running, spec, progress) })
 	group.Go(func() (err error) { cost, err = measure(running, c, measured, spec.Last()); return err })
-	firstUpload := c.Net.Opens(spec.First).Add(b.windowLead())
+	firstUpload := spec.FirstUpload(c.Net)
 	group.Go(func() error { launch = measureLaunch(running, c, firstUpload); return nil })
 	group.Go(func() (err error) { growth, err = followGrowth(running, c, measured, spec.Last()); return err })
 	group.Go(func() error { generator = b.loads.measure(running, c.Net, spec); return nil })

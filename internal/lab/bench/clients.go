@@ -62,15 +62,15 @@ type GatewayCosts struct {
 	FirstTicket float64 `json:"first_ticket,omitzero"`
 }
 
-func (r *Result) addGatewayCosts(clients int, rounds, launch time.Duration) {
+func (r *Result) addGatewayCosts(firstHandshakes float64, rounds, launch time.Duration) {
 	each := func(total time.Duration, n float64) float64 {
-		if n == 0 || r.Direct {
+		if n < 1 || r.Direct {
 			return 0
 		}
 		return math.Round(10*float64(total.Microseconds())/n) / 10
 	}
 	r.GatewayEach.Upload = each(rounds, float64(r.Honest.Uploaded+r.Hostile.Uploaded))
-	r.GatewayEach.FirstTicket = each(launch, r.RealShare*float64(clients))
+	r.GatewayEach.FirstTicket = each(launch, firstHandshakes)
 }
 
 func (c GatewayCosts) lines() string {

@@ -87,6 +87,7 @@ type Result struct {
 	Handshakes     float64      `json:"server_handshakes_per_round"`
 	Growth         *Growth      `json:"growth,omitempty"`
 	TableFigures
+	VisitFigures
 
 	FaultReport
 }
@@ -146,7 +147,8 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		r.Uninformed += round.Uninformed
 		r.GeneratorLag = max(r.GeneratorLag, Seconds(round.Lag.Seconds()))
 	}
-	r.addGatewayCosts(spec.Covers(n).Clients, cpu.Gateways, cost.Launch)
+	r.addGatewayCosts(r.RealShare*float64(spec.Covers(n).Clients)-float64(w.Clients-w.Starting()), cpu.Gateways, cost.Launch)
+	r.addVisits(w, n, report, cost.Table)
 	if never := Seconds(math.Inf(1)); r.Committed == 0 {
 		r.LatencyP50, r.LatencyP999, r.LatencyMax = never, never, never
 	}
@@ -185,6 +187,7 @@ func (r *Result) String() string {
 		s.WriteString(r.GatewayEach.lines())
 	}
 	s.WriteString(r.TableFigures.lines())
+	s.WriteString(r.VisitFigures.lines())
 	s.WriteString(r.Growth.lines())
 	s.WriteString(r.Generator.lines())
 	s.WriteString(r.FaultReport.lines())

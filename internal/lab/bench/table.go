@@ -79,20 +79,23 @@ func (r *Result) addTable(w workload.Workload, cost TableCosts) {
 	if w.TableServers() == 0 {
 		return
 	}
-	steady, cold := cost.Reads.Steady, cost.Reads.Cold
+	steady, cold, visitors := cost.Reads.Steady, cost.Reads.Cold, cost.Reads.Visitors
 	r.TableCPU = Seconds(cost.CPU.Seconds() / float64(w.Rounds))
 	r.TableReads = &TableReads{
 		Servers: w.TableServers(), Rows: w.TableRows(), Record: cost.Reads, PeakRSS: cost.PeakRSS,
 		ReadBytes: steady.Bytes / int64(max(steady.Checked, 1)), ColdCPU: Seconds(cost.ColdCPU.Seconds()),
 	}
 
-	if wrong := steady.Wrong + cold.Wrong; wrong > 0 {
+	if wrong := steady.Wrong + cold.Wrong + visitors.Wrong; wrong > 0 {
 		r.Violations += wrong
 		r.ByKind[WrongAnswer] = wrong
 		r.Examples = append(r.Examples, check.Violation{Kind: WrongAnswer, Piece: "a row of the table"})
 	}
 	if unchecked := steady.Reads - steady.Checked - steady.Wrong; unchecked > 0 || steady.Reads == 0 {
 		r.NotRun = append(r.NotRun, fmt.Sprintf("the table: %d of %d scheduled reads brought no cell, so its cost is too low", unchecked, steady.Reads))
+	}
+	if unchecked := visitors.Reads - visitors.Checked - visitors.Wrong; unchecked > 0 {
+		r.NotRun = append(r.NotRun, fmt.Sprintf("the table: %d of %d visitors' reads brought no cell, so a visit's cost is not exact", unchecked, visitors.Reads))
 	}
 }
 
@@ -105,6 +108,9 @@ func (f TableFigures) lines() string {
 		t.Steady.Checked, t.Steady.Reads, t.Steady.Slowest, float64(t.ReadBytes)/1e3, f.TableCPU, float64(t.PeakRSS)/1e6, t.Rows)
 	if t.Cold.Reads > 0 {
 		s += fmt.Sprintf("            %d of %d at a cold start, in %.1f CPU-seconds\n", t.Cold.Checked, t.Cold.Reads, t.ColdCPU)
+	}
+	if v := t.Visitors; v.Reads > 0 {
+		s += fmt.Sprintf("            %d of %d by visitors, in at most %.2f s, whose cost is included\n", v.Checked, v.Reads, v.Slowest)
 	}
 	if t.Flood > 0 {
 		s += fmt.Sprintf("            %d of a flood, whose cost is included\n", t.Flood)

@@ -71,6 +71,8 @@ const (
 	// Due is an honest client that is there and means to upload in the round. It comes from the
 	// workload's plan, so the client need not have a ticket, the keys or an onion.
 	Due
+	// Left is the end of a visit, while the visitor waited for the round or in the period after its deadline.
+	Left
 )
 
 // A Counter is a total that the generators keep. No promise depends on one.
@@ -87,6 +89,10 @@ const (
 	TLSUploads
 
 	Pauses // deadlines just before which a generator's process was held up
+
+	// The visitors that arrived during the run, and their traffic with the gateways before their first uploads.
+	Arrivals
+	ArrivalBytes
 )
 
 // Count returns the event that adds to a counter.
@@ -112,6 +118,9 @@ const (
 	Proved                                       // position 1 has signed what the Outcome denies
 	OnConnection                                 // the request is no datagram
 )
+
+// Passing marks an onion that is Built for a place at which a visitor arrives or leaves while the intake is open.
+const Passing = OnConnection << 1
 
 // A Digest stands for a body.
 type Digest [16]byte

@@ -20,6 +20,7 @@ type client struct {
 
 	due, sent, answered       int64 // sent is the first upload, and answered the first outcome
 	handed, dropped, rejoined int64
+	left                      int64 // when its sender's visit ended
 
 	id                   uint32
 	streams              [2]int32 // the first two on which it sent anything, from 1
@@ -108,6 +109,9 @@ func (s *client) informed() bool {
 	return s.status == wire.Replied || s.status == wire.Aborted || s.status == wire.NotIncluded
 }
 
+// leftWaiting reports whether the sender ended its visit before it had an outcome, and so is owed none.
+func (s *client) leftWaiting() bool { return s.left != 0 && s.deliveries == 0 }
+
 // read accumulates a round's events in c.clients.
 func (c *checker) read(round uint64, record Record) error {
 	clear(c.clients)
@@ -135,6 +139,8 @@ func (c *checker) read(round uint64, record Record) error {
 			s.marks, s.demanded = e.Marks, e.Status
 		case Due:
 			s.expected = true
+		case Left:
+			s.left = cmp.Or(s.left, e.At)
 		case Handed:
 			s.handed = e.At
 		case Dropped:
@@ -244,7 +250,7 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 			c.add(FullWithoutFlood, round, s.id)
 		}
 	}
-	r.count(c.clients, deadline)
+	r.count(c.clients, deadline, c.requests.period)
 	if r.Verdict == Committed {
 		c.match(&r)
 	}
@@ -254,7 +260,7 @@ func (c *checker) checkRound(round uint64, deadline int64) Round {
 // violation checks a client against the promises about intake and outcome.
 func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 	taken := s.taken()
-	uninformed := !s.informed() && !(verdict == Undecided && s.stalled)
+	uninformed := !s.informed() && !(verdict == Undecided && s.stalled) && !s.leftWaiting()
 	waiting := s.handed != 0 && s.deliveries == 0 // the application is
 	switch {
 	case s.uploads == 0 && (s.accepted || s.outcomes > 0):
@@ -277,7 +283,7 @@ func (s *client) violation(verdict Verdict, deadline int64) ViolationKind {
 		return Doubled
 	case waiting && s.library.final != 0:
 		return Undelivered
-	case waiting && s.library.denials > 0 && !s.keptToOneGateway():
+	case waiting && s.library.denials > 0 && !s.keptToOneGateway() && !s.leftWaiting():
 		return Unconfirmed
 	}
 	return ""

@@ -46,7 +46,7 @@ func (c *checker) countIncluded(r *Round, deadline int64) {
 			r.Due.add(in)
 		}
 		began := cmp.Or(s.handed, s.sent)
-		if began == 0 || s.marks&Hostile != 0 {
+		if began == 0 || s.marks&(Hostile|Passing) != 0 {
 			continue
 		}
 
@@ -81,6 +81,7 @@ type Tally struct {
 	Excluded   int // neither, and then told that the round committed without them
 	Unanswered int // neither, and given no outcome
 	Uninformed int // accepted, and given no outcome
+	Left       int // given no outcome before they ended their visit, and so in neither of the last two
 	Replies    int // each of them checked
 	Delivered  int // replies that held the right partner's message
 
@@ -113,13 +114,13 @@ func (r *Round) tallies(s *client) [2]*Tally {
 	return [2]*Tally{&r.Tally, &r.Honest}
 }
 
-func (r *Round) count(clients []client, deadline int64) {
+func (r *Round) count(clients []client, deadline, period int64) {
 	latencies := map[*Tally][]float64{}
 	var away, tls, datagrams []float64
 	r.FirstReply = math.Inf(1)
 	for i := range clients {
 		s := &clients[i]
-		if s.dropped != 0 {
+		if s.dropped != 0 && s.left == 0 {
 			away = append(away, since(s.dropped, s.rejoined, s.rejoined != 0))
 		}
 		if began := cmp.Or(s.handed, s.sent); began != 0 {
@@ -134,6 +135,10 @@ func (r *Round) count(clients []client, deadline int64) {
 
 		latency := since(deadline, s.answered, s.status == wire.Replied)
 		r.FirstReply = min(r.FirstReply, latency)
+		// A visitor that left within a period is left out even if it had its reply, or fast replies would count more often than slow ones.
+		if s.left != 0 && s.left < deadline+period {
+			continue
+		}
 		for _, t := range r.tallies(s) {
 			if t != &r.Tally || s.marks&Slow == 0 {
 				latencies[t] = append(latencies[t], latency)
@@ -166,7 +171,8 @@ func since(from, to int64, happened bool) float64 {
 }
 
 func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
-	if good := deadline - int64(GoodTime); verdict == Committed && s.built && !s.mustBeRefused() && s.presence() != present {
+	meant := s.built && s.marks&Passing == 0
+	if good := deadline - int64(GoodTime); verdict == Committed && meant && !s.mustBeRefused() && s.presence() != present {
 		if s.uploads > 0 && s.sent <= good {
 			t.Stranded++
 		} else if s.due <= good {
@@ -174,21 +180,25 @@ func (t *Tally) add(s *client, verdict Verdict, deadline int64) {
 		}
 	}
 	if s.uploads == 0 {
-		if s.built {
+		if meant {
 			t.Missed++
 		}
 		return
 	}
+	left := s.leftWaiting() && !s.informed()
+	if left {
+		t.Left++
+	}
 	switch t.Uploaded++; {
 	case s.taken():
-		if t.Accepted++; !s.informed() {
+		if t.Accepted++; !s.informed() && !left {
 			t.Uninformed++
 		}
 	case (s.refused || s.entered) && s.presence() == absent:
 		t.Refused++
 	case s.status == wire.NotIncluded:
 		t.Excluded++
-	case !s.informed():
+	case !s.informed() && !left:
 		t.Unanswered++
 	}
 }

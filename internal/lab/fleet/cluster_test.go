@@ -164,3 +164,16 @@ func TestLoadHostsReadTheTable(t *testing.T) {
 		t.Errorf("%v\n%+v", r, reads)
 	}
 }
+
+func TestLoadHostsPlayVisitors(t *testing.T) {
+	w := workload.Default()
+	w.Clients = 200
+	w.Noise = 60
+	w.Rounds = 1
+	w.Visits.Rounds = 2
+	w.Table = workload.Table{Servers: new(2), Rows: 256}
+	r := runWhole(t, w)
+	if r.Violations > 0 || r.Due == nil || r.Due.Share != 1 || r.Due.Uploads > w.Clients*3/4 || r.VisitCPU == 0 || r.VisitBytes < 3*8192 {
+		t.Errorf("half of the clients should be due, and an arrival should have a cost:\n%v", r)
+	}
+}

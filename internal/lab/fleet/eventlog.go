@@ -40,6 +40,8 @@ type entry struct {
 	Gateways proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
 	Tables   proc.Usage    `json:",omitzero"` // which those leave out
 
+	Launch time.Duration `json:",omitempty"` // the processor time of the host's gateways while the clients started
+
 	Clock  *offset       `json:",omitempty"` // a load host's clock, during the intake of Round
 	Output *bench.Output `json:",omitempty"` // the input that the host's position logged
 	Commit *bench.Commit `json:",omitempty"` // by the clock of a host of position 1

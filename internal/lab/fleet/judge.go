@@ -41,6 +41,7 @@ type hostReports struct {
 	cpu     map[uint64]bench.CPUTime // by round
 	peakRSS map[string]int64         // by host
 	traffic api.Traffic
+	launch  time.Duration
 
 	gatewayRSS map[string]int64 // by host
 	tableRSS   map[string]int64
@@ -59,7 +60,7 @@ func Judge(dir, gathered string) (*Result, error) {
 		return nil, err
 	}
 	r := &Result{FirstDeadline: n.Deadline(p.Spec.Measured()), Deaths: ev.deaths}
-	cost := bench.Costs{CPU: ev.cpu, Traffic: ev.traffic, Table: ev.table}
+	cost := bench.Costs{CPU: ev.cpu, Launch: ev.launch, Traffic: ev.traffic, Table: ev.table}
 	for _, host := range slices.Sorted(maps.Keys(p.Hosts)) {
 		switch {
 		case len(p.Hosts[host].Loads) > 0 && ev.records[host] == "":
@@ -138,6 +139,8 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 				ev.noise = append(ev.noise, *e.Output)
 			case e.Commit != nil:
 				ev.commits = append(ev.commits, *e.Commit)
+			case e.Launch != 0:
+				ev.launch += e.Launch
 			case e.Died != "":
 				ev.deaths = append(ev.deaths, e.Died)
 			case p.Spec.Measured() <= e.Round && e.Round <= p.Spec.Last():

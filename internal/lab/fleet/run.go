@@ -187,6 +187,9 @@ func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err e
 		group.Go(func() error { return h.followLedger(ctx, id, file) })
 	}
 	group.Go(func() error { return h.measure(ctx, running) })
+	if found {
+		group.Go(func() error { h.measureLaunch(ctx, running); return nil })
+	}
 	return group.Wait()
 }
 
@@ -285,6 +288,23 @@ func (h *host) followLedger(ctx context.Context, id netconf.ID, file string) err
 		h.note(entry{Output: &o}) // if it fails, Judge says that the check was not run
 	})
 	return nil
+}
+
+// measureLaunch logs the gateways' processor time from the start of the clients until the first upload is due.
+func (h *host) measureLaunch(ctx context.Context, running map[netconf.ID]*proc.Process) {
+	usedBy := func(t time.Time) (cpu time.Duration) {
+		sleep.For(ctx, time.Until(t))
+		for id, p := range running {
+			if id.Role == netconf.Gateway {
+				cpu += p.Usage().CPU
+			}
+		}
+		return cpu
+	}
+	before := usedBy(begins(h.net))
+	if used := usedBy(h.Spec.FirstUpload(h.net)) - before; used > 0 && ctx.Err() == nil {
+		h.note(entry{Launch: used}) // if it fails, that cost is too low
+	}
 }
 
 // measure logs what the nodes used in each period, with the same boundaries as bench.

@@ -76,6 +76,9 @@ func (b *builder) build(p *plan, clients []int, due time.Time) []parcel {
 		if !p.parts[c].TLS && !g.Workload.Direct {
 			event.Marks |= check.Datagram
 		}
+		if g.turn(p.turnover, c).Happens() {
+			event.Marks |= check.Passing
+		}
 		g.recorder.built(p.round, c, event)
 	}
 	return parcels

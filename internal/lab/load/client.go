@@ -33,6 +33,7 @@ type client struct {
 	launched bool // it has had a machine
 	tls      bool // it sends no datagrams
 	away     bool
+	vacant   bool // no visitor has the place
 	slow     bool // it reads outcomes slowly
 }
 
@@ -102,9 +103,10 @@ func (l *loop) launch(c *client) {
 	// The first client is always real, so that the issuer has a Welcome to copy.
 	sampled := c.number == 0 || workload.InSample(l.g.numbers.inRecord(int(c.number)), l.g.Workload.RealShare())
 	switch {
-	case c.started:
+	case c.started, c.vacant:
 	case sampled || c.tls || c.launched || losesRoundTrip(l.link):
 		l.start(c, l.firstGateway(c), nil)
+		l.askForEdition(c)
 	default:
 		l.joining = append(l.joining, c)
 	}
@@ -238,6 +240,7 @@ const (
 
 // arrange prepares a loop's clients for the start of a round.
 func (l *loop) arrange(p *plan) {
+	l.scheduleTurns(p.round + 1)
 	l.slowRate = p.Readers.Rate
 	pin := l.pool.nth(p.Hostile.Gateway)
 	scouts := 0
@@ -254,12 +257,17 @@ func (l *loop) arrange(p *plan) {
 	for k := range l.clients {
 		c := &l.clients[k]
 		part := &p.parts[c.number]
-		c.charge(l.accountFor(p.round, part))
+		if p.round == l.g.First && int(c.number) < l.g.numbers.regular {
+			c.vacant = part.Away && l.g.Workload.HasVisits()
+		}
+		if !l.arriving(c) {
+			c.charge(l.accountFor(p, c))
+		}
 		l.assign(c, part, pin)
-		if !c.started {
+		if !c.started && !c.vacant {
 			l.at(l.startTime(c), c, launch)
 		}
-		if c.away || part.Act == workload.Flood {
+		if c.away || c.vacant || part.Act == workload.Flood {
 			continue
 		}
 
@@ -358,6 +366,9 @@ func (l *loop) rejoined(c *client) {
 
 // hand gives a client its onion.
 func (l *loop) hand(c *client, p pendingOnion) {
+	if l.dropIfVacant(c, p) {
+		return
+	}
 	part := p.part(c)
 	l.g.recorder.mark(p.plan.round, int(c.number), check.Handed)
 	group := p.plan.group(*part)
@@ -388,6 +399,7 @@ func (l *loop) hand(c *client, p pendingOnion) {
 func (l *loop) upload(c *client, p pendingOnion) {
 	l.unpark(c)
 	switch part := p.part(c); {
+	case l.dropIfVacant(c, p):
 	case part.BadRequest():
 		l.sendBad(c, p)
 		p.batch.finishOne()
@@ -409,6 +421,9 @@ func (l *loop) claim(c *client, p pendingOnion) {
 	}
 	if c.answered.has(p.plan.round) {
 		p.batch.finishOne()
+		return
+	}
+	if l.dropIfVacant(c, p) {
 		return
 	}
 

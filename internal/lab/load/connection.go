@@ -102,10 +102,10 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 }
 
 // fetchEdition carries out a Fetch, but for the list of revoked gateways. A client fetches the first edition
-// once in its run, so like its first handshake that is in no round's bytes.
+// once in its run, so like its first handshake that is in no round's bytes. A visitor's is part of its arrival.
 func (l *loop) fetchEdition(t *connection) {
 	to := t.client.account
-	if l.g.net.Newest().Edition == 1 {
+	if l.g.net.Newest().Edition == 1 && !l.arriving(t.client) {
 		to = nil
 	}
 	dial := fetch.Plain(l.g.net, l.g.dialFrom(l.source(t.client), to))

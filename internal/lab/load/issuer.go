@@ -140,7 +140,7 @@ func (l *loop) startJoining() {
 	l.joining = l.joining[len(clients):]
 
 	for k, welcome := range l.issue(clients, time.Now()) {
-		if c := clients[k]; !c.started {
+		if c := clients[k]; !c.started && !c.vacant {
 			l.issued++
 			l.start(c, l.firstGateway(c), welcome)
 		}

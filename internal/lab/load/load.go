@@ -29,6 +29,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -61,6 +62,11 @@ func (s Spec) Measured() uint64 { return s.First + uint64(s.Workload.Warmup) }
 // Last is the run's last round.
 func (s Spec) Last() uint64 { return s.Measured() + uint64(s.Workload.Rounds) - 1 }
 
+// FirstUpload is when the first of the run's clients is due to send.
+func (s Spec) FirstUpload(n *netconf.Network) time.Time {
+	return n.Deadline(s.First).Add(time.Duration(s.traffic(s.First).Earliest() * float64(n.Period)))
+}
+
 // Covers describes, for the checker, the combined record of all of a run's generators.
 func (s Spec) Covers(n *netconf.Network) check.Run {
 	return check.Run{
@@ -87,9 +93,16 @@ func (s Spec) floodClients(n *netconf.Network) int {
 	return s.Workload.FloodClients(n.At(1).Capacity)
 }
 
-// flooded reports whether hostile clients send some gateway more than its quota of a round.
+// flooded reports whether some gateway may be sent more than its quota of a round, by hostile
+// clients or by an audience for which the workload's capacity has too little room.
 func (s Spec) flooded(n *netconf.Network, round uint64) bool {
-	hostile := s.traffic(round).Hostile
+	t := s.traffic(round)
+	audience := int(t.Connected * t.Sending * float64(s.Workload.Uploads()))
+	if s.Workload.Capacity > 0 && s.Workload.Capacity < cluster.Capacity(audience) {
+		return true
+	}
+
+	hostile := t.Hostile
 	pinned := int(hostile.OneGateway * float64(s.Workload.Clients))
 	return (hostile.Flood > 0 && s.floodClients(n) > 0) || pinned > n.At(round).GatewayQuota()
 }
@@ -193,6 +206,8 @@ type plan struct {
 	older *roundInputs    // an earlier round's, if any
 	homes shardHomes
 
+	turnover workload.Turnover
+
 	// These are by client, and are filled in as the onions are built.
 	keys  []onion.ReplyKeys
 	heard []quote // empty unless the workload quotes
@@ -229,6 +244,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		p := &plan{round: round, Traffic: g.traffic(round), older: g.last.Load()}
 		p.clients = spec.Workload.Clients
 		p.unsealed = spec.Workload.IsLarge()
+		p.turnover = spec.TurnoverIn(round)
 		p.planned = planner.Next(p.Traffic)
 		p.parts = g.ownParts(p)
 		g.backend.arrange(run, p)
@@ -283,14 +299,17 @@ func (g *generator) ownParts(p *plan) []workload.Part {
 func (g *generator) recordDue(p *plan) {
 	for client, part := range p.parts {
 		inTime := part.Due+p.group(part).Withhold < 0
-		if part.Act != workload.Silent && !part.Hostile() && inTime {
+		if part.Act != workload.Silent && !part.Hostile() && inTime && !g.turn(p.turnover, client).Happens() {
 			g.recorder.add(p.round, client, check.Event{Kind: check.Due})
 		}
 	}
 }
 
+// counted is a round's number in the workload, from 1 after the warm-up.
+func (s Spec) counted(round uint64) int { return int(round-s.First) - s.Workload.Warmup + 1 }
+
 func (s Spec) traffic(round uint64) workload.Traffic {
-	t := s.Workload.At(int(round-s.First) - s.Workload.Warmup + 1)
+	t := s.Workload.At(s.counted(round))
 	if s.Workload.Direct {
 		t, _ = t.WithoutConnections()
 	}

@@ -36,6 +36,9 @@ func (l *loop) sendRequest(c *client, a core.Action, now time.Time) {
 	if c.pin != 0 && a.Kind == core.Send {
 		a.Gateway = int(c.pin - 1)
 	}
+	if a.Message == core.Upload && l.arriving(c) {
+		c.charge(l.accountFor(c.pendingFor(a.Round).plan, c))
+	}
 	buffer := l.buffer()
 	message := c.machine.Encode(&l.sealer, buffer[wire.PrefixSize:], a)
 

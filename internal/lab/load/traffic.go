@@ -28,20 +28,22 @@ func (a *account) addBytes(n int64) {
 
 func (a *account) addDatagram(data []byte) { a.addBytes(int64(udpOverhead + len(data))) }
 
-// accounts is one loop's. A datagram client's connections count as its traffic too.
-type accounts struct{ datagram, tls account }
+// accounts is one loop's. A datagram client's connections count as its traffic too. In arrivals, each visitor counts as one upload.
+type accounts struct{ datagram, tls, arrivals account }
 
 func (a *accounts) record(r *recorder) {
 	r.add(0, 0, check.Count(check.DatagramBytes, a.datagram.bytes.Load()))
 	r.add(0, 0, check.Count(check.DatagramUploads, a.datagram.uploads.Load()))
 	r.add(0, 0, check.Count(check.TLSBytes, a.tls.bytes.Load()))
 	r.add(0, 0, check.Count(check.TLSUploads, a.tls.uploads.Load()))
+	r.add(0, 0, check.Count(check.ArrivalBytes, a.arrivals.bytes.Load()))
+	r.add(0, 0, check.Count(check.Arrivals, a.arrivals.uploads.Load()))
 }
 
 // accountFor returns the account of a client's traffic in a round.
-func (l *loop) accountFor(round uint64, part *workload.Part) *account {
-	switch {
-	case round < l.g.Measured() || part.Act == workload.Silent || part.Hostile():
+func (l *loop) accountFor(p *plan, c *client) *account {
+	switch part := &p.parts[c.number]; {
+	case p.round < l.g.Measured() || part.Act == workload.Silent || part.Hostile() || l.g.turn(p.turnover, int(c.number)).Happens():
 		return nil
 	case part.TLS:
 		return &l.accounts.tls

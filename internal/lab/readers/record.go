@@ -4,7 +4,9 @@ package readers
 type Record struct {
 	Steady Tally `json:"steady"`
 	Cold   Tally `json:"cold_start"`
-	Flood  int   `json:"flood_reads"` // that were answered
+	// Visitors is the reads of those who arrived in the measured rounds. Earlier ones count as Cold.
+	Visitors Tally `json:"visitors,omitzero"`
+	Flood    int   `json:"flood_reads"` // that were answered
 }
 
 // A Tally counts honest reads. Those that are neither Checked, Wrong nor NoBlock ran out of time.
@@ -22,6 +24,7 @@ type Tally struct {
 func (r *Record) Add(other Record) {
 	r.Steady.add(other.Steady)
 	r.Cold.add(other.Cold)
+	r.Visitors.add(other.Visitors)
 	r.Flood += other.Flood
 }
 

@@ -16,7 +16,7 @@ func (w Workload) RealShare() float64 {
 	switch {
 	case w.RealHandshakes > 0:
 		return w.RealHandshakes
-	case !w.IsLarge():
+	case !w.IsLarge() || w.HasVisits():
 		return 1
 	}
 	return handshakeSample / float64(w.Clients)

@@ -381,6 +381,9 @@ func (t Traffic) WithoutConnections() (_ Traffic, dropped []string) {
 
 // TrafficNotRun names each traffic setting that the run cannot play.
 func (w Workload) TrafficNotRun() (names []string) {
+	if w.Direct && w.Visits.Rounds > 0 {
+		names = append(names, "visits: a direct run has no connections")
+	}
 	for round := 1 - w.Warmup; w.Direct && round <= w.Rounds; round++ {
 		_, dropped := w.At(round).WithoutConnections()
 		for _, key := range dropped {

@@ -30,6 +30,8 @@ type Workload struct {
 	Shards   int           `toml:"shards"`   // a position; chosen by the test bed if zero
 	Gateways int           `toml:"gateways"` // the fewest; one for each machine if zero
 	Cores    int           `toml:"cores"`    // a position; 0 shares all of them
+	// Capacity is the network's. If it is zero, the test bed chooses one that has room for every client.
+	Capacity int `toml:"capacity"`
 	// RealHandshakes is a share of the datagram clients. If it is zero, RealShare chooses one.
 	RealHandshakes float64 `toml:"real_handshakes"`
 	// Launch is the time over which the clients start. If it is zero, the test bed allows what they need.
@@ -38,8 +40,9 @@ type Workload struct {
 	// leaves out the gateways, and so does not measure the whole system. Turn it on to study the workers
 	// alone. Two million clients then needed 10.8 to 13.0 GB; the saving was not measured by itself. See
 	// journal/earlier-runs.md and journal/datagram-load.md.
-	Direct bool  `toml:"direct"` // the generator plays the gateways
-	Table  Table `toml:"table"`
+	Direct bool   `toml:"direct"` // the generator plays the gateways
+	Table  Table  `toml:"table"`
+	Visits Visits `toml:"visits"`
 	Traffic
 	Disruptions
 	Phases []Phase `toml:"-"`
@@ -105,6 +108,8 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("clients must be between 1 and %d", netconf.MaxCapacity/2)
 	case w.Rounds < 1 || w.Warmup < 0:
 		return errors.New("rounds must be at least 1, and warmup at least 0")
+	case w.Capacity < 0 || w.Capacity > netconf.MaxCapacity:
+		return fmt.Errorf("capacity must be between 0 and %d", netconf.MaxCapacity)
 	case w.Gateways < 0 || w.Gateways > 1000:
 		return errors.New("gateways must be between 0 and 1000")
 	case w.Replicas != netconf.MinReplicas && w.Replicas != netconf.MaxReplicas:
@@ -126,6 +131,9 @@ func (w Workload) Validate() error {
 		if err := p.validate(); err != nil {
 			return fmt.Errorf("phase %d: %w", i+1, err)
 		}
+	}
+	if err := w.Visits.validate(); err != nil {
+		return err
 	}
 	if err := w.validateTable(); err != nil {
 		return err
