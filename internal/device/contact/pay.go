@@ -84,6 +84,7 @@ func (c *Contact) Compose(line int, round uint64) *client.Message {
 	b, owed := c.billFor(t, round)
 	key := c.purse.take(b, round)
 	if owed && key == nil {
+		t.SitOut(round)
 		return nil
 	}
 

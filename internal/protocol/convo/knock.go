@@ -102,6 +102,14 @@ func (c *Conversation) knock(round uint64) *exchange.Knock {
 	return k
 }
 
+// SitOut takes the place of Compose in a round whose knock is unpaid. After a restart, only the result
+// of such a round shows that no knock of the earlier process is outstanding.
+func (c *Conversation) SitOut(round uint64) {
+	if _, twice := c.history.find(round); !twice && round > c.s.Round {
+		c.history.add(step{round: round})
+	}
+}
+
 // WantedKnock returns the knock that Compose sends in a round unless one is outstanding, or nil.
 // It changes nothing, so the caller can pay for the knock beforehand.
 func (c *Conversation) WantedKnock(round uint64) *exchange.Knock {
