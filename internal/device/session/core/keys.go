@@ -178,6 +178,10 @@ func (m *Machine) stepKeys() Action {
 func (m *Machine) idleTime() time.Duration {
 	period := m.net.Period
 	switch {
+	case m.proxied:
+		// A proxy may silently forget an idle stream, and a late upload would find that out with no time left to dial.
+		// This keep-alive comes 3/8 of a period before each upload; see journal/bugs/bug-426-a-proxy-forgets-idle-streams.md.
+		return period * 5 / 8
 	case m.overloaded() && m.usesTLS():
 		return m.beforeUploads(m.askedAt+period*7/4+m.draw(m.askedAt, 2*period, saltDelay)) - m.askedAt
 	case m.overloaded():

@@ -21,6 +21,7 @@
 //	from then on, twice a period             claim          the next; the old rounds take turns
 //	  but once, after D + P                                 a gateway whose denial no other has confirmed
 //	3 P after the last long request          keys           the present gateway
+//	  but 5/8 P after it, behind a proxy
 //	after silence, early in the next round   keys           the next
 //
 // Over TLS the same requests go on the connection at the same moments, except for the hedged claim. In its place, if E + S is
