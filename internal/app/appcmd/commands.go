@@ -16,6 +16,7 @@ type commands struct {
 	Reconnect reconnectCommand `cmd:"" group:"Messenger" help:"Start again with a desk whose answers can no longer be read."`
 	Save      saveCommand      `cmd:"" group:"Messenger" help:"Write a message's file to the disk."`
 	Inbox     inboxCommand     `cmd:"" group:"Messenger" help:"Show contacts, knocks and messages."`
+	Status    statusCommand    `cmd:"" group:"Messenger" help:"Check that the messenger is doing its job, and change nothing."`
 	Search    searchCommand    `cmd:"" group:"Messenger" help:"Find messages."`
 	Rename    renameCommand    `cmd:"" group:"Messenger" help:"Change what you call a contact."`
 	Disappear disappearCommand `cmd:"" group:"Messenger" help:"Make later messages disappear after a time."`

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
@@ -24,7 +23,7 @@ type inboxCommand struct {
 }
 
 func (*inboxCommand) Help() string {
-	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. Showing a message starts its lifetime, if it has one. It counts as unread until --new has shown it. docs/scripts.md explains what --json prints.
+	return `Shows how the network stands, and each contact with its messages. At a desk, a contact in the state "request" is a knock to accept or decline. Showing a message starts its lifetime, if it has one. It counts as unread until --new has shown it. To check only that the messenger works, use status. docs/scripts.md explains what --json prints.
 
 Example:
 
@@ -183,16 +182,7 @@ func describeMessage(m messenger.Message) string {
 }
 
 func explain(s messenger.Status) []string {
-	state := map[client.State]string{
-		client.Connecting: "Connecting.",
-		client.Connected:  "Connected.",
-		client.Slow:       "Connected, but this round is slow.",
-		client.Stalled:    "Rounds have stalled until servers come back. Messages wait.",
-		client.Offline:    fmt.Sprintf("Offline, and still trying: %q.", s.Err), // a gateway chooses some of it
-	}[s.State]
-	if !s.Running {
-		state = "Not running: nothing comes or goes until deaddrop chat runs."
-	}
+	state := explainState(s.Running, s.State, s.Err)
 	lines := []string{fmt.Sprintf("%s Free lines: %d of %d.", state, s.FreeLines, s.Lines)}
 	lines = append(lines, fmt.Sprintf("The network is %s, edition %d.", s.Network, s.Edition))
 	if s.Transport != "" {
@@ -201,10 +191,8 @@ func explain(s messenger.Status) []string {
 	if s.Fingerprint != "" {
 		lines = append(lines, "This desk's fingerprint is "+s.Fingerprint)
 	}
-	if s.ClockWrong {
-		lines = append(lines, "This machine's clock disagrees with the network's, so you miss rounds. Check it against a clock that you trust. If it is right, the fault is in the servers.")
-	} else if s.DatesDisagree {
-		lines = append(lines, "This machine's date is outside the dates of a server's certificate. Check it against a clock that you trust. If it is right, do not change it.")
+	if warning := s.ClockWarning(); warning != "" {
+		lines = append(lines, warning)
 	}
 	return append(lines, s.Warnings...)
 }

@@ -237,6 +237,7 @@ func (s *Server) endpoints() *http.ServeMux {
 	mux.Handle("POST /api/preferences", endpoint(s.setPreferences))
 	for pattern, f := range map[string]endpoint{
 		"GET /api/suggestion": func(Request) (any, error) { return map[string]string{"passphrase": messenger.SuggestPassphrase()}, nil },
+		"GET /api/health":     s.health,
 		"POST /api/preview":   func(r Request) (any, error) { return s.preview(r.Network) },
 		"POST /api/create":    s.create,
 		"POST /api/wipe":      s.wipe,

@@ -189,7 +189,7 @@ func (d *Desk) Warnings() (list []string) {
 	if d.logFull.Load() {
 		list = append(list, "So many knocks are waiting that newer ones are set aside on the disk, where a backup does not include them. They are shown as you accept or decline requests.")
 	}
-	if d.spoolFull.Load() || d.spoolFails.Load() || d.spoolUnreadable.Load() {
+	if d.stoppedReading() {
 		list = append(list, "The desk has stopped reading boards, because it has no room for them or its disk is failing. Boards that stay unread for a day are lost. Accept or decline requests, and check the disk.")
 	}
 	if d.resealFails.Load() {
@@ -205,6 +205,16 @@ func (d *Desk) Warnings() (list []string) {
 		list = append(list, fmt.Sprintf("The desk has more sources than its listing has room for, so the newest %d get answers only on a line. Remove old conversations, or ask the operators for more rows.", rowless))
 	}
 	return list
+}
+
+// Fails reports whether the desk has stopped reading boards, or could not publish its latest answers.
+func (d *Desk) Fails() bool {
+	_, err := d.LastUpload()
+	return err != nil || d.stoppedReading()
+}
+
+func (d *Desk) stoppedReading() bool {
+	return d.spoolFull.Load() || d.spoolFails.Load() || d.spoolUnreadable.Load()
 }
 
 func showMinute(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }
