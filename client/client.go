@@ -143,7 +143,7 @@ type Config struct {
 	//
 	// Dial reaches a gateway, for instance through Tor, and the line adds TLS. If Dial is
 	// set and Listen is not, the line uses only the connections that Dial returns: it sends
-	// no datagram and looks up no name.
+	// no datagram and looks up no name. DialFromEnvironment returns the user's proxy.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Listen opens the socket for datagrams, in place of a UDP socket. Leave it nil if Dial
 	// uses a proxy.
@@ -156,7 +156,8 @@ type Config struct {
 	// uses 116 MB a month in place of 128. See journal/tickets-and-datagrams.md and journal/timetable.md.
 	TLSOnly bool
 	// Proxied says that Dial goes through a proxy such as Tor. The line then waits 30 s for a connection and at
-	// least 5 s for an answer before it tries another gateway, where it would wait 3 s and about 1 s.
+	// least 5 s for an answer before it tries another gateway, where it would wait 3 s and about 1 s. It also
+	// sends a keep-alive before each upload, because a proxy may silently forget an idle stream.
 	//
 	// It gains a first connection without failed tries, and no handshakes because a circuit has paused. It is off
 	// by default, because it slows the recovery from a silent gateway. Turn it on with a proxy. See journal/timetable.md.

@@ -27,7 +27,7 @@ var importRules = []struct {
 	// The client's side never imports the servers' side, nor the reverse.
 	{"app", "messenger client device protocol host", ""},
 	{"messenger", "client device protocol host/sleep", ""},
-	{"client", "device/quiet device/session device/fetch protocol host/durable host/lockfile", ""},
+	{"client", "device/quiet device/session device/fetch device/socks protocol host/durable host/lockfile", ""},
 	{"device/contact", "client device/clock device/filelog device/history device/records protocol", "net os"},
 	{"device/desk", "client device/clock device/contact device/lookup device/quiet device/records device/spool protocol host/sleep", ""},
 	{"device/history", "device/clock device/filelog protocol", "net os"},

@@ -56,6 +56,10 @@ func run(path string) error {
 // greet sends m in every round until the partner answers. A real application
 // keeps its line running: stopping here shows an observer who was talking.
 func greet(ctx context.Context, network *client.Network, path string, m client.Message) error {
+	dial, err := client.DialFromEnvironment()
+	if err != nil {
+		return err
+	}
 	store, err := client.OpenFileStore(path)
 	if err != nil {
 		return err
@@ -66,6 +70,8 @@ func greet(ctx context.Context, network *client.Network, path string, m client.M
 	line, err := client.New(client.Config{
 		Network: network,
 		Store:   store,
+		Dial:    dial,
+		Proxied: dial != nil,
 		Compose: func(round uint64) *client.Message { return &m },
 		Report: func(r client.Result) {
 			fmt.Printf("%s, round %d: %v %q\n", filepath.Base(path), r.Round, r.Outcome, bytes.TrimRight(r.Payload[:], "\x00"))

@@ -74,7 +74,7 @@ func until(ts *testscript.TestScript, args []string) {
 func command(ts *testscript.TestScript, name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(name, args...)
 	cmd.Dir = ts.MkAbs(".")
-	for _, key := range []string{"PATH", "HOME", "TMPDIR", "GORACE", "GODEBUG", "DEADDROP_PASSPHRASE"} {
+	for _, key := range []string{"PATH", "HOME", "TMPDIR", "GORACE", "GODEBUG", "DEADDROP_PASSPHRASE", "HTTPS_PROXY"} {
 		cmd.Env = append(cmd.Env, key+"="+ts.Getenv(key))
 	}
 	return cmd

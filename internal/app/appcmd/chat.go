@@ -62,11 +62,11 @@ type transportFlags struct {
 	// It is off by default, because it needs a proxy that the user runs, and a slow circuit may cost a
 	// round. Turn it on if merely using deaddrop is a risk. Its gain was not measured, and it was tested
 	// against a SOCKS5 server, not against Tor. See journal/watching-a-messenger.md.
-	Socks5 *string `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150."`
+	Socks5 *string `name:"socks5" env:"DEADDROP_SOCKS5" placeholder:"HOST:PORT" help:"Connect only through this proxy, and require one from now on. Tor's is 127.0.0.1:9050, and Tor Browser's 127.0.0.1:9150. The default is the one in ALL_PROXY, HTTPS_PROXY or HTTP_PROXY, if any."`
 	// Direct lets a store that requires a proxy connect while it has none; that gain was not measured. It
 	// is off by default, because one such start ties the user's address to their sessions through Tor.
 	// Turn it on only if that link does no harm. See journal/privacy-review.md.
-	Direct bool `help:"Connect without a proxy this once, though the store requires one. That can tie your address to your sessions through Tor. After a restore, it says that the original never used a proxy."`
+	Direct bool `help:"Connect without a proxy this once, though the store requires one or the environment names one. That can tie your address to your sessions through Tor. After a restore, it says that the original never used a proxy."`
 	// TLSOnly saves a line about 12 MB a month. It is off by default, because datagrams cost the servers
 	// less. Turn it on if UDP is unwanted or blocked. client.Config has the figures, from
 	// journal/tickets-and-datagrams.md and journal/gateway-second-pass.md.
@@ -75,13 +75,24 @@ type transportFlags struct {
 
 func (f *transportFlags) config() (web.Config, error) {
 	cfg := web.Config{Direct: f.Direct, TLSOnly: f.TLSOnly}
-	// An empty value is more likely a slip in a script than a wish to go without Tor.
-	if f.Socks5 == nil {
+	switch {
+	case f.Direct && f.Socks5 != nil:
+		return cfg, errors.New("give --direct or a proxy, not both; DEADDROP_SOCKS5 names one too")
+	case f.Direct:
+		return cfg, nil
+	case f.Socks5 == nil:
+		dial, err := client.DialFromEnvironment()
+		if err != nil {
+			return cfg, fmt.Errorf("%w; name a SOCKS5 proxy with --socks5, or unset the variable to connect without one", err)
+		}
+		if dial != nil {
+			cli.Notice("Connecting only through the proxy that the environment names. The store requires a proxy from now on.")
+			cfg.Dial = dial
+		}
 		return cfg, nil
 	}
-	if f.Direct {
-		return cfg, errors.New("give --direct or a proxy, not both; DEADDROP_SOCKS5 names one too")
-	}
+
+	// An empty value is more likely a slip in a script than a wish to go without Tor.
 	proxy := socks.Proxy(*f.Socks5)
 	if err := proxy.Check(); err != nil {
 		return cfg, fmt.Errorf("--socks5: %w", err)
