@@ -23,6 +23,17 @@ func Use(t *testing.T, lookup func() []netip.Addr) {
 	t.Cleanup(func() { net.DefaultResolver = usual })
 }
 
+// UseLoopback gives every name this machine's loopback addresses, and returns them. The second is that of IPv6, if it has one.
+func UseLoopback(t *testing.T) []netip.Addr {
+	addresses := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
+	if l, err := net.Listen("tcp", "[::1]:0"); err == nil {
+		l.Close()
+		addresses = append(addresses, netip.IPv6Loopback())
+	}
+	Use(t, func() []netip.Addr { return addresses })
+	return addresses
+}
+
 func serve(conn net.Conn, lookup func() []netip.Addr) {
 	defer conn.Close()
 	var size uint16

@@ -23,14 +23,14 @@ type Datagram struct {
 	Age time.Duration
 }
 
-// A Socket reads and writes datagrams in batches. All of a gateway's sockets have the same address.
+// A Socket reads and writes datagrams in batches. Any of a gateway's sockets can answer what another has read.
 type Socket interface {
 	// ReadBatch returns how many datagrams it has filled in. If none has arrived, it may
 	// wait for one or return zero.
 	// It reads into the capacity of each Data. Only one goroutine calls it. After Close
 	// it returns net.ErrClosed.
 	ReadBatch([]Datagram) (int, error)
-	// WriteBatch may drop datagrams, as the network may. It is safe for concurrent use.
+	// WriteBatch may drop or reorder datagrams, as the network may. It is safe for concurrent use.
 	WriteBatch([]Datagram)
 	Close() error
 }

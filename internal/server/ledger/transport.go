@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"github.com/harborline/deaddrop/internal/host/dualstack"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/rpc"
@@ -174,7 +175,9 @@ func (a responseBody) Read(b []byte) (int, error) {
 
 // listen holds the peer port for all of Run, and passes its traffic to whichever member is running.
 func (l *Ledger) listen() (stop func(), err error) {
-	tcp, err := transport.NewTimeoutListener(l.cfg.Node.LedgerListen, "http", nil, 0, streamTimeout)
+	tcp, err := dualstack.Listen(context.Background(), l.cfg.Node.LedgerListen, func(address string) (net.Listener, error) {
+		return transport.NewTimeoutListener(address, "http", nil, 0, streamTimeout)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/dualstack"
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
@@ -202,7 +203,8 @@ func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (
 // Listen binds a node's address.
 func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
 	// Calls and clients have timeouts of their own, so TCP's probes are not needed.
-	l, err := (&net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}).Listen(ctx, "tcp", node.Listen)
+	tcp := net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}
+	l, err := dualstack.Listen(ctx, node.Listen, func(address string) (net.Listener, error) { return tcp.Listen(ctx, "tcp", address) })
 	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		err = fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)
 	}

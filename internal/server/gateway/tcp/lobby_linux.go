@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/deaddrop/internal/host/dualstack"
 )
 
 // maxSilent is the most connections whose first byte a Lobby waits for. Older ones count as Others.
@@ -18,9 +20,9 @@ const maxSilent = 256
 // is no time. It holds those as bare descriptors, which costs three system calls each and no goroutine. It does not
 // hang up on them, because their clients would dial again at once. It is not safe for concurrent use.
 type Lobby struct {
-	listener syscall.RawConn
-	silent   []guest
-	waiting  [Kinds][]guest // each oldest first
+	listeners []syscall.RawConn // one for each address family
+	silent    []guest
+	waiting   [Kinds][]guest // each oldest first
 }
 
 type guest struct {
@@ -30,12 +32,19 @@ type guest struct {
 
 // NewLobby returns nil if the listener is no socket.
 func NewLobby(l net.Listener) *Lobby {
-	if socket, ok := l.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			return &Lobby{listener: raw}
+	lobby := new(Lobby)
+	for _, part := range dualstack.Parts(l) {
+		socket, ok := part.(syscall.Conn)
+		if !ok {
+			return nil
 		}
+		raw, err := socket.SyscallConn()
+		if err != nil {
+			return nil
+		}
+		lobby.listeners = append(lobby.listeners, raw)
 	}
-	return nil
+	return lobby
 }
 
 // Fill takes up to so many connections from the listener's queue, and does not wait for any.
@@ -47,8 +56,14 @@ func (l *Lobby) Fill(most, room int) {
 		l.place(g)
 	}
 
+	for _, listener := range l.listeners {
+		l.fillFrom(listener, (most+len(l.listeners)-1)/len(l.listeners), room)
+	}
+}
+
+func (l *Lobby) fillFrom(socket syscall.RawConn, most, room int) {
 	now := time.Now()
-	l.listener.Control(func(listener uintptr) {
+	socket.Control(func(listener uintptr) {
 		for range most {
 			fd, err := instant(unix.SYS_ACCEPT4, int(listener), nil, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 			if err != nil {

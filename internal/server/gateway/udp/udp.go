@@ -3,10 +3,12 @@
 package udp
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
 
+	"github.com/harborline/deaddrop/internal/host/dualstack"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
@@ -15,7 +17,33 @@ import (
 const BufferSize = 4 << 20
 
 // ListenApart is Listen, with as many sockets again for the datagrams of handshakes, where the system allows that.
+// A name with an IPv4 and an IPv6 address gets that many for each.
 func ListenApart(ctx context.Context, address string, n int) (requests, handshakes []gateway.Socket, local *net.UDPAddr, err error) {
+	families := 0
+	err = dualstack.Each(ctx, address, func(address string) (net.Addr, error) {
+		r, h, at, err := listenApart(ctx, address, n)
+		if err != nil {
+			return nil, err
+		}
+		requests = append(requests, r...)
+		handshakes = append(handshakes, h...)
+		local = cmp.Or(local, at)
+		families++
+		return at, nil
+	})
+	if err != nil {
+		closeAll(slices.Concat(requests, handshakes))
+		return nil, nil, nil, err
+	}
+
+	if families == 2 {
+		pair(requests)
+		pair(handshakes)
+	}
+	return requests, handshakes, local, nil
+}
+
+func listenApart(ctx context.Context, address string, n int) (requests, handshakes []gateway.Socket, local *net.UDPAddr, err error) {
 	requests, local, err = Listen(ctx, address, n)
 	if err != nil || maxSockets == 1 {
 		return requests, nil, local, err

@@ -17,7 +17,7 @@ func control(_, _ string, _ syscall.RawConn) error { return nil }
 
 type socket struct{ *net.UDPConn }
 
-func newSocket(conn *net.UDPConn) (gateway.Socket, error) { return socket{conn}, nil }
+func newSocket(conn *net.UDPConn) (gateway.Socket, error) { return &socket{conn}, nil }
 
 // ReadBatch gathers what arrives within a millisecond of the first datagram, because the
 // gateway pauses after a batch that is not full.
