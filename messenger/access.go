@@ -29,7 +29,7 @@ var (
 // A conversation that SetReaders has closed to them does not exist in that view: it is in no list or search,
 // and any call on it gives ErrNoContact. Someone without access sees no conversation, and can change nothing.
 // What a journalist writes is stored with their name. They cannot give or revoke access, change the lines or the
-// proxy, knock, wipe the store, or back up what they cannot read.
+// proxy, knock, wipe the store, or back up what they cannot read. Assign says what they cannot do to a colleague's conversation.
 //
 // The empty name is the owner's, who sees everything. In a journalist's view, As returns that view.
 func (m *Messenger) As(journalist string) *Messenger {
@@ -89,17 +89,22 @@ func (m *Messenger) SetReaders(id ID, journalists []string) error {
 		}
 		return nil
 	}
-	c, err := m.find(id)
+	c, err := m.findOwn(id)
 	if err != nil {
 		return err
 	}
 	// The requests go first, so that a call that fails can be repeated.
 	for _, other := range m.all() {
 		if s := other.Now(); s.Note != nil && s.Continues == id && slices.Equal(s.Readers, c.Now().Readers) {
-			if err := m.edit(other.ID(), restrict); err != nil {
+			if err := m.urgently(other, func() error { return m.edit(other.ID(), restrict) }); err != nil {
 				return err
 			}
 		}
 	}
-	return m.edit(id, restrict)
+	return m.urgently(c, func() error { return m.editOwn(id, restrict) })
+}
+
+// urgently runs a call that saves a contact's readers. That must work in a full store, although a request may have no record yet.
+func (m *Messenger) urgently(c *contact.Contact, save func() error) error {
+	return m.store.Urgently(contact.RecordName(c.ID()), save)
 }

@@ -39,19 +39,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 		for i := range view.NumMethod() {
 			method, name := view.Method(i), view.Type().Method(i).Name
 			call := func(id ID) string {
-				var arguments []reflect.Value
-				for kind := range method.Type().Ins() {
-					argument := reflect.Zero(kind)
-					for _, v := range []any{id, "Ben", uint64(2), photo("a", 1)} {
-						if reflect.TypeOf(v) == kind {
-							argument = reflect.ValueOf(v)
-						}
-					}
-					if kind == reflect.TypeFor[[]ID]() {
-						argument = reflect.ValueOf(id)
-					}
-					arguments = append(arguments, argument)
-				}
+				arguments, _ := argumentsFor(method.Type(), []any{id, "Ben", uint64(2), photo("a", 1)})
 				var results []any
 				for _, result := range method.Call(arguments) {
 					results = append(results, result.Interface())
@@ -59,9 +47,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 				return fmt.Sprint(results...)
 			}
 
-			takesID := slices.ContainsFunc(slices.Collect(method.Type().Ins()), func(kind reflect.Type) bool {
-				return kind == reflect.TypeFor[ID]() || kind == reflect.TypeFor[[]ID]()
-			})
+			_, takesID := argumentsFor(method.Type(), nil)
 			for _, hidden := range []ID{id, request} {
 				if takesID && call(hidden) != call("000000000000") {
 					b.Errorf("%s gives %s for a restricted conversation", name, call(hidden))

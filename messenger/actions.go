@@ -197,7 +197,7 @@ func (m *Messenger) Dismiss(id ID) error { return m.DismissShown(id, "") }
 // DismissShown is like Dismiss, but fails if it would clear something that is not in shown, the
 // Problem that the user has read. An empty text stands for whatever the Problem is now.
 func (m *Messenger) DismissShown(id ID, shown string) error {
-	return m.with(id, func(c *contact.Contact) error {
+	return m.withOwn(id, func(c *contact.Contact) error {
 		err := c.Update(func(s *contact.Snapshot) error { return s.Dismiss(shown) })
 		m.pruneKnocks() // if this fails, a repeated knock may be shown once more
 		return err
@@ -206,7 +206,7 @@ func (m *Messenger) DismissShown(id ID, shown string) error {
 
 // Rename changes a contact's name, which only this store knows.
 func (m *Messenger) Rename(id ID, name string) error {
-	return m.edit(id, func(s *contact.Snapshot) (err error) {
+	return m.editOwn(id, func(s *contact.Snapshot) (err error) {
 		s.Name, err = cleanName(name, "")
 		return err
 	})
@@ -234,6 +234,9 @@ func (m *Messenger) SetVerified(id ID, verified bool) error {
 func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
 	return m.write(id, func(c *contact.Contact) error {
 		return c.Update(func(s *contact.Snapshot) error {
+			if m.isColleagues(s) {
+				return ErrColleagues
+			}
 			if err := s.Usable(); err != nil {
 				return err
 			}
@@ -252,7 +255,7 @@ func (m *Messenger) Remove(id ID) error {
 func (m *Messenger) remove(ids ...ID) (err error) {
 	gone := make([]*contact.Contact, len(ids))
 	for i, id := range ids {
-		gone[i], err = m.find(id)
+		gone[i], err = m.findOwn(id)
 		if err != nil {
 			return err
 		}
@@ -293,7 +296,8 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 func (m *Messenger) saveInheritedReaders(removed []ID) (err error) {
 	for _, c := range m.all() {
 		if s := c.Now(); s.Unsaved && s.Restricted && slices.Contains(removed, s.Continues) && !slices.Contains(removed, c.ID()) {
-			err = cmp.Or(err, c.Update(func(*contact.Snapshot) error { return nil }))
+			save := func() error { return c.Update(func(*contact.Snapshot) error { return nil }) }
+			err = cmp.Or(err, m.urgently(c, save))
 		}
 	}
 	return err
@@ -333,7 +337,7 @@ func (m *Messenger) removalTime(s *contact.Snapshot) time.Time {
 // can tell that one's line went to the other. A post that is under way keeps the line until it ends.
 func (m *Messenger) Park(id ID) error {
 	return m.doExclusive(func() error {
-		c, err := m.find(id)
+		c, err := m.findOwn(id)
 		if err != nil {
 			return err
 		}

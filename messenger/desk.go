@@ -34,6 +34,7 @@ func (m *Messenger) loadDesk(set records.Set) {
 
 	// Declining is how the user frees room in a full store, so it must need none.
 	m.store.Reserve(settingsRecord, maxRemoved*removedSize+records.Spare)
+	m.store.KeepSlack()
 }
 
 // An inbox is the list of contacts as a desk.Inbox.
@@ -153,7 +154,7 @@ func (m *Messenger) AcceptParked(id ID, name string) error { return m.accept(id,
 func (m *Messenger) accept(id ID, name string, wantsLine bool) error {
 	return m.doExclusive(func() error {
 		keys, err := m.deskKeys()
-		c, missing := m.find(id)
+		c, missing := m.findOwn(id)
 		if err = cmp.Or(err, missing); err != nil {
 			return err
 		} else if m.atContactLimit() {
@@ -203,10 +204,13 @@ func (m *Messenger) DeclineMany(ids ...ID) error {
 	})
 }
 
-// DeclineAll empties the inbox of requests, as after a flood. Knocks that were
+// DeclineAll empties the inbox of requests, as after a flood, except for those of the caller's colleagues. Knocks that were
 // waiting for room then take their place.
 func (m *Messenger) DeclineAll() error {
-	return m.doExclusive(func() error { return m.remove(requestsAmong(m.visible())...) })
+	return m.doExclusive(func() error {
+		own := slices.DeleteFunc(m.visible(), func(c *contact.Contact) bool { return m.isColleagues(c.Now()) })
+		return m.remove(requestsAmong(own)...)
+	})
 }
 
 // The user is warned once farBehind boards have been unread for behindFor periods, which leaves a desk that

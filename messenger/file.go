@@ -141,6 +141,9 @@ func (m *Messenger) PeekFile(id ID, number uint64) (Attachment, error) {
 	if err != nil {
 		return Attachment{}, err
 	}
+	if s := c.Now(); m.withholds(s, s.Find(number)) {
+		return Attachment{}, ErrColleagues
+	}
 	m.awaitQuiet()
 	info, data, err := c.ReadFile(number)
 	if err != nil {
@@ -150,7 +153,7 @@ func (m *Messenger) PeekFile(id ID, number uint64) (Attachment, error) {
 }
 
 // RefuseFile stops the file that is arriving from a contact, and erases what has come. Its sender is told.
-func (m *Messenger) RefuseFile(id ID) error { return m.with(id, (*contact.Contact).RefuseFile) }
+func (m *Messenger) RefuseFile(id ID) error { return m.withOwn(id, (*contact.Contact).RefuseFile) }
 
 func (m *Messenger) incomingFile(s *contact.Snapshot) *IncomingFile {
 	if s.Talk == nil {

@@ -2,8 +2,6 @@ package messenger
 
 import (
 	"math"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -184,15 +182,7 @@ func TestDecliningFreesAFullStore(t *testing.T) {
 		desk.start()
 		b.rounds(1)
 
-		size := must(os.Stat(filepath.Join(desk.dir, "pages.1"))).Size()
-		desk.disk.set(func(at int64) error {
-			if at >= size {
-				return errDisk
-			}
-			return nil
-		})
-		for room := 1; desk.store.Reserve("filler", room) == nil; room += pageSize / 2 {
-		}
+		desk.fill()
 		addTips(desk, fresh, 0)
 
 		for i := range (old + fresh) / MaxRequests {

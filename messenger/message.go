@@ -100,7 +100,7 @@ func (m *Messenger) messages(c *contact.Contact) []Message {
 	transits := c.Transits(s)
 	list := make([]Message, 0, s.Archived()+len(s.Recent))
 	for e := range s.Backward() {
-		if !e.Expired(now) {
+		if !e.Expired(now) && !m.withholds(s, e) {
 			list = append(list, m.message(c, s, e, transits).withContent(e))
 		}
 	}
@@ -208,7 +208,12 @@ func (m *Messenger) Rounds(id ID, text string) (int, error) {
 // It keeps the mark if it was written before the store was last opened. A folder that was put back cannot be
 // told from one that was not, and the copy that it replaced may have sent the message.
 func (m *Messenger) Cancel(id ID, number uint64) error {
-	return m.edit(id, func(s *contact.Snapshot) error { return s.StopSending(number) })
+	return m.edit(id, func(s *contact.Snapshot) error {
+		if e := s.Find(number); e != nil && e.By != m.journalist && m.isColleagues(s) {
+			return ErrColleagues
+		}
+		return s.StopSending(number)
+	})
 }
 
 // Confirm sends a Held message, or with the number zero all that are held for the contact. If the partner
@@ -220,7 +225,7 @@ func (m *Messenger) Confirm(id ID, number uint64) error {
 // DeleteMessage overwrites one message in this store. The partner keeps their copy, and is not
 // told. A message that is still being sent cannot be deleted.
 func (m *Messenger) DeleteMessage(id ID, number uint64) error {
-	return m.with(id, func(c *contact.Contact) error {
+	return m.withOwn(id, func(c *contact.Contact) error {
 		if err := c.DeleteMessage(number); err != nil {
 			return err
 		}
@@ -253,7 +258,7 @@ func (m *Messenger) mark(id ID, mark func(*history.Log) (changed bool)) error {
 	if err != nil {
 		return err
 	}
-	if log := c.Now().Log; !mark(&log) {
+	if log := c.Now().Log; m.isColleagues(c.Now()) || !mark(&log) {
 		return nil
 	}
 	return m.do(func() error {

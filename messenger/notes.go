@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/contact"
@@ -11,7 +12,7 @@ import (
 var ErrNoNote = contact.ErrNoMemo
 
 // A Note is something that the user has written down about a contact. It is never sent, and never
-// disappears by itself. Everybody who can read the conversation can read and delete its notes.
+// disappears by itself. Everybody who can read the conversation can read its notes.
 type Note struct {
 	Number uint64    `json:"number"`
 	By     string    `json:"by,omitempty"` // the journalist who wrote it
@@ -44,5 +45,11 @@ func (m *Messenger) Notes(id ID) []Note {
 
 // DeleteNote overwrites one note.
 func (m *Messenger) DeleteNote(id ID, number uint64) error {
-	return m.with(id, func(c *contact.Contact) error { return c.DeleteMemo(number) })
+	return m.with(id, func(c *contact.Contact) error {
+		own := func(note Note) bool { return note.Number == number && note.By == m.journalist }
+		if m.isColleagues(c.Now()) && !slices.ContainsFunc(m.Notes(id), own) {
+			return ErrColleagues
+		}
+		return c.DeleteMemo(number)
+	})
 }

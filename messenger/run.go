@@ -169,6 +169,9 @@ func (m *Messenger) maintain(r *run) {
 // cleanUp restores the key file, undoes failed writes, grows the store if necessary, and erases what had expired by the given time.
 func (m *Messenger) cleanUp(erase time.Time) {
 	m.keepKey()
+	if m.desk != nil {
+		m.store.KeepSlack()
+	}
 	err := cmp.Or(m.writer.UndoAll(), records.Explain(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
 	for _, c := range slices.Concat(m.all(), m.dummies()) {
 		err = cmp.Or(c.CleanUp(erase), err)

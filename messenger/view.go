@@ -185,9 +185,7 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 	v.Accepted = s.Accepted
 	v.Unpaid = s.Unpaid
 	v.Restored = s.Unheard || s.Notice.FromBackup
-	if s.ReadableBy(s.Assignee) {
-		v.Assignee = m.newsroom.Named(s.Assignee)
-	}
+	v.Assignee = m.assignee(s)
 	v.Unread, _ = s.Unread(m.clock.Now())
 	v.Read = s.Read
 	v.Restricted = s.Restricted

@@ -21,6 +21,7 @@ func (d *Desk) loadSpoolKeys(set records.Set) {
 		d.savedSpoolKeys = [][]byte{d.FirstSpoolKey}
 	}
 	d.spoolKeys = spool.NewKeys(d.savedSpoolKeys...)
+	d.Storage.Reserve(spoolKeysRecord, 1) // a page, so that a full store cannot prevent a change of the passphrase
 }
 
 // ChangeSpoolKey calls changeStoreKey, and then seals the spool under a key that no earlier copy of the store has.

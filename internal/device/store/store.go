@@ -144,6 +144,8 @@ type record struct {
 	value []byte
 	// failed says that the disk may hold something else.
 	failed bool
+	// urgent counts the calls of Urgently that are running for it.
+	urgent atomic.Int32
 }
 
 func (v *Store) record(name string) *record {
@@ -203,7 +205,7 @@ func (v *Store) put(r *record, name string, data []byte) error {
 		}
 	}
 	need := pagesFor(len(data))
-	if err := v.reserve(r, need); err != nil {
+	if err := v.reserve(r, need); err != nil && !v.drawOnSlack(r, need) {
 		return err
 	}
 	r.dirty = max(r.dirty, need)
@@ -302,14 +304,13 @@ func (v *Store) Reserve(name string, size int) error {
 func (v *Store) reserve(r *record, pages int) error {
 	for len(r.pages) < pages {
 		v.mu.Lock()
-		rest := len(v.free) - (pages - len(r.pages))
+		fits := pages-len(r.pages) <= len(v.free)
 		total := v.pages
-		if rest >= 0 {
-			r.pages = append(r.pages, v.free[rest:]...)
-			v.free = v.free[:rest]
+		if fits {
+			movePages(&v.free, &r.pages, pages-len(r.pages))
 		}
 		v.mu.Unlock()
-		if rest < 0 {
+		if !fits {
 			if err := v.double(total, unpaced); err != nil {
 				return err
 			}

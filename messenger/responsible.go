@@ -1,0 +1,73 @@
+package messenger
+
+// A conversation that is assigned to a journalist is in their care. Their colleagues can read and answer it, and
+// add notes. Whatever would destroy or hide some of it is left to that journalist and to the desk's owner.
+
+import (
+	"errors"
+
+	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/history"
+)
+
+// ErrColleagues is what a journalist gets for a call that would destroy or hide some of a colleague's conversation.
+var ErrColleagues = errors.New("this conversation is a colleague's, so only they or the person who runs this desk can do that")
+
+// assignee returns the journalist to whom a conversation is assigned, if they still have access to it.
+func (m *Messenger) assignee(s *contact.Snapshot) string {
+	if !s.ReadableBy(s.Assignee) {
+		return ""
+	}
+	return m.newsroom.Named(s.Assignee)
+}
+
+// isColleagues reports whether the caller is a journalist, and the conversation is in another's care.
+// A request that nobody has taken belongs with the conversation that it claims to continue.
+func (m *Messenger) isColleagues(s *contact.Snapshot) bool {
+	if m.journalist == "" {
+		return false
+	}
+
+	responsible := m.assignee(s)
+	if responsible == "" && s.Note != nil {
+		if old := (inbox{m}).Contact(string(s.Continues)); old != nil && s.ReadableBy(old.Now().Assignee) {
+			responsible = m.assignee(old.Now())
+		}
+	}
+	return responsible != "" && responsible != m.newsroom.Named(m.journalist)
+}
+
+// withholds reports whether a message is a disappearing one that waits for a colleague. Showing it
+// would have to start its lifetime, and it could be gone before they had looked.
+func (m *Messenger) withholds(s *contact.Snapshot, e *history.Entry) bool {
+	return e != nil && s.Sealed(e) && m.isColleagues(s)
+}
+
+// findOwn is find, for a call that colleagues may not make.
+func (m *Messenger) findOwn(id ID) (*contact.Contact, error) {
+	c, err := m.find(id)
+	if err == nil && m.isColleagues(c.Now()) {
+		return nil, ErrColleagues
+	}
+	return c, err
+}
+
+// withOwn is with, for a call that colleagues may not make.
+func (m *Messenger) withOwn(id ID, call func(*contact.Contact) error) error {
+	return m.with(id, func(c *contact.Contact) error {
+		if m.isColleagues(c.Now()) {
+			return ErrColleagues
+		}
+		return call(c)
+	})
+}
+
+// editOwn is edit, for a change that colleagues may not make. Of two who take a conversation at once, one fails.
+func (m *Messenger) editOwn(id ID, change func(*contact.Snapshot) error) error {
+	return m.edit(id, func(s *contact.Snapshot) error {
+		if m.isColleagues(s) {
+			return ErrColleagues
+		}
+		return change(s)
+	})
+}
