@@ -416,6 +416,12 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 409 | [`table_rounds` could be changed under a running table](bug-409-table-rounds-under-a-running-table.md) | fixed |
 | 410 | [Nothing paged while the gateways were cut off from the workers](bug-410-no-page-for-gateways-without-workers.md) | fixed |
 | 411 | [A replica's start could fill its disk](bug-411-a-start-fills-the-disk.md) | fixed |
-| 413 | [A node whose name has an IPv4 and an IPv6 address listens only on IPv4](bug-413-a-name-with-two-addresses.md) | **open** |
+| 413 | [A node whose name has an IPv4 and an IPv6 address listened only on IPv4](bug-413-a-name-with-two-addresses.md) | fixed |
 | 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | **open** |
+| 425 | [A proxy in the environment was ignored in silence](bug-425-a-proxy-in-the-environment.md) | fixed |
+| 426 | [Behind a proxy that forgets idle streams, a line missed every round](bug-426-a-proxy-forgets-idle-streams.md) | fixed |
+| 427 | [The only way to check on a desk erased unread messages](bug-427-a-health-check-erases-messages.md) | fixed |
+| 428 | [After a restart, a knock had to be paid for twice](bug-428-a-knock-is-paid-for-twice.md) | fixed |
+| 429 | [A journalist could destroy or hide a colleague's conversation](bug-429-a-colleague-removes-a-source.md) | fixed |
+| 430 | [A full store refused a new passphrase, a restriction and a removal](bug-430-a-full-store-refuses-protection.md) | fixed |
 | 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
