@@ -24,8 +24,10 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/machines"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/readers"
+	"github.com/harborline/deaddrop/internal/lab/trace"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
@@ -56,7 +58,9 @@ type Bench struct {
 	generators  int
 	loads       loadProcesses
 	injector    *fault.Injector // nil if the workload is fault-free
-	noDrawLost  bool            // see check.Run
+	steps       trace.Collector
+	machines    []MachineFigures // by measured round
+	noDrawLost  bool             // see check.Run
 }
 
 // New lays out a run of the program binary in an empty folder. The caller must
@@ -66,7 +70,7 @@ func New(w workload.Workload, binary, dir string) (*Bench, error) {
 		return nil, err
 	}
 	b := &Bench{workload: w, binary: binary, began: time.Now(), generators: load.Processes(w, capacity(w), cluster.MaxConnections)}
-	cfg := SizeFor(w, cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Cores: w.Cores})
+	cfg := SizeFor(w, cluster.Config{Binary: binary, Dir: dir, Period: w.Period, Noise: w.Noise, Cores: w.Cores, Machine: w.Machine})
 	// Sorting and copying a shard is one core's work, so a big machine wants
 	// several, as long as they are large enough for padding to stay small.
 	cores := cmp.Or(w.Cores, runtime.GOMAXPROCS(0))
@@ -185,6 +189,9 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		Sources:  load.Sources(c.Net),
 		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
 	}
+	if w.Machine != nil {
+		spec.Sources = machines.Clients
+	}
 	if w.IssuesTickets() {
 		if err := c.WriteIdentity(load.IssuerID, filepath.Join(b.dir, load.IssuerFile)); err != nil {
 			return nil, err
@@ -212,6 +219,8 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		group.Go(func() error { return b.injector.Run(loaded, measured) })
 	}
 	group.Go(func() (err error) { ledgers, err = followLedgers(loaded, c, spec, b.committed); return err })
+	group.Go(func() error { followSteps(loaded, c, spec, &b.steps); return nil })
+	group.Go(func() (err error) { b.machines, err = b.followMachines(running, spec); return err })
 	if b.Meanwhile != nil {
 		group.Go(func() error { return b.Meanwhile(running, measured) })
 	}
@@ -271,6 +280,10 @@ func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers led
 	result.Watch, result.Growth = watched, growth
 	result.AddNoise(noise)
 	result.AddCommits(b.Cluster.Net, report.Rounds[w.Warmup:], ledgers.commits)
+	result.AddTrace(report.Rounds[w.Warmup:], &b.steps)
+	for i, figures := range b.machines {
+		result.Rows[i].MachineFigures = figures
+	}
 	b.account(result, report.Rounds[w.Warmup:])
 	fmt.Fprint(progress, result.Table())
 	return result, nil

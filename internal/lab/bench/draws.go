@@ -15,7 +15,7 @@ import (
 func exposeDraws(c *cluster.Cluster) (err error) {
 	for _, n := range c.Nodes() {
 		if n.ID.Role == netconf.Gateway && n.File.Metrics == "" && err == nil {
-			n.File.Metrics, err = c.SpareAddress()
+			n.File.Metrics, err = n.SpareAddress()
 		}
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/fault"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/lab/trace"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
@@ -65,6 +66,9 @@ type Row struct {
 	Established *float64 `json:"established_share,omitempty"`
 
 	Transports Transports `json:"by_transport,omitzero"`
+
+	Trace trace.Round `json:"trace,omitzero"`
+	MachineFigures
 }
 
 // halfway tells the fault injector of a milestone, once half of the generators have reached it.
@@ -100,7 +104,7 @@ func (b *Bench) faultsOf(round int) (text string) {
 
 // watch adds the violations that were observed between positions.
 func (b *Bench) watch(report *check.Report, records string) (*tap.Result, error) {
-	if b.injector == nil || !fault.HasProxies {
+	if b.injector == nil || !b.injector.Watches() {
 		return nil, nil
 	}
 	return CheckBetween(b.Cluster.Net, report, records)
@@ -216,6 +220,8 @@ func (t FaultReport) Table() string {
 
 func (t FaultReport) lines() string {
 	var s strings.Builder
+	s.WriteString(stepLines(t.Rows))
+	s.WriteString(machineLines(t.Rows))
 	if len(t.Faults) > 0 {
 		fmt.Fprintf(&s, "faults      %d injected", len(t.Faults))
 		if t.Recovery != nil {

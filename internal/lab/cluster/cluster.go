@@ -1,4 +1,4 @@
-// Package cluster runs a whole network on loopback. Each node is a separate process
+// Package cluster runs a whole network on one host. Each node is a separate process
 // with its own keys, ports and folder. The package controls nodes only from outside,
 // as an operator or a power cut would, and no node outlives the caller.
 package cluster
@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/internal/lab/machines"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -34,6 +35,7 @@ type Cluster struct {
 
 	cfg       Config
 	ports     ports
+	room      *machines.Room // nil on loopback
 	operators [onion.Positions]*rpc.Client
 	failed    chan error
 
@@ -94,10 +96,11 @@ func (c *Cluster) announced(ctx context.Context) error {
 	return fmt.Errorf("no round is announced: %w; see the replicas' logs in %s", ctx.Err(), c.cfg.Dir)
 }
 
-// Stop kills every node and frees the ports. The folders stay.
+// Stop kills every node and frees the ports and machines. The folders stay.
 func (c *Cluster) Stop() {
 	Kill(c.Nodes()...)
 	c.ports.release()
+	c.room.Close()
 }
 
 // Kill crashes several nodes at once, and waits until all are gone.

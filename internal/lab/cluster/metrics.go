@@ -15,7 +15,7 @@ import (
 func (c *Cluster) EnableMetrics() (err error) {
 	for _, n := range c.Nodes() {
 		if n.File.Metrics == "" && err == nil {
-			n.File.Metrics, err = c.SpareAddress()
+			n.File.Metrics, err = n.SpareAddress()
 		}
 	}
 	return err

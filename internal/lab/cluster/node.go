@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -66,9 +65,9 @@ func (n *Node) launch(args ...string) (*proc.Process, error) {
 	if err := n.Save(); err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(cmp.Or(n.Binary, n.cluster.cfg.Binary), args...)
+	cmd := n.command(cmp.Or(n.Binary, n.cluster.cfg.Binary), args...)
 	if n.cluster.cfg.Machines >= crowdedHost {
-		cmd.Env = []string{"GOMAXPROCS=2"} // a later setting wins
+		cmd.Env = append([]string{"GOMAXPROCS=2"}, cmd.Env...) // a later setting wins
 	}
 	cmd.Env = append(append(cmd.Env, os.Environ()...), n.cluster.cfg.Env...)
 	var cores []int

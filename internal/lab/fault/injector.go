@@ -1,11 +1,11 @@
 // Package fault applies a workload's link conditions, clock skews and faults to a
-// local cluster. It works from outside the nodes and needs no privileges. Any fault
+// local cluster. It works from outside the nodes. Any fault
 // that it cannot inject is reported as not run.
 //
 //	caller ─ netem (delay, cuts) ─ tap (between positions, or to skew a clock) ─ server
 //
 // The emulator listens at the addresses in the network configuration, and the servers
-// listen at spare ones. Each node connects from its own loopback address, by which the
+// listen at spare ones. Each node connects from an IP address of its own, by which the
 // emulator identifies it. Clients reach the gateways directly; see netem.Gate.
 package fault
 
@@ -85,7 +85,7 @@ func Install(c *cluster.Cluster, w workload.Workload, records string) (*Injector
 	b.recorder.Progress = b.stages.passed
 	ctx, stop := context.WithCancel(context.Background())
 	b.stop = stop
-	if HasProxies {
+	if b.Watches() {
 		if err := b.interpose(ctx); err != nil {
 			b.Close()
 			return nil, err
@@ -93,6 +93,9 @@ func Install(c *cluster.Cluster, w workload.Workload, records string) (*Injector
 	}
 	return b, nil
 }
+
+// Watches reports whether proxies carry the servers' traffic, and record what passes between positions.
+func (b *Injector) Watches() bool { return HasProxies && b.workload.NeedsProxies() }
 
 func (b *Injector) any(is func(workload.Fault) bool) bool { return slices.ContainsFunc(b.faults, is) }
 
@@ -110,8 +113,9 @@ func (b *Injector) interpose(ctx context.Context) error {
 		for _, role := range []netconf.Role{netconf.Replica, netconf.Worker, netconf.Gateway, netconf.Table} {
 			for _, id := range b.cluster.Net.All(p, role) {
 				n := b.cluster.Node(id)
-				k := len(callers)
-				n.File.Source = net.IPv4(127, 2, byte(k/250), byte(k%250+1)).String()
+				if err := n.OwnSource(len(callers)); err != nil {
+					return err
+				}
 				callers[n.File.Source] = id
 				if role == netconf.Replica || role == netconf.Worker {
 					servers = append(servers, n)
@@ -131,7 +135,7 @@ func (b *Injector) interpose(ctx context.Context) error {
 
 // front puts the emulator and a tap in front of one server.
 func (b *Injector) front(ctx context.Context, n *cluster.Node, callers map[string]netconf.ID) (err error) {
-	if n.File.Listen, err = b.cluster.SpareAddress(); err != nil {
+	if n.File.Listen, err = n.SpareAddress(); err != nil {
 		return err
 	}
 	tapped, err := net.Listen("tcp", "127.0.0.1:0")
@@ -146,7 +150,7 @@ func (b *Injector) front(ctx context.Context, n *cluster.Node, callers map[strin
 	}
 
 	serve := func(public, own string, viaTap bool) error {
-		l, err := net.Listen("tcp", public)
+		l, err := n.Listen(public)
 		if err != nil {
 			return err
 		}
@@ -165,7 +169,7 @@ func (b *Injector) front(ctx context.Context, n *cluster.Node, callers map[strin
 		return nil
 	}
 	if listed, _ := b.cluster.Net.Node(n.ID); listed.Ledger != "" {
-		if n.File.LedgerListen, err = b.cluster.SpareAddress(); err != nil {
+		if n.File.LedgerListen, err = n.SpareAddress(); err != nil {
 			return err
 		}
 		if err := serve(listed.Ledger, n.File.LedgerListen, false); err != nil {

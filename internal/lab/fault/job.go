@@ -249,6 +249,8 @@ func (j *job) strike(ctx context.Context) (repair func() error, err error) {
 		struck := func() { j.note(func(o *Outcome) { o.NotRun = "" }) }
 		cycle.Go(func() { slow(ctx, j.chosen, j.Factor, struck) })
 		return func() error { stop(); cycle.Wait(); return nil }, nil
+	case workload.Narrow, workload.Throttle:
+		return j.reduce()
 	case workload.PowerLoss:
 		j.note(func(o *Outcome) { o.Partly = "unsynced writes were not lost, which takes a real machine" })
 		heal, err := j.cut(j.between())

@@ -13,7 +13,9 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/readers"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/health"
 )
 
 // The event log is what a host reports to Judge, one line of JSON at a time, across all of its
@@ -39,6 +41,9 @@ type entry struct {
 	PeakRSS  int64         `json:",omitempty"`
 	Gateways proc.Usage    `json:",omitzero"` // their part of CPU and PeakRSS
 	Tables   proc.Usage    `json:",omitzero"` // which those leave out
+
+	// Steps is the nodes' latest reports of that round, and of the one before, which may have been slow.
+	Steps map[netconf.ID][]health.Round `json:",omitempty"`
 
 	Launch time.Duration `json:",omitempty"` // the processor time of the host's gateways while the clients started
 

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
+	"github.com/harborline/deaddrop/internal/lab/trace"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 )
@@ -36,6 +37,7 @@ type hostReports struct {
 	clocks  map[string]offsets // by load host
 	noise   []bench.Output
 	commits []bench.Commit
+	steps   trace.Collector
 	starts  map[string]int
 	deaths  []string
 	cpu     map[uint64]bench.CPUTime // by round
@@ -104,6 +106,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	r.Watch = between
 	r.AddNoise(noise)
 	r.AddCommits(n, report.Rounds[w.Warmup:], ev.commits)
+	r.AddTrace(report.Rounds[w.Warmup:], &ev.steps)
 	r.Clocks = clocks
 	r.NotRun = append(r.NotRun, unmeasured...)
 	return r, nil
@@ -123,6 +126,9 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 		}
 		ev.outputs = append(ev.outputs, filepath.Dir(path))
 		for _, e := range entries {
+			for node, rounds := range e.Steps {
+				ev.steps.Add(node, rounds...)
+			}
 			switch {
 			case e.Started:
 				ev.starts[e.Host]++

@@ -40,14 +40,7 @@ type Hosts struct {
 	Load      []string                  `toml:"load"`
 	Port      int                       `toml:"port"`    // the first of each server's ports
 	Connect   time.Duration             `toml:"connect"` // the time over which clients first connect
-	Pace
-}
-
-// Pace is given to the workers and to the gateways; config.File explains it.
-type Pace struct {
-	Mbit      uint16 `toml:"pace_mbit"`
-	Writes    uint32 `toml:"pace_writes"`
-	Datagrams uint32 `toml:"pace_datagrams"`
+	workload.Pace
 }
 
 // LoadHosts reads a list of hosts.
@@ -94,6 +87,8 @@ func (h Hosts) validate(w workload.Workload) error {
 		return errors.New("port must be between 1 and 60000, and connect must not be negative")
 	case w.Links != workload.Links{Watch: w.Links.Watch} || len(w.Skews)+len(w.Faults) > 0:
 		return errors.New("a fleet's delays, skew and faults come from your own tools; take them out of the workload")
+	case w.Machine != nil:
+		return errors.New("a fleet's machines are its hosts; take [machine] out of the workload, or use bench")
 	case w.Direct:
 		return errors.New("direct is for one machine; use bench, or real connections")
 	}
@@ -104,7 +99,7 @@ func (h Hosts) validate(w workload.Workload) error {
 type plan struct {
 	Spec  load.Spec // without paths and clients
 	Hosts map[string]part
-	Pace  Pace
+	Pace  workload.Pace
 }
 
 // A part is what one host runs: nodes, or a load process for each range of clients.

@@ -19,12 +19,14 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/bench"
+	"github.com/harborline/deaddrop/internal/lab/cluster"
 	"github.com/harborline/deaddrop/internal/lab/proc"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/readers"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/config"
+	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -216,13 +218,7 @@ func (h *host) configure(ctx context.Context, id netconf.ID) (file string, err e
 			return "", err
 		}
 	}
-	switch id.Role {
-	case netconf.Worker:
-		f.PaceMbit = h.Pace.Mbit
-	case netconf.Gateway:
-		f.PaceWrites = h.Pace.Writes
-		f.PaceDatagrams = h.Pace.Datagrams
-	}
+	cluster.SetPace(&f, id.Role, h.Pace)
 	listed, _ := h.net.Node(id)
 	f.Listen, f.LedgerListen = anyAddress(listed.Address), anyAddress(listed.Ledger)
 	text, err := toml.Marshal(f)
@@ -323,7 +319,7 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 		if !sleep.For(ctx, time.Until(end(round))) {
 			return nil
 		}
-		e := entry{Round: round}
+		e := entry{Round: round, Steps: map[netconf.ID][]health.Round{}}
 		for id, p := range running {
 			u := p.Usage()
 			used := u.CPU - cpu[id]
@@ -340,6 +336,7 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 				e.Gateways.PeakRSS += u.PeakRSS
 				continue
 			}
+			e.Steps[id] = latestSteps(ctx, client, id, round)
 			var stats api.Traffic
 			body, err := client.Do(ctx, api.Stats.Call(api.None{}, nil).At(id))
 			if err == nil && json.Unmarshal(body, &stats) == nil {
@@ -349,4 +346,14 @@ func (h *host) measure(ctx context.Context, running map[netconf.ID]*proc.Process
 		}
 		h.note(e) // an error is ignored, since a full disk may be an injected fault
 	}
+}
+
+// latestSteps returns a node's report of a round and of the one before, or nothing if it does not answer.
+func latestSteps(ctx context.Context, client *rpc.Client, id netconf.ID, round uint64) []health.Round {
+	var report health.Report
+	body, err := client.Do(ctx, api.Status.Call(api.None{}, nil).At(id))
+	if err != nil || json.Unmarshal(body, &report) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(report.Rounds, func(r health.Round) bool { return r.Number != round && r.Number+1 != round })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/machines"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
@@ -63,6 +64,14 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	cli.Override(&w.TLSShare, c.TLSShare)
 	cli.Override(&w.Direct, c.Direct)
 	w.Table.Servers = cmp.Or(c.Tables, w.Table.Servers)
+	if w.Machine != nil {
+		if err := w.WithTable().Validate(); err != nil {
+			return err
+		}
+		if err := machines.Isolate(); err != nil {
+			return err
+		}
+	}
 
 	binary, err := os.Executable()
 	if err != nil {

@@ -13,8 +13,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
-// Disruptions is the faults, clock errors and link conditions that are injected into the servers.
+// Disruptions is the limits, faults, clock errors and link conditions that are imposed on the servers.
 type Disruptions struct {
+	Machine *MachineLimits `toml:"machine"` // nil if all nodes share the host
+
 	Links  Links   `toml:"links"`
 	Skews  []Skew  `toml:"skew"`
 	Faults []Fault `toml:"fault"`
@@ -54,7 +56,7 @@ type Fault struct {
 	To       int       `toml:"to"`    // a Link's other end; 0 is both others
 
 	What   What          `toml:"what"`
-	Factor float64       `toml:"factor"` // of Slow
+	Factor float64       `toml:"factor"` // of Slow, Narrow and Throttle
 	By     time.Duration `toml:"by"`     // of Skewed
 
 	When    Moment `toml:"when"`
@@ -93,6 +95,8 @@ const (
 	Pause        What = "pause"
 	PowerLoss    What = "power_loss"
 	Slow         What = "slow"
+	Narrow       What = "narrow"
+	Throttle     What = "throttle"
 	Cut          What = "cut"
 	CutIn        What = "cut_in"
 	CutOut       What = "cut_out"
@@ -120,7 +124,7 @@ const (
 
 var (
 	whos   = []Who{Machine, Zone, Replica, Worker, Gateway, Leader, Minority, Majority, BusiestWorker, FullestGateway, All, Link}
-	whats  = []What{Kill, Pause, PowerLoss, Slow, Cut, CutIn, CutOut, FullDisk, Skewed, ChangedBatch}
+	whats  = []What{Kill, Pause, PowerLoss, Slow, Narrow, Throttle, Cut, CutIn, CutOut, FullDisk, Skewed, ChangedBatch}
 	stages = []Stage{HalfInput, FirstOutput, HalfOutput, HalfReturn, HalfReplies, Commit}
 )
 
@@ -273,7 +277,7 @@ func (w Workload) validateDisruptions() error {
 			return fmt.Errorf("fault %d: %w", i+1, err)
 		}
 	}
-	return nil
+	return w.validateMachine()
 }
 
 // has reports whether a position has the machine, zone or node that an index names. The number of

@@ -1,0 +1,73 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MachineLimits is the [machine] table: what each machine of every position has. Zero is no limit.
+type MachineLimits struct {
+	Mbit       float64 `toml:"mbit_s"`        // each way
+	Packets    float64 `toml:"packets_s"`     // each way
+	AllPackets float64 `toml:"all_packets_s"` // in and out together, as in a tunnel
+	Cores      float64 `toml:"cores"`
+	// GatewayCores, if set, gives a machine's gateways cores of their own, in place of a part of Cores.
+	GatewayCores float64 `toml:"gateway_cores"`
+	Pace
+}
+
+// Pace is given to the workers and to the gateways; config.File explains it.
+type Pace struct {
+	PaceMbit      uint16 `toml:"pace_mbit"`
+	PaceWrites    uint32 `toml:"pace_writes"`
+	PaceDatagrams uint32 `toml:"pace_datagrams"`
+}
+
+// LimitsLink reports whether a machine's link has any limit. The receiver may be nil.
+func (l *MachineLimits) LimitsLink() bool { return l != nil && l.Mbit+l.Packets+l.AllPackets > 0 }
+
+func (w Workload) validateMachine() error {
+	l := w.Machine
+	if l == nil {
+		return nil
+	}
+	if w.Direct {
+		return errors.New("[machine] limits the gateways too, so it does not go with direct")
+	}
+
+	for _, key := range []struct {
+		name               string
+		value, least, most float64
+	}{
+		{"mbit_s", l.Mbit, 0.1, 100_000},
+		{"packets_s", l.Packets, 10, 5_000_000},
+		{"all_packets_s", l.AllPackets, 10, 5_000_000},
+		{"cores", l.Cores, 0.01, 1024},
+		{"gateway_cores", l.GatewayCores, 0.01, 1024},
+	} {
+		if key.value != 0 && !(key.least <= key.value && key.value <= key.most) {
+			return fmt.Errorf("machine.%s must be 0, or between %g and %.0f", key.name, key.least, key.most)
+		}
+	}
+	return nil
+}
+
+// NeedsProxies reports whether the servers' traffic must pass through the test bed. On loopback any
+// disruption puts it there. On machines with limits, proxies would change what is being measured, so
+// only what cannot be done without them does.
+func (w Workload) NeedsProxies() bool {
+	if w.Machine == nil {
+		return !w.FaultFree()
+	}
+	return w.Links != Links{} || len(w.Skews) > 0 || slices.ContainsFunc(w.Schedule(), Fault.NeedsProxies)
+}
+
+// NeedsProxies reports whether a scheduled fault acts on the servers' traffic, or waits for a stage that only that shows.
+func (f Fault) NeedsProxies() bool {
+	seenByClients := f.Position[0] == 1 && (f.When.Stage == HalfInput || f.When.Stage == HalfReplies)
+	if f.When.Stage != "" && f.When.Stage != Commit && !seenByClients {
+		return true
+	}
+	return f.What.Cuts() || f.What == PowerLoss || f.What == Skewed || f.What == ChangedBatch
+}
