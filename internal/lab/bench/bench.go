@@ -204,6 +204,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 
 	var cost Costs
 	var table TableCosts
+	var visitors readers.Record
 	var launch time.Duration
 	var growth *Growth
 	var generator *GeneratorCost
@@ -231,6 +232,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	group.Go(func() (err error) { growth, err = followGrowth(running, c, measured, spec.Last()); return err })
 	group.Go(func() error { generator = b.loads.measure(running, c.Net, spec); return nil })
 	group.Go(func() error { table = b.readTable(running, spec); return nil })
+	group.Go(func() (err error) { visitors, err = readers.Visit(running, b.binary, b.dir, spec, 0, 1); return err })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -238,6 +240,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	c.Stop()
 	cost.Launch = launch
 	cost.Table = table
+	cost.Table.Reads.Add(visitors)
 
 	stopped := time.Now()
 	result, err := b.evaluate(spec, cost, growth, ledgers, progress)

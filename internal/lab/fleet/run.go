@@ -130,9 +130,13 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	measuring.Go(func() { h.followClock(loading, client) })
 
 	group, ctx := errgroup.WithContext(ctx)
-	var reads readers.Record
+	var reads, visitors readers.Record
+	hosts := h.loadHosts()
+	group.Go(func() (err error) {
+		visitors, err = readers.Visit(ctx, h.Binary, h.Out, spec, slices.Index(hosts, h.name), len(hosts))
+		return err
+	})
 	group.Go(func() error {
-		hosts := h.loadHosts()
 		reads = readers.Run(ctx, h.Spec, h.net, slices.Index(hosts, h.name), len(hosts), nil)
 		return nil
 	})
@@ -150,6 +154,7 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	reads.Add(visitors)
 	written, err := size(spec.Records)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/machines"
+	"github.com/harborline/deaddrop/internal/lab/readers"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
 
@@ -117,3 +118,14 @@ type loadCommand struct {
 func (*loadCommand) Help() string { return "Example:\n\n  deaddrop-lab load load0.json" }
 
 func (c *loadCommand) Run(ctx context.Context) error { return load.RunFile(ctx, c.Spec, os.Stdout) }
+
+// readCommand is one of the processes that bench starts for the visitors' reads of the table.
+type readCommand struct {
+	Spec string `arg:"" help:"The JSON file that says whose reads to make."`
+}
+
+func (*readCommand) Help() string { return "Example:\n\n  deaddrop-lab read read0.json" }
+
+func (c *readCommand) Run(ctx context.Context) error {
+	return readers.VisitFile(ctx, c.Spec, os.Stdout)
+}

@@ -20,6 +20,7 @@ type commands struct {
 	// The program starts copies of itself as load generators and as servers, so
 	// that no other program has to be built first.
 	Load     loadCommand               `cmd:"" hidden:""`
+	Read     readCommand               `cmd:"" hidden:""`
 	Operator servercmd.OperatorCommand `cmd:"" hidden:""`
 	Node     servercmd.NodeCommand     `cmd:"" hidden:""`
 	Ledger   servercmd.LedgerCommand   `cmd:"" hidden:""`

@@ -3,7 +3,6 @@
 //
 // Clients read every four hours from a random phase, so their reads arrive as a Poisson process. Those are made
 // in the measured rounds. The reads of a cold start are made in the warm-up, so that the two costs stay apart.
-// A visitor reads at the moment of its arrival.
 package readers
 
 import (
@@ -27,9 +26,8 @@ import (
 )
 
 const (
-	// maxReading is the most scheduled reads at once in one process, and maxVisiting the most by visitors. Each holds three sockets.
-	maxReading  = 1500
-	maxVisiting = 3500
+	// maxReading is the most honest reads at once in one process. Each holds three sockets.
+	maxReading = 1500
 	// floodSources is how many addresses a flood comes from.
 	floodSources = 16
 	// lastReadTime is how long the last reads may take after the last round's period.
@@ -63,18 +61,13 @@ func Run(ctx context.Context, spec load.Spec, n *netconf.Network, host, hosts in
 	if served != nil {
 		served()
 	}
-	var early Tally
-	var others sync.WaitGroup
-	others.Go(func() {
-		until(ends.Add(lastReadTime), func(ctx context.Context) { p.visit(ctx, host, hosts, &early, &r.Visitors) })
-	})
 	until(begins, func(ctx context.Context) { p.start(ctx, part(w.TableStarts()), &r.Cold) })
 
 	sleep.For(ctx, time.Until(begins))
-	others.Go(func() { until(ends, func(ctx context.Context) { r.Flood = p.flood(ctx, part(w.Table.Flood)) }) })
+	var flooding sync.WaitGroup
+	flooding.Go(func() { until(ends, func(ctx context.Context) { r.Flood = p.flood(ctx, part(w.Table.Flood)) }) })
 	until(ends.Add(lastReadTime), func(ctx context.Context) { p.steady(ctx, part(w.TableReaders()), ends, &r.Steady) })
-	others.Wait()
-	r.Cold.add(early)
+	flooding.Wait()
 	return r
 }
 
@@ -106,38 +99,6 @@ func (p *player) steady(ctx context.Context, clients int, ends time.Time, t *Tal
 		t.Reads++
 		if sleep.For(ctx, time.Until(due)) {
 			reads.Go(func() error { p.read(ctx, t); return nil })
-		}
-	}
-	reads.Wait()
-}
-
-// visit makes the reads of the visitors who arrive at one host's part of the places.
-func (p *player) visit(ctx context.Context, host, hosts int, early, measured *Tally) {
-	var reads errgroup.Group
-	reads.SetLimit(maxVisiting)
-	for round := p.First; p.Workload.HasVisits() && round <= p.Last()+1; round++ {
-		turnover := p.TurnoverIn(round)
-		var arrivals []float64
-		for client := host; client < p.Workload.Clients; client += hosts {
-			if turn := turnover.Of(client); turn.Arrives {
-				arrivals = append(arrivals, turn.At)
-			}
-		}
-		slices.Sort(arrivals)
-
-		for _, at := range arrivals {
-			due := p.net.Deadline(round).Add(time.Duration(at * float64(p.net.Period)))
-			if due.After(p.net.Prepare(p.Last() + 1)) {
-				break
-			}
-			t := measured
-			if due.Before(p.net.Prepare(p.Measured())) {
-				t = early
-			}
-			t.Reads++
-			if sleep.For(ctx, time.Until(due)) {
-				reads.Go(func() error { p.read(ctx, t); return nil })
-			}
 		}
 	}
 	reads.Wait()

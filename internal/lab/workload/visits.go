@@ -60,6 +60,9 @@ func (w Workload) TurnoverIn(round int) Turnover {
 	return Turnover{seed: w.Seed, round: round, before: connected(round - 1), now: connected(round), leaving: 1 / w.Visits.Rounds}
 }
 
+// Arriving is the share of the places at which a visitor is expected to arrive.
+func (t Turnover) Arriving() float64 { return max(t.now-t.before, 0) + min(t.now, t.before)*t.leaving }
+
 // Of returns the turn at a client's place.
 func (t Turnover) Of(client int) Turn {
 	was, is := isConnected(client, t.before), isConnected(client, t.now)
