@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/fetch"
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/device/session"
+	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
@@ -191,9 +192,10 @@ type State string
 const (
 	Connecting State = "connecting"
 	Connected  State = "connected"
-	Slow       State = "slow"    // a round is overdue
-	Stalled    State = "stalled" // rounds have stopped until servers come back
-	Offline    State = "offline" // the last attempt to connect failed
+	LeftOut    State = "left out" // gateways are in reach, but the last three rounds or more were aborted, missed or did not include the onion
+	Slow       State = "slow"     // a round is overdue
+	Stalled    State = "stalled"  // rounds have stopped until servers come back
+	Offline    State = "offline"  // the last attempt to connect failed
 )
 
 // A Status is a line's state at one moment.
@@ -280,6 +282,21 @@ func New(cfg Config) (*Line, error) {
 	return l, nil
 }
 
+// leftOutAfter is how many rounds in a row a line loses before its state is LeftOut.
+const leftOutAfter = 3
+
+// inRounds reports whether a session has nothing to say against taking part in rounds.
+func inRounds(s core.State) bool { return s == core.Connected || s == core.Slow }
+
+// countLoss takes each round as it ends. One that is lost while the state explains the loss does not count.
+func (l *Line) countLoss(e entry) {
+	if e.isVoid() && inRounds(l.session.Status().State) {
+		l.lostInARow.Add(1)
+	} else if !e.isVoid() && e.Outcome != Expired {
+		l.lostInARow.Store(0)
+	}
+}
+
 // Status returns the present state. It may be called at any time.
 func (l *Line) Status() Status {
 	s := l.session.Status()
@@ -289,6 +306,9 @@ func (l *Line) Status() Status {
 		status.Transport = Datagrams
 	case status.State != Connecting && status.State != Offline:
 		status.Transport = TLS
+	}
+	if inRounds(s.State) && l.lostInARow.Load() >= leftOutAfter {
+		status.State = LeftOut
 	}
 	return status
 }

@@ -46,6 +46,7 @@ type Line struct {
 
 	started    atomic.Bool
 	composing  atomic.Bool
+	lostInARow atomic.Int64              // see countLoss
 	uploadOver atomic.Pointer[uploadEnd] // of the latest upload
 	end        context.CancelFunc        // ends any hold for good
 	tasks      sync.WaitGroup
@@ -212,6 +213,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 		return nil // the round may be still to come, and would then get a second result
 	}
 	if route == nil {
+		l.countLoss(missed)
 		l.update(func(s *state) {
 			s.add(missed)
 			s.confirm(reached)
@@ -461,6 +463,7 @@ func (l *Line) deliver(running, waiting context.Context, e entry, due time.Time,
 	default:
 		done.Outcome = Missed
 	}
+	l.countLoss(done)
 	l.update(func(s *state) { s.finish(done) })
 
 	// A gateway must not choose the time of a write, so a later failure waits for the next round's save.

@@ -74,3 +74,34 @@ func TestALineBehindAProxyThatForgetsIdleStreamsLosesNoRound(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatKeepsLosingRoundsIsNotCalledConnected(t *testing.T) {
+	for name, lose := range map[string]func(w *gw.World, lost func(round uint64) bool){
+		"no keys": func(w *gw.World, lost func(uint64) bool) {
+			w.Announced = func(round uint64) bool { return !lost(round) }
+		},
+		"aborted": func(w *gw.World, lost func(uint64) bool) {
+			w.Takes = func(round uint64) (time.Duration, bool) { return time.Second, lost(round) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := gw.New(t, 1)
+				first := w.Net.RoundAt(time.Now()) + 1
+				lose(w, func(round uint64) bool { return round > first && round <= first+4 })
+				line := knownLine(t, w, Config{Dial: w.Dial, Listen: w.Listen})
+				var states sync.WaitGroup
+				states.Go(func() {
+					for k, want := range []State{Connected, Connected, Connected, LeftOut, LeftOut, Connected} {
+						time.Sleep(time.Until(w.Net.Deadline(first + uint64(k)).Add(w.Net.Period / 4)))
+						if got := line.Status().State; got != want {
+							t.Errorf("after %d rounds it is %s, want %s", k+1, got, want)
+						}
+					}
+				})
+				knownRun(t, line, w.Net.Deadline(first+6))
+				states.Wait()
+			})
+		})
+	}
+}

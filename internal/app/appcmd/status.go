@@ -58,6 +58,7 @@ func explainState(running bool, state client.State, why string) string {
 	return map[client.State]string{
 		client.Connecting: "Connecting.",
 		client.Connected:  "Connected.",
+		client.LeftOut:    "The network answers, but the last rounds have carried nothing for this messenger, so messages wait. If this lasts, check your connection or proxy, and ask the operators whether the network is down or overloaded.",
 		client.Slow:       "Connected, but this round is slow.",
 		client.Stalled:    "Rounds have stalled until servers come back. Messages wait.",
 		client.Offline:    fmt.Sprintf("Offline, and still trying: %q.", why), // a gateway chooses some of it

@@ -71,6 +71,7 @@ package web
 //
 // and, for the owner:
 //
+//	GET    api/health                                        Health; while the store is locked, without the warnings' texts
 //	GET    api/suggestion                                    {"passphrase"}
 //	POST   api/preview                 {"network"}           the fingerprints in a card file or a configuration
 //	POST   api/create                  {"passphrase","desk","lines","network"}

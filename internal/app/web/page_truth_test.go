@@ -63,10 +63,14 @@ func TestThePageDoesNotSayConnectedWhileRoundsAreMissed(t *testing.T) {
 		const real = Response.prototype.json;
 		Response.prototype.json = async function () {
 			const answer = await real.call(this);
-			if (answer?.status) Object.assign(answer.status, { state: "connected", lastOutcome: "missed" });
+			if (answer?.status) Object.assign(answer.status, { state: window.toldState ?? "connected", lastOutcome: "missed" });
 			return answer;
 		};
 	} ""`)
 	b.invite("Jonas")
 	b.sees("#connection", "Last round lost")
+
+	b.eval(`window.toldState = "left out"`)
+	b.invite("Maya")
+	b.sees("#connection", "Missing rounds")
 }

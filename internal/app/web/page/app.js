@@ -7,7 +7,7 @@ import { $, $$, announce, clone, empty, emptyLists, put, reconcile } from "./dom
 import { drawFileDialog } from "./files.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
 import { drawList } from "./list.js";
-import { clearUnsent, current, lock, model, select, watch } from "./model.js";
+import { clearUnsent, concernsMe, current, lock, model, select, watch } from "./model.js";
 import { drawJournalists } from "./settings.js";
 import { drawLocked, drawWelcome, enterWelcome } from "./start.js";
 import { drawThread } from "./thread.js";
@@ -146,8 +146,6 @@ function tellNews() {
   if (before && contacts.some(c => concernsMe(c) && words.arrived(before.get(c.id), c))) notify();
   before = new Map(contacts.map(c => [c.id, c]));
 }
-
-const concernsMe = c => !c.assignee || !model.setup.journalist || c.assignee === model.setup.journalist;
 
 // notify shows no name, text or count, because the operating system may keep a notification,
 // or show it on a locked screen.

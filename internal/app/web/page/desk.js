@@ -2,13 +2,14 @@
 
 import { $, $$, clone, put, reconcile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
-import { keepDraft, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
+import { concernsMe, keepDraft, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const noteField = $("#notes textarea");
 let noteKey = ""; // of the draft in that field
 
-const requests = () => model.state.contacts.filter(c => c.state === "request");
+// requests lists those that the user may decline.
+const requests = () => model.state.contacts.filter(c => c.state === "request" && concernsMe(c));
 
 // offer fills a list with a checkbox for each choice. The list is not redrawn, so the user's ticks stay.
 function offer(list, choices) {

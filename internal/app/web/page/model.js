@@ -409,3 +409,10 @@ export async function watch(onChange) {
     }
   }
 }
+
+/**
+ * concernsMe is false for a conversation that is assigned to a colleague.
+ * @param {{assignee?: string}} c
+ * @returns {boolean}
+ */
+export const concernsMe = c => !c.assignee || !model.setup.journalist || c.assignee === model.setup.journalist;

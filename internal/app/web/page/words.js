@@ -26,6 +26,7 @@ export const when = at => (isToday(at) ? clock(at) : date(at));
 export const connection = state => ({
   connecting: t("Connecting…"),
   connected: t("Connected"),
+  "left out": t("Missing rounds"),
   slow: t("A round is late"),
   stalled: t("Rounds have stopped"),
   offline: t("Offline"),
@@ -36,6 +37,7 @@ export const transport = name => ({ datagrams: t("over UDP"), tls: t("over TLS")
 
 const trouble = state => ({
   offline: t("You are offline: the network cannot be reached. Your messages wait here, and go out when it is back."),
+  "left out": t("The network answers, but the last rounds have carried nothing for you, so your messages wait here. If this lasts, check your connection or proxy. The network may also be down or overloaded."),
   stalled: t("Rounds have stopped, because some of the network's servers are down. It waits for them rather than run with less privacy. Nothing is lost."),
 })[state];
 
