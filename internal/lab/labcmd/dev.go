@@ -203,6 +203,8 @@ machine's other users. Knock as the source, and accept as the desk.
   source  %s
   desk    %s
 
+If you press the padlock, the passphrase of both is: %[10]s
+
 Or use a second terminal, or join as a third person:
 
   %[4]s inbox --store %[5]s
@@ -211,5 +213,5 @@ Or use a second terminal, or join as a third person:
 A round closes every %[8]v, with a crowd of %[9]d simulated clients.
 This command keeps running. Ctrl-C stops it all.
 
-`, c.Noise, source, desk, program, filepath.Join(dir, "desk"), filepath.Join(dir, "guest"), network, c.Period, c.Clients)
+`, c.Noise, source, desk, program, filepath.Join(dir, "desk"), filepath.Join(dir, "guest"), network, c.Period, c.Clients, devPassphrase)
 }
