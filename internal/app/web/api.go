@@ -8,9 +8,9 @@ package web
 //	GET    api/card                                          {"card","fingerprint"}
 //	GET    api/listing                                       Listing
 //	GET    api/drafts?tab=NUMBER                             {ID: {"text","origin","revision"}}; the tab is optional
-//	POST   api/drafts/ID      {"text","copy","origin",       {"rounds"} that it would take to send, and the draft's {"revision"};
-//	                           "tab","replaces"}             also whether it {"needsLine"}, and any {"post"}, a PostCost.
-//	                                                         The draft of a note is ID.note
+//	POST   api/drafts/ID      {"text","copy","origin",       {"rounds"} that it would take to send, and the draft's {"origin","revision"},
+//	                           "tab","replaces"}             or for a copy whether it was {"sent"}; also whether it {"needsLine"}, and
+//	                                                         any {"post"}, a PostCost. The draft of a note is ID.note
 //	POST   api/closing        sealed drafts; see closing.go  {}
 //	POST   api/inspect                 {"card","name"}       {"name","fingerprint"}
 //	POST   api/invite                  {"name"}              Contact
@@ -47,7 +47,7 @@ package web
 //
 //	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional; "draft" is as for send
 //	POST   api/tipcost                 {"text"}              TipCost
-//	POST   api/drafts/tip     {"text","copy","origin"}       {"tip"}, a TipCost, and {"revision"}; or {"refusal"}
+//	POST   api/drafts/tip     as for another draft           {"tip"}, a TipCost, or {"refusal"}; and the same about the draft
 //	POST   api/contacts/ID/knock
 //	POST   api/contacts/ID/postcost    {"number"}, {"text"} or {"renew"}: PostCost; with none, that of a bare confirmation
 //	POST   api/contacts/ID/post        {"number"} or {"renew"}, with the most {"knocks"} that the user has agreed to
@@ -118,9 +118,9 @@ type Request struct {
 	Card       string `json:"card,omitempty"`
 	Text       string `json:"text,omitempty"`
 	Draft      bool   `json:"draft,omitempty"`    // Text is the final form of the user's draft
-	Copy       bool   `json:"copy,omitempty"`     // Text is a draft as the page loaded it, so it is not saved again
-	Origin     uint32 `json:"origin,omitempty"`   // of a draft
-	Parent     uint64 `json:"parent,omitempty"`   // the revision of a draft that the page loaded
+	Copy       bool   `json:"copy,omitempty"`     // Text is the revision Replaces, unchanged, and the page asks if it has been sent
+	Origin     uint64 `json:"origin,omitempty"`   // of the draft that Text is a copy of
+	Send       uint32 `json:"send,omitempty"`     // a random number that a page chooses for each draft that it sends
 	Tab        uint32 `json:"tab,omitempty"`      // a random number that a page chooses when it loads
 	Replaces   uint64 `json:"replaces,omitempty"` // the revision of a draft that the page last loaded or saved
 	Once       bool   `json:"once,omitempty"`     // see duplicates.go

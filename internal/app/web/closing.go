@@ -20,10 +20,10 @@ const closingSize = 12 + 60_000 + 16
 // A lastDraft is a draft as it was when its tab closed.
 type lastDraft struct {
 	Text    string `json:"text"`
-	Origin  uint32 `json:"origin"`
 	Sending string `json:"sending"` // the text of a send that had no answer yet
 
-	// These two are as in a Request.
+	// These three are as in a Request.
+	Send     uint32 `json:"send"`
 	Tab      uint32 `json:"tab"`
 	Replaces uint64 `json:"replaces"`
 	// Saved says that the tab showed the revision Replaces unchanged. Text is then left out.

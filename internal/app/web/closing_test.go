@@ -69,9 +69,9 @@ func TestClosingATabKeepsItsDraftAndShowsTheTunnelNoText(t *testing.T) {
 func TestAClosingTabsRequestsMayComeInAnyOrder(t *testing.T) {
 	key := draftKey{contact: "maya"}
 	steps := map[rune]func(*drafts){
-		'k': func(d *drafts) { d.put(key, Request{Text: "Se", Origin: 7}) },
-		's': func(d *drafts) { d.markSent(key, Request{Text: "Sent.", Origin: 7}) },
-		'c': func(d *drafts) { d.putLast(key, lastDraft{Text: "Sent. More", Origin: 7, Sending: "Sent."}) },
+		'k': func(d *drafts) { d.put(key, Request{Text: "Se", Tab: 7}) },
+		's': func(d *drafts) { d.markSent(key, Request{Text: "Sent.", Tab: 7, Send: 9}) },
+		'c': func(d *drafts) { d.putLast(key, lastDraft{Text: "Sent. More", Tab: 7, Send: 9, Sending: "Sent."}) },
 	}
 	for order, want := range map[string]string{"kc": "Sent. More", "ck": "Sent. More", "ksc": " More", "kcs": " More"} {
 		var d drafts

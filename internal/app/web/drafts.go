@@ -27,35 +27,34 @@ const (
 // drafts holds what each user has typed and not yet sent. They are kept in this process's
 // memory only: they survive a reload of the page, and reach neither the browser's storage nor
 // the disk.
+//
+// Tabs share a draft by optimistic concurrency control. A save names the revision that it replaces. If
+// another tab has replaced that revision already, the save begins a second draft, so neither text is lost.
+// Once a draft is sent, every tab drops whichever of its revisions it shows.
 type drafts struct {
 	mu    sync.Mutex
-	texts map[draftKey][]draft // one for each tab that has written one, the newest last
+	texts map[draftKey][]draft // at most one for each tab, the newest last
 	saves uint64               // numbers the revisions
-	// closed has the origin of the last draft whose tab has closed. Its earlier requests may still come.
+	// closed has the last tab that closed with unsaved text. Its earlier requests may still come.
 	closed map[draftKey]uint32
 
-	sent map[draftKey]SentDrafts
+	sent map[draftKey]sentDrafts
 	wake chan struct{} // closed when a draft is sent
 }
 
 type draft struct {
 	Text string `json:"text"`
-	// Origin is a random number that a tab chooses when it begins or loads a draft, and keeps through its edits.
-	Origin   uint32 `json:"origin"`
+	// Origin is the draft's first revision, which identifies it through its edits in every tab.
+	Origin   uint64 `json:"origin"`
 	Revision uint64 `json:"revision"`
 
 	tab uint32
 }
 
-// SentDrafts tells a user's other tabs that a conversation's draft has been sent. It says nothing
-// of the text, because it outlasts a disappearing message.
-type SentDrafts struct {
-	Count uint64 `json:"count"`
-	// Revision is that of the saved draft whose text was sent last, or zero if another text was sent.
-	Revision uint64 `json:"revision"`
-	// Origin is that of the draft that was sent last, and Parent the revision that its tab had loaded, if any.
-	Origin uint32 `json:"origin"`
-	Parent uint64 `json:"parent"`
+// sentDrafts says nothing of the texts, because it outlasts a disappearing message.
+type sentDrafts struct {
+	origins []uint64
+	last    uint32 // Request.Send of the latest
 }
 
 type draftKey struct {
@@ -75,6 +74,9 @@ func (a *api) listDrafts(w http.ResponseWriter, r *http.Request) {
 
 func (a *api) saveDraft(r Request) (any, error) {
 	key := draftKey{r.journalist, r.id}
+	if r.Text == "" { // a user who has lost the right to read a conversation can still delete their draft
+		return a.drafts.save(key, r), nil
+	}
 	c, err := a.as(r).Contact(key.conversation())
 	if err != nil {
 		return nil, err
@@ -82,13 +84,12 @@ func (a *api) saveDraft(r Request) (any, error) {
 	if len(r.Text) > maxDraft {
 		return nil, messenger.ErrTooLong
 	}
-	revision := a.drafts.put(key, r)
+	answer := a.drafts.save(key, r)
 	if r.id != c.ID {
-		return map[string]any{"revision": revision}, nil
+		return answer, nil
 	}
 
-	rounds, _ := a.as(r).Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
-	answer := map[string]any{"rounds": rounds, "revision": revision}
+	answer["rounds"], _ = a.as(r).Rounds(r.id, r.Text) // a text that cannot be sent takes none, and sending it says why
 	if c.Offline == nil || !c.Offline.Answered {
 		return answer, nil
 	}
@@ -115,28 +116,50 @@ func (a *api) saveTip(r Request) (any, error) {
 	if len(r.Text) > maxDraft {
 		return nil, messenger.ErrTipTooLong
 	}
-	revision := a.drafts.put(draftKey{contact: tipDraft}, r)
+	answer := a.drafts.save(draftKey{contact: tipDraft}, r)
 
 	cost, err := a.m.TipCost(r.Text)
 	if err != nil {
-		return map[string]string{"refusal": err.Error()}, nil
+		answer["refusal"] = err.Error()
+		return answer, nil
 	}
-	return map[string]any{"tip": cost, "stripped": messenger.Stripped(r.Text), "revision": revision}, nil
+	answer["tip"] = cost
+	answer["stripped"] = messenger.Stripped(r.Text)
+	return answer, nil
 }
 
-// put saves a request's text, and returns its revision. It saves no copy of an earlier draft, which
-// another tab may have changed or sent since.
-func (d *drafts) put(key draftKey, r Request) (revision uint64) {
+// save handles a request to save a draft, and returns the fields that every answer to one has.
+func (d *drafts) save(key draftKey, r Request) map[string]any {
 	if r.Copy {
-		return 0
+		return map[string]any{"sent": d.check(key, r)}
 	}
+	saved := d.put(key, r)
+	return map[string]any{"origin": saved.Origin, "revision": saved.Revision}
+}
 
+func (d *drafts) put(key draftKey, r Request) draft {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.isClosed(key, r.Origin) {
-		return 0
+	if d.isClosed(key, r.Tab) {
+		return draft{}
 	}
-	return d.set(key, draft{Text: r.Text, Origin: r.Origin, tab: r.Tab}, r.Replaces)
+	return d.set(key, r.Tab, r.Replaces, r.Text)
+}
+
+// check reports whether the draft that a tab shows has been sent. If another tab has deleted it instead,
+// this tab has the only copy, so that is kept again.
+func (d *drafts) check(key draftKey, r Request) (sent bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if slices.Contains(d.sent[key].origins, r.Origin) {
+		return true
+	}
+
+	kept := d.find(key, func(v draft) bool { return v.Origin == r.Origin })
+	if kept.Text == "" && !d.isClosed(key, r.Tab) {
+		d.store(key, draft{Text: r.Text, Origin: r.Origin, Revision: r.Replaces, tab: r.Tab}, 0)
+	}
+	return false
 }
 
 // putLast saves the draft of a tab that has closed, without any part of it that has been sent. That becomes
@@ -146,37 +169,57 @@ func (d *drafts) putLast(key draftKey, last lastDraft) {
 	defer d.mu.Unlock()
 	if last.Saved {
 		if i := slices.IndexFunc(d.texts[key], func(v draft) bool { return v.Revision == last.Replaces }); i >= 0 {
-			d.set(key, d.texts[key][i], 0)
+			d.store(key, d.texts[key][i], 0)
 		}
 		return
 	}
 
-	if d.sent[key].Origin == last.Origin {
+	if d.sent[key].last == last.Send {
 		last.Text = strings.TrimPrefix(last.Text, last.Sending)
 	}
-	d.set(key, draft{Text: last.Text, Origin: last.Origin, tab: last.Tab}, last.Replaces)
+	d.set(key, last.Tab, last.Replaces, last.Text)
 
 	if d.closed == nil {
 		d.closed = map[draftKey]uint32{}
 	}
-	d.closed[key] = last.Origin
+	d.closed[key] = last.Tab
 }
 
-func (d *drafts) isClosed(key draftKey, origin uint32) bool {
-	return origin != 0 && d.closed[key] == origin
+func (d *drafts) isClosed(key draftKey, tab uint32) bool {
+	return tab != 0 && d.closed[key] == tab
 }
 
-// set replaces a tab's text, and the revision that it was made from. What other tabs have written stays.
-// It needs d.mu held.
-func (d *drafts) set(key draftKey, next draft, replaces uint64) (revision uint64) {
-	if same := d.find(key, func(v draft) bool { return v.Text == next.Text }); same.Text != "" {
-		next.Origin = same.Origin
-		next.Revision = same.Revision
-	} else if next.Text != "" {
+// set saves a tab's text in place of its last one, or of the revision that it loaded. It needs d.mu held.
+func (d *drafts) set(key draftKey, tab uint32, replaces uint64, text string) draft {
+	next := d.find(key, func(v draft) bool { return v.Text == text })
+	if next.Text != text {
 		d.saves++
-		next.Revision = d.saves
+		next = draft{Text: text, Origin: d.saves, Revision: d.saves}
+		if base := d.find(key, func(v draft) bool { return v.tab == tab || v.Revision == replaces }); isEdit(base.Text, text) {
+			next.Origin = base.Origin
+		}
 	}
+	next.tab = tab
+	d.store(key, next, replaces)
+	return next
+}
 
+// isEdit reports whether a change has left at least half of a text in place. Typing over more than that begins
+// another draft, so that sending it does not take the old text from a tab that still shows it.
+func isEdit(was, now string) bool {
+	limit := min(len(was), len(now))
+	var head, tail int
+	for head < limit && was[head] == now[head] {
+		head++
+	}
+	for head+tail < limit && was[len(was)-1-tail] == now[len(now)-1-tail] {
+		tail++
+	}
+	return was != "" && 2*(head+tail) >= len(was)
+}
+
+// store deletes what a draft replaces, and keeps the draft unless it is empty. It needs d.mu held.
+func (d *drafts) store(key draftKey, next draft, replaces uint64) {
 	versions := slices.DeleteFunc(d.texts[key], func(v draft) bool {
 		return v.tab == next.tab || v.Revision == replaces || v.Text == next.Text
 	})
@@ -191,7 +234,6 @@ func (d *drafts) set(key draftKey, next draft, replaces uint64) (revision uint64
 	if len(versions) == 0 {
 		delete(d.texts, key)
 	}
-	return next.Revision
 }
 
 // find returns the zero draft if none matches. It needs d.mu held.
@@ -206,19 +248,18 @@ func (d *drafts) find(key draftKey, matches func(draft) bool) draft {
 func (d *drafts) markSent(key draftKey, r Request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	sent := SentDrafts{Count: d.sent[key].Count + 1, Origin: r.Origin, Parent: r.Parent}
-	sent.Revision = d.find(key, func(v draft) bool { return v.Text == r.Text }).Revision
-	rest := draft{Origin: r.Origin, tab: r.Tab} // an open tab saves for itself what was typed during the send
-	if d.isClosed(key, r.Origin) {
-		rest.Text = strings.TrimPrefix(d.find(key, func(v draft) bool { return v.tab == r.Tab }).Text, r.Text)
+	rest := "" // an open tab saves for itself what was typed during the send
+	if d.isClosed(key, r.Tab) {
+		rest = strings.TrimPrefix(d.find(key, func(v draft) bool { return v.tab == r.Tab }).Text, r.Text)
 	}
-	d.set(key, rest, r.Replaces)
-	d.set(key, rest, sent.Revision)
+	final := d.set(key, r.Tab, r.Replaces, r.Text)
+	d.set(key, r.Tab, 0, "") // so that the rest is a new draft
+	d.set(key, r.Tab, 0, rest)
 
 	if d.sent == nil {
-		d.sent = map[draftKey]SentDrafts{}
+		d.sent = map[draftKey]sentDrafts{}
 	}
-	d.sent[key] = sent
+	d.sent[key] = sentDrafts{origins: append(d.sent[key].origins, final.Origin), last: r.Send}
 	if d.wake != nil {
 		close(d.wake)
 		d.wake = nil
@@ -235,14 +276,14 @@ func (d *drafts) nextSent() <-chan struct{} {
 	return d.wake
 }
 
-// sentBy returns which drafts one user has sent.
-func (d *drafts) sentBy(journalist string) map[messenger.ID]SentDrafts {
+// sentBy returns how many drafts one user has sent in each conversation.
+func (d *drafts) sentBy(journalist string) map[messenger.ID]int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	own := map[messenger.ID]SentDrafts{}
+	own := map[messenger.ID]int{}
 	for key, sent := range d.sent {
 		if key.journalist == journalist {
-			own[key.contact] = sent
+			own[key.contact] = len(sent.origins)
 		}
 	}
 	return own
@@ -287,5 +328,5 @@ func (d *drafts) drop(unwanted func(draftKey) bool) {
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.texts, func(key draftKey, _ []draft) bool { return unwanted(key) })
 	maps.DeleteFunc(d.closed, func(key draftKey, _ uint32) bool { return unwanted(key) })
-	maps.DeleteFunc(d.sent, func(key draftKey, _ SentDrafts) bool { return unwanted(key) })
+	maps.DeleteFunc(d.sent, func(key draftKey, _ sentDrafts) bool { return unwanted(key) })
 }

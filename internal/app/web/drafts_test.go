@@ -88,7 +88,7 @@ func TestASecondTabDoesNotDestroyADraft(t *testing.T) {
 func TestAClosedTabsDraftIsTheNextToBeLoaded(t *testing.T) {
 	var d drafts
 	key := draftKey{contact: "maya"}
-	mine := d.put(key, Request{Text: "Mine", Tab: 1})
+	mine := d.put(key, Request{Text: "Mine", Tab: 1}).Revision
 	d.put(key, Request{Text: "Another", Tab: 2})
 	d.putLast(key, lastDraft{Saved: true, Replaces: mine})
 	if got := d.of("", 3)["maya"]; got.Text != "Mine" || got.Revision != mine {
@@ -177,4 +177,82 @@ func TestATipWithoutAFreeLineIsSaidToWait(t *testing.T) {
 	tab.sees("#tip .stay", "Leave deaddrop running until")
 	tab.fill("#tip textarea", "a tip")
 	tab.sees("#tip-cost", "Every line is taken")
+}
+
+// typeOn types into the field that has the focus.
+func (b tab) typeOn(text string) {
+	b.t.Helper()
+	b.do(chromedp.KeyEvent(text))
+}
+
+// requireNoDraftIsLeft waits until each tab has dropped its text, and then asks the server.
+func requireNoDraftIsLeft(t *testing.T, s *Server, tabs ...tab) {
+	t.Helper()
+	for _, b := range tabs {
+		b.until("!document.querySelector(%q).value && !document.querySelector('#composer').ariaBusy", composer)
+	}
+	if drafts := (caller{t, s.URL()}).expect(200, "GET", "drafts", Request{}); drafts != "{}\n" {
+		t.Errorf("the text has been sent, and the drafts are %s", drafts)
+	}
+}
+
+func TestTheFirstWordsOfASentDraftDoNotComeBack(t *testing.T) {
+	first, s := withMaya(t)
+	first.fill(composer, "I have")
+	first.saved()
+	second := first.another(s)
+	second.requireValue(composer, "I have")
+
+	first.typeOn(" the logs")
+	first.saved()
+	first.reload()
+	first.press("Maya")
+	first.sees("#name", "Maya")
+	first.typeOn(" of May")
+	first.eval(`document.querySelector("#composer").requestSubmit(); ""`)
+	second.sees(".mine .text", "I have the logs of May")
+	requireNoDraftIsLeft(t, s, first, second)
+}
+
+func TestADraftThatAnotherTabCorrectedAndSentDoesNotComeBack(t *testing.T) {
+	first, s := withMaya(t)
+	first.fill(composer, "See you on Mondy")
+	first.saved()
+
+	second := first.another(s)
+	second.say("See you on Monday")
+	requireNoDraftIsLeft(t, s, first, second)
+}
+
+func TestClearingARescuedDraftDeletesIt(t *testing.T) {
+	chromium := browser(t)
+	_, owner, id := sharedDesk(t)
+	owner.addJournalist("Ana")
+	ben := newTab(t, chromium, owner.addJournalist("Ben").url)
+	ben.press("Port source")
+	ben.fill(composer, "Half an answer")
+	ben.saved()
+
+	owner.post("contacts/"+string(id)+"/restrict", Request{Names: []string{"Ana"}}, nil)
+	ben.press("Clear it now")
+	ben.saved()
+	owner.post("contacts/"+string(id)+"/restrict", Request{}, nil)
+	ben.press("Port source")
+	ben.requireValue(composer, "")
+	if drafts := ben.await(`fetch("api/drafts").then(r => r.text())`); drafts != "{}\n" {
+		t.Errorf("the desk keeps %s", drafts)
+	}
+}
+
+func TestAHalfWrittenTipShowsAfterAReload(t *testing.T) {
+	b, server := alone(t)
+	b.chooseDesk(server)
+	b.press("Continue")
+	b.fill("#tip textarea", "The ferries")
+	b.saved()
+	b.reload()
+	b.sees("#home", "Start a conversation")
+	if !b.holds(visible("#home p", "You have begun a tip")) {
+		t.Errorf("the page shows:\n%s", b.eval("document.body.innerText"))
+	}
 }

@@ -497,7 +497,7 @@ func TestASendKeepsAnotherDraftThatATabHasLoaded(t *testing.T) {
 	sender := newTab(t, chromium, server.URL())
 	sender.invite("Maya Okafor")
 	id := string(owner.state("").Contacts[0].ID)
-	owner.expect(200, "POST", "drafts/"+id, Request{Text: text, Origin: 1})
+	owner.expect(200, "POST", "drafts/"+id, Request{Text: text})
 
 	loaded := newTab(t, chromium, server.URL())
 	loaded.press("Maya")

@@ -24,6 +24,7 @@ func TestThePageOpensNoConversationByItself(t *testing.T) {
 		}
 	}
 
+	b.work("#new", "")
 	b.work("[data-lock]", "")
 	b.sees("#locked h1", "Locked")
 	b.fill("#unlock input", passphrase)
@@ -31,6 +32,8 @@ func TestThePageOpensNoConversationByItself(t *testing.T) {
 	requireNone("a lock")
 
 	// The rest of the passphrase would go to the conversation that has a draft.
+	b.press("Maya")
+	b.sees("#name", "Maya")
 	owner := caller{t, server.URL()}
 	owner.post("drafts/"+string(owner.state("").Contacts[0].ID), Request{Text: "A draft"}, nil)
 	owner.post("lock", Request{}, nil)

@@ -49,8 +49,8 @@ type State struct {
 	Found map[messenger.ID]string `json:"found"`
 	// Matches has the numbers of all such messages of the contact that was asked for.
 	Matches []uint64 `json:"matches,omitempty"`
-	// Sent has the conversations in which this user has sent a draft, from any tab.
-	Sent map[messenger.ID]SentDrafts `json:"sent,omitempty"`
+	// Sent counts the drafts that this user has sent in each conversation, from any tab.
+	Sent map[messenger.ID]int `json:"sent,omitempty"`
 
 	Version string `json:"version"` // a digest of the rest
 }

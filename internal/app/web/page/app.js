@@ -2,16 +2,16 @@
 
 import { noticeMoves } from "./aim.js";
 import { drawRequestChoices } from "./desk.js";
-import { openDialog } from "./dialogs.js";
+import { drawLineChoices, openDialog } from "./dialogs.js";
 import { $, $$, announce, clone, empty, emptyLists, put, reconcile } from "./dom.js";
 import { drawFileDialog } from "./files.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
 import { drawList } from "./list.js";
-import { clearUnsent, concernsMe, current, lock, model, select, watch } from "./model.js";
+import { concernsMe, current, discardUnsent, lock, model, select, watch } from "./model.js";
 import { drawJournalists } from "./settings.js";
 import { drawLocked, drawWelcome, enterWelcome } from "./start.js";
 import { drawThread } from "./thread.js";
-import { drawTip, stayUntil } from "./tip.js";
+import { drawTip, hasBegunTip, stayUntil } from "./tip.js";
 import * as words from "./words.js";
 
 const narrow = matchMedia("(width <= 44rem)"); // as in style.css
@@ -61,7 +61,7 @@ function enter(next) {
   if (screen === "welcome") enterWelcome();
   if (screen === "locked") $("#unlock input").focus();
   if (screen === "app") {
-    atHome = !state.contacts.length;
+    atHome = !state.contacts.length || hasBegunTip();
     put($("#brand"), state.status.desk || "deaddrop");
     document.body.classList.toggle("is-desk", !!state.status.desk);
     document.body.classList.toggle("is-journalist", !!setup.journalist);
@@ -88,6 +88,7 @@ function drawApp() {
   drawThread();
   drawJournalists();
   drawRequestChoices();
+  drawLineChoices();
   drawTip();
   drawFileDialog();
   drawStatus();
@@ -161,7 +162,7 @@ function leave(home, focus) {
   $(focus).focus();
 }
 
-$("#clear-unsent").addEventListener("click", () => (model.gone ? lock() : clearUnsent()));
+$("#clear-unsent").addEventListener("click", () => (model.gone ? lock() : discardUnsent()));
 $("#new").addEventListener("click", () => leave(true, "#home-title"));
 for (const back of $$(".back")) back.addEventListener("click", () => (history.state?.inside ? history.back() : leave(false, "#search")));
 

@@ -121,6 +121,16 @@ const dialogs = {
   },
 };
 
+// drawLineChoices removes the conversations that the user may no longer read. It chooses no other in their place.
+export function drawLineChoices() {
+  const choice = $("#line select");
+  const chosen = choice.value;
+  for (const option of [...choice.options]) {
+    if (!model.state.contacts.some(c => c.id === option.value)) option.remove();
+  }
+  if (choice.value !== chosen) choice.selectedIndex = -1;
+}
+
 let subject;
 let openings = 0;
 

@@ -44,6 +44,11 @@ export const fileDialogs = {
     async submit(_, c) {
       const file = chosen();
       if (!file?.data || $("#send-file").disabled) throw new Error(t("Wait until the preview is ready."));
+      if (file.scale && fields.box.value.trim()) {
+        fields.box.closest("details").open = true;
+        fields.box.focus();
+        throw new Error(t("The box that you typed is not applied yet. Press Apply, or empty its field."));
+      }
       await tell(c.id, "sendfile", { name: file.name, type: file.type, data: file.data });
       $("#scroll").scrollTop = 0;
     },

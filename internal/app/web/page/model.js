@@ -10,10 +10,7 @@ export const model = {
   setup: null, // from api/setup
   state: null, // from api/state, while the store is open and unlocked
   drafts: new Map(), // by conversation
-  copies: new Set(), // the conversations whose drafts came from the server, and have not been changed in this tab
-  origins: new Map(), // by conversation: a random number that stays with a draft through its edits in this tab
-  parents: new Map(), // by conversation: the origin and revision of the draft that this tab loaded, until it is written afresh
-  revisions: new Map(), // by conversation: the revision that this tab last loaded or saved, which its next save replaces
+  versions: new Map(), // by conversation: the text, origin and revision that this tab last loaded or saved; see drafts.go
   costs: new Map(), // by conversation: the server's answer to the last draft that it got, with that draft's text
   open: "", // the conversation on show
   chosen: false, // the user has opened that conversation, and it has yet to be drawn
@@ -41,10 +38,11 @@ let proof; // the server's, which we never send
 let locking; // the request to lock, once there has been one
 let silenceTimer;
 let watching = new AbortController();
+let openBeforeLock = ""; // the conversation that unlocking in this tab returns to
 let seen = ""; // the version of the state that we have, unless we have asked for another
 
 const randomNumber = () => crypto.getRandomValues(new Uint32Array(1))[0];
-const tab = randomNumber(); // the server keeps each tab's drafts apart
+let tab = randomNumber(); // the server keeps each tab's drafts apart
 
 export const noteDraft = id => `${id}.note`;
 const draftsOf = id => [model.drafts.get(id), model.drafts.get(noteDraft(id))].filter(Boolean);
@@ -76,7 +74,8 @@ function stop() {
 
 // forget drops everything that came from the store.
 function forget() {
-  Object.assign(model, { state: null, drafts: new Map(), copies: new Set(), origins: new Map(), parents: new Map(), revisions: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
+  if (model.state) openBeforeLock = model.open;
+  Object.assign(model, { state: null, drafts: new Map(), versions: new Map(), costs: new Map(), open: "", chosen: false, loaded: "", query: "", unsent: [] });
 }
 
 // end stops the page and empties it, as after a wipe or a revocation.
@@ -160,21 +159,21 @@ export function prefer(changes) {
 // a lock, so that the last keystrokes are not lost. due lists those that are waiting for their turn.
 const unsaved = new Map();
 const due = new Set();
-const sending = new Map(); // by conversation: the text of a send that has no answer yet
+const sending = new Map(); // by conversation: the text and the number of a send that has no answer yet
 const draftGap = 400; // milliseconds between two saves, which also hides the rhythm of typing
 let saving = false;
 let turn = Promise.resolve();
 
 // prepareClosing follows every change to unsaved, and the start of a send.
 function prepareClosing() {
-  const shown = [...model.revisions].map(([id, replaces]) => [id, { saved: true, replaces }]);
-  const typed = [...unsaved].filter(([, draft]) => !draft.copy).map(([id, draft]) => [id, { ...draft, sending: sending.get(id) }]);
+  const shown = [...model.versions].filter(([, { text }]) => text).map(([id, { revision }]) => [id, { saved: true, replaces: revision }]);
+  const typed = [...unsaved].map(([id, draft]) => [id, { ...draft, ...sending.get(id) }]);
   saveOnClosing(proof, model.gone ? [] : [...shown, ...typed]);
 }
 
-// The server takes no more saves of a draft whose page has closed, and Back can revive that page.
+// The server takes no more saves from a tab that has closed, and Back can revive that tab.
 addEventListener("pageshow", event => {
-  if (event.persisted) for (const id of model.origins.keys()) model.origins.set(id, randomNumber());
+  if (event.persisted) tab = randomNumber();
 });
 
 // inTurn runs an action once the earlier ones have ended. A draft that was saved while its text was
@@ -188,9 +187,10 @@ function inTurn(action) {
 // sendDraft posts a draft's text. The server drops the draft in the same step, because the page may
 // be locked or closed before it can say more. What the user has typed since stays a draft.
 export const sendDraft = (id, path, body) => inTurn(async () => {
-  sending.set(id, body.text);
+  const number = randomNumber();
+  sending.set(id, { sending: body.text, send: number });
   prepareClosing();
-  const answer = await post(path, { ...body, draft: true, tab, origin: model.origins.get(id), parent: model.parents.get(id)?.revision, replaces: model.revisions.get(id) })
+  const answer = await post(path, { ...body, draft: true, tab, send: number, replaces: model.versions.get(id)?.revision })
     .finally(() => sending.delete(id));
   const draft = model.drafts.get(id) ?? unsaved.get(id)?.text ?? "";
   const rest = draft.startsWith(body.text) ? draft.slice(body.text.length) : draft;
@@ -202,10 +202,7 @@ export const sendDraft = (id, path, body) => inTurn(async () => {
 function forgetDraft(id) {
   unsaved.delete(id);
   model.drafts.delete(id);
-  model.copies.delete(id);
-  model.origins.delete(id);
-  model.parents.delete(id);
-  model.revisions.delete(id);
+  model.versions.delete(id);
   model.costs.delete(id);
   prepareClosing();
 }
@@ -218,9 +215,16 @@ export async function erase(id, verb) {
   clearUnsent(drafts);
 }
 
-export function clearUnsent(texts = model.unsent) {
+function clearUnsent(texts) {
   model.unsent = model.unsent.filter(text => !texts.includes(text));
   draw();
+}
+
+// discardUnsent deletes the drafts that lose has shown, so that they do not return with their conversations.
+export function discardUnsent() {
+  const reachable = new Set(["tip", ...model.state.contacts.flatMap(c => [c.id, noteDraft(c.id)])]);
+  for (const [id, text] of model.drafts) if (!reachable.has(id) && model.unsent.includes(text)) keepDraft(id, "");
+  clearUnsent(model.unsent);
 }
 
 // lose follows a conversation that someone else has removed or restricted. What the user was writing in it
@@ -237,44 +241,29 @@ const dropListeners = [];
 // onDraftDropped has a field told when another tab has sent its draft.
 export const onDraftDropped = listener => dropListeners.push(listener);
 
-// settleDraft follows a send, which may have been another tab's. It drops a draft that has been sent as it
-// is, or in a form that another tab made from it. Any other may now exist nowhere else.
-function settleDraft(id, sent, sends) {
+// checkDraft brings the server and this tab up to date about a draft, without waiting for the next save.
+// It learns what the draft would cost, and drops it if another tab has sent it.
+export const checkDraft = id => inTurn(async () => {
+  if (unsaved.has(id)) return saveDraft(id);
   const text = model.drafts.get(id);
+  const version = model.versions.get(id);
   if (!text) return;
-  const saved = model.costs.get(id);
-  const wasSent = saved?.text === text && saved.revision > 0 && [sent.revision, sent.parent].includes(saved.revision);
-  // What was sent descends from a loaded draft if the same tab wrote both, or had loaded that very draft.
-  const parent = model.copies.has(id) && model.parents.get(id);
-  const isStale = parent && (parent.origin === sent.origin || parent.revision === sent.parent);
-  if (!wasSent && !isStale) {
-    if (sends === 1) model.copies.delete(id); // after more sends it may have been one of them, so a copy is not saved again
-    return void keepDraft(id, text);
-  }
+  if (text !== version?.text) return void keepDraft(id, text); // its last save has failed
+
+  const copy = { text, copy: true, tab, origin: version.origin, replaces: version.revision };
+  const answer = await send(`drafts/${encodeURIComponent(id)}`, copy).catch(() => null);
+  if (!answer || model.drafts.get(id) !== text) return;
+  if (!answer.sent) return showCost(id, text, answer);
 
   forgetDraft(id);
   for (const listener of dropListeners) listener(id, text);
   draw();
-}
-
-// keepsMostOf reports whether a text still has three quarters of the words of the one that it was made from.
-function keepsMostOf(original, text) {
-  const wordsOf = all => all.match(/[\p{L}\p{N}]+/gu) ?? [];
-  const [was, now] = [wordsOf(original), new Set(wordsOf(text))];
-  return text.includes(original) || was.filter(word => now.has(word)).length > was.length * 0.75;
-}
+});
 
 // keepDraft has the server hold a draft, so that a reload does not lose it, and learns what it would cost.
 export async function keepDraft(id, text) {
-  const was = model.drafts.get(id) ?? "";
-  if (text !== was) model.copies.delete(id);
-  if (text.at(0) !== was.at(0) && text.at(-1) !== was.at(-1)) { // it is written afresh
-    model.origins.set(id, randomNumber());
-    model.parents.delete(id);
-  }
-  if (!keepsMostOf(model.parents.get(id)?.text ?? "", text)) model.parents.delete(id);
   model.drafts.set(id, text);
-  unsaved.set(id, { text, copy: model.copies.has(id), origin: model.origins.get(id), tab, replaces: model.revisions.get(id) });
+  unsaved.set(id, { text, tab, replaces: model.versions.get(id)?.revision });
   prepareClosing();
   due.add(id);
   if (saving) return;
@@ -305,7 +294,13 @@ function confirmLock() {
   history.replaceState(null, "");
 }
 
-export const unlock = passphrase => inTurn(() => post("unlock", { passphrase }));
+// unlock returns to the conversation that this tab had open. An unlock from elsewhere opens none, because
+// the user may be half way through the passphrase.
+export async function unlock(passphrase) {
+  const idle = idleFromNow();
+  await inTurn(() => post("unlock", { passphrase }));
+  if (!model.state) select(openBeforeLock, idle);
+}
 
 const saveDrafts = () => Promise.all([...unsaved.keys()].map(saveDraft));
 
@@ -317,9 +312,12 @@ async function saveDraft(id) {
     if (error.status !== lockedStatus && unsaved.get(id) === draft) unsaved.delete(id); // the text is still in its field
   });
   if (cost && unsaved.get(id) === draft) unsaved.delete(id);
-  if (cost?.revision && model.state) model.revisions.set(id, cost.revision);
+  if (cost && model.state) model.versions.set(id, { text, origin: cost.origin, revision: cost.revision });
   prepareClosing();
-  if (!cost || !model.state) return;
+  if (cost && model.state) showCost(id, text, cost);
+}
+
+function showCost(id, text, cost) {
   model.costs.set(id, { ...cost, text, refusal: cost.refusal && sentence(fromProgram(cost.refusal)) });
   draw();
 }
@@ -327,10 +325,7 @@ async function saveDraft(id) {
 async function loadDrafts(signal) {
   const drafts = Object.entries(await call(`drafts?tab=${tab}`, { signal }));
   model.drafts = new Map(drafts.map(([id, draft]) => [id, draft.text]));
-  model.origins = new Map(drafts.map(([id]) => [id, randomNumber()]));
-  model.parents = new Map(drafts.map(([id, { origin, revision, text }]) => [id, { origin, revision, text }]));
-  model.revisions = new Map(drafts.map(([id, { revision }]) => [id, revision]));
-  model.copies = new Set(model.drafts.keys());
+  model.versions = new Map(drafts);
   prepareClosing();
 }
 
@@ -350,9 +345,8 @@ async function refresh(signal) {
   const state = await call("state?" + new URLSearchParams({ open, find: model.query, seen, brief: 1 }), { signal });
   if (!model.state && state.sent) await loadDrafts(signal); // one may have been sent since they were loaded
   signal.throwIfAborted();
-  for (const [id, sent] of Object.entries(state.sent ?? {})) {
-    const sends = sent.count - (model.state?.sent?.[id]?.count ?? 0);
-    if (model.state && sends !== 0) inTurn(() => settleDraft(id, sent, sends));
+  for (const [id, count] of Object.entries(state.sent ?? {})) {
+    if (model.state && count !== model.state.sent?.[id]) checkDraft(id);
   }
   const listed = new Set(state.contacts.map(c => c.id));
   for (const { id } of model.state?.contacts ?? []) if (!listed.has(id)) lose(id);

@@ -4,7 +4,7 @@ import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconc
 import { drawNotes } from "./desk.js";
 import { leaveConversation, openDialog } from "./dialogs.js";
 import { t } from "./language.js";
-import { current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
+import { checkDraft, current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const composer = $("#composer");
@@ -122,7 +122,7 @@ function switchTo(id) {
   wasReading = false;
   looked = false;
   field.value = model.drafts.get(id) ?? "";
-  if (field.value && !model.costs.has(id)) keepDraft(id, field.value); // it comes from before a reload
+  if (field.value && !model.costs.has(id)) checkDraft(id); // it comes from before a reload
   $("#messages").replaceChildren();
   $("#request").reset();
   complain($("#request"), "");
@@ -139,8 +139,7 @@ function drawStage(c) {
   Object.assign($("#tip-progress"), { hidden: !arriving, max: c.tip?.total || 1, value: c.tip?.pieces ?? 0 });
   $("#request").hidden = c.state !== "request";
   $("#give-line").hidden = !words.hasRoom(model.state.listing) || !model.state.status.freeLines;
-  const tipIsGone = !!c.tip?.keptUntil && new Date(c.tip.keptUntil) < new Date();
-  $("#knock-again").hidden = c.state !== "waiting" || c.tip?.state === "held" || (!!c.tip && !c.problem && !tipIsGone);
+  $("#knock-again").hidden = c.state !== "waiting" || c.tip?.state === "held" || (c.tip?.state === "sending" && !c.problem);
   $("#invitation").hidden = !c.invitation;
   put($("#invitation-text"), c.invitation ?? "");
   const picture = `api/contacts/${encodeURIComponent(c.id)}/qr`;

@@ -3,14 +3,13 @@
 
 import { $, complain, put, readFile } from "./dom.js";
 import { locale, t } from "./language.js";
-import { keepDraft, model, onDraftDropped, post, send, sendDraft } from "./model.js";
+import { checkDraft, keepDraft, model, onDraftDropped, post, send, sendDraft } from "./model.js";
 import * as words from "./words.js";
 
 const tipDraft = "tip"; // the key of the tip among the drafts
 const textField = $("#tip textarea");
 let desk = null; // the chosen card, with its name and fingerprint
 let contactName = "";
-let priced = ""; // the text whose cost is on show
 
 // stayUntil is the time until which the user has chosen to stay online, or 0 if it has passed.
 export function stayUntil() {
@@ -49,6 +48,14 @@ async function knock(text) {
   return { conversation: id };
 }
 
+// costsNoMore reports whether the last keystrokes have left true what the user was shown about a tip.
+function costsNoMore(cost, shown) {
+  if (!cost.tip || !shown?.tip) return false;
+  return cost.tip.knocks <= shown.tip.knocks && words.stripped(cost.stripped) === words.stripped(shown.stripped);
+}
+
+export const hasBegunTip = () => !!model.drafts.get(tipDraft);
+
 export const tipDialogs = {
   knock: {
     async fill(fields) {
@@ -75,24 +82,26 @@ export const tipDialogs = {
   tip: {
     fill() {
       textField.value = model.drafts.get(tipDraft) ?? "";
-      if (textField.value) keepDraft(tipDraft, textField.value);
-      priced = "";
+      checkDraft(tipDraft);
       drawTip();
     },
     async submit(values, c, button) {
       if (button === $("#knock-only")) return knock("");
       const text = textField.value;
-      if (text === priced) return knock(text);
-      throw new Error(model.costs.get(tipDraft)?.refusal ?? t("Look at what this tip costs first, and then send it."));
+      const shown = model.costs.get(tipDraft);
+      if (shown?.text !== text) await checkDraft(tipDraft);
+      const cost = model.costs.get(tipDraft);
+      if (cost?.text === text && costsNoMore(cost, shown)) return knock(text);
+      throw new Error(cost?.refusal ?? t("Look at what this tip costs first, and then send it."));
     },
   },
 };
 
 export function drawTip() {
+  $("#begun-tip").hidden = !hasBegunTip();
   if (!desk) return;
   put($("#tip h2"), t("Your tip to {name}", desk));
   const cost = textField.value ? model.costs.get(tipDraft) : null;
-  priced = cost?.tip ? cost.text : "";
   put($("#tip-cost"), cost?.refusal ?? (cost?.tip ? `${describeCost(cost.tip, !model.state.status.freeLines)} ${words.stripped(cost.stripped)}`.trim() : ""));
   $("#tip-cost").classList.toggle("over", !!cost?.refusal);
 }
