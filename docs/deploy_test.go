@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 )
@@ -28,20 +29,23 @@ func TestTheDockerCommandsSuitThePilotsGateways(t *testing.T) {
 	}
 }
 
+// find returns every match in a file, and fails the test if there is none.
+func find(t *testing.T, path, pattern string) [][]string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	found := regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1)
+	if err != nil || found == nil {
+		t.Fatalf("%s lacks %q: %v", path, pattern, err)
+	}
+	return found
+}
+
 // The commands in deploy/README.md must put each pod in the zone that the pilot's inventory gives it.
 func TestTheKubernetesCommandsPinEachNodeToItsZone(t *testing.T) {
-	find := func(path, pattern string) [][]string {
-		text, err := os.ReadFile(path)
-		found := regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1)
-		if err != nil || found == nil {
-			t.Fatalf("%s lacks %q: %v", path, pattern, err)
-		}
-		return found
-	}
-	find("../deploy/kubernetes/node.yaml", `(?s)nodeAffinity:\s+required.*topology\.kubernetes\.io/zone, operator: In, values: \["ZONE"\]`)
-	find("../deploy/README.md", `s\|ZONE\|\$zone\|`)
-	for _, node := range find("operating.md", `(?m)^(\w+) = \{ address = .* zone = "(\w+)"`) {
-		find("../deploy/README.md", " "+node[1]+":"+node[2]+`\b`)
+	find(t, "../deploy/kubernetes/node.yaml", `(?s)nodeAffinity:\s+required.*topology\.kubernetes\.io/zone, operator: In, values: \["ZONE"\]`)
+	find(t, "../deploy/README.md", `s\|ZONE\|\$zone\|`)
+	for _, node := range find(t, "operating.md", `(?m)^(\w+) = \{ address = .* zone = "(\w+)"`) {
+		find(t, "../deploy/README.md", " "+node[1]+":"+node[2]+`\b`)
 	}
 }
 
@@ -54,6 +58,36 @@ func TestEveryServiceWaitsForASynchronisedClock(t *testing.T) {
 	for _, unit := range units {
 		if text, err := os.ReadFile(unit); !waits.Match(text) {
 			t.Errorf("%s can start before the clock is right (%v)", unit, err)
+		}
+	}
+}
+
+func TestKubernetesReplacesAPodThatIsNotReady(t *testing.T) {
+	find(t, "../deploy/kubernetes/node.yaml", `(?m)^  updateStrategy: \{type: OnDelete\}`)
+	find(t, "../deploy/README.md", `set image statefulset/replica0 .*\nkubectl -n deaddrop delete pod replica0-0`)
+}
+
+func TestTheJobForLedgerReplaceSeesWhatAReplicaSees(t *testing.T) {
+	const job, node = "../deploy/kubernetes/ledger-replace.yaml", "../deploy/kubernetes/node.yaml"
+	for _, setting := range []string{`(runAs|fsGroup|seccomp).*`, `(allowPriv|readOnlyRoot|capabilities).*`, `mountPath: .*`, `secret: .*`, `/etc/\S*\.toml`} {
+		if got, want := find(t, job, setting), find(t, node, setting); !slices.EqualFunc(got, want, slices.Equal) {
+			t.Errorf("the Job has %q, and a replica has %q", got, want)
+		}
+	}
+
+	// Kubernetes names a claim after its template, its set and its pod's number.
+	template := find(t, node, `volumeClaimTemplates:\s+- metadata: \{name: (\w+)\}`)[0][1]
+	find(t, job, "claimName: "+template+"-NODE-0")
+	for _, blank := range []string{"NODE", "FROM", "STOLEN", "IMAGE"} {
+		find(t, "../deploy/README.md", `(?s)--replicas=0.*sed [^\n]*s\|`+blank+`\|[^\n]*ledger-replace\.yaml.*--replicas=1`)
+	}
+}
+
+// Where memory cannot be made executable, wazero interprets PDFium, and a long PDF reaches the time limit.
+func TestTheDesksUnitLetsPDFsBeCompiled(t *testing.T) {
+	for _, setting := range find(t, "../deploy/systemd/deaddrop-desk.service", `(?m)^(\w+)=`) {
+		if setting[1] == "MemoryDenyWriteExecute" {
+			t.Error("the desk's converter inherits MemoryDenyWriteExecute")
 		}
 	}
 }

@@ -8,6 +8,7 @@ metadata: {name: NODE, namespace: deaddrop}
 spec:
   serviceName: nodes
   replicas: 1
+  updateStrategy: {type: OnDelete} # a rolling update never replaces a pod that is not ready, such as a stalled replica
   selector: {matchLabels: {node: NODE}}
   template:
     metadata:
