@@ -43,6 +43,7 @@ const (
 	Text     = "text/plain"
 	CSV      = "text/csv"
 	JPEG     = "image/jpeg"
+	PNG      = "image/png"
 	Original = "application/octet-stream"
 )
 
@@ -65,15 +66,16 @@ type File struct {
 	Type string `json:"type"`
 	Data []byte `json:"data"`
 
-	// These are set for a picture. Scale is the name of one of the Scales.
+	// These are set for a picture. Scale is the name of one of the Scales, or PageScale.
 	Scale  string `json:"scale,omitempty"`
 	Width  int    `json:"width,omitempty"`
 	Height int    `json:"height,omitempty"`
 }
 
-// A Result has one file, or one for each of the Scales if it is a picture.
+// A Result has one file, or one for each of the Scales if it is a picture. A page of text may have one more.
 type Result struct {
 	Files []File
+	Scale string // of the file that suits a picture best, which is sent unless the source chooses another
 	Notes []string // sentences for the source about what was left out or changed
 }
 

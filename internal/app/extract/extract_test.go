@@ -222,6 +222,7 @@ func TestAnOriginalKeepsItsBytesAndLosesItsName(t *testing.T) {
 func TestAReceivedFileGetsAnExtensionOnlyIfItsContentFits(t *testing.T) {
 	for _, c := range []struct{ mediaType, content, want string }{
 		{Text, memo, "txt"}, {CSV, ledger, "csv"}, {JPEG, string(fixture(t, "photo.jpg")), "jpg"},
+		{PNG, string(fixture(t, "photo.png")), "png"}, {PNG, "MZ", "bin"},
 		{Text, "<html><script>", "bin"}, {Text, "\x1b[2J", "bin"}, {JPEG, "MZ", "bin"}, {"text/html", "a", "bin"}, {Original, "a", "bin"},
 		{CSV, `a,"=cmd|' /C calc'!A0"`, "txt"}, {CSV, "a;\u200b @SUM(1)", "txt"}, {CSV, "-2+cmd|a", "txt"}, {CSV, "sep=|\na|=b", "txt"},
 	} {

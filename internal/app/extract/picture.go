@@ -28,6 +28,7 @@ var Scales = []struct {
 const (
 	jpegQuality = 50
 	jpegStart   = "\xff\xd8\xff"
+	pngStart    = "\x89PNG\r\n\x1a\n"
 	maxBoxes    = 100
 )
 
@@ -94,7 +95,7 @@ func convertPicture(format pictureFormat, data []byte, o Options) (Result, error
 	}
 
 	result := Result{Notes: []string{"The picture is made anew from its pixels, without its location, its time or its camera's name. What it shows can still identify you."}}
-	largest := turn.upright(shrink(canvas, Scales[len(Scales)-1].Side))
+	largest := turn.upright(shrink(canvas, pageSide))
 	for _, scale := range Scales {
 		var picture image.Image = shrink(largest, scale.Side)
 		area := picture.Bounds()
@@ -108,6 +109,26 @@ func convertPicture(format pictureFormat, data []byte, o Options) (Result, error
 			return Result{}, err
 		}
 		result.Files = append(result.Files, File{Name: "picture.jpg", Type: JPEG, Data: encoded.Bytes(), Scale: scale.Name, Width: area.Dx(), Height: area.Dy()})
+	}
+	return suit(result, binarise(largest))
+}
+
+// suit chooses the scale of a picture. Print cannot be read at the one that is enough for a photograph.
+func suit(result Result, s scan) (Result, error) {
+	switch {
+	case !s.showsText() || result.Files[1].Width == result.Files[2].Width: // the large size may be no larger
+		result.Scale = "medium"
+	case !s.isFaithful():
+		result.Scale = "large"
+		result.Notes = append(result.Notes, "The picture seems to show text, which may be illegible below the large size. A sharp scan that is cropped to the text can go in black and white, which is much faster.")
+	default:
+		page, err := s.file()
+		if err != nil {
+			return Result{}, err
+		}
+		result.Files = append(result.Files, page)
+		result.Scale = PageScale
+		result.Notes = append(result.Notes, "The picture seems to be a page of text, which may be illegible at the small and medium sizes. Black and white is sharper, but loses colours and pale marks, so check the preview.")
 	}
 	return result, nil
 }

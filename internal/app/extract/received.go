@@ -10,6 +10,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/plaintext"
 )
 
+const pictureWarning = "A picture can be made to attack the program that shows it. Open it on a computer that cannot reach the desk."
+
 // SafeName returns a name under which to save the file of a message. No part of it is the sender's,
 // and no program opens a file that ends in .bin. It also returns a warning, unless the file is plain text.
 func SafeName(number uint64, mediaType string, data []byte) (name, warning string) {
@@ -26,7 +28,10 @@ func SafeName(number uint64, mediaType string, data []byte) (name, warning strin
 		extension = "txt"
 	case mediaType == JPEG && strings.HasPrefix(text, jpegStart):
 		extension = "jpg"
-		warning = "A picture can be made to attack the program that shows it. Open it on a computer that cannot reach the desk."
+		warning = pictureWarning
+	case mediaType == PNG && strings.HasPrefix(text, pngStart):
+		extension = "png"
+		warning = pictureWarning
 	default:
 		warning = "This file may attack the program that opens it, or report that it was opened. Open it only on a computer with no network."
 	}

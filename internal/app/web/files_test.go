@@ -193,6 +193,20 @@ func TestBrowserPreviewsAndEditsAFile(t *testing.T) {
 	b.sees(".cancelled", "document.txt")
 }
 
+func TestThePageChoosesBlackAndWhiteForAScan(t *testing.T) {
+	chromium := browser(t)
+	server, _, _ := sharedDesk(t)
+	b := newTab(t, chromium, server.URL())
+	b.press("Port source")
+	b.attach("page.png")
+	b.sees("#scales label:has(:checked)", "black and white")
+	b.finish("Send this")
+	b.sees(".mine .file", "page.png")
+	if sent := b.saveLast(".mine"); !bytes.HasPrefix(sent, []byte("\x89PNG")) {
+		t.Errorf("the file begins with %.8q", sent)
+	}
+}
+
 func (b tab) typeBox(box string) {
 	b.t.Helper()
 	b.work("#file-picture summary", "")

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Makes the files in this folder from memo.fodt and ledger.fods. It needs Debian's libreoffice-writer,
-# libreoffice-calc, chromium, imagemagick, libimage-exiftool-perl, qpdf, fonts-noto-core and fonts-noto-cjk.
+# libreoffice-calc, chromium, imagemagick, libimage-exiftool-perl, poppler-utils, qpdf, fonts-noto-core and fonts-noto-cjk.
 set -eu
 cd "$(dirname "$0")"
 work=$(mktemp -d)
@@ -37,3 +37,15 @@ office --convert-to pdf:writer_web_pdf_Export "$work/scan.html"
 white() { printf 'P6 64 64 255\n'; head -c 12288 /dev/zero | tr '\0' '\377'; }
 white | cjpeg | cwebp -quiet -o white.webp -- -
 white | cjpeg -progressive -restart 1 >restarts.jpg
+
+# page.png is the upper half of an A4 page in 11-point type.
+{
+	printf '%%PDF-1.4\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n'
+	printf '3 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 595 842]/Contents 4 0 R'
+	printf '/Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Times-Roman>>>>>>>>endobj\n4 0 obj<<>>stream\nBT /F 11 Tf 14 TL 60 794 Td\n'
+	for n in $(seq 18); do
+		echo "(Invoice $((n * 37)) for the dredging of berth $n was approved without a survey, and came to $((n * 7919)) euros.)'"
+	done
+	printf 'ET\nendstream endobj\ntrailer<</Root 1 0 R>>\n'
+} >"$work/page.pdf"
+pdftoppm -scale-to 1440 -gray -png -singlefile "$work/page.pdf" page

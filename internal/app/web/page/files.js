@@ -16,7 +16,7 @@ const whole = [0, 0, 100, 100]; // a box is its left, top, right and bottom edge
 let conversation = "";
 let source = null; // the chosen file's name and content
 let edits = []; // each is a tool and its box
-let scale = "medium";
+let scale = ""; // the user's choice, which may not be on offer after an edit
 let converted = null; // the server's answer for exactly the present choices, or null while there is none
 let requests = 0; // counts the changes of choice, so that a late answer is dropped
 let bitmap = null; // of the picture on show
@@ -28,7 +28,7 @@ let saving = null; // the file of the dialog "save"
 const decode = base64 => Uint8Array.from(atob(base64), character => character.charCodeAt(0));
 const path = (id, verb) => `contacts/${encodeURIComponent(id)}/${verb}`;
 const crop = () => edits.findLast(edit => edit.tool === "crop")?.box ?? whole;
-const chosen = () => converted?.files.find(f => !f.scale || f.scale === scale);
+const chosen = () => converted?.files.find(f => !f.scale || f.scale === scale) ?? converted?.files.find(f => f.scale === converted.scale);
 
 export async function fetchFile(id, number) {
   const { name, warning = "", data } = await send(path(id, "peek"), { number });
@@ -85,7 +85,7 @@ function forget() {
   withdraw();
   source = null;
   edits = [];
-  scale = "medium";
+  scale = "";
   hidePreview();
   $("#original-field").hidden = true;
   $("#original-caution").hidden = true;
@@ -177,9 +177,9 @@ export function drawFileDialog() {
 const cost = f => t("{size}, about {time}", { size: words.size(0.75 * f.data.length), time: words.span(words.seconds(f.time)) });
 
 function drawScales() {
-  const names = { small: t("Small"), medium: t("Medium"), large: t("Large") };
+  const names = { small: t("Small"), medium: t("Medium"), large: t("Large"), page: t("Page, in black and white") };
   reconcile($("#scales"), converted.files.filter(f => f.scale), f => f.scale, () => clone("#choice"), (row, f) => {
-    Object.assign($("input", row), { type: "radio", name: "scale", value: f.scale, checked: f.scale === scale });
+    Object.assign($("input", row), { type: "radio", name: "scale", value: f.scale, checked: f === chosen() });
     put($("b", row), names[f.scale]);
     put($("span", row), `${f.width} × ${f.height} · ${f.data ? cost(f) : t("too large")}`);
   });
