@@ -75,7 +75,7 @@ type File struct {
 // A Result has one file, or one for each of the Scales if it is a picture. A page of text may have one more.
 type Result struct {
 	Files []File
-	Scale string // of the file that suits a picture best, which is sent unless the source chooses another
+	Scale string   // of the file that suits a picture best, which is sent unless the source chooses another
 	Notes []string // sentences for the source about what was left out or changed
 }
 
