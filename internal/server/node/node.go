@@ -63,6 +63,12 @@ var errSetBack = errors.New("the position's time has gone back, so this node sta
 // Run serves as the node that cfg describes, until stop ends. A gateway may then
 // take up to a period to return.
 func Run(stop context.Context, cfg *config.Node, log *slog.Logger) error {
+	unlock, err := lockData(cfg, log)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+
 	pool := &arena.Pool{System: pages{}}
 	for {
 		var background sync.WaitGroup
