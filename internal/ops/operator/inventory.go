@@ -173,7 +173,7 @@ func (o *Operator) checkEntries(inv Inventory) (ids []netconf.ID, err error) {
 			listed = append(listed, e.Ledger)
 		}
 		for _, address := range listed {
-			if err := netconf.CheckAddress(address); err != nil {
+			if err := cmp.Or(netconf.CheckAddress(address), checkDialable(address)); err != nil {
 				return nil, fmt.Errorf("%s: %w", name, err)
 			}
 			if owner, taken := owners[address]; taken {
