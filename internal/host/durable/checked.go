@@ -115,6 +115,9 @@ func ReadChecked(folder Folder, name string) ([]byte, error) {
 // Verify reads the whole of a checked file from the disk itself. The page cache may have a good copy of a damaged file.
 func Verify(folder Folder, name string) error { return Preload(uncached{folder}, name) }
 
+// ReadFromDisk is like Read, but passes over the page cache, as Verify does.
+func ReadFromDisk(folder Folder, name string) ([]byte, error) { return Read(uncached{folder}, name) }
+
 // uncached evicts each file that it opens.
 type uncached struct{ Folder }
 

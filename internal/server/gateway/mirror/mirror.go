@@ -130,7 +130,7 @@ func New(cfg Config) *Mirror {
 	return &Mirror{
 		cfg:       cfg,
 		store:     boardstore.New(durable.WithSpares(cfg.Disk)),
-		summaries: &summaryStore{net: cfg.Net, disk: cfg.Disk, valid: map[uint64]board.Summary{}},
+		summaries: &summaryStore{net: cfg.Net, disk: cfg.Disk, unreadable: map[string]bool{}, valid: map[uint64]board.Summary{}},
 		calls:     rate.NewLimiter(callsPerSecond, callBurst),
 		missing:   map[uint64]missingBoard{},
 		changed:   make(chan struct{}),
@@ -229,7 +229,8 @@ func (m *Mirror) listMissing(ctx context.Context, open uint64) {
 	// After a start every file is due, and reading them must not hold up the new boards.
 	scrubbing, cancel := context.WithTimeout(ctx, m.cfg.Net.Period/6)
 	defer cancel()
-	if err := m.storing.Watch(func() error { return m.store.Scrub(scrubbing, open) }); err != nil {
+	scrub := func() error { return errors.Join(m.store.Scrub(scrubbing, open), m.summaries.scrub(open)) }
+	if err := m.storing.Watch(scrub); err != nil {
 		m.cfg.Log.Warn("a stored board is damaged or cannot be read; check this gateway's disk", "err", err)
 	}
 
