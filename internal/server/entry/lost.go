@@ -27,10 +27,8 @@ type lostFiles struct {
 }
 
 type loss struct {
-	round uint64
-	// promised is false if nobody can miss the file: its round was empty, or the first release, which kept
-	// files for less long, may have deleted it.
-	promised bool
+	round    uint64
+	promised bool // see isPromised
 }
 
 func (l *lostFiles) has(name string) bool {
@@ -76,12 +74,26 @@ func (l *lostFiles) promised() (files int, rounds map[uint64]bool) {
 	return files, rounds
 }
 
+// isPromised reports whether a committed round's files must still exist. The ledger can list a commit whose time is
+// over and whose files were rightly deleted, because a new ledger imports the commits of an old disk too.
+// The records of the first release have no Kept, and it kept only the files of recent rounds.
+func isPromised(list record.Commits, round uint64, ended *record.Ended) bool {
+	switch {
+	case ended.Empty:
+		return false
+	case ended.Kept == 0:
+		return list.AmongLatest(round, netconf.RecentRounds)
+	default:
+		return len(list.Since(round)) <= ended.Kept || list.AmongLatest(round, netconf.SparedCommits)
+	}
+}
+
 // noteLost records that no worker has one of a round's files.
 func (s *store) noteLost(ctx context.Context, r repair, name string) {
 	if s.lost.has(name) {
 		return
 	}
-	promised := !r.ended.Empty && (r.ended.Kept > 0 || s.commits.Load().AmongLatest(r.round, netconf.RecentRounds))
+	promised := isPromised(*s.commits.Load(), r.round, r.ended)
 	if promised {
 		// The others may merely have heard sooner that the round has lapsed.
 		asking, cancel := context.WithTimeout(ctx, s.Net.RepairTimeout())

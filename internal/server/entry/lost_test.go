@@ -54,3 +54,29 @@ func TestAFileThatOnlyALaggingReplicaRemembersIsNotLost(t *testing.T) {
 		})
 	}
 }
+
+// A new ledger has imported round 1 from an old disk, and all its replicas serve the record.
+func TestAFileWhoseTimeIsOverIsNotLost(t *testing.T) {
+	for _, c := range []struct{ used, empty, want int }{
+		{used: keptCommit.Kept - 1, want: 1},
+		{used: keptCommit.Kept, want: 0},
+		{used: netconf.SparedCommits - 1, empty: keptCommit.Kept, want: 1},
+		{used: netconf.SparedCommits, empty: keptCommit.Kept, want: 0},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			list := record.Commits{From: 1000, Below: 1000}
+			for round := range uint64(1 + c.used + c.empty) {
+				list.Rounds = append(list.Rounds, round+1)
+			}
+			list.Empty = list.Rounds[1+c.used:]
+
+			s := idleStore(Config{}, replicasWithRecord(3))
+			s.commits.Store(&list)
+			s.noteLost(t.Context(), repair{round: 1, ended: &keptCommit}, "table")
+			if got, _ := s.lost.promised(); got != c.want {
+				t.Errorf("after %d commits with onions and %d empty ones, %d files count as lost", c.used, c.empty, got)
+			}
+			time.Sleep(time.Minute) // the other calls end
+		})
+	}
+}
