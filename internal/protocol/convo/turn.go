@@ -211,7 +211,8 @@ func (s *saved) actAsOfferer(f frame, round uint64) {
 	switch {
 	case t.Private == nil:
 		wanted := f.Control == typeNone && slices.Equal(f.Data, []byte{wantsTurn})
-		if round >= t.Due || wanted {
+		lostOffer := f.Control == typeAnswer // another copy made it, and a partner that answers cannot ask for a turn
+		if round >= t.Due || wanted || lostOffer {
 			t.offer()
 		}
 	case f.Control == typeAnswer && tag == t.Tag:

@@ -382,3 +382,18 @@ func BenchmarkTurn(b *testing.B) {
 		decapsulate(offerer.Turn.Private, answerer.Turn.Outgoing[:ciphertextSize], offerer.Turn.info())
 	}
 }
+
+// The desk holds its text back for a turn that is not yet due at the source, and has answered an offer that the source then loses.
+func TestAnAnswerToALostOfferBringsANewOne(t *testing.T) {
+	w := beginTurn(t, 1)
+	offerer, answerer := 1, 0
+	backup := w.machines[offerer][0].backup()
+	backup.c.s.Turn.Due += renewEvery
+	waits := w.machines[answerer][0]
+	waits.c.s.RenewedBefore = 2
+	w.run(turnRounds, func() bool { return waits.c.s.Turn.Pending != nil })
+
+	w.machines[offerer][0] = backup
+	w.say(answerer, waits, 1)
+	w.run(2*turnRounds, w.drained)
+}
