@@ -13,7 +13,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/lab/property"
 	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
@@ -26,7 +25,6 @@ type story struct {
 	restores bool
 	backups  map[*party][]disk
 	outdated bool // a restore may have gone back past a change of keys
-	exact    bool // no open bug is excused
 	allowed  int  // boxes that the source's user has agreed to
 	// knocker decides when the source knocks again, gives that up, or borrows a line. It is nil in the histories that are kept by their seeds.
 	knocker *rand.Rand
@@ -150,13 +148,6 @@ func sameKeys(old, now *Conversation) bool {
 	return old.Epoch() == now.Epoch() && !slices.ContainsFunc(now.s.Generations, lacks)
 }
 
-// unconfirmed reports whether, an hour after the source's confirmation, the desk held its keys and had taken no post under
-// them. The source cannot tell that from a desk which could not open the post, which is open bug 364.
-func (s *story) unconfirmed() bool {
-	by, g := s.source.c.s.Row.ConfirmedBy, s.source.c.s.Generations.sending()
-	return by != 0 && g != nil && slices.ContainsFunc(s.blocks, func(b *block) bool { return b.Issue > by+blur && slices.Contains(b.unused, g.tag()) })
-}
-
 // checkClone checks that a saved state stays as it is while its clones change.
 func (s *story) checkClone(p *party) {
 	old, stored := p.c, must(json.Marshal(p.c))
@@ -227,10 +218,6 @@ func (s *story) drainByTable() {
 	tipEnded := roundUp(s.round) // the source stores only the hour, so a lost tip is offered that much later
 	for range 150 {
 		heard := s.readNext().Heard
-		if s.source.c.Row().Advice == AdviseReconnect && s.unconfirmed() && !s.exact { // one more post must do
-			s.post(Post{})
-			heard = s.readNext().Heard
-		}
 		c := s.source.c
 		row, waiting := c.Row(), s.source.undelivered()
 		agreed := c.Lifetime() == s.desk.c.Lifetime() && c.s.Out.Delivered.By <= c.s.Row.Searched
@@ -322,7 +309,7 @@ func TestRowsPostsAndALineDeliverExactlyOnceWithRepeatedKnocks(t *testing.T) {
 
 func deliversExactlyOnce(t failer, s *story) {
 	s.tell()
-	if row := s.source.c.Row(); row.Unopened > 0 || (row.Advice == AdviseReconnect && !s.unconfirmed()) {
+	if row := s.source.c.Row(); row.Unopened > 0 || row.Advice == AdviseReconnect {
 		t.Fatalf("without a restore, the row is %+v", row)
 	}
 	accepted := s.settle()
@@ -365,9 +352,6 @@ func survivesRestores(t failer, s *story) {
 	checkedFrom := map[*party]int{}
 	for _, p := range s.parties() {
 		checkedFrom[p] = max(len(p.delivered)-namedDelivered, 0)
-		if ids := p.c.s.Out.Delivered.IDs; !s.exact && p.c.s.Out.Delivered.More { // cancelled posts take places, which is open bug 391
-			checkedFrom[p] = max(len(p.delivered)-namedDelivered+ids.count()-ids.without(noID.has).count(), 0)
-		}
 	}
 	s.drainByTable()
 	if s.source.c.Row().Advice == AdviseReconnect {
@@ -390,9 +374,14 @@ func survivesRestores(t failer, s *story) {
 	s.drainByLine()
 }
 
+// keptStory returns a history with restores that has once failed.
+func keptStory(t failer, seed string) *story {
+	return storyOf(t, [32]byte(must(hex.DecodeString(seed))), true)
+}
+
 // In this history, the source gets a result of epoch 0 just after it has left that epoch. Then the desk follows, and the line is parked.
 func TestALateResultDoesNotUndoTheFirstTurn(t *testing.T) {
-	s := storyOf(t, [32]byte(must(hex.DecodeString("85391d015e02bb23030184290003ac07ac717e323c2c0057190402e10108614a"))), true)
+	s := keptStory(t, "85391d015e02bb23030184290003ac07ac717e323c2c0057190402e10108614a")
 	s.tell()
 	if s.source.c.Row().Advice == AdviseReconnect {
 		t.Errorf("the source must reconnect; it is in epoch %d, and the desk in %d", s.source.c.Epoch(), s.desk.c.Epoch())
@@ -400,36 +389,38 @@ func TestALateResultDoesNotUndoTheFirstTurn(t *testing.T) {
 }
 
 // In this history, a post moves the desk to new keys. Six days later, and before the source has read a row, the desk goes back.
-func TestBugASourceNeedNotReconnectIfItsDeskGoesBackPastAConfirmation(t *testing.T) {
-	if knownbug.Fails(t, "the source must reconnect") {
-		return
-	}
-	s := storyOf(t, [32]byte(must(hex.DecodeString("f5005403390141210c4733cd01032fba51000000e70300d18701719a6d03cc18"))), true).withKnocks()
-	s.exact = true
-	s.tell()
-	s.settle()
-	s.drainByTable()
-	if s.outdated || !s.unconfirmed() {
+func TestASourceNeedNotReconnectIfItsDeskGoesBackPastAConfirmation(t *testing.T) {
+	s := keptStory(t, "f5005403390141210c4733cd01032fba51000000e70300d18701719a6d03cc18").withKnocks()
+	survivesRestores(t, s)
+	if s.outdated {
 		t.Fatal("the history has changed")
-	}
-	if s.source.c.Row().Advice == AdviseReconnect {
-		t.Error("the source must reconnect, although the desk holds its keys")
 	}
 }
 
 // In this history, the two upgrade in the middle of a turn. The desk then misses the posts that confirm the new keys.
 func TestOneMorePostMakesUpForAConfirmationThatTheDeskMissed(t *testing.T) {
-	survivesRestores(t, storyOf(t, [32]byte(must(hex.DecodeString("716bccc7ef8903677aa7e9c190cc4326e788671aeae5ce5191c0d3f5619b2615"))), true).withKnocks())
+	survivesRestores(t, keptStory(t, "716bccc7ef8903677aa7e9c190cc4326e788671aeae5ce5191c0d3f5619b2615").withKnocks())
 }
 
 // In this history, the source is restored from the middle of a renewal that the original has finished, and renews again at once.
 func TestARestoreKeepsARenewalThatWasUnderWay(t *testing.T) {
-	survivesRestores(t, storyOf(t, [32]byte(must(hex.DecodeString("0425ff008b31ff039e1800ff030401663fb600000343b60608000009ff041eb4"))), true).withKnocks())
+	survivesRestores(t, keptStory(t, "0425ff008b31ff039e1800ff030401663fb600000343b60608000009ff041eb4").withKnocks())
 }
 
 // In this history, a desk's folder is put back. Before the source reads a row, it cancels posts and delivers many texts on a line.
 func TestALostPostIsNoticedAfterManyLaterTexts(t *testing.T) {
-	s := storyOf(t, [32]byte(must(hex.DecodeString("040477010e0632050301015f044752130701cc08da01ff0133ea0000cf070342"))), true).withKnocks()
-	s.exact = true
-	survivesRestores(t, s)
+	survivesRestores(t, keptStory(t, "040477010e0632050301015f044752130701cc08da01ff0133ea0000cf070342").withKnocks())
+}
+
+func TestHistoriesThatHaveFailed(t *testing.T) {
+	for name, seed := range map[string]string{
+		"a lost text was not marked": "f305720604ce8c1306450900030df107247553002b2b3d01840201258e053865",
+		"the line never settled":     "011a083b0002a044032c0100c604fad926333800020003ba3f0d3106007f04b3",
+		"needless advice 1":          "03038de36801c20000de0001620098010001008801911c1009b70102e80a2a62",
+		"needless advice 2":          "02b9d9760605ff6045ece507c6049ef4ac0600c637180046ff010090011a076f",
+		"needless advice 3":          "0128e0b7039b9d16013bbcda037b7000351d01a62d05a60a0702ff720190bace",
+		"needless advice 4":          "876b01a0040003000301031e00db21fca12001640b02a401013a3cf538bc0401",
+	} {
+		t.Run(name, func(t *testing.T) { survivesRestores(t, keptStory(t, seed)) })
+	}
 }

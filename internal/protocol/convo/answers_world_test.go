@@ -93,8 +93,7 @@ func newParty(c *Conversation) *party {
 // A block is what the table holds for our one source.
 type block struct {
 	Build
-	cell   table.Cell
-	unused []uint32 // the tags of the generations that the desk held, and had not heard the source use
+	cell table.Cell
 }
 
 // A tableWorld is a source and a desk, with a line, the boards and the table between them.
@@ -403,11 +402,6 @@ func (w *tableWorld) runDesk() {
 		b := &block{Build: Build{Issue: issue, Offers: d.offers, Searched: searched}}
 		w.random.Read(b.Salt[:])
 		d.c.Cell(b.Build, &b.cell)
-		for _, g := range d.c.s.Generations {
-			if !g.Shared {
-				b.unused = append(b.unused, g.tag())
-			}
-		}
 		if !w.mute {
 			w.blocks = append(w.blocks, b)
 		}

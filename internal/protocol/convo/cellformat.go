@@ -2,7 +2,7 @@ package convo
 
 // A cell is what a row of the table holds for one contact:
 //
-//	header   the desk's key of the meeting, under a key that the conversation's ID gives
+//	header   the desk's key of the meeting, or later a sign of its highest generation, under a key that the conversation's ID gives
 //	body     a rowBody, under the generation's key for the block's issue
 //	entries  in the body: each holds a text, under the generation's key for a round up to the first issue that had it
 //
@@ -25,6 +25,8 @@ const (
 	maxEntries = 8
 	// namedStored is how many of the latest records a row names, for each of the two ways by which they come.
 	namedStored = 32
+	// namedEarlier is how many more of each way it names if it has room. An inbox remembers that many.
+	namedEarlier = remembered - namedStored
 	// namedDelivered is how many of its delivered records a side checks against its partner's store.
 	namedDelivered = 16
 
@@ -50,6 +52,13 @@ func headerKey(id ID, salt table.Salt) [32]byte      { return derive([]byte(id),
 func rowKey(down [32]byte, salt table.Salt) [32]byte { return derive(down[:], salt[:], "row") }
 func entryKey(down [32]byte, id []byte) [32]byte     { return derive(down[:], id, "entry") }
 
+// sign is what a header shows of a desk's highest generation. Only someone who has that generation's key for the
+// issue can tell it from random bytes.
+func (g *generation) sign(issue uint64, salt table.Salt) (sign [32]byte, ok bool) {
+	down, ok := g.Down.at(issue)
+	return derive(down[:], salt[:], "row highest"), ok
+}
+
 // sealCell fills a cell. Down is the generation's key for the block's issue.
 func sealCell(cell *table.Cell, id ID, salt table.Salt, hello, down [32]byte, body []byte) {
 	header := sealOnce(nil, headerKey(id, salt), hello[:], nil)
@@ -64,6 +73,10 @@ type rowBody struct {
 	delivered idList // the latest of the desk's own
 	doubted   idList // the latest of its own that the source has reported as lost
 	entries   []sealedEntry
+
+	// If the entries leave room, the row also names the source's records before stored. See inbox.earlierStored.
+	namesEarlier bool
+	earlier      idList
 }
 
 // A rowStart is the part of a body that has a fixed size.
@@ -96,6 +109,10 @@ func (r *rowBody) encode() []byte {
 		b.AddUint16(uint16(len(e.sealed)))
 		b.AddBytes(e.sealed)
 	}
+	if r.namesEarlier {
+		b.AddUint8(1)
+		r.earlier.encode(b)
+	}
 	return b.BytesOrPanic()[:rowBodySize]
 }
 
@@ -115,5 +132,8 @@ func decodeRowBody(data []byte) (r rowBody, ok bool) {
 		}
 		r.entries = append(r.entries, e)
 	}
-	return r, true
+
+	var flag uint8
+	r.namesEarlier = s.ReadUint8(&flag) && flag == 1
+	return r, !r.namesEarlier || r.earlier.decode(&s, 2*namedEarlier)
 }

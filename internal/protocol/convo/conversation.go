@@ -465,9 +465,7 @@ func (s *saved) receive(f frame, step step, events *Events) {
 	if ok && s.Out.Diverged {
 		s.Out.restart(theirs, step.round, events)
 	}
-	if events.Delivered != nil { // never because of a row, or the desk could tell when that was read
-		s.Out.askAboutOffLine()
-	}
+	s.Out.askAboutOffLine(events)
 	s.Out.FilesGo = !s.renewsKeys()
 	s.Out.fill(s.Setting)
 }

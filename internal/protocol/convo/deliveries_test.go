@@ -1,6 +1,7 @@
 package convo
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -16,7 +17,7 @@ func TestACancelledPostHidesNoEarlierLoss(t *testing.T) {
 	}
 
 	var events Events
-	d.doubt(d.IDs.without(noID.has), &events)
+	d.check(&rowBody{stored: make(idList, namedStored*idSize)}, &events)
 	if len(events.Missing) != namedDelivered-1 || !events.MissingEarlier {
 		t.Errorf("%d records are missing, and earlier ones too: %v", len(events.Missing), events.MissingEarlier)
 	}
@@ -104,20 +105,78 @@ func TestALineDoubtsNothingThatThePartnerHolds(t *testing.T) {
 }
 
 func TestALostPostIsNoticedAfterManyCancelledOnes(t *testing.T) {
+	for _, cancelled := range []int{namedDelivered, namedStored, 3 * namedStored} {
+		t.Run(fmt.Sprint(cancelled), func(t *testing.T) {
+			w := answeredTip(t)
+			w.deliverOffLine(w.source)
+			lost := w.loseOffLine(w.source)
+			w.postAndCancel(cancelled)
+			w.readNext()
+			w.wantMissing(w.source, lost)
+		})
+	}
+}
+
+func TestATextFromTheLineIsCheckedAfterManyCancelledPosts(t *testing.T) {
 	w := answeredTip(t)
+	w.deliverOnLine(w.source, 1)
+	old := w.desk.backup()
+	w.deliverOnLine(w.source, 1)
+	w.desk.parked = true
+	w.restore(w.desk, old, false)
+
+	w.postAndCancel(namedStored)
+	w.readNext()
+	w.wantMissing(w.source, w.source.delivered[2])
+}
+
+// A row that a long answer fills has no room for the earlier records.
+func TestAFullRowDoubtsNothingThatTheDeskHolds(t *testing.T) {
+	w := answeredTip(t)
+	w.deliverOffLine(w.source)
 	lost := w.loseOffLine(w.source)
-	w.postAndCancel(namedDelivered)
+	w.postAndCancel(namedStored)
+	w.say(w.desk, MaxRowBody-lengthSize)
+	w.readNext()
+	w.readNext()
+	w.wantMissing(w.source)
+
+	w.post(Post{})
 	w.readNext()
 	w.wantMissing(w.source, lost)
 }
 
-func TestBugALostPostIsNoticedWhenCancelledOnesFillTheRow(t *testing.T) {
+// The line must not raise the alarm again much later, when the users have dismissed the first.
+func TestARestoreIsReportedAtOnceAndNeverAgain(t *testing.T) {
+	w := answeredTip(t)
+	w.deliverOnLine(w.desk, 1)
+	w.desk.parked = true
+	old := w.source.backup()
+	w.deliverOffLine(w.desk)
+	w.restore(w.source, old, true)
+	w.deliverOnLine(w.desk, 1)
+
+	w.source.restored = 0
+	w.desk.restored = 0
+	w.deliverOnLine(w.desk, namedDelivered)
+	if w.source.restored != 0 || w.desk.restored != 0 {
+		t.Errorf("the source is told of %d, and the desk of %d", w.source.restored, w.desk.restored)
+	}
+}
+
+// The desk's folder is put back by hand. It finds the last day's posts on the boards again, and those are all that the source checks.
+func TestBugALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain(t *testing.T) {
 	if knownbug.Fails(t, `marked as missing are \[\]`) {
 		return
 	}
 	w := answeredTip(t)
-	lost := w.loseOffLine(w.source)
-	w.postAndCancel(namedStored)
+	old := w.desk.backup()
+	lost := w.deliverOffLine(w.source)
+	w.round += 2 * day
+	for range namedDelivered {
+		w.deliverOffLine(w.source)
+	}
+	w.restore(w.desk, old, false)
 	w.readNext()
 	w.wantMissing(w.source, lost)
 }

@@ -19,6 +19,7 @@ type idList []byte
 func (l idList) all() iter.Seq[[]byte] { return slices.Chunk([]byte(l), idSize) }
 func (l idList) count() int            { return len(l) / idSize }
 func (l idList) last(n int) idList     { return l[max(len(l)-n*idSize, 0):] }
+func (l idList) before(n int) idList   { return l[:len(l)-len(l.last(n))] }
 func (l idList) valid(most int) bool   { return len(l)%idSize == 0 && l.count() <= most }
 
 func (l idList) has(id []byte) bool {
@@ -61,6 +62,14 @@ func (in *inbox) forgotten() uint64 { return max(in.Seen.Forgotten, in.OffLine.F
 // latestStored is what a row names.
 func (in *inbox) latestStored() idList {
 	return slices.Concat(in.Seen.list().last(namedStored), in.OffLine.list().last(namedStored))
+}
+
+// earlierStored is what a row names beside latestStored, if it has room.
+func (in *inbox) earlierStored() (earlier idList) {
+	for _, list := range []idList{in.Seen.list(), in.OffLine.list()} {
+		earlier = append(earlier, list.before(namedStored).last(namedEarlier)...)
+	}
+	return earlier
 }
 
 func mayBeForgotten(earliest, forgotten uint64) bool { return forgotten > 0 && earliest <= forgotten }
@@ -139,7 +148,7 @@ func (s *saved) deliverNamed(ids idList, round uint64, events *Events) {
 
 // deliveries are the latest records that the partner has stored. A partner that is restored may lose them.
 type deliveries struct {
-	IDs     idList
+	IDs     idList // at a source, noID can be among the last namedDelivered
 	By      uint64 // a desk that has searched up to this round has stored them all
 	More    bool   `json:",omitzero"` // there were earlier ones
 	Doubted idList `json:",omitzero"` // the latest that it has lost
@@ -150,12 +159,11 @@ type deliveries struct {
 }
 
 func (d *deliveries) valid() bool {
-	return d.IDs.valid(namedDelivered) && d.Doubted.valid(namedDelivered) && d.OffLine.valid(MaxQuery)
+	return d.IDs.valid(2*namedDelivered) && d.Doubted.valid(namedDelivered) && d.OffLine.valid(MaxQuery)
 }
 
 func (d *deliveries) add(id []byte, round uint64) {
-	d.More = d.More || d.IDs.count() == namedDelivered
-	d.IDs = d.IDs.with(id).last(namedDelivered)
+	d.keep(d.IDs.with(id))
 	d.Doubted = d.Doubted.without(idList(id).has) // a restored side can deliver it again
 	d.By = max(d.By, round)
 }
@@ -169,9 +177,31 @@ func (d *deliveries) addOffLine(id []byte) {
 var noID = idList(make([]byte, idSize))
 
 // addCancelled takes a post that the desk may store, and so name in place of an earlier record.
-func (d *deliveries) addCancelled() {
-	d.More = d.More || d.IDs.count() == namedDelivered
-	d.IDs = slices.Concat(d.IDs, noID).last(namedDelivered)
+func (d *deliveries) addCancelled() { d.keep(slices.Concat(d.IDs, noID)) }
+
+// keep takes the last namedDelivered records of a list, and the cancelled posts that have one of its last places.
+func (d *deliveries) keep(ids idList) {
+	latest := ids.last(namedDelivered)
+	earlier := ids.before(namedDelivered).without(noID.has)
+	room := namedDelivered - latest.without(noID.has).count()
+	d.More = d.More || earlier.count() > room
+	d.IDs = slices.Concat(earlier.last(room), latest)
+}
+
+// check doubts the records that a row would name if the desk had them.
+func (d *deliveries) check(body *rowBody, events *Events) {
+	named := slices.Concat(body.stored, body.earlier)
+	if body.namesEarlier || body.stored.count() < namedStored {
+		all := slices.Concat(d.OffLine.without(d.IDs.has), d.IDs.without(noID.has))
+		d.doubt(all.without(named.has), events)
+		return
+	}
+
+	latest := d.IDs.last(namedDelivered).without(noID.has)
+	if latest != nil && !named.has(latest[:idSize]) && d.IDs.count() > namedDelivered {
+		events.MissingEarlier = true
+	}
+	d.doubt(latest.without(named.has), events)
 }
 
 // doubt reports records that the partner has lost, each once.

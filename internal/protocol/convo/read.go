@@ -107,7 +107,7 @@ func (c *Conversation) HandleCell(issue uint64, salt table.Salt, cell *table.Cel
 			return events
 		}
 	}
-	s.noteLockedRow(issue)
+	s.noteLockedRow(issue, salt, [32]byte(hello))
 	return events
 }
 
@@ -123,11 +123,7 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 	d := &s.Out.Delivered
 	by := d.By
 	if by <= body.Searched { // so the row was made after all of those
-		checked := d.IDs.without(noID.has)
-		if body.stored.count() < namedStored { // it names all that the desk has
-			checked = append(d.OffLine.without(checked.has), checked...)
-		}
-		d.doubt(checked.without(body.stored.has), events)
+		d.check(body, events)
 	}
 	s.deliverNamed(body.stored, issue, events)
 	d.By = max(by, min(d.By, body.Searched))
@@ -208,8 +204,8 @@ func (s *saved) noteAbsentRow(issue uint64) {
 	s.noteUnopened(issue)
 }
 
-// noteLockedRow takes a row that is ours, and opens under none of our generations.
-func (s *saved) noteLockedRow(issue uint64) {
+// noteLockedRow takes a row that is ours, and opens under none of our generations. Hello is what its header holds.
+func (s *saved) noteLockedRow(issue uint64, salt table.Salt, hello [32]byte) {
 	r := &s.Row
 	r.AbsentSince = 0
 	if issue+renewEvery <= s.Turn.Due { // it is from before our last turn
@@ -218,10 +214,21 @@ func (s *saved) noteLockedRow(issue uint64) {
 
 	if r.LockedSince == 0 {
 		r.LockedSince = issue
-		r.Advice = AdviseConfirm
 	}
 	s.noteUnopened(issue)
-	if s.Generations.sending() == nil || (r.ConfirmedBy != 0 && issue > r.ConfirmedBy+blur) {
+
+	g := s.Generations.sending()
+	if g == nil {
+		r.Advice = AdviseReconnect
+		return
+	}
+	sign, kept := g.sign(issue, salt)
+	r.Advice = AdviseConfirm
+	switch {
+	case r.ConfirmedBy == 0 || issue <= r.ConfirmedBy+blur:
+	case kept && sign == hello: // the desk has our keys, so it has missed or lost the post
+		r.ConfirmedBy = 0
+	default:
 		r.Advice = AdviseReconnect
 	}
 }

@@ -43,9 +43,13 @@ func (c *Conversation) Query(ids []RecordID) {
 
 // askAboutOffLine asks about the records that were delivered off the line, well before later ones keep rows from
 // showing their loss. A partner can lose those and leave the stream unbroken, but not once it has stored the query.
-func (o *outbox) askAboutOffLine() {
+// After a restore it asks at once, or else the users would be told of that a second time, much later.
+func (o *outbox) askAboutOffLine(events *Events) {
 	d := &o.Delivered
-	if o.Query == nil && d.OffLine.without(d.IDs.last(namedDelivered/2).has) != nil {
+	restored := events.Restarted || events.FromBackup
+	// A row is never the trigger, or the desk could tell when that was read.
+	old := events.Delivered != nil && d.OffLine.without(d.IDs.last(namedDelivered/2).has) != nil
+	if o.Query == nil && d.OffLine.count() > 0 && (restored || old) {
 		o.Query = d.OffLine
 		o.OwnQuery = true
 		o.queueQuery()

@@ -101,3 +101,41 @@ func TestAnUpgradedStoreHoldsNoChainKey(t *testing.T) {
 		}
 	}
 }
+
+// In some pairs the source has erased the epoch that the desk is in, so its rows are locked until a post arrives.
+func TestASourceIsAdvisedToConfirmUntilItsDeskHasHeardIt(t *testing.T) {
+	checked := 0
+	for _, pair := range releasedPairs() {
+		w := pair.upgraded(t)
+		if w.readNext(); !w.source.c.ConfirmDue() {
+			continue
+		}
+		checked++
+		wantConfirmDue := func(after string) {
+			if w.readNext(); !w.source.c.ConfirmDue() {
+				t.Fatalf("%s: after %s, the row is %+v", pair.Name, after, w.source.c.Row())
+			}
+		}
+
+		absent := &block{Build: Build{Issue: w.round}}
+		DummyCell(absent.Build, &absent.cell)
+		w.read(absent)
+		wantConfirmDue("a block without its row")
+
+		w.dropsBox = func() bool { return true }
+		for range 3 {
+			w.post(Post{})
+			w.round += 2 * blur
+			wantConfirmDue("a post that the desk has missed")
+		}
+
+		w.calm()
+		w.post(Post{})
+		if !w.readNext().Heard {
+			t.Errorf("%s: the rows stay locked", pair.Name)
+		}
+	}
+	if checked == 0 {
+		t.Error("no pair has locked rows")
+	}
+}

@@ -98,6 +98,9 @@ type Build struct {
 func (c *Conversation) Cell(b Build, cell *table.Cell) {
 	s := &c.s
 	var hello [32]byte
+	if n := len(s.Generations); n > 0 {
+		hello, _ = s.Generations[n-1].sign(b.Issue, b.Salt)
+	}
 	if s.Meeting != nil {
 		hello = s.Meeting.Public
 	}
@@ -108,7 +111,9 @@ func (c *Conversation) Cell(b Build, cell *table.Cell) {
 		delivered: s.Out.Delivered.IDs,
 		doubted:   s.Out.Delivered.Doubted,
 	}
-	s.addEntries(&body)
+	room := s.addEntries(&body)
+	body.earlier = s.In.earlierStored()
+	body.namesEarlier = 2+len(body.earlier) <= room
 	for i := range s.Generations {
 		body.Held[i] = s.Generations[i].tag()
 	}
@@ -122,8 +127,8 @@ func (c *Conversation) Cell(b Build, cell *table.Cell) {
 	sealCell(cell, s.ID, b.Salt, hello, down, body.encode())
 }
 
-// addEntries seals as many texts and bytes for an empty row as for a full one.
-func (s *saved) addEntries(body *rowBody) {
+// addEntries seals as many texts and bytes for an empty row as for a full one. It returns the room that is left.
+func (s *saved) addEntries(body *rowBody) (left int) {
 	room := entryRoom
 	for _, r := range s.Out.wanted() {
 		switch {
@@ -139,10 +144,12 @@ func (s *saved) addEntries(body *rowBody) {
 		}
 	}
 
+	left = room
 	for range maxEntries + 1 - len(body.entries) {
 		sealOnce(nil, [32]byte{}, make([]byte, room), nil)
 		room = 0
 	}
+	return left
 }
 
 // DummyCell fills a cell that belongs to nobody, with about the work of Cell.
