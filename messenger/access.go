@@ -95,13 +95,17 @@ func (m *Messenger) SetReaders(id ID, journalists []string) error {
 	}
 	// The requests go first, so that a call that fails can be repeated.
 	for _, other := range m.all() {
-		if s := other.Now(); s.Note != nil && s.Continues == id && slices.Equal(s.Readers, c.Now().Readers) {
+		if s := other.Now(); s.Note != nil && s.Continues == id && s.FollowsReadersOf(c.Now()) {
 			if err := m.urgently(other, func() error { return m.edit(other.ID(), restrict) }); err != nil {
 				return err
 			}
 		}
 	}
-	return m.urgently(c, func() error { return m.editOwn(id, restrict) })
+	choose := func(s *contact.Snapshot) error {
+		s.OwnReaders = len(readers) > 0
+		return restrict(s)
+	}
+	return m.urgently(c, func() error { return m.editOwn(id, choose) })
 }
 
 // urgently runs a call that saves a contact's readers. That must work in a full store, although a request may have no record yet.

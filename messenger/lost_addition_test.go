@@ -9,8 +9,8 @@ import (
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
 )
 
-// Like a lost tip, a lost addition can be posted only under renewed keys. Its source must be told so.
-func TestASourceIsToldHowToPostALostAddition(t *testing.T) {
+// withMissedBoards is like withTable with no tip. The desk never gets the boards of the rounds that pass during a call of miss.
+func withMissedBoards(t *testing.T, test func(b *tableFixture, miss func(during func()))) {
 	withEmptyTable(t, func(f fixture) {
 		var firstWithheld, endWithheld atomic.Uint64
 		f.ScriptBoards = func(d *gw.Download) bool {
@@ -25,12 +25,23 @@ func TestASourceIsToldHowToPostALostAddition(t *testing.T) {
 		b.until("the desk has the knock", func() bool { return len(b.desk.requests()) == 1 })
 		b.toSource = b.desk.requests()[0]
 
-		firstWithheld.Store(b.source.round())
-		endWithheld.Store(math.MaxUint64)
+		test(b, func(during func()) {
+			firstWithheld.Store(b.source.round())
+			endWithheld.Store(math.MaxUint64)
+			during()
+			endWithheld.Store(b.source.round())
+		})
+	})
+}
+
+// Like a lost tip, a lost addition can be posted only under renewed keys. Its source must be told so.
+func TestASourceIsToldHowToPostALostAddition(t *testing.T) {
+	withMissedBoards(t, func(b *tableFixture, miss func(func())) {
 		number := must(b.source.Send(b.toDesk, "an addition"))
-		check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
-		b.until("the addition is posted", func() bool { return b.source.Messages(b.toDesk)[0].State == Posted })
-		endWithheld.Store(b.source.round())
+		miss(func() {
+			check(b.source.Post(b.toDesk, number, must(b.source.PostCost(b.toDesk, number))))
+			b.until("the addition is posted", func() bool { return b.source.Messages(b.toDesk)[0].State == Posted })
+		})
 		b.listAndAccept()
 		b.until("the hour is over", func() bool { return b.source.round() > uint64(time.Hour/b.Net.Period) })
 		b.comeBack()

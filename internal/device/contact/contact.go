@@ -52,6 +52,8 @@ type Env struct {
 	Changed func()    // is called after a change that no caller asked for
 	AtDesk  bool
 	Listed  func(fingerprint string) bool // whether a desk's answers wait in the table
+	// Find is set at a desk. It returns the ID of a conversation, or none, and its snapshot if it is a contact or a request.
+	Find func(convo.ID) (ID, *Snapshot)
 
 	publishing atomic.Pointer[Publishing]
 }
@@ -100,7 +102,9 @@ type Snapshot struct {
 	// Restricted says that of a desk's journalists only the Readers may see it.
 	Restricted bool     `json:",omitzero"`
 	Readers    []string `json:",omitzero"` // never changed, only replaced
-	Tip        Tip      `json:",omitzero"` // at a desk, the source's tip
+	// OwnReaders says that those were chosen for it, and do not come from the conversation that it continues.
+	OwnReaders bool `json:",omitzero"`
+	Tip        Tip  `json:",omitzero"` // at a desk, the source's tip
 	// UnconfirmedTip is the message of a tip that an earlier version showed too late to confirm it.
 	UnconfirmedTip uint64 `json:",omitzero"`
 	// A request keeps these for its conversation.

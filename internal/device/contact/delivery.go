@@ -129,7 +129,9 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 		s.Talk.BoardRounds = uint64(net.BoardKeptUntil(r.Round).Sub(net.Deadline(r.Round)) / net.Period())
 		s.Talk.Present = c.env.Clock.Round()
 		s.Talk.FileRoom = func() int { return c.fileRoom(s) }
-		s.apply(s.Talk.HandleResult(r), now)
+		events := s.Talk.HandleResult(r)
+		c.takeClaim(s, events.Continues)
+		s.apply(events, now)
 		s.Talk.FileRoom = nil
 		if s.Talk.LastHeard() == r.Round {
 			s.noteHeard()

@@ -102,7 +102,9 @@ func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.
 	c.show(func(s *Snapshot) {
 		if s.IsSource() {
 			s.Talk.Present = max(c.env.Clock.Round(), round)
-			s.apply(s.Talk.HandlePost(pieces, round, offers), c.env.Clock.Now())
+			events := s.Talk.HandlePost(pieces, round, offers)
+			c.takeClaim(s, events.Continues)
+			s.apply(events, c.env.Clock.Now())
 		}
 	})
 }
@@ -118,6 +120,7 @@ func (c *Contact) ShowAddition(tip convo.TipContent, round uint64) {
 			isNew, _ = s.Talk.TakeAddition(tip.Record, round)
 		}
 		if isNew {
+			c.takeClaim(s, tip.Continues)
 			s.Add(entryOf(tip.Item), c.env.Network.Deadline(round))
 		}
 	})

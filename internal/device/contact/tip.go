@@ -67,14 +67,7 @@ func (c *Contact) ShowTip(tip Tip, content TipContent) bool {
 func (s *Snapshot) showTip(tip Tip, content TipContent) {
 	s.Unsaved = true
 	s.Tip = tip
-	s.Continues = cmp.Or(content.Continues, s.Continues)
-	if old := content.Earlier; old != nil && old.Restricted {
-		s.Restricted = true
-		s.Readers = slices.DeleteFunc(slices.Clone(s.Readers), func(name string) bool { return !old.ReadableBy(name) })
-		if len(s.Readers) == 0 {
-			s.Readers = old.Readers
-		}
-	}
+	s.continueFrom(content.Continues, content.Earlier)
 	if old := content.Earlier; old != nil && old.Talk != nil {
 		s.EarlierLifetime = old.Talk.LifetimeChoice()
 	}
@@ -85,6 +78,34 @@ func (s *Snapshot) showTip(tip Tip, content TipContent) {
 	s.TipSecret = content.Secret
 	if s.Talk != nil {
 		s.confirmTip()
+	}
+}
+
+// continueFrom takes a source's claim to continue a conversation, and keeps out whoever may not read that one.
+func (s *Snapshot) continueFrom(id ID, old *Snapshot) {
+	s.Continues = cmp.Or(id, s.Continues)
+	if old == nil || !old.Restricted {
+		return
+	}
+
+	s.Restricted = true
+	s.Readers = slices.DeleteFunc(slices.Clone(s.Readers), func(name string) bool { return !old.ReadableBy(name) })
+	if len(s.Readers) == 0 {
+		s.Readers = old.Readers
+		s.OwnReaders = false
+	}
+}
+
+// FollowsReadersOf reports whether a request has the readers of the conversation that it continues, and only for that reason.
+func (s *Snapshot) FollowsReadersOf(old *Snapshot) bool {
+	return !s.OwnReaders && s.Restricted == old.Restricted && slices.Equal(s.Readers, old.Readers)
+}
+
+// takeClaim is continueFrom for a claim that has come by another way than the tip. Only the first counts, so that a
+// repeat undoes no later choice of readers.
+func (c *Contact) takeClaim(s *Snapshot, earlier convo.ID) {
+	if earlier != "" && s.Continues == "" && c.env.Find != nil && (s.Accepted || s.Note != nil) {
+		s.continueFrom(c.env.Find(earlier))
 	}
 }
 

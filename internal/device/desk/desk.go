@@ -144,6 +144,7 @@ func Load(c Config, set records.Set) *Desk {
 
 	d := &Desk{Config: c, Limits: Limits{unpaidRoom, paidRoom, maxSpool}, Knocks: knocklog.Load(c.Storage, set), shown: map[string]bool{}}
 	d.added = map[string]string{}
+	d.Contacts.Find = d.findContact
 	d.loadPublished(set)
 	d.loadSpoolKeys(set)
 	d.keys.Store(keys)

@@ -54,6 +54,15 @@ func (d *Desk) find(name convo.ID) string {
 	return ""
 }
 
+// findContact is contact.Env.Find.
+func (d *Desk) findContact(name convo.ID) (contact.ID, *contact.Snapshot) {
+	id := d.find(name)
+	if c := d.Inbox.Contact(id); c != nil {
+		return c.ID(), c.Now()
+	}
+	return contact.ID(id), nil
+}
+
 // maxWaiting is how many of one source's posts and additions wait in the log while its contact has no room. A source
 // makes half as many without cancelling some. Further ones are dropped, and the source learns of that from its row.
 const maxWaiting = 32

@@ -73,16 +73,16 @@ func (c *Conversation) addition(item uint64) (tipPlain, error) {
 	if err != nil {
 		return tipPlain{}, err
 	}
-	t := additionOf(r)
+	t := s.additionOf(r)
 	if text, _ := Unpack(t.packed); tooLongForTip(text) {
 		return tipPlain{}, ErrTipTooLong
 	}
 	return t, nil
 }
 
-func additionOf(r *outgoing) tipPlain {
+func (s *saved) additionOf(r *outgoing) tipPlain {
 	seconds, packed := cutLifetime(r.body())
-	return tipPlain{packed, binary.BigEndian.AppendUint32(append([]byte{trailerAddition}, r.ID[:]...), seconds)}
+	return tipPlain{packed, slices.Concat([]byte{trailerAddition}, r.ID[:], binary.BigEndian.AppendUint32(nil, seconds), s.Out.Continues)}
 }
 
 // AdditionCost is how many knocks AddToTip would spend if every round commits, and at most.

@@ -320,6 +320,9 @@ type Events struct {
 
 	File FileEvents
 
+	// Continues is the conversation that the partner claims to continue. It comes no later than the first item.
+	Continues ID
+
 	// Heard says that a row or a post of the partner's has opened.
 	Heard bool
 	// Missing lists delivered items that a row or a post shows the partner to lack. With MissingEarlier,
@@ -440,6 +443,8 @@ func (s *saved) receive(f frame, step step, events *Events) {
 			s.Out.queueQuery()      // and its report
 		case typeQuery:
 			s.receiveQuery(f.Data, events)
+		case typeContinues:
+			events.Continues = claimOf(f.Data)
 		}
 	}
 	s.acknowledgeTip(f.ack, step.round, events)

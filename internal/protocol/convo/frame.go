@@ -61,6 +61,8 @@ const (
 	typeRestored // the sender's state comes from a backup
 
 	typeAhead // in epoch 0: the sender has moved to epoch 1; see firstepoch.go
+
+	typeContinues // a piece of the stream: the conversation that this one claims to continue; see trailer.go
 )
 
 // A piece is the part of a frame that is not its two marks. Data is never changed.

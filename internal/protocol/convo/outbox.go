@@ -189,6 +189,10 @@ type outbox struct {
 	Query []byte  `json:",omitzero"` // the data of our query, until its report comes
 
 	OwnQuery bool `json:",omitzero"` // the latest query is from askAboutOffLine, and not from the caller
+
+	// Continues is the ID of the conversation that a source claims to continue. It enters Window whenever the
+	// setting is due, and so before any record. It is never changed.
+	Continues []byte `json:",omitzero"`
 }
 
 func (o *outbox) end() uint64 { return o.Acked.Count + uint64(len(o.Window)) }
@@ -256,6 +260,9 @@ func (o *outbox) fill(current setting) {
 		o.SettingDue = false
 		if current != (setting{}) {
 			o.Window = append(o.Window, slot{piece: current.piece()})
+		}
+		if o.Continues != nil {
+			o.queue(piece{Control: typeContinues, Data: o.Continues})
 		}
 	}
 
@@ -352,15 +359,20 @@ func (s *saved) withdrawUnsent(number uint64) {
 	s.removeUnsent(number)
 }
 
-// removeUnsent erases every trace of an item from the outbox. Call it only while
-// no piece has been sent, so that the window can be filled afresh.
+// removeUnsent erases every trace of an item from the outbox. Call it only while no piece has been sent.
 func (s *saved) removeUnsent(number uint64) {
 	s.Out.remove(number)
-	for i := range s.Out.Queue {
-		s.Out.Queue[i].Cut = 0
+	s.refill()
+}
+
+// refill fills the window afresh. Call it only while no piece has been sent.
+func (s *saved) refill() {
+	o := &s.Out
+	for i := range o.Queue {
+		o.Queue[i].Cut = 0
 	}
-	s.Out = outbox{Queue: s.Out.Queue, Count: s.Out.Count, Delivered: s.Out.Delivered, Acked: s.Out.Acked, Next: s.Out.Acked.Count, SettingDue: true}
-	s.Out.fill(s.Setting)
+	*o = outbox{Queue: o.Queue, Count: o.Count, Delivered: o.Delivered, Continues: o.Continues, Acked: o.Acked, Next: o.Acked.Count, SettingDue: true}
+	o.fill(s.Setting)
 }
 
 // choose picks a round's piece. It does not wait for acknowledgements, which

@@ -127,6 +127,9 @@ func (c *Conversation) contents(p Post, round uint64) ([]postContent, error) {
 		first.body = r.body()
 		// The desk knows when it last heard from us, and need not learn when we wrote.
 		first.notBefore = min(r.Earliest, max(s.HeardAt, s.PostedAt))
+		if s.tipQueued() {
+			first.continues = s.Out.Continues
+		}
 	}
 
 	list := []postContent{first}

@@ -28,7 +28,7 @@ const (
 	postHeaderSize = postNumberSize + 2
 	postDataSize   = TipPieceSize - postHeaderSize
 
-	maxPostContent = 1 + (1 + maxEntries*idSize) + 8 + (1 + namedDelivered*idSize) + settingSize + (idSize + 8 + 2 + MaxPostBody)
+	maxPostContent = 1 + (1 + maxEntries*idSize) + 8 + (1 + namedDelivered*idSize) + settingSize + (idSize + 8 + 2 + MaxPostBody) + rawIDSize
 
 	// MaxPostPieces is how many pieces the longest post has.
 	MaxPostPieces = (maxPostContent + postDataSize - 1) / postDataSize
@@ -41,6 +41,7 @@ const (
 	postSetting
 	postRecord
 	postRenewal
+	postContinues
 )
 
 // A postContent always has the first two fields, which are about the newest row that the source has opened.
@@ -57,11 +58,13 @@ type postContent struct {
 	body      []byte
 
 	renewal []byte
+
+	continues []byte // see outbox.Continues
 }
 
 func (p *postContent) encode() []byte {
 	var flags uint8
-	for i, set := range []bool{p.unopened, p.lacking != nil, p.setting != nil, p.id != nil, p.renewal != nil} {
+	for i, set := range []bool{p.unopened, p.lacking != nil, p.setting != nil, p.id != nil, p.renewal != nil, p.continues != nil} {
 		if set {
 			flags |= 1 << i
 		}
@@ -83,6 +86,7 @@ func (p *postContent) encode() []byte {
 		b.AddBytes(p.body)
 	}
 	b.AddBytes(p.renewal)
+	b.AddBytes(p.continues)
 	return b.BytesOrPanic()
 }
 
@@ -104,6 +108,9 @@ func decodePost(s cryptobyte.String) (p postContent, ok bool) {
 	}
 	if flags&postRenewal != 0 {
 		ok = ok && s.ReadBytes(&p.renewal, renewalSize)
+	}
+	if flags&postContinues != 0 {
+		ok = ok && s.ReadBytes(&p.continues, rawIDSize)
 	}
 	return p, ok
 }

@@ -57,7 +57,7 @@ func (c *Conversation) Redate(keys *CardKeys, round uint64) {
 		switch {
 		case !m.Tip.sending():
 		case r.Number == m.Tip.Item:
-			m.Tip.encrypt(desk, additionOf(&r), round)
+			m.Tip.encrypt(desk, c.s.additionOf(&r), round)
 		case r.Number == TipItem && m.Tip.Item == 0:
 			_, packed := cutLength(r.Body)
 			m.TipSecret = m.Tip.encrypt(desk, tipPlain{packed, m.TipTrailer}, round)

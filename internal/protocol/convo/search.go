@@ -44,6 +44,7 @@ func (c *Conversation) HandlePost(pieces []PostPiece, round uint64, offers Offer
 	}
 
 	events.Heard = true
+	events.Continues = claimOf(p.continues)
 	g := &s.Generations[i]
 	g.Shared = true
 	s.retireBelow(g.rank, round)

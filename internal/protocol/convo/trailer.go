@@ -16,11 +16,19 @@ import (
 const (
 	trailerNone      = iota
 	trailerFirst     // the source keeps the tip's secret
-	trailerAddition  // a record's ID and lifetime follow
+	trailerAddition  // a record's ID and lifetime follow, and then the claim of trailerContinues, if the source made one
 	trailerContinues // like trailerFirst, and the ID of an earlier conversation follows
 )
 
 const rawIDSize = 16
+
+// claimOf reads the ID of the conversation that a source claims to continue. Zeros, or too few bytes, are no claim.
+func claimOf(data []byte) ID {
+	if len(data) < rawIDSize || [rawIDSize]byte(data) == [rawIDSize]byte{} {
+		return ""
+	}
+	return ID(hex.EncodeToString(data[:rawIDSize]))
+}
 
 // A tipPlain is what a tip encrypts.
 type tipPlain struct{ packed, trailer []byte }
@@ -66,16 +74,16 @@ type TipContent struct {
 func (t *TipContent) readTrailer(s cryptobyte.String, key *TextKey) {
 	var kind uint8
 	var record, seconds uint32
-	var id []byte
 	switch s.ReadUint8(&kind); {
 	case kind == trailerFirst:
 		t.Secret = key.secret()
 	case kind == trailerAddition && s.ReadUint32(&record) && s.ReadUint32(&seconds):
 		t.Record = RecordID(record)
 		t.Lifetime = lifetimeOf(seconds)
-	case kind == trailerContinues && s.ReadBytes(&id, rawIDSize):
+		t.Continues = claimOf(s)
+	case kind == trailerContinues && len(s) >= rawIDSize:
 		t.Secret = key.secret()
-		t.Continues = ID(hex.EncodeToString(id))
+		t.Continues = claimOf(s)
 	}
 }
 
@@ -102,11 +110,17 @@ func ContinuationKnocks(packed []byte) (usual, most int, err error) {
 }
 
 // KnockToContinue is like KnockWithTip, but the tip claims to continue an earlier conversation with that desk. The
-// two share nothing else.
+// two share nothing else. The desk may miss the tip, so the line, additions and posts repeat the claim.
 func KnockToContinue(n Network, card string, packed []byte, old ID, round uint64) (*Conversation, error) {
 	trailer, err := hex.AppendDecode([]byte{trailerContinues}, []byte(old))
 	if err != nil || len(trailer) != 1+rawIDSize {
 		return nil, errors.New("the earlier conversation's ID is damaged")
 	}
-	return knockWithTip(n, card, tipPlain{packed, trailer}, round)
+	c, err := knockWithTip(n, card, tipPlain{packed, trailer}, round)
+	if err != nil {
+		return nil, err
+	}
+	c.s.Out.Continues = trailer[1:]
+	c.s.refill()
+	return c, nil
 }
