@@ -233,6 +233,7 @@ func (m *Messenger) SetVerified(id ID, verified bool) error {
 // journal/lifetimes.md.
 func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
 	return m.write(id, func(c *contact.Contact) error {
+		stopwatch := m.readStopwatch()
 		return c.Update(func(s *contact.Snapshot) error {
 			if m.isColleagues(s) {
 				return ErrColleagues
@@ -240,6 +241,7 @@ func (m *Messenger) SetExpiry(id ID, d time.Duration) error {
 			if err := s.Usable(); err != nil {
 				return err
 			}
+			s.ChoseLifetime = stopwatch
 			return s.Talk.SetLifetime(d, m.clock.Round())
 		})
 	})

@@ -4,6 +4,7 @@ package messenger
 
 import (
 	"errors"
+	"time"
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/clock"
@@ -39,4 +40,14 @@ func (m *Messenger) tick(heard clock.Evidence) error {
 		return m.saveClock(state)
 	}
 	return nil
+}
+
+// readStopwatch reads the clock's stopwatch. If the messenger is not running, it saves the machine's uptime, so that a
+// later process can count from there. Should that fail, the stopwatch only loses time.
+func (m *Messenger) readStopwatch() time.Duration {
+	m.clock.CountUptime()
+	if state, idle := m.clock.Idle(); idle {
+		m.saveClock(state)
+	}
+	return m.clock.Stopwatch()
 }

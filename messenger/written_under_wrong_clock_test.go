@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,45 @@ func TestALifetimeFromAFastClockYieldsToAShorterChoice(t *testing.T) {
 	})
 }
 
+// Alice chooses with a command, and sets her clock later. Her machine stays on.
+func TestTheUptimeDatesALifetimeFromAFastClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead      int // in rounds
+		bobIsFirst bool
+		bobs, want time.Duration
+	}{
+		"the false time has passed":    {ahead: 10, bobs: time.Minute, want: time.Minute},
+		"the later choice is longer":   {ahead: 120, bobs: day, want: day},
+		"the other choice was earlier": {ahead: 10, bobIsFirst: true, bobs: time.Minute, want: time.Hour},
+	} {
+		withFixtureOver(t, false, func(b fixture) {
+			alice, bob, toBob, toAlice := b.pair()
+			host := machine("this boot", time.Hour)
+			choices := []func(){
+				func() { check(alice.SetExpiry(toBob, time.Hour)) },
+				func() { check(bob.SetExpiry(toAlice, c.bobs)) },
+			}
+			if c.bobIsFirst {
+				slices.Reverse(choices)
+			}
+
+			alice.reopen().uptime = host
+			alice.clockError.Store(int64(time.Duration(c.ahead) * b.Net.Period))
+			for _, choose := range choices {
+				choose()
+				b.rounds(2)
+			}
+			b.rounds(10)
+			alice.reopen().uptime = host
+			alice.start()
+			if b.rounds(15); alice.sees(toBob).Expiry != c.want || bob.sees(toAlice).Expiry != c.want {
+				b.Errorf("if %s, the lifetimes are %v and %v", name, alice.sees(toBob).Expiry, bob.sees(toAlice).Expiry)
+			}
+		})
+	}
+}
+
+// Here the machine gives no uptime, as after a restart.
 func TestBugALifetimeFromAFastClockYieldsToALaterChoice(t *testing.T) {
 	if knownbug.Fails(t, "the later choice was undone") {
 		return

@@ -65,7 +65,9 @@ type Schedule interface {
 type State struct {
 	Passed time.Time     // a lower bound on the true time
 	Ran    time.Duration // how long the messenger has run, in all
-	Agreed time.Duration // what Ran was when a new round last showed that the clock was right
+	// Stopped is for how long it was not running, as far as the machine's uptime shows.
+	Stopped time.Duration `json:",omitzero"`
+	Agreed  time.Duration // what Ran was when a new round last showed that the clock was right
 	// NotBefore is when a gateway's certificate begins, if the clock was before that and has not
 	// been shown right since. It proves nothing, because position 1 chooses the dates.
 	NotBefore time.Time `json:",omitzero"`
@@ -233,9 +235,26 @@ func (c *Clock) CountUptime() {
 	}
 	if now.Boot != "" && now.Boot == c.state.Uptime.Boot {
 		stopped := now.Awake - c.state.Uptime.Awake
-		c.state.Passed = c.passedAfter(stopped - stopped/1000) // over weeks, a fast crystal gains many rounds
+		stopped -= stopped / 1000 // over weeks, a fast crystal gains many rounds
+		c.state.Stopped += stopped
+		c.state.Passed = c.passedAfter(stopped)
 	}
 	c.state.Uptime = now
+}
+
+// Stopwatch advances no faster than the true time, and no setting of the clock moves it. It is never zero.
+func (c *Clock) Stopwatch() time.Duration {
+	ran := c.TimerStart().Ran
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return 1 + ran + c.state.Stopped
+}
+
+// Idle returns the state, unless the clock has been started.
+func (c *Clock) Idle() (state State, idle bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state, c.tickedAt.IsZero()
 }
 
 // Start begins to count running time.
@@ -253,7 +272,9 @@ func (c *Clock) Start() {
 func (c *Clock) Stop() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.state.Ran += time.Since(c.tickedAt)
+	ran := time.Since(c.tickedAt)
+	c.state.Ran += ran
+	c.state.Uptime.Awake += ran
 	c.tickedAt = time.Time{}
 	c.suspectTicks = 0
 	return c.state

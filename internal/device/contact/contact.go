@@ -112,6 +112,8 @@ type Snapshot struct {
 	Additions []convo.RecordID `json:",omitzero"` // never changed, only replaced
 	// EarlierLifetime is the setting of the conversation that a request continues, until the request is accepted.
 	EarlierLifetime convo.LifetimeChoice `json:",omitzero"`
+	// ChoseLifetime is the clock's Stopwatch when the user last chose a lifetime, or zero.
+	ChoseLifetime time.Duration `json:",omitzero"`
 	// Continues is the conversation that its source claims to continue.
 	Continues ID `json:",omitzero"`
 	// Declined are the latest requests that claimed to continue this conversation and were removed. A repeated knock

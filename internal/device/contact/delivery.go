@@ -127,7 +127,7 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 			s.Talk.Redate(c.card, r.Round+1)
 		}
 		s.Talk.BoardRounds = uint64(net.BoardKeptUntil(r.Round).Sub(net.Deadline(r.Round)) / net.Period())
-		s.Talk.Present = c.env.Clock.Round()
+		c.tellTime(s, c.env.Clock.Round())
 		s.Talk.FileRoom = func() int { return c.fileRoom(s) }
 		events := s.Talk.HandleResult(r)
 		c.takeClaim(s, events.Continues)
@@ -143,6 +143,16 @@ func (c *Contact) HandleResult(line int, r client.Result, spare bool) bool {
 		c.erased = max(c.erased, r.Round)
 	}
 	return true
+}
+
+// tellTime prepares a conversation for something from the partner. The stopwatch dates the user's choice of a lifetime,
+// even if the clock was wrong then.
+func (c *Contact) tellTime(s *Snapshot, present uint64) {
+	s.Talk.Present = present
+	if s.ChoseLifetime != 0 {
+		since := max(c.env.Clock.Stopwatch()-s.ChoseLifetime, 0)
+		s.Talk.ChosenBy = c.env.Network.RoundAt(c.env.Clock.Now().Add(-since))
+	}
 }
 
 // noteHeard takes any sign that the partner is there, and has our keys.

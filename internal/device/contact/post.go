@@ -29,7 +29,7 @@ func (c *Contact) HandleCell(head table.Head, cell *table.Cell) error {
 			if convo.Fingerprint(head.Desk[:]) != s.Fingerprint {
 				head.Issue = 0 // another desk's block does not show that our row is absent
 			}
-			s.Talk.Present = c.env.Clock.Round()
+			c.tellTime(s, c.env.Clock.Round())
 			s.apply(s.Talk.HandleCell(head.Issue, head.Salt, cell), now)
 		}
 		s.Age(c.env.Clock.TimerStart(), time.Time{})

@@ -101,7 +101,7 @@ func (c *Contact) HasRoom() bool {
 func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.Offers) {
 	c.show(func(s *Snapshot) {
 		if s.IsSource() {
-			s.Talk.Present = max(c.env.Clock.Round(), round)
+			c.tellTime(s, max(c.env.Clock.Round(), round))
 			events := s.Talk.HandlePost(pieces, round, offers)
 			c.takeClaim(s, events.Continues)
 			s.apply(events, c.env.Clock.Now())

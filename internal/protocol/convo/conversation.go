@@ -70,6 +70,8 @@ type Conversation struct {
 	BoardRounds uint64
 	// Present is the open round, or zero. Set it before handling anything from the partner, when the clock is known to be right.
 	Present uint64
+	// ChosenBy is a round by which our user had certainly made the latest call of SetLifetime, or zero. Set it with Present.
+	ChosenBy uint64
 	// FileRoom returns the length of the largest body of a file that the partner may begin to send. It is not
 	// saved, and the default refuses every file.
 	FileRoom func() int
@@ -414,7 +416,7 @@ func (c *Conversation) HandleResult(r exchange.Result) (events Events) {
 		}
 		s.retireBelow(rank{Epoch: step.epoch}, r.Round)
 		step.fileRoom = c.FileRoom
-		step.present = c.Present
+		step.dates = c.dates()
 		s.receive(decodeFrame(&payload), step, &events)
 	}
 	if known && !step.knock {
@@ -437,7 +439,7 @@ func (s *saved) receive(f frame, step step, events *Events) {
 	if stored {
 		switch f.Control {
 		case typeSetting:
-			s.receiveSetting(f.Data, step.present)
+			s.receiveSetting(f.Data, step.dates)
 		case typeRestart, typeRestart | flagFile:
 			s.Out.SettingDue = true // the partner may have lost its own choice
 			s.Out.queueQuery()      // and its report

@@ -27,7 +27,7 @@ type step struct {
 	incoming   frameKey // decrypts the partner's frame, which may arrive after the ratchet has moved on
 
 	fileRoom func() int // Conversation.FileRoom, when the result is handled
-	present  uint64     // as in Conversation
+	dates    dates
 }
 
 // A history remembers the steps of the latest rounds. Compose cannot wait for a disk, so the

@@ -94,24 +94,31 @@ func (s *saved) chooseSetting(seconds uint32, round uint64) {
 	s.Out.SettingDue = true
 }
 
+// dates are the fields Present and ChosenBy of a Conversation.
+type dates struct{ present, chosenBy uint64 }
+
+func (c *Conversation) dates() dates { return dates{c.Present, c.ChosenBy} }
+
 // receiveSetting takes the data of a setting piece.
-func (s *saved) receiveSetting(data []byte, round uint64) {
+func (s *saved) receiveSetting(data []byte, d dates) {
 	var theirs setting
 	if decodeExactly(data, &theirs) {
-		s.takeSetting(theirs, round)
+		s.takeSetting(theirs, d)
 	}
 }
 
-// takeSetting takes the partner's setting in the present round, which is zero if unknown. If our own choice is dated later, and
-// theirs is news to us, our clock was ahead and nothing shows which came later. The shorter then wins, as on a tie.
-func (s *saved) takeSetting(theirs setting, round uint64) {
-	unordered := s.Overruled != 0 && theirs.Version >= s.Overruled && round != 0 && s.Setting.Version > round+1
+// takeSetting takes the partner's setting. If that is news to us, our own choice may have the later date only because our
+// clock was ahead. Theirs then wins if it was certainly made later. If nothing shows the order, the shorter wins, as on a tie.
+func (s *saved) takeSetting(theirs setting, d dates) {
+	news := s.Overruled != 0 && theirs.Version >= s.Overruled && d.present != 0
+	later := d.chosenBy != 0 && d.chosenBy < theirs.Version && theirs.Version <= d.present+1
+	unordered := s.Setting.Version > d.present+1
 	switch {
 	case theirs == s.Setting || theirs.replaces(s.Setting):
 		s.Setting = theirs
 		s.Overruled = 0
-	case unordered && theirs.shorter(s.Setting):
-		s.chooseSetting(theirs.Seconds, round)
+	case news && (later || (unordered && theirs.shorter(s.Setting))):
+		s.chooseSetting(theirs.Seconds, d.present)
 		s.Overruled = 0
 	}
 }

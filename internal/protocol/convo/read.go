@@ -102,7 +102,7 @@ func (c *Conversation) HandleCell(issue uint64, salt table.Salt, cell *table.Cel
 		plain, opened := openOnce(rowKey(down, salt), sealed, header)
 		if body, valid := decodeRowBody(plain); kept && opened && valid {
 			*s = trial.s
-			s.takeSetting(body.Setting, c.Present)
+			s.takeSetting(body.Setting, c.dates())
 			s.takeRow(&body, issue, g, &events)
 			return events
 		}

@@ -52,7 +52,7 @@ func (c *Conversation) HandlePost(pieces []PostPiece, round uint64, offers Offer
 		s.acceptRenewal(g, p.renewal, offers, round)
 	}
 
-	s.receiveSetting(p.setting, c.Present)
+	s.receiveSetting(p.setting, c.dates())
 	s.Out.Delivered.doubt(p.lacking, &events)
 	s.deliverNamed(p.stored, round, &events)
 	if p.unopened {
