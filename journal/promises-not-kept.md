@@ -16,6 +16,8 @@ It would not help even at seven, since a client discards its ticket within six h
 P43 says that a board is kept for a day. The map of the tests had changed that to "as long as its round's replies". The default keeps the promise, even in a flood, which it did not before.
 But all three operators can sign a `retention` as short as one period, so that smaller disks hold a flood. Desks then have only that long to collect a tip. The setting was released, so it stays.
 
+*Later:* we looked at applying `retention` to replies alone. But the setting exists for floods of knocks, which fill the boards too, so a network that relies on it would fill its disks after the upgrade and refuse uploads. P79 also promises the edition's retention for boards. A source is already shown how long its tip is kept.
+
 ## A reply that is not authentic
 
 P49 had gained "A datagram that fails position 1's tag is no reply". The sentence is gone, and we find that the earlier words hold. A client has always claimed a reply that did not come, and it treats such a datagram exactly as a lost one.
@@ -31,10 +33,14 @@ Its tips do not arrive unless their sources knock again, which breaks P53. So it
 
 [The argument](spool.md#a-desk-that-is-off-for-over-a-day) holds. Servers may not know which boxes matter, so some absence is always longer than they keep a board. A source that posted again until it was answered would spend its knocks on a desk that had declined it, and its traffic would depend on the desk.
 
+*Later:* a listed desk's absence is public, because its block keeps an old issue, so a source could post again on that evidence alone. But it would do so as soon as the desk is back, which a desk's thief can choose, and so compare who is online then with who was before. It also covers neither a full desk nor an unlisted one. Posting stays the user's decision. This was only reasoned about.
+
 ## Overtaking
 
 P53 says that order is kept. A short message has always overtaken a long one that is still on its way, and any text overtakes a file. Texts that go by different ways, on a line and off it, are shown as they arrive.
 To keep the order, "wait, that is the wrong file" would have to wait for up to 31 hours behind that file, against the promise that a short message waits for at most four pieces.
+
+*Later:* a record's ID ends in its sender's counter, so the receiver could deliver at once and sort for display. But messages are numbered as they arrive, and scripts, read marks and the archive rely on a new one being last. A message that is inserted above those that were read can be missed, which is worse than one that comes late. This was only reasoned about.
 
 ## Late answers
 

@@ -368,7 +368,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 361 | [A letter with a logo at the foot of its page was refused](bug-361-logo-at-the-foot.md) | fixed |
 | 362 | [Shedding never ended in a network whose rounds are slow](bug-362-shedding-outlasts-congestion.md) | fixed |
 | 363 | [A test of the ledger sometimes staged two lost disks](bug-363-a-test-cut-a-log-that-had-voted.md) | fixed |
-| 364 | [A source can be advised to reconnect although one more post would do](bug-364-needless-advice-to-reconnect.md) | **open** |
+| 364 | [A source can be advised to reconnect although one more post would do](bug-364-needless-advice-to-reconnect.md) | fixed |
 | 365 | [After reconnecting, messages no longer disappeared](bug-365-reconnecting-drops-the-lifetime.md) | fixed |
 | 366 | [A crash after a change of passphrase kept the spool's old key](bug-366-a-crash-keeps-the-spools-key.md) | fixed |
 | 367 | [A desk relied on one table server](bug-367-a-block-confirmed-on-one-disk.md) | **open in part** |
@@ -418,10 +418,14 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 411 | [A replica's start could fill its disk](bug-411-a-start-fills-the-disk.md) | fixed |
 | 413 | [A node whose name has an IPv4 and an IPv6 address listened only on IPv4](bug-413-a-name-with-two-addresses.md) | fixed |
 | 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | **open** |
+| 415 | [One valid card in 113,000 was refused](bug-415-a-valid-card-is-refused.md) | fixed |
 | 425 | [A proxy in the environment was ignored in silence](bug-425-a-proxy-in-the-environment.md) | fixed |
 | 426 | [Behind a proxy that forgets idle streams, a line missed every round](bug-426-a-proxy-forgets-idle-streams.md) | fixed |
 | 427 | [The only way to check on a desk erased unread messages](bug-427-a-health-check-erases-messages.md) | fixed |
 | 428 | [After a restart, a knock had to be paid for twice](bug-428-a-knock-is-paid-for-twice.md) | fixed |
 | 429 | [A journalist could destroy or hide a colleague's conversation](bug-429-a-colleague-removes-a-source.md) | fixed |
 | 430 | [A full store refused a new passphrase, a restriction and a removal](bug-430-a-full-store-refuses-protection.md) | fixed |
+| 450 | [After a restore during a turn, messages could wait for a day](bug-450-a-lost-offer-stalls-the-line.md) | fixed |
+| 451 | [A restore could be reported again long after its notice was dismissed](bug-451-a-restore-is-reported-twice.md) | fixed |
+| 452 | [Opening a conversation could lift the restriction of a request to continue it](bug-452-a-restriction-by-hand-is-lifted.md) | fixed |
 | 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |

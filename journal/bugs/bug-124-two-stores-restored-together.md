@@ -36,3 +36,16 @@ Each message has two more optional fields in the store.
 
 The count goes by the device's clock, so it is too low if that was set back together with the folder. No input then shows that any time has passed, which is the case above that has no fix.
 `messenger.TestBugAClockThatGoesBackWithTheFolderMakesNoCancellationCertain` shows it, as an expected failure. By reading, the count is also too low for a message that was written while the clock was ahead.
+
+## A trial of the file's birth time
+
+We tried whether a store could recognise a copy of itself by its file's inode and birth time, on ext4.
+
+| what was done to the folder | inode and birth time |
+|---|---|
+| moved within the disk | the same |
+| an old copy was copied over it with `cp -a` | **the same** |
+| replaced by a copy from `cp -a` or `tar` | new |
+| moved to another file system and back | **new** |
+
+So the check misses the plainest way of putting a folder back, and snapshots too, and takes a move to another disk for a restore. A desk that was moved would withdraw all of its published answers until each was confirmed. We did not build it.

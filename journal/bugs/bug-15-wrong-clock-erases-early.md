@@ -33,3 +33,5 @@ A second review found that saving a certificate's date could crash the messenger
 
 The slow clock's case is listed as an open bug (`messenger.TestBugAClockThatIsSetWhileOfflineErasesNoMessageEarly`). It was proposed to let a timer from an unchecked clock only hide its message, and to erase that
 one lifetime after the clock is next found right. We rejected that by reasoning. The user would see the message vanish just as early, and every message that was read offline would stay on the disk for longer.
+
+The stopwatch that dates a choice of lifetime ([bug 287](bug-287-a-fast-clock-wins-the-lifetime.md)) does not help here. That needs a lower bound on the time that has passed, and this needs an upper one.

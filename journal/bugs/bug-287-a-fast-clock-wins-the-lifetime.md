@@ -1,6 +1,6 @@
 # Bug 287: a lifetime that was chosen under a fast clock undoes the partner's later choice
 
-**Open in part.** If the messenger stays offline until the false time has passed, its store is the same as if the choice had been made at that time, so no rule can order the two. A partner's later choice that is longer also loses.
+**Open in part.** Time for which the machine is off or asleep cannot be measured, nor, outside Linux, time for which the messenger is stopped. If the partner chooses in that time, the store can be the same as if the clock had been right, so no rule can order the two.
 
 **Found by** an independent test of the clients under wrong clocks.
 
@@ -15,3 +15,7 @@
 **Cost.** The partner has the longer lifetime for the few rounds in between.
 
 **An independent test of the fix** found that a further choice, made after the clock had been set, lost to the partner's earlier and shorter one. That choice now counts by its true date (`messenger.TestAChoiceAfterTheClockIsSetWinsOverEarlierOnes`).
+
+**A second fix** dates the choice without the clock. The contact records the running time and uptime at which it was made. When a choice of the partner's arrives, the present time less what has certainly passed since then is the latest that ours can have been made. A choice from after that wins, whether it is shorter or longer (`messenger.TestTheUptimeDatesALifetimeFromAFastClock`). With right clocks this changes no result. It costs one more write when a stopped messenger is given a lifetime.
+
+We also considered letting the shorter choice win whenever ours was made offline. That would undo later choices under right clocks, which are far commoner.

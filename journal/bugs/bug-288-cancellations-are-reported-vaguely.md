@@ -13,3 +13,5 @@
 **Tests.** `messenger.TestACancelledPostMayHaveArrivedOnlyNearItsEnd` and `TestADeskSaysThatAnUnfinishedTipMayBeCancelled`. Expected to fail: `TestBugADeskStopsAwaitingACancelledTip`.
 
 **Cost.** None. The tip's state in JSON stays `arriving` for two days.
+
+**A second look,** by reasoning only. The source could replace the remaining pieces with one box that says *cancelled*, within the knocks that its user has agreed to. But someone who cancels and closes the messenger would send it at the next start, so the desk, or its thief, would learn one more round in which that source was online, after they had chosen to stop. A desk cannot read a tip that has too few pieces, and shows no part of a post, so we left it.

@@ -1,6 +1,6 @@
 # Bug 388: A restricted source whose reconnecting tip failed was shown to every journalist
 
-**Open in part.** A desk that has not read the whole tip when it meets the source, because it is behind with the boards or has missed some, still applies no restriction.
+**Open in part.** Every journalist sees the request, without any text, until the tip or another text arrives.
 
 **Found by** An independent test of the clients. It is a remainder of bug 327.
 
@@ -10,8 +10,12 @@
 
 **Fix.** A reconnection whose tip has failed or been cancelled, with too few pieces posted, sends nothing else, and its user is told to reconnect again. A restriction that was set while the tip arrived keeps only readers of the earlier conversation, and gets those if none is left.
 
-**Tests.** `messenger.TestAReconnectionWhoseTipFailsSendsNothingElse` and `TestAColleagueCannotTakeARestrictedSourceThatReconnects`. Expected to fail: `TestBugARestrictionFollowsFromTheKnockOn`.
+**A second fix.** A desk that was behind with the boards, or had missed some, still met the source without the claim, and showed its texts to all. The source now repeats the claim wherever a text can arrive: in a piece of the line that precedes all records, in posts until its tip is delivered, and in additions. The desk applies the restriction in the same change that stores the text.
 
-**Cost.** After such an outage, the source spends another tip's knocks.
+**Tests.** `messenger.TestARestrictionFollowsASourceWhoseTipTheDeskHasMissed`, `TestAReconnectionWhoseTipFailsSendsNothingElse` and `TestAColleagueCannotTakeARestrictedSourceThatReconnects`. Expected to fail: `TestBugARestrictionFollowsFromTheKnockOn`.
+
+**Cost.** After such an outage, the source spends another tip's knocks. The claim takes one round of the line whenever the setting is sent, and 16 bytes of a post or an addition. The source's record keeps the earlier conversation's ID.
 
 **An attempt that was undone.** The knock itself can carry the claim, if its 16 random bytes are derived from its public key and the earlier conversation's ID. That closed every case. But an independent review showed that both stores keep those two values, so whoever seizes one could compute the erased tip key, and find the rounds in which the source was online.
+
+The source could instead search for a knock whose hash begins like that of the earlier ID, which gives a thief no shortcut. By calculation, 24 bits take a source tens of seconds, and with 20 a desk with 1,000 restricted sources would hide one new tip in 1,000 from the wrong journalists. We did not build it, since it would hide only an empty request.

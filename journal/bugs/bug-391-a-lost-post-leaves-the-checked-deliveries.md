@@ -1,6 +1,6 @@
 # Bug 391: A post that a desk has lost can stay delivered
 
-**Open in part.** A loss stays unnoticed if the two do not talk on a line, the desk holds 32 or more of the source's texts, and 16 posts are cancelled or delivered before the source can check a row. The row then cannot show whether the desk has the post.
+**Open in part.** A loss stays unnoticed if a desk's folder is put back by hand, the desk finds the source's last 16 posts on the last day's boards again, and the two do not talk on a line.
 
 **Found by** The random histories of rows and posts, once in about 80,000.
 
@@ -12,6 +12,16 @@
 
 Keeping more IDs alone would not do, because a row names only the last 32 records of each way. Marking every delivery that leaves the list unchecked would mark most texts of a long talk on a line.
 
-**Tests.** `convo.TestALineShowsWhatWasDeliveredOffItAndLost`, `TestALineDoubtsNothingThatThePartnerHolds`, `TestALostPostIsNoticedAfterManyCancelledOnes`, `TestALostPostIsNoticedAfterManyLaterTexts` and `messenger.TestALineShowsThatADeskHasLostAPost`. Expected to fail: `convo.TestBugALostPostIsNoticedWhenCancelledOnesFillTheRow`. So that the random histories do not fail by chance, they check fewer than 16 texts where cancelled posts have taken places.
+**A second fix.** That left the loss unnoticed if the desk held 32 records and 16 posts were cancelled. A row now also names the 96 earlier records of each way, in bytes that were zeros, unless a long answer needs the room. Cancelled posts no longer displace deliveries from the source's list, and all 16 are checked against such a row.
 
-**Cost.** The query takes one round of the line in each direction, and a conversation's record grows by about 130 bytes.
+| option | why not |
+|---|---|
+| Count cancelled posts against the limit of 16 unconfirmed ones. | It refuses posts, and a desk can still store 32 cancelled ones between many rows. |
+| Put a count or a sum of the stored IDs in the row. | The source cannot know which cancelled posts the desk has stored, so one of those hides a loss, or raises a false alarm. |
+| Keep more deliveries at the source. | It only raises the 16 of the open part, and the source's record has a fixed size. |
+
+These three were only reasoned about.
+
+**Tests.** `convo.TestALineShowsWhatWasDeliveredOffItAndLost`, `TestALineDoubtsNothingThatThePartnerHolds`, `TestALostPostIsNoticedAfterManyCancelledOnes`, `TestATextFromTheLineIsCheckedAfterManyCancelledPosts`, `TestAFullRowDoubtsNothingThatTheDeskHolds`, `TestALostPostIsNoticedAfterManyLaterTexts` and `messenger.TestALineShowsThatADeskHasLostAPost`. The random histories check all of the last 16 deliveries again. Expected to fail: `convo.TestBugALostPostIsNoticedAlthoughTheDeskFindsAllLaterOnesAgain`.
+
+**Cost.** The query takes one round of the line in each direction, and a conversation's record grows by about 220 bytes. If a desk stores over 112 cancelled posts among the last 16 deliveries, it forgets the oldest of those, which is then marked as possibly missing.
