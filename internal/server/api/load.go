@@ -1,9 +1,15 @@
 package api
 
-import "github.com/harborline/deaddrop/internal/protocol/ticket"
+import (
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+)
 
 // Load is served by position 1's replicas. Its body is one byte: the share of its clients that a gateway can carry, as in wire.Answer.
 var Load = define[None]("/load", 1, 0, gateways)
+
+// Up is served by the replicas of positions 2 and 3. It is answered once that position can take part in rounds.
+var Up = define[None]("/up", 0, 0, Caller{netconf.Replica, First})
 
 // Congested is the Load of a gateway that is under strain, although it has the processor time for all its clients.
 const Congested = ticket.HighestDraw

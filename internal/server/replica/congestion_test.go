@@ -1,19 +1,16 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
-	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -93,105 +90,23 @@ func TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow(t *testing.T) {
 	}
 }
 
-// busyLinks is a position whose gateways report congestion, after two rounds of busyUploads that took so many periods.
-func busyLinks(t *testing.T, latency float64) (*throttle, *netconf.Edition) {
-	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = busyUploads * 3 / 2 })
-	th := new(throttle)
-	reportCongestion(t, th)
-	for range 2 {
-		th.noteRound(n.Newest(), busyUploads, latency)
-	}
-	return th, n.Newest()
-}
-
 const busyUploads = 1500
 
-// The links carry everybody. Then another position's outage aborts rounds.
-func TestAnOutageElsewhereShedsNobodyOnBusyLinks(t *testing.T) {
-	th, e := busyLinks(t, 0.1)
-	for round := range 20 {
-		th.noteRound(e, busyUploads-round, 1)
-		if share := th.share(e.Period); share < api.Congested {
-			t.Fatalf("after %d lost rounds, the share fell to %d", round+1, share)
-		}
-	}
-}
-
-func TestBusyLinksThatMayHaveCostARoundShedAtOnce(t *testing.T) {
-	for name, c := range map[string]struct {
-		before  float64
-		uploads int // in the round that aborts
-	}{
-		"uploads were kept out": {0.1, busyUploads * 3 / 4},
-		"more clients came":     {0.1, busyUploads * 5 / 4},
-		"rounds were slow":      {0.5, busyUploads},
-	} {
-		th, e := busyLinks(t, c.before)
-		th.noteRound(e, c.uploads, 1)
-		if share := th.share(e.Period); share > wire.Everybody/2 {
-			t.Errorf("%s: the share is %d", name, share)
-		}
-	}
-}
-
-// The replicas cannot tell this from links that have become a little too narrow.
-func TestBugAnOutageElsewhereShedsNobodyAfterSlowRounds(t *testing.T) {
-	th, e := busyLinks(t, 0.5)
-	th.noteRound(e, busyUploads, 1)
-
-	var failure error
-	if share := th.share(e.Period); share < api.Congested {
-		failure = fmt.Errorf("the share fell to %d", share)
-	}
-	knownbug.FailsWith(t, failure)
-}
-
-// The links to position 2 become too narrow for all the uploads. Every upload still gets into the input,
-// so the replicas cannot tell this from that position's outage, whether or not the gateways' links are busy.
+// The links to position 2 become too narrow for all the uploads. Every upload still gets into the input, and no gateway notices.
 func TestBugANarrowLinkToTheNextPositionShedsClients(t *testing.T) {
 	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = busyUploads * 3 / 2 })
-	for _, busy := range []bool{false, true} {
-		var th throttle
-		if busy {
-			reportCongestion(t, &th)
-		}
-		th.noteRound(n.Newest(), busyUploads, 0.1)
+	var th throttle
+	th.noteRound(n.Newest(), busyUploads, 0.1)
 
-		const rounds = 100
-		for range rounds {
-			th.noteRound(n.Newest(), busyUploads, 1)
-		}
-		var failure error
-		if th.share(n.Period) >= api.Congested {
-			failure = fmt.Errorf("with busy = %v, nobody is shed after %d aborted rounds", busy, rounds)
-		}
-		knownbug.FailsWith(t, failure)
+	const rounds = 100
+	for range rounds {
+		th.noteRound(n.Newest(), busyUploads, 1)
 	}
-}
-
-// A stalledLedger has no majority.
-type stalledLedger struct{ Ledger }
-
-func (stalledLedger) Wait(ctx context.Context, _ uint64, _ string) ([]byte, error) {
-	<-ctx.Done()
-	return nil, ctx.Err()
-}
-
-// The replica has just started, so it does not know that the links have carried everybody.
-func TestAStalledLedgerShedsNobodyOnBusyLinks(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n, _ := nt.Found(func(d *netconf.Configuration) { d.Genesis = time.Now() })
-		r := &Replica{Config: Config{Net: n, Ledger: stalledLedger{}}, clock: clock.New(n, 1)}
-		time.Sleep(time.Until(n.Deadline(1)))
-		reportCongestion(t, &r.throttle)
-
-		ctx, cancel := context.WithDeadline(t.Context(), n.Cutoff(1))
-		defer cancel()
-		r.timeRound(ctx, 1)
-		if share := r.throttle.share(n.Period); share != api.Congested {
-			t.Errorf("the share is %d", share)
-		}
-	})
+	var failure error
+	if th.share(n.Period) >= api.Congested {
+		failure = fmt.Errorf("nobody is shed after %d aborted rounds", rounds)
+	}
+	knownbug.FailsWith(t, failure)
 }
 
 func reportCongestion(t *testing.T, th *throttle) {

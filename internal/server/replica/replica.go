@@ -137,6 +137,9 @@ func New(cfg Config) *Replica {
 		r.Recorder.AddSource(r.intake.report)
 		r.Recorder.AddSource(r.reportBrokenLinks)
 	}
+	if p > 1 {
+		api.Up.Serve(r.Mux, r.serveUp)
+	}
 	if p < onion.Positions {
 		r.serve(api.Record(record.Replies), r.serveReplies)
 	}

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"context"
-	"math"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -22,13 +22,13 @@ import (
 //     and its clients go to the others;
 //   - what the workers of all positions can mix in time, judged by when rounds commit.
 //
-// Faults make rounds late too, and so do floods, and neither may silence the clients. So the second falls only after
-// several late rounds in a row, each with enough uploads to be the cause. And it never falls below the part of the
-// network's capacity that would have been in time. If the workers are fast enough for the capacity, that is all of it.
+// Faults make rounds late too, and so do floods, and neither may silence the clients. So a round in which a position was down
+// does not count (outage.go). The second falls only after several late rounds in a row, each with enough uploads to be the cause.
+// And it never falls below the part of the network's capacity that would have been in time. If the workers are fast enough
+// for the capacity, that is all of it.
 //
 // Full links keep most uploads out of the input, so few uploads prove nothing while most gateways report congestion
-// (gateway/congestion.go). The first round that aborts then lowers the share at once. But a link can be busy and still
-// carry everybody. So the links are not blamed for a round with about as many uploads as the last commit, if that was in time.
+// (gateway/congestion.go). The first round that aborts then lowers the share at once.
 
 const (
 	// These are parts of the period after the deadline. A round that has not committed by 5/6 counts as 1.
@@ -48,8 +48,6 @@ const (
 	fewUploads = 2000
 	// firstCutLimit is the least part of the clients that one aborted round leaves in, since a fault may have caused it.
 	firstCutLimit = 1.0 / 8
-	// sameUploads is the part by which two rounds' uploads may differ, and still count as the same load.
-	sameUploads = 1.0 / 8
 )
 
 // A throttle is safe for concurrent use. Its zero value lets everybody in.
@@ -62,7 +60,6 @@ type throttle struct {
 	late     int                         // rounds in a row
 	narrow   bool                        // the shedding began with congestion
 	slow     int                         // rounds in a row that count for slowGrowth
-	proven   int                         // the last commit's uploads, if it was in time without shedding
 }
 
 type reportedLoad struct {
@@ -130,7 +127,7 @@ func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
 	inTime := wanted / max(latency, 0.01) // the part of these uploads that would have been
 	floor := float64(uploads) * inTime / float64(e.Capacity)
 	few := float64(uploads) < fewUploads*e.Period.Seconds()*float64(e.Positions[0].Shards)
-	congested := t.judgeLinks(e.Period, uploads, latency)
+	congested := t.gatewaysShare(e.Period) == api.Congested
 	carried := 1 - t.shed
 
 	switch {
@@ -165,19 +162,7 @@ func (t *throttle) noteRound(e *netconf.Edition, uploads int, latency float64) {
 	t.narrow = t.narrow && t.shed > 0
 }
 
-// judgeLinks takes a round, and reports whether congestion may explain its latency. The caller holds t.mu.
-func (t *throttle) judgeLinks(period time.Duration, uploads int, latency float64) bool {
-	congested := t.gatewaysShare(period) == api.Congested
-	if latency >= 1 {
-		return congested && math.Abs(float64(uploads-t.proven)) >= sameUploads*float64(t.proven)
-	}
-
-	t.proven = 0
-	if t.shed == 0 && latency <= narrowLatency {
-		t.proven = uploads
-	}
-	return congested
-}
+var errOutage = errors.New("a position is down")
 
 // timeRound tells the throttle how long a round took. It runs from the round's deadline to its cutoff.
 func (r *Replica) timeRound(ctx context.Context, round uint64) {
@@ -185,6 +170,18 @@ func (r *Replica) timeRound(ctx context.Context, round uint64) {
 	if latency() > wantedLatency/2 {
 		return // this replica has only just started, or was paused
 	}
+
+	// The waits end with an outage, and the check ends with the waits.
+	ctx, cancel := context.WithCancelCause(ctx)
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	defer cancel(nil)
+	checking.Go(func() {
+		if r.findOutage(ctx, round) {
+			cancel(errOutage)
+		}
+	})
+
 	input, err := wait(ctx, r, record.Input, round)
 	if err != nil {
 		return // the ledger may have stalled, or another position may have given no keys
@@ -196,7 +193,7 @@ func (r *Replica) timeRound(ctx context.Context, round uint64) {
 
 	if ended, err := wait(ctx, r, record.Outcome, round); err == nil && ended.Committed {
 		r.throttle.noteRound(r.Net.At(round), uploads, latency())
-	} else if latency() > lateLatency {
+	} else if latency() > lateLatency && context.Cause(ctx) != errOutage {
 		r.throttle.noteRound(r.Net.At(round), uploads, 1)
 	}
 }

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
+)
+
+// A round that is lost to an outage looks to position 1 like one that is lost to its load, but shedding clients would
+// not have saved it. So while a round is overdue, position 1's replicas check the health of all three positions.
+//
+// A position is up if its ledger has a majority, one of its workers answers, and it reaches the next position.
+// That asks for little, so that a position which is only overloaded still passes. The check involves no round's data.
+
+// maxUpWait is the longest wait for one check, however long the period is.
+const maxUpWait = 5 * time.Second
+
+// awaitUp returns nil once this replica's position is up.
+func (r *Replica) awaitUp(ctx context.Context) error {
+	for !r.Ledger.Healthy() {
+		if !sleep.For(ctx, lookInterval) {
+			return ctx.Err()
+		}
+	}
+
+	p := r.Self.Position
+	ping := rpc.Call{Path: rpc.PingPath}
+	groups := [][]rpc.Call{ping.Each(r.Net.Current().Serving(p, netconf.Worker))}
+	if p < onion.Positions {
+		groups = append(groups, ping.Each(r.Net.All(p+1, netconf.Replica)))
+	}
+	return r.askOneOfEach(ctx, groups)
+}
+
+func (r *Replica) serveUp(ctx context.Context, _ rpc.Request, _ api.None) ([]byte, error) {
+	return nil, r.awaitUp(ctx)
+}
+
+// askOneOfEach returns nil once a call of each group has been answered.
+func (r *Replica) askOneOfEach(ctx context.Context, groups [][]rpc.Call) error {
+	var g errgroup.Group
+	for _, calls := range groups {
+		g.Go(func() error {
+			_, err := r.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls})
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// findOutage checks all positions again and again, from when a round is overdue. It returns
+// true as soon as one fails to show in time that it is up, and false if ctx ends first.
+func (r *Replica) findOutage(ctx context.Context, round uint64) bool {
+	var others [][]rpc.Call
+	for p := 2; p <= onion.Positions; p++ {
+		others = append(others, api.Up.Call(api.None{}, nil).Each(r.Net.All(p, netconf.Replica)))
+	}
+
+	r.clock.SleepUntil(ctx, r.Net.Overdue(round))
+	for ctx.Err() == nil {
+		checking, cancel := context.WithTimeout(ctx, min(r.Net.Period/4, maxUpWait))
+		up := r.awaitUp(checking) == nil && r.askOneOfEach(checking, others) == nil
+		cancel()
+		if !up {
+			return ctx.Err() == nil
+		}
+		sleep.For(ctx, r.Net.Period/10)
+	}
+	return false
+}
