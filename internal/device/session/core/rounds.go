@@ -342,6 +342,10 @@ func (m *Machine) scheduleClaim(o *owed) {
 		}
 	}
 	o.due = from + gap
+	// An overloaded gateway drops what comes in the same part of each period, so a fixed gap could meet that part every time.
+	if m.overloaded() && gap == m.net.Period/2 {
+		o.due += m.draw(m.now, m.net.Period/4, saltClaim)
+	}
 	if m.givesWay(o) {
 		o.due = max(o.due, m.quietMoment())
 	}
