@@ -1,6 +1,6 @@
 # Bug 331: a slow disk passed for congestion
 
-**Open in part.** A busy link can still do what the slow disk did, if rounds were slow already.
+**Open in part.** An outage no longer sheds clients. A worker's failure beside slow disks can still leave a few uploads out.
 
 **Found by** an independent test with disk faults. A fix for [bug 311](bug-311-narrow-links-collapse-position-1.md) caused it, so no release has it.
 
@@ -22,8 +22,7 @@ Three of the bench's overload tests failed once after these changes, while other
 
 **An attempt that failed.** We first ignored a round without an input only after a timely commit. Replicas that had restarted knew of none, and shed 87% all the same.
 
-**What is still open.** An outage elsewhere is still blamed on congested links if the last commit took over 0.45 periods, if the uploads change by an eighth, or if most replicas have restarted since that commit.
-`replica.TestBugAnOutageElsewhereShedsNobodyAfterSlowRounds` is expected to fail.
+**The rest.** An outage elsewhere was still blamed on congested links if the last commit was slow, or the uploads had changed. The fix of [bug 465](bug-465-an-outage-sheds-clients.md) replaced the comparison of uploads, and its tests.
 
 **Tests.** `gateway.TestLateLogsAreCongestionOnlyIfTheyFallBehindUnderLoad`. It and `TestSlowLogsKeepOutNoFailedGatewaysClient` replace `TestLateLogsAreCongestionOnlyUnderLoad`, which demanded both mistakes. `TestLateLogsBehindAFullLinkKeepOutOnlyOtherGatewaysClients` has the case in which such a client is still kept out.
 The case of the killed gateway has not passed on real processes. Three runs on a busy machine were void, because the round before the kill already lacked uploads.

@@ -16,7 +16,7 @@
 **Cause.** Below 2,000 uploads for each shard and second, the replicas shed clients only if most gateways report congestion.
 
 - A gateway with under 1,000 uploads in a round does not report late logs (`congestingUploads`).
-- A narrow link to position 2 delays no log. The replicas see a whole input and no replies, as they do when position 2's workers are down. If the gateways' links happen to be busy too, the unchanged number of uploads clears them of blame for as long as rounds abort (`throttle.proven`). We have shown that last case only in a unit test.
+- A narrow link to position 2 delays no log. The replicas see a whole input and no replies. Since the fix of [bug 465](bug-465-an-outage-sheds-clients.md) they can tell that from an outage, and they shed clients if the gateways' links happen to be busy too.
 
 **An attempt that failed.** Without the minimum of 1,000, the second case shed 94% of its clients, and committed from its seventh round on. But slow disks then pass for congestion in a small network, which is [bug 331](bug-331-a-slow-disk-passes-for-congestion.md), and its test failed.
 We did not try shedding after some number of aborts, since any longer outage elsewhere would then shed clients too. A fix needs the workers to report the queues on their own links.
