@@ -26,7 +26,8 @@
 //
 // Over TLS the same requests go on the connection at the same moments, except for the hedged claim. In its place, if E + S is
 // over 4.5 s or S over 1 s, a claim in the E/8 before D + E/4 shows whether the gateway is alive. Overload stops both, and every
-// second repeat of an upload. It also moves the claims for an onion that was not accepted into the first half of each round.
+// second repeat of an upload. It also moves the claims for an onion that was not accepted into the first half of each round,
+// and adds up to P/4, at random, to each gap of P/2.
 // So in a period a line sends at most sixteen long requests and sixteen short ones, by datagram and on each of two
 // connections. A restart, a new connection or a new chain adds one request for each outstanding round, and a first
 // denial or a late outcome adds one claim.
