@@ -428,4 +428,6 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 450 | [After a restore during a turn, messages could wait for a day](bug-450-a-lost-offer-stalls-the-line.md) | fixed |
 | 451 | [A restore could be reported again long after its notice was dismissed](bug-451-a-restore-is-reported-twice.md) | fixed |
 | 452 | [Opening a conversation could lift the restriction of a request to continue it](bug-452-a-restriction-by-hand-is-lifted.md) | fixed |
+| 465 | [An outage made position 1 shed clients](bug-465-an-outage-sheds-clients.md) | fixed |
+| 466 | [Under overload, a client's claims kept meeting the same busy moment](bug-466-claims-keep-their-phase.md) | fixed |
 | 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
