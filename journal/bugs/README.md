@@ -425,6 +425,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 428 | [After a restart, a knock had to be paid for twice](bug-428-a-knock-is-paid-for-twice.md) | fixed |
 | 429 | [A journalist could destroy or hide a colleague's conversation](bug-429-a-colleague-removes-a-source.md) | fixed |
 | 430 | [A full store refused a new passphrase, a restriction and a removal](bug-430-a-full-store-refuses-protection.md) | fixed |
+| 431 | [A line that lost every round was called connected](bug-431-connected-while-missing-rounds.md) | fixed |
 | 450 | [After a restore during a turn, messages could wait for a day](bug-450-a-lost-offer-stalls-the-line.md) | fixed |
 | 451 | [A restore could be reported again long after its notice was dismissed](bug-451-a-restore-is-reported-twice.md) | fixed |
 | 452 | [Opening a conversation could lift the restriction of a request to continue it](bug-452-a-restriction-by-hand-is-lifted.md) | fixed |
