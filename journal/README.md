@@ -229,6 +229,7 @@ translates them.
 | [checker](checker.md) | Record every frame, and judge by the mailbox rule alone: about 140 bytes a client a round |
 | [noise-and-clocks-in-the-lab](noise-and-clocks-in-the-lab.md) | Count the noise from the ledgers in every run, and convert each load host's record to position 1's time |
 | [fault-injection](fault-injection.md) | Fail the real program from outside, with no root. Every run, the failed ones too; 15 s is met with under a second to spare |
+| [simulated-budgets](simulated-budgets.md) | The simulator charges cores, bytes and packets, and reproduces overload, a slow machine and a lost zone. Its figures beside those of the real programs |
 | [simulation](simulation.md) | The real servers on a fake clock, network and disk: 10,000 schedules with no violation, after a first run with 13 failures; then a search of every kind of schedule, and what it costs |
 | [independent-check](independent-check.md) | Another's client, faults and checker: the promises held on 1,605,411 onions. The time limits need processors to spare |
 | [the first list of promises](first-promise-list.md) | Where each promise came from, its first verdict, and where the documents then weakened it |

@@ -10,6 +10,6 @@
 
 **Fix.** None was attempted. Stopping the worker ends the outage.
 
-**Tests.** None in CI.
+**Tests.** `sim.TestBugOneNarrowLinkHardlySlowsARound`.
 
 **Cost.** None.

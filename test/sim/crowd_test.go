@@ -67,8 +67,9 @@ type figures struct {
 	// unanswered is the accepted clients among the untold.
 	unanswered int
 
-	latency time.Duration // until 99.9% of the replies that came had come
-	slowest time.Duration // until the last outcome of any kind that came
+	latency time.Duration   // until 99.9% of the replies that came had come
+	slowest time.Duration   // until the last outcome of any kind that came
+	replies []time.Duration // until each of the replies, sorted
 }
 
 func (f figures) share() float64 { return float64(f.in) / float64(max(f.due, 1)) }
@@ -76,6 +77,12 @@ func (f figures) share() float64 { return float64(f.in) / float64(max(f.due, 1))
 // late reports whether a round aborted, or an accepted client waited for longer than a limit.
 func (f figures) late(limit time.Duration) bool {
 	return !f.committed || f.unanswered > 0 || f.latency > limit
+}
+
+// laterThan counts the accepted clients that had no reply within a limit.
+func (f figures) laterThan(limit time.Duration) int {
+	inTime, _ := slices.BinarySearch(f.replies, limit+1)
+	return len(f.replies) - inTime + f.unanswered
 }
 
 func (f figures) String() string {
@@ -193,7 +200,6 @@ func (w *world) judge(round int, f *figures) {
 		byMailbox[u.mailbox] = append(byMailbox[u.mailbox], u)
 	}
 
-	var latencies []time.Duration
 	for _, u := range uploads {
 		if u.missed {
 			continue
@@ -215,14 +221,15 @@ func (w *world) judge(round int, f *figures) {
 			w.violate("round %d: a client was accepted, and left out", round)
 		}
 		if u.outcome.Status == wire.Replied {
-			latencies = append(latencies, u.told.Sub(deadline))
+			f.replies = append(f.replies, u.told.Sub(deadline))
 			w.checkReply(round, u, byMailbox[u.mailbox])
 		}
 	}
 
-	slices.Sort(latencies)
-	if f.in = len(latencies); f.in > 0 {
-		f.latency = latencies[f.in-1-f.in/1000]
+	slices.Sort(f.replies)
+	f.in = len(f.replies)
+	if f.in > 0 {
+		f.latency = f.replies[f.in-1-f.in/1000]
 	}
 	for p := 1; p < onion.Positions; p++ {
 		w.checkNoise(p, uint64(round))

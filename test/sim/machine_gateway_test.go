@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
@@ -26,7 +27,8 @@ const (
 // A gatewayKernel is what the kernel and the Go runtime keep for a gateway that has a budget.
 type gatewayKernel struct {
 	requests, hellos             *meteredSocket
-	reading, writing, handshakes lane // for clients' connections
+	reading, writing, handshakes lane      // for clients' connections
+	nextHandshake                time.Time // the lane of handshakes guards it
 }
 
 // meterGateway completes a gateway's configuration from the budget, so that its overload controller runs.
@@ -70,6 +72,7 @@ type meteredSocket struct {
 	*process
 	queue   chan arrival
 	room    int
+	limited bool // the gateway has shortened the queue, as it does while it is overloaded
 	only    int
 	dropped uint64
 }
@@ -152,6 +155,7 @@ func (s *meteredSocket) Dropped() (n uint64) {
 func (s *meteredSocket) LimitQueue(datagrams int) { s.w.do(func() { s.limitQueue(datagrams) }) }
 
 func (s *meteredSocket) limitQueue(datagrams int) {
+	s.limited = datagrams > 0
 	if datagrams == 0 || datagrams > socketQueue {
 		datagrams = socketQueue
 	}
@@ -202,12 +206,38 @@ func (p *process) chargeDial(ctx context.Context) error {
 	err := errors.Join(
 		p.carryPackets(ctx, &p.machine.in, handshakeSize, handshakePackets),
 		p.kernel.reading.meet(ctx, w, p.computing(w.budget.many(acceptCost))),
-		p.kernel.handshakes.meet(ctx, w, p.computing(w.budget.many(tlsCost))),
+		p.kernel.handshakes.do(ctx, func() error { return p.makeHandshake(ctx) }),
 	)
 	if err != nil {
 		return err
 	}
 	return p.carryPackets(ctx, &p.machine.out, handshakeSize, handshakePackets)
+}
+
+// makeHandshake stands in for the gateway's lobby too, which needs a real listener. An overloaded
+// gateway gives handshakes a tenth of its time, and none while clients upload.
+func (p *process) makeHandshake(ctx context.Context) error {
+	w := p.w
+	for ctx.Err() == nil {
+		var overloaded bool
+		w.do(func() { overloaded = p.kernel.requests.limited })
+		uploading := time.Until(w.net.Deadline(w.net.RoundAt(time.Now()))) < w.net.Period/2
+		if !overloaded || (!uploading && time.Now().After(p.kernel.nextHandshake)) {
+			break
+		}
+		sleep.For(ctx, 200*time.Millisecond)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+
+	cost := w.budget.many(tlsCost)
+	w.do(func() {
+		if cores := p.cores(); cores != nil {
+			p.kernel.nextHandshake = time.Now().Add(seconds(10 * cost / min(cores.rate, 1)))
+		}
+	})
+	return w.meet(ctx, nil, p.computing(cost))
 }
 
 // chargeRead returns once a message from a client's connection has reached the gateway.

@@ -155,13 +155,17 @@ func awaitClosed(ctx context.Context, closed <-chan struct{}, heartbeat func()) 
 type lane chan struct{}
 
 func (l lane) meet(ctx context.Context, w *world, d demand) error {
+	return l.do(ctx, func() error { return w.meet(ctx, nil, d) })
+}
+
+func (l lane) do(ctx context.Context, f func() error) error {
 	select {
 	case l <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	defer func() { <-l }()
-	return w.meet(ctx, nil, d)
+	return f()
 }
 
 func TestJobsShareAResourceByWeight(t *testing.T) {
