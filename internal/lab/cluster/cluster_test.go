@@ -88,7 +88,7 @@ func TestNodesAreSpreadOverZones(t *testing.T) {
 			t.Errorf("zone %d of position %d has %s, want %s", want.zone, want.position, got, want.nodes)
 		}
 	}
-	if shards := c.Net.Newest().Positions[2].Shards; shards != 12 {
-		t.Errorf("12 workers have %d shards", shards)
+	if shards := c.Net.Newest().Positions[2].Shards; shards != 11 {
+		t.Errorf("12 workers, of which one is a spare, have %d shards", shards)
 	}
 }

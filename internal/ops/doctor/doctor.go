@@ -92,6 +92,7 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.configurationExpiry(n.Net, time.Now())
 		r.routes(n)
 		r.replicasInFile(n)
+		r.spares(n.Net.Newest(), n.ID)
 	}
 	r.keyPermissions(n.Key, n.SigningKey)
 	if n.ID.Role == netconf.Operator {
@@ -134,6 +135,24 @@ func (r *Report) routes(n *config.Node) {
 			r.add("config", Warn, "correct the name, or delete the line", "routes: %v is not in the network configuration", id)
 		}
 	}
+}
+
+// spares tells an operator whether its position has the spare workers that a draft would give it.
+func (r *Report) spares(e *netconf.Edition, self netconf.ID) {
+	if self.Role != netconf.Operator {
+		return
+	}
+	workers := len(e.Serving(self.Position, netconf.Worker))
+	shards := e.Positions[self.Position-1].Shards
+	advised := netconf.AdvisedSpares(workers)
+	if advised == 0 {
+		return
+	}
+
+	each := (shards + workers - 1) / workers
+	spares := workers - (shards+each-1)/each
+	advice := fmt.Sprintf("a dead or slow worker will slow every round; delete shards from the inventory, or set it to %d, and draft an edition", workers-advised)
+	r.add("spares", grade(spares < advised, false), advice, "%d shards on %d workers leave %d spare", shards, workers, spares)
 }
 
 // replicasInFile checks the network file beside a server's keys. With an empty data folder, the

@@ -17,7 +17,7 @@ import (
 // An Inventory is the file in which an operator describes its machines. It is never sent to anyone.
 type Inventory struct {
 	Data   string           `toml:"data,omitempty"`  // on each machine, the parent of its nodes' data folders
-	Shards int              `toml:"shards,omitzero"` // one for each serving worker if zero
+	Shards int              `toml:"shards,omitzero"` // if zero, one for each serving worker but the spares
 	Nodes  map[string]Entry `toml:"nodes"`           // by name, such as worker0, so deleting one renames no other
 }
 
@@ -137,7 +137,7 @@ func (o *Operator) fill(p *Part, inv Inventory, n *netconf.Network, now time.Tim
 	}
 
 	serving := len(slices.DeleteFunc(slices.Clone(p.Workers), func(w netconf.Node) bool { return !w.Serves() }))
-	p.Shards = cmp.Or(inv.Shards, min(max(serving, 1), onion.MaxShards))
+	p.Shards = cmp.Or(inv.Shards, min(max(serving-netconf.AdvisedSpares(serving), 1), onion.MaxShards))
 	if err := cmp.Or(err, checkZoneNames(inv, ids), p.Check(o.Position)); err != nil {
 		return err
 	}

@@ -36,3 +36,18 @@ func TestShardsThatWouldBlockTheirWorkersAreRefused(tt *testing.T) {
 		}
 	}
 }
+
+func TestALargePositionHasSpareWorkersUnlessItsShardsAreSet(tt *testing.T) {
+	t := meet(tt)
+	t.agree(t.first)
+
+	for _, c := range []struct {
+		setting       string
+		workers, want int
+	}{{"", 6, 6}, {"", 9, 8}, {"", 30, 28}, {"shards = 30\n", 30, 30}} {
+		t.setInventory(c.setting + zoned("abc", strings.Repeat("abc", c.workers/3), "abc"))
+		if got := nt.Must(t.ops[0].Part(t.now)).Shards; got != c.want {
+			t.Errorf("%+v: got %d shards", c, got)
+		}
+	}
+}

@@ -38,9 +38,7 @@ func (o Order) Allowed() []ID {
 // Orders returns the order for each of a position's pieces. A shard and a bucket with the
 // same number have the same order. Any list of working workers is valid; see Pairs.
 func (e *Edition) Orders(position int, working []ID) []Order {
-	shards := e.Positions[position-1].Shards
-	buckets := e.Positions[min(position, onion.Positions-1)].Shards
-	return e.OrdersFrom(position, e.Pairs(position, max(shards, buckets), working), working)
+	return e.OrdersFrom(position, e.Pairs(position, e.Pieces(position), working), working)
 }
 
 // Pairs returns the first choice and the backup worker for each of some pieces. It ignores what in

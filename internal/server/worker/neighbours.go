@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // fullMesh is the size of the largest position whose workers are all neighbours of the other positions' workers.
@@ -60,7 +59,7 @@ func chooseNeighbours(e *netconf.Edition, self netconf.ID, position int) []netco
 	}
 
 	pairsAt := func(p int) [][2]netconf.ID {
-		return e.Pairs(p, max(e.Positions[p-1].Shards, e.Positions[min(p, onion.Positions-1)].Shards), nil)
+		return e.Pairs(p, e.Pieces(p), nil)
 	}
 	// It asks the first of these for the roster. The second gives its link test more workers to try.
 	pieces := []int{self.Index, self.Index + 1}
