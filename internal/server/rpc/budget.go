@@ -14,13 +14,21 @@ const (
 	// overdraftInterval is how often one more node may be bypassed once the budget is spent. So
 	// the budget can delay a request, but never stop it.
 	overdraftInterval = 500 * time.Millisecond
+
+	// Backups for peers that are only late may fetch this share of what their group does, or spareBytes if that is more.
+	lateShare  = 0.1
+	spareBytes = 1 << 20
 )
 
 // A budget limits a node's hedging. To bypass a peer is to ask a backup while the call to that peer is
 // still open. Half of a group may be bypassed at once, which is more than a lost zone. If more seem slow,
 // the likely cause is overload, here or everywhere, and backups would add to it.
 //
-// It counts peers and not calls, because one dead peer may be the first choice of every call.
+// A peer that still answers pings will probably finish, and its backup takes links and cores from the others. So
+// where backups have a Cost, far fewer such peers may be bypassed: one, or as many as fit a budget in bytes.
+//
+// It counts peers and not calls, because one dead peer may be the first choice of every call. So do the bytes:
+// one backup worker's fetch serves all the calls for its pieces.
 // The zero value is ready, and safe for concurrent use.
 type budget struct {
 	mu     sync.Mutex
@@ -29,9 +37,33 @@ type budget struct {
 
 type groupBudget struct {
 	firstChoices map[netconf.ID]bool
-	size         int                      // the group has at least this many nodes
-	bypassed     map[netconf.ID]time.Time // when each was last bypassed
-	lastAdded    time.Time
+	size         int // the group has at least this many nodes
+	bypassed     bypasses
+	late         bypasses // those of them that were not suspected, and had a Cost
+}
+
+// bypasses is a set of peers, each of which counts for idleTimeout after it was last bypassed.
+type bypasses struct {
+	last      map[netconf.ID]time.Time
+	lastAdded time.Time
+}
+
+func (s *bypasses) has(id netconf.ID) bool { return time.Since(s.last[id]) <= idleTimeout }
+
+// hasRoom reports whether one more fits within a limit, or none has been added for the overdraft's interval.
+func (s *bypasses) hasRoom(limit int, overdraft time.Duration) bool {
+	maps.DeleteFunc(s.last, func(id netconf.ID, _ time.Time) bool { return !s.has(id) })
+	return len(s.last) < limit || time.Since(s.lastAdded) >= overdraft
+}
+
+func (s *bypasses) add(id netconf.ID) {
+	if s.last == nil {
+		s.last = map[netconf.ID]time.Time{}
+	}
+	if !s.has(id) {
+		s.lastAdded = time.Now()
+	}
+	s.last[id] = time.Now()
 }
 
 // bypassLimit is the budget for a group of the given size.
@@ -44,7 +76,7 @@ func (b *budget) groupOf(id netconf.ID) *groupBudget {
 		b.groups = map[Group]*groupBudget{}
 	}
 	if b.groups[group] == nil {
-		b.groups[group] = &groupBudget{firstChoices: map[netconf.ID]bool{}, bypassed: map[netconf.ID]time.Time{}}
+		b.groups[group] = &groupBudget{firstChoices: map[netconf.ID]bool{}}
 	}
 	return b.groups[group]
 }
@@ -58,20 +90,22 @@ func (b *budget) note(calls []Call) {
 	g.size = max(g.size, len(calls), len(g.firstChoices))
 }
 
-// bypass reports whether a peer may be bypassed now. If so, the peer counts for the next idleTimeout.
-func (b *budget) bypass(id netconf.ID) bool {
+// bypass reports whether a peer may be bypassed now, and if so counts it.
+func (b *budget) bypass(id netconf.ID, suspected bool, cost Cost) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	g := b.groupOf(id)
-	now := time.Now()
+	if !g.bypassed.has(id) && !g.bypassed.hasRoom(bypassLimit(g.size), overdraftInterval) {
+		return false
+	}
 
-	if now.Sub(g.bypassed[id]) > idleTimeout {
-		maps.DeleteFunc(g.bypassed, func(_ netconf.ID, last time.Time) bool { return now.Sub(last) > idleTimeout })
-		if len(g.bypassed) >= bypassLimit(g.size) && now.Sub(g.lastAdded) < overdraftInterval {
+	if !suspected && cost.Bytes > 0 {
+		limit := max(1, int(lateShare*float64(g.size)), spareBytes/cost.Bytes)
+		if !g.bypassed.has(id) && !g.late.hasRoom(limit, max(overdraftInterval, cost.Time)) {
 			return false
 		}
-		g.lastAdded = now
+		g.late.add(id)
 	}
-	g.bypassed[id] = now
+	g.bypassed.add(id)
 	return true
 }

@@ -47,6 +47,9 @@ type Hedge struct {
 	After time.Duration
 	// MoreDelay, if set, is added to Delay each time that a wait begins.
 	MoreDelay func() time.Duration
+	// Cost, if set, holds back a backup for a late answer that will have arrived before the backup's could,
+	// and counts against the client's budget in bytes.
+	Cost Cost
 	// Repeats, if set, limits the backups that are asked because a node is late.
 	Repeats *RepeatBudget
 	// Exempt, if set, lifts that limit while it reports true.
@@ -140,14 +143,17 @@ type fanOutState struct {
 
 	width   int // calls to keep running, not counting backups
 	states  []callState
-	cursor  int // the next call of this pass through the list
-	overdue int // the calls before this one in the list have had their time
+	arrived []*progress // of each call's latest run, if there is a Cost
+	// patienceEnds is when an answer that is arriving stops holding back a backup, however nearly complete it seems.
+	patienceEnds time.Time
+	cursor       int // the next call of this pass through the list
+	overdue      int // the calls before this one in the list have had their time
 	// doubtful is set once a node has been silent or late. The cause may be that this node cannot
 	// hear, or that all are overloaded, and more calls would then only add load. So from then on
 	// a node is asked only if it answers a ping in time, and if it is still needed by then.
 	doubtful     bool
 	lookingAhead bool // see lookAhead
-	overBudget   bool // a backup is wanted, and the budget has refused it
+	overBudget   bool // a backup is wanted, and mayBypass has refused it
 	charged      bool // Repeats has allowed backups
 	missing      int  // calls that failed with ErrMissing
 	answers      []Answer
@@ -158,8 +164,8 @@ type fanOutState struct {
 func (f *fanOutState) hedged() bool { return f.width < len(f.Calls) }
 
 // count returns how many calls are in a state, and divides them: those whose nodes are suspected,
-// those of the others that are overdue, and the rest. A running call that the budget does not let
-// this node bypass is among the rest.
+// those of the others that are overdue, and the rest. A running call that this node
+// may not bypass is among the rest.
 func (f *fanOutState) count(s callState) (suspected, overdue, trusted int) {
 	for i, state := range f.states {
 		if state != s {
@@ -174,7 +180,7 @@ func (f *fanOutState) count(s callState) (suspected, overdue, trusted int) {
 		switch {
 		case !isSuspected && i >= f.overdue:
 			trusted++
-		case s == running && f.hedged() && !f.client.budget.bypass(f.Calls[i].To):
+		case s == running && f.hedged() && !f.mayBypass(i, isSuspected):
 			trusted++
 			f.overBudget = true
 		case isSuspected:
@@ -248,6 +254,10 @@ func (f *fanOutState) startMore() {
 func (f *fanOutState) start(i int, state callState) {
 	f.states[i] = state
 	call := f.Calls[i]
+	if f.Cost.Time > 0 {
+		f.arrived[i] = new(progress)
+		call = f.arrived[i].follow(call)
+	}
 	late := f.overdue > 0
 	unwatch := func() {}
 	if f.hedged() && !f.client.isSelf(call.To) {
@@ -335,6 +345,26 @@ func (f *fanOutState) failure() error {
 // size is the most bytes that one call moves.
 func (f *fanOutState) size() int { return len(f.Calls[0].Body) + f.Calls[0].Limit }
 
+// mayBypass reports whether a backup may be asked while call i is running.
+func (f *fanOutState) mayBypass(i int, suspected bool) bool {
+	if !suspected && f.backupCannotWin(i) {
+		return false
+	}
+	return f.client.budget.bypass(f.Calls[i].To, suspected, f.Cost)
+}
+
+// backupCannotWin reports whether call i's answer is arriving, and will be complete before a new backup's could be. The
+// slow end may also be this node's own link, which a backup's answer would have to share.
+func (f *fanOutState) backupCannotWin(i int) bool {
+	if f.Cost.Time == 0 || !f.arrived[i].endsWithin(f.Cost.Time) {
+		return false
+	}
+	if f.patienceEnds.IsZero() {
+		f.patienceEnds = time.Now().Add(2 * f.Cost.Time)
+	}
+	return time.Now().Before(f.patienceEnds)
+}
+
 // affordBackup reports whether one more may be asked, and charges Repeats if it must.
 func (f *fanOutState) affordBackup() bool {
 	if f.charged || (f.Exempt != nil && f.Exempt()) {
@@ -364,6 +394,7 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 	h.Need = max(h.Need, 1)
 	f := &fanOutState{
 		Hedge: h, client: c, ctx: lingering, lingering: lingering, width: max(width, h.Need), states: make([]callState, len(h.Calls)),
+		arrived:   make([]*progress, len(h.Calls)),
 		events:    make(chan event, len(h.Calls)), // each call runs once at a time, so no send blocks
 		suspicion: make(chan struct{}, 1),
 	}
@@ -416,7 +447,9 @@ func (c *Client) fanOut(ctx context.Context, h Hedge, width int) ([]Answer, erro
 				addBackup = time.After(f.hedgeDelay())
 			}
 		case <-addBackup:
-			if !f.affordBackup() {
+			if f.overBudget && f.Cost.Time > 0 { // the last backup has yet to be asked
+				addBackup = time.After(3 * f.hedgeDelay())
+			} else if !f.affordBackup() {
 				addBackup = time.After(minBackoff)
 			} else if f.blameNext() {
 				addBackup = time.After(3 * f.hedgeDelay())
