@@ -23,6 +23,6 @@ var (
 		"outcome": `committed|aborted|answered|refused`, "moment": publicMoments, "transport": `datagram|tls`,
 	}
 	publicFields = publicMoments + `|node|waiting|majority|leads|replicas|spare|format|edition|newest_edition|expires|configuration_expires|skew_s|disk_headroom|` +
-		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|uploads|left_out|left_out_round|broken_links|unreached|unheard|bad_files|disk_full|lost_files|` +
+		`period_s|first_round|open_round|last_good_round|stand_ins|rounds|number|moments|stood_for|slow|speeds|cores_s|link_s|uploads|left_out|left_out_round|broken_links|unreached|unheard|bad_files|disk_full|lost_files|` +
 		`table|issue|served|blocks|desks|answered|refused`
 )

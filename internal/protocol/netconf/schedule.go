@@ -24,6 +24,7 @@ const BoardsKept = DefaultRetention
 // from its deadline:
 //
 //	-2.5   Plan     positions draw their secrets and agree on the keys
+//	-7/6   Probe    workers time their cores and links, while no round is being mixed
 //	-7/6   Assign   position 1 chooses the two workers of each intake log
 //	-1     Opens    intake opens
 //	-2/3   RollCall each position finds out which of its workers are working
@@ -65,6 +66,15 @@ func (s Schedule) CheckLinks(round uint64) time.Time { return s.Assign(round).Ad
 
 // Assign is when the workers that answer are given the round's intake logs.
 func (s Schedule) Assign(round uint64) time.Time { return s.Opens(round).Add(-s.period / 6) }
+
+// Probe is when one of the three parts of the workers' probes begins. The round before last has then had a ProbePart in which to
+// stop after its Cutoff, and the probe ends before the last round's Start.
+func (s Schedule) Probe(round uint64, part int) time.Time {
+	return s.Assign(round).Add(time.Duration(1+part) * s.ProbePart())
+}
+
+// ProbePart is the longest that a part of a probe takes.
+func (s Schedule) ProbePart() time.Duration { return s.period / 80 }
 
 // Opens is when intake opens.
 func (s Schedule) Opens(round uint64) time.Time { return s.Deadline(round).Add(-s.period) }

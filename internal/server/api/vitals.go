@@ -12,11 +12,12 @@ import (
 var (
 	// Check is a replica's ping. Its body is that replica's Bulletin, and its answer the worker's Vitals.
 	Check = define[None]("/check", MaxBulletin, len(Vitals{}), replicas)
-	// LinkTest lets a worker find out whether it can fetch pieces. The answer is zeros, except that its first
+	// LinkTest lets a worker find out whether it can fetch pieces, and how fast. The answer is zeros, except that its first
 	// byte is 1 if the caller is a suspected worker of the same position. It counts towards the limit on Filler.
 	LinkTest = define[None]("/linktest", 0, LinkTestSize, Caller{netconf.Worker, Any})
 	// RollCall is answered once the worker can take part in the round, and fails with rpc.ErrConflict if it never will.
-	RollCall = define[uint64]("/rollcall/{round}", 0, 0, replicas)
+	// The answer is the Speed that the worker's probe found for that round.
+	RollCall = define[uint64]("/rollcall/{round}", 0, SpeedSize, replicas)
 	// Working gives the position's roster to the other positions.
 	Working = define[uint64]("/working/{round}", 0, 5*netconf.MaxNodes, Caller{netconf.Worker, Any})
 )

@@ -110,7 +110,7 @@ func (r *round) fetchTable(i int, arrival *worker.Arrival, late <-chan struct{})
 		call := r.store.tableCall(api.Table, r.Number, i)
 		call.Memory = worker.ReceiveInto(r.Lasting)
 		call.Arriving = arrival.Grow
-		table, err = r.Client.First(r.Ctx, rpc.Hedge{Calls: call.Each(order), Late: late})
+		table, err = r.Client.First(r.Ctx, rpc.Hedge{Calls: call.Each(order), Late: late, Cost: r.BackupCost(1)})
 	}
 	arrival.Finish(table)
 	if err != nil {

@@ -5,7 +5,8 @@
 // already shows: which rounds it served, and when data arrived or left. Each time is rounded
 // up to a Step, and is withheld until then, so that frequent polling reveals no more.
 // Processor time, memory and the timing of steps inside a node are left out, because at
-// position 3 they depend on who shares a mailbox (journal/seeing.md).
+// position 3 they depend on who shares a mailbox (journal/seeing.md). A Speed is the time of
+// fixed work on public data, while no round is being mixed.
 package health
 
 import (
@@ -86,7 +87,25 @@ type Round struct {
 	Number    uint64             `json:"number"`
 	Moments   map[Moment]float64 `json:"moments"`             // in seconds from the deadline
 	BackupFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
+
+	// A replica's findings at the roll call. Only the latest round that has Speeds keeps them.
+	Slow   []netconf.ID `json:"slow,omitempty"`
+	Speeds []Speed      `json:"speeds,omitempty"`
 }
+
+// A Speed is how many seconds a worker would take to decrypt one shard of a full round, and to transfer it.
+type Speed struct {
+	Node  netconf.ID `json:"node"`
+	Cores float64    `json:"cores_s"`
+	Link  float64    `json:"link_s"`
+}
+
+// NewSpeed rounds the times to a Step.
+func NewSpeed(worker netconf.ID, cores, link time.Duration) Speed {
+	return Speed{Node: worker, Cores: inSteps(cores), Link: inSteps(link)}
+}
+
+func inSteps(d time.Duration) (seconds float64) { return float64(d.Round(Step).Milliseconds()) / 1000 }
 
 // Headroom returns a disk's free space as a multiple of the reserve that the node needs, so
 // under 1 means nearly full. It is rounded down to a tenth, and is at most 10.
@@ -268,6 +287,17 @@ func (d *Recorder) RecordBackup(round uint64, other netconf.ID) {
 	})
 }
 
+// RecordSpeeds notes what a replica found at a round's roll call. The lists must not be changed afterwards.
+func (d *Recorder) RecordSpeeds(round uint64, speeds []Speed, slow []netconf.ID) {
+	d.locked(func() {
+		for _, earlier := range d.rounds {
+			earlier.Speeds = nil
+		}
+		d.round(round).Speeds = speeds
+		d.round(round).Slow = slow
+	})
+}
+
 func (d *Recorder) round(number uint64) *Round {
 	if d.rounds[number] == nil {
 		maps.DeleteFunc(d.rounds, func(n uint64, _ *Round) bool { return n+Kept < number })
@@ -283,7 +313,7 @@ func (d *Recorder) Report() Report {
 	now := d.now
 	sources, cause := d.sources, d.cause
 	for _, r := range d.rounds {
-		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.BackupFor)})
+		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.BackupFor), r.Slow, r.Speeds})
 	}
 	d.mu.Unlock()
 
@@ -301,7 +331,7 @@ func (d *Recorder) Report() Report {
 	report.Edition = d.net.At(report.Open).Edition
 	report.NewestEdition = d.net.Newest().Edition
 	report.ConfigurationExpires, _ = d.net.Expires(at)
-	report.Skew = float64(time.Now().Round(0).Sub(at).Round(Step).Milliseconds()) / 1000
+	report.Skew = inSteps(time.Now().Round(0).Sub(at))
 	for _, fill := range sources {
 		fill(&report)
 	}

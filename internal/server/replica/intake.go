@@ -129,11 +129,17 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 		return record.Assignment{}, err
 	}
 	edition := record.Zoning(r.Net, r.number)
-	live, full, err := r.writableWorkers(ctx, edition.Serving(1, netconf.Worker), 2)
+	workers := edition.Serving(1, netconf.Worker)
+	var ratings []rating
+	var rollCall sync.WaitGroup
+	rollCall.Go(func() { ratings, _ = r.rateWorkers(ctx, workers) })
+	live, full, err := r.writableWorkers(ctx, workers, 2)
+	rollCall.Wait()
 	if err != nil {
 		return record.Assignment{}, err
 	}
 	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
+	preferred = withoutMinority(preferred, tooSlow(ratings, record.IDs(preferred), edition.Positions[0].Shards))
 	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live))
 	assignment.Absent = r.absentGateways()
 	assignment.Silent = r.silentGateways()

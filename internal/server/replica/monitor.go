@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -50,6 +51,7 @@ type monitor struct {
 	workers  map[netconf.ID]*monitored
 	bulletin api.Bulletin
 	written  time.Time
+	fetch    time.Duration // see shardFetch
 }
 
 // monitored is what a worker has last said of itself.
@@ -191,6 +193,20 @@ func (w *monitored) fault(position int) byte {
 	default:
 		return api.NoNews
 	}
+}
+
+// shardFetch is how long the median worker took to fetch a full shard in the latest probe, or zero if there has been none.
+func (m *monitor) shardFetch() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.fetch
+}
+
+// noteShardFetch ignores zero.
+func (m *monitor) noteShardFetch(d time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fetch = cmp.Or(d, m.fetch)
 }
 
 // unable lists the indexes of the workers that cannot work.

@@ -3,14 +3,16 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
-// callRoll makes the roster: the workers that answer now, can take part in the round, and are not outliers.
+// callRoll makes the roster: the workers that answer now, can take part in the round, are not outliers, and are not too slow.
 func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	if err := r.clock.SleepUntil(ctx, r.Net.RollCall(r.number)); err != nil {
 		return nil, err
@@ -19,10 +21,40 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	news := r.monitor.news()
 	edition := r.Net.Located(r.number)
 	workers := edition.Serving(r.Self.Position, netconf.Worker)
+	ratings, errs := r.rateWorkers(ctx, workers)
+	roster := chooseRoster(edition, workers, errs, news)
+	slow := tooSlow(ratings, roster.At(r.Self.Position), edition.Pieces(r.Self.Position))
+	if ctx.Err() == nil {
+		r.reportRatings(ratings)
+	}
+	return slices.DeleteFunc(roster, func(index int) bool { return slices.Contains(slow, index) }), ctx.Err()
+}
+
+// rateWorkers makes a roll call of all the round's serving workers. It returns their ratings, and each call's error.
+func (r round) rateWorkers(ctx context.Context, workers []netconf.ID) ([]rating, []error) {
 	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
-	_, errs := r.Client.BroadcastAll(calling, api.RollCall.Call(r.number, nil).Each(workers))
-	return chooseRoster(edition, workers, errs, news), ctx.Err()
+	answers, errs := r.Client.BroadcastAll(calling, api.RollCall.Call(r.number, nil).Each(workers))
+
+	speeds := make([]api.Speed, len(answers))
+	for k, answer := range answers {
+		speeds[k] = api.DecodeSpeed(answer)
+	}
+	r.monitor.noteShardFetch(usualOf(timesOf(speeds)).link)
+	return rateSpeeds(r.Net.Period, workers, speeds), errs
+}
+
+// reportRatings puts them in the status report.
+func (r round) reportRatings(ratings []rating) {
+	var speeds []health.Speed
+	var slow []netconf.ID
+	for _, rated := range ratings {
+		speeds = append(speeds, health.NewSpeed(rated.worker, rated.cores, rated.link))
+		if rated.slow {
+			slow = append(slow, rated.worker)
+		}
+	}
+	r.Recorder.RecordSpeeds(r.number, speeds, slow)
 }
 
 // chooseRoster is given the result of each worker's roll call.

@@ -33,7 +33,7 @@ func (r *Round) scatteredEarly(i int) *Future[earlyShard] {
 			return earlyShard{}, err
 		}
 		logged := Fetch(r, record.Early)
-		shard := mixer.NewShard(i)
+		shard := r.newShard(mixer, i)
 		r.AtEnd(shard.Erase)
 
 		onions := r.Store.PeelEarly(shard, i, logged.Done)
@@ -88,7 +88,9 @@ func (r *Round) cellsDue(i int) *Future[any] {
 	return Once(r, Step{Name: "cells due", Index: i}, func() (any, error) {
 		input, err := r.inputRecord().Wait(r.Ctx)
 		if err == nil && i < len(input.Shards) && len(input.Shards[i]) > 0 {
-			sleep.For(r.Ctx, 2*r.Net.WorkOn(input.Source(i).Len-input.Shards[i][0].Len))
+			share := float64(input.Source(i).Len-input.Shards[i][0].Len) / float64(r.Edition.FullShard(1))
+			work := time.Duration(share * float64(r.Net.WorkOnShard(r.Number, 1, r.shardFetch())))
+			sleep.For(r.Ctx, 2*min(work, r.Net.MaxPeelSpread()))
 		}
 		return nil, nil
 	})

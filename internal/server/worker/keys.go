@@ -27,7 +27,7 @@ func (r *Round) AskPosition(position, piece int, call rpc.Call, late <-chan stru
 	if err != nil {
 		return nil, err
 	}
-	hedge := rpc.Hedge{Calls: call.Each(order), Late: late, Final: rpc.ErrConflict}
+	hedge := rpc.Hedge{Calls: call.Each(order), Late: late, Cost: r.BackupCost(position), Final: rpc.ErrConflict}
 	answer, err := r.Client.First(r.Ctx, hedge)
 	if errors.Is(err, rpc.ErrConflict) {
 		r.reportOtherKeys(position)

@@ -19,7 +19,8 @@ func (w *Worker) serveRollCall(ctx context.Context, _ rpc.Request, number uint64
 	if _, err := r.shape().Wait(ctx); err != nil {
 		return nil, rpc.ErrConflict
 	}
-	return nil, nil
+	speed, err := r.speed().Wait(ctx)
+	return speed.Encode(), err
 }
 
 func (w *Worker) serveWorking(ctx context.Context, _ rpc.Request, number uint64) ([]byte, error) {

@@ -191,7 +191,7 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 		shard, input, err = r.peelUploads(i)
 	} else {
 		received := r.received(mixer.Shape, i)
-		shard = mixer.NewShard(i)
+		shard = r.newShard(mixer, i)
 		shard.Digester = &r.arrival(i).digester
 		shard.AfterInput = r.arrival(i).free
 		input, spent = r.arrival(i).peel(r.Ctx, shard, onion.SizeAt(r.Self.Position))
@@ -204,6 +204,11 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 	return shard, input, spent, err
 }
 
+// BackupCost is what it costs one of a position's backup workers to compute a piece.
+func (r *Round) BackupCost(position int) rpc.Cost {
+	return rpc.CostOfShard(r.Net, r.Number, position, r.shardFetch())
+}
+
 // pullAll gets one piece from each of n shards or buckets. request returns the hedged request for one.
 func (r *Round) pullAll(into *arena.Arena, n int, request func(k int) (rpc.Hedge, error)) ([][]byte, error) {
 	hedges := make([]rpc.Hedge, n)
@@ -212,6 +217,7 @@ func (r *Round) pullAll(into *arena.Arena, n int, request func(k int) (rpc.Hedge
 		if hedges[k], err = request(k); err != nil {
 			return nil, err
 		}
+		hedges[k].Cost = r.BackupCost(r.Self.Position)
 		memory := receiveCellsInto(into)
 		for c := range hedges[k].Calls {
 			hedges[k].Calls[c].Memory = memory
@@ -239,7 +245,7 @@ func (r *Round) cellRequest(endpoint api.Endpoint[api.CellArgs], shape mix.Shape
 	request := rpc.Hedge{Calls: call.Each(order), Delay: delay}
 	if shape.Position == 1 {
 		// Peeling normally ends before the deadline, so lastPeel does not say how long a backup worker needs.
-		request.Delay += r.Net.WorkOn(r.Edition.Capacity/shape.Shards) / 2
+		request.Delay += r.Net.WorkOnShard(r.Number, 1, r.shardFetch()) / 2
 		request.Due = r.cellsDue(i).Done
 	}
 	return request, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/protocol/arena"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -21,6 +22,8 @@ type Round struct {
 
 	// memory.go says who may use these.
 	Memory, Lasting *arena.Arena
+
+	mixingStopped atomic.Bool // for good
 
 	steps    sync.WaitGroup
 	mixing   sync.WaitGroup // the steps that use keys or Memory
@@ -60,6 +63,7 @@ func newRound(ctx context.Context, w *Worker, number uint64) *Round {
 
 // run begins the steps for which this worker is the first choice, and waits for the round's end.
 func (r *Round) run() {
+	r.speed()
 	r.inputRecord()
 	shape, err := r.shape().Wait(r.Ctx)
 	if err == nil && r.Clock.SleepUntil(r.Ctx, r.Net.Prepare(r.Number)) == nil {
@@ -83,6 +87,7 @@ func (r *Round) erase() {
 	r.futures = nil
 	r.mu.Unlock()
 	r.mixing.Wait()
+	r.mixingStopped.Store(true)
 
 	r.mu.Lock()
 	erasers := r.erasers

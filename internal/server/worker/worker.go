@@ -43,6 +43,8 @@ type Config struct {
 	Sync replicaclient.Subscriber
 	// Sleep, if set, replaces sleep.For in the worker's tests of itself.
 	Sleep func(context.Context, time.Duration) bool
+	// Multiply, if set, replaces onion.Rehearse in the worker's probe. It is called concurrently.
+	Multiply func(points int)
 	// Pool is the memory for rounds. If it is nil, New makes one on Go's heap.
 	Pool *arena.Pool
 	// OpenStore is called once by New, and only at position 1.
@@ -94,6 +96,8 @@ type Worker struct {
 	bulletins   *replicaclient.Bulletins
 	serveFiller api.Handler[int]
 
+	noiseBegun, noiseMade atomic.Int64 // these count shards
+
 	mu     sync.Mutex
 	rounds map[uint64]*Round
 }
@@ -102,6 +106,9 @@ type Worker struct {
 func New(cfg Config) *Worker {
 	if cfg.Sleep == nil {
 		cfg.Sleep = sleep.For
+	}
+	if cfg.Multiply == nil {
+		cfg.Multiply = onion.Rehearse
 	}
 	if cfg.Pool == nil {
 		cfg.Pool = new(arena.Pool)

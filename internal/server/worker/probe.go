@@ -1,0 +1,168 @@
+package worker
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/mix"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/api"
+)
+
+// Before each round, a worker times a sample of a shard's work: it fetches zeros from two other workers in turn,
+// and then multiplies a fixed point. It gives the results at the roll call, and the replicas move work
+// away from the slow workers (replica/slow.go).
+//
+// The sample is public, and its size follows from the edition. The probe runs between one round's cutoff and the
+// next one's start, and it stops if a step of a shuffle is running all the same. So it times no secret.
+
+const (
+	// A sample is one part in so many of a shard, within these numbers of onions. The cores' is larger, since
+	// work that fits in a time slice or two of a scheduler does not show what is withheld.
+	linkSampleParts  = 8
+	coresSampleParts = 4
+	minSample        = 1024
+	maxSample        = 32768
+
+	// maxStall is the most that is added to the cores' time because the probe woke late.
+	maxStall = 500 * time.Millisecond
+
+	// A transfer doubles its open calls in each round trip, as TCP's slow start does. So a slow link is left with a short queue.
+	firstCalls = 4
+	mostCalls  = 64
+)
+
+// speed runs the round's probe.
+func (r *Round) speed() *Future[api.Speed] {
+	return Once(r, Step{Name: "probe"}, func() (s api.Speed, _ error) {
+		serving := r.Edition.Serving(r.Self.Position, netconf.Worker)
+		place := slices.Index(serving, r.Self)
+		if place < 0 || r.Clock.Now().After(r.Net.Probe(r.Number, 0)) {
+			return s, nil
+		}
+
+		p := probe{Round: r}
+		for nth := range s.Fetch {
+			if peer := serving[api.ProbedPeer(place, nth, len(serving))]; peer != r.Self {
+				s.Fetch[nth] = p.time(nth, linkSampleParts, func(ctx context.Context, onions int) (float64, bool) {
+					return r.fetchSample(ctx, peer, onions*onion.SizeAt(r.Self.Position))
+				})
+			}
+		}
+		s.Cores = p.time(len(s.Fetch), coresSampleParts, func(ctx context.Context, onions int) (float64, bool) {
+			return r.multiplySample(ctx, onions), true
+		})
+
+		if p.stalled > r.Net.ProbePart()/2 {
+			s.Cores += min(p.stalled, maxStall)
+		}
+		return s, nil
+	})
+}
+
+// shardFetch is how long this worker takes to fetch a full shard, or zero if its probe has not found that out.
+func (r *Round) shardFetch() (best time.Duration) {
+	speed, _ := r.speed().Known()
+	for _, took := range speed.Fetch {
+		best = api.Faster(best, took)
+	}
+	return best
+}
+
+// A probe is one that is in progress.
+type probe struct {
+	*Round
+	stalled time.Duration // the most by which a part began late
+}
+
+// time runs one part of the probe at its time, and returns how long a whole shard would take, or zero if it cannot tell.
+// work returns the share of the sample that it got done before its context ended, which is not zero, and false if it failed.
+func (p *probe) time(part, sampleParts int, work func(ctx context.Context, onions int) (done float64, ok bool)) time.Duration {
+	due := p.Net.Probe(p.Number, part)
+	if p.Clock.SleepUntil(p.Ctx, due) != nil || !p.Sleep(p.Ctx, 0) {
+		return 0
+	}
+	late := p.Clock.Now().Sub(due)
+	p.stalled = max(p.stalled, late)
+	if late > p.Net.ProbePart()/2 || p.mayShuffle() {
+		return 0
+	}
+
+	ctx, cancel := context.WithTimeout(p.Ctx, p.Net.ProbePart()-late)
+	defer cancel()
+	shard := p.Edition.FullShard(p.Self.Position)
+	sample := min(shard, max(minSample, shard/sampleParts), maxSample)
+	noiseBefore := p.noiseBegun.Load()
+	began := time.Now()
+	done, ok := work(ctx, sample)
+	took := min(time.Since(began), p.Net.ProbePart())
+	if !ok || p.noiseBegun.Load() != noiseBefore {
+		return 0
+	}
+	return max(1, time.Duration(float64(took)*float64(shard)/float64(sample)/done))
+}
+
+// mayShuffle reports whether this worker is making noise, or has a round that has started and whose mixing has not stopped.
+func (w *Worker) mayShuffle() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.rounds {
+		if !r.mixingStopped.Load() && !w.Clock.Now().Before(w.Net.Start(r.Number)) {
+			return true
+		}
+	}
+	return w.noiseBegun.Load() != w.noiseMade.Load()
+}
+
+// newShard makes a shard's noise. That is the one step on a secret that comes before a round's start.
+func (r *Round) newShard(mixer *mix.Round, i int) *mix.Shard {
+	r.noiseBegun.Add(1)
+	defer r.noiseMade.Add(1)
+	return mixer.NewShard(i)
+}
+
+// fetchSample fetches some bytes from a peer. It fails if the peer refuses a call, or is down.
+func (w *Worker) fetchSample(ctx context.Context, peer netconf.ID, bytes int) (done float64, ok bool) {
+	calls := (bytes + api.LinkTestSize - 1) / api.LinkTestSize
+	results := make(chan error, calls)
+	var asked, answered int
+	for answered < calls {
+		for ; asked < min(calls, answered+min(firstCalls+answered, mostCalls)); asked++ {
+			go func() {
+				_, err := w.Client.Do(ctx, api.LinkTest.Call(api.None{}, nil).At(peer))
+				results <- err
+			}()
+		}
+		if err := <-results; err != nil || w.mayShuffle() {
+			return share(answered, calls), ctx.Err() != nil
+		}
+		answered++
+	}
+	return 1, true
+}
+
+// multiplySample does the X25519 work of some onions on all cores, which is most of peeling them.
+func (w *Worker) multiplySample(ctx context.Context, onions int) (done float64) {
+	batches := int64(onions+onion.RehearsalBatch-1) / onion.RehearsalBatch
+	var begun, finished atomic.Int64
+	var cores sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		cores.Go(func() {
+			for ctx.Err() == nil && !w.mayShuffle() && begun.Add(1) <= batches {
+				w.Multiply(onion.RehearsalBatch)
+				finished.Add(1)
+				runtime.Gosched() // uploads are arriving at position 1
+			}
+		})
+	}
+	cores.Wait()
+	return share(int(finished.Load()), int(batches))
+}
+
+// share counts the first of some tasks as done even if it is not.
+func share(done, all int) float64 { return float64(max(done, 1)) / float64(all) }

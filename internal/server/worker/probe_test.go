@@ -1,0 +1,49 @@
+package worker_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/deaddrop/internal/lab/bubble"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/worker"
+)
+
+// The probe's result is public, so it must not show how busy a step of a shuffle keeps the cores.
+func TestNoProbeRunsBesideAShuffle(t *testing.T) {
+	n, _ := nt.Found()
+	bubble.Test(t, func(t *testing.T) {
+		l := newLone(n, onion.Positions, nil, make([]byte, onion.SizeAt(onion.Positions)))
+		var mu sync.Mutex
+		probed := map[uint64]bool{}
+		l.Multiply = func(int) {
+			round := n.RoundAt(time.Now()) + 1
+			if now := time.Now(); now.Before(n.Cutoff(round-2)) || !now.Before(n.Start(round-1)) {
+				t.Errorf("the probe ran %v after a deadline", now.Sub(n.Deadline(round-2)))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			probed[round] = true
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { l.Run(ctx) })
+
+		time.Sleep(time.Until(n.Start(1)))
+		worker.Mixing(nt.Must(l.Round(1)), worker.Step{Name: "one that outlasts its round"}, func() (any, error) {
+			time.Sleep(time.Until(n.Start(2)))
+			return nil, nil
+		})
+		time.Sleep(time.Until(n.Opens(4)))
+		stop()
+		running.Wait()
+		time.Sleep(time.Minute)
+
+		if !probed[2] || probed[3] || !probed[4] {
+			t.Errorf("it probed for the rounds %v", probed)
+		}
+	})
+}
