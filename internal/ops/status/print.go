@@ -71,6 +71,7 @@ func (v View) Text(colour bool) string {
 	v.printRounds(p)
 	p.line("")
 	v.printNodes(p)
+	v.printTimes(p)
 	return p.String()
 }
 

@@ -80,7 +80,7 @@ func summarizeRound(position int, number, open uint64, answers []survey.Answer) 
 				seen[m] = append(seen[m], at)
 				slices.Sort(seen[m])
 			}
-			r.Slow = append(r.Slow, part.BackupFor...)
+			r.Slow = slices.Concat(r.Slow, part.BackupFor, part.Slow)
 			if left, ok := part.Moments[health.Scattered]; ok {
 				peels[a.ID] = left - part.Moments[health.Received]
 			}

@@ -90,6 +90,7 @@ type Node struct {
 	Spare   bool       `json:"spare,omitempty"`   // drained, and keeps nothing that is still needed
 	Edition int        `json:"edition,omitempty"` // the newest that it has
 	Expires time.Time  `json:"expires,omitzero"`
+	Times   *Times     `json:"times,omitempty"` // of a worker, once its probe has run
 }
 
 func (n Node) answers() bool { return n.State != Silent && n.State != Revoked }
@@ -144,6 +145,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 	for _, a := range answers {
 		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
+	v.addTimes(answers)
 	v.State = v.checkRounds(n.At(v.Open), answers)
 	v.Expires, _ = n.Expires(now)
 	if err := n.CheckExpiry(now); err != nil {
