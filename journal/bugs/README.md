@@ -417,7 +417,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 410 | [Nothing paged while the gateways were cut off from the workers](bug-410-no-page-for-gateways-without-workers.md) | fixed |
 | 411 | [A replica's start could fill its disk](bug-411-a-start-fills-the-disk.md) | fixed |
 | 413 | [A node whose name has an IPv4 and an IPv6 address listened only on IPv4](bug-413-a-name-with-two-addresses.md) | fixed |
-| 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | **open** |
+| 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | fixed |
 | 415 | [One valid card in 113,000 was refused](bug-415-a-valid-card-is-refused.md) | fixed |
 | 425 | [A proxy in the environment was ignored in silence](bug-425-a-proxy-in-the-environment.md) | fixed |
 | 426 | [Behind a proxy that forgets idle streams, a line missed every round](bug-426-a-proxy-forgets-idle-streams.md) | fixed |
@@ -431,5 +431,6 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 452 | [Opening a conversation could lift the restriction of a request to continue it](bug-452-a-restriction-by-hand-is-lifted.md) | fixed |
 | 465 | [An outage made position 1 shed clients](bug-465-an-outage-sheds-clients.md) | fixed |
 | 466 | [Under overload, a client's claims kept meeting the same busy moment](bug-466-claims-keep-their-phase.md) | fixed |
+| 475 | [A slow machine of position 1 keeps its gateway's clients](bug-475-a-slow-gateway-keeps-its-clients.md) | **open** |
 | 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
 | 490 | [After a lost zone, a client that loses one datagram waits for up to a period](bug-490-a-lost-zone-on-a-lossy-link.md) | **open** |

@@ -1,0 +1,62 @@
+# Work follows capacity: spares, a probe, and backups that can win
+
+## The problem
+
+A round is eleven transfers in a row, and each waits for its slowest machine. On the scale model of 10,000,000 clients, one machine with half of its link took a round
+from 8.3 s to about 14, and nothing noticed. The workers' self-tests allow 1.6 s for 10 KB, so they find only a broken link. With a very slow link,
+[every round aborted](bugs/bug-414-one-slow-link-aborts-rounds.md).
+
+A backup worker cannot cure that. It must fetch and peel the shard again beside its own, so it does not beat a machine at half speed. Nor does it help to leave
+that machine out while each worker has one shard, because its heir then has two. The work has to move before the round, to a machine that has room.
+
+## What we built
+
+- **Spares.** A draft gives a position one shard for each worker but about a fifteenth of them, from eight workers on (`netconf.AdvisedSpares`).
+- **A probe.** Before each round, a worker times a fetch from each of two peers, and some X25519 on all its cores (`worker/probe.go`). It reports how long a full shard would take.
+- **One pure decision** (`replica/slow.go`). A worker that takes 1.5 times the median gets no piece, intake log or reply table while there is a spare. One that takes three times as long, and a fifteenth of a period more, gets none even without.
+- **No backup that cannot win.** A late answer that is arriving, and will be complete before a backup's could be, gets none (`rpc/backup.go`).
+- **A budget in bytes** (`rpc/budget.go`). Backups for workers that are only late may fetch a tenth of what their position does, or one shard.
+- **Hedge delays use the probe's time for a shard.** The constant of 2 µs an onion was right only for links of 1 Gbit/s, and is now a floor.
+
+## Choices
+
+**When to probe.** The roll call, 20 s before the deadline, is the obvious moment. But a slow round is still being mixed then, so the probe would time a secret step, or be skipped just when it is needed.
+The only time that is always free is between one round's cutoff and the next one's start, 5 to 3 s before a deadline. Intake logs are assigned then, and wait for the result. The price is that the roster uses a result that is 14 s old.
+A machine that turns slow just after a probe therefore slows two rounds, and otherwise one. A later roster would save positions 2 and 3 one of those, but noise would have to be made later too. We did not try that.
+
+**Whom to blame for a slow transfer.** Each worker fetches from the next two in the edition's list, in turn, so every link is timed twice in each direction. The replica takes the better of the two.
+Two slow neighbours would still frame a third, so it removes the worst worker's transfers, and looks again.
+
+**No memory.** The decision uses one probe. Averaging would delay it by a round, and with one spare it would prefer a machine that has recovered to one that has just turned slow. Only `status` waits for two findings in three rounds.
+
+**The size of the sample.** With an eighth of a shard, the scale model's cores measured 0.5 to 1.0 s on equal machines, because 14 ms of work is two slices of their quota. Of four machines with half of their cores,
+three then kept their shard in their second round. The cores' sample is now a quarter, and at most 32,768 onions. That is about 0.17 CPU-seconds for each worker with IFMA, or 2% of a round of 10,000,000 clients (calculated).
+The link's sample is an eighth, or at most 8 MB from each peer. A container's quota that is larger than the sample in each of its periods still hides from the probe.
+
+**The self-tests stay.** We meant the probe to replace them, and it uses their endpoint. But they find a cut link or a thrashing machine within seconds, in the middle of a round, when the probe must not run.
+
+**The budget by peers stays too.** It limits the backups for *suspected* workers, which must be allowed for a whole lost zone, and so cannot be held to a tenth. The new limit is a second rule of the same budget.
+We first tried to reuse the gateways' `RepeatBudget`, on paper. It charges each request, so a backup worker that has paid for a reply table could not afford the back cell on which that table waits. The workers' budget charges each peer once.
+
+## Measurements
+
+These are from the scale model, with 8 shards on 9 machines, on four cores of a busy host. Each fault began 22 s before a deadline and lasted two rounds, and the next followed at once on another machine.
+A cell has the commit and the 99.9% latency in seconds, for the fault's first round and its second. Each row ran once, with the smaller sample for the cores, and had no violation.
+
+| slow machines in | calm | half of the link | half of the cores | a quarter of the cores | a quarter of the link |
+|---|---|---|---|---|---|
+| positions 2 and 3 | 6.0, 10.8 | 7.7, 10.5; **5.9, 9.4** | 8.4, 12.6; 7.8, 12.8 | 15.9, 26.9; **6.7, 10.5** | 24.9, 37.4; 10.9, 15.2 with 97% in |
+| all three | 6.4, 10.2 | 13.1, 20.0; **6.4, 11.2** | 8.9, 18.2; 8.7, 23.2 | 22.4, 34.3; 20.3, 40.1 with 97% in | abort; 17.6, 26.8 |
+
+## Not built: sending a slow gateway's clients elsewhere
+
+A slow machine of position 1 keeps its gateway's clients, and they are [now its tail](bugs/bug-475-a-slow-gateway-keeps-its-clients.md). Moving them needs a change of the client's protocol. This is our design for it.
+
+1. The intake record gives each gateway a weight: the median worker's time over that of the worker on its machine, in eighths, and 1 unless that worker is slow. It follows from the probe, so it is public and the same for everybody.
+2. A gateway's Answer carries its own weight, in three bits. A client draws one number in [0, 1) for each gateway with each handshake, and does not use a gateway whose weight is below that number.
+   So a weight that stays the same moves nobody again, and the clients return when it rises. Nothing depends on who the client is, or on what it sends.
+3. A client that leaves picks uniformly among the other gateways, at its next upload. Hedged claims follow the same rule, since they took much of the slow link. A TLS client moves at a random time within a period, and never after a deadline.
+4. `Homes.Pick` takes the weights in place of `Absent`, which is the weight 0, so that the shards stay even.
+5. The weights' sum must cover the capacity, and no weight is under 1/8. A gateway that lies can only send its own clients away, which it can do already by silence.
+
+An observer learns a client's number for a gateway roughly, by when it leaves. The numbers are drawn again with each handshake, so that they cannot link its addresses for longer than its tickets do.
