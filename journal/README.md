@@ -193,6 +193,7 @@ translates them.
 | [full-size](full-size.md) | 2,000,000 connections on 30 machines a position; gateways pace their writes at 14,000 a second. One calm round of 30 missed 5 s |
 | [six-machines](six-machines.md) | With each machine loaded as by 10,000,000 clients, calm rounds take under 8 s. A failed machine takes 14 s, and a lost zone up to 38 |
 | [thirty-machines](thirty-machines.md) | The reference cluster carries 7,000,000 clients, and collapses with 10,000,000. Dials and claims wait longer at full gateways |
+| [scale-model](scale-model.md) | Namespaces and control groups model that cluster on one host, with the released programs. A calm round takes 8.3 s, and a lost zone 22.5 |
 | [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |
