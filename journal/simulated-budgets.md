@@ -66,6 +66,8 @@ The figures are the percent of the clients that got into each round of the short
 
 The clients stop uploading after the sixth round, and wait for four more periods. The real runs ended sooner, with 47,027 and 24,479 uploads untold at a load of 3. No simulated run broke a check of safety.
 
+At commit 330c0dfc, which has the workers' probe, one run had nine machines with a spare, and one with a quarter of its link. A calm round took 11.4 s, and the next four 28.8, 11.3, 22.1 and 22.7 s. The last three committed within 10 s, so the outcomes were what was late.
+
 ## Where the model differs
 
 - **It is kinder to full links.** Its ledger sends nothing, so it never stalls, and a TCP connection recovers at once when a queue has room. A pass here does not show that the real programs survive full links.
