@@ -23,6 +23,7 @@ so it could neither test a release nor compare two commits.
 ## The baseline
 
 These ran at 0dc917f7, or just before it with the same servers, on five cores with IFMA of a shared host. Each ran once, except `calm`. Times are each round's 99.9% latency, in seconds.
+They had nine shards on nine machines. *Later:* `shards = 0` leaves a spare, so set `shards = 9` to repeat them.
 The last column is the script's, with patched servers of 6c501405. The host always had at least 0.7 idle cores.
 
 | workload | latency | commit | the script |
@@ -56,7 +57,7 @@ These are single runs, and they do not separate the constants.
 
 | constant | in the model | decision |
 |---|---|---|
-| The time to fetch a shard, which hedge delays include | It is 25 times too short, so backups start early. That is the likely cause in `dead` | It should be measured. The workers' probe of their links does that |
+| The time to fetch a shard, which hedge delays include | It is 25 times too short, so backups start early. That is the likely cause in `dead` | It is now measured, by the workers' probe of their links. The runs on this page came before that |
 | The smallest early cell | Position 1 scatters early at ten million, but not at five. Its output then leaves at 0.6 s, and not at 0.2 | Kept |
 | The pace and the limits of late claims; the sockets' buffers | They are 25 and 6 times too generous. One of them is the likely cause in `storm` | Kept |
 | The fewest uploads for which workers' or gateways' cores shed clients | With nine machines the model is below both. `overload-gateways` has larger machines, and is above the gateways' | Kept |
@@ -66,6 +67,9 @@ These are single runs, and they do not separate the constants.
 We first meant to derive one scale from the edition, as the capacity of a shard over the reference machine's. But an edition cannot tell a model from a small network on fast machines.
 That network would get hedge delays of most of a second, slower claims and smaller buffers, and faults could make it shed clients. So the constants that are marked *kept* stay,
 and **the model is optimistic about storms, by perhaps a quarter.**
+
+**Written, and not merged:** a smallest early cell that follows the probe. Position 1 would also scatter early with cells of 250 to 1,000 onions, if a shard's cells would take over 0.25 s to fetch.
+It should gain about 0.4 s at five million, but only its unit test has run. It would also bring smaller networks under the [assumptions of scattering early](../docs/privacy.md#scattering-before-the-deadline).
 
 ## Where a calm round goes
 
