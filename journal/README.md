@@ -141,6 +141,7 @@ translates them.
 | [backups](backups.md) | A snapshot of a running store, without making a line wait. A backup is as dangerous as a seized desk |
 | [translation](translation.md) | The English text is the key, for Go's sentences too, and a test finds what a catalogue lacks |
 | [watching-a-messenger](watching-a-messenger.md) | Copies of a store must look exactly alike on the wire; ten planted leaks were caught. A source uses 108 MB a month |
+| [scans-in-black-and-white](scans-in-black-and-white.md) | A page of text goes as a PNG of one bit a pixel, unless a threshold would bring out faint detail; JBIG is a third smaller, and no browser shows it |
 | [files-as-text-and-pixels](files-as-text-and-pixels.md) | Send what a file shows. PDFium in WebAssembly beat a pure-Go reader, at 9.8 MB; a character that changes no pixel is hidden |
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
 | [price](price.md) | A proof of work for each knock, hidden in the ephemeral key of its box, and why it is not memory-hard |

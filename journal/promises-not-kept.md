@@ -60,3 +60,17 @@ With twice the room it answered all of those, but only 16,450 of 20,000, and the
 P17 was called held, and the loss of both copies of a reply was listed as a cost. But the fault model allows a damaged disk and a lost zone together, and does not say that they hold different data.
 Reading every file each 120 rounds shortens the time in which that can happen, and no scrub can end it. Only a third copy in a third zone would. That takes half as much disk again, and a position of three zones could then commit no round while one is down.
 The client is told *expired* and an alert fires, so nobody gets a wrong reply, and the messenger sends again. A board survives on its gateways.
+
+## A lost zone and an old disk
+
+The same holds for the ledger. A commit needs only a majority of the replicas, and a lost zone with one old disk can be all of that majority, unless five replicas are in five zones. In one run, 15 committed rounds became *expired* in this way. None was called *aborted*.
+
+We reasoned about rules that would keep them, and built none. A position must commit while one zone is cut off, so a commit can be in only two zones. To outlast the loss of one and an old disk in the other, it must be on two machines in each.
+
+| rule | why not |
+|---|---|
+| Wait for every replica | One dead replica would stall the position, against P14. |
+| Six replicas, with a quorum of two in each of two zones | Raft has no such quorum, and a position of three machines cannot have one. |
+| Also log the commit on the workers that hold its replies | The same two faults can take both of those. It helps only with four copies of every reply, which doubles a transfer that each round waits for. |
+
+So P17 and P79 are listed as broken for this cause too. Five replicas in five zones keep the commit.

@@ -419,6 +419,10 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 413 | [A node whose name has an IPv4 and an IPv6 address listened only on IPv4](bug-413-a-name-with-two-addresses.md) | fixed |
 | 414 | [One worker with a slow link can abort every round](bug-414-one-slow-link-aborts-rounds.md) | fixed |
 | 415 | [One valid card in 113,000 was refused](bug-415-a-valid-card-is-refused.md) | fixed |
+| 416 | [Two nodes could run in one data folder](bug-416-two-nodes-in-one-folder.md) | fixed |
+| 417 | [An inventory took addresses that nobody can dial](bug-417-addresses-that-nobody-can-dial.md) | fixed |
+| 418 | [A gateway did not scrub its boards' summaries](bug-418-summaries-were-not-scrubbed.md) | fixed |
+| 419 | [After `ledger replace`, workers reported lapsed files as lost](bug-419-an-old-disk-brings-back-lapsed-rounds.md) | fixed |
 | 425 | [A proxy in the environment was ignored in silence](bug-425-a-proxy-in-the-environment.md) | fixed |
 | 426 | [Behind a proxy that forgets idle streams, a line missed every round](bug-426-a-proxy-forgets-idle-streams.md) | fixed |
 | 427 | [The only way to check on a desk erased unread messages](bug-427-a-health-check-erases-messages.md) | fixed |
@@ -426,11 +430,25 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 429 | [A journalist could destroy or hide a colleague's conversation](bug-429-a-colleague-removes-a-source.md) | fixed |
 | 430 | [A full store refused a new passphrase, a restriction and a removal](bug-430-a-full-store-refuses-protection.md) | fixed |
 | 431 | [A line that lost every round was called connected](bug-431-connected-while-missing-rounds.md) | fixed |
+| 435 | [A picture was sent without the black box that had been typed](bug-435-a-typed-box-is-not-applied.md) | fixed |
+| 436 | [A second tab brought back a draft that had been sent](bug-436-sent-drafts-return.md) | fixed |
+| 437 | [A restricted conversation stayed in the dialog that frees a line](bug-437-a-restricted-name-in-the-line-dialog.md) | fixed |
+| 438 | [*Private notes* opened with the focus on *Delete…*](bug-438-notes-open-on-delete.md) | fixed |
+| 439 | [Unlocking did not return to the open conversation](bug-439-unlocking-closes-the-conversation.md) | fixed |
+| 440 | [`dev` did not print its messengers' passphrase](bug-440-dev-hides-its-passphrase.md) | fixed |
+| 441 | [A declined source was offered no knock for a day](bug-441-no-knock-after-a-decline.md) | fixed |
+| 442 | [*Clear it now* only hid a rescued draft](bug-442-a-cleared-draft-returns.md) | fixed |
+| 443 | [After a reload, nothing showed that a tip was half written](bug-443-a-begun-tip-does-not-show.md) | fixed |
+| 444 | [*Send the tip* needed a second press after the last keystroke](bug-444-a-tip-needs-two-presses.md) | fixed |
+| 445 | [A scanned page was sent illegible, with no warning](bug-445-a-scan-is-illegible.md) | fixed |
+| 446 | [The desk's systemd unit made long PDFs fail](bug-446-the-desks-unit-slows-pdfs.md) | fixed |
+| 447 | [Kubernetes would not replace a stalled replica](bug-447-kubernetes-keeps-a-stalled-replica.md) | fixed |
+| 448 | [`ledger replace` could not be run on Kubernetes](bug-448-no-ledger-replace-on-kubernetes.md) | fixed |
 | 450 | [After a restore during a turn, messages could wait for a day](bug-450-a-lost-offer-stalls-the-line.md) | fixed |
 | 451 | [A restore could be reported again long after its notice was dismissed](bug-451-a-restore-is-reported-twice.md) | fixed |
 | 452 | [Opening a conversation could lift the restriction of a request to continue it](bug-452-a-restriction-by-hand-is-lifted.md) | fixed |
 | 465 | [An outage made position 1 shed clients](bug-465-an-outage-sheds-clients.md) | fixed |
 | 466 | [Under overload, a client's claims kept meeting the same busy moment](bug-466-claims-keep-their-phase.md) | fixed |
 | 475 | [A slow machine of position 1 keeps its gateway's clients](bug-475-a-slow-gateway-keeps-its-clients.md) | **open** |
-| 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
 | 490 | [After a lost zone, a client that loses one datagram waits for up to a period](bug-490-a-lost-zone-on-a-lossy-link.md) | **open** |
+| 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
