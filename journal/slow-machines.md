@@ -40,6 +40,26 @@ We first tried to reuse the gateways' `RepeatBudget`, on paper. It charges each 
 
 ## Measurements
 
+### Each change by itself, in the simulator
+
+The simulator's budgets stood for 10,000,000 clients, with 8 shards on 9 machines. Its calm rounds took 11.2 to 13.1 s, which is slower than the scale model's, and shows the noise between runs.
+A cell has the 99.9% latency in seconds, for the fault's first round and its second. Each ran once, with no violation. The probe ran in all of them, and scratch builds switched off what uses it.
+
+| one machine has | neither | the limits on backups | leaving slow workers out | both |
+|---|---|---|---|---|
+| half of its link, in positions 2 and 3 | 14.6, 15.1 | 15.3, 15.7 | 15.0, **11.5** | 14.4, **12.0** |
+| a quarter of its link, there | 24.5, 20.5 | 20.7, 22.3 | 21.5, **12.3** | 22.1, **12.2** |
+| a quarter of its cores, there | 16.6, 18.3 | 17.4, 17.7 | 16.2, **11.9** | 17.0, **12.7** |
+| half of its link, in position 1 | 18.3, 18.0 | 17.9, 21.1 | 17.3, 18.1 | 19.3, 16.8 |
+| a quarter of its link, there | 47.6, 28.8 | 48.8, abort | abort, 25.1 | abort, 23.9 |
+
+- **Leaving slow workers out gives all of the gain.** In positions 2 and 3, the second round is a calm one. In position 1 its commit is calm too, at 8.5 to 9.8 s, but the slow gateway's replies are not.
+- **The limits on backups show no gain here.** The simulator delivers an answer all at once, so it exercises only the budget, and not the rule for answers that are arriving. Only `rpc`'s own tests show what they save: 3 backups where 30 workers are late.
+- **The first round misses its target.** With a quarter of a link in position 1, it commits within 1.4 s of the cutoff or aborts, in every variant. Its workers were chosen before the fault.
+- **The spare by itself.** With a dead machine in each position, the round after took 21.5 s with 9 shards, and 13.3 s with 8. With 9 shards and half of a link, the second round took 13.9 s, against 12.0. A spare costs a calm round about a tenth among nine machines: three runs with 9 shards took 10.4 to 11.3 s.
+
+### Real processes
+
 These are from the scale model, with 8 shards on 9 machines, on four cores of a busy host. Each fault began 22 s before a deadline and lasted two rounds, and the next followed at once on another machine.
 A cell has the commit and the 99.9% latency in seconds, for the fault's first round and its second. Each row ran once, with the smaller sample for the cores, and had no violation.
 
@@ -47,6 +67,11 @@ A cell has the commit and the 99.9% latency in seconds, for the fault's first ro
 |---|---|---|---|---|---|
 | positions 2 and 3 | 6.0, 10.8 | 7.7, 10.5; **5.9, 9.4** | 8.4, 12.6; 7.8, 12.8 | 15.9, 26.9; **6.7, 10.5** | 24.9, 37.4; 10.9, 15.2 with 97% in |
 | all three | 6.4, 10.2 | 13.1, 20.0; **6.4, 11.2** | 8.9, 18.2; 8.7, 23.2 | 22.4, 34.3; 20.3, 40.1 with 97% in | abort; 17.6, 26.8 |
+
+The target is no abort, and 1.15 times the calm round from a fault's second round. Positions 2 and 3 met it with half of a link and with a quarter of the cores. Half of the cores went unnoticed, which led to the larger sample. That has not been run on real processes, nor has the old code on these two workloads.
+The last column followed a round that ran into the next one's uploads, and the host was short of cores. With all three positions, only half of a link met the target.
+
+`status` named a worker that ran for a tenth of the time in each of three trials, and in six of the last eight rounds of each.
 
 ## Not built: sending a slow gateway's clients elsewhere
 
