@@ -94,3 +94,5 @@ None of these was built. The gains are estimates from the profile above.
 | Two of the three shares as seeds of 32 bytes | 4 KB | The shares are then hidden by a cipher, and no longer perfectly |
 | Rows of 2 KiB for readers, whose answers are short | A quarter of the scan, and 18 KB | A second table, and shorter answers |
 | The edition's hash in the Welcome, with the file from the site that served the program | About 0.3 ms at the gateways, and a TCP connection | It must not show which edition a client had |
+
+The code is in [trials/cheap-arrivals.patch](trials/cheap-arrivals.patch).

@@ -24,3 +24,14 @@ These ran once each at d703beb4, side by side on one machine, with eight or nine
 | `workloads/zones.toml` | All 11 rounds committed with every on-time upload, and no violation. In the worst, 99.9% of replies were in by 4.3 s. |
 | `audit/files.py`, seed 1 | All 6 cases held. |
 | the audit's standard plan, seed 1 | **It failed,** by [bug 393](bugs/bug-393-an-extra-denial-after-a-stall.md) alone. |
+
+## Since the third release
+
+The same command ran on a separate, quiet machine with 32 cores, in turn with 6c501405. These are all the runs. Each committed its four rounds with no violation.
+
+| commit | server CPU time per round | of which the gateways' | latency of 99.9% of the replies |
+|---|---|---|---|
+| 6c501405 | 16.3, 15.7 and 15.7 s | 3.2, 3.1 and 3.1 s | 0.71, 0.65 and 0.67 s |
+| a6062990 | 19.3, 18.9 and 19.2 s | 3.3, 3.2 and 3.3 s | 0.70, 0.69 and 0.66 s |
+
+**A calm round of this size takes 3.2 CPU-seconds more, which is a fifth.** Its latency is the same. The fixes alone had shown no cost, so we suspect [the workers' probe](slow-machines.md), whose work is fixed for each worker and comes before the deadline. We did not measure it by itself.

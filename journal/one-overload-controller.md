@@ -91,3 +91,5 @@ Build it in this order. The first step is worth having alone.
 | Answer to an upload | Position 1's signature on the share, or some other way to make a refusal final. Not tried. | A refused or unanswered upload costs more than an accepted one, because its client needs two gateways' word, or a proof. That debt is what remains at a load of 10. |
 
 None of these depends on what a client's onion or reply holds. A stolen gateway can silence a client until its next turn, so that request must go to another gateway, as it does today.
+
+The prototypes are in [trials/one-overload-controller.patch](trials/one-overload-controller.patch).

@@ -74,3 +74,5 @@ Never leaving any out was as good at 1.5 times (100, 100, 70 and 100%). But [bug
 - A count of drops that is read by time never notices a burst that is shorter than the interval. Our first form did that, and learnt nothing on a fake clock.
 - The kernel's queue is seen only through the UDP sockets, so a gateway whose clients all use TLS has no sign of it. Polling it once a millisecond also allows only about 200,000 datagrams a second while the link is the limit.
 - A request takes 1,280 bytes of a socket's buffer by one comment in package `udp`, and up to 2.3 kB by another. We did not resolve that, since it sizes the overload controller's queue and not the pace.
+
+The code is in [trials/one-pace.patch](trials/one-pace.patch).

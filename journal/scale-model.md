@@ -68,7 +68,7 @@ We first meant to derive one scale from the edition, as the capacity of a shard 
 That network would get hedge delays of most of a second, slower claims and smaller buffers, and faults could make it shed clients. So the constants that are marked *kept* stay,
 and **the model is optimistic about storms, by perhaps a quarter.**
 
-**Written, and not merged:** a smallest early cell that follows the probe. Position 1 would also scatter early with cells of 250 to 1,000 onions, if a shard's cells would take over 0.25 s to fetch.
+**[Written](trials/early-scatter-by-probe.patch), and not merged:** a smallest early cell that follows the probe. Position 1 would also scatter early with cells of 250 to 1,000 onions, if a shard's cells would take over 0.25 s to fetch.
 It should gain about 0.4 s at five million, but only its unit test has run. It would also bring smaller networks under the [assumptions of scattering early](../docs/privacy.md#scattering-before-the-deadline).
 
 ## Where a calm round goes
