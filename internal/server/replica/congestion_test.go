@@ -92,6 +92,31 @@ func TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow(t *testing.T) {
 
 const busyUploads = 1500
 
+// No position is down, so the first round that aborts lowers the share, however the earlier ones went.
+func TestBusyLinksThatMayHaveCostARoundShedAtOnce(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = busyUploads * 3 / 2 })
+	for name, c := range map[string]struct {
+		before  float64 // the earlier rounds' latency, in periods
+		uploads int     // in the round that aborts
+	}{
+		"uploads were kept out": {0.1, busyUploads * 3 / 4},
+		"more clients came":     {0.1, busyUploads * 5 / 4},
+		"as many clients came":  {0.1, busyUploads},
+		"rounds were slow":      {0.5, busyUploads},
+	} {
+		var th throttle
+		reportCongestion(t, &th)
+		for range 2 {
+			th.noteRound(n.Newest(), busyUploads, c.before)
+		}
+
+		th.noteRound(n.Newest(), c.uploads, 1)
+		if share := th.share(n.Period); share > wire.Everybody/2 {
+			t.Errorf("%s: the share is %d", name, share)
+		}
+	}
+}
+
 // The links to position 2 become too narrow for all the uploads. Every upload still gets into the input, and no gateway notices.
 func TestBugANarrowLinkToTheNextPositionShedsClients(t *testing.T) {
 	n, _ := nt.Found(func(d *netconf.Configuration) { d.Capacity = busyUploads * 3 / 2 })
