@@ -106,14 +106,18 @@ func TestALineDoubtsNothingThatThePartnerHolds(t *testing.T) {
 
 func TestALostPostIsNoticedAfterManyCancelledOnes(t *testing.T) {
 	for _, cancelled := range []int{namedDelivered, namedStored, 3 * namedStored} {
-		t.Run(fmt.Sprint(cancelled), func(t *testing.T) {
-			w := answeredTip(t)
-			w.deliverOffLine(w.source)
-			lost := w.loseOffLine(w.source)
-			w.postAndCancel(cancelled)
-			w.readNext()
-			w.wantMissing(w.source, lost)
-		})
+		for earlier := range 2 {
+			t.Run(fmt.Sprintf("%d earlier, %d cancelled", earlier, cancelled), func(t *testing.T) {
+				w := answeredTip(t)
+				for range earlier {
+					w.deliverOffLine(w.source)
+				}
+				lost := w.loseOffLine(w.source)
+				w.postAndCancel(cancelled)
+				w.readNext()
+				w.wantMissing(w.source, lost)
+			})
+		}
 	}
 }
 
