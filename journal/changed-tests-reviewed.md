@@ -65,3 +65,34 @@ The review found no loss, no wrong answer, and no traffic that depends on who ta
 ## Two later changes to the audit
 
 Another reader accepted both. In b46ea595, the wait for an unmount comes after the file system is shut down, so it saves no write. fcffe42d only adds checks, but none of them has been seen to fail on a planted fault.
+
+## The changes from e9b45b2a to 14639eac
+
+This review is a language model's, which wrote none of the changes. It read the changes to every existing test and to `.ci`, and ran only the tests that it repaired.
+
+**Weaker, and repaired.**
+
+| commit | what was lost | the repair |
+|---|---|---|
+| 8898ad65 | A deleted test demanded that one aborted round on busy links halves the share. Its successor allows five rounds, and two thirds. | `TestBusyLinksThatMayHaveCostARoundShedAtOnce` is back. It also has the case of an unchanged load, which had been an expected failure and was dropped. |
+| b3a9a33b | `TestALostPostIsNoticedAfterManyCancelledOnes` gained an earlier delivery, and lost its first history. | It runs both. |
+| b805e2d4 | The property tests' seed hashed one package, so a change to code that it imports met only old cases. | It hashes the whole module. A second run of one commit still finds nothing new, so the rejection of 01dfa79a above is met only for each new commit. |
+
+**Weaker, and not repaired.**
+
+- **98555bc6 takes the race detector from 29 of the simulator's 143 tests,** to save time. `.ci/run` still makes all their assertions. It keeps the detector for the schedules, the shorter stories, and the same tests as before in all other packages.
+  But a race that shows only when boards and replies lapse, after a long stall, with hung reads or in a half-finished upgrade may now pass CI. Only `.ci/explore` would find it, and nothing enforces that run. We did not measure which lines lost the detector.
+- **b8b38eff gives a spare to the five `workloads/zone*.toml` that have 9 or 15 machines,** as it does to operators. Their results no longer compare with earlier ones unless `shards` is set. CI only parses these files, and its own fault tests keep their shards.
+
+**As strict, or stricter.**
+
+- `deliversExactlyOnce` has the assertions that it had at 6c501405, and its excuses for bugs 364 and 391 are gone. The kept history of bug 364 no longer checks that it still reaches that bug's state.
+- `TestThePageOpensNoConversationByItself` follows the behaviour that [bug 439](bugs/bug-439-unlocking-closes-the-conversation.md) chose. It still fails if the page picks a conversation, and a new test demands that a tab returns to its own.
+- `TestAnOutageShedsNobody` covers the other three tests that 8898ad65 deleted. 98d379a0 changes no existing test, and the simulator's budgets charge nothing in a test that has none.
+- Idle priority changes no assertion. A hang in that lane now fails after an hour, or 30 minutes of processor time. The new lines of `.ci/skips.txt` match only new tests.
+
+**The lists of what may be seen.** `/up` has an empty request and answer, and is called while a round is overdue, which is public. The claims' jitter in 98d379a0 does not depend on an onion's content.
+`slow`, `speeds`, `cores_s` and `link_s` time public work, but **the probe is not wholly apart from secret steps.** We found two paths by reading, and showed no leak through either:
+
+- A part of the probe is skipped or cut short while noise is being made, or while a round's mixing has not stopped. So the probe's traffic and result show whether such a step was running then.
+- `probe.time` notes how late it woke before it checks for such a step. A delay of over 1/160 of a period is added to `cores_s`, even if a shuffle caused it.
