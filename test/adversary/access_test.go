@@ -46,6 +46,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/filler/1":    {{Position: p + 1, Role: worker}, {Position: p - 1, Role: worker}},
 		"/check":       own(replica),
 		"/rollcall/R":  own(replica),
+		"/speed/R":     own(replica),
 		"/working/R":   {{Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/linktest":    {{Position: 1, Role: worker}, {Position: 2, Role: worker}, {Position: 3, Role: worker}},
 		"/offer/R":     {{Position: 1, Role: replica}, {Position: 2, Role: replica}, {Position: 3, Role: replica}},

@@ -16,8 +16,9 @@ var (
 	// byte is 1 if the caller is a suspected worker of the same position. It counts towards the limit on Filler.
 	LinkTest = define[None]("/linktest", 0, LinkTestSize, Caller{netconf.Worker, Any})
 	// RollCall is answered once the worker can take part in the round, and fails with rpc.ErrConflict if it never will.
-	// The answer is the Speed that the worker's probe found for that round.
-	RollCall = define[uint64]("/rollcall/{round}", 0, SpeedSize, replicas)
+	RollCall = define[uint64]("/rollcall/{round}", 0, 0, replicas)
+	// Probed is the Speed that the worker's probe found for a round. A worker that does not answer is not rated.
+	Probed = define[uint64]("/speed/{round}", 0, SpeedSize, replicas)
 	// Working gives the position's roster to the other positions.
 	Working = define[uint64]("/working/{round}", 0, 5*netconf.MaxNodes, Caller{netconf.Worker, Any})
 )

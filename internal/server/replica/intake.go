@@ -131,10 +131,10 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	edition := record.Zoning(r.Net, r.number)
 	workers := edition.Serving(1, netconf.Worker)
 	var ratings []rating
-	var rollCall sync.WaitGroup
-	rollCall.Go(func() { ratings, _ = r.rateWorkers(ctx, workers) })
+	var rated sync.WaitGroup
+	rated.Go(func() { ratings = r.rateWorkers(ctx, workers) })
 	live, full, err := r.writableWorkers(ctx, workers, 2)
-	rollCall.Wait()
+	rated.Wait()
 	if err != nil {
 		return record.Assignment{}, err
 	}

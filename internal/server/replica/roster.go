@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
@@ -21,7 +22,14 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	news := r.monitor.news()
 	edition := r.Net.Located(r.number)
 	workers := edition.Serving(r.Self.Position, netconf.Worker)
-	ratings, errs := r.rateWorkers(ctx, workers)
+	var ratings []rating
+	var rated sync.WaitGroup
+	rated.Go(func() { ratings = r.rateWorkers(ctx, workers) })
+	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	_, errs := r.Client.BroadcastAll(calling, api.RollCall.Call(r.number, nil).Each(workers))
+	rated.Wait()
+
 	roster := chooseRoster(edition, workers, errs, news)
 	slow := tooSlow(ratings, roster.At(r.Self.Position), edition.Pieces(r.Self.Position))
 	if ctx.Err() == nil {
@@ -30,18 +38,18 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	return slices.DeleteFunc(roster, func(index int) bool { return slices.Contains(slow, index) }), ctx.Err()
 }
 
-// rateWorkers makes a roll call of all the round's serving workers. It returns their ratings, and each call's error.
-func (r round) rateWorkers(ctx context.Context, workers []netconf.ID) ([]rating, []error) {
+// rateWorkers asks all the round's serving workers for the results of their probes, and rates those that answer.
+func (r round) rateWorkers(ctx context.Context, workers []netconf.ID) []rating {
 	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
-	answers, errs := r.Client.BroadcastAll(calling, api.RollCall.Call(r.number, nil).Each(workers))
+	answers, _ := r.Client.BroadcastAll(calling, api.Probed.Call(r.number, nil).Each(workers))
 
 	speeds := make([]api.Speed, len(answers))
 	for k, answer := range answers {
 		speeds[k] = api.DecodeSpeed(answer)
 	}
 	r.monitor.noteShardFetch(usualOf(timesOf(speeds)).link)
-	return rateSpeeds(r.Net.Period, workers, speeds), errs
+	return rateSpeeds(r.Net.Period, workers, speeds)
 }
 
 // reportRatings puts them in the status report.

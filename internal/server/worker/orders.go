@@ -19,8 +19,7 @@ func (w *Worker) serveRollCall(ctx context.Context, _ rpc.Request, number uint64
 	if _, err := r.shape().Wait(ctx); err != nil {
 		return nil, rpc.ErrConflict
 	}
-	speed, err := r.speed().Wait(ctx)
-	return speed.Encode(), err
+	return nil, nil
 }
 
 func (w *Worker) serveWorking(ctx context.Context, _ rpc.Request, number uint64) ([]byte, error) {

@@ -12,10 +12,11 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // Before each round, a worker times a sample of a shard's work: it fetches zeros from two other workers in turn,
-// and then multiplies a fixed point. It gives the results at the roll call, and the replicas move work
+// and then multiplies a fixed point. The replicas fetch the results, and move work
 // away from the slow workers (replica/slow.go).
 //
 // The sample is public, and its size follows from the edition. The probe runs between one round's cutoff and the
@@ -63,6 +64,15 @@ func (r *Round) speed() *Future[api.Speed] {
 		}
 		return s, nil
 	})
+}
+
+func (w *Worker) serveSpeed(ctx context.Context, _ rpc.Request, number uint64) ([]byte, error) {
+	r, err := w.Round(number)
+	if err != nil {
+		return nil, err
+	}
+	speed, err := r.speed().Wait(ctx)
+	return speed.Encode(), err
 }
 
 // shardFetch is how long this worker takes to fetch a full shard, or zero if its probe has not found that out.

@@ -132,6 +132,7 @@ func New(cfg Config) *Worker {
 	api.Check.Serve(w.Mux, w.serveCheck)
 	api.LinkTest.Serve(w.Mux, w.serveLinkTest)
 	api.RollCall.Serve(w.Mux, w.serveRollCall)
+	api.Probed.Serve(w.Mux, w.serveSpeed)
 	api.Working.Serve(w.Mux, w.serveWorking)
 	w.Mux.Impaired = w.notePing
 	w.Mux.Bodies = cfg.Pool
