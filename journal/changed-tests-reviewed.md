@@ -76,12 +76,12 @@ This review is a language model's, which wrote none of the changes. It read the 
 |---|---|---|
 | 8898ad65 | A deleted test demanded that one aborted round on busy links halves the share. Its successor allows five rounds, and two thirds. | `TestBusyLinksThatMayHaveCostARoundShedAtOnce` is back. It also has the case of an unchanged load, which had been an expected failure and was dropped. |
 | b3a9a33b | `TestALostPostIsNoticedAfterManyCancelledOnes` gained an earlier delivery, and lost its first history. | It runs both. |
-| b805e2d4 | The property tests' seed hashed one package, so a change to code that it imports met only old cases. | It hashes the whole module. A second run of one commit still finds nothing new, so the rejection of 01dfa79a above is met only for each new commit. |
 
 **Weaker, and not repaired.**
 
 - **98555bc6 takes the race detector from 29 of the simulator's 143 tests,** to save time. `.ci/run` still makes all their assertions. It keeps the detector for the schedules, the shorter stories, and the same tests as before in all other packages.
   But a race that shows only when boards and replies lapse, after a long stall, with hung reads or in a half-finished upgrade may now pass CI. Only `.ci/explore` would find it, and nothing enforces that run. We did not measure which lines lost the detector.
+- **b805e2d4 derives the property tests' seed from one package,** so a change to code that it imports meets only old cases. Hashing the whole module was tried and not merged, because any change would then bring new cases to every package. `.ci/explore` draws new seeds.
 - **b8b38eff gives a spare to the five `workloads/zone*.toml` that have 9 or 15 machines,** as it does to operators. Their results no longer compare with earlier ones unless `shards` is set. CI only parses these files, and its own fault tests keep their shards.
 
 **As strict, or stricter.**
@@ -95,4 +95,4 @@ This review is a language model's, which wrote none of the changes. It read the 
 `slow`, `speeds`, `cores_s` and `link_s` time public work, but **the probe is not wholly apart from secret steps.** We found two paths by reading, and showed no leak through either:
 
 - A part of the probe is skipped or cut short while noise is being made, or while a round's mixing has not stopped. So the probe's traffic and result show whether such a step was running then.
-- `probe.time` notes how late it woke before it checks for such a step. A delay of over 1/160 of a period is added to `cores_s`, even if a shuffle caused it.
+- `probe.time` notes how late it woke before it checks for such a step. A delay of over 1/160 of a period is added to `cores_s`, even if a shuffle caused it. *Later:* it checks first. A step that ends between the due time and the waking can still add its delay.

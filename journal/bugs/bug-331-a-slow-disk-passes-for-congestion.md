@@ -15,7 +15,7 @@ Such a gateway also ignored the clients of one that had been killed, so about 55
 **Busy links.** The tester of that fix found that a link that is two thirds used counts as congested too. An outage of position 3 then shed 60% of 1,500 lines, and some sat out six rounds. A stall of the ledger shed 87%.
 Full links keep uploads out of the input, and an outage elsewhere does not. So the replicas no longer blame the links for a round whose uploads are within an eighth of the last commit's, if that was in time.
 They also ignore a round that has no input, as the second release did. On real processes, nobody is now shed when position 3's workers, all of position 3, or two of position 1's replicas are down.
-`replica.TestAnOutageElsewhereShedsNobodyOnBusyLinks` and `TestAStalledLedgerShedsNobodyOnBusyLinks` fail without these changes.
+`replica.TestAnOutageElsewhereShedsNobodyOnBusyLinks` and `TestAStalledLedgerShedsNobodyOnBusyLinks` failed without these changes. *Later:* `TestAnOutageShedsNobody` has replaced both.
 Another independent test hung two replicas' disks for 12 rounds, on a link that was 27% used. It shed 94% of 1,000 lines for up to ten rounds, and now passes.
 
 Three of the bench's overload tests failed once after these changes, while other tests shared their cores. In two the generator lagged by 12 s or more, and the third lacked uploads before its overload began. Each passed in one run on free cores.
