@@ -97,9 +97,12 @@ func (p *probe) time(part, sampleParts int, work func(ctx context.Context, onion
 	if p.Clock.SleepUntil(p.Ctx, due) != nil || !p.Sleep(p.Ctx, 0) {
 		return 0
 	}
+	if p.mayShuffle() { // which may also be why it woke late
+		return 0
+	}
 	late := p.Clock.Now().Sub(due)
 	p.stalled = max(p.stalled, late)
-	if late > p.Net.ProbePart()/2 || p.mayShuffle() {
+	if late > p.Net.ProbePart()/2 {
 		return 0
 	}
 
