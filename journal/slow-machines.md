@@ -85,3 +85,8 @@ A slow machine of position 1 keeps its gateway's clients, and they are [now its 
 5. The weights' sum must cover the capacity, and no weight is under 1/8. A gateway that lies can only send its own clients away, which it can do already by silence.
 
 An observer learns a client's number for a gateway roughly, by when it leaves. The numbers are drawn again with each handshake, so that they cannot link its addresses for longer than its tickets do.
+
+## A wrong guess among three workers
+
+In a whole run of CI, `TestChangeFormat/tls` found a healthy worker of position 1 with no work in one round. Three of four workers could take part in it, while the fourth restarted. Only the probe can have left it out: with four pieces, two workers are no busier than three, so a verdict of *slow* needed no spare. The ratings were not logged, so that cause is inferred.
+Among so few, a restart on the same cores is enough for that verdict, and two workers have no room for another failure. A worker that is merely slow now gives way only to a spare, or to at least four others. The test is unchanged.

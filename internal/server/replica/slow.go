@@ -24,6 +24,10 @@ const (
 	// that takes cripplingRatio times as long, and at least minCrippling.
 	cripplingRatio = 3
 	minCrippling   = time.Second
+
+	// Unless there is a spare, a worker that is merely slow gives way only to so many others. Among fewer,
+	// one hiccup moves the median, and the rest have no room for another failure.
+	minHeirs = 4
 )
 
 // times is how long a worker would take for one shard. A time that is not known is zero.
@@ -128,7 +132,8 @@ func tooSlow(ratings []rating, able []netconf.ID, pieces int) (workers []int) {
 		if !r.slow || 2*left <= len(able) {
 			break
 		}
-		if slices.Contains(able, r.worker) && (r.crippling || busiest(left) == busiest(left+1)) {
+		othersHaveRoom := left >= min(pieces, minHeirs) && busiest(left) == busiest(left+1)
+		if slices.Contains(able, r.worker) && (r.crippling || othersHaveRoom) {
 			workers = append(workers, r.worker.Index)
 		}
 	}

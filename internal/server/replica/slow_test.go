@@ -50,6 +50,8 @@ func TestWhichSlowWorkersGetNoWork(t *testing.T) {
 		"half speed beats a double share":   {"...c.....", 9, unit, nil},
 		"a dead worker has used the spare":  {"x..c.....", 8, unit, nil},
 		"some have a double share already":  {"x..c.....", 9, unit, []int{3}},
+		"but not among so few":              {"x.c.", 4, unit, nil},
+		"unless one is a spare":             {"..c.", 3, unit, []int{2}},
 		"a crippling one needs no spare":    {"...C.....", 9, unit, []int{3}},
 		"nor among three":                   {".L.", 3, unit, []int{1}},
 		"but of two, both are needed":       {".C", 2, unit, nil},
