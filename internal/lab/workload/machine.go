@@ -53,12 +53,12 @@ func (w Workload) validateMachine() error {
 	return nil
 }
 
-// NeedsProxies reports whether the servers' traffic must pass through the test bed. On loopback any
-// disruption puts it there. On machines with limits, proxies would change what is being measured, so
+// NeedsProxies reports whether the servers' traffic must pass through an injector of faults. On loopback
+// it always does. On machines with limits, proxies would change what is being measured, so
 // only what cannot be done without them does.
 func (w Workload) NeedsProxies() bool {
 	if w.Machine == nil {
-		return !w.FaultFree()
+		return true
 	}
 	return w.Links != Links{} || len(w.Skews) > 0 || slices.ContainsFunc(w.Schedule(), Fault.NeedsProxies)
 }
