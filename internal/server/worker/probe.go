@@ -20,7 +20,8 @@ import (
 // away from the slow workers (replica/slow.go).
 //
 // The sample is public, and its size follows from the edition. The probe runs between one round's cutoff and the
-// next one's start, and it stops if a step of a shuffle is running all the same. So it times no secret.
+// next one's start, and it stops if a step of a shuffle is running all the same. Position 1 decrypts uploads
+// meanwhile, which takes the same time whatever a client has put in its onion.
 
 const (
 	// A sample is one part in so many of a shard, within these numbers of onions. The cores' is larger, since
@@ -132,7 +133,7 @@ func (w *Worker) mayShuffle() bool {
 	return w.noiseBegun.Load() != w.noiseMade.Load()
 }
 
-// newShard makes a shard's noise. That is the one step on a secret that comes before a round's start.
+// newShard makes a shard's noise. That comes before the round's start.
 func (r *Round) newShard(mixer *mix.Round, i int) *mix.Shard {
 	r.noiseBegun.Add(1)
 	defer r.noiseMade.Add(1)
