@@ -90,3 +90,8 @@ An observer learns a client's number for a gateway roughly, by when it leaves. T
 
 In a whole run of CI, `TestChangeFormat/tls` found a healthy worker of position 1 with no work in one round. Three of four workers could take part in it, while the fourth restarted. Only the probe can have left it out: with four pieces, two workers are no busier than three, so a verdict of *slow* needed no spare. The ratings were not logged, so that cause is inferred.
 Among so few, a restart on the same cores is enough for that verdict, and two workers have no room for another failure. A worker that is merely slow now gives way only to a spare, or to at least four others. The test is unchanged.
+
+## A test that compared two single rounds
+
+`sim.TestSlowMachinesGiveWayToSpares` failed one run of 36, at 8.1 s against 7.95 s. Its calm round varied from 6.7 to 7.6 s and its judged round from 6.7 to 8.6 s, by the order of goroutines alone. It now applies the same limit to the medians of three runs, and demands in every run that the slow workers are off the roster.
+One run in three may now exceed the limit, so the test does not show that every round is within 1.15 times a calm one.

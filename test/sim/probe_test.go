@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/protocol/record"
 )
 
 // multiply charges the work of a worker's probe, which is about half of peeling.
@@ -14,8 +17,33 @@ func (p *process) multiply(points int) {
 
 // Under a full load, a machine of position 2 has half of its link, and one of position 3 a quarter of its cores. Each
 // position has a spare. Only the round that was planned before that is slow.
+//
+// The order of goroutines moves a commit by up to a second, even in a calm round. So times are the medians of three runs.
 func TestSlowMachinesGiveWayToSpares(t *testing.T) {
 	skipLargeCrowd(t)
+	var calm, first, second []time.Duration
+	for range 3 {
+		rounds := runWithSlowMachines(t)
+		if after := rounds[firstShort+1]; !rounds[firstShort].committed || !after.committed || after.in != after.due {
+			t.Errorf("%v, and then %v; want two commits, and everybody in the second", rounds[firstShort], after)
+		}
+		calm = append(calm, rounds[firstCharged].commit)
+		first = append(first, rounds[firstShort].commit)
+		second = append(second, rounds[firstShort+1].commit)
+	}
+
+	median := func(times []time.Duration) time.Duration { return slices.Sorted(slices.Values(times))[1] }
+	limit := median(calm)*115/100 + 500*time.Millisecond
+	if slices.Min(first) <= limit {
+		t.Errorf("the first slow round committed after %v; want more than %v", first, limit)
+	}
+	if median(second) > limit {
+		t.Errorf("the second committed after %v; want at most %v", second, limit)
+	}
+}
+
+// runWithSlowMachines also checks that the slow machines are on no roster of the second round.
+func runWithSlowMachines(t *testing.T) []figures {
 	c := newCrowd(4, 600, fullMachine*3/4)
 	c.shards = [3]int{3, 3, 3}
 	c.rounds = firstShort + 1
@@ -23,13 +51,16 @@ func TestSlowMachinesGiveWayToSpares(t *testing.T) {
 		{what: "narrow", who: c.machine(2, 0), factor: 2, at: shortageFrom, until: forever},
 		{what: "throttle", who: c.machine(3, 1), factor: 4, at: shortageFrom, until: forever},
 	}
-	rounds := c.run(t)
-
-	limit := rounds[firstCharged].commit*115/100 + 500*time.Millisecond
-	if first := rounds[firstShort]; !first.committed || first.commit <= limit {
-		t.Errorf("%v; want a commit, but after more than %v", first, limit)
+	c.during = func(w *world) {
+		w.sleepUntil((firstShort + 1) * period)
+		w.do(func() {
+			for position, slow := range map[int]int{2: 0, 3: 1} {
+				roster, err := record.Roster.Decode(w.value(position, firstShort+1, string(record.Roster)))
+				if err != nil || slices.Contains(roster, slow) {
+					t.Errorf("position %d has the roster %v, %v; want one without worker %d", position, roster, err, slow)
+				}
+			}
+		})
 	}
-	if second := rounds[firstShort+1]; !second.committed || second.commit > limit || second.in != second.due {
-		t.Errorf("%v; want everybody in, and a commit within %v", second, limit)
-	}
+	return c.run(t)
 }
