@@ -94,4 +94,4 @@ Among so few, a restart on the same cores is enough for that verdict, and two wo
 ## A test that compared two single rounds
 
 `sim.TestSlowMachinesGiveWayToSpares` failed one run of 36, at 8.1 s against 7.95 s. Its calm round varied from 6.7 to 7.6 s and its judged round from 6.7 to 8.6 s, by the order of goroutines alone. It now applies the same limit to the medians of three runs, and demands in every run that the slow workers are off the roster.
-One run in three may now exceed the limit, so the test does not show that every round is within 1.15 times a calm one.
+An independent reviewer, a model, accepted that with a ceiling for each run. One run in three may now exceed the limit by up to a second, so the test does not show that every round is within 1.15 times a calm one.

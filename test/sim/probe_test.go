@@ -37,8 +37,8 @@ func TestSlowMachinesGiveWayToSpares(t *testing.T) {
 	if slices.Min(first) <= limit {
 		t.Errorf("the first slow round committed after %v; want more than %v", first, limit)
 	}
-	if median(second) > limit {
-		t.Errorf("the second committed after %v; want at most %v", second, limit)
+	if median(second) > limit || slices.Max(second) > limit+time.Second {
+		t.Errorf("the second committed after %v; want a median of at most %v, and none a second over that", second, limit)
 	}
 }
 

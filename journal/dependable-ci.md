@@ -1,0 +1,23 @@
+# Making CI dependable
+
+**The problem.** Six of eight changes in a row failed CI. Three causes were traced: a race in a ledger test's set-up, a full disk, and [one card in 113,000](bugs/bug-415-a-valid-card-is-refused.md) that the parser refused. A property test also failed for one seed in 46, and each run drew a new seed. A run took 25 to 30 minutes on 32 cores, and race builds took half of its processor time.
+
+| change | why | what it costs |
+|---|---|---|
+| A run's temporary files go with it, and it fails at once without 20 GB free. | A killed run left 3.3 GB. | Nothing. |
+| A property test's seed is a hash of its package's source. | One commit could both pass and fail. | A change to an imported package meets only old cases, until `.ci/explore` runs. |
+| `.ci/new` repeats the tests that a change adds or alters. | A test that fails one run in 20 refuses unrelated changes. | Minutes for each change. It does not follow a changed fixture to its users. |
+| The simulator's lane is limited by processor time. | At idle priority, a sound job could reach the wall clock's limit. | A hang takes an hour to fail. |
+| The 29 longest stories have the race detector only in `.ci/explore`. | They were listed at about 7,000 CPU-seconds. | [A race that shows only in them can pass CI.](changed-tests-reviewed.md) |
+| The race builds of packages on fake clocks run at idle priority, and the cluster lane has 26 cores of 32, where it had 23. | That lane uses a third of what it reserves. | The unit lane ends last. |
+
+These went in together, so we have no gain for each by itself.
+
+## Not done
+
+- **No limit on real time has a twin in simulated time yet,** so `.ci/run --timed` is the same as `.ci/run`. The simulator's [budgets](simulated-budgets.md) now make twins of the overload tests possible.
+- The cluster lane has not been run beside a process that takes half of each core. At 6c501405, seven of 15 jobs failed there, with no wrong result: `TestCostOfStayingOnline`, `TestChangeNoise`, `TestGatewaysThatAreALittleShortStillCarryManyUploads`, `TestNetworkScripts/answers`, `TestChangeGateway/tls`, `TestABigDeskOnARealCluster` and the race build of `TestNetworkScripts/bench`. None has changed.
+- The ledger's tests are still on the real clock.
+
+## Whole runs
+
