@@ -21,3 +21,6 @@ These went in together, so we have no gain for each by itself.
 
 ## Whole runs
 
+| commit | result |
+|---|---|
+| 98555bc6 | **Failed** 2 of 4,682 jobs, in 1,486 s on 32 cores, with a little other work beside it. `TestCutDeposesLeader` failed because the test bed no longer gave it proxies. `TestChangeFormat/tls` found [a healthy worker left out](slow-machines.md#a-wrong-guess-among-three-workers). Both causes were fixed, and neither test changed. |
