@@ -16,7 +16,7 @@ These went in together, so we have no gain for each by itself.
 ## Not done
 
 - **No limit on real time has a twin in simulated time yet,** so `.ci/run --timed` is the same as `.ci/run`. The simulator's [budgets](simulated-budgets.md) now make twins of the overload tests possible.
-- The cluster lane has not been run beside a process that takes half of each core. At 6c501405, seven of 15 jobs failed there, with no wrong result: `TestCostOfStayingOnline`, `TestChangeNoise`, `TestGatewaysThatAreALittleShortStillCarryManyUploads`, `TestNetworkScripts/answers`, `TestChangeGateway/tls`, `TestABigDeskOnARealCluster` and the race build of `TestNetworkScripts/bench`. None has changed.
+- The cluster lane has not been run beside a process that takes half of each core. At 6c501405, seven of 15 jobs failed there, with no wrong result: `TestCostOfStayingOnline`, `TestChangeNoise`, `TestGatewaysThatAreALittleShortStillCarryManyUploads`, `TestNetworkScripts/answers`, `TestChangeGateway/tls`, `TestABigDeskOnARealCluster` and the race build of `TestNetworkScripts/bench`. Of these, only `answers` has changed: it has more cores.
 - The ledger's tests are still on the real clock.
 
 ## Whole runs
@@ -24,3 +24,6 @@ These went in together, so we have no gain for each by itself.
 | commit | result |
 |---|---|
 | 98555bc6 | **Failed** 2 of 4,682 jobs, in 1,486 s on 32 cores, with a little other work beside it. `TestCutDeposesLeader` failed because the test bed no longer gave it proxies. `TestChangeFormat/tls` found [a healthy worker left out](slow-machines.md#a-wrong-guess-among-three-workers). Both causes were fixed, and neither test changed. |
+| 5f3a7778 | **Failed** 1 job, in 1,510 s on 32 cores, with nothing beside it. In `TestNetworkScripts/tip`, the host withheld 25% of the processor time, rounds of 1 s kept aborting, and the tip gave up and said so. |
+
+An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.
