@@ -35,3 +35,5 @@ The same command ran on a separate, quiet machine with 32 cores, in turn with 6c
 | a6062990 | 19.3, 18.9 and 19.2 s | 3.3, 3.2 and 3.3 s | 0.70, 0.69 and 0.66 s |
 
 **A calm round of this size takes 3.2 CPU-seconds more, which is a fifth.** Its latency is the same. The fixes alone had shown no cost, so we suspect [the workers' probe](slow-machines.md), whose work is fixed for each worker and comes before the deadline. We did not measure it by itself.
+
+At 5f3a7778, `workloads/faults.toml` and `workloads/zones.toml` ran once each, side by side on eight cores each, with other work on the machine's other cores. All 18 and 11 rounds committed with every upload, and no violation. In the worst rounds, 99.9% of the replies were in by 8.8 and 6.4 s. That is later than the 7.7 and 4.3 s above, and single runs do not show why.
