@@ -70,6 +70,26 @@ func TestBoardsThatStallDoNotDelayNewOnes(t *testing.T) {
 	})
 }
 
+// The same while the desk has yet to try some of those boards. Each takes four rounds to fail, so the
+// knocks fall at every point of the reader's cycle.
+func TestANewBoardWaitsForOnlyOneThatStalls(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	bubble.Test(t, func(t *testing.T) {
+		const stalled = 40
+		b := fixture{World: gw.New(t, 1), T: t}
+		b.ScriptBoards = func(d *gw.Download) bool { return d.Round <= stalled }
+		desk := b.create(Options{Desk: "Desk"}).start()
+		b.rounds(stalled + 10)
+
+		for knocks := 1; knocks <= 16; knocks++ {
+			b.knock(desk, randomNotes(1)...)
+			if b.rounds(1); len(desk.requests()) < knocks-5 {
+				t.Fatalf("six rounds after knock %d, the desk has %d requests", knocks-5, len(desk.requests()))
+			}
+		}
+	})
+}
+
 // slowlyLost makes the boards up to a round fail slowly: one of two gateways has lost them, and the other is
 // silent. The board of the round that is then stored in the result cannot be had for its first six periods.
 func (b fixture) slowlyLost(last uint64) (crowded *atomic.Uint64) {

@@ -21,6 +21,8 @@ type backlog struct {
 	spooled  map[uint64]bool // the boards that an earlier run has read
 	missed   span            // not reported yet
 	retried  bool            // the last guess of search was a board that had failed
+	stalled  bool            // the last board failed, and was not one of heldUp
+	heldUp   span            // the rounds that ended during that failure
 }
 
 func newBacklog(next uint64, entries []spool.Entry) *backlog {
@@ -68,7 +70,12 @@ func (b *backlog) firstUnread() uint64 {
 // choose returns the board to fetch, given the round that is open. Unless the reader is searching, the oldest
 // goes first, because it expires first. One that has failed is tried again only while no untried board waits.
 // A board that is past a short retention comes last, or its failures could outlast the boards that are kept.
+// The boards that a failure has held up come before all others, so that no new board waits for two old ones.
 func (b *backlog) choose(open uint64, searching bool, isKept func(round uint64) bool) (round uint64, due bool) {
+	if b.stalled && b.next < open {
+		b.heldUp = span{b.next, open - 1}
+	}
+	b.stalled = false
 	for ; b.next < open; b.next++ {
 		if !b.spooled[b.next] {
 			b.untried = append(b.untried, b.next)
@@ -79,6 +86,9 @@ func (b *backlog) choose(open uint64, searching bool, isKept func(round uint64) 
 		b.untried = b.untried[1:]
 	}
 
+	if i := slices.IndexFunc(b.untried, b.heldUp.has); i >= 0 {
+		return b.untried[i], true
+	}
 	if searching {
 		if round, found := b.search(isKept); found {
 			return round, true
@@ -135,5 +145,7 @@ func (b *backlog) note(round uint64, err error) {
 		b.miss(round)
 	} else if err != nil {
 		b.failed = append(b.failed, round)
+		b.stalled = !b.heldUp.has(round) // or new boards that all fail would leave no time for old ones
+		b.heldUp = span{}
 	}
 }

@@ -53,6 +53,8 @@ func (s span) join(other span) span {
 	return span{min(s.First, other.First), max(s.Last, other.Last)}
 }
 
+func (s span) has(round uint64) bool { return s != (span{}) && s.First <= round && round <= s.Last }
+
 // within returns the part of a span that is inside another.
 func (s span) within(other span) span {
 	s = span{max(s.First, other.First), min(s.Last, other.Last)}
