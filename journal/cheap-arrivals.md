@@ -1,7 +1,5 @@
 # What an arrival costs, and making it cheaper
 
-**The five changes on this page are not merged yet,** because the tests that start real processes have not been run with them. Until they are, the figures marked *before* or *old* are the product's.
-
 **The problem.** A crowd of readers stays for minutes. The target's crowd of 5,000,000 brings 25,000 arrivals a second, and up to 70,000 while it grows. Each makes a handshake with a gateway, asks for the edition, and reads the table at three servers.
 That cost the servers 6.6 to 7.0 ms, so the steady arrivals of one round took 5,000 CPU-seconds, many times the round itself. The goal was at most 3 ms, and half of what it was.
 
@@ -94,5 +92,3 @@ None of these was built. The gains are estimates from the profile above.
 | Two of the three shares as seeds of 32 bytes | 4 KB | The shares are then hidden by a cipher, and no longer perfectly |
 | Rows of 2 KiB for readers, whose answers are short | A quarter of the scan, and 18 KB | A second table, and shorter answers |
 | The edition's hash in the Welcome, with the file from the site that served the program | About 0.3 ms at the gateways, and a TCP connection | It must not show which edition a client had |
-
-The code is in [trials/cheap-arrivals.patch](trials/cheap-arrivals.patch).

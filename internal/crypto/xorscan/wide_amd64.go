@@ -4,15 +4,18 @@ package xorscan
 
 import "golang.org/x/sys/cpu"
 
-// kernels lists those that this processor can run, the fastest first.
-func kernels() (list []kernel) {
+// scanners lists those that this processor can run, the fastest first.
+func scanners() (list []scanner) {
+	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512GFNI {
+		list = append(list, scanner{"GFNI", scanGFNI})
+	}
 	if cpu.X86.HasAVX512F {
-		list = append(list, addAVX512)
+		list = append(list, scanner{"AVX512", kernel(addAVX512).scan})
 	}
 	if cpu.X86.HasAVX2 {
-		list = append(list, addAVX2)
+		list = append(list, scanner{"AVX2", kernel(addAVX2).scan})
 	}
-	return append(list, addPlain)
+	return append(list, plain)
 }
 
 func addAVX512(sums *[lanes][RowSize]byte, column int, t *tile, m *masks) {

@@ -2,4 +2,4 @@
 
 package xorscan
 
-func kernels() []kernel { return []kernel{addPlain} }
+func scanners() []scanner { return []scanner{plain} }

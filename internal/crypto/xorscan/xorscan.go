@@ -4,7 +4,8 @@
 //
 // It is blocked like any matrix product. The rows are stored in tiles that fit in the first-level
 // cache, in the order in which they are read. A kernel adds one tile to the sums of four vectors,
-// which it keeps in registers. There are kernels for AVX-512, for AVX2, and in plain Go.
+// which it keeps in registers. There are kernels for AVX-512, for AVX2, and in plain Go. With GFNI, one
+// instruction takes eight rows and eight vectors (affine_amd64.go).
 package xorscan
 
 import "encoding/binary"
@@ -54,10 +55,18 @@ func (m Matrix) Get(row int, out *[RowSize]byte) {
 
 // Scan returns each vector's sum. A vector has a bit for each row of each matrix, the lowest bit first.
 func Scan(matrices []Matrix, vectors [][]byte) [][RowSize]byte {
-	return scan(kernels()[0], matrices, vectors)
+	return scanners()[0].scan(matrices, vectors)
 }
 
-func scan(add kernel, matrices []Matrix, vectors [][]byte) [][RowSize]byte {
+// A scanner is one implementation of Scan.
+type scanner struct {
+	name string
+	scan func(matrices []Matrix, vectors [][]byte) [][RowSize]byte
+}
+
+var plain = scanner{"plain", kernel(addPlain).scan}
+
+func (add kernel) scan(matrices []Matrix, vectors [][]byte) [][RowSize]byte {
 	groups := make([]masks, (len(vectors)+lanes-1)/lanes)
 	sums := make([][RowSize]byte, len(groups)*lanes)
 	offset := 0

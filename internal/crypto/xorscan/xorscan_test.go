@@ -5,16 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"fmt"
-	"path"
-	"reflect"
-	"runtime"
 	"slices"
 	"testing"
 )
-
-func name(k kernel) string {
-	return path.Ext(runtime.FuncForPC(reflect.ValueOf(k).Pointer()).Name())[len(".add"):]
-}
 
 func TestEveryKernelMatchesASimpleScan(t *testing.T) {
 	matrices := []Matrix{NewMatrix(128), NewMatrix(64)}
@@ -32,7 +25,7 @@ func TestEveryKernelMatchesASimpleScan(t *testing.T) {
 	}
 
 	vectors := [][]byte{bytes.Repeat([]byte{0xff}, 24), make([]byte, 24)}
-	for range 7 {
+	for range 15 {
 		v := make([]byte, 24)
 		rand.Read(v)
 		vectors = append(vectors, v)
@@ -45,10 +38,13 @@ func TestEveryKernelMatchesASimpleScan(t *testing.T) {
 			}
 		}
 	}
-	for _, k := range kernels() {
-		for _, n := range []int{0, 1, 4, 9} {
-			if !slices.Equal(scan(k, matrices, vectors[:n]), want[:n]) {
-				t.Errorf("%s is wrong for %d vectors", name(k), n)
+	for _, k := range scanners() {
+		if !slices.Equal(k.scan(nil, [][]byte{nil}), make([][RowSize]byte, 1)) {
+			t.Errorf("%s is wrong for an empty table", k.name)
+		}
+		for _, n := range []int{0, 1, 4, 8, 9, 17} {
+			if !slices.Equal(k.scan(matrices, vectors[:n]), want[:n]) {
+				t.Errorf("%s is wrong for %d vectors", k.name, n)
 			}
 		}
 	}
@@ -64,15 +60,15 @@ func BenchmarkScan(b *testing.B) {
 		m.Put(i, 0, row[:])
 	}
 	bits := map[string][]byte{"zeros": make([]byte, rows/8), "ones": bytes.Repeat([]byte{0xff}, rows/8), "random": row[:rows/8]}
-	for _, k := range kernels() {
+	for _, k := range scanners() {
 		for _, c := range []struct {
 			batch int
 			bits  string
-		}{{1, "random"}, {16, "random"}, {64, "random"}, {64, "zeros"}, {64, "ones"}} {
-			b.Run(fmt.Sprintf("%s/%d/%s", name(k), c.batch, c.bits), func(b *testing.B) {
+		}{{1, "random"}, {16, "random"}, {64, "random"}, {256, "random"}, {256, "zeros"}, {256, "ones"}} {
+			b.Run(fmt.Sprintf("%s/%d/%s", k.name, c.batch, c.bits), func(b *testing.B) {
 				vectors := slices.Repeat([][]byte{bits[c.bits]}, c.batch)
 				for b.Loop() {
-					scan(k, []Matrix{m}, vectors)
+					k.scan([]Matrix{m}, vectors)
 				}
 				b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N*c.batch), "ms/vector")
 			})

@@ -28,6 +28,7 @@ func Secure(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.NextProtos = []string{ALPN}
 	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768}
+	config.DynamicRecordSizingDisabled = true // no message is of use until it is whole, and each record costs a system call
 	return config
 }
 

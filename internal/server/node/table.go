@@ -46,7 +46,7 @@ func (s server) runTable(ctx context.Context) error {
 	serveStatus(t.Mux, s.recorder)
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return rpc.Serve(ctx, t.Accept(ctx, s.listener), s.cfg, t, s.log) })
+	g.Go(func() error { return rpc.Serve(ctx, t.Accept(ctx, t.Gather(s.listener)), s.cfg, t, s.log) })
 	g.Go(func() error {
 		replicas := replicaclient.New(s.cfg.Net, s.cfg.ID.Position, s.client)
 		replicas.Poll(ctx, replicaclient.PollInterval, position.Read, s.follower.Sync)

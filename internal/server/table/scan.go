@@ -9,10 +9,10 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
-// Reading the table from memory costs as much as the arithmetic for twenty shares. So a
-// share waits up to a thirtieth of a period for others, unless a batch is full sooner.
+// Reading the table from memory costs as much as the arithmetic for twenty shares, or for a hundred with
+// GFNI. So a share waits up to a thirtieth of a period for others, unless a batch is full sooner.
 const (
-	maxBatch       = 64
+	maxBatch       = 256
 	scansPerPeriod = 30
 )
 

@@ -5,6 +5,7 @@
 //	copy.go     asks every other table server what it has, and fetches what is missing
 //	issue.go    proposes each issue's manifest to the ledger, and gets the permit for the logged one
 //	accept.go   shares one port between clients and other nodes
+//	gather.go   takes new connections in groups
 //	clients.go  a client's read, and a desk's upload
 //	scan.go     answers the waiting shares in batches
 //

@@ -1,5 +1,6 @@
 // Command xorscan writes the assembly of internal/crypto/xorscan: for each row of a tile and
 // each of four sums, "sum ^= row & mask". That is one instruction with AVX-512, and two with AVX2.
+// affine.go has the functions for GFNI.
 package main
 
 import (
@@ -29,6 +30,9 @@ func main() {
 		build.VPAND(row, mask, selected)
 		build.VPXOR(selected, sum, sum)
 	})
+	transposeTile()
+	multiplyTile()
+	separateSums()
 	build.Generate()
 }
 
