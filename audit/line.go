@@ -49,6 +49,7 @@ type line struct {
 	gateway      int     // the gateway that answered last
 	unanswered   int     // requests since any answer
 	share, shard int     // from the latest Answer
+	congested    bool    // likewise
 
 	next    int     // the round to build for
 	offset  float64 // from that round's deadline
@@ -290,7 +291,7 @@ func (l *line) build(now float64) float64 {
 		return now
 	}
 	p := l.begin(s, l.gateway, now)
-	if !l.useTLS && l.share == everybody {
+	if !l.useTLS && l.share == everybody && !l.congested {
 		p.hedgeAt = float64(r) - 0.1*l.rng.Float64()
 	}
 
@@ -356,6 +357,9 @@ func (l *line) receive(a answer) {
 	l.followEdition(a)
 	if !a.isOutcome {
 		l.share = a.share
+		l.congested = a.congested
+	} else if a.request.kind == upload {
+		l.share = min(l.share, a.share)
 	}
 	if s := l.keySet(a); s != nil && s.round >= l.next {
 		l.keys[s.round] = s

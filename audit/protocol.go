@@ -22,9 +22,9 @@ const (
 
 	ready, accepted, entered, isFull, isBusy, isSecond, elsewhere, stalled, otherRound, renew = 16, 17, 18, 19, 20, 21, 22, 23, 24, 25
 
-	answerSize, outcomeSize, keyHalfSize, welcomeSize, plainWelcomeSize = 393, 129, 710, 545, 517
+	answerSize, outcomeSize, keyHalfSize, welcomeSize, plainWelcomeSize = 393, 130, 710, 545, 517
 
-	longDatagram, shortDatagram = 550, 129 // over IPv4
+	longDatagram, shortDatagram = 551, 130 // over IPv4
 	headerSize                  = 28       // of IPv4 and UDP
 
 	everybody = 255
@@ -81,7 +81,8 @@ type ticket struct {
 func (t *ticket) chain() int { return number(t.serial[2:]) }
 
 func draw(serial []byte, round int) int {
-	return min(int(sum([]byte("deaddrop/6 draw"), serial, u64(round/4))[0]), 254)
+	n := round + int(serial[7])%8
+	return (int(sum([]byte("deaddrop/7 draw"), serial, u64(n/8))[0]) + 32*n) % 256
 }
 
 // span converts an Answer's E or S to periods.
@@ -101,7 +102,7 @@ type sealing struct {
 
 func (s sealing) request(opaque []byte, q question) []byte {
 	fields := join([]byte{byte(q.kind)}, u32(q.round), u16(q.shard), q.body)
-	associated := join([]byte("deaddrop/6 ask"), u16(s.gateway))
+	associated := join([]byte("deaddrop/7 ask"), u16(s.gateway))
 	return must(chacha20poly1305.New(s.key)).Seal(join(opaque, s.nonce), s.nonce, fields, associated)
 }
 
@@ -112,7 +113,7 @@ func (s sealing) open(b []byte) ([]byte, error) {
 	if len(b) < 28 || b[0] != s.nonce[0] {
 		return nil, errForged
 	}
-	fields, err := must(chacha20poly1305.New(s.key)).Open(nil, b[:12], b[12:], join([]byte("deaddrop/6 say"), u16(s.gateway), s.nonce))
+	fields, err := must(chacha20poly1305.New(s.key)).Open(nil, b[:12], b[12:], join([]byte("deaddrop/7 say"), u16(s.gateway), s.nonce))
 	if err != nil {
 		return nil, errForged
 	}
@@ -124,9 +125,11 @@ type response struct {
 	status    int
 	isOutcome bool
 	renewIn   int // milliseconds
+	share     int
 
 	// These are an Answer's.
-	share, edition   int
+	congested        bool
+	edition          int
 	expected, spread byte
 	ticket           *ticket // it has a serial only in a Welcome
 	open             int
@@ -140,7 +143,7 @@ type response struct {
 }
 
 func parseAnswer(b []byte) (response, error) {
-	r := response{status: int(b[0] & 0x3f), share: int(b[1]), expected: b[2], spread: b[3], edition: int(b[4])}
+	r := response{status: int(b[0] & 0x1f), congested: b[0]&0x20 != 0, share: int(b[1]), expected: b[2], spread: b[3], edition: int(b[4])}
 	switch {
 	case r.status < ready || r.status > renew:
 		return r, fmt.Errorf("an Answer with status %d", r.status)
@@ -177,18 +180,27 @@ func (r response) keysRound(q question) int {
 }
 
 // unmask returns the reply in an Outcome that has one.
-func (s sealing) unmask(b []byte) []byte { return keyStreamXOR(s.key, s.nonce, 16, b[1:]) }
+func (s sealing) unmask(b []byte) []byte { return keyStreamXOR(s.key, s.outcomeNonce(b), 16, b[1:129]) }
+
+func (s sealing) outcomeNonce(outcome []byte) []byte {
+	return join(s.nonce[:11], []byte{s.nonce[11] ^ outcome[129]})
+}
 
 // read returns an Answer, a Welcome, or an Outcome whose reply opens under position 1's reply key, which may be nil.
 func (s sealing) read(b, replyKey []byte) (response, error) {
 	if len(b) == outcomeSize && b[0] == s.nonce[0] && replyKey != nil {
 		reply := s.unmask(b)
 		if _, err := decrypt(replyKey, reply); err == nil {
-			return response{status: replied, isOutcome: true, reply: reply}, nil
+			return response{status: replied, isOutcome: true, reply: reply, share: int(b[129])}, nil
 		}
 	}
 
-	fields, err := s.open(b)
+	sealed := b
+	if len(b) == outcomeSize {
+		s.nonce = s.outcomeNonce(b)
+		sealed = b[:129]
+	}
+	fields, err := s.open(sealed)
 	switch {
 	case err != nil:
 		return response{}, err
@@ -200,7 +212,7 @@ func (s sealing) read(b, replyKey []byte) (response, error) {
 		return response{}, fmt.Errorf("a response of %d bytes", len(b))
 	}
 
-	r := response{status: int(fields[0]), isOutcome: true, proof: fields[1:65], before: number(fields[65:73]), renewIn: number(fields[73:77])}
+	r := response{status: int(fields[0]), isOutcome: true, proof: fields[1:65], before: number(fields[65:73]), renewIn: number(fields[73:77]), share: int(b[129])}
 	switch r.status {
 	case aborted, notIncluded, expired, pendingStatus, elsewhere, stalled, renew:
 		if bytes.Equal(fields[77:], make([]byte, 24)) {
@@ -247,14 +259,14 @@ func handshakeKey(halves [2][]byte) (statement []byte, key hpke.PublicKey, err e
 }
 
 func helloInfo(id, statement []byte, gateway int) []byte {
-	return join([]byte("deaddrop/6 hello"), id, statement[:8], u16(gateway))
+	return join([]byte("deaddrop/7 hello"), id, statement[:8], u16(gateway))
 }
 
 // hello returns a Hello, and what its Welcome is sealed with.
 func hello(id, statement []byte, key hpke.PublicKey, cookie []byte, gateway, round int) ([]byte, sealing) {
 	enc, sender, err := hpke.NewSender(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), helloInfo(id, statement, gateway))
 	message := join(cookie, statement[7:8], must(enc, err), must(sender.Seal(nil, u32(round))))
-	exported := must(sender.Export("deaddrop/6 welcome", 44))
+	exported := must(sender.Export("deaddrop/7 welcome", 44))
 	return message, sealing{exported[:32], exported[32:], gateway}
 }
 

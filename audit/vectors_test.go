@@ -160,11 +160,11 @@ func (v vector) raw(name string) []byte  { return must(hex.DecodeString(v.Fields
 // The test opens a request as a gateway would. Sealing a valid one's fields must give the same bytes.
 func TestRequestVectors(t *testing.T) {
 	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
-		size := map[string]map[int]int{"ipv4": {129: 83, 550: 323, 570: 323}, "ipv6": {129: 83, 570: 323}, "tls": {83: 83, 323: 323}}[v.Over][len(v.Message)]
+		size := map[string]map[int]int{"ipv4": {130: 83, 551: 323, 571: 323}, "ipv6": {130: 83, 571: 323}, "tls": {83: 83, 323: 323}}[v.Over][len(v.Message)]
 		if size == 0 {
 			return false
 		}
-		fields, err := must(chacha20poly1305.New(v.Key)).Open(nil, v.Message[32:44], v.Message[44:size], join([]byte("deaddrop/6 ask"), u16(v.Gateway)))
+		fields, err := must(chacha20poly1305.New(v.Key)).Open(nil, v.Message[32:44], v.Message[44:size], join([]byte("deaddrop/7 ask"), u16(v.Gateway)))
 		if err != nil || size != map[byte]int{upload: 323, keys: 323, claim: 83}[fields[0]] {
 			return false
 		}
@@ -180,7 +180,7 @@ func TestRequestVectors(t *testing.T) {
 
 // fieldsOf writes a response as the vectors do.
 func fieldsOf(r response, v vector) map[string]string {
-	all := map[string]any{"status": r.status}
+	all := map[string]any{"status": r.status, "share": r.share}
 	switch {
 	case r.reply != nil:
 		all["reply"] = r.reply
@@ -192,7 +192,7 @@ func fieldsOf(r response, v vector) map[string]string {
 		maps.Copy(all, map[string]any{"open": r.open, "renew_in": r.renewIn})
 	}
 	if !r.isOutcome {
-		maps.Copy(all, map[string]any{"share": r.share, "expected": r.expected, "spread": r.spread, "edition": r.edition})
+		maps.Copy(all, map[string]any{"congested": r.congested, "expected": r.expected, "spread": r.spread, "edition": r.edition})
 	}
 	if r.keys != nil {
 		maps.Copy(all, map[string]any{"keys": r.keys, "shard": r.shard})
@@ -233,7 +233,7 @@ func TestHandshakeVectors(t *testing.T) {
 		for exported, message := range map[string][]byte{string(join(ourSealing.key, ourSealing.nonce)): ours, string(join(v.Key, v.Nonce)): v.Message} {
 			context := must(hpke.NewRecipient(message[17:1137], private, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), helloInfo(d.id(), statement, v.Gateway)))
 			same(t, "the round", must(context.Open(nil, message[1137:])), u32(v.integer("round")))
-			same(t, "the exported secret", must(context.Export("deaddrop/6 welcome", 44)), []byte(exported))
+			same(t, "the exported secret", must(context.Export("deaddrop/7 welcome", 44)), []byte(exported))
 		}
 
 		welcome := must(sealing{v.Key, v.Nonce, v.Gateway}.read(v.Reply, nil))

@@ -165,10 +165,13 @@ func responses(n *netconf.Network, f *nt.Founders) []vector {
 	return []vector{
 		response("accepted, with keys", true, answer(sample, accepted)),
 		response("stalled, with no keys", true, answer(sample, wire.Answer{Status: wire.Stalled, Share: wire.Everybody, Credential: accepted.Credential})),
+		response("congested, with nobody left out", true, answer(sample, wire.Answer{Status: wire.Ready, Share: wire.Everybody, Congested: true, Credential: accepted.Credential})),
 		response("another round is open", true, answer(sample, wire.Answer{Status: wire.OtherRound, Open: round, HasKeys: true, Keys: accepted.Keys})),
 		response("renew", true, answer(sample, wire.Answer{Status: wire.Renew, Open: round, RenewIn: 2500 * time.Millisecond})),
 		response("a reply", true, outcome(sample, replied)),
 		response("not included", true, outcome(sample, wire.Outcome{Status: wire.NotIncluded})),
+		response("a reply, under overload", true, outcome(sample, wire.Outcome{Status: wire.Replied, Reply: replied.Reply, Shed: 55})),
+		response("not included, under overload", true, outcome(sample, wire.Outcome{Status: wire.NotIncluded, Shed: 55})),
 		response("not included, with a proof", true, excluded(259)),
 		response("not included, with another shard's proof", true, excluded(258)),
 		response("renew, for a claim", true, outcome(sample, wire.Outcome{Status: wire.Renew, RenewIn: time.Second})),
@@ -187,6 +190,8 @@ func responses(n *netconf.Network, f *nt.Founders) []vector {
 		response("an authentic Outcome with an Answer's status", false, outcome(sample, wire.Outcome{Status: wire.Accepted})),
 		response("a reply for another request", false, outcome(otherRequest, replied)),
 		response("a reply with a changed first byte", false, flipped(outcome(sample, replied), 0)),
+		response("a reply with a changed share", false, flipped(outcome(sample, replied), wire.OutcomeSize-1)),
+		response("a denial with a changed share", false, flipped(outcome(sample, wire.Outcome{Status: wire.NotIncluded}), wire.OutcomeSize-1)),
 		response("a reply that the gateway made up", false, outcome(sample, wire.Outcome{Status: wire.Replied})),
 		response("a denial for another request", false, outcome(otherRequest, wire.Outcome{Status: wire.NotIncluded})),
 		response("a claim, reflected", false, wire.Pad(sealRequest(sample, wire.Request{Kind: wire.Claim}), addresses["ipv4"])),
@@ -196,6 +201,7 @@ func responses(n *netconf.Network, f *nt.Founders) []vector {
 func (f fields) answer(a *wire.Answer) {
 	f.number("status", a.Status)
 	f.number("share", a.Share)
+	f["congested"] = fmt.Sprint(a.Congested)
 	f.number("expected", a.Expected)
 	f.number("spread", a.Spread)
 	f.number("edition", a.Edition)
@@ -222,9 +228,11 @@ func workResponse(n *netconf.Network, v vector) vector {
 		return got
 	} else if o.Status == wire.Replied {
 		f.number("status", o.Status)
+		f.number("share", wire.Everybody-o.Shed)
 		f.hex("reply", o.Reply[:])
 	} else {
 		f.number("status", o.Status)
+		f.number("share", wire.Everybody-o.Shed)
 		f.number("renew_in", o.RenewIn.Milliseconds())
 		o.Shard, o.ID = v.Shard, onion.ID(v.OnionID)
 		f["proved"] = fmt.Sprint(o.Proved(n))
@@ -312,7 +320,7 @@ func workSpan(n *netconf.Network, v vector) vector {
 }
 
 func draws() (all []vector) {
-	for r := uint64(round - 1); r < round+5; r++ {
+	for r := uint64(round - 1); r < round+2*ticket.CycleRounds; r++ {
 		all = append(all, vector{Name: fmt.Sprint("round ", r), Valid: true, Round: r, Serial: []byte{1, 2, 3, 4, 5, 6, 7, 8}})
 	}
 	return all

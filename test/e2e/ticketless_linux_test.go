@@ -113,7 +113,7 @@ func (b *fixture) joinAndDeliver(ctx context.Context, round uint64) {
 			if e.To == core.Hello && e.Gateway == 0 {
 				atHome.Store(true)
 			}
-			if !e.IsOutcome && e.To != core.KeyQuery && e.Welcome.Share != wire.Everybody {
+			if !e.IsOutcome && e.To != core.KeyQuery && (e.Welcome.Share != wire.Everybody || e.Welcome.Congested) {
 				b.t.Errorf("round %d: the share is %d", round, e.Welcome.Share)
 			}
 		},

@@ -378,7 +378,7 @@ func TestAHostileGatewayIsLeft(t *testing.T) {
 			return true
 		},
 		"a client's length": func(c *gw.Conn, _ *wire.Welcome) bool { c.SendBytes(make([]byte, wire.LongSize)); return true },
-		"unknown status":    func(_ *gw.Conn, w *wire.Welcome) bool { w.Status = 55; return true },
+		"unknown status":    func(_ *gw.Conn, w *wire.Welcome) bool { w.Status = 31; return true },
 		"nothing":           func(*gw.Conn, *wire.Welcome) bool { return false },
 	} {
 		play(t, name, func(s *scenario) {

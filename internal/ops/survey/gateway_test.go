@@ -141,7 +141,7 @@ func TestAGatewayIsReadyOnlyIfItShowsThatItWorks(t *testing.T) {
 }
 
 func TestAGatewayOfVersion5GivesAClearError(t *testing.T) {
-	if _, err := (scripted{protocol: "deaddrop/5"}).try(t); err == nil || !strings.Contains(err.Error(), "does not speak deaddrop/6") {
+	if _, err := (scripted{protocol: "deaddrop/6"}).try(t); err == nil || !strings.Contains(err.Error(), "does not speak deaddrop/7") {
 		t.Errorf("the error is %v", err)
 	}
 }

@@ -32,6 +32,7 @@ func (e Epoch) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "epoch %d", e.Number
 
 // NewEpoch derives an epoch's keys.
 func NewEpoch(number uint64, secret *Secret) *Epoch {
+	// Secrets are stored, and their handshake keys are signed. So this label does not follow the protocol's version.
 	derive := func(use string) [32]byte {
 		return [32]byte(must(hkdf.Expand(sha256.New, secret[:], "deaddrop/6 epoch "+use, 32)))
 	}

@@ -49,18 +49,25 @@ type Credential struct {
 // A Serial is the same in all the tickets of a chain, which are those that descend from one handshake.
 type Serial uint64
 
-// BlockRounds is how many rounds in a row have the same draw.
+// BlockRounds is about how many rounds it takes clients that are left out to hear of a higher share.
 const BlockRounds = 4
 
-// HighestDraw leaves one share that lets everybody in, and still tells clients to spare the gateways.
+// HighestDraw is the share by which the servers tell each other of congestion. Clients are told wire.Answer.Congested.
 const HighestDraw = 254
 
-// Draw is the chain's number in the block of rounds that holds round. Under overload, a client
-// takes part in a block only if its draw is at most the share that the gateways announce.
+// CycleRounds is the length of the cycle in which clients take turns under overload.
+const CycleRounds = 8
+
+// Draw is the chain's number in a round. A client takes part only if its draw is at most the gateways' share.
+//
+// This is stratified sampling. In each cycle the draw takes evenly spaced values in order, so a client's turn is
+// a run of rounds, and a share of an eighth gives every client one. Each cycle begins at a new random
+// value, or two partners might never be in one round. Chains begin their cycles in different rounds.
 func (s Serial) Draw(round uint64) uint8 {
-	b := append(make([]byte, 0, 32), "deaddrop/6 draw"...)
-	b = be.AppendUint64(be.AppendUint64(b, uint64(s)), round/BlockRounds)
-	return min(sha256.Sum256(b)[0], HighestDraw)
+	round += uint64(s) % CycleRounds
+	b := append(make([]byte, 0, 32), "deaddrop/7 draw"...)
+	b = be.AppendUint64(be.AppendUint64(b, uint64(s)), round/CycleRounds)
+	return sha256.Sum256(b)[0] + uint8(round*(256/CycleRounds))
 }
 
 // A Prefix is a block of IP addresses that counts as one source in a flood: an IPv4 /24

@@ -17,6 +17,9 @@ type Answer struct {
 	Status Status
 	// Share is the highest draw (ticket.Serial.Draw) that may upload in the round of the keys.
 	Share uint8
+	// Congested says that the position has little to spare. Clients then act as under a share
+	// below Everybody, and so send no hedged claim, even if nobody is left out.
+	Congested bool
 	// Expected is how long after a deadline this gateway has usually sent its last Outcome, or zero if it cannot tell yet.
 	Expected Span
 	// Spread is how long one of its cores needs for a request from each of its clients.
@@ -53,6 +56,8 @@ func (a *Answer) KeysRound(r *Request) uint64 {
 const (
 	hasKeysBit   = 0x80
 	renewSoonBit = 0x40
+	congestedBit = 0x20
+	statusMask   = 0x1f
 	shardBits    = 9
 	shardMask    = 1<<shardBits - 1
 )
@@ -106,6 +111,9 @@ func (a *Answer) put(b []byte) {
 	if a.RenewSoon {
 		b[0] |= renewSoonBit
 	}
+	if a.Congested {
+		b[0] |= congestedBit
+	}
 	if a.HasKeys {
 		b[0] |= hasKeysBit
 		copy(b[5+credentialSize:], a.Keys[:])
@@ -115,8 +123,9 @@ func (a *Answer) put(b []byte) {
 }
 
 func parseAnswer(b []byte) (Answer, error) {
-	a := Answer{Status: Status(b[0] &^ (hasKeysBit | renewSoonBit)), Share: b[1], Expected: Span(b[2]), Spread: Span(b[3]), Edition: b[4]}
+	a := Answer{Status: Status(b[0] & statusMask), Share: b[1], Expected: Span(b[2]), Spread: Span(b[3]), Edition: b[4]}
 	a.RenewSoon = b[0]&renewSoonBit != 0
+	a.Congested = b[0]&congestedBit != 0
 	switch {
 	case a.Status.BringsTicket():
 		a.Credential = ticket.Credential{Ticket: ticket.Ticket(b[5:]), Key: ticket.ClientKey(b[5+ticket.Size:])}

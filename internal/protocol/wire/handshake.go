@@ -107,7 +107,7 @@ func ParseKeyHalf(b []byte) (KeyHalf, error) {
 }
 
 func helloInfo(network [32]byte, epoch uint64, gateway uint16) []byte {
-	return be.AppendUint16(be.AppendUint64(append([]byte("deaddrop/6 hello"), network[:]...), epoch), gateway)
+	return be.AppendUint16(be.AppendUint64(append([]byte("deaddrop/7 hello"), network[:]...), epoch), gateway)
 }
 
 // exported returns the exchange in which a Hello is answered.
@@ -115,7 +115,7 @@ func exported(context interface {
 	Export(string, int) ([]byte, error)
 }, gateway uint16) Exchange {
 	x := Exchange{Gateway: gateway}
-	b := must(context.Export("deaddrop/6 welcome", len(x.Key)+len(x.Nonce)))
+	b := must(context.Export("deaddrop/7 welcome", len(x.Key)+len(x.Nonce)))
 	defer clear(b)
 	copy(x.Nonce[:], b[copy(x.Key[:], b):])
 	return x

@@ -13,6 +13,7 @@ type Outcome struct {
 	Round  uint64 // that of the request; it is not sent
 	Status Status
 	Reply  onion.Reply // with Replied
+	Shed   uint8       // Everybody less the share, as an Answer would give that now
 	// Proof is position 1's signature, or zeros if the gateway has none. With Aborted it is that of the
 	// round's empty board summary. With Expired it is that of the Expiry or the Loss that ends at Before.
 	// With NotIncluded it is that of the Exclusion of Shard and ID, which are not sent, and which the client fills in.
@@ -48,7 +49,7 @@ func (o *Outcome) provesLoss(n *netconf.Network, shard uint16) bool {
 }
 
 // An Outcome without a reply has the length of one with a reply, so zeros follow its fields.
-const denialFields = OutcomeSize - nonceSize - tagSize
+const denialFields = outcomeBody - nonceSize - tagSize
 
 func (o *Outcome) putDenial(b []byte) {
 	clear(b[:denialFields])

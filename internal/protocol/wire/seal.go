@@ -21,9 +21,12 @@ import (
 // An Outcome with a reply is that byte and the reply, XORed with a part of the request's key stream
 // that the request did not use. That makes two copies look unrelated. Position 1's tag, inside the
 // reply, authenticates it. The stream is used twice only for a replayed request, and an onion has one reply.
+//
+// Every Outcome ends with the share, which is public. It is XORed into the request's nonce before
+// either form is made. So the tag that is already there authenticates it, and it takes only one byte.
 const (
-	requestLabel  = "deaddrop/6 ask"
-	responseLabel = "deaddrop/6 say"
+	requestLabel  = "deaddrop/7 ask"
+	responseLabel = "deaddrop/7 say"
 	maskBlock     = 16
 
 	lanes         = aead16.Lanes
@@ -47,6 +50,12 @@ func (x *Exchange) MayAnswer(response []byte) bool {
 
 func (x *Exchange) responseData(dst []byte) []byte {
 	return append(be.AppendUint16(append(dst, responseLabel...), x.Gateway), x.Nonce[:]...)
+}
+
+// withShare returns the exchange under which an Outcome is made.
+func (x Exchange) withShare(share uint8) Exchange {
+	x.Nonce[nonceSize-1] ^= share
+	return x
 }
 
 // A queue holds messages of one length until there are enough to process side by side.
@@ -131,11 +140,13 @@ func (s *Sealer) Answer(buffer []byte, x *Exchange, a *Answer) []byte {
 }
 
 // Outcome makes the Outcome of an exchange.
-func (s *Sealer) Outcome(buffer []byte, x *Exchange, o *Outcome) []byte {
-	b := buffer[:OutcomeSize]
+func (s *Sealer) Outcome(buffer []byte, of *Exchange, o *Outcome) []byte {
+	share := Everybody - o.Shed
+	x := of.withShare(share)
+	b := buffer[:outcomeBody]
 	if o.Status != Replied {
-		o.putDenial(s.response(b, x))
-		return b
+		o.putDenial(s.response(b, &x))
+		return append(b, share)
 	}
 
 	q := &s.masked
@@ -146,7 +157,7 @@ func (s *Sealer) Outcome(buffer []byte, x *Exchange, o *Outcome) []byte {
 	copy(b[1:], o.Reply[:])
 	q.messages[q.n] = aead16.Message{Key: x.Key, Nonce: x.Nonce, Plain: b[1:], Sealed: b[1:]}
 	q.n++
-	return b
+	return append(b, share)
 }
 
 // OpenRequests decrypts requests in place, each under its key, and reports which are authentic.
@@ -196,17 +207,21 @@ func (x *Exchange) OpenOutcome(response []byte, round uint64, sealedByEntry func
 	if len(response) != OutcomeSize || !x.MayAnswer(response) {
 		return Outcome{}, ErrInvalid
 	}
-	o := Outcome{Round: round, Status: Replied}
-	aead16.XOR([]aead16.Message{{Key: x.Key, Nonce: x.Nonce, Plain: response[1:], Sealed: o.Reply[:]}}, maskBlock)
+	body, share := response[:outcomeBody], response[outcomeBody]
+	bound := x.withShare(share)
+	o := Outcome{Round: round, Status: Replied, Shed: Everybody - share}
+	aead16.XOR([]aead16.Message{{Key: x.Key, Nonce: bound.Nonce, Plain: body[1:], Sealed: o.Reply[:]}}, maskBlock)
 	if sealedByEntry(&o.Reply) {
 		return o, nil
 	}
 
-	b, err := x.open(response, OutcomeSize)
+	b, err := bound.open(body, outcomeBody)
 	if err != nil {
 		return Outcome{}, err
 	}
-	return parseDenial(round, b)
+	o, err = parseDenial(round, b)
+	o.Shed = Everybody - share
+	return o, err
 }
 
 // must is for errors that only a bug of ours can cause.

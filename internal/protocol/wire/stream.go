@@ -9,7 +9,7 @@ import (
 // work of the handshake, so a client gets a chain by sending a Greeting, and the Welcome comes back unsealed.
 
 // ALPN names this version of the protocol in the TLS handshake.
-const ALPN = "deaddrop/6"
+const ALPN = "deaddrop/7"
 
 // InspectALPN is offered beside ALPN by a tool that wants a gateway's certificate even if it has expired.
 // No gateway selects it.

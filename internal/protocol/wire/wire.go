@@ -1,4 +1,4 @@
-// Package wire is version 6 of the protocol between a client and a gateway. docs/protocol.md specifies it.
+// Package wire is version 7 of the protocol between a client and a gateway. docs/protocol.md specifies it.
 //
 // A client sends a Request, which is long (an upload, or a question for a round's keys) or short (a claim).
 // A long request gets an Answer. An upload and a claim each get an Outcome when the round has ended.
@@ -34,6 +34,7 @@ const (
 	requestFields  = 1 + 4 + 2 // kind, round, shard
 	credentialSize = ticket.Size + len(ticket.ClientKey{})
 	keysSize       = onion.Positions*(onion.KeySize+len(netconf.Signature{})) + 8
+	outcomeBody    = 1 + onion.ReplySize
 	answerFields   = 5 + credentialSize + keysSize
 )
 
@@ -42,7 +43,7 @@ const (
 	LongSize    = requestHead + requestFields + onion.Size + tagSize
 	ShortSize   = requestHead + requestFields + len(onion.ID{}) + tagSize
 	AnswerSize  = nonceSize + answerFields + tagSize
-	OutcomeSize = 1 + onion.ReplySize
+	OutcomeSize = outcomeBody + 1 // and the share
 )
 
 // A datagram's source address may be forged, so a gateway must not send more bytes than it

@@ -16,7 +16,7 @@ import (
 
 func TestTheLengthsAreThoseOfTheSpecification(t *testing.T) {
 	got := []int{LongSize, ShortSize, AnswerSize, OutcomeSize, LongDatagram4, LongDatagram6, ShortDatagram, KeyQuerySize, KeyHalfSize, HelloSize, WelcomeSize, PlainWelcomeSize}
-	want := []int{323, 83, 393, 129, 550, 570, 129, 711, 710, 1157, 545, 517}
+	want := []int{323, 83, 393, 130, 551, 571, 130, 711, 710, 1157, 545, 517}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -59,7 +59,7 @@ func TestASealerLeavesNoMessageUnsealed(t *testing.T) {
 				keys = append(keys, x.Key)
 				sent = append(sent, r)
 			case 2:
-				a := Answer{Status: Accepted, Share: 7, HasKeys: true, Keys: PackedKeys{1}, Shard: uint16(random.IntN(onion.MaxShards))}
+				a := Answer{Status: Accepted, Share: 7, Congested: random.IntN(2) == 0, HasKeys: true, Keys: PackedKeys{1}, Shard: uint16(random.IntN(onion.MaxShards))}
 				b := s.Answer(buffer, &x, &a)
 				checks = append(checks, func() bool { return nt.Must(x.OpenAnswer(b)) == a })
 			default:
@@ -67,6 +67,7 @@ func TestASealerLeavesNoMessageUnsealed(t *testing.T) {
 				if kind == 4 {
 					o = Outcome{Round: 9, Status: Replied, Reply: replyKeys.Seal(onion.Body{x.Key[0]})}
 				}
+				o.Shed = x.Key[1]
 				b := s.Outcome(buffer, &x, &o)
 				checks = append(checks, func() bool { return nt.Must(x.OpenOutcome(b, 9, replyKeys[0].Sealed)) == o })
 			}

@@ -28,7 +28,7 @@ func TestAStormOfHandshakesDoesNotOverflowANarrowLink(t *testing.T) {
 		}
 		wantShare := func(round uint64, want uint8) {
 			got := f.newClient(int(round)).ask(s, wire.Request{Kind: wire.Keys, Round: round})
-			if len(got) != 1 || got[0].answer.Share != want || position.reported.Load() != int32(want) {
+			if len(got) != 1 || got[0].answer.Share != wire.Everybody || got[0].answer.Congested != (want == api.Congested) || position.reported.Load() != int32(want) {
 				f.Errorf("a client got %v and the replicas %d, want a share of %d", got, position.reported.Load(), want)
 			}
 		}

@@ -177,19 +177,19 @@ func TestOneStumbleDoesNotDeepenAnOverload(t *testing.T) {
 // Without hedged claims it may have enough.
 func TestAGatewayWithLittleToSpareSaysSoAndLetsEverybodyIn(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {
-		share := func() uint8 { return s.newClient(0).ask(s, keysOf(s.net.RoundAt(time.Now())))[0].answer.Share }
+		answer := func() *wire.Answer { return s.newClient(0).ask(s, keysOf(s.net.RoundAt(time.Now())))[0].answer }
 		s.sleepUntil(3, -period/2)
 		m.limit(11)
 		m.overflow(period / 4)
 		time.Sleep(3 * period)
-		if got := share(); got != ticket.HighestDraw {
-			s.Errorf("with a tenth to spare, the share is %d", got)
+		if got := answer(); got.Share != wire.Everybody || !got.Congested {
+			s.Errorf("with a tenth to spare, the share is %d, and congested is %v", got.Share, got.Congested)
 		}
 
 		m.limit(20)
 		time.Sleep(period)
-		if got := share(); got != wire.Everybody {
-			s.Errorf("with twice its need, the share is %d", got)
+		if got := answer(); got.Share != wire.Everybody || got.Congested {
+			s.Errorf("with twice its need, the share is %d, and congested is %v", got.Share, got.Congested)
 		}
 	})
 }
@@ -334,6 +334,9 @@ func TestAGatewayAnnouncesTheShareAndThenEnforcesIt(t *testing.T) {
 				got := c.receive(s)
 				if got[0].Status != want || got[0].answer.Share != share || (s.replies(got, u) == 1) != (want == wire.Accepted) {
 					s.Fatalf("in round %d an upload got %v with the share %d, want %v", round, got, got[0].answer.Share, want)
+				}
+				if want == wire.Accepted && got[1].outcome.Shed != wire.Everybody-share {
+					s.Fatalf("in round %d an Outcome had the share %d", round, wire.Everybody-got[1].outcome.Shed)
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/keyring"
 	"github.com/harborline/deaddrop/internal/server/gateway/relay"
 	"github.com/harborline/deaddrop/internal/server/gateway/streams"
@@ -93,8 +94,10 @@ func (o *outbox) next(to *peer) int {
 	return o.n - 1
 }
 
-// outcome sends an Outcome.
+// outcome adds the share to an Outcome, and sends it.
 func (o *outbox) outcome(to *requester, outcome *wire.Outcome) {
+	share, _ := o.gateway.shareForClients()
+	outcome.Shed = wire.Everybody - share
 	k := o.next(&to.peer)
 	o.messages[k] = o.sealer.Outcome(o.buffers[k][:], &to.exchange, outcome)
 }
@@ -112,11 +115,20 @@ func (o *outbox) answer(to *requester, key *keyring.Key, status wire.Status, key
 	o.drafts = append(o.drafts, draft{k, to.exchange, status, keysRound, key})
 }
 
+// shareForClients returns an Answer's Share and Congested.
+func (g *Gateway) shareForClients() (share uint8, congested bool) {
+	share = g.load.announced()
+	if share == api.Congested {
+		return wire.Everybody, true
+	}
+	return share, share < wire.Everybody
+}
+
 // describe fills in what an Answer says to every client alike.
 func (g *Gateway) describe(a *wire.Answer) {
-	a.Share = g.load.announced()
+	a.Share, a.Congested = g.shareForClients()
 	a.Expected, a.Spread = g.spans()
-	if a.Share < wire.Everybody && g.load.overloaded() {
+	if a.Congested && g.load.overloaded() {
 		// If its outcomes were only a little later than expected, every client would claim, and they would be later still.
 		a.Expected = wire.SpanOf(2*a.Expected.AsExpected(g.Net.Period), g.Net.Period)
 	}

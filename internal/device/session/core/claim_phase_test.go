@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 )
 
 // An overloaded gateway drops what comes in the same part of each period: its queue is full of requests
@@ -14,7 +13,7 @@ import (
 func TestAnOverloadsRhythmKeepsNoClientFromItsOutcome(t *testing.T) {
 	const round, clients, periods = 3, 400, 8
 	w := newCrowd(network(period, 3, 3))
-	w.share = ticket.HighestDraw
+	w.congested = true
 	w.add(clients, core.Config{Gateway: -1}, true, period/2)
 
 	calm := w.latency

@@ -63,13 +63,14 @@ const (
 
 // A crowd is the clients, their link and the gateways. Set its first fields and its hooks before play.
 type crowd struct {
-	net      testNetwork
-	delay    time.Duration // one way, and as much again at random
-	loss     float64
-	capacity float64       // of a bottleneck with a drop-tail queue, in packets a second; zero for none
-	spread   time.Duration // S
-	expected time.Duration // E, until eight rounds have ended
-	share    uint8
+	net       testNetwork
+	delay     time.Duration // one way, and as much again at random
+	loss      float64
+	capacity  float64       // of a bottleneck with a drop-tail queue, in packets a second; zero for none
+	spread    time.Duration // S
+	expected  time.Duration // E, until eight rounds have ended
+	share     uint8
+	congested bool
 
 	// handshakeTime is what a gateway needs for each TLS handshake. It takes them in the order of their dials.
 	handshakeTime time.Duration
@@ -81,6 +82,8 @@ type crowd struct {
 	health func(m *member, gateway int, datagram bool) health
 	// script sees each request that a gateway reads. If it returns true, that is all that happens.
 	script func(*request) bool
+	// outcomeShare is the share in an Outcome.
+	outcomeShare func(*request) uint8
 
 	members   []*member
 	random    *rand.Rand
@@ -107,6 +110,7 @@ func newCrowd(n testNetwork) *crowd {
 	w.latency = func(uint64) time.Duration { return w.expected - w.within(w.expected/8) }
 	w.health = func(*member, int, bool) health { return up }
 	w.script = func(*request) bool { return false }
+	w.outcomeShare = func(*request) uint8 { return w.share }
 	w.beginEpoch(1)
 	return w
 }
@@ -575,7 +579,7 @@ func (m *member) receive(path uint8, message []byte) {
 func (r *request) newAnswer(status wire.Status) wire.Answer {
 	w := r.w
 	w.tickets++
-	a := wire.Answer{Status: status, Share: w.share, Edition: 1, Open: w.open(), HasKeys: true, Shard: uint16(r.Gateway % 2)}
+	a := wire.Answer{Status: status, Share: w.share, Congested: w.congested, Edition: 1, Open: w.open(), HasKeys: true, Shard: uint16(r.Gateway % 2)}
 	a.Expected = wire.SpanOf(w.expected, w.net.Period)
 	a.Spread = wire.SpanOf(w.spread, w.net.Period)
 	a.Credential.Ticket[0] = uint8(w.epoch.Number)
@@ -595,7 +599,7 @@ func (r *request) sendAnswer(a wire.Answer) {
 }
 
 func (r *request) tell(status wire.Status) {
-	r.respond(r.w.sealer.Outcome(make([]byte, wire.OutcomeSize), &r.exchange, &wire.Outcome{Status: status, Reply: aReply}))
+	r.respond(r.w.sealer.Outcome(make([]byte, wire.OutcomeSize), &r.exchange, &wire.Outcome{Status: status, Reply: aReply, Shed: wire.Everybody - r.w.outcomeShare(r)}))
 }
 
 func (r *request) tellOutcome() {

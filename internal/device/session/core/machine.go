@@ -183,7 +183,8 @@ type Machine struct {
 
 	// These are from the latest Answer.
 	expected, spread wire.Span
-	share            uint8
+	share            uint8 // an Outcome may have lowered it since
+	congested        bool
 	stalled          bool
 
 	// These two are about connections, but fit in this struct's padding.

@@ -157,6 +157,7 @@ func (m *Machine) takeNumbers(answer *wire.Answer, gateway uint16) {
 	m.expected = answer.Expected
 	m.spread = answer.Spread
 	m.share = answer.Share
+	m.congested = answer.Congested
 	m.noteEdition(answer.Edition, gateway)
 }
 
@@ -333,6 +334,8 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 		m.renewIn(e.Outcome.RenewIn)
 	}
 
+	m.takeShare(a, o, &e.Outcome)
+
 	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, a, &e.Outcome))
 	betrayed := status == wire.NotIncluded && o.accepted
 	if a.path != Datagram {
@@ -366,6 +369,25 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 	}
 	m.stalled = false
 	m.finish(o)
+}
+
+// takeShare lets an Outcome lower the share, so that a cut acts on the very next round. A stolen gateway
+// must not silence a client that another one serves, so that one is then asked too.
+func (m *Machine) takeShare(a *attempt, o *owed, outcome *wire.Outcome) {
+	share := wire.Everybody - outcome.Shed
+	if share >= m.share {
+		return
+	}
+
+	m.share = share
+	switch gateway := a.exchange.Gateway; {
+	case m.TakesPart(m.round):
+	case gateway != m.gatewayInUse() && o.accepted:
+		m.want.pending |= m.paths()
+	case gateway == m.gateway && a.path == Datagram:
+		m.distrust(gateway)
+		m.gateway = m.next(gateway)
+	}
 }
 
 // searchPeriods is how long a client that is owed a reply takes to try every gateway over TLS.

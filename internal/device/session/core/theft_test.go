@@ -26,7 +26,7 @@ var thefts = map[string]func(*request) bool{
 	},
 
 	"keys that come just too late": func(r *request) bool {
-		late := amendAnswers(func(_ *request, a *wire.Answer) { a.Share = wire.Everybody - 1 }) // that lengthens its timeouts
+		late := amendAnswers(func(_ *request, a *wire.Answer) { a.Congested = true }) // that lengthens its timeouts
 		r.w.after(period/5, func() { late(r) })
 		return true
 	},
@@ -107,7 +107,7 @@ func TestAStolenGatewayCannotKeepItsClientsSilent(t *testing.T) {
 							w.round(r.Round).included[r.member] = true
 							r.owe()
 							return amendAnswers(func(_ *request, a *wire.Answer) {
-								a.Status, a.HasKeys, a.Share = wire.Accepted, false, wire.Everybody-1
+								a.Status, a.HasKeys, a.Congested = wire.Accepted, false, true
 							})(r)
 						}
 						return false

@@ -47,8 +47,8 @@ func (m *Machine) handshakeWait() time.Duration {
 // overloadPeriods is how long silence means nothing while the gateways are overloaded.
 const overloadPeriods = 4
 
-// overloaded reports whether the gateways are leaving clients out.
-func (m *Machine) overloaded() bool { return m.share != wire.Everybody }
+// overloaded reports whether the gateways are leaving clients out, or have little to spare.
+func (m *Machine) overloaded() bool { return m.congested || m.share != wire.Everybody }
 
 // wary reports whether silence is likely to be congestion, which more requests and handshakes would prolong.
 func (m *Machine) wary() bool { return m.overloaded() || m.now < m.waryUntil }

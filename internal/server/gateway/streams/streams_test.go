@@ -545,9 +545,9 @@ func TestTheProtocolDecidesWhatAConnectionIsFor(t *testing.T) {
 		if _, err := io.ReadFull(nt.Must(connect(wire.FilesALPN)), got); string(got) != "files" {
 			t.Errorf("a reader got %q and the error %v", got, err)
 		}
-		// A program of version 5 turns this alert into advice to upgrade.
-		if _, err := connect("deaddrop/5"); !connlimit.RefusedProtocol(err) {
-			t.Errorf("a client of version 5 got the error %v", err)
+		// A program of version 6 turns this alert into advice to upgrade.
+		if _, err := connect("deaddrop/6"); !connlimit.RefusedProtocol(err) {
+			t.Errorf("a client of version 6 got the error %v", err)
 		}
 	})
 }

@@ -1,0 +1,45 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/protocol/wire"
+)
+
+// The share falls after round 3's Answers have left, so only its Outcomes can tell of that.
+func TestACutOfTheShareActsOnTheNextRound(t *testing.T) {
+	w := newCrowd(network(period, 6, 3))
+	w.addMixed(1000)
+	w.at(w.net.Deadline(3), func() { w.share = wire.Everybody / 4 })
+	w.play(2, 4)
+
+	if in := len(w.round(4).included); in < 200 || in > 300 {
+		t.Errorf("%d of 1,000 clients uploaded", in)
+	}
+}
+
+// Gateway 0 serves its own clients, and answers other gateways' hedged claims, but always with a share of zero.
+func TestAFalseShareInOutcomesCostsFewRounds(t *testing.T) {
+	const rounds = 120
+	w := newCrowd(network(period, 3, 3))
+	own := w.add(20, core.Config{Gateway: 0}, true, 0)
+	w.add(20, core.Config{Gateway: 2}, true, 0)
+	w.add(20, core.Config{Gateway: 1}, true, 0)
+	w.outcomeShare = func(r *request) uint8 {
+		if r.Gateway == 0 {
+			return 0
+		}
+		return wire.Everybody
+	}
+	w.play(2, rounds)
+
+	for _, m := range w.members[len(own):] {
+		if lost := m.lost(2, rounds); lost > 0 {
+			t.Fatalf("another gateway's client lost %d rounds", lost)
+		}
+	}
+	if lost := w.mostLost(2, rounds); lost > rounds/4 {
+		t.Errorf("one of its clients lost %d rounds", lost)
+	}
+}
