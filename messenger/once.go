@@ -17,6 +17,10 @@ var (
 // accident. It refuses a tip that has been written to that desk already, and a knock while one
 // with the same name is unanswered.
 func (m *Messenger) KnockOnce(name, card, tip string) (ID, error) {
+	return m.knockOnce(ordinaryTip, name, card, tip)
+}
+
+func (m *Messenger) knockOnce(kind tipKind, name, card, tip string) (ID, error) {
 	desk, err := m.Inspect(card)
 	if err != nil {
 		return "", err
@@ -44,7 +48,7 @@ func (m *Messenger) KnockOnce(name, card, tip string) (ID, error) {
 	if tip == "" {
 		return m.Knock(name, card)
 	}
-	return m.KnockWithTip(name, card, tip)
+	return m.knockWithTip(kind, name, card, tip)
 }
 
 func isUnansweredKnock(s *contact.Snapshot) bool {

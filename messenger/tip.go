@@ -44,6 +44,7 @@ type Tip struct {
 	State  TipState `json:"state"`
 	Pieces int      `json:"pieces"`
 	Total  int      `json:"total"`
+	Brief  bool     `json:"brief,omitempty"` // see KnockWithBriefTip
 	// KeptUntil is set once ours is posted. The boards keep all of it at least until then. A desk
 	// that has not read them in time gets the tip only after KnockAgain.
 	KeptUntil time.Time `json:"keptUntil,omitzero"`
@@ -62,12 +63,22 @@ type TipCost struct {
 
 // TipCost checks a tip, and sends nothing. Show the cost before calling KnockWithTip. The
 // first call takes about a second.
-func (m *Messenger) TipCost(text string) (TipCost, error) {
+func (m *Messenger) TipCost(text string) (TipCost, error) { return m.costOfTip(ordinaryTip, text) }
+
+// A tipKind is what differs between ordinary and brief tips.
+type tipKind struct {
+	cost  func(m *Messenger, packed []byte) (TipCost, error)
+	knock func(n convo.Network, card string, packed []byte, round uint64) (*convo.Conversation, error)
+}
+
+var ordinaryTip = tipKind{(*Messenger).affordableTip, convo.KnockWithTip}
+
+func (m *Messenger) costOfTip(kind tipKind, text string) (TipCost, error) {
 	_, packed, err := m.prepareTip(text)
 	if err != nil {
 		return TipCost{}, err
 	}
-	return m.affordableTip(packed)
+	return kind.cost(m, packed)
 }
 
 func (m *Messenger) affordableTip(packed []byte) (TipCost, error) {
@@ -150,6 +161,10 @@ func costOfKnocks(usual, most, noise int, period time.Duration) (TipCost, error)
 // An observer sees when the messenger runs. Decide how long to stay online before writing, and
 // do not stop when the tip is posted.
 func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
+	return m.knockWithTip(ordinaryTip, name, card, text)
+}
+
+func (m *Messenger) knockWithTip(kind tipKind, name, card, text string) (ID, error) {
 	desk, err := convo.ParseCard(m.net, card)
 	if err != nil {
 		return "", err
@@ -157,7 +172,7 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	stripped := Stripped(text)
 	text, packed, err := m.prepareTip(text)
 	if err == nil {
-		_, err = m.affordableTip(packed) // the first call is slow, so it holds no lock
+		_, err = kind.cost(m, packed) // the first call is slow, so it holds no lock
 	}
 	if err != nil {
 		return "", err
@@ -166,10 +181,10 @@ func (m *Messenger) KnockWithTip(name, card, text string) (ID, error) {
 	s := contact.Snapshot{Fingerprint: desk.Fingerprint, OnlyTipped: true}
 	s.Add(history.Entry{Mine: true, Text: text, Stripped: stripped, Item: convo.TipItem}, m.clock.Now())
 	return m.add(name, desk.Name, s, desk, func() (*convo.Conversation, error) {
-		if _, err := m.affordableTip(packed); err != nil { // another tip may have been added since
+		if _, err := kind.cost(m, packed); err != nil { // another tip may have been added since
 			return nil, err
 		}
-		return convo.KnockWithTip(m.net, card, packed, m.clock.Round())
+		return kind.knock(m.net, card, packed, m.clock.Round())
 	})
 }
 
@@ -179,7 +194,7 @@ func (m *Messenger) showTip(s *contact.Snapshot) *Tip {
 	if progress == nil {
 		return nil
 	}
-	t := &Tip{State: progress.State, Pieces: progress.Pieces, Total: progress.Total}
+	t := &Tip{State: progress.State, Pieces: progress.Pieces, Total: progress.Total, Brief: convo.IsBrief(progress.Total)}
 	if t.State == TipPosted {
 		p, _ := s.Talk.Tip()
 		first := cmp.Or(p.Since, m.net.RoundAt(s.Added)) // an earlier version did not record Since

@@ -50,7 +50,7 @@ type Contact struct {
 	Read uint64 `json:"read"`
 	// Accepted says that it began as a request at this desk.
 	Accepted bool `json:"accepted,omitempty"`
-	// Unpaid says that it is a request whose knock had no proof of work, and so is probably junk.
+	// Unpaid says that it is a request whose knock had no proof of work, like that of every brief tip.
 	Unpaid bool `json:"unpaid,omitempty"`
 	// Assignee is the journalist who is responsible for it, if any.
 	Assignee string `json:"assignee,omitempty"`

@@ -131,6 +131,7 @@ type knockCommand struct {
 	Check bool          `xor:"check" help:"Only show the card's name and fingerprint."`
 	Again string        `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
 	Tip   string        `nonempty:"" placeholder:"FILE" help:"Post the text in this file, or - for standard input, as a tip of up to 4,000 characters. With --check, only show its cost."`
+	Brief bool          `help:"Post the tip as a brief one, of up to about 400 characters. It takes minutes, but a future quantum computer could read it, and a flooded desk may drop it."`
 	Wait  time.Duration `placeholder:"TIME" help:"Wait this long for all of the tip to be posted, and fail if it is not. Posting goes on when the time runs out."`
 	storeFlags
 }
@@ -146,7 +147,8 @@ Example:
 
   deaddrop knock newsroom.card --check
   deaddrop knock newsroom.card --name Newsroom
-  deaddrop knock newsroom.card --name Newsroom --tip tip.txt --wait 1h`
+  deaddrop knock newsroom.card --name Newsroom --tip tip.txt --wait 1h
+  deaddrop knock newsroom.card --name Newsroom --tip tip.txt --brief`
 }
 
 func (c *knockCommand) Run(ctx context.Context) error {
@@ -170,8 +172,8 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		text := describeClaim(checked.Claim)
 		if err == nil && tip != "" {
 			checked.Tip = new(messenger.TipCost)
-			err = s.post("tipcost", web.Request{Text: tip}, checked.Tip)
-			text += "\n" + describeCost("tip", *checked.Tip)
+			err = s.post("tipcost", web.Request{Text: tip, Brief: c.Brief}, checked.Tip)
+			text += "\n" + c.describeTipCost(*checked.Tip)
 		}
 		if err != nil || c.Check {
 			return cli.Answer{Value: checked, Text: text}, err
@@ -181,7 +183,7 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		if c.canAsk() && !cli.Confirm(ctx, "Does the newsroom give the same fingerprint?") {
 			return cli.Answer{}, errors.New("no knock was sent")
 		}
-		made, err := s.add("knock", web.Request{Name: c.Name, Card: card, Text: tip})
+		made, err := s.add("knock", web.Request{Name: c.Name, Card: card, Text: tip, Brief: c.Brief})
 		if err == nil && c.Wait > 0 {
 			made, err = s.awaitTip(made, c.Wait)
 		}

@@ -25,6 +25,8 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 	switch {
 	case c.Tip == "" && c.Wait > 0:
 		return "", errors.New("--wait is for a tip; give --tip too")
+	case c.Tip == "" && c.Brief:
+		return "", errors.New("--brief is for a tip; give --tip too")
 	case c.Tip == "":
 		return "", nil
 	case c.Again != "":
@@ -44,6 +46,14 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 	return text, nil
 }
 
+func (c *knockCommand) describeTipCost(cost messenger.TipCost) string {
+	if !c.Brief {
+		return describeCost("tip", cost)
+	}
+	return describeCost("brief tip", cost) + " A future quantum computer could read it, and what you and the desk write until your keys are renewed." +
+		" It has no proof of work, so a flooded desk may drop it."
+}
+
 func describeCost(what string, cost messenger.TipCost) string {
 	knocks := "knocks"
 	if cost.Knocks == 1 {
@@ -59,6 +69,9 @@ func describeCost(what string, cost messenger.TipCost) string {
 
 func describeTip(t messenger.Tip) string {
 	text := fmt.Sprintf("; tip %s", t.State)
+	if t.Brief {
+		text = fmt.Sprintf("; brief tip %s", t.State)
+	}
 	if !t.KeptUntil.IsZero() {
 		text += fmt.Sprintf(", for the desk to collect until %s (if it has not answered by then, use knock --again)",
 			t.KeptUntil.Local().Format("2006-01-02 15:04 MST"))

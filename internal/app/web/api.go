@@ -46,7 +46,7 @@ package web
 // These are for the store's owner, and give a journalist 403:
 //
 //	POST   api/knock                   {"name","card","text"} Contact; the text is a tip, and is optional; "draft" is as for send
-//	POST   api/tipcost                 {"text"}              TipCost
+//	POST   api/tipcost                 {"text"}              TipCost; here and for a knock, "brief" chooses a brief tip
 //	POST   api/drafts/tip     as for another draft           {"tip"}, a TipCost, or {"refusal"}; and the same about the draft
 //	POST   api/contacts/ID/knock
 //	POST   api/contacts/ID/postcost    {"number"}, {"text"} or {"renew"}: PostCost; with none, that of a bare confirmation
@@ -127,6 +127,7 @@ type Request struct {
 	Number     uint64 `json:"number,omitempty"`
 	Verified   bool   `json:"verified,omitempty"`
 	Parked     bool   `json:"parked,omitempty"`
+	Brief      bool   `json:"brief,omitempty"`
 	Renew      bool   `json:"renew,omitempty"`
 	Knocks     int    `json:"knocks,omitempty"`
 	Seconds    int32  `json:"seconds,omitempty"`
@@ -257,7 +258,7 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 	m := a.m
 	return map[string]endpoint{
 		"POST /api/knock":                   a.knock,
-		"POST /api/tipcost":                 func(r Request) (any, error) { return m.TipCost(r.Text) },
+		"POST /api/tipcost":                 a.tipCost,
 		"POST /api/contacts/{id}/knock":     func(r Request) (any, error) { return nil, m.KnockAgain(r.id) },
 		"POST /api/contacts/{id}/postcost":  a.postCost,
 		"POST /api/contacts/{id}/post":      a.post,
@@ -296,13 +297,20 @@ func (a *api) inspect(r Request) (any, error) {
 	return claim, cmp.Or(err, messenger.CheckName(r.Name))
 }
 
-func (a *api) knock(r Request) (any, error) {
-	card := messenger.BareCard(r.Card)
-	if r.Text == "" {
-		return a.made(a.m.KnockOnce(r.Name, card, ""))
+func (a *api) tipCost(r Request) (any, error) {
+	if r.Brief {
+		return a.m.BriefTipCost(r.Text)
 	}
-	id, err := a.m.KnockOnce(r.Name, card, r.Text)
-	if err == nil && r.Draft {
+	return a.m.TipCost(r.Text)
+}
+
+func (a *api) knock(r Request) (any, error) {
+	knock := a.m.KnockOnce
+	if r.Brief {
+		knock = a.m.KnockWithBriefTip
+	}
+	id, err := knock(r.Name, messenger.BareCard(r.Card), r.Text)
+	if err == nil && r.Draft && r.Text != "" {
 		a.drafts.markSent(draftKey{contact: tipDraft}, r)
 	}
 	return a.made(id, err)

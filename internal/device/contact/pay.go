@@ -27,7 +27,7 @@ func (b Bill) Try() (ephemeral [32]byte, found bool) { return b.Bill.Try(b.to) }
 // billFor returns what a conversation must pay to knock in a round, if it wants to.
 func (c *Contact) billFor(t *convo.Conversation, round uint64) (Bill, bool) {
 	k := t.WantedKnock(round)
-	if k == nil {
+	if k == nil || t.KnocksUnpaid(round) {
 		return Bill{}, false
 	}
 	return Bill{price.Bill{Price: price.Price(c.env.Network.KnockPrice(round)), Round: round, Note: k.Note}, k.To}, true
@@ -73,7 +73,7 @@ func (p *purse) put(b Bill, key [32]byte) {
 // Paid keeps a payment for Compose.
 func (c *Contact) Paid(b Bill, key [32]byte) { c.purse.put(b, key) }
 
-// Compose returns the contact's message for a round on a line, or nil. It sends no knock that is unpaid.
+// Compose returns the contact's message for a round on a line, or nil. It sends no knock whose bill is unpaid.
 func (c *Contact) Compose(line int, round uint64) *client.Message {
 	s := c.Now()
 	if !s.Owns(line, round) || !s.UsesLine() {

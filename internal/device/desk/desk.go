@@ -197,7 +197,7 @@ func (d *Desk) Warnings() (list []string) {
 		list = append(list, "Boards that wait on the disk may still have the old key, because a change of the passphrase could not be finished. Check that the disk has room, and restart the desk if this warning stays.")
 	}
 	if d.Clock.Since(p.FullAt) < client.BoardsKept {
-		list = append(list, "Too many knocks came without a proof of work, and some of those were dropped. They come from a flood, or from sources whose deaddrop is out of date. Such sources must update it, and knock again.")
+		list = append(list, "Too many knocks came without a proof of work, and some of those were dropped. Brief tips have none, so real ones may be among them. Their sources must knock again.")
 	}
 	if _, err := d.LastUpload(); err != nil {
 		list = append(list, "The desk's latest answers are not published, so sources that hold no line see only earlier ones. It tries again by itself. The reason is: "+err.Error()+".")

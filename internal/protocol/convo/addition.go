@@ -82,7 +82,7 @@ func (c *Conversation) addition(item uint64) (tipPlain, error) {
 
 func (s *saved) additionOf(r *outgoing) tipPlain {
 	seconds, packed := cutLifetime(r.body())
-	return tipPlain{packed, slices.Concat([]byte{trailerAddition}, r.ID[:], binary.BigEndian.AppendUint32(nil, seconds), s.Out.Continues)}
+	return tipPlain{packed: packed, trailer: slices.Concat([]byte{trailerAddition}, r.ID[:], binary.BigEndian.AppendUint32(nil, seconds), s.Out.Continues)}
 }
 
 // AdditionCost is how many knocks AddToTip would spend if every round commits, and at most.

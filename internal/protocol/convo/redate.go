@@ -60,7 +60,7 @@ func (c *Conversation) Redate(keys *CardKeys, round uint64) {
 			m.Tip.encrypt(desk, c.s.additionOf(&r), round)
 		case r.Number == TipItem && m.Tip.Item == 0:
 			_, packed := cutLength(r.Body)
-			m.TipSecret = m.Tip.encrypt(desk, tipPlain{packed, m.TipTrailer}, round)
+			m.TipSecret = m.Tip.encrypt(desk, tipPlain{packed: packed, trailer: m.TipTrailer, brief: IsBrief(m.Tip.Pieces)}, round)
 		}
 	}
 }

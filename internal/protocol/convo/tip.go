@@ -111,6 +111,9 @@ func (t *tip) encrypt(desk *Card, text tipPlain, round uint64) TipSecret {
 	var key TextKey
 	t.Shards, key = encodeTip(&t.Key, desk.kemKey(round), text)
 	t.Until = round + tipDays*desk.keys.Span
+	if text.brief {
+		return TipSecret{}
+	}
 	return key.secret()
 }
 
@@ -189,9 +192,9 @@ func (s *saved) holdsTextBack() bool {
 // ErrTipPosted is the error of Cancel for a tip that the desk may be able to read.
 var ErrTipPosted = errors.New("so much of this tip has been posted that the desk may have it, so it cannot be cancelled; to erase it here, remove the conversation")
 
-// tipMayBeWhole counts every box that may have left. The first knock carries no piece.
+// tipMayBeWhole counts every box that may have left. The first knock carries no piece, and none leaves before it is counted.
 func (c *Conversation) tipMayBeWhole() bool {
-	return c.s.tipQueued() && c.s.Knocks-1+maxOutstanding >= c.s.TipNeeded
+	return c.s.tipQueued() && c.s.Knocks > 0 && c.s.Knocks-1+maxOutstanding >= c.s.TipNeeded
 }
 
 // sendsTip reports whether a round may be used for the tip.

@@ -45,7 +45,8 @@ const (
 	TipPieceSize = exchange.BoxContentSize - markerSize - boxMACSize
 	shardSize    = TipPieceSize - 2
 
-	tipOverhead = mlkem.CiphertextSize768 + 2 + chacha20poly1305.Overhead
+	textOverhead = 2 + chacha20poly1305.Overhead
+	tipOverhead  = mlkem.CiphertextSize768 + textOverhead
 
 	// tipFlag is the bit of a note's last byte which says that a tip follows. No X25519 public
 	// key has it set.
@@ -84,7 +85,9 @@ func (p TipPiece) Index() int { return int(p[0]) }
 func (p TipPiece) Needed() int { return int(p[1]) }
 
 func (p TipPiece) valid() bool {
-	return p.Needed() >= piecesNeeded(0) && p.Needed() <= maxNeeded && p.Index() < p.Needed()+sparePieces
+	brief := p.Needed() >= 1 && p.Needed() <= maxBrief
+	ordinary := p.Needed() >= piecesNeeded(0) && p.Needed() <= maxNeeded
+	return (brief || ordinary) && p.Index() < p.Needed()+sparePieces
 }
 
 func piecesNeeded(packed int) int { return (tipOverhead + packed + shardSize - 1) / shardSize }
@@ -205,13 +208,16 @@ func (k *TipKey) textKey(kemSecret, kemCiphertext []byte) TextKey {
 // encodeTip returns all the shards of a tip, one after another, and the key of its text.
 func encodeTip(key *TipKey, to *mlkem.EncapsulationKey768, text tipPlain) ([]byte, TextKey) {
 	needed := text.needed()
-	plain := make([]byte, needed*shardSize-tipOverhead+2)
+	plain := make([]byte, needed*shardSize-kemSize(needed)-chacha20poly1305.Overhead)
 	defer clear(plain)
 	binary.BigEndian.PutUint16(plain, uint16(len(text.packed)))
 	copy(plain[2:], text.packed)
 	copy(plain[2+len(text.packed):], text.trailer)
 
-	secret, ciphertext := to.Encapsulate()
+	var secret, ciphertext []byte
+	if !text.brief {
+		secret, ciphertext = to.Encapsulate()
+	}
 	textKey := key.textKey(secret, ciphertext)
 	all := sealOnce(ciphertext, textKey, plain, nil)
 
@@ -220,7 +226,7 @@ func encodeTip(key *TipKey, to *mlkem.EncapsulationKey768, text tipPlain) ([]byt
 	return all, textKey
 }
 
-// joinPieces returns the ML-KEM ciphertext and the sealed text.
+// joinPieces returns the ML-KEM ciphertext, which is empty in a brief tip, and the sealed text.
 func joinPieces(pieces []TipPiece) (ciphertext, sealed []byte, err error) {
 	if len(pieces) == 0 {
 		return nil, nil, ErrTipDamaged
@@ -239,7 +245,7 @@ func joinPieces(pieces []TipPiece) (ciphertext, sealed []byte, err error) {
 		return nil, nil, ErrTipDamaged
 	}
 	all := slices.Concat(shards[:needed]...)
-	return all[:mlkem.CiphertextSize768], all[mlkem.CiphertextSize768:], nil
+	return all[:kemSize(needed)], all[kemSize(needed):], nil
 }
 
 // OpenTip returns the key of a tip's text, after checking that it gives a text. Round is that of
@@ -248,6 +254,14 @@ func (d *Desk) OpenTip(key *TipKey, round uint64, pieces []TipPiece) (TextKey, e
 	ciphertext, sealed, err := joinPieces(pieces)
 	if err != nil {
 		return TextKey{}, err
+	}
+
+	if len(ciphertext) == 0 {
+		textKey := key.textKey(nil, nil)
+		if _, err := textKey.open(sealed); err != nil {
+			return TextKey{}, err
+		}
+		return textKey, nil
 	}
 
 	// The tip may have been written some time before its knock, or by a clock that was wrong.
@@ -271,11 +285,15 @@ func (k *TextKey) Text(pieces []TipPiece) (string, error) {
 
 // Content is like Text, and also returns what the tip's trailer says.
 func (k *TextKey) Content(pieces []TipPiece) (TipContent, error) {
-	_, sealed, err := joinPieces(pieces)
+	ciphertext, sealed, err := joinPieces(pieces)
 	if err != nil {
 		return TipContent{}, err
 	}
-	return k.open(sealed)
+	t, err := k.open(sealed)
+	if len(ciphertext) == 0 { // no trailer can make a brief tip's keys count as resisting a quantum computer
+		t.Secret = TipSecret{}
+	}
+	return t, err
 }
 
 func (k *TextKey) open(sealed []byte) (t TipContent, err error) {

@@ -31,19 +31,31 @@ func claimOf(data []byte) ID {
 }
 
 // A tipPlain is what a tip encrypts.
-type tipPlain struct{ packed, trailer []byte }
+type tipPlain struct {
+	packed, trailer []byte
+	brief           bool
+}
 
 // firstTip is the text of a tip that begins a conversation. It leaves the trailer out if only that would not fit.
 func firstTip(packed []byte) tipPlain {
 	if piecesNeeded(len(packed)+1) > maxNeeded {
 		return tipPlain{packed: packed}
 	}
-	return tipPlain{packed, []byte{trailerFirst}}
+	return tipPlain{packed: packed, trailer: []byte{trailerFirst}}
 }
 
-func (t tipPlain) needed() int { return piecesNeeded(len(t.packed) + len(t.trailer)) }
+func (t tipPlain) needed() int {
+	size := len(t.packed) + len(t.trailer)
+	if t.brief {
+		return (textOverhead + size + shardSize - 1) / shardSize
+	}
+	return piecesNeeded(size)
+}
 
 func (t tipPlain) knocks() (usual, most int, err error) {
+	if t.brief && t.needed() > maxBrief {
+		return 0, 0, ErrNotBrief
+	}
 	if t.needed() > maxNeeded {
 		return 0, 0, ErrTipTooLong
 	}
@@ -106,7 +118,7 @@ func (c *Conversation) UseTipSecret(t TipSecret) {
 
 // ContinuationKnocks is TipKnocks for KnockToContinue.
 func ContinuationKnocks(packed []byte) (usual, most int, err error) {
-	return tipPlain{packed, make([]byte, 1+rawIDSize)}.knocks()
+	return tipPlain{packed: packed, trailer: make([]byte, 1+rawIDSize)}.knocks()
 }
 
 // KnockToContinue is like KnockWithTip, but the tip claims to continue an earlier conversation with that desk. The
@@ -116,7 +128,7 @@ func KnockToContinue(n Network, card string, packed []byte, old ID, round uint64
 	if err != nil || len(trailer) != 1+rawIDSize {
 		return nil, errors.New("the earlier conversation's ID is damaged")
 	}
-	c, err := knockWithTip(n, card, tipPlain{packed, trailer}, round)
+	c, err := knockWithTip(n, card, tipPlain{packed: packed, trailer: trailer}, round)
 	if err != nil {
 		return nil, err
 	}
