@@ -8,6 +8,7 @@ import (
 
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/pass"
 	"github.com/mmcloughlin/avo/reg"
 )
 
@@ -52,6 +53,7 @@ func main() {
 	emit("IFMA", "[5][8]uint64", "[6][8]uint64", "[5][32]uint64", 20, newIFMA)
 	emit("AVX512", "float64", "uint64", "[6][32]float64", 25, newAVX512)
 	emit("AVX2", "float64", "uint64", "[6][32]float64", 25, newAVX2)
+	pass.Compile = pass.Concat(pass.FunctionPass(reorder), pass.Compile)
 	build.Generate()
 }
 
