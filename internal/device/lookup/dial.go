@@ -1,10 +1,12 @@
 package lookup
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -81,6 +83,22 @@ func (l *link) call(kind table.Kind, body []byte, limit int) ([]byte, error) {
 	return table.ReadAnswer(l, kind, limit)
 }
 
+// A corked connection holds what is written until the next Read, or until its buffer is full. So a request
+// of several TLS records wakes the server once, and so does the first one with the end of the handshake.
+type corked struct {
+	net.Conn
+	unsent *bufio.Writer
+}
+
+func (c corked) Write(b []byte) (int, error) { return c.unsent.Write(b) }
+
+func (c corked) Read(b []byte) (int, error) {
+	if err := c.unsent.Flush(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(b)
+}
+
 // open returns a link that is closed when ctx ends.
 func (c *Client) open(ctx context.Context, s server, greet func(*link) error) (*link, error) {
 	raw, err := fetch.DialNode(ctx, c.cfg.Net, c.cfg.Dial, s.id)
@@ -89,7 +107,8 @@ func (c *Client) open(ctx context.Context, s server, greet func(*link) error) (*
 	}
 	context.AfterFunc(ctx, func() { raw.Close() })
 
-	secure, err := connlimit.Client(ctx, quiet.Blocking(raw), table.Secure(c.cfg.Net.DialTLS(s.id)))
+	gated := quiet.Blocking(raw)
+	secure, err := connlimit.Client(ctx, corked{gated, bufio.NewWriter(gated)}, table.Secure(c.cfg.Net.DialTLS(s.id)))
 	if connlimit.RefusedProtocol(err) || (err == nil && secure.ConnectionState().NegotiatedProtocol != table.ALPN) {
 		err = errors.New("it does not speak " + table.ALPN + "; upgrade this program, or wait until the server is upgraded")
 	}

@@ -1,11 +1,11 @@
 package table
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"time"
 
@@ -45,10 +45,10 @@ func (s *Server) route(c *conn, others chan<- net.Conn) {
 	c.timer = time.AfterFunc(table.TimetableOf(s.Net).ReadTimeout(), hangUp)
 	defer c.timer.Stop()
 
-	switch err := c.peek(); {
+	switch hello, err := c.peek(); {
 	case err != nil:
 		hangUp()
-	case bytes.Contains(c.unread, []byte(table.ALPNPrefix)):
+	case bytes.Contains(hello, []byte(table.ALPNPrefix)):
 		s.serveClient(c)
 		hangUp()
 	case c.slot.Release():
@@ -65,33 +65,26 @@ type conn struct {
 	ctx    context.Context // ends when it is closed, as when it loses its slot
 	cancel context.CancelFunc
 	slot   *connlimit.Pending
-	timer  *time.Timer // closes it
-	unread []byte
+	timer  *time.Timer   // closes it
+	ahead  *bufio.Reader // TLS would make two system calls for each record of a handshake
 }
 
-// peek reads the first TLS record into unread.
-func (c *conn) peek() error {
-	header := make([]byte, 5)
-	if _, err := io.ReadFull(c.Conn, header); err != nil {
-		return err
+// peek returns the first TLS record, and leaves it to be read. It fails if that is longer than maxHello.
+func (c *conn) peek() ([]byte, error) {
+	const headerSize = 5
+	c.ahead = bufio.NewReaderSize(c.Conn, headerSize+maxHello)
+	header, err := c.ahead.Peek(headerSize)
+	if err != nil {
+		return nil, err
 	}
-	length := binary.BigEndian.Uint16(header[3:])
+	length := int(binary.BigEndian.Uint16(header[3:]))
 	if length > maxHello {
-		return errors.New("not a TLS hello")
+		return nil, errors.New("not a TLS hello")
 	}
-	c.unread = append(header, make([]byte, length)...)
-	_, err := io.ReadFull(c.Conn, c.unread[len(header):])
-	return err
+	return c.ahead.Peek(headerSize + length)
 }
 
-func (c *conn) Read(b []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(b)
-	}
-	n := copy(b, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
+func (c *conn) Read(b []byte) (int, error) { return c.ahead.Read(b) }
 
 func (c *conn) Close() error {
 	c.cancel()
