@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/stack"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
@@ -115,6 +116,7 @@ var (
 )
 
 func (c *Client) do(ctx context.Context, call Call, late bool) (body []byte, err error) {
+	stack.Grow[[4 << 10]byte]()
 	var done func(failed bool)
 	defer func() {
 		if done != nil {

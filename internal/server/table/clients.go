@@ -3,16 +3,16 @@ package table
 import (
 	"encoding/binary"
 	"errors"
-	"runtime"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
+	"github.com/harborline/deaddrop/internal/host/stack"
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 // serveClient serves one read or one upload. So each scan costs its client a handshake, and
 // handshakes take turns fairly among addresses.
 func (s *Server) serveClient(c *conn) {
-	growStack()
+	stack.Grow[[20 << 10]byte]()
 	secure, err := s.secure.HandshakeInSlot(c.slot, table.TimetableOf(s.Net).ReadTimeout())
 	if err != nil {
 		return
@@ -31,15 +31,6 @@ func (s *Server) serveClient(c *conn) {
 	if refusal, ok := errors.AsType[table.Refusal](err); ok {
 		table.WriteMessage(secure, table.Kind(refusal), nil)
 	}
-}
-
-// growStack gives its goroutine at once the stack that a handshake needs. The runtime would
-// otherwise double it several times deep inside the handshake, and adjust every frame each time.
-//
-//go:noinline
-func growStack() {
-	var frame [20 << 10]byte
-	runtime.KeepAlive(&frame)
 }
 
 // serveRead scans the very blocks of the manifest that it sent, however late the share comes. If it

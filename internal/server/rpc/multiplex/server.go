@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/host/stack"
 )
 
 const (
@@ -204,6 +206,7 @@ func (s *serving) admit(call uint64) (context.Context, error) {
 
 // handle keeps a call open until its answer has left the queue. That is what limits the queue.
 func (s *serving) handle(w *answerWriter, req *http.Request) {
+	stack.Grow[[4 << 10]byte]()
 	body := req.Body
 	s.Handler.ServeHTTP(w, req)
 	body.Close()
