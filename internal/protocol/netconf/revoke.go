@@ -120,6 +120,9 @@ func (t *trust) isRevoked(position int, chain []*x509.Certificate) bool {
 }
 
 func revokes(list []verifiedRevocation, chain []*x509.Certificate) bool {
+	if len(list) == 0 { // a server asks every second, for each of its connections
+		return false
+	}
 	if len(chain) > 0 && revokesKey(list, chain[0]) {
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,8 +20,9 @@ type live struct {
 	freshness freshness
 	renewals  renewals
 
-	cert    atomic.Pointer[tls.Certificate]
-	signing atomic.Pointer[[]ed25519.PrivateKey]
+	cert     atomic.Pointer[tls.Certificate]
+	verified atomic.Pointer[verifiedCert] // see CheckCertificate
+	signing  atomic.Pointer[[]ed25519.PrivateKey]
 
 	files    sync.Mutex        // held by Reload and Persist
 	lastSeen map[string][]byte // by path: what was last read with success, or written
@@ -137,9 +139,28 @@ func (n *Node) identify(cert tls.Certificate) (netconf.ID, error) {
 }
 
 // CheckCertificate returns the reason why peers would now refuse this node, or nil.
+// It runs every second, so it checks each certificate's signatures only once.
 func (n *Node) CheckCertificate() error {
-	_, err := n.identify(*n.Certificate())
+	cert := n.Certificate()
+	if last := n.verified.Load(); last != nil && last.cert == cert {
+		return n.Net.CheckStillValid(last.id, last.chain)
+	}
+
+	id, err := n.identify(*cert)
+	if err != nil {
+		return err
+	}
+	chain, err := netconf.Chain(*cert)
+	if err == nil {
+		n.verified.Store(&verifiedCert{cert, id, chain})
+	}
 	return err
+}
+
+type verifiedCert struct {
+	cert  *tls.Certificate
+	id    netconf.ID
+	chain []*x509.Certificate
 }
 
 // reloadSigning keeps an old key for as long as a future round needs it.
