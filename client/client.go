@@ -138,6 +138,13 @@ type Config struct {
 	// measured. It is off by default, because a program that does not resend would lose the message. Turn
 	// it on only in one that does. See journal/bugs/bug-82-replies-lost-while-both-workers-are-down.md.
 	Resends bool
+	// Forgets keeps onions and results out of the store, which then has one size, and holds only the number of
+	// the last round that got an onion. A restart loses every result that has not been reported.
+	//
+	// It gains a store that shows nothing about use even unencrypted, and runs that no claim links; that was
+	// not measured. It is off by default, because a program that does not resend would lose messages. Turn it
+	// on where the store cannot be encrypted. See journal/readers.md.
+	Forgets bool
 
 	// By default a line sends UDP datagrams. It uses TLS while those are blocked, and plain HTTP on
 	// the same TCP port for the network's signed configuration.

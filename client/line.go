@@ -636,7 +636,11 @@ func (l *Line) save() error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	l.mu.Lock()
-	data := l.state.encode()
+	kept := l.state
+	if l.cfg.Forgets {
+		kept = l.state.onlySpent()
+	}
+	data := kept.encode()
 	givenUp := l.state.givenUp()
 	l.mu.Unlock()
 

@@ -125,6 +125,11 @@ func (s *state) encode() []byte {
 	return append(data, sum[:]...)
 }
 
+// onlySpent returns the least state that still keeps a later run from building a second onion for a round.
+func (s *state) onlySpent() *state {
+	return &state{header: header{Version: s.Version, Network: s.Network, Spent: s.Spent}}
+}
+
 // offset is how long after a round opens a line uploads. It lies between 50% and 85% of the
 // period: late enough that the previous reply has normally arrived, and early enough to try a
 // second gateway.

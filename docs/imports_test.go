@@ -25,8 +25,9 @@ var importRules = []struct {
 	{"examples", "client messenger", ""},
 
 	// The client's side never imports the servers' side, nor the reverse.
-	{"app", "messenger client device protocol host", ""},
+	{"app", "messenger reader client device protocol host", ""},
 	{"messenger", "client device protocol host/sleep", ""},
+	{"reader", "client device/lookup device/quiet device/socks protocol host/sleep", "os"},
 	{"client", "device/quiet device/session device/fetch device/socks protocol host/durable host/lockfile", ""},
 	{"device/contact", "client device/clock device/filelog device/history device/records protocol", "net os"},
 	{"device/desk", "client device/clock device/contact device/lookup device/quiet device/records device/spool protocol host/sleep", ""},
@@ -181,7 +182,7 @@ func checkLayers(t *testing.T, pkg string, imports []string) {
 
 func TestImportsFollowTheRules(t *testing.T) {
 	listing := goList(t, "linux", "-f", `{{.ImportPath}} {{join .Imports " "}}`,
-		"./cmd/...", "./client/...", "./messenger/...", "./examples/...", "./internal/...")
+		"./cmd/...", "./client/...", "./messenger/...", "./reader/...", "./examples/...", "./internal/...")
 	for line := range strings.Lines(listing) {
 		paths := strings.Fields(line)
 		if !isTestHelper(paths[0]) {

@@ -41,7 +41,7 @@ func TestTheShippedManualHasAllThatIsReferredTo(t *testing.T) {
 			follow("units and alerts", file, readFile(t, manual, file), inManual, manual)
 		}
 	}
-	released := regexp.MustCompile(`^(client|messenger|internal/(app|device|host|ops|protocol|server))/`)
+	released := regexp.MustCompile(`^(client|messenger|reader|internal/(app|device|host|ops|protocol|server))/`)
 	for _, file := range filesNamed(t, repository, ".go") {
 		if released.MatchString(file) && !strings.HasSuffix(file, "_test.go") {
 			follow("programs", file, stringLiterals(readFile(t, repository, file)), inManual, manual)

@@ -48,6 +48,7 @@ type commands struct {
 	Accept     acceptCommand     `cmd:"" group:"Desk" help:"Answer a source's knock."`
 	Decline    declineCommand    `cmd:"" group:"Desk" help:"Drop the knocks of one or more sources."`
 
+	Cover   coverCommand       `cmd:"" help:"Join the crowd that sources hide in, with no store or passphrase."`
 	Privacy privacyCommand     `cmd:"" help:"Work out how long the noise hides a conversation."`
 	Version cli.VersionCommand `cmd:"" help:"Print the version."`
 }

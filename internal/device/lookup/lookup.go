@@ -91,6 +91,8 @@ type Result struct {
 
 // Hooks connect Run to a messenger.
 type Hooks struct {
+	// Has, if set, reports whether an issue has been read already, as in an earlier run. A read that is due is then left out.
+	Has func(issue uint64) bool
 	// Begin, if set, is called before each read that is not a retry. The read waits for it, so its duration must show nothing.
 	Begin  func()
 	Choose Choose
@@ -116,7 +118,8 @@ func (c *Client) Run(ctx context.Context, hooks Hooks) {
 
 	var next time.Time
 	for c.awaitTable(ctx) {
-		interval := table.TimetableOf(c.cfg.Net).ReadInterval()
+		times := table.TimetableOf(c.cfg.Net)
+		interval := times.ReadInterval()
 		if next.IsZero() {
 			next = time.Now().Add(time.Duration(c.reads.Int64N(int64(interval))))
 		}
@@ -125,10 +128,12 @@ func (c *Client) Run(ctx context.Context, hooks Hooks) {
 		}
 		date := c.cfg.Now().Add(time.Until(next)).Round(0) // by the wall clock alone
 
-		if hooks.Begin != nil {
-			hooks.Begin()
+		if hooks.Has == nil || !hooks.Has(times.IssueAt(c.cfg.Now())) {
+			if hooks.Begin != nil {
+				hooks.Begin()
+			}
+			c.persist(ctx, hooks.Choose, next, results)
 		}
-		c.persist(ctx, hooks.Choose, next, results)
 		if c.oversleeps(ctx, next, date) {
 			next = time.Time{} // as at a start
 		}

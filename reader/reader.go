@@ -1,0 +1,192 @@
+// Package reader runs what a newsroom's ordinary readers run, so that using deaddrop marks nobody as a source:
+// one idle line, and the scheduled reads of the table in which desks' answers wait. It needs no passphrase,
+// and holds no secret that outlasts a round.
+//
+// On the wire a Reader is an idle messenger with one line, from the moment that it starts. Only a restart differs:
+// a Reader claims no onion of an earlier run, and does not read an issue of the table twice. It builds at most one
+// onion for a round, whenever it is killed.
+//
+// Readers add nothing to the bound on what the servers learn, which comes from the noise. They make it
+// ordinary to be connected. docs/readers.md says what that costs, and what it does not hide.
+//
+// The API passes only strings, bytes and numbers, apart from the optional Dialer, so that an app in
+// another language can wrap it. The package also compiles for js/wasm.
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/lookup"
+	"github.com/harborline/deaddrop/internal/device/quiet"
+	"github.com/harborline/deaddrop/internal/device/socks"
+	"github.com/harborline/deaddrop/internal/host/sleep"
+	"github.com/harborline/deaddrop/internal/protocol/table"
+)
+
+// Config is what a Reader needs. Only Network must be set.
+type Config struct {
+	// Network is the text of the network's signed configuration. A newer edition in Storage takes its place.
+	Network []byte
+	// Storage outlasts the Reader. Without it, each run starts from Network, reads the table, and is kept from a
+	// second onion only by the clock: it skips the round that is open when it starts.
+	Storage Storage
+
+	// Proxy is the HOST:PORT of a SOCKS5 proxy, such as Tor's. If it is set, nothing is sent by another way.
+	Proxy string
+	// TLSOnly turns datagrams off, as a proxy does. client.Config says what that gains and costs.
+	TLSOnly bool
+	// Dialer, if set, replaces the system's network. It cannot be combined with Proxy.
+	Dialer Dialer
+
+	// Rand is the source of keys and timing, as in client.Config. The default is crypto/rand.Reader.
+	Rand io.Reader
+}
+
+// A Dialer makes connections, as net.Dialer does. The Reader adds TLS. It sends datagrams only if the Dialer also has
+// the method Listen() (client.Socket, error).
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Reader runs once. To go on, make a new one with the same Storage. Its methods are safe for concurrent use.
+type Reader struct {
+	cfg     Config
+	net     *client.Network
+	records *records
+
+	life    context.Context
+	stop    context.CancelFunc
+	started atomic.Bool
+
+	line         atomic.Pointer[client.Line] // the latest
+	rounds       atomic.Int64
+	reads        atomic.Int64
+	readFailures atomic.Int64 // since the last good read
+}
+
+// New loads a Reader's records. It connects to nothing until Run.
+func New(cfg *Config) (*Reader, error) {
+	if cfg.Proxy != "" && cfg.Dialer != nil {
+		return nil, errors.New("a reader takes a proxy or a dialer, not both")
+	}
+	if cfg.Proxy != "" {
+		if err := socks.Proxy(cfg.Proxy).Check(); err != nil {
+			return nil, err
+		}
+	}
+	n, err := client.ParseNetwork(cfg.Network)
+	if err != nil {
+		return nil, fmt.Errorf("read the network's configuration: %w", err)
+	}
+	stored, err := loadRecords(cfg.Storage)
+	if err != nil {
+		return nil, err
+	}
+
+	// An edition that is damaged, or of another network, is replaced when the Reader runs.
+	n.Restore(stored.edition)
+
+	r := &Reader{cfg: *cfg, net: n, records: stored}
+	r.life, r.stop = context.WithCancel(context.Background())
+	return r, nil
+}
+
+// Run sends in every round until Stop, and returns nil once it no longer uses the Storage.
+// Failures of the network and of the Storage do not end it; they show in Status.
+func (r *Reader) Run() error {
+	if r.started.Swap(true) {
+		return errors.New("the reader has run before; make a new one")
+	}
+
+	// A messenger's traffic waits at a gate while it works on secrets. An observer sees those pauses, so a Reader makes them too.
+	slots := quiet.NewSlots(r.net.Period())
+	dial, listen := r.transport()
+	dial, listen = quiet.Gate(slots.Gate).Transport(r.life, 0, dial, listen)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.runLine(slots, dial, listen) })
+	tasks.Go(func() { r.readTable(slots, dial) })
+	tasks.Go(r.keepEdition)
+	tasks.Wait()
+	return nil
+}
+
+// Stop ends Run, even one that has yet to begin. It does not wait.
+func (r *Reader) Stop() { r.stop() }
+
+func (r *Reader) transport() (dial quiet.DialFunc, listen quiet.ListenFunc) {
+	switch {
+	case r.cfg.Proxy != "":
+		dial = socks.Proxy(r.cfg.Proxy).Dial
+	case r.cfg.Dialer != nil:
+		dial = r.cfg.Dialer.DialContext
+	}
+	if datagrams, ok := r.cfg.Dialer.(interface{ Listen() (client.Socket, error) }); ok {
+		listen = datagrams.Listen
+	}
+	return quiet.Defaults(dial, listen, r.cfg.TLSOnly)
+}
+
+// runLine keeps a line going. Only a failing Storage stops one, since a round that cannot be recorded gets no onion.
+func (r *Reader) runLine(slots quiet.Slots, dial quiet.DialFunc, listen quiet.ListenFunc) {
+	cfg := client.Config{
+		Network: r.net, Store: r.records.line, Report: r.count, Rand: r.cfg.Rand,
+		Dial: dial, Listen: listen, Proxied: r.cfg.Proxy != "", AwaitQuiet: slots.Await,
+		Resends: true, // as in a messenger, since gateways can tell
+		Forgets: true,
+	}
+	for r.life.Err() == nil {
+		line, err := client.New(cfg)
+		if err != nil && r.records.line.forget() {
+			continue // it was damaged, or of another network; a line without a record skips the open round
+		}
+		if err == nil {
+			r.line.Store(line)
+			line.Run(r.life)
+		}
+		sleep.For(r.life, r.net.Period()/4)
+	}
+}
+
+func (r *Reader) count(result client.Result) {
+	if result.Outcome == client.Idle {
+		r.rounds.Add(1)
+	}
+}
+
+// readTable reads a random row whenever a messenger would read.
+func (r *Reader) readTable(slots quiet.Slots, dial quiet.DialFunc) {
+	servers := lookup.New(lookup.Config{
+		Net: r.net.Configuration(), Dial: dial, Proxied: r.cfg.Proxy != "", AwaitQuiet: slots.Await, Random: r.cfg.Rand,
+	})
+	servers.Run(r.life, lookup.Hooks{
+		Has:    func(issue uint64) bool { return r.records.issue.holds(issueRecord(r.net, issue)) },
+		Choose: func([]table.Head) (int, []byte) { return -1, nil },
+		Got:    r.noteRead,
+	})
+}
+
+func (r *Reader) noteRead(result lookup.Result) {
+	if result.Err != nil {
+		r.readFailures.Add(1)
+		return
+	}
+	r.readFailures.Store(0)
+	r.reads.Add(1)
+	r.records.issue.Save(issueRecord(r.net, result.Issue)) // if this fails, the next run reads the issue again
+}
+
+// keepEdition stores each new edition, and tries again once a period while that fails.
+func (r *Reader) keepEdition() {
+	for r.life.Err() == nil {
+		r.net.Keep(r.life, r.records.edition)
+		sleep.For(r.life, r.net.Period())
+	}
+}

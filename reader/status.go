@@ -1,0 +1,56 @@
+package reader
+
+import (
+	"time"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+// A Status is a Reader's state at one moment.
+type Status struct {
+	// Network is the network's fingerprint, and Edition the number of its newest known configuration.
+	Network string `json:"network"`
+	Edition int    `json:"edition"`
+	// State and Transport have the values of client.State and client.Transport.
+	State     string `json:"state"`
+	Transport string `json:"transport,omitempty"`
+	// Rounds counts those of this run that committed with the Reader's onion, and Reads its good reads of the table.
+	Rounds int64 `json:"rounds"`
+	Reads  int64 `json:"reads"`
+	// Warning is a sentence for the user about the most serious trouble, if there is any.
+	Warning string `json:"warning,omitempty"`
+}
+
+// failuresBeforeWarning leaves a read's quick retries time to succeed.
+const failuresBeforeWarning = 4
+
+// Status returns the present state. It may be called at any time, and sends nothing.
+func (r *Reader) Status() *Status {
+	line := client.Status{State: client.Connecting}
+	if l := r.line.Load(); l != nil {
+		line = l.Status()
+	}
+	return &Status{
+		Network: r.net.Fingerprint(), Edition: r.net.Edition(),
+		State: string(line.State), Transport: string(line.Transport),
+		Rounds: r.rounds.Load(), Reads: r.reads.Load(),
+		Warning: r.warning(line),
+	}
+}
+
+func (r *Reader) warning(line client.Status) string {
+	if err := r.records.failure(); err != nil {
+		return "The storage is full or failing, so rounds may be missed: " + err.Error() + "."
+	}
+	switch expiry := r.net.CheckExpiry(time.Now()); {
+	case line.ClockWrong, line.DatesDisagree:
+		return "This device's clock seems to be wrong. Check its date and time."
+	case expiry == client.ErrConfigurationExpired:
+		return "The network's configuration has expired. A newer one arrives by itself, unless all the gateways have moved."
+	case line.State == client.Offline && line.Err != nil:
+		return "No gateway can be reached: " + line.Err.Error() + "."
+	case r.readFailures.Load() >= failuresBeforeWarning:
+		return "The servers that hold newsrooms' answers cannot be read. Check that this device can make TCP connections."
+	}
+	return ""
+}

@@ -1,0 +1,114 @@
+package reader
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/harborline/deaddrop/client"
+)
+
+// Storage keeps three small records, which need no encryption:
+//
+//	"edition"  the newest configuration of the network
+//	"line"     the last round that got an onion
+//	"issue"    the last issue of the table that was read
+//
+// Whoever reads them learns which network was used, and when it last was. One Storage must serve one Reader at
+// a time, across all processes and tabs. Calls for different names may overlap.
+type Storage interface {
+	// Load returns what was last saved under a name, or nothing if nothing ever was.
+	Load(name string) ([]byte, error)
+	// Save replaces it. Once it returns nil, the data must survive a power cut.
+	Save(name string, data []byte) error
+}
+
+type records struct{ edition, line, issue *record }
+
+// loadRecords reads the Storage, which may be nil, for the only time.
+func loadRecords(storage Storage) (*records, error) {
+	all := &records{
+		edition: &record{name: "edition", storage: storage},
+		line:    &record{name: "line", storage: storage},
+		issue:   &record{name: "issue", storage: storage},
+	}
+	if storage == nil {
+		return all, nil
+	}
+
+	for _, r := range all.list() {
+		data, err := storage.Load(r.name)
+		if err != nil {
+			return nil, fmt.Errorf("load the reader's record %q: %w", r.name, err)
+		}
+		r.data = bytes.Clone(data)
+	}
+	return all, nil
+}
+
+func (all *records) list() []*record { return []*record{all.line, all.edition, all.issue} }
+
+// failure returns why some record's latest save failed, or nil.
+func (all *records) failure() error {
+	for _, r := range all.list() {
+		r.mu.Lock()
+		err := r.failure
+		r.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A record is a client.Store with one writer. It keeps a copy of what it last saved.
+type record struct {
+	name    string
+	storage Storage // may be nil
+
+	mu      sync.Mutex // never held across a write
+	data    []byte
+	failure error // of the latest save
+}
+
+func (r *record) Load() ([]byte, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.data, nil
+}
+
+func (r *record) Save(data []byte) (err error) {
+	if r.storage != nil {
+		err = r.storage.Save(r.name, bytes.Clone(data))
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failure = err
+	if err == nil {
+		r.data = data
+	}
+	return err
+}
+
+func (r *record) holds(data []byte) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return bytes.Equal(r.data, data)
+}
+
+// forget drops the copy, and reports whether there was one.
+func (r *record) forget() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	had := len(r.data) > 0
+	r.data = nil
+	return had
+}
+
+// issueRecord is only ever compared, so a damaged one costs a read and needs no checksum.
+func issueRecord(n *client.Network, issue uint64) []byte {
+	id := n.ID()
+	return binary.BigEndian.AppendUint64(id[:], issue)
+}
