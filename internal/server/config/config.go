@@ -53,23 +53,18 @@ type File struct {
 	// every time with pacing, and 0.14 to 0.8 s without. A whole round was not measured with only this
 	// setting changed. See journal/long-links.md.
 	PaceMbit uint16 `toml:"pace_mbit,omitempty"`
-	// PaceWrites is the most writes a second that a gateway makes to its TLS clients.
-	// A round's replies are one packet each. Sent all at once they overflow the
-	// machine's queue, and each one lost waits 200 ms or more to be sent again.
+	// PaceWrites is a ceiling on the outcomes a second that a gateway sends to its TLS clients.
 	//
-	// It is off by default, because the right value is the machine's, and one that is too low delays every
-	// reply. Turn it on if a gateway has tens of thousands of TLS clients, or its interface drops packets.
-	// At full size the slowest machine sent its replies in 2.89 s without a limit, and in about 2 s at
-	// 12,000 to 21,000. See journal/full-size.md.
+	// It is off by default, like PaceDatagrams and for the same reason. Turn it on if a gateway has tens of
+	// thousands of TLS clients, and its outcomes are dropped. Each one lost waits 200 ms or more to be sent
+	// again. At full size the slowest machine sent its replies in 2.89 s with no pace of any kind, and in
+	// about 2 s at 12,000 to 21,000. See journal/full-size.md.
 	PaceWrites uint32 `toml:"pace_writes,omitempty"`
-	// PaceDatagrams is the same limit for Accepted frames and replies by datagram. A client that
-	// loses both copies of its reply waits seconds before it asks for it. Replies over TLS
-	// count against this limit too, so set it to what the machine can send in all. If several
-	// gateways share a machine, divide that among them.
+	// PaceDatagrams is a ceiling on a gateway's outcomes and Answers to uploads, on both transports together.
 	//
-	// It is off by default for the same reason. Turn it on for any large network whose clients are on
-	// other machines. With 120,000 clients a gateway, the last outcome came after 7.52 s without a limit,
-	// and after 3.61 s at 170,000. See journal/gateways-on-real-machines.md.
+	// It is off by default, because a gateway finds its own pace from its machine's queue and drops, and a
+	// ceiling that is too low delays every reply. Turn it on if packets are dropped beyond the machine, as by
+	// a hypervisor or a switch, or if the system is not Linux. See journal/one-pace.md.
 	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
 	// BoardMiB is the most disk space that a gateway uses for extra copies of boards, whose home is another
 	// gateway; 2048 if zero. It does not limit what a board's homes and its workers keep.

@@ -243,7 +243,7 @@ func byShard(end relay.Ending, rows []row) [][]row {
 
 // parcelOfClaims takes at most relay.MaxLookup claims.
 func parcelOfClaims(shard int, c class, rows []row) *parcel {
-	p := &parcel{shard: shard, urgency: urgent, late: true, class: c}
+	p := &parcel{shard: shard, priority: claimedCopy, late: true, class: c}
 	seen := map[onion.ID]int32{}
 	for k := range rows {
 		place, known := seen[rows[k].id]

@@ -45,6 +45,18 @@ type queueingSocket interface {
 	KeepOnly(length int)
 }
 
+// A bufferingSocket is a Socket that knows how many bytes it has written which have not left the machine.
+type bufferingSocket interface{ Unsent() int }
+
+func (g *Gateway) unsent() (total int) {
+	for _, socket := range g.Sockets {
+		if s, ok := socket.(bufferingSocket); ok {
+			total += s.Unsent()
+		}
+	}
+	return total
+}
+
 func (g *Gateway) allSockets() []Socket { return slices.Concat(g.Sockets, g.HelloSockets) }
 
 func (g *Gateway) dropped() (total uint64) {
@@ -228,6 +240,4 @@ func (g *Gateway) handleDatagrams(in *inbox, datagrams []Datagram) {
 	}
 
 	in.run()
-	g.datagramPace.charge(in.out.sent)
-	in.out.sent = 0
 }

@@ -64,7 +64,7 @@ type Config struct {
 	// Writes, if not zero, is the most outcomes a second to all TLS clients together.
 	Writes int
 	// Datagrams, if not zero, is the most outcomes and Answers to uploads a second by datagram.
-	// Outcomes over TLS count against it too.
+	// Outcomes over TLS count against it too. The gateway finds its own pace below that; see pace.go.
 	Datagrams int
 	// Dropped, if not nil, is how many outgoing packets the machine has dropped so far.
 	Dropped  func() uint64
@@ -115,14 +115,12 @@ type Gateway struct {
 	memory      memory
 
 	// Responses.
-	timing       timing
-	owing        atomic.Int32 // rounds that have ended, and whose outcomes have not all been sent
-	hurrying     atomic.Int32 // goroutines that are sending urgent responses, by either transport
-	outboxes     sync.Pool    // of *outbox
-	nextSocket   atomic.Uint32
-	streamPace   *pace
-	datagramPace *pace
-	backoff      *backoff
+	timing     timing
+	owing      atomic.Int32 // rounds that have ended, and whose outcomes have not all been sent
+	outboxes   sync.Pool    // of *outbox
+	nextSocket atomic.Uint32
+	pace       *pace
+	writes     writeLimit
 
 	streams *streams.Server[connection]
 	mirror  *mirror.Mirror // nil without a Disk
@@ -133,19 +131,17 @@ type Gateway struct {
 
 func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g := &Gateway{
-		Config:       cfg,
-		ctx:          ctx,
-		keys:         keyring.New(cfg.Net, cfg.Relay),
-		budget:       newBudget(),
-		load:         newLoad(cfg.Net),
-		hellos:       newHelloQueue(),
-		claims:       newClaimQueue(),
-		cold:         newColdRounds(),
-		lateProofs:   newLateProofs(),
-		streamPace:   newPace(cfg.Writes, 1),
-		backoff:      newBackoff(cfg.Dropped),
-		datagramPace: newPace(cfg.Datagrams, batchSize),
-		rounds:       map[uint64]*round{},
+		Config:     cfg,
+		ctx:        ctx,
+		keys:       keyring.New(cfg.Net, cfg.Relay),
+		budget:     newBudget(),
+		load:       newLoad(cfg.Net),
+		hellos:     newHelloQueue(),
+		claims:     newClaimQueue(),
+		cold:       newColdRounds(),
+		lateProofs: newLateProofs(),
+		writes:     newWriteLimit(cfg.Writes),
+		rounds:     map[uint64]*round{},
 	}
 	g.outboxes.New = func() any { return newOutbox(g) }
 	g.announced.Store(new(announcements))
@@ -153,6 +149,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.state.Store(uint32(wire.Ready))
 	g.budget.setAllowance(g.Net.Newest().GatewayQuota(), g.Net.Period)
 	e := g.Net.Newest()
+	g.pace = newPace(cfg.Datagrams, 2*float64(e.GatewayQuota())/e.Period.Seconds(), g.unsent, cfg.Dropped)
 	g.timing.firstSpread = g.spreadOf(e.Capacity / len(e.Serving(1, netconf.Gateway)))
 	return g
 }

@@ -110,7 +110,7 @@ func (b *bench) serve(requests []Datagram) {
 	}
 	r.advance(&uploads, accepted, wire.Accepted)
 	for _, p := range r.pack(r.table, nil) {
-		b.sendMany(urgent, p.rows, func(out *outbox, k int) { out.outcome(&p.rows[k].requester, &wire.Outcome{Status: wire.Replied}) })
+		b.sendMany(firstCopy, p.rows, func(out *outbox, k int) { out.outcome(&p.rows[k].requester, &wire.Outcome{Status: wire.Replied}) })
 	}
 }
 

@@ -44,7 +44,6 @@ type outbox struct {
 	gateway *Gateway
 	sealer  wire.Sealer
 	issuer  *ticket.Issuer
-	sent    int // counts the datagrams that have left
 
 	n         int
 	to        [batchSize]peer
@@ -202,6 +201,5 @@ func (o *outbox) flush() {
 	if len(datagrams) > 0 {
 		g.Sockets[g.nextSocket.Add(1)%uint32(len(g.Sockets))].WriteBatch(datagrams)
 	}
-	o.sent += len(datagrams)
 	o.n = 0
 }

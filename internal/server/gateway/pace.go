@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -9,51 +12,227 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
-// A pace limits the rate at which one transport sends responses in bulk, such as a round's
-// outcomes. A gateway can send those faster than its machine's network interface takes
-// them, and the interface then drops the excess without telling the sender. Immediate
-// answers never wait, but responses in bulk leave room for them.
+// A gateway can make a round's responses faster than its machine can send them, and the machine then drops the excess
+// without telling the sender. Each of those clients asks again, which costs several times as much. So all responses
+// that come in bulk keep to one pace, in a strict order of priority. The gateway finds the pace from the kernel:
+//
+//   - A datagram in an interface's queue is charged to its socket. Responses wait while that queue is long (back pressure).
+//   - A tunnel hides its queue, and shows only a count of drops. When that rises, the gateway lowers its rate,
+//     which then grows again with each response.
+//
+// Immediate answers never wait. They lengthen the queue, so the other responses make room for them.
+
+// A priority is a place in that order. Responses wait while any of an earlier one are being sent.
+type priority uint8
+
+const (
+	receipt     priority = iota // Answers to admitted uploads, which clients would soon repeat
+	firstCopy                   // outcomes that no other gateway sends
+	claimedCopy                 // outcomes for claims that came after their round had ended
+	secondCopy                  // outcomes that nearly all clients already have
+	priorities
+)
+
+const (
+	// maxUnsent is in bytes of the kernel's memory. It is about 150 outcomes.
+	maxUnsent = 128 << 10
+	// maxUnsentWait is the longest wait for a queue that gets no shorter. The answers to a flood could otherwise stop the outcomes.
+	maxUnsentWait = 100 * time.Millisecond
+	// The time between two looks at a long queue follows the link's speed, within these bounds.
+	minLook, maxLook = 250 * time.Microsecond, 16 * time.Millisecond
+
+	// paceInterval is the longest time whose packets may be sent together.
+	paceInterval = 5 * time.Millisecond
+	// These are in responses a second. A gateway cannot make the highest rate, and any interface takes the lowest.
+	lowestRate, highestRate = 10_000, 2_000_000
+
+	// The count of drops is read after every dropsEvery responses. A rise within dropsFresh is taken to be their doing.
+	dropsEvery = 256
+	dropsFresh = 100 * time.Millisecond
+	// A rise stops the responses for dropPause. It multiplies the rate by the part of them that got through, within these bounds.
+	dropPause              = 20 * time.Millisecond
+	deepestCut, mildestCut = 0.25, 0.8
+	// rateGrowth is added to the rate for each response. A rate that is in full use thus grows by this part in a second.
+	rateGrowth = 0.25
+)
+
+// A pace is safe for concurrent use.
 type pace struct {
-	limiter *rate.Limiter
-	answers *rate.Limiter // limits how much of limiter's rate immediate answers can take
-	step    int           // how many responses wait for the limiter together
+	unsent  func() int    // the bytes that have been written, and have not left the machine
+	dropped func() uint64 // see Config.Dropped
+	// least and most bound the rate. The drops may be another program's or a flood's, so they must not stop the outcomes.
+	least, most float64
+
+	turns [priorities]chan struct{} // only the first sender of each priority waits for room
+
+	mu      sync.Mutex
+	senders [priorities]int
+	ended   sync.Cond     // a sender has ended
+	changed time.Time     // when the last began or ended
+	busy    time.Duration // see timeOfFirstCopies
+	rate    float64
+	due     time.Time     // when the rate allows the next batch
+	look    time.Duration // see minLook
+	lowest  int           // the shortest queue of the present wait
+	movedAt time.Time     // when the queue was last found short, or shorter than that
+	drops   uint64
+	readAt  time.Time // of drops
+	sent    int       // responses since then
 }
 
-// paceInterval is the longest time whose packets may be sent together.
-const paceInterval = 5 * time.Millisecond
-
-// newPace takes a rate of zero as no limit. A step is at least the given number of responses, and
-// at least a millisecond's worth, because a sender has to be woken for each.
-func newPace(perSecond, step int) *pace {
-	step = max(step, perSecond/1000)
-	p := &pace{limiter: rate.NewLimiter(rate.Inf, 0), answers: rate.NewLimiter(0, 0), step: batchSize}
-	if perSecond > 0 {
-		p.step = step
-		p.limiter = rate.NewLimiter(rate.Limit(perSecond), step+perSecond/int(time.Second/paceInterval))
-		p.answers = rate.NewLimiter(rate.Limit(perSecond)*3/4, step+perSecond/int(time.Second/readPause))
+// newPace takes the operator's ceiling or zero, and the rate that the gateway's quota needs.
+func newPace(ceiling int, needed float64, unsent func() int, dropped func() uint64) *pace {
+	p := &pace{unsent: unsent, dropped: dropped, look: time.Millisecond}
+	p.least = cmp.Or(float64(ceiling)/2, max(needed, lowestRate))
+	p.most = cmp.Or(float64(ceiling), highestRate)
+	p.rate = p.most
+	p.ended.L = &p.mu
+	for k := range p.turns {
+		p.turns[k] = make(chan struct{}, 1)
 	}
 	return p
 }
 
-// charge accounts for packets that did not wait for this pace, such as immediate answers. They can
-// take three quarters of it and no more, so that a flood of requests cannot stop the outcomes.
-func (p *pace) charge(answers int) {
-	if now := time.Now(); p.answers.AllowN(now, answers) {
-		p.limiter.ReserveN(now, answers)
+// begin holds back all later priorities until end is called.
+func (p *pace) begin(pr priority) (end func()) {
+	p.count(pr, 1)
+	return func() {
+		p.count(pr, -1)
+		p.ended.Broadcast()
 	}
 }
 
-// An urgency says whether responses must wait for more important ones.
-type urgency bool
+func (p *pace) count(pr priority, senders int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.senders[firstCopy] > 0 {
+		p.busy += now.Sub(p.changed)
+	}
+	p.changed = now
+	p.senders[pr] += senders
+}
 
-const (
-	urgent     urgency = true
-	background urgency = false // these are sent only while no urgent ones are
-)
+// timeOfFirstCopies returns for how long those have been leaving since it was last called.
+func (p *pace) timeOfFirstCopies() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	busy := p.busy
+	p.busy = 0
+	return busy
+}
 
-// sendMany calls send with the index of each row, at the pace of the row's transport.
-// The two transports send at the same time.
-func (g *Gateway) sendMany(u urgency, rows []*row, send func(out *outbox, k int)) {
+// giveWay returns when no earlier priority has a sender. The caller holds p.mu.
+func (p *pace) giveWay(pr priority) {
+	for slices.ContainsFunc(p.senders[:pr], func(senders int) bool { return senders > 0 }) {
+		p.ended.Wait()
+	}
+}
+
+// take waits until n responses may be sent. It reports false if ctx ends first.
+func (p *pace) take(ctx context.Context, pr priority, n int) bool {
+	began := time.Now()
+	p.turns[pr] <- struct{}{}
+	defer func() { <-p.turns[pr] }()
+
+	for waited := false; ; waited = true {
+		wait := p.reserve(pr, n, began, waited)
+		if wait == 0 {
+			return true
+		}
+		if !sleep.For(ctx, wait) {
+			return false
+		}
+	}
+}
+
+// reserve takes room for n responses that were ready at began, or returns how long to wait before trying again.
+func (p *pace) reserve(pr priority, n int, began time.Time, waited bool) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.giveWay(pr)
+	now := time.Now()
+	p.followDrops(now)
+	if now.Before(p.due) {
+		return p.due.Sub(now)
+	}
+
+	if p.queueIsLong(now, began, waited) {
+		return p.look
+	}
+
+	p.due = now.Add(time.Duration(float64(n)/p.rate*float64(time.Second)) - min(now.Sub(p.due), paceInterval))
+	p.sent += n
+	p.rate = min(p.rate+rateGrowth*float64(n), p.most)
+	return 0
+}
+
+// queueIsLong reports whether a batch must wait for the kernel's queue. The caller holds p.mu.
+func (p *pace) queueIsLong(now, began time.Time, waited bool) bool {
+	// Each look costs as much as several responses, so a wait should last until much of the queue has left, but not all.
+	unsent := p.unsent()
+	if waited && unsent > maxUnsent {
+		p.look = min(2*p.look, maxLook)
+	} else if waited && unsent < maxUnsent/4 {
+		p.look = max(p.look/2, minLook)
+	}
+
+	if !waited {
+		p.lowest = unsent
+	}
+	if unsent <= maxUnsent || unsent < p.lowest {
+		p.lowest = unsent
+		p.movedAt = now
+	}
+	return unsent > maxUnsent && min(now.Sub(began), now.Sub(p.movedAt)) < maxUnsentWait
+}
+
+// followDrops lowers the rate if the machine has just dropped packets. The caller holds p.mu.
+func (p *pace) followDrops(now time.Time) {
+	fresh := now.Sub(p.readAt) < dropsFresh
+	if p.dropped == nil || (fresh && p.sent < dropsEvery) {
+		return
+	}
+
+	drops := p.dropped()
+	if fresh && drops > p.drops && mildestCut*p.rate > p.least {
+		passed := 1 - float64(drops-p.drops)/float64(p.sent)
+		p.rate = max(p.rate*min(max(passed, deepestCut), mildestCut), p.least)
+		p.due = now.Add(dropPause)
+	}
+	p.drops = drops
+	p.readAt = now
+	p.sent = 0
+}
+
+// linkIsNeeded reports whether a round's second copies would take a full link from the next round's intake. That is so if
+// the other responses, for which it waits, are still leaving the machine a third of a period after the deadline.
+func (g *Gateway) linkIsNeeded(round uint64) bool {
+	g.pace.mu.Lock()
+	g.pace.giveWay(secondCopy)
+	g.pace.mu.Unlock()
+	return g.unsent() > maxUnsent/4 && g.Relay.Now().Sub(g.Net.Deadline(round)) > g.Net.Period/3
+}
+
+// A writeLimit is the operator's ceiling on the outcomes over TLS.
+type writeLimit struct {
+	*rate.Limiter
+	step int // how many wait together. It is a millisecond's worth, because a sender has to be woken for each step
+}
+
+// newWriteLimit takes a rate of zero as no limit.
+func newWriteLimit(perSecond int) writeLimit {
+	if perSecond == 0 {
+		return writeLimit{rate.NewLimiter(rate.Inf, 0), batchSize}
+	}
+	return writeLimit{rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/int(time.Second/paceInterval)), 1 + perSecond/1000}
+}
+
+// sendMany calls send with the index of each row, at the pace.
+// The two transports send at the same time, so that a ceiling on TLS writes delays no datagram.
+func (g *Gateway) sendMany(pr priority, rows []*row, send func(out *outbox, k int)) {
+	defer g.pace.begin(pr)()
+
 	var streams []int32
 	datagrams := make([]int32, 0, len(rows))
 	for k, r := range rows {
@@ -64,41 +243,30 @@ func (g *Gateway) sendMany(u urgency, rows []*row, send func(out *outbox, k int)
 		}
 	}
 
+	var writing sync.WaitGroup
 	if len(streams) > 0 {
-		done := make(chan struct{})
-		defer func() { <-done }()
-		go func() {
-			defer close(done)
-			g.sendPaced(g.streamPace, u, streams, send)
-		}()
+		writing.Go(func() { g.sendPaced(pr, streams, g.writes, send) })
 	}
-	g.sendPaced(g.datagramPace, u, datagrams, send)
+	g.sendPaced(pr, datagrams, newWriteLimit(0), send)
+	writing.Wait()
 }
 
-func (g *Gateway) sendPaced(p *pace, u urgency, all []int32, send func(out *outbox, k int)) {
-	if u == urgent {
-		g.hurrying.Add(1)
-		defer g.hurrying.Add(-1)
-	}
+func (g *Gateway) sendPaced(pr priority, all []int32, limit writeLimit, send func(out *outbox, k int)) {
 	out := g.outbox()
 	defer out.release()
 
-	for some := range slices.Chunk(all, p.step) {
-		for u == background && g.hurrying.Load() > 0 && sleep.For(g.ctx, paceInterval) {
-		}
-		g.backoff.wait(g.ctx)
-		if p == g.datagramPace && g.Datagrams == 0 {
-			g.awaitLink()
-		}
-		if p.limiter.WaitN(g.ctx, len(some)) != nil {
+	for batch := range slices.Chunk(all, batchSize) {
+		if !g.pace.take(g.ctx, pr, len(batch)) {
 			return
 		}
-		if p == g.streamPace {
-			g.datagramPace.charge(len(some)) // the same interface has to take both
+		for step := range slices.Chunk(batch, limit.step) {
+			if limit.WaitN(g.ctx, len(step)) != nil {
+				return
+			}
+			for _, k := range step {
+				send(out, int(k))
+			}
+			out.flush()
 		}
-		for _, k := range some {
-			send(out, int(k))
-		}
-		out.flush()
 	}
 }

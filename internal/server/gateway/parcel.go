@@ -18,11 +18,11 @@ const parcelSize = 8192
 
 // A parcel is the outcomes that are fetched with one call, and the rows that wait for them.
 type parcel struct {
-	shard   int
-	urgency urgency
-	late    bool  // the rows are claims that came after the round had ended
-	class   class // of those claims
-	early   *relay.Prefetched
+	shard    int
+	priority priority
+	late     bool  // the rows are claims that came after the round had ended
+	class    class // of those claims
+	early    *relay.Prefetched
 
 	ids    []onion.ID // all different
 	rows   []*row
@@ -71,13 +71,20 @@ type placedRow struct {
 }
 
 type parcelKind struct {
-	shard   int
-	urgency urgency
+	shard    int
+	priority priority
+}
+
+func copyPriority(first bool) priority {
+	if first {
+		return firstCopy
+	}
+	return secondCopy
 }
 
 func (p *packer) add(r *row, kind parcelKind) {
 	key := sought{r.id, int32(kind.shard)}
-	if at, seen := p.places[key]; seen && (p.parcels[at.parcel].urgency == urgent || kind.urgency == background) {
+	if at, seen := p.places[key]; seen && (p.parcels[at.parcel].priority == firstCopy || kind.priority == secondCopy) {
 		p.copies = append(p.copies, placedRow{r, at})
 		return
 	}
@@ -85,7 +92,7 @@ func (p *packer) add(r *row, kind parcelKind) {
 	k, ok := p.filling[kind]
 	if !ok || len(p.parcels[k].ids) == parcelSize {
 		k = int32(len(p.parcels))
-		p.parcels = append(p.parcels, &parcel{shard: kind.shard, urgency: kind.urgency})
+		p.parcels = append(p.parcels, &parcel{shard: kind.shard, priority: kind.priority})
 		p.filling[kind] = k
 	}
 	at := place{k, p.parcels[k].addID(r.id)}
@@ -109,7 +116,7 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 	served := map[streams.ID]bool{}
 
 	add := func(row *row) {
-		kind := parcelKind{int(row.shard), urgency(row.uploaded)}
+		kind := parcelKind{int(row.shard), copyPriority(row.uploaded)}
 		if end != nil {
 			kind.shard = end.ShardOf(row.shard, row.id)
 		} else if kind.shard >= shards {
@@ -117,7 +124,7 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 			return
 		}
 		if conn := row.peer.conn; conn != 0 {
-			kind.urgency = urgency(!served[conn])
+			kind.priority = copyPriority(!served[conn])
 			served[conn] = true
 		}
 		p.add(row, kind)
@@ -173,7 +180,7 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 		for i, k := range chosen {
 			rows[i] = p.rows[k]
 		}
-		g.sendMany(p.urgency, rows, func(out *outbox, i int) {
+		g.sendMany(p.priority, rows, func(out *outbox, i int) {
 			r := rows[i]
 			var outcome wire.Outcome
 			answers.Outcome(int(p.places[chosen[i]]), &outcome)
@@ -193,7 +200,7 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 
 	overloaded := g.load.provesDenials()
 	ready, unproved := g.divide(p, end, &answers, overloaded)
-	if p.urgency == background && (g.load.surprised() || g.linkIsNeeded(end.Round)) {
+	if p.priority == secondCopy && (g.load.surprised() || g.linkIsNeeded(end.Round)) {
 		// Nearly all of these are second copies, and clients claim the others again.
 		for _, k := range ready {
 			atomic.StoreUint32(&p.rows[k].sent, 1)

@@ -241,10 +241,10 @@ func (r *round) reportLeftOut(ctx context.Context) {
 // slow because this gateway is, and a fresh attempt would then only be as slow again.
 func (r *round) deliver(p *parcel) {
 	g := r.gateway
-	if p.urgency == background && r.homeHasFailed(p.shard) {
-		p.urgency = urgent
+	if p.priority == secondCopy && r.homeHasFailed(p.shard) {
+		p.priority = firstCopy
 	}
-	if p.urgency == background {
+	if p.priority == secondCopy {
 		sleep.For(r.kept, hedgeDelay)
 	}
 	fetching, cancel := context.WithCancel(r.kept)

@@ -11,6 +11,13 @@ import (
 // requestCost is about the processor time of one request and its response.
 const requestCost = 7 * time.Microsecond
 
+const (
+	// Outcomes that leave within briefSending do not show the link's speed, and their clients' claims could not delay a round.
+	briefSending = 500 * time.Millisecond
+	// slowestOutcome bounds the time that counts for each, since the gateway may have been paused meanwhile.
+	slowestOutcome = 500 * time.Microsecond
+)
+
 // timing is what the last rounds say about the next. Clients set the times of their claims by it.
 // It is safe for concurrent use.
 type timing struct {
@@ -39,7 +46,8 @@ func (t *timing) last() counts {
 // spans returns an Answer's Expected and Spread.
 //
 // After a cold start, no round says how many clients the next will have. If S were too short, their
-// claims would fill the machine's interface and delay the round. So a gateway with a pace at first assumes its share of the capacity.
+// claims would fill the machine's interface and delay the round. So a gateway with a ceiling at first assumes its share of the capacity.
+// One without assumes the lowest rate, and that half of its clients have uploaded.
 func (g *Gateway) spans() (expected, spread wire.Span) {
 	t := &g.timing
 	t.mu.Lock()
@@ -48,17 +56,27 @@ func (g *Gateway) spans() (expected, spread wire.Span) {
 	needed := t.spread
 	if g.Datagrams > 0 && len(t.latencies) == 0 {
 		needed = max(needed, t.firstSpread)
+	} else if len(t.latencies) == 0 {
+		needed = max(needed, g.spreadOfSending(2*time.Duration(g.load.taken.Load())*time.Second/lowestRate))
 	}
 	return wire.SpanOf(t.expected, g.Net.Period), wire.SpanOf(needed, g.Net.Period)
 }
 
-// spreadOf lets a claim from each client, and its outcome, fit both one processor and the pace.
+// spreadOf lets a claim from each client, and its outcome, fit both one processor and the operator's ceiling.
 func (g *Gateway) spreadOf(clients int) time.Duration {
 	spread := time.Duration(float64(clients) * float64(requestCost) / g.load.coreShare())
 	if g.Datagrams > 0 {
 		spread = max(spread, 2*time.Duration(clients)*time.Second/time.Duration(g.Datagrams))
 	}
 	return min(spread, g.Net.Period/2)
+}
+
+// spreadOfSending does the same for clients whose outcomes take so long to leave.
+func (g *Gateway) spreadOfSending(d time.Duration) time.Duration {
+	if d < briefSending {
+		return 0
+	}
+	return min(2*d, g.Net.Period/2)
 }
 
 // noteRound takes a round whose outcomes have just been sent.
@@ -71,7 +89,9 @@ func (g *Gateway) noteRound(c counts, committed bool, latency time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.counts = c
-	t.spread = g.spreadOf(c.datagram + c.tls)
+	clients := c.datagram + c.tls
+	sending := min(g.pace.timeOfFirstCopies(), time.Duration(clients)*slowestOutcome)
+	t.spread = max(g.spreadOf(clients), g.spreadOfSending(sending))
 	if !committed || latency <= 0 {
 		return // a round with nobody to answer is quick, and says nothing about the next one
 	}

@@ -335,16 +335,17 @@ func (r *round) submit(shard int, b *batch) {
 	g.unconfirmed.Add(-int64(len(b.onions)))
 }
 
-// advance records the progress of a batch's onions, and sends the Answers that are owed for them. Those use the
-// datagrams' pace on both transports. The pace of TLS is for outcomes, and would delay a burst until its clients gave up.
+// advance records the progress of a batch's onions, and sends the Answers that are owed for them. The ceiling
+// on TLS writes is for outcomes. It would delay a burst of Answers until its clients gave up.
 func (r *round) advance(b *batch, to progress, status wire.Status) {
 	g := r.gateway
 	out := g.outbox()
 	defer out.release()
+	defer g.pace.begin(receipt)()
 
 	for some := range slices.Chunk(b.chains, batchSize) {
 		for owed := range slices.Chunk(r.takeOwed(out.requesters[:0], some, to), batchSize) {
-			if g.datagramPace.limiter.WaitN(g.ctx, len(owed)) != nil {
+			if !g.pace.take(g.ctx, receipt, len(owed)) {
 				return
 			}
 			for k := range owed {

@@ -9,15 +9,11 @@ import (
 	"sync"
 )
 
-// interfaceDrops returns a gateway's Config.Dropped. A gateway that has no pace does without, since
-// reading the count costs processor time. So does one on a system that has no /proc.
+// interfaceDrops returns a gateway's Config.Dropped. It is nil on a system that has no /proc.
 //
-// The count is read up to 500 times a second. Opening the file each time, and parsing all of it as
+// The count is read after every few batches of responses. Opening the file each time, and parsing all of it as
 // package procfs does, took a ninth of a small gateway's time (journal/scale-model.md).
-func interfaceDrops(paced bool) func() uint64 {
-	if !paced {
-		return nil
-	}
+func interfaceDrops() func() uint64 {
 	file, err := os.Open("/proc/self/net/dev") // its finalizer closes it
 	if err != nil {
 		return nil

@@ -251,7 +251,7 @@ func (s server) runGateway(stop context.Context) error {
 		HelloSockets:   handshakeSockets,
 		Writes:         int(s.cfg.PaceWrites),
 		Datagrams:      int(s.cfg.PaceDatagrams),
-		Dropped:        interfaceDrops(s.cfg.PaceDatagrams > 0),
+		Dropped:        interfaceDrops(),
 		Self:           s.cfg.ID,
 		Disk:           durable.Dir(s.cfg.Data),
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
