@@ -4,135 +4,9 @@
 
 #include "textflag.h"
 
-// func add256(sums *byte, rows *byte, masks *int32)
-// Requires: AVX, AVX512F
-TEXT ·add256(SB), NOSPLIT, $0-24
-	MOVQ    sums+0(FP), AX
-	MOVQ    rows+8(FP), CX
-	MOVQ    masks+16(FP), DX
-	VMOVUPS (AX), Z0
-	VMOVUPS 64(AX), Z1
-	VMOVUPS 128(AX), Z2
-	VMOVUPS 192(AX), Z3
-	VMOVUPS 8192(AX), Z4
-	VMOVUPS 8256(AX), Z5
-	VMOVUPS 8320(AX), Z6
-	VMOVUPS 8384(AX), Z7
-	VMOVUPS 16384(AX), Z8
-	VMOVUPS 16448(AX), Z9
-	VMOVUPS 16512(AX), Z10
-	VMOVUPS 16576(AX), Z11
-	VMOVUPS 24576(AX), Z12
-	VMOVUPS 24640(AX), Z13
-	VMOVUPS 24704(AX), Z14
-	VMOVUPS 24768(AX), Z15
-	MOVL    $0x00000040, BX
-
-row:
-	VMOVUPS      (CX), Z16
-	VMOVUPS      64(CX), Z17
-	VMOVUPS      128(CX), Z18
-	VMOVUPS      192(CX), Z19
-	VPBROADCASTD (DX), Z20
-	VPTERNLOGD   $0x78, Z16, Z20, Z0
-	VPTERNLOGD   $0x78, Z17, Z20, Z1
-	VPTERNLOGD   $0x78, Z18, Z20, Z2
-	VPTERNLOGD   $0x78, Z19, Z20, Z3
-	VPBROADCASTD 4(DX), Z20
-	VPTERNLOGD   $0x78, Z16, Z20, Z4
-	VPTERNLOGD   $0x78, Z17, Z20, Z5
-	VPTERNLOGD   $0x78, Z18, Z20, Z6
-	VPTERNLOGD   $0x78, Z19, Z20, Z7
-	VPBROADCASTD 8(DX), Z20
-	VPTERNLOGD   $0x78, Z16, Z20, Z8
-	VPTERNLOGD   $0x78, Z17, Z20, Z9
-	VPTERNLOGD   $0x78, Z18, Z20, Z10
-	VPTERNLOGD   $0x78, Z19, Z20, Z11
-	VPBROADCASTD 12(DX), Z20
-	VPTERNLOGD   $0x78, Z16, Z20, Z12
-	VPTERNLOGD   $0x78, Z17, Z20, Z13
-	VPTERNLOGD   $0x78, Z18, Z20, Z14
-	VPTERNLOGD   $0x78, Z19, Z20, Z15
-	ADDQ         $0x00000100, CX
-	ADDQ         $0x10, DX
-	DECL         BX
-	JNZ          row
-	VMOVUPS      Z0, (AX)
-	VMOVUPS      Z1, 64(AX)
-	VMOVUPS      Z2, 128(AX)
-	VMOVUPS      Z3, 192(AX)
-	VMOVUPS      Z4, 8192(AX)
-	VMOVUPS      Z5, 8256(AX)
-	VMOVUPS      Z6, 8320(AX)
-	VMOVUPS      Z7, 8384(AX)
-	VMOVUPS      Z8, 16384(AX)
-	VMOVUPS      Z9, 16448(AX)
-	VMOVUPS      Z10, 16512(AX)
-	VMOVUPS      Z11, 16576(AX)
-	VMOVUPS      Z12, 24576(AX)
-	VMOVUPS      Z13, 24640(AX)
-	VMOVUPS      Z14, 24704(AX)
-	VMOVUPS      Z15, 24768(AX)
-	VZEROUPPER
-	RET
-
-// func add64(sums *byte, rows *byte, masks *int32)
-// Requires: AVX, AVX2
-TEXT ·add64(SB), NOSPLIT, $0-24
-	MOVQ    sums+0(FP), AX
-	MOVQ    rows+8(FP), CX
-	MOVQ    masks+16(FP), DX
-	VMOVUPS (AX), Y0
-	VMOVUPS 32(AX), Y1
-	VMOVUPS 8192(AX), Y2
-	VMOVUPS 8224(AX), Y3
-	VMOVUPS 16384(AX), Y4
-	VMOVUPS 16416(AX), Y5
-	VMOVUPS 24576(AX), Y6
-	VMOVUPS 24608(AX), Y7
-	MOVL    $0x00000040, BX
-
-row:
-	VMOVUPS      (CX), Y8
-	VMOVUPS      32(CX), Y9
-	VPBROADCASTD (DX), Y10
-	VPAND        Y8, Y10, Y11
-	VPXOR        Y11, Y0, Y0
-	VPAND        Y9, Y10, Y10
-	VPXOR        Y10, Y1, Y1
-	VPBROADCASTD 4(DX), Y10
-	VPAND        Y8, Y10, Y11
-	VPXOR        Y11, Y2, Y2
-	VPAND        Y9, Y10, Y10
-	VPXOR        Y10, Y3, Y3
-	VPBROADCASTD 8(DX), Y10
-	VPAND        Y8, Y10, Y11
-	VPXOR        Y11, Y4, Y4
-	VPAND        Y9, Y10, Y10
-	VPXOR        Y10, Y5, Y5
-	VPBROADCASTD 12(DX), Y10
-	VPAND        Y8, Y10, Y8
-	VPXOR        Y8, Y6, Y6
-	VPAND        Y9, Y10, Y8
-	VPXOR        Y8, Y7, Y7
-	ADDQ         $0x00000100, CX
-	ADDQ         $0x10, DX
-	DECL         BX
-	JNZ          row
-	VMOVUPS      Y0, (AX)
-	VMOVUPS      Y1, 32(AX)
-	VMOVUPS      Y2, 8192(AX)
-	VMOVUPS      Y3, 8224(AX)
-	VMOVUPS      Y4, 16384(AX)
-	VMOVUPS      Y5, 16416(AX)
-	VMOVUPS      Y6, 24576(AX)
-	VMOVUPS      Y7, 24608(AX)
-	VZEROUPPER
-	RET
-
-// func transposeTile(to *byte, rows *byte, next *byte)
+// func transposeGFNI(to *byte, rows *byte, next *byte)
 // Requires: AVX, AVX512BW, AVX512F, GFNI, MMX+
-TEXT ·transposeTile(SB), NOSPLIT, $0-24
+TEXT ·transposeGFNI(SB), NOSPLIT, $0-24
 	MOVQ         to+0(FP), AX
 	MOVQ         rows+8(FP), CX
 	MOVQ         next+16(FP), DX
@@ -357,13 +231,13 @@ rows:
 	VZEROUPPER
 	RET
 
-// func multiplyTile(sums *byte, transposed *byte, selections *byte, groups int, next *byte)
+// func multiplyGFNI(sums *byte, transposed *byte, selections *byte, groups int, next *byte)
 // Requires: AVX, AVX512F, GFNI, MMX+
-TEXT ·multiplyTile(SB), NOSPLIT, $0-40
+TEXT ·multiplyGFNI(SB), NOSPLIT, $0-40
 	MOVQ sums+0(FP), AX
 	MOVQ transposed+8(FP), CX
-	MOVQ next+32(FP), DX
-	MOVQ groups+24(FP), BX
+	MOVQ groups+24(FP), DX
+	MOVQ next+32(FP), BX
 	MOVQ $0x00000010, SI
 
 strip:
@@ -383,16 +257,16 @@ strip:
 	VMOVDQU32  832(CX), Z13
 	VMOVDQU32  896(CX), Z14
 	VMOVDQU32  960(CX), Z15
-	PREFETCHT1 (DX)
-	PREFETCHT1 64(DX)
-	PREFETCHT1 128(DX)
-	PREFETCHT1 192(DX)
-	PREFETCHT1 256(DX)
-	PREFETCHT1 320(DX)
-	PREFETCHT1 384(DX)
-	PREFETCHT1 448(DX)
+	PREFETCHT1 (BX)
+	PREFETCHT1 64(BX)
+	PREFETCHT1 128(BX)
+	PREFETCHT1 192(BX)
+	PREFETCHT1 256(BX)
+	PREFETCHT1 320(BX)
+	PREFETCHT1 384(BX)
+	PREFETCHT1 448(BX)
 	MOVQ       selections+16(FP), DI
-	MOVQ       BX, R8
+	MOVQ       DX, R8
 
 group:
 	VMOVDQU32      (AX), Z16
@@ -436,15 +310,15 @@ group:
 	DECQ           R8
 	JNZ            group
 	ADDQ           $0x00000400, CX
-	ADDQ           $0x00000200, DX
+	ADDQ           $0x00000200, BX
 	DECQ           SI
 	JNZ            strip
 	VZEROUPPER
 	RET
 
-// func separateSums(rows *byte, sums *byte)
+// func separateGFNI(rows *byte, sums *byte)
 // Requires: AVX, AVX512BW, AVX512F, GFNI
-TEXT ·separateSums(SB), NOSPLIT, $0-16
+TEXT ·separateGFNI(SB), NOSPLIT, $0-16
 	MOVQ         rows+0(FP), AX
 	MOVQ         sums+8(FP), CX
 	MOVQ         $0x0102040810204080, DX
@@ -512,5 +386,527 @@ column:
 	ADDQ           $0x00000040, AX
 	DECQ           DX
 	JNZ            column
+	VZEROUPPER
+	RET
+
+// func transposeAVX2(to *byte, rows *byte, next *byte)
+// Requires: AVX, AVX2, MMX+
+TEXT ·transposeAVX2(SB), NOSPLIT, $0-24
+	MOVQ         to+0(FP), AX
+	MOVQ         rows+8(FP), CX
+	MOVQ         next+16(FP), DX
+	MOVQ         $0x0000000000000055, BX
+	VMOVQ        BX, X0
+	VPBROADCASTB X0, Y0
+	MOVQ         $0x0000000000000033, BX
+	VMOVQ        BX, X1
+	VPBROADCASTB X1, Y1
+	MOVQ         $0x000000000000000f, BX
+	VMOVQ        BX, X2
+	VPBROADCASTB X2, Y2
+	MOVQ         $0x00000008, BX
+
+strip:
+	MOVQ $0x00000010, SI
+
+rows:
+	PREFETCHT1 (DX)
+	VMOVUPS    (CX), Y3
+	VMOVUPS    256(CX), Y4
+	VMOVUPS    512(CX), Y5
+	VMOVUPS    768(CX), Y6
+	VPSRLW     $0x01, Y3, Y7
+	VPXOR      Y4, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VPXOR      Y7, Y4, Y4
+	VPSLLW     $0x01, Y7, Y7
+	VPXOR      Y7, Y3, Y3
+	VPSRLW     $0x01, Y5, Y7
+	VPXOR      Y6, Y7, Y7
+	VPAND      Y0, Y7, Y7
+	VPXOR      Y7, Y6, Y6
+	VPSLLW     $0x01, Y7, Y7
+	VPXOR      Y7, Y5, Y5
+	VPSRLW     $0x02, Y3, Y7
+	VPXOR      Y5, Y7, Y7
+	VPAND      Y1, Y7, Y7
+	VPXOR      Y7, Y5, Y5
+	VPSLLW     $0x02, Y7, Y7
+	VPXOR      Y7, Y3, Y3
+	VPSRLW     $0x02, Y4, Y7
+	VPXOR      Y6, Y7, Y7
+	VPAND      Y1, Y7, Y7
+	VPXOR      Y7, Y6, Y6
+	VPSLLW     $0x02, Y7, Y7
+	VPXOR      Y7, Y4, Y4
+	VPSRLW     $0x04, Y3, Y7
+	VPSRLW     $0x04, Y4, Y8
+	VPSRLW     $0x04, Y5, Y9
+	VPSRLW     $0x04, Y6, Y10
+	VPAND      Y2, Y3, Y3
+	VPAND      Y2, Y4, Y4
+	VPAND      Y2, Y5, Y5
+	VPAND      Y2, Y6, Y6
+	VPAND      Y2, Y7, Y7
+	VPAND      Y2, Y8, Y8
+	VPAND      Y2, Y9, Y9
+	VPAND      Y2, Y10, Y10
+	VMOVUPS    Y3, (AX)
+	VMOVUPS    Y4, 32(AX)
+	VMOVUPS    Y5, 64(AX)
+	VMOVUPS    Y6, 96(AX)
+	VMOVUPS    Y7, 128(AX)
+	VMOVUPS    Y8, 160(AX)
+	VMOVUPS    Y9, 192(AX)
+	VMOVUPS    Y10, 224(AX)
+	ADDQ       $0x00000400, CX
+	ADDQ       $0x00000100, AX
+	ADDQ       $0x00000040, DX
+	DECQ       SI
+	JNZ        rows
+	SUBQ       $0x00003fe0, CX
+	DECQ       BX
+	JNZ        strip
+	VZEROUPPER
+	RET
+
+// func multiplyAVX2(sums *byte, transposed *byte, selections *byte, groups int, next *byte)
+// Requires: AVX, AVX2, MMX+
+TEXT ·multiplyAVX2(SB), NOSPLIT, $0-40
+	MOVQ sums+0(FP), AX
+	MOVQ transposed+8(FP), CX
+	MOVQ groups+24(FP), DX
+	MOVQ next+32(FP), BX
+	MOVQ $0x00000008, SI
+
+strip:
+	PREFETCHT1 (BX)
+	PREFETCHT1 64(BX)
+	PREFETCHT1 128(BX)
+	PREFETCHT1 192(BX)
+	PREFETCHT1 256(BX)
+	PREFETCHT1 320(BX)
+	PREFETCHT1 384(BX)
+	PREFETCHT1 448(BX)
+	PREFETCHT1 512(BX)
+	PREFETCHT1 576(BX)
+	PREFETCHT1 640(BX)
+	PREFETCHT1 704(BX)
+	PREFETCHT1 768(BX)
+	PREFETCHT1 832(BX)
+	PREFETCHT1 896(BX)
+	PREFETCHT1 960(BX)
+	MOVQ       selections+16(FP), DI
+	MOVQ       DX, R8
+
+group:
+	VMOVUPS        (AX), Y0
+	VMOVUPS        32(AX), Y1
+	VMOVUPS        64(AX), Y2
+	VMOVUPS        96(AX), Y3
+	VMOVUPS        128(AX), Y4
+	VMOVUPS        160(AX), Y5
+	VMOVUPS        192(AX), Y6
+	VMOVUPS        224(AX), Y7
+	VBROADCASTI128 (DI), Y8
+	VPSHUFB        (CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        32(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        64(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        96(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        128(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        160(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        192(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        224(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 16(DI), Y8
+	VPSHUFB        256(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        288(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        320(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        352(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        384(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        416(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        448(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        480(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 32(DI), Y8
+	VPSHUFB        512(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        544(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        576(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        608(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        640(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        672(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        704(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        736(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 48(DI), Y8
+	VPSHUFB        768(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        800(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        832(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        864(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        896(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        928(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        960(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        992(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 64(DI), Y8
+	VPSHUFB        1024(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        1056(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        1088(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        1120(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        1152(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        1184(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        1216(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        1248(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 80(DI), Y8
+	VPSHUFB        1280(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        1312(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        1344(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        1376(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        1408(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        1440(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        1472(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        1504(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 96(DI), Y8
+	VPSHUFB        1536(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        1568(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        1600(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        1632(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        1664(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        1696(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        1728(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        1760(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 112(DI), Y8
+	VPSHUFB        1792(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        1824(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        1856(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        1888(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        1920(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        1952(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        1984(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        2016(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 128(DI), Y8
+	VPSHUFB        2048(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        2080(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        2112(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        2144(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        2176(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        2208(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        2240(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        2272(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 144(DI), Y8
+	VPSHUFB        2304(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        2336(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        2368(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        2400(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        2432(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        2464(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        2496(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        2528(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 160(DI), Y8
+	VPSHUFB        2560(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        2592(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        2624(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        2656(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        2688(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        2720(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        2752(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        2784(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 176(DI), Y8
+	VPSHUFB        2816(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        2848(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        2880(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        2912(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        2944(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        2976(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        3008(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        3040(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 192(DI), Y8
+	VPSHUFB        3072(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        3104(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        3136(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        3168(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        3200(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        3232(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        3264(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        3296(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 208(DI), Y8
+	VPSHUFB        3328(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        3360(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        3392(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        3424(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        3456(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        3488(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        3520(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        3552(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 224(DI), Y8
+	VPSHUFB        3584(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        3616(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        3648(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        3680(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        3712(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        3744(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        3776(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        3808(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 240(DI), Y8
+	VPSHUFB        3840(CX), Y8, Y9
+	VPXOR          Y9, Y0, Y0
+	VPSHUFB        3872(CX), Y8, Y9
+	VPXOR          Y9, Y1, Y1
+	VPSHUFB        3904(CX), Y8, Y9
+	VPXOR          Y9, Y2, Y2
+	VPSHUFB        3936(CX), Y8, Y9
+	VPXOR          Y9, Y3, Y3
+	VPSHUFB        3968(CX), Y8, Y9
+	VPXOR          Y9, Y4, Y4
+	VPSHUFB        4000(CX), Y8, Y9
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        4032(CX), Y8, Y9
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        4064(CX), Y8, Y8
+	VPXOR          Y8, Y7, Y7
+	VMOVUPS        Y0, (AX)
+	VMOVUPS        Y1, 32(AX)
+	VMOVUPS        Y2, 64(AX)
+	VMOVUPS        Y3, 96(AX)
+	VMOVUPS        Y4, 128(AX)
+	VMOVUPS        Y5, 160(AX)
+	VMOVUPS        Y6, 192(AX)
+	VMOVUPS        Y7, 224(AX)
+	ADDQ           $0x00000100, AX
+	ADDQ           $0x00000100, DI
+	DECQ           R8
+	JNZ            group
+	ADDQ           $0x00001000, CX
+	ADDQ           $0x00000400, BX
+	DECQ           SI
+	JNZ            strip
+	VZEROUPPER
+	RET
+
+// func separateAVX2(rows *byte, sums *byte)
+// Requires: AVX, AVX2
+TEXT ·separateAVX2(SB), NOSPLIT, $0-16
+	MOVQ         rows+0(FP), AX
+	MOVQ         sums+8(FP), CX
+	MOVQ         $0x0000000000000055, DX
+	VMOVQ        DX, X0
+	VPBROADCASTB X0, Y0
+	MOVQ         $0x0000000000000033, DX
+	VMOVQ        DX, X1
+	VPBROADCASTB X1, Y1
+	MOVQ         $0x000000000000000f, DX
+	VMOVQ        DX, X2
+	VPBROADCASTB X2, Y2
+	MOVQ         $0x00000008, DX
+
+strip:
+	VMOVUPS (CX), Y3
+	VMOVUPS 32(CX), Y4
+	VMOVUPS 64(CX), Y5
+	VMOVUPS 96(CX), Y6
+	VMOVUPS 128(CX), Y7
+	VMOVUPS 160(CX), Y8
+	VMOVUPS 192(CX), Y9
+	VMOVUPS 224(CX), Y10
+	VPSRLW  $0x01, Y3, Y11
+	VPXOR   Y4, Y11, Y11
+	VPAND   Y0, Y11, Y11
+	VPXOR   Y11, Y4, Y4
+	VPSLLW  $0x01, Y11, Y11
+	VPXOR   Y11, Y3, Y3
+	VPSRLW  $0x01, Y5, Y11
+	VPXOR   Y6, Y11, Y11
+	VPAND   Y0, Y11, Y11
+	VPXOR   Y11, Y6, Y6
+	VPSLLW  $0x01, Y11, Y11
+	VPXOR   Y11, Y5, Y5
+	VPSRLW  $0x01, Y7, Y11
+	VPXOR   Y8, Y11, Y11
+	VPAND   Y0, Y11, Y11
+	VPXOR   Y11, Y8, Y8
+	VPSLLW  $0x01, Y11, Y11
+	VPXOR   Y11, Y7, Y7
+	VPSRLW  $0x01, Y9, Y11
+	VPXOR   Y10, Y11, Y11
+	VPAND   Y0, Y11, Y11
+	VPXOR   Y11, Y10, Y10
+	VPSLLW  $0x01, Y11, Y11
+	VPXOR   Y11, Y9, Y9
+	VPSRLW  $0x02, Y3, Y11
+	VPXOR   Y5, Y11, Y11
+	VPAND   Y1, Y11, Y11
+	VPXOR   Y11, Y5, Y5
+	VPSLLW  $0x02, Y11, Y11
+	VPXOR   Y11, Y3, Y3
+	VPSRLW  $0x02, Y4, Y11
+	VPXOR   Y6, Y11, Y11
+	VPAND   Y1, Y11, Y11
+	VPXOR   Y11, Y6, Y6
+	VPSLLW  $0x02, Y11, Y11
+	VPXOR   Y11, Y4, Y4
+	VPSRLW  $0x02, Y7, Y11
+	VPXOR   Y9, Y11, Y11
+	VPAND   Y1, Y11, Y11
+	VPXOR   Y11, Y9, Y9
+	VPSLLW  $0x02, Y11, Y11
+	VPXOR   Y11, Y7, Y7
+	VPSRLW  $0x02, Y8, Y11
+	VPXOR   Y10, Y11, Y11
+	VPAND   Y1, Y11, Y11
+	VPXOR   Y11, Y10, Y10
+	VPSLLW  $0x02, Y11, Y11
+	VPXOR   Y11, Y8, Y8
+	VPSRLW  $0x04, Y3, Y11
+	VPXOR   Y7, Y11, Y11
+	VPAND   Y2, Y11, Y11
+	VPXOR   Y11, Y7, Y7
+	VPSLLW  $0x04, Y11, Y11
+	VPXOR   Y11, Y3, Y3
+	VPSRLW  $0x04, Y4, Y11
+	VPXOR   Y8, Y11, Y11
+	VPAND   Y2, Y11, Y11
+	VPXOR   Y11, Y8, Y8
+	VPSLLW  $0x04, Y11, Y11
+	VPXOR   Y11, Y4, Y4
+	VPSRLW  $0x04, Y5, Y11
+	VPXOR   Y9, Y11, Y11
+	VPAND   Y2, Y11, Y11
+	VPXOR   Y11, Y9, Y9
+	VPSLLW  $0x04, Y11, Y11
+	VPXOR   Y11, Y5, Y5
+	VPSRLW  $0x04, Y6, Y11
+	VPXOR   Y10, Y11, Y11
+	VPAND   Y2, Y11, Y11
+	VPXOR   Y11, Y10, Y10
+	VPSLLW  $0x04, Y11, Y11
+	VPXOR   Y11, Y6, Y6
+	VMOVUPS Y3, (AX)
+	VMOVUPS Y4, 8192(AX)
+	VMOVUPS Y5, 16384(AX)
+	VMOVUPS Y6, 24576(AX)
+	VMOVUPS Y7, 32768(AX)
+	VMOVUPS Y8, 40960(AX)
+	VMOVUPS Y9, 49152(AX)
+	VMOVUPS Y10, 57344(AX)
+	ADDQ    $0x00000100, CX
+	ADDQ    $0x00000020, AX
+	DECQ    DX
+	JNZ     strip
 	VZEROUPPER
 	RET

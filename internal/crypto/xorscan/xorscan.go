@@ -3,9 +3,8 @@
 // private information retrieval. No branch or address depends on a vector.
 //
 // It is blocked like any matrix product. The rows are stored in tiles that fit in the first-level
-// cache, in the order in which they are read. A kernel adds one tile to the sums of four vectors,
-// which it keeps in registers. There are kernels for AVX-512, for AVX2, and in plain Go. With GFNI, one
-// instruction takes eight rows and eight vectors (affine_amd64.go).
+// cache, in the order in which they are read. The plain scan adds each row under a mask. With
+// GFNI or AVX2, one instruction takes several rows for eight vectors (wide_amd64.go).
 package xorscan
 
 import "encoding/binary"
@@ -17,17 +16,12 @@ const RowSize = 8192
 const (
 	tileRows  = 64
 	tileWidth = 256 // bytes
-	lanes     = 4   // vectors that a kernel takes at once
 )
 
 type (
 	tile [tileRows][tileWidth]byte
 	// A band is tileRows whole rows.
 	band [RowSize / tileWidth]tile
-	// masks has all ones where a lane selects a row, and zeros elsewhere.
-	masks [tileRows][lanes]int32
-	// A kernel adds a tile's selected rows to the sums, from the given column on.
-	kernel func(sums *[lanes][RowSize]byte, column int, t *tile, m *masks)
 )
 
 // A Matrix holds rows.
@@ -64,50 +58,56 @@ type scanner struct {
 	scan func(matrices []Matrix, vectors [][]byte) [][RowSize]byte
 }
 
-var plain = scanner{"plain", kernel(addPlain).scan}
+var plain = scanner{"plain", scanPlain}
 
-func (add kernel) scan(matrices []Matrix, vectors [][]byte) [][RowSize]byte {
-	groups := make([]masks, (len(vectors)+lanes-1)/lanes)
-	sums := make([][RowSize]byte, len(groups)*lanes)
-	offset := 0
+func bandsOf(matrices []Matrix) (bands []*band) {
 	for _, m := range matrices {
 		for b := range m {
-			for v, vector := range vectors {
-				bits := binary.LittleEndian.Uint64(vector[offset:])
-				group := &groups[v/lanes]
-				for row := range group {
-					group[row][v%lanes] = -int32((bits >> row) & 1)
-				}
-			}
-			offset += tileRows / 8
+			bands = append(bands, &m[b])
+		}
+	}
+	return bands
+}
 
-			for t := range m[b] {
-				for g := range groups {
-					add((*[lanes][RowSize]byte)(sums[g*lanes:]), t*tileWidth, &m[b][t], &groups[g])
-				}
+// masks has all ones for the rows of a band that a vector selects, and zeros for the others.
+type masks [tileRows]int32
+
+func scanPlain(matrices []Matrix, vectors [][]byte) [][RowSize]byte {
+	selected := make([]masks, len(vectors))
+	defer clear(selected)
+	sums := make([][RowSize]byte, len(vectors))
+	for b, band := range bandsOf(matrices) {
+		for v, vector := range vectors {
+			bits := binary.LittleEndian.Uint64(vector[b*tileRows/8:])
+			for row := range tileRows {
+				selected[v][row] = -int32((bits >> row) & 1)
+			}
+		}
+
+		for t := range band {
+			for v := range vectors {
+				addPlain((*[tileWidth]byte)(sums[v][t*tileWidth:]), &band[t], &selected[v])
 			}
 		}
 	}
-	return sums[:len(vectors)]
+	return sums
 }
 
-func addPlain(sums *[lanes][RowSize]byte, column int, t *tile, m *masks) {
+func addPlain(sum *[tileWidth]byte, t *tile, m *masks) {
 	order := binary.LittleEndian
-	for lane := range sums {
-		for at := 0; at <= tileWidth-32; at += 32 {
-			var s0, s1, s2, s3 uint64
-			for row := range t {
-				mask := uint64(m[row][lane])
-				words := (*[32]byte)(t[row][at:])
-				s0 ^= mask & order.Uint64(words[0:])
-				s1 ^= mask & order.Uint64(words[8:])
-				s2 ^= mask & order.Uint64(words[16:])
-				s3 ^= mask & order.Uint64(words[24:])
-			}
-			for i, s := range [...]uint64{s0, s1, s2, s3} {
-				sum := sums[lane][column+at+8*i:]
-				order.PutUint64(sum, order.Uint64(sum)^s)
-			}
+	for at := 0; at <= tileWidth-32; at += 32 {
+		var s0, s1, s2, s3 uint64
+		for row := range t {
+			mask := uint64(m[row])
+			words := (*[32]byte)(t[row][at:])
+			s0 ^= mask & order.Uint64(words[0:])
+			s1 ^= mask & order.Uint64(words[8:])
+			s2 ^= mask & order.Uint64(words[16:])
+			s3 ^= mask & order.Uint64(words[24:])
+		}
+		for i, s := range [...]uint64{s0, s1, s2, s3} {
+			word := sum[at+8*i:]
+			order.PutUint64(word, order.Uint64(word)^s)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
@@ -9,14 +8,7 @@ import (
 	"github.com/harborline/deaddrop/internal/crypto/asmgen/words"
 )
 
-// affine_amd64.go in internal/crypto/xorscan explains these three functions.
-
-const (
-	vector = 64 // bytes
-	octet  = 8  // rows or sums that share a byte
-)
-
-type eight = [octet]reg.VecVirtual
+const vector = 64 // bytes
 
 // interleave is a perfect shuffle of the 128 bytes that eight registers have in each lane. Three of them
 // put the registers' bytes of one column side by side, and four more undo that.
@@ -44,24 +36,7 @@ func unitVectors() reg.VecVirtual {
 	return words.Apply(build.VPBROADCASTQ, word)
 }
 
-// repeat emits a loop. times is a register or a constant.
-func repeat(label string, times operand.Op, body func()) {
-	left := build.GP64()
-	build.MOVQ(times, left)
-	build.Label(label)
-	body()
-	build.DECQ(left)
-	build.JNZ(operand.LabelRef(label))
-}
-
-func end() {
-	build.VZEROUPPER()
-	build.RET()
-}
-
-func transposeTile() {
-	build.TEXT("transposeTile", attr.NOSPLIT, "func(to, rows, next *byte)")
-	to, rows, next := words.Param("to"), words.Param("rows"), words.Param("next")
+func transposeGFNI(to, rows, next reg.Register) {
 	units := unitVectors()
 	repeat("rows", operand.U32(tileRows/octet), func() {
 		for column := range tileWidth / vector {
@@ -80,14 +55,10 @@ func transposeTile() {
 		build.ADDQ(operand.U32(octet*tileWidth/2), next)
 		build.ADDQ(operand.U32(vector), to)
 	})
-	end()
 }
 
-func multiplyTile() {
+func multiplyGFNI(sums, transposed, groups, next reg.Register) {
 	const strips, depth = tileWidth * octet / vector / 2, tileRows / octet
-	build.TEXT("multiplyTile", attr.NOSPLIT, "func(sums, transposed, selections *byte, groups int, next *byte)")
-	sums, transposed, next := words.Param("sums"), words.Param("transposed"), words.Param("next")
-	groups := words.Param("groups")
 	repeat("strip", operand.U32(strips), func() {
 		var strip [2][depth]reg.VecVirtual
 		for i := range 2 * depth {
@@ -117,12 +88,9 @@ func multiplyTile() {
 		build.ADDQ(operand.U32(2*depth*vector), transposed)
 		build.ADDQ(operand.U32(depth*vector), next)
 	})
-	end()
 }
 
-func separateSums() {
-	build.TEXT("separateSums", attr.NOSPLIT, "func(rows, sums *byte)")
-	rows, sums := words.Param("rows"), words.Param("sums")
+func separateGFNI(rows, sums reg.Register) {
 	units := unitVectors()
 	repeat("column", operand.U32(tileWidth/vector), func() {
 		var w eight
@@ -135,5 +103,4 @@ func separateSums() {
 		build.ADDQ(operand.U32(octet*vector), sums)
 		build.ADDQ(operand.U32(vector), rows)
 	})
-	end()
 }

@@ -1,6 +1,5 @@
-// Command xorscan writes the assembly of internal/crypto/xorscan: for each row of a tile and
-// each of four sums, "sum ^= row & mask". That is one instruction with AVX-512, and two with AVX2.
-// affine.go has the functions for GFNI.
+// Command xorscan writes the assembly of internal/crypto/xorscan, whose wide_amd64.go explains the functions.
+// affine.go has those for GFNI, and shuffle.go those for AVX2.
 package main
 
 import (
@@ -16,64 +15,40 @@ const (
 	rowSize   = 8192
 	tileRows  = 64
 	tileWidth = 256
-	lanes     = 4
+	octet     = 8 // rows or sums that share a byte
+	cacheLine = 64
 )
+
+type eight = [octet]reg.VecVirtual
 
 func main() {
 	build.ConstraintExpr("!purego")
-	kernel("add256", build.ZMM, 4, func(row, mask, sum reg.VecVirtual) {
-		const xorAnd = 0x78 // the truth table of a ^ (b & c)
-		build.VPTERNLOGD(operand.U8(xorAnd), row, mask, sum)
-	})
-	kernel("add64", build.YMM, 2, func(row, mask, sum reg.VecVirtual) {
-		selected := build.YMM()
-		build.VPAND(row, mask, selected)
-		build.VPXOR(selected, sum, sum)
-	})
-	transposeTile()
-	multiplyTile()
-	separateSums()
+	emit("GFNI", transposeGFNI, multiplyGFNI, separateGFNI)
+	emit("AVX2", transposeAVX2, multiplyAVX2, separateAVX2)
 	build.Generate()
 }
 
-// kernel emits a function that keeps each sum in the given number of registers.
-func kernel(name string, register func() reg.VecVirtual, width int, add func(row, mask, sum reg.VecVirtual)) {
-	build.TEXT(name, attr.NOSPLIT, "func(sums, rows *byte, masks *int32)")
-	out, rows, masks := words.Param("sums"), words.Param("rows"), words.Param("masks")
-	load := func(from operand.Mem) (list []reg.VecVirtual) {
-		for i := range width {
-			r := register()
-			build.VMOVUPS(from.Offset(i*int(r.Size())), r)
-			list = append(list, r)
-		}
-		return list
+func emit(suffix string, transpose func(to, rows, next reg.Register), multiply func(sums, transposed, groups, next reg.Register), separate func(rows, sums reg.Register)) {
+	function := func(name, signature string, body func()) {
+		build.TEXT(name+suffix, attr.NOSPLIT, signature)
+		body()
+		build.VZEROUPPER()
+		build.RET()
 	}
-	var sums [lanes][]reg.VecVirtual
-	for lane := range sums {
-		sums[lane] = load(operand.Mem{Base: out, Disp: lane * rowSize})
-	}
-	left := build.GP32()
-	build.MOVL(operand.U32(tileRows), left)
+	param := words.Param
+	function("transpose", "func(to, rows, next *byte)", func() { transpose(param("to"), param("rows"), param("next")) })
+	function("multiply", "func(sums, transposed, selections *byte, groups int, next *byte)", func() {
+		multiply(param("sums"), param("transposed"), param("groups"), param("next"))
+	})
+	function("separate", "func(rows, sums *byte)", func() { separate(param("rows"), param("sums")) })
+}
 
-	build.Label("row")
-	row := load(operand.Mem{Base: rows})
-	for lane, sum := range sums {
-		mask := register()
-		build.VPBROADCASTD(operand.Mem{Base: masks, Disp: 4 * lane}, mask)
-		for i := range sum {
-			add(row[i], mask, sum[i])
-		}
-	}
-	build.ADDQ(operand.U32(tileWidth), rows)
-	build.ADDQ(operand.U8(4*lanes), masks)
-	build.DECL(left)
-	build.JNZ(operand.LabelRef("row"))
-
-	for lane, sum := range sums {
-		for i, r := range sum {
-			build.VMOVUPS(r, operand.Mem{Base: out, Disp: lane*rowSize + i*int(r.Size())})
-		}
-	}
-	build.VZEROUPPER()
-	build.RET()
+// repeat emits a loop. times is a register or a constant.
+func repeat(label string, times operand.Op, body func()) {
+	left := build.GP64()
+	build.MOVQ(times, left)
+	build.Label(label)
+	body()
+	build.DECQ(left)
+	build.JNZ(operand.LabelRef(label))
 }
