@@ -21,6 +21,8 @@ func (l *arrivals) Accept() (net.Conn, error) {
 	return nil, nil
 }
 
+func (l *arrivals) isEmpty() bool { return l.times[0].After(time.Now()) }
+
 func TestConnectionsAreTakenInGroupsUnlessTheSlotsAreFull(t *testing.T) {
 	come := []int64{10, 20, 59, 70, 500} // in milliseconds
 	for full, want := range map[bool][]int64{false: {60, 60, 60, 120, 550}, true: come} {
@@ -31,7 +33,7 @@ func TestConnectionsAreTakenInGroupsUnlessTheSlotsAreFull(t *testing.T) {
 				queue.times = append(queue.times, start.Add(time.Duration(ms)*time.Millisecond))
 			}
 
-			l := gathering{queue, func() bool { return full }}
+			l := gathering{queue, queue.isEmpty, func() bool { return full }}
 			var taken []int64
 			for range come {
 				l.Accept()
