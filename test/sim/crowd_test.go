@@ -34,6 +34,8 @@ type crowd struct {
 	linger int
 	// visit, if it is set, returns a client's first and last round. It arrives during the round before its first.
 	visit func(client int) (first, last int)
+	// offset, if it is set, returns how long after a round opens a client uploads.
+	offset func(client int) time.Duration
 	// during, if it is set, runs beside the clients.
 	during func(*world)
 }
@@ -114,7 +116,7 @@ func (c crowd) run(t *testing.T) []figures {
 			w.running.Go(func() { w.timeCommit(round, &all[round]) })
 		}
 
-		w.sleepUntil(time.Duration(c.rounds+c.linger) * period)
+		w.sleepUntil(time.Duration(c.rounds+c.linger) * w.net.Period)
 		w.do(func() {
 			for round := 1; round <= c.rounds; round++ {
 				w.judge(round, &all[round])
@@ -140,6 +142,7 @@ func (w *world) timeCommit(round int, f *figures) {
 
 // play runs one client, with the timetable of client/line.go.
 func (c crowd) play(w *world, onions *onionStock, client int, all []figures) {
+	period := w.net.Period
 	first, last := 1, c.rounds
 	if c.visit != nil {
 		first, last = c.visit(client)
@@ -157,6 +160,9 @@ func (c crowd) play(w *world, onions *onionStock, client int, all []figures) {
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	offset := between(r, period/2, period*85/100)
+	if c.offset != nil {
+		offset = c.offset(client)
+	}
 	for round := first; round <= min(last, c.rounds); round++ {
 		sendAt := opens(round) + offset
 		w.do(func() { all[round].due++ })

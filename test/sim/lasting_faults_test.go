@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path"
 	"regexp"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,6 +131,23 @@ func TestARoundCommitsWhenOneWorkerLosesItsReplicas(t *testing.T) {
 	}
 }
 
+// otherFormatIn returns a filter under which the plans of some rounds name another format than the worker's own.
+func otherFormatIn(chosen func(round uint64) bool) func(*process, *http.Request) (*http.Response, error) {
+	return func(p *process, req *http.Request) (*http.Response, error) {
+		resp, err := p.RoundTrip(req)
+		if err != nil || resp.StatusCode != http.StatusOK || routeOf(req.URL.Path) != string(record.Plan) {
+			return resp, err
+		}
+		if chosen(nt.Must(strconv.ParseUint(path.Base(req.URL.Path), 10, 64))) {
+			plan := nt.Must(record.Plan.Decode(nt.Must(io.ReadAll(resp.Body))))
+			plan.Format--
+			body := record.Plan.Encode(plan)
+			resp.Body, resp.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		}
+		return resp, nil
+	}
+}
+
 // docs/operating.md begins a change of mix.Format with "Upgrade half of the workers". Unless it says
 // which half, an operator starts at worker0 and goes on in order. Rounds must commit throughout.
 func TestRoundsCommitWhileHalfOfTheWorkersAreUpgraded(t *testing.T) {
@@ -141,16 +160,7 @@ func TestRoundsCommitWhileHalfOfTheWorkersAreUpgraded(t *testing.T) {
 	}
 
 	// To an upgraded worker, every plan names another format than its own.
-	otherFormat := func(p *process, req *http.Request) (*http.Response, error) {
-		resp, err := p.RoundTrip(req)
-		if err == nil && resp.StatusCode == http.StatusOK && routeOf(req.URL.Path) == string(record.Plan) {
-			plan := nt.Must(record.Plan.Decode(nt.Must(io.ReadAll(resp.Body))))
-			plan.Format--
-			body := record.Plan.Encode(plan)
-			resp.Body, resp.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-		}
-		return resp, err
-	}
+	otherFormat := otherFormatIn(func(uint64) bool { return true })
 	for position := 1; position <= 3; position++ {
 		t.Run(fmt.Sprint("position ", position), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -298,7 +298,12 @@ func (l listenerOf) Accept() (net.Conn, error) {
 	}
 }
 
-func (listenerOf) Close() error   { return nil }
+// Close ends the process, as a gateway closes its listener only when it ends.
+func (l listenerOf) Close() error {
+	l.kill()
+	return nil
+}
+
 func (listenerOf) Addr() net.Addr { return nil }
 
 // serveSelf handles a worker's calls to itself. They cross no link, but they take the

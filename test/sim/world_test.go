@@ -96,7 +96,7 @@ type node struct {
 	losesNextWrite bool
 	// onWrite, if set, crashes the node in the middle of its next durable write.
 	onWrite func()
-	// recorder, if set, is given to the node's next process, if it is a worker.
+	// recorder, if set, is given to the node's next process.
 	recorder *health.Recorder
 }
 
@@ -111,6 +111,8 @@ type process struct {
 	clients   chan net.Conn
 	datagrams chan arrival
 	joined    bool // the replica's ledger has rejoined
+	// signal, once closed, ends a gateway when that costs no client its round. Other roles have none.
+	signal chan struct{}
 
 	// These are for a budget.
 	used   float64                  // seconds of processor time
@@ -258,7 +260,7 @@ func (w *world) start(n *node) {
 	case netconf.Replica:
 		r := replica.New(replica.Config{
 			Net: n.net, Self: n.id, Signing: w.founders.Signing(n.id.Position), Ledger: ledgerOf{p}, Client: client,
-			Disk: diskOf{p}, Random: w.randomness(n.id), Wall: p.wall, Log: log, CatchUp: p.catchUp, EarlyFrom: w.earlyFrom,
+			Disk: diskOf{p}, Random: w.randomness(n.id), Wall: p.wall, Log: log, CatchUp: p.catchUp, EarlyFrom: w.earlyFrom, Recorder: n.recorder,
 		})
 		p.handler = r
 		w.running.Go(func() { r.Run(p.ctx) })
@@ -278,11 +280,14 @@ func (w *world) start(n *node) {
 		cfg.MaxConns = max(cfg.MaxConns, w.gateways.connections)
 		cfg.ExtraBoardRoom = w.gateways.boardRoom
 		cfg.Self = n.id
+		cfg.Recorder = n.recorder
 		cfg.Disk = diskOf{p}
 		cfg.Sockets = []gateway.Socket{socketOf{p}}
 		if w.budget != nil {
 			p.meterGateway(&cfg)
 		}
+		p.signal = make(chan struct{})
+		cfg.Stop = p.signal
 		w.running.Go(func() { gateway.Serve(p.ctx, cfg, listenerOf{p}) })
 	}
 }
