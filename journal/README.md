@@ -249,6 +249,7 @@ translates them.
 | [one-independent-client](one-independent-client.md) | The audit's client replaces the second one, and 22 of 23 planted bugs were caught. Each mechanism is described on one page |
 | [flaky-tests](flaky-tests.md) | Go's race detector crashed in 40 fake-clock runs of 40; on one processor, in none |
 | [dependable-ci](dependable-ci.md) | Fixed seeds, a check for new tests and fewer race builds. What is still missing, and each whole run |
+| [twins](twins.md) | Limits on real time get twins in simulated time, so that a slow host fails fewer correct commits |
 | [test-suite](test-suite.md) | A plain `go test` in about 4½ minutes on two cores, where it took 11; CI in lanes; the causes of three failures; and where each old CI step went |
 | [chance-failures](chance-failures.md) | Each random test's chance of a false failure. Two were above one in a million, at 6% and 0.02% |
 | [hostile-clients-in-ci](hostile-clients-in-ci.md) | A false violation that the load generator caused, and five more rare failures, most of them found with an imitated busy disk |

@@ -15,7 +15,7 @@ These went in together, so we have no gain for each by itself.
 
 ## Not done
 
-- **No limit on real time has a twin in simulated time yet,** so `.ci/run --timed` is the same as `.ci/run`. The simulator's [budgets](simulated-budgets.md) now make twins of the overload tests possible.
+- Only [some limits on real time](twins.md) have a twin in simulated time. The simulator's [budgets](simulated-budgets.md) make twins of the overload tests possible.
 - The cluster lane has not been run beside a process that takes half of each core. At 6c501405, seven of 15 jobs failed there, with no wrong result: `TestCostOfStayingOnline`, `TestChangeNoise`, `TestGatewaysThatAreALittleShortStillCarryManyUploads`, `TestNetworkScripts/answers`, `TestChangeGateway/tls`, `TestABigDeskOnARealCluster` and the race build of `TestNetworkScripts/bench`. Of these, only `answers` has changed: it has more cores.
 - The ledger's tests are still on the real clock.
 

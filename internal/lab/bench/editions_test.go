@@ -15,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/oracle"
 	"github.com/harborline/deaddrop/internal/lab/proxy/tap"
 	"github.com/harborline/deaddrop/internal/lab/workload"
@@ -34,7 +36,7 @@ import (
 func TestChangeNoise(t *testing.T) { eachTransport(t, testChangeNoise) }
 
 func testChangeNoise(t *testing.T, over transport) {
-	s := newScenario(t, over, 8, func(w *workload.Workload) {
+	s := newTwinnedScenario(t, over, 8, func(w *workload.Workload) {
 		w.Hostile.OneMailbox = 0 // a crowd would be deduplicated, and not counted
 	})
 	onions := s.countOnions()
@@ -46,6 +48,7 @@ func testChangeNoise(t *testing.T, over transport) {
 	if from > s.last {
 		t.Errorf("the new edition is from round %d, which was not measured", from)
 	}
+	counted := map[int]bool{} // by the mean
 	for round := s.first; round <= s.last; round++ {
 		mean := s.load.Noise
 		if round >= from {
@@ -60,6 +63,9 @@ func testChangeNoise(t *testing.T, over transport) {
 		}
 		for p := 1; p <= onion.Positions; p++ {
 			count, whole := onions(round, p)
+			if !whole && s.rows[round-s.first].Verdict != check.Committed {
+				break // the round ended before this position did, which tell has judged
+			}
 			if !whole {
 				t.Logf("round %d, position %d: the tap did not see exactly one version of each piece", round, p)
 			}
@@ -68,7 +74,11 @@ func testChangeNoise(t *testing.T, over transport) {
 				t.Errorf("%v; the new edition is from round %d", err, from)
 			}
 			least, most = count, count
+			counted[mean] = counted[mean] || p == onion.Positions
 		}
+	}
+	if !counted[s.load.Noise] || !counted[2*s.load.Noise] {
+		t.Error("the noise of every position must be counted in a round of each edition")
 	}
 }
 
@@ -116,7 +126,7 @@ func (s *scenario) countOnions() func(round uint64, position int) (count int, wh
 func TestChangeMachines(t *testing.T) { eachTransport(t, testChangeMachines) }
 
 func testChangeMachines(t *testing.T, over transport) {
-	s := newScenario(t, over, 15)
+	s := newTwinnedScenario(t, over, 15)
 	drained := []*cluster.Node{s.node(1, netconf.Gateway, 0), s.node(1, netconf.Worker, 0), s.node(2, netconf.Worker, 1), s.node(3, netconf.Worker, 2)}
 	shards := [onion.Positions]int{5, 4, 6}
 	var added []*cluster.Node
@@ -205,8 +215,12 @@ func (s *scenario) workedFrom(ctx context.Context, workers []*cluster.Node, from
 			return err
 		}
 		rounds := slices.DeleteFunc(worked(r), func(round uint64) bool { return round < s.first })
-		if s.say("%v worked in rounds %v", n.ID, rounds); len(rounds) != int(to-from) || rounds[0] != from || slices.Max(rounds) != to-1 {
-			s.t.Errorf("it should have in %d to %d", from, to-1)
+		s.say("%v worked in rounds %v", n.ID, rounds)
+		if len(rounds) == 0 || slices.Min(rounds) < from || slices.Max(rounds) >= to {
+			s.t.Errorf("it should have in %d to %d, and in no others", from, to-1)
+		} else if len(rounds) != int(to-from) {
+			// A slow worker is left off a roster. In the twin, wantOnRoster allows none to be.
+			effort.TooSlow(s.t, "it should have in each of %d to %d", from, to-1)
 		}
 	}
 	return nil
@@ -227,7 +241,7 @@ func (s *scenario) hadShards(ctx context.Context, round uint64, shards [onion.Po
 func TestChangeReplica(t *testing.T) { eachTransport(t, testChangeReplica) }
 
 func testChangeReplica(t *testing.T, over transport) {
-	s := newScenario(t, over, 9)
+	s := newTwinnedScenario(t, over, 9)
 	s.tell(func(ctx context.Context) error {
 		lost := map[int]netconf.ID{}
 		for p := 1; p <= onion.Positions; p++ {

@@ -159,7 +159,7 @@ type attacker struct {
 func TestChangeStolen(t *testing.T) { eachTransport(t, testChangeStolen) }
 
 func testChangeStolen(t *testing.T, over transport) {
-	s := newScenario(t, over, 10)
+	s := newTwinnedScenario(t, over, 10)
 	s.tell(func(ctx context.Context) error {
 		leader, err := s.leader(ctx, 2)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -28,7 +29,7 @@ import (
 func TestChangeRestart(t *testing.T) { eachTransport(t, testChangeRestart) }
 
 func testChangeRestart(t *testing.T, over transport) {
-	s := newScenario(t, over, 14)
+	s := newTwinnedScenario(t, over, 14)
 	s.tell(func(ctx context.Context) error {
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
 			nodes, restarts := s.Position(p), 0
@@ -49,7 +50,7 @@ func testChangeRestart(t *testing.T, over transport) {
 func TestChangeGateway(t *testing.T) { eachTransport(t, testChangeGateway) }
 
 func testChangeGateway(t *testing.T, over transport) {
-	s := newScenario(t, over, 5)
+	s := newTwinnedScenario(t, over, 5)
 	s.tell(func(ctx context.Context) error {
 		for i, n := range s.all(1, netconf.Gateway) {
 			busiest := s.Net.Deadline(s.first + 2*uint64(i)).Add(-s.Net.Period / 9)
@@ -101,7 +102,7 @@ func TestChangeFormat(t *testing.T) {
 }
 
 func testChangeFormat(t *testing.T, over transport, binary string) {
-	s := newScenario(t, over, 18, func(w *workload.Workload) { w.Machines = 4 })
+	s := newTwinnedScenario(t, over, 18, func(w *workload.Workload) { w.Machines = 4 })
 	s.tell(func(ctx context.Context) error {
 		return eachOperator(ctx, func(ctx context.Context, p int) error {
 			incarnations, err := s.upgrade(ctx, p, binary)
@@ -182,7 +183,8 @@ func (s *scenario) checkFormats(ctx context.Context, p int, incarnations []healt
 				s.t.Errorf("%v has format %d, and worked in round %d, which has %d", life.Node, life.Format, round, format)
 			case did || !whole:
 			case format == life.Format:
-				s.t.Errorf("%v did no work in round %d, which has its format", life.Node, round)
+				// A slow worker is left off a roster. In the twin, wantOnRoster allows none to be.
+				effort.TooSlow(s.t, "%v did no work in round %d, which has its format", life.Node, round)
 			default:
 				stayedOut[life.Format]++
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/bench"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/testnet"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -36,6 +37,9 @@ type scenario struct {
 	bench       *bench.Bench
 	load        workload.Workload
 	first, last uint64 // the measured rounds
+	// twinned says that test/sim's TestNoClientNoticesAChange has this scenario, and holds it to every reply.
+	twinned bool
+	rows    []bench.Row // of the measured rounds, once they are over
 }
 
 // newScenario lays out a network, and a load of so many rounds.
@@ -52,6 +56,13 @@ func newScenario(t *testing.T, over transport, rounds int, edits ...func(*worklo
 		t.Fatal(err)
 	}
 	return &scenario{Cluster: b.Cluster, t: t, bench: b, load: w}
+}
+
+// newTwinnedScenario is for a scenario that has a twin in simulated time, so that a slow host may cost it some replies.
+func newTwinnedScenario(t *testing.T, over transport, rounds int, edits ...func(*workload.Workload)) *scenario {
+	s := newScenario(t, over, rounds, edits...)
+	s.twinned = true
+	return s
 }
 
 // tell makes the changes from the opening of the first measured round, and before
@@ -72,10 +83,16 @@ func (s *scenario) tell(changes func(context.Context) error) {
 		s.t.Fatal(err)
 	}
 	s.t.Log("\n", r)
+	s.rows = r.Rows
 	wantNoViolations(s.t, r)
 	wantAllInformed(s.t, r)
 	if all := s.load.Rounds * s.load.Clients; r.Committed != s.load.Rounds || r.RepliesChecked != all {
-		s.t.Errorf("%d of %d rounds committed, and clients had %d of %d replies", r.Committed, s.load.Rounds, r.RepliesChecked, all)
+		short := fmt.Sprintf("%d of %d rounds committed, and clients had %d of %d replies", r.Committed, s.load.Rounds, r.RepliesChecked, all)
+		if s.twinned && r.RepliesChecked >= all*3/4 {
+			effort.TooSlow(s.t, "%s", short)
+		} else {
+			s.t.Error(short)
+		}
 	}
 	if r.MessagesDelivered == 0 || r.KnocksChecked == 0 {
 		s.t.Error("nobody talked, or nobody knocked")

@@ -1,0 +1,33 @@
+# Limits on real time, and their twins in simulated time
+
+**The problem.** Some tests of real processes demand that every client has its reply in every round of 5 s. A correct system misses that when the host withholds processor time, and one such failure refuses a whole change. Dropping the limit would let a real regression pass.
+
+**The decision.** The limit gets a twin in simulated time, with the same numbers. The real test stays in CI with every check of safety, and reports a miss through `effort.TooSlow`. That fails under `.ci/run --timed` and under a plain `go test`. Under `.ci/run`, it only adds "late" to the job's line.
+
+| option | |
+|---|---|
+| longer periods for the real tests | It changes their timing, and the cluster lane already sets CI's length. |
+| excuse a failure when the kernel reports stolen time | A slow disk is not reported, and a real failure at such a moment would be excused too. |
+| more cores | It suits a test that needs a known amount of work. It does not help one that forgives no late upload. |
+| a twin | Chosen. It has no TLS and no etcd, so a delay that only they cause is found only by `--timed`. |
+
+## The changes under load
+
+These 14 jobs came first, because they forgive nothing for about 1,000 s of each run. `sim.TestNoClientNoticesAChange` has the steps, the period, the rounds and the times of upload of each. It has 90 clients where they have 2,000, and three or four gateways where they have two.
+
+| limit | on a slow host, the real test still demands | the twin demands |
+|---|---|---|
+| Every round commits, and every client has its reply. | three quarters of all replies, no violation, and an outcome for each accepted onion | all of them |
+| A worker has a part in each round of its edition and format. | that it has none in any other round | that it is on each of those rosters |
+| `TestChangeNoise` counts the noise of every round. | the right count wherever a position finished, and in a whole round of each edition | the right count in every round, at positions 1 and 2 |
+
+| planted fault | twins that were run, all of which failed |
+|---|---|
+| The replicas skip an edition's first round. | noise, machines, replica, stolen |
+| A restarted replica says that it is ready, and drives no round for four periods. | restart, format |
+| A gateway that is told to stop does so at once. | gateway |
+| One worker refuses every second roll call. | machines, stolen, format |
+
+**A wrong start.** The first twin killed its gateways and restarted them within 0.1 s, and it passed with a client that never changes gateways. With a second of downtime it failed on correct code, because a real gateway that is told to stop waits for a quiet moment. The simulator now stops a gateway in that way.
+
+The twins passed 79 runs of 79, which rules out only frequent failures. They take about 45 CPU-seconds.
