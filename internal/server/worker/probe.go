@@ -16,7 +16,7 @@ import (
 )
 
 // Before each round, a worker times a sample of a shard's work: it fetches zeros from two other workers in turn,
-// and then multiplies a fixed point. The replicas fetch the results, and move work
+// and multiplies a fixed point. The replicas fetch the results, and move work
 // away from the slow workers (replica/slow.go).
 //
 // The sample is public, and its size follows from the edition. The probe runs between one round's cutoff and the
@@ -30,6 +30,10 @@ const (
 	coresSampleParts = 4
 	minSample        = 1024
 	maxSample        = 32768
+
+	// Without a spare, only a worker that would delay a round by seconds is left out. So there one part in so many
+	// of a sample is tried first, and that is all unless the worker seems slow.
+	trialParts = 8
 
 	// maxStall is the most that is added to the cores' time because the probe woke late.
 	maxStall = 500 * time.Millisecond
@@ -49,22 +53,32 @@ func (r *Round) speed() *Future[api.Speed] {
 		}
 
 		p := probe{Round: r}
-		for nth := range s.Fetch {
-			if peer := serving[api.ProbedPeer(place, nth, len(serving))]; peer != r.Self {
-				s.Fetch[nth] = p.time(nth, linkSampleParts, func(ctx context.Context, onions int) (float64, bool) {
+		for part, nth := range partsOf(r.Self.Position) {
+			if nth == coresPart {
+				s.Cores = p.time(part, coresSampleParts, func(ctx context.Context, onions int) (float64, bool) {
+					return r.multiplySample(ctx, onions), true
+				})
+			} else if peer := serving[api.ProbedPeer(place, nth, len(serving))]; peer != r.Self {
+				s.Fetch[nth] = p.time(part, linkSampleParts, func(ctx context.Context, onions int) (float64, bool) {
 					return r.fetchSample(ctx, peer, onions*onion.SizeAt(r.Self.Position))
 				})
 			}
 		}
-		s.Cores = p.time(len(s.Fetch), coresSampleParts, func(ctx context.Context, onions int) (float64, bool) {
-			return r.multiplySample(ctx, onions), true
-		})
 
 		if p.stalled > r.Net.ProbePart()/2 {
 			s.Cores += min(p.stalled, maxStall)
 		}
 		return s, nil
 	})
+}
+
+// coresPart stands in partsOf for the part that times the cores.
+const coresPart = -1
+
+// partsOf gives the number of the peer in each part. The positions time their cores in turn, since they may share a host.
+// Position 1 comes last, when most uploads have been decrypted.
+func partsOf(position int) [1 + api.ProbedPeers]int {
+	return [...][1 + api.ProbedPeers]int{{0, 1, coresPart}, {coresPart, 0, 1}, {0, coresPart, 1}}[position-1]
 }
 
 func (w *Worker) serveSpeed(ctx context.Context, _ rpc.Request, number uint64) ([]byte, error) {
@@ -112,13 +126,28 @@ func (p *probe) time(part, sampleParts int, work func(ctx context.Context, onion
 	shard := p.Edition.FullShard(p.Self.Position)
 	sample := min(shard, max(minSample, shard/sampleParts), maxSample)
 	noiseBefore := p.noiseBegun.Load()
-	began := time.Now()
-	done, ok := work(ctx, sample)
-	took := min(time.Since(began), p.Net.ProbePart())
-	if !ok || p.noiseBegun.Load() != noiseBefore {
-		return 0
+	estimate := func(onions int) time.Duration {
+		began := time.Now()
+		done, ok := work(ctx, onions)
+		took := min(time.Since(began), p.Net.ProbePart())
+		if !ok || p.noiseBegun.Load() != noiseBefore {
+			return 0
+		}
+		return max(1, time.Duration(float64(took)*float64(shard)/float64(onions)/done))
 	}
-	return max(1, time.Duration(float64(took)*float64(shard)/float64(sample)/done))
+
+	if trial := max(minSample, sample/trialParts); trial < sample && !p.hasSpare() {
+		rough := estimate(trial)
+		if rough < p.Net.Period/50 || p.Clock.Now().Sub(due) > p.Net.ProbePart()/2 {
+			return rough
+		}
+	}
+	return estimate(sample)
+}
+
+func (p *probe) hasSpare() bool {
+	position := p.Self.Position
+	return len(p.Edition.Serving(position, netconf.Worker)) > p.Edition.Positions[position-1].Shards
 }
 
 // mayShuffle reports whether this worker is making noise, or has a round that has started and whose mixing has not stopped.
@@ -131,6 +160,15 @@ func (w *Worker) mayShuffle() bool {
 		}
 	}
 	return w.noiseBegun.Load() != w.noiseMade.Load()
+}
+
+// noteMixingStopped lets the probe run. Anybody can see whether it does, and the previous position can make a step of
+// the last one end at about that time. So there the moment is jittered, like every other sign of such a step's end.
+func (r *Round) noteMixingStopped() {
+	if r.Self.Position == onion.Positions {
+		jitter()
+	}
+	r.mixingStopped.Store(true)
 }
 
 // newShard makes a shard's noise. That comes before the round's start.

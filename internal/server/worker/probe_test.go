@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
 	"github.com/harborline/deaddrop/internal/server/worker"
@@ -14,7 +15,14 @@ import (
 
 // The probe's result is public, so it must not show how busy a step of a shuffle keeps the cores.
 func TestNoProbeRunsBesideAShuffle(t *testing.T) {
-	n, _ := nt.Found()
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
+	t.Run("a step that outlasts the probe", func(t *testing.T) { checkThirdProbeIsSkipped(t, n, n.Start(2)) })
+	// Without jitter, whether the probe runs would show to a microsecond when the step ended.
+	t.Run("one that ends just before it", func(t *testing.T) { checkThirdProbeIsSkipped(t, n, n.Probe(3, 1).Add(-time.Microsecond)) })
+}
+
+// checkThirdProbeIsSkipped runs a worker of the last position, with a step of round 1 that ends at the given time.
+func checkThirdProbeIsSkipped(t *testing.T, n *netconf.Network, stepEnds time.Time) {
 	bubble.Test(t, func(t *testing.T) {
 		l := newLone(n, onion.Positions, nil, make([]byte, onion.SizeAt(onion.Positions)))
 		var mu sync.Mutex
@@ -34,7 +42,7 @@ func TestNoProbeRunsBesideAShuffle(t *testing.T) {
 
 		time.Sleep(time.Until(n.Start(1)))
 		worker.Mixing(nt.Must(l.Round(1)), worker.Step{Name: "one that outlasts its round"}, func() (any, error) {
-			time.Sleep(time.Until(n.Start(2)))
+			time.Sleep(time.Until(stepEnds))
 			return nil, nil
 		})
 		time.Sleep(time.Until(n.Opens(4)))

@@ -87,7 +87,7 @@ func (r *Round) erase() {
 	r.futures = nil
 	r.mu.Unlock()
 	r.mixing.Wait()
-	r.mixingStopped.Store(true)
+	r.steps.Go(r.noteMixingStopped)
 
 	r.mu.Lock()
 	erasers := r.erasers
