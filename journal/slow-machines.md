@@ -73,18 +73,7 @@ The last column followed a round that ran into the next one's uploads, and the h
 
 `status` named a worker that ran for a tenth of the time in each of three trials, and in six of the last eight rounds of each.
 
-## Not built: sending a slow gateway's clients elsewhere
-
-A slow machine of position 1 keeps its gateway's clients, and they are [now its tail](bugs/bug-475-a-slow-gateway-keeps-its-clients.md). Moving them needs a change of the client's protocol. This is our design for it.
-
-1. The intake record gives each gateway a weight: the median worker's time over that of the worker on its machine, in eighths, and 1 unless that worker is slow. It follows from the probe, so it is public and the same for everybody.
-2. A gateway's Answer carries its own weight, in three bits. A client draws one number in [0, 1) for each gateway with each handshake, and does not use a gateway whose weight is below that number.
-   So a weight that stays the same moves nobody again, and the clients return when it rises. Nothing depends on who the client is, or on what it sends.
-3. A client that leaves picks uniformly among the other gateways, at its next upload. Hedged claims follow the same rule, since they took much of the slow link. A TLS client moves at a random time within a period, and never after a deadline.
-4. `Homes.Pick` takes the weights in place of `Absent`, which is the weight 0, so that the shards stay even.
-5. The weights' sum must cover the capacity, and no weight is under 1/8. A gateway that lies can only send its own clients away, which it can do already by silence.
-
-An observer learns a client's number for a gateway roughly, by when it leaves. The numbers are drawn again with each handshake, so that they cannot link its addresses for longer than its tickets do.
+*Later:* [a slow gateway sends its clients away](slow-gateways.md), and position 1 judges its probe differently.
 
 ## A wrong guess among three workers
 

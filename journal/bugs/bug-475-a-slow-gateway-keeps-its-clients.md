@@ -8,7 +8,7 @@
 
 **Cause.** Clients choose a gateway without knowing its speed, so a slow one has as many uploads, claims and outcomes as any other. A round's workers are also chosen up to 35 s before its deadline, and a machine that turns slow after that is waited for.
 
-**Fix.** None was attempted, since it needs a change of the client's protocol. [The journal](../slow-machines.md#not-built-sending-a-slow-gateways-clients-elsewhere) has a design. Draining the gateway ends the delay.
+**Fix.** [The gateway sends its clients away](../slow-gateways.md). The test, which has no spare, still misses its limit.
 
 **Tests.** `sim.TestBugOneNarrowLinkHardlySlowsARound`.
 

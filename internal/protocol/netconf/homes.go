@@ -43,11 +43,11 @@ func (e *Edition) Homes() *Homes {
 
 // Pick returns the shard that a gateway has a client name, given a uniformly random number.
 //
-// absent lists the gateways that have no clients. The others have taken those over, and so each names
-// an absent gateway's home shards for an equal part of its clients. A drained gateway has no home, and names all shards.
+// absent lists the gateways that lack their clients. The others have taken those over, and so each names an absent gateway's
+// home shards for an equal part of its clients. An absent or drained gateway names all shards, so that they stay even however many clients it has.
 func (h *Homes) Pick(gateway int, absent []int, random uint64) uint16 {
 	other := h.serving[uint32(random)%uint32(len(h.serving))].Index
-	if h.units[gateway] == nil || slices.Contains(absent, other) {
+	if h.units[gateway] == nil || slices.Contains(absent, gateway) || slices.Contains(absent, other) {
 		gateway = other
 	}
 	units := h.units[gateway]
@@ -63,6 +63,12 @@ func (e *Edition) Nearest(gateway ID, workers []ID) []ID {
 	sorted := slices.Clone(workers)
 	slices.SortStableFunc(sorted, func(a, b ID) int { return from.distance(e.place(a)) - from.distance(e.place(b)) })
 	return sorted
+}
+
+// WorkerBeside returns the serving worker that shares a gateway's machine, if one does.
+func (e *Edition) WorkerBeside(gateway ID) (ID, bool) {
+	worker := e.Nearest(gateway, e.Serving(1, Worker))[0]
+	return worker, e.place(gateway).distance(e.place(worker)) <= sameHost
 }
 
 // BackupGateway is where the clients of a gateway send their hedged claims. It is in another zone if there is

@@ -29,6 +29,8 @@ type Assignment struct {
 	Absent []int `json:",omitempty"`
 	// Silent lists the gateways that seem to be down, if the others' quotas fall short of the capacity. Each lends them a quota.
 	Silent []int `json:",omitempty"`
+	// Slow lists the gateways on slow machines. They send their clients to the others.
+	Slow []int `json:",omitempty"`
 }
 
 // ErrOneZone means that an upload could not be stored in two zones.

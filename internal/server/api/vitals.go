@@ -59,8 +59,8 @@ const MaxBulletin = 2048
 // The special bytes in a Bulletin.
 const (
 	NoNews byte = 0
-	// CannotMix is for a worker whose only fault is its link to another position. That position could
-	// be the cause, and must have no say in where uploads go. So the worker still stores uploads.
+	// CannotMix is for a worker that is very slow, or whose only fault is its link to another position. That position
+	// could be the cause, and must have no say in where uploads go. So the worker still stores uploads.
 	CannotMix byte = 254
 	// CannotWork is for a worker that is silent, or has any other fault.
 	CannotWork byte = 255

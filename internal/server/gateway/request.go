@@ -221,5 +221,5 @@ func (in *inbox) handleKeys(req *request) {
 		in.out.answer(&req.requester, req.key, wire.OtherRound, in.open)
 		return
 	}
-	in.out.answer(&req.requester, req.key, g.status(), req.Round)
+	in.out.answer(&req.requester, req.key, g.advice(in.open), req.Round)
 }

@@ -48,6 +48,8 @@ func (in *inbox) handleUpload(req *request) {
 		refusal = wire.OtherRound
 	case !in.latest.Before(deadline):
 		refusal = wire.Elsewhere // this machine was suspended, and may be past the deadline
+	case g.sendsAway(req.Round, in.now):
+		refusal = wire.Elsewhere
 	case !g.load.letsIn(req.ticket.Serial, req.Round):
 		refusal = wire.Busy
 	}

@@ -130,19 +130,17 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	}
 	edition := record.Zoning(r.Net, r.number)
 	workers := edition.Serving(1, netconf.Worker)
-	var ratings []rating
-	var rated sync.WaitGroup
-	rated.Go(func() { ratings = r.rateWorkers(ctx, workers) })
 	live, full, err := r.writableWorkers(ctx, workers, 2)
-	rated.Wait()
+	probed := r.verdict(ctx)
 	if err != nil {
 		return record.Assignment{}, err
 	}
 	preferred := withoutMinority(withoutMinority(r.withoutUnreached(live), full), r.monitor.unable())
-	preferred = withoutMinority(preferred, tooSlow(ratings, record.IDs(preferred), edition.Positions[0].Shards))
+	preferred = withoutMinority(preferred, tooSlow(probed.ratings, record.IDs(preferred), edition.Positions[0].Shards))
 	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live))
 	assignment.Absent = r.absentGateways()
 	assignment.Silent = r.silentGateways()
+	assignment.Slow = slowGateways(edition, probed.leftOut, slices.Concat(assignment.Absent, r.unheardGateways()))
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
 		return slices.Contains(full, pair[0].Worker) || slices.Contains(full, pair[1].Worker)
 	})

@@ -129,20 +129,24 @@ func (r round) absentGateways() (absent []int) {
 	return absent
 }
 
-// silentGateways lists those that have stopped polling, if too few are left for the capacity.
-func (r round) silentGateways() (silent []int) {
+// unheardGateways lists those that have stopped polling.
+func (r round) unheardGateways() (unheard []int) {
 	s := &r.reach
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	edition := r.Net.At(r.number)
-	serving := edition.Serving(1, netconf.Gateway)
-	for _, gateway := range serving {
+	for _, gateway := range r.Net.At(r.number).Serving(1, netconf.Gateway) {
 		if time.Since(s.polled[gateway]) > max(r.Net.Period/6, 8*r.Net.GatewaySyncInterval()) {
-			silent = append(silent, gateway.Index)
+			unheard = append(unheard, gateway.Index)
 		}
 	}
+	return unheard
+}
 
-	if left := len(serving) - len(silent); left == 0 || left >= edition.Positions[0].GatewaysNeeded() {
+// silentGateways is unheardGateways, if too few are left for the capacity.
+func (r round) silentGateways() []int {
+	silent := r.unheardGateways()
+	edition := r.Net.At(r.number)
+	if left := len(edition.Serving(1, netconf.Gateway)) - len(silent); left == 0 || left >= edition.Positions[0].GatewaysNeeded() {
 		return nil
 	}
 	return silent

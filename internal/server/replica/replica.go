@@ -91,6 +91,7 @@ type Replica struct {
 	epochs     *epochStore
 	intake     intakeState
 	reach      reachState
+	probes     probeState
 	throttle   throttle
 	exclusions *rate.Limiter
 

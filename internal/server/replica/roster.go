@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
-	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -22,47 +20,17 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	news := r.monitor.news()
 	edition := r.Net.Located(r.number)
 	workers := edition.Serving(r.Self.Position, netconf.Worker)
-	var ratings []rating
-	var rated sync.WaitGroup
-	rated.Go(func() { ratings = r.rateWorkers(ctx, workers) })
 	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	_, errs := r.Client.BroadcastAll(calling, api.RollCall.Call(r.number, nil).Each(workers))
-	rated.Wait()
+	ratings := r.verdict(ctx).ratings
 
 	roster := chooseRoster(edition, workers, errs, news)
-	slow := tooSlow(ratings, roster.At(r.Self.Position), edition.Pieces(r.Self.Position))
+	slow := tooSlow(ratings, roster.At(r.Self.Position), edition.Positions[r.Self.Position-1].Shards, edition.Pieces(r.Self.Position))
 	if ctx.Err() == nil {
 		r.reportRatings(ratings)
 	}
 	return slices.DeleteFunc(roster, func(index int) bool { return slices.Contains(slow, index) }), ctx.Err()
-}
-
-// rateWorkers asks all the round's serving workers for the results of their probes, and rates those that answer.
-func (r round) rateWorkers(ctx context.Context, workers []netconf.ID) []rating {
-	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
-	defer cancel()
-	answers, _ := r.Client.BroadcastAll(calling, api.Probed.Call(r.number, nil).Each(workers))
-
-	speeds := make([]api.Speed, len(answers))
-	for k, answer := range answers {
-		speeds[k] = api.DecodeSpeed(answer)
-	}
-	r.monitor.noteShardFetch(usualOf(timesOf(speeds)).link)
-	return rateSpeeds(r.Net.Period, workers, speeds)
-}
-
-// reportRatings puts them in the status report.
-func (r round) reportRatings(ratings []rating) {
-	var speeds []health.Speed
-	var slow []netconf.ID
-	for _, rated := range ratings {
-		speeds = append(speeds, health.NewSpeed(rated.worker, rated.cores, rated.link))
-		if rated.slow {
-			slow = append(slow, rated.worker)
-		}
-	}
-	r.Recorder.RecordSpeeds(r.number, speeds, slow)
 }
 
 // chooseRoster is given the result of each worker's roll call.

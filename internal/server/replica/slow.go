@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,19 +17,47 @@ import (
 // round. It is left out either in favour of a spare, or at the price of one dead worker, which rounds are sized to bear.
 
 const (
-	// A worker is slow if it takes slowRatio times as long as the median, and at least minExcess longer.
-	slowRatio = 1.5
-	minExcess = 100 * time.Millisecond
-
-	// Without a spare, another worker gets two shares and so takes twice as long. That pays only for one
-	// that takes cripplingRatio times as long, and at least minCrippling.
-	cripplingRatio = 3
-	minCrippling   = time.Second
+	// A worker is slow only if it takes at least minExcess longer than usual, and crippling only with minCrippling.
+	minExcess    = 100 * time.Millisecond
+	minCrippling = time.Second
 
 	// Unless there is a spare, a worker that is merely slow gives way only to so many others. Among fewer,
 	// one hiccup moves the median, and the rest have no room for another failure.
 	minHeirs = 4
+
+	// In a shorter period, a part of the probe can be lost in one hiccup of a busy host, and its estimate
+	// is then many times too long. So two probes in a row must agree before any work moves.
+	steadyPeriod = 8 * time.Second
 )
+
+// A yardstick says at how many times the usual time a worker is slow, and crippling. Without a spare, another worker
+// gets two shares and so takes twice as long. That pays only for one that is crippling.
+type yardstick struct {
+	usual           times
+	slow, crippling float64
+}
+
+// yardstickOf returns the one for a worker, given the median of the present probe, and the earlier verdicts.
+//
+// In position 1 the probe gets only what the clients' traffic leaves of a machine. That has three effects.
+//   - It spreads the times of equal machines, and a slow machine's much more. So the ratios are higher.
+//   - In an overload the times show only where the traffic is, and to take machines away would deepen it. So none is added.
+//   - It flatters a machine whose work has been taken away, which would get it back in every second round.
+//     So that one is compared with the others at their least busy, until it is about as fast as they were.
+func yardstickOf(worker netconf.ID, period time.Duration, usual times, earlier []verdict) yardstick {
+	switch {
+	case worker.Position != 1:
+		return yardstick{usual, 1.5, 3}
+	case len(earlier) > 0 && slices.Contains(earlier[0].leftOut, worker.Index):
+		for _, v := range earlier {
+			usual = times{api.Faster(usual.cores, v.usual.cores), api.Faster(usual.link, v.usual.link)}
+		}
+		return yardstick{usual, 1.3, 2.5}
+	case usual.cores+usual.link > period/5:
+		return yardstick{usual, math.MaxInt32, math.MaxInt32}
+	}
+	return yardstick{usual, 2.5, 6}
+}
 
 // times is how long a worker would take for one shard. A time that is not known is zero.
 type times struct{ cores, link time.Duration }
@@ -44,40 +73,85 @@ func (t times) excess(usual times, ratio float64) time.Duration {
 	return over(t.cores, usual.cores) + over(t.link, usual.link)
 }
 
-// A rating is the verdict on one worker.
+// A rating is of one worker.
 type rating struct {
 	times
 	worker    netconf.ID
 	slow      bool
 	crippling bool // it is so slow that rounds may abort
+	doubtful  bool // it moves no work; see steadyPeriod
+	old       bool // see carriedOver
 }
 
-// rateSpeeds takes the result of each serving worker's probe, and rates those that have one, the slowest first.
+// A verdict is what follows from one probe.
+type verdict struct {
+	ratings []rating // in the order in which their workers give way
+	usual   times
+	leftOut []int // the workers that get no work, if all that were rated stay up
+}
+
+// rateSpeeds takes the result of each serving worker's probe, and rates those that have one. earlier has the verdicts
+// of the recent rounds, the latest first.
 //
 // A slow worker slows its peers' transfers too. So once it has been found, the others are rated without those.
-func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed) (ratings []rating) {
+func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, earlier []verdict) verdict {
 	speeds = slices.Clone(speeds)
 	all := timesOf(speeds)
 	usual := usualOf(all)
+	unanswered := carriedOver(serving, speeds, earlier)
 
+	var crippling, slow []rating
 	for {
-		worst := slices.MaxFunc(all, func(a, b times) int { return cmp.Compare(a.excess(usual, slowRatio), b.excess(usual, slowRatio)) })
-		if worst.excess(usual, slowRatio) < max(minExcess, period/100) {
+		excesses := make([]time.Duration, len(all))
+		for k, t := range all {
+			y := yardstickOf(serving[k], period, usual, earlier)
+			excesses[k] = t.excess(y.usual, y.slow)
+		}
+		k := slices.Index(excesses, slices.Max(excesses))
+		if excesses[k] < max(minExcess, period/100) {
 			break
 		}
-		k := slices.Index(all, worst)
-		crippling := worst.excess(usual, cripplingRatio) >= max(minCrippling, period/15)
-		ratings = append(ratings, rating{times: worst, worker: serving[k], slow: true, crippling: crippling})
+
+		y := yardstickOf(serving[k], period, usual, earlier)
+		r := rating{times: all[k], worker: serving[k], slow: true}
+		r.crippling = r.excess(y.usual, y.crippling) >= max(minCrippling, period/20)
+		r.doubtful = period < steadyPeriod && !wasSlow(r.worker, earlier)
+		if r.crippling {
+			crippling = append(crippling, r)
+		} else {
+			slow = append(slow, r)
+		}
 		speeds[k] = api.Speed{}
 		all = timesOf(speeds)
 	}
 
+	ratings := slices.Concat(unanswered, crippling, slow)
 	for k, t := range all {
 		if t != (times{}) {
 			ratings = append(ratings, rating{times: t, worker: serving[k]})
 		}
 	}
+	return verdict{ratings: ratings, usual: usual}
+}
+
+// carriedOver returns the last ratings of the workers that were left out, and have no result now. Such a worker's
+// link may be too full for an answer. A rating is carried over only once, since its worker may have died.
+func carriedOver(serving []netconf.ID, speeds []api.Speed, earlier []verdict) (ratings []rating) {
+	if len(earlier) == 0 {
+		return nil
+	}
+	for _, r := range earlier[0].ratings {
+		k := slices.Index(serving, r.worker)
+		if k >= 0 && speeds[k] == (api.Speed{}) && !r.old && slices.Contains(earlier[0].leftOut, r.worker.Index) {
+			r.old = true
+			ratings = append(ratings, r)
+		}
+	}
 	return ratings
+}
+
+func wasSlow(worker netconf.ID, earlier []verdict) bool {
+	return len(earlier) > 0 && slices.ContainsFunc(earlier[0].ratings, func(r rating) bool { return r.worker == worker && r.slow })
 }
 
 // timesOf ignores the workers that have no result, and the transfers from them. A transfer is as slow as its slower end,
@@ -123,19 +197,52 @@ func medianOf(all []times, which func(times) time.Duration) time.Duration {
 	return known[len(known)/2]
 }
 
-// tooSlow returns the indexes of the workers that should get none of some pieces, among those that could. A slow worker is
-// left out if no other then has more pieces than the busiest had, or if it is crippling. Over half always remain.
-func tooSlow(ratings []rating, able []netconf.ID, pieces int) (workers []int) {
-	busiest := func(workers int) int { return (pieces + workers - 1) / workers }
+func ratedWorkers(ratings []rating) (workers []netconf.ID) {
+	for _, r := range ratings {
+		workers = append(workers, r.worker)
+	}
+	return workers
+}
+
+// tooSlow returns the indexes of the workers that should get no work, among those that could. pieces counts each kind of work,
+// such as shards and buckets. A slow worker is left out if no other then has more of any kind than the busiest had, or if it
+// is crippling. Over half always remain.
+func tooSlow(ratings []rating, able []netconf.ID, pieces ...int) (workers []int) {
 	for _, r := range ratings {
 		left := len(able) - len(workers) - 1
-		if !r.slow || 2*left <= len(able) {
+		if 2*left <= len(able) {
 			break
 		}
-		othersHaveRoom := left >= min(pieces, minHeirs) && busiest(left) == busiest(left+1)
-		if slices.Contains(able, r.worker) && (r.crippling || othersHaveRoom) {
+		othersHaveRoom := !slices.ContainsFunc(pieces, func(n int) bool { return !fits(n, left) })
+		if r.slow && !r.doubtful && slices.Contains(able, r.worker) && (r.crippling || othersHaveRoom) {
 			workers = append(workers, r.worker.Index)
 		}
 	}
 	return workers
+}
+
+// fits reports whether some workers can do some pieces as soon as one more worker could.
+func fits(pieces, workers int) bool {
+	busiest := func(workers int) int { return (pieces + workers - 1) / workers }
+	return workers >= min(pieces, minHeirs) && busiest(workers) == busiest(workers+1)
+}
+
+// slowGateways returns the gateways that should send their clients away: those on the machines of some workers that are too
+// slow, the slowest first. Enough gateways remain for the capacity, without counting those that may be of no use to clients.
+func slowGateways(e *netconf.Edition, slow, useless []int) (gateways []int) {
+	serving := e.Serving(1, netconf.Gateway)
+	useful := slices.DeleteFunc(slices.Clone(serving), func(id netconf.ID) bool { return slices.Contains(useless, id.Index) })
+	for _, worker := range slow {
+		for _, gateway := range serving {
+			if beside, ok := e.WorkerBeside(gateway); !ok || beside.Index != worker {
+				continue
+			}
+			others := slices.DeleteFunc(slices.Clone(useful), func(id netconf.ID) bool { return id == gateway })
+			if len(others) >= max(2, e.Positions[0].GatewaysNeeded()) {
+				useful = others
+				gateways = append(gateways, gateway.Index)
+			}
+		}
+	}
+	return gateways
 }

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 )
@@ -16,7 +18,7 @@ func probed(machines string, unit time.Duration) (workers, live []netconf.ID, sp
 	cost := func(k int, factors map[byte]time.Duration) time.Duration { return unit * max(1, factors[machines[k]]) }
 	speeds = make([]api.Speed, len(machines))
 	for k := range machines {
-		workers = append(workers, record.Workers(k)...)
+		workers = append(workers, record.Working{k}.At(2)...)
 		if machines[k] == 'x' {
 			continue
 		}
@@ -60,8 +62,103 @@ func TestWhichSlowWorkersGetNoWork(t *testing.T) {
 		"half are slow, so it is overload":  {"CCC...", 3, unit, nil},
 	} {
 		workers, live, speeds := probed(c.machines, c.unit)
-		if got := tooSlow(rateSpeeds(30*time.Second, workers, speeds), live, c.pieces); !slices.Equal(got, c.want) {
+		if got := tooSlow(rateSpeeds(30*time.Second, workers, speeds, nil).ratings, live, c.pieces); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the workers %v are left out, want %v", name, got, c.want)
+		}
+	}
+}
+
+// Nine workers have a shard each, and share twelve buckets. Eight would have no more buckets each, but one would have two shards.
+func TestASlowWorkerKeepsAShardThatNobodyHasRoomFor(t *testing.T) {
+	workers, live, speeds := probed("...c.....", 700*time.Millisecond)
+	ratings := rateSpeeds(30*time.Second, workers, speeds, nil).ratings
+	if without, with := tooSlow(ratings, live, 9, 12), tooSlow(ratings, live, 8, 12); len(without) != 0 || len(with) != 1 {
+		t.Errorf("the workers %v are left out without a spare, and %v with one", without, with)
+	}
+}
+
+// leftOutAfter returns whom the last of some probes leaves out of position 1, which has one spare.
+func leftOutAfter(period time.Duration, probes ...[]api.Speed) []int {
+	var earlier []verdict
+	for _, speeds := range probes {
+		var workers []netconf.ID
+		for k := range speeds {
+			workers = append(workers, record.Workers(k)...)
+		}
+		v := rateSpeeds(period, workers, speeds, earlier)
+		v.leftOut = tooSlow(v.ratings, workers, len(workers)-1)
+		earlier = slices.Insert(earlier, 0, v)
+	}
+	return earlier[0].leftOut
+}
+
+func TestOneHiccupMovesNoWorkWherePeriodsAreShort(t *testing.T) {
+	_, _, calm := probed("....", 100*time.Millisecond)
+	_, _, first := probed(".C..", 100*time.Millisecond)
+	_, _, second := probed("..C.", 100*time.Millisecond)
+	if out := leftOutAfter(2*time.Second, calm, first, second); len(out) != 0 {
+		t.Errorf("after a hiccup each, the workers %v are left out", out)
+	}
+	if out := leftOutAfter(2*time.Second, calm, first, first); !slices.Equal(out, []int{1}) {
+		t.Errorf("after two probes that agree, the workers %v are left out", out)
+	}
+}
+
+// Clients' traffic takes half of each machine that has work. So a machine at half speed with none looks like the others.
+func TestAMachineThatLooksFastOnlyBecauseItIsIdleGetsNoWork(t *testing.T) {
+	const idle = time.Second
+	_, _, quiet := probed(".........", idle)
+	_, _, slowed := probed("...C.....", 2*idle)
+	_, _, relieved := probed(".........", 2*idle)
+	if out := leftOutAfter(30*time.Second, quiet, slowed, relieved, relieved); !slices.Equal(out, []int{3}) {
+		t.Errorf("while it is slow, the workers %v are left out", out)
+	}
+
+	repaired := slices.Clone(relieved)
+	repaired[3] = api.Speed{Cores: idle, Fetch: [api.ProbedPeers]time.Duration{idle, idle}}
+	for nth := range api.ProbedPeers {
+		repaired[2-nth].Fetch[nth] = idle
+	}
+	if out := leftOutAfter(30*time.Second, quiet, slowed, relieved, repaired); len(out) != 0 {
+		t.Errorf("once it is repaired, the workers %v are left out", out)
+	}
+}
+
+func TestNoMachineIsTakenFromAnOverloadedEntry(t *testing.T) {
+	_, _, speeds := probed(".L...C...", 4*time.Second)
+	if out := leftOutAfter(30*time.Second, speeds); len(out) != 0 {
+		t.Errorf("the workers %v are left out", out)
+	}
+}
+
+func TestASlowWorkerThatMissesOneAnswerStillGetsNoWork(t *testing.T) {
+	_, _, slow := probed("...L.....", time.Second)
+	_, _, silent := probed("...x.....", time.Second)
+	if once, twice := leftOutAfter(time.Minute, slow, silent), leftOutAfter(time.Minute, slow, silent, silent); len(once) != 1 || len(twice) != 0 {
+		t.Errorf("the workers %v are left out after one silence, and %v after two", once, twice)
+	}
+}
+
+func TestEnoughGatewaysKeepTheirClients(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) {
+		entry := &d.Positions[0]
+		entry.Gateways, entry.Workers = nil, nil
+		for k := range 6 {
+			zone := fmt.Sprint("zone", k%3)
+			entry.Gateways = append(entry.Gateways, netconf.Node{Address: fmt.Sprintf("machine%d:443", k), Zone: zone})
+			entry.Workers = append(entry.Workers, netconf.Node{Address: fmt.Sprintf("machine%d:7000", k), Zone: zone})
+		}
+		entry.Workers[5].Address = "another:7000"
+	})
+	for name, c := range map[string]struct{ slow, useless, want []int }{
+		"one slow machine":                 {[]int{2}, nil, []int{2}},
+		"its clients have left already":    {[]int{2}, []int{2, 3}, []int{2}},
+		"a worker with no gateway":         {[]int{5}, nil, nil},
+		"the slowest go first":             {[]int{4, 0, 1}, nil, []int{4, 0}},
+		"a lost zone has used up the room": {[]int{2}, []int{0, 3}, nil},
+	} {
+		if got := slowGateways(n.Newest(), c.slow, c.useless); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the gateways %v send their clients away, want %v", name, got, c.want)
 		}
 	}
 }
@@ -76,7 +173,7 @@ func FuzzSpeedsLeaveAMajority(f *testing.F) {
 			workers = append(workers, record.Workers(len(workers))...)
 			speeds = append(speeds, api.DecodeSpeed(answer))
 		}
-		out := tooSlow(rateSpeeds(time.Minute, workers, speeds), workers, 1+int(pieces))
+		out := tooSlow(rateSpeeds(time.Minute, workers, speeds, nil).ratings, workers, 1+int(pieces))
 		slices.Sort(out)
 		if 2*len(out) >= len(workers) || len(slices.Compact(slices.Clone(out))) != len(out) {
 			t.Errorf("of %d workers, %v are left out", len(workers), out)

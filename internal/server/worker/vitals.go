@@ -143,8 +143,11 @@ func (w *Worker) vitals() (v api.Vitals, ejected bool) {
 // lacks says what this worker is short of, if that has made the replicas eject it. Otherwise it returns "".
 func (w *Worker) lacks() string {
 	v, ejected := w.vitals()
+	fails := slices.Contains(v[:], api.Failing)
 	switch {
-	case !ejected || !slices.Contains(v[:], api.Failing):
+	case !fails && w.bulletins.On(w.Self) == api.CannotMix:
+		return "a faster link or more processor time" // the replicas have compared its probe with the others'
+	case !fails || !ejected:
 		return ""
 	case v[api.TimerTest] == api.Failing:
 		return "more processor time"

@@ -54,6 +54,8 @@ type Relay struct {
 	// intakes holds two rounds, because the next round's intake is logged while this one is open.
 	intakes [2]openIntake
 	homes   [2]*netconf.Homes // likewise; see shards.go
+	// lastSlow has the latest round in which each gateway sent its clients away, if that was lately.
+	lastSlow map[int]uint64
 
 	reached sync.Map // holds the workers that answered their last ping by ReportReached
 }
@@ -73,6 +75,7 @@ func Connect(node *config.Node) *Relay { return New(node.Net, node.ID, rpc.Conne
 func New(n *netconf.Network, self netconf.ID, client *rpc.Client) *Relay {
 	positionClock := clock.New(n, 1)
 	r := &Relay{Clock: positionClock, Client: replicaclient.New(n, 1, client).Wary(positionClock.Now), net: n, self: self, client: client, started: time.Now()}
+	r.lastSlow = map[int]uint64{}
 	r.proofs.calls = rate.NewLimiter(rate.Every(proofInterval), proofBurst)
 	r.proofs.lossCalls = rate.NewLimiter(rate.Every(proofInterval), proofBurst)
 	r.repeats = rpc.NewRepeatBudget(n.Period)

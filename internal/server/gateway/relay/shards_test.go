@@ -110,6 +110,52 @@ func TestOthersNameAnAbsentGatewaysShardUnlessItsWorkerIsGoneToo(t *testing.T) {
 	})
 }
 
+// A slow gateway's shard has gone to a spare. It stays as full as the others while the clients leave, and while they return.
+func TestShardsStayEvenWhileASlowGatewaysClientsAreAway(t *testing.T) {
+	withPosition(t, func(t *testing.T, p *position) {
+		const slow, shards = 2, 5
+		p.net, _ = nt.Found(func(d *netconf.Configuration) {
+			d.Genesis = time.Now()
+			entry := &d.Positions[0]
+			entry.Shards = shards
+			entry.Gateways = p.net.Newest().Positions[0].Gateways
+			entry.Workers = p.net.Newest().Positions[0].Workers
+		})
+		var relays []*Relay
+		for gateway := range 6 {
+			relays = append(relays, p.relay(gateway))
+		}
+
+		random := rand.New(rand.NewPCG(1, 1))
+		check := func(round uint64, atHome int) {
+			named := make([]int, shards)
+			for gateway, r := range relays {
+				nt.Must(0, r.Open(t.Context(), round))
+				if r.IsSlow(round) != slices.Contains(p.intake.Slow, gateway) || r.IsSlow(round+1) {
+					t.Errorf("round %d: gateway %d is wrong about whether it is slow", round, gateway)
+				}
+				clients := 6000 - atHome/5
+				if gateway == slow {
+					clients = atHome
+				}
+				for range clients {
+					named[r.Picker(round+1).Pick(random.Uint64())]++
+				}
+			}
+			if slices.Max(named) > 6300 {
+				t.Errorf("round %d: the shards have %v clients", round, named)
+			}
+		}
+
+		p.assign(0, 1, 3, 4, 5)
+		p.intake.Slow = []int{slow}
+		check(1, 0)
+		p.assign(0, 1, 2, 3, 4, 5)
+		check(2, 1000)
+		check(3, 5000)
+	})
+}
+
 func TestRepliesAreReadFromTheCopyOnTheGatewaysMachine(t *testing.T) {
 	withPosition(t, func(t *testing.T, p *position) {
 		const shard = 2
