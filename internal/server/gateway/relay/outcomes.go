@@ -105,8 +105,9 @@ func lookupCall(endpoint api.Endpoint[api.ShardArgs], round uint64, shard int, i
 // Prefetched is replies that were asked for before their round ended. Only Lookup can
 // read them, and it needs the round's Ending, so no reply can leave before the commit.
 type Prefetched struct {
-	done  chan struct{}
-	found []byte // nil if the call failed
+	done     chan struct{}
+	arriving chan struct{} // signalled by each part of the answer
+	found    []byte        // nil if the call failed
 }
 
 // Prefetch starts to fetch up to MaxLookup replies from one shard, and returns at once. The workers answer
@@ -122,12 +123,18 @@ func (r *Relay) Prefetch(ctx context.Context, round uint64, shard int, ids []oni
 	// keeps these transfers from competing with that one, which the commit waits for.
 	pair := open.Logs[shard]
 	workers := r.net.At(round).Nearest(r.self, record.Workers(pair[1].Worker, pair[0].Worker))
-	calls := lookupCall(api.Prefetch, round, shard, ids).Each(workers)
 
-	p := &Prefetched{done: make(chan struct{})}
+	p := &Prefetched{done: make(chan struct{}), arriving: make(chan struct{}, 1)}
+	call := lookupCall(api.Prefetch, round, shard, ids)
+	call.Arriving = func([]byte) {
+		select {
+		case p.arriving <- struct{}{}:
+		default:
+		}
+	}
 	go func() {
 		defer close(p.done)
-		p.found, _ = r.client.First(ctx, rpc.Hedge{Calls: calls, Once: true})
+		p.found, _ = r.client.First(ctx, rpc.Hedge{Calls: call.Each(workers), Once: true})
 	}()
 	return p
 }
@@ -153,19 +160,27 @@ func (r *Relay) Lookup(ctx context.Context, end Ending, shard int, ids []onion.I
 	return Answers{end, shard, found}, err
 }
 
-// prefetchGrace is how long after the commit a prefetch is still waited for. Its worker may
-// have failed, and another may have stored the replies in its place.
+// prefetchGrace is how long a silent prefetch is still waited for after the commit. Its worker may have failed, and another may
+// have stored the replies in its place. One that is arriving is waited for, since a second fetch would share its link.
 const prefetchGrace = 300 * time.Millisecond
+
+// maxPrefetchWait bounds that, since the other holder may have a far better link.
+const maxPrefetchWait = 5 * prefetchGrace
 
 func (p *Prefetched) wait() []byte {
 	if p == nil {
 		return nil
 	}
-	select {
-	case <-p.done:
-		return p.found
-	case <-time.After(prefetchGrace):
-		return nil
+	for limit := time.After(maxPrefetchWait); ; {
+		select {
+		case <-p.done:
+			return p.found
+		case <-p.arriving:
+		case <-time.After(prefetchGrace):
+			return nil
+		case <-limit:
+			return nil
+		}
 	}
 }
 
