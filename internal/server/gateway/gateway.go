@@ -149,7 +149,7 @@ func newGateway(ctx context.Context, cfg Config) *Gateway {
 	g.state.Store(uint32(wire.Ready))
 	g.budget.setAllowance(g.Net.Newest().GatewayQuota(), g.Net.Period)
 	e := g.Net.Newest()
-	g.pace = newPace(cfg.Datagrams, 2*float64(e.GatewayQuota())/e.Period.Seconds(), g.unsent, cfg.Dropped)
+	g.pace = newPace(cfg.Datagrams, 2*float64(e.GatewayQuota())/e.Period.Seconds(), cfg.Dropped)
 	g.timing.firstSpread = g.spreadOf(e.Capacity / len(e.Serving(1, netconf.Gateway)))
 	return g
 }

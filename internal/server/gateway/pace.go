@@ -16,7 +16,7 @@ import (
 // without telling the sender. Each of those clients asks again, which costs several times as much. So all responses
 // that come in bulk keep to one pace, in a strict order of priority. The gateway finds the pace from the kernel:
 //
-//   - A datagram in an interface's queue is charged to its socket. Responses wait while that queue is long (back pressure).
+//   - A packet in an interface's queue is charged to its socket. Responses wait while that queue is long (back pressure).
 //   - A tunnel hides its queue, and shows only a count of drops. When that rises, the gateway lowers its rate,
 //     which then grows again with each response.
 //
@@ -58,7 +58,6 @@ const (
 
 // A pace is safe for concurrent use.
 type pace struct {
-	unsent  func() int    // the bytes that have been written, and have not left the machine
 	dropped func() uint64 // see Config.Dropped
 	// least and most bound the rate. The drops may be another program's or a flood's, so they must not stop the outcomes.
 	least, most float64
@@ -81,8 +80,8 @@ type pace struct {
 }
 
 // newPace takes the operator's ceiling or zero, and the rate that the gateway's quota needs.
-func newPace(ceiling int, needed float64, unsent func() int, dropped func() uint64) *pace {
-	p := &pace{unsent: unsent, dropped: dropped, look: time.Millisecond}
+func newPace(ceiling int, needed float64, dropped func() uint64) *pace {
+	p := &pace{dropped: dropped, look: time.Millisecond}
 	p.least = cmp.Or(float64(ceiling)/2, max(needed, lowestRate))
 	p.most = cmp.Or(float64(ceiling), highestRate)
 	p.rate = p.most
@@ -130,13 +129,14 @@ func (p *pace) giveWay(pr priority) {
 }
 
 // take waits until n responses may be sent. It reports false if ctx ends first.
-func (p *pace) take(ctx context.Context, pr priority, n int) bool {
+// unsent returns the bytes that have been written, and have not left the machine.
+func (p *pace) take(ctx context.Context, pr priority, n int, unsent func() int) bool {
 	began := time.Now()
 	p.turns[pr] <- struct{}{}
 	defer func() { <-p.turns[pr] }()
 
 	for waited := false; ; waited = true {
-		wait := p.reserve(pr, n, began, waited)
+		wait := p.reserve(pr, n, unsent, began, waited)
 		if wait == 0 {
 			return true
 		}
@@ -147,7 +147,7 @@ func (p *pace) take(ctx context.Context, pr priority, n int) bool {
 }
 
 // reserve takes room for n responses that were ready at began, or returns how long to wait before trying again.
-func (p *pace) reserve(pr priority, n int, began time.Time, waited bool) time.Duration {
+func (p *pace) reserve(pr priority, n int, unsent func() int, began time.Time, waited bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.giveWay(pr)
@@ -157,7 +157,7 @@ func (p *pace) reserve(pr priority, n int, began time.Time, waited bool) time.Du
 		return p.due.Sub(now)
 	}
 
-	if p.queueIsLong(now, began, waited) {
+	if p.queueIsLong(unsent(), now, began, waited) {
 		return p.look
 	}
 
@@ -168,9 +168,8 @@ func (p *pace) reserve(pr priority, n int, began time.Time, waited bool) time.Du
 }
 
 // queueIsLong reports whether a batch must wait for the kernel's queue. The caller holds p.mu.
-func (p *pace) queueIsLong(now, began time.Time, waited bool) bool {
+func (p *pace) queueIsLong(unsent int, now, began time.Time, waited bool) bool {
 	// Each look costs as much as several responses, so a wait should last until much of the queue has left, but not all.
-	unsent := p.unsent()
 	if waited && unsent > maxUnsent {
 		p.look = min(2*p.look, maxLook)
 	} else if waited && unsent < maxUnsent/4 {
@@ -245,18 +244,19 @@ func (g *Gateway) sendMany(pr priority, rows []*row, send func(out *outbox, k in
 
 	var writing sync.WaitGroup
 	if len(streams) > 0 {
-		writing.Go(func() { g.sendPaced(pr, streams, g.writes, send) })
+		unsent := func() int { return g.unsent() + g.streams.Unsent() }
+		writing.Go(func() { g.sendPaced(pr, streams, unsent, g.writes, send) })
 	}
-	g.sendPaced(pr, datagrams, newWriteLimit(0), send)
+	g.sendPaced(pr, datagrams, g.unsent, newWriteLimit(0), send)
 	writing.Wait()
 }
 
-func (g *Gateway) sendPaced(pr priority, all []int32, limit writeLimit, send func(out *outbox, k int)) {
+func (g *Gateway) sendPaced(pr priority, all []int32, unsent func() int, limit writeLimit, send func(out *outbox, k int)) {
 	out := g.outbox()
 	defer out.release()
 
 	for batch := range slices.Chunk(all, batchSize) {
-		if !g.pace.take(g.ctx, pr, len(batch)) {
+		if !g.pace.take(g.ctx, pr, len(batch), unsent) {
 			return
 		}
 		for step := range slices.Chunk(batch, limit.step) {

@@ -12,8 +12,9 @@ import (
 // The senders arrive in the reverse order, while the first of them waits for the ceiling.
 func TestThePaceServesThePrioritiesInOrder(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		p := newPace(batchSize, 0, func() int { return 0 }, nil)
-		p.take(t.Context(), secondCopy, batchSize)
+		p := newPace(batchSize, 0, nil)
+		noQueue := func() int { return 0 }
+		p.take(t.Context(), secondCopy, batchSize, noQueue)
 
 		var senders sync.WaitGroup
 		served := make(chan priority, 2*priorities)
@@ -22,7 +23,7 @@ func TestThePaceServesThePrioritiesInOrder(t *testing.T) {
 			senders.Go(func() {
 				defer end()
 				for range 2 {
-					p.take(t.Context(), pr, batchSize)
+					p.take(t.Context(), pr, batchSize, noQueue)
 					served <- pr
 				}
 			})

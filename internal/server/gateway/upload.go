@@ -347,7 +347,7 @@ func (r *round) advance(b *batch, to progress, status wire.Status) {
 
 	for some := range slices.Chunk(b.chains, batchSize) {
 		for owed := range slices.Chunk(r.takeOwed(out.requesters[:0], some, to), batchSize) {
-			if !g.pace.take(g.ctx, receipt, len(owed)) {
+			if !g.pace.take(g.ctx, receipt, len(owed), g.unsent) {
 				return
 			}
 			for k := range owed {

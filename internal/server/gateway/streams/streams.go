@@ -62,6 +62,7 @@ type Server[S any] struct {
 	secure  *connlimit.Server // nil without Config.TLS
 	poller  tcp.Poller
 	period  atomic.Uint32 // counts those that have passed
+	written writeSample
 
 	mu     sync.RWMutex
 	conns  map[ID]*conn[S] // those whose handshake has ended; nil once Serve has
@@ -132,6 +133,7 @@ func (s *Server[S]) Write(id ID, message []byte) {
 	if c == nil {
 		return
 	}
+	s.written.add(id)
 	buffer := framed.Get().(*[wire.PrefixSize + wire.PlainWelcomeSize]byte)
 	defer framed.Put(buffer)
 	if _, err := c.stream.Write(wire.AppendFramed(buffer[:0], message)); err != nil {

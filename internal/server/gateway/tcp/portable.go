@@ -103,6 +103,8 @@ func (s *portable) writeAll() {
 	s.unwritten = nil
 }
 
+func (*portable) IsQueued() bool { return false }
+
 func (s *portable) Age() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()

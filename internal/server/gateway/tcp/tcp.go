@@ -22,6 +22,8 @@ type Socket interface {
 	io.ReadWriteCloser
 	// Age is a lower bound on how long ago the latest input reached the machine.
 	Age() time.Duration
+	// IsQueued reports whether one of its packets is waiting for the machine's network interface, if the system says.
+	IsQueued() bool
 }
 
 // ErrNoInput is a timeout, because crypto/tls can go on reading after one.

@@ -178,6 +178,19 @@ func (s *socket) Age() time.Duration {
 	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-tick)
 }
 
+// IsQueued goes by the memory of packets below TCP. Unlike SIOCOUTQ, that leaves out those that only wait for the peer.
+func (s *socket) IsQueued() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return false
+	}
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info[unix.SK_MEMINFO_WMEM_ALLOC] > 0
+}
+
 func (s *socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

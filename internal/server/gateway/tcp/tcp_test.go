@@ -133,3 +133,19 @@ func TestCloseLeavesNoDescriptor(t *testing.T) {
 		t.Errorf("there were %d descriptors, and are %d", before, after)
 	}
 }
+
+// Otherwise a client could hold up the pace of everybody's outcomes by not reading its own.
+func TestWhatOnlyWaitsForThePeerIsNotQueued(t *testing.T) {
+	withPairs(t, func(t *testing.T, p *pair) {
+		for message := make([]byte, 1000); ; {
+			if _, err := p.Write(message); err != nil {
+				break
+			}
+		}
+		for began := time.Now(); p.IsQueued(); time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the socket still counts as queued")
+			}
+		}
+	})
+}
