@@ -91,6 +91,8 @@ func (g *Gateway) noteRound(c counts, committed bool, latency time.Duration) {
 	t.counts = c
 	clients := c.datagram + c.tls
 	sending := min(g.pace.timeOfFirstCopies(), time.Duration(clients)*slowestOutcome)
+	// Only the datagram clients' part counts. A long S makes all TLS clients check their links just after the deadline.
+	sending = sending / time.Duration(max(clients, 1)) * time.Duration(c.datagram)
 	t.spread = max(g.spreadOf(clients), g.spreadOfSending(sending))
 	if !committed || latency <= 0 {
 		return // a round with nobody to answer is quick, and says nothing about the next one
