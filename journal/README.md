@@ -113,6 +113,7 @@ translates them.
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |
 | [packets](packets.md) | None of a client's five packets can go. Full gateways' clients hedge before the deadline, and second copies wait for all first ones |
 | [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. A wider window for claims lost on six machines, and came back in part for thirty |
+| [lost-zone](lost-zone.md) | The first claim goes to a third zone, and sooner, and second copies leave in reverse order. A lost zone with 1% loss takes 13 s in place of 23, with no padding |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
 | [client-second-pass](client-second-pass.md) | One kind of request, one backoff and a shuffled list of gateways. A dead gateway costs a datagram client nothing, and a TLS client under 3 s |
 | [leaving-a-gateway](leaving-a-gateway.md) | Leave a silent gateway 9 s after the deadline, stay with one that says it waits, and try eight others quickly |

@@ -20,7 +20,7 @@ type Answer struct {
 	// Congested says that the position has little to spare. Clients then act as under a share
 	// below Everybody, and so send no hedged claim, even if nobody is left out.
 	Congested bool
-	// Expected is how long after a deadline this gateway has usually sent its last Outcome, or zero if it cannot tell yet.
+	// Expected is how long after a deadline this gateway has usually sent the last of its uploaders' Outcomes, or zero if it cannot tell yet.
 	Expected Span
 	// Spread is how long one of its cores needs for a request from each of its clients.
 	Spread Span

@@ -43,6 +43,10 @@ var claimLimits = [classes]struct{ waiting, batch, aside int }{
 	other:       {waiting: 1 << 13, batch: 1 << 9, aside: 1 << 13},
 }
 
+// Participants have a reserve beyond the limits on claims that wait or are set aside, which is the gateway's quota. After a lost zone
+// or a storm, most of another gateway's clients claim in one lane, and their outcomes wait for this one's first copies.
+// Each claim that was dropped would cost its client a whole window.
+
 // asideRounds is how many rounds' worth of claims of one class are set aside in all.
 const asideRounds = 4
 
@@ -64,6 +68,7 @@ type claimQueue struct {
 	// aside has an entry for each lane with a lookup in progress.
 	aside      map[lane][]row
 	asideInAll [classes]int
+	reserve    [classes]int
 }
 
 type lateClaim struct {
@@ -80,6 +85,12 @@ func newClaimQueue() *claimQueue {
 	return &claimQueue{wake: make(chan struct{}, 1), participants: map[claimant]bool{}, aside: map[lane][]row{}}
 }
 
+func (q *claimQueue) setQuota(quota int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.reserve[participant] = quota
+}
+
 // add drops a claim for which there is no room. The client will ask again.
 func (q *claimQueue) add(round uint64, r *row, c class) {
 	q.mu.Lock()
@@ -88,7 +99,7 @@ func (q *claimQueue) add(round uint64, r *row, c class) {
 	if q.participants[who] {
 		c = other
 	}
-	if len(q.waiting[c]) == claimLimits[c].waiting {
+	if len(q.waiting[c]) >= claimLimits[c].waiting+q.reserve[c] {
 		return
 	}
 
@@ -149,14 +160,15 @@ func (q *claimQueue) takeOldest(c class, n int) []lateClaim {
 }
 
 // enter reports whether a lookup may start in a lane. If not, it sets the claims aside, as far as the
-// lane has room.
+// lane or the reserve has room.
 func (q *claimQueue) enter(l lane, rows []row, room int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	aside, occupied := q.aside[l]
 	if occupied {
-		room = min(room-len(aside), asideRounds*claimLimits[l.class].aside-q.asideInAll[l.class])
-		rows = rows[:min(len(rows), max(room, 0))]
+		inReserve := q.reserve[l.class] - q.asideInAll[l.class]
+		room = min(room-len(aside), asideRounds*claimLimits[l.class].aside+inReserve)
+		rows = rows[:min(len(rows), max(room, inReserve, 0))]
 		aside = append(aside, rows...)
 		q.asideInAll[l.class] += len(rows)
 	}

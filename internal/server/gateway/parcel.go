@@ -146,6 +146,9 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 		}
 		t.unplaced = nil
 	}
+	for _, parcel := range p.parcels {
+		parcel.sortRows(r.number)
+	}
 	for _, c := range p.copies {
 		p.parcels[c.parcel].addRow(c.row, c.id)
 	}

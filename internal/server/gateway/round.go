@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ type round struct {
 	submitting  sync.WaitGroup               // the goroutines that use the batches and the entrants
 	ending      atomic.Pointer[relay.Ending] // set before table becomes nil
 	lastSent    atomic.Int64                 // how long after the deadline the table's latest outcomes were sent
+	firstSent   atomic.Int64                 // the same, without second copies
 	leftOut     atomic.Int64                 // admitted uploads that the committed round lacks
 	overdue     atomic.Int64                 // fetches of replies that have taken longer than lookupOverdue
 	nowOverdue  chan struct{}                // tells watchExpiry of another such fetch
@@ -67,6 +69,7 @@ func (g *Gateway) round(number uint64) *round {
 
 	edition := g.Net.At(number)
 	g.budget.setAllowance(edition.GatewayQuota(), g.Net.Period) // an edition may have changed the quota
+	g.claims.setQuota(edition.GatewayQuota())
 	r := &round{
 		gateway:    g,
 		number:     number,
@@ -194,7 +197,7 @@ func (r *round) answerTable(ctx context.Context) {
 	case <-time.After(max(lookupOverdue, g.Net.Period/2)):
 	}
 	if r.number+2 >= g.Net.RoundAt(g.Relay.Now()) {
-		g.noteRound(r.uploads, r.ending.Load().Status == wire.Replied, time.Duration(r.lastSent.Load()))
+		g.noteRound(r.uploads, r.ending.Load().Status == wire.Replied, time.Duration(cmp.Or(r.firstSent.Load(), r.lastSent.Load())))
 	}
 	r.reportLeftOut(ctx)
 	close(r.done)
@@ -252,8 +255,13 @@ func (r *round) deliver(p *parcel) {
 	watch := time.AfterFunc(lookupOverdue, func() { r.countOverdue(fetching) })
 	defer watch.Stop()
 
-	if g.deliver(fetching, *r.ending.Load(), p, r.noteNotIncluded) && !p.late {
-		r.lastSent.Store(int64(g.Relay.Now().Sub(g.Net.Deadline(r.number))))
+	if !g.deliver(fetching, *r.ending.Load(), p, r.noteNotIncluded) || p.late {
+		return
+	}
+	sent := int64(g.Relay.Now().Sub(g.Net.Deadline(r.number)))
+	r.lastSent.Store(sent)
+	if p.priority == firstCopy {
+		r.firstSent.Store(sent)
 	}
 }
 

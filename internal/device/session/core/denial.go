@@ -60,6 +60,9 @@ func (m *Machine) nextWitness(o *owed) uint16 {
 	}
 
 	gateway := o.gateway
+	if o.claims == 1 && o.accepted && o.last == 0 && m.backup.is != 0 {
+		return m.secondBackup()
+	}
 	if o.claims > 1 || o.lastDenier() == int(gateway) || (o.refused && o.sentTo == witness(gateway+1)) {
 		gateway = m.next(gateway)
 	}

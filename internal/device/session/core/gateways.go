@@ -179,20 +179,36 @@ func (m *Machine) outsideZoneOf(avoided, first uint16) uint16 {
 }
 
 // backupOf returns where to hedge an onion that a gateway has. That is the edition's choice, which sits beside
-// the reply's second copy, unless that has left two hedged claims in a row unanswered.
+// the reply's second copy, unless that has left two hedged claims in a row unanswered, or is in the zone that the client has left.
 func (m *Machine) backupOf(gateway uint16, round uint64) uint16 {
 	b := &m.backup
 	switch {
 	case b.of != witness(gateway+1) || (b.nth > 0 && (round+m.seed%maxReturnPeriods)%maxReturnPeriods == 0):
 		*b = backup{of: witness(gateway + 1)}
+		if gateway != m.home() && m.zone(m.nthBackup(0)) == m.zone(m.home()) {
+			b.nth = 1
+		}
 	case b.unanswered == 2:
 		*b = backup{of: b.of, nth: b.nth + 1}
 	}
 	if b.is == 0 {
-		b.is = witness(m.net.BackupGateway(m.edition, int(gateway), int(b.nth)) + 1)
+		b.is = witness(m.nthBackup(b.nth) + 1)
 	}
 	b.unanswered++
 	return uint16(b.is - 1)
+}
+
+// secondBackup returns where to claim an outcome of which neither copy has come. One of their two gateways may have failed,
+// and the client cannot tell which. So it asks in a third zone, unless it has already found that one silent; see journal/lost-zone.md.
+func (m *Machine) secondBackup() uint16 {
+	if m.backup.nth > 0 {
+		return uint16(m.backup.is - 1)
+	}
+	return m.nthBackup(1)
+}
+
+func (m *Machine) nthBackup(nth uint8) uint16 {
+	return uint16(m.net.BackupGateway(m.edition, int(m.backup.of-1), int(nth)))
 }
 
 func (m *Machine) gatewayInUse() uint16 {

@@ -275,6 +275,13 @@ func (m *Machine) crowdWindow(o *owed) time.Duration {
 	return 3*m.spreadTime() - 2*time.Second
 }
 
+// headStart is how long before E the first crowdWindow begins, so that it ends by E + 2 S. Clients claim in the order in
+// which their outcomes are sent, and those take about the S/2 before E, so none claims before its own is due.
+// Later claims have no head start.
+func (m *Machine) headStart(o *owed) time.Duration {
+	return min(max(m.crowdWindow(o)-2*m.spreadTime(), 0), m.knownTime()/2)
+}
+
 func (m *Machine) claimAt(o *owed) instant {
 	if m.overloaded() && o.uploads > 0 && !o.accepted && !o.entered {
 		return m.leftOutClaimAt(o)
@@ -284,7 +291,7 @@ func (m *Machine) claimAt(o *owed) instant {
 	}
 	window, place := m.claimWindow(o)
 	if wider := m.crowdWindow(o); wider > window {
-		place = m.draw(m.deadline(o.round), wider, saltClaim)
+		place = wider/ticket.Places*time.Duration(m.serial.Place(o.round)) - m.headStart(o)
 	}
 	wait := m.expectedTime() + place
 	if m.expected == 0 {
@@ -327,6 +334,9 @@ func (m *Machine) scheduleClaim(o *owed) {
 		gap = min(gap, limit)
 	}
 	gap = max(gap, m.crowdWindow(o))
+	if o.claims == 0 {
+		gap += m.headStart(o)
+	}
 	if len(m.rounds) > Lookahead {
 		gap = m.net.Period / 2
 	}
