@@ -32,6 +32,7 @@ func (b *base64Bytes) UnmarshalText(text []byte) (err error) {
 
 type place struct {
 	Address, Ledger, Zone string
+	WebSocket             string
 	Drained               bool
 }
 
@@ -76,8 +77,8 @@ func (d *description) id() []byte {
 
 func (d *description) canonical() []byte {
 	b := join([]byte("deaddrop edition v2"), d.id(), u64(d.Edition), u64(d.From), u64(d.Noise), u64(d.Capacity), u64(int(d.Expires.UnixNano())))
-	var zones, tableServers []byte
-	var named, hasTable bool
+	var zones, tableServers, webSockets []byte
+	var named, hasTable, hasWebSocket bool
 	for _, p := range d.Position {
 		b = join(b, str(p.SigningKey), u64(p.Shards))
 		for _, list := range [][]place{p.Replica, p.Worker, p.Gateway} {
@@ -87,6 +88,10 @@ func (d *description) canonical() []byte {
 		}
 		tableServers = join(tableServers, encodeNodes(p.Table), encodeZones(p.Table))
 		hasTable = hasTable || len(p.Table) > 0
+		for _, n := range slices.Concat(p.Gateway, p.Table) {
+			webSockets = join(webSockets, str([]byte(n.WebSocket)))
+			hasWebSocket = hasWebSocket || n.WebSocket != ""
+		}
 	}
 	desks := u64(len(d.Desk))
 	for _, desk := range d.Desk {
@@ -103,6 +108,7 @@ func (d *description) canonical() []byte {
 	extension("retention", d.Retention != 0, u64(int(d.Retention)))
 	extension("table_rounds", d.TableRounds != 0, u64(d.TableRounds))
 	extension("table_servers", hasTable, tableServers)
+	extension("websockets", hasWebSocket, webSockets)
 	extension("zones", named, zones)
 	if len(extensions) > 0 || slices.ContainsFunc(d.Position, func(p position) bool { return p.IssuersFrom != 0 }) {
 		for _, p := range d.Position {
@@ -190,7 +196,7 @@ func parseUnverified(file []byte) (*description, error) {
 		e.Retention = readDuration(e.WrittenRetention)
 		size += len(e.canonical())
 		switch {
-		case !e.withinLimits() || !e.keysAreSound() || !e.tableIsSound():
+		case !e.withinLimits() || !e.keysAreSound() || !e.tableIsSound() || !e.webSocketsAreSound():
 			return nil, errors.New("an edition breaks a limit")
 		case e != d && len(e.Signatures)+len(e.Earlier) > 0, i > 0 && !e.follows(all[i-1]):
 			return nil, errors.New("the editions do not belong together")

@@ -26,7 +26,7 @@ const (
 var (
 	lineForm = regexp.MustCompile(`^` + space + `(` + strings.Join([]string{
 		`\[\[(earlier|(earlier\.)?(desk|position(\.(replica|worker|gateway|table))?))\]\]`,
-		`(name|ca|key|signing_key|address|ledger)` + equals + aString,
+		`(name|ca|key|signing_key|address|ledger|websocket)` + equals + aString,
 		`zone` + equals + `"([0-9A-Za-z][0-9A-Za-z._-]{0,62})?"`,
 		`(period|retention|edition|from|noise|capacity|shards|issuers_from|table_rounds|rows)` + equals + anInteger,
 		`(period|retention)` + equals + `"(` + aTerm + `)+"`,

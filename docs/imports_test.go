@@ -28,6 +28,7 @@ var importRules = []struct {
 	{"app", "messenger reader client device protocol host", ""},
 	{"messenger", "client device protocol host/sleep", ""},
 	{"reader", "client device/lookup device/quiet device/socks protocol host/sleep", "os"},
+	{"client/websocket", "device/quiet protocol host/connlimit host/wsconn", ""},
 	{"client", "device/quiet device/session device/fetch device/socks protocol host/durable host/lockfile", ""},
 	{"device/contact", "client device/clock device/filelog device/history device/records protocol", "net os"},
 	{"device/desk", "client device/clock device/contact device/lookup device/quiet device/records device/spool protocol host/sleep", ""},
@@ -59,7 +60,7 @@ var layers = map[string][]string{
 		"wire",
 	},
 	"server": {
-		"config rpc/multiplex health boardstore entry/intake gateway/tcp",
+		"config rpc/multiplex health boardstore entry/intake gateway/tcp websocket",
 		"rpc health/metrics gateway/streams gateway/files",
 		"api ledger",
 		"replicaclient permits",

@@ -86,6 +86,7 @@ translates them.
 
 | | |
 |---|---|
+| [websockets](websockets.md) | Two ports share one loop and one set of limits, and frames are decoded in place, so a browser has no goroutine |
 | [protocol-6](protocol-6.md) | Today's client protocol, as designed: one request on a fixed timetable, a handshake by datagram, and 1,483 bytes a round |
 | [timetable](timetable.md) | What a client sends when, in a model of a crowd. The moments on paper collapsed under congestion. Signed exclusions, and a run through Tor |
 | [silent-gateways](silent-gateways.md) | Why a silent zone's TLS clients were late on separate machines: their timeouts included S, and the load generators were short of cores |
@@ -125,6 +126,7 @@ translates them.
 
 | | |
 |---|---|
+| [readers](readers.md) | The crowd runs the messenger's own line and reads, and stores only a round's number. What a site for browsers still needs |
 | [file-transfers](file-transfers.md) | A verdict in the acknowledgement replaces offers and receipts, and a spare write in every eighth round hides the receiver's. Twenty pages take 100 minutes |
 | [big-desk](big-desk.md) | With 5,000 conversations, a restore takes 2 s where it took 10, and `inbox` 3 s where it took 6.5. Syncs were the cost |
 | [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |

@@ -9,7 +9,7 @@
 // Readers add nothing to the bound on what the servers learn, which comes from the noise. They make it
 // ordinary to be connected. docs/readers.md says what that costs, and what it does not hide.
 //
-// The API passes only strings, bytes and numbers, apart from the optional Dialer, so that an app in
+// The API passes only strings, bytes and numbers, apart from what a Dialer needs, so that an app in
 // another language can wrap it. The package also compiles for js/wasm.
 package reader
 
@@ -117,6 +117,9 @@ func (r *Reader) Run() error {
 	tasks.Wait()
 	return nil
 }
+
+// Network returns the configuration that the Reader keeps up to date, for a Dialer that needs it, such as client/websocket's.
+func (r *Reader) Network() *client.Network { return r.net }
 
 // Stop ends Run, even one that has yet to begin. It does not wait.
 func (r *Reader) Stop() { r.stop() }

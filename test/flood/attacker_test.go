@@ -105,7 +105,7 @@ func hello(curve tls.CurveID) []byte {
 	defer far.Close()
 	config := attackConfig(tls.Certificate{})
 	config.CurvePreferences = []tls.CurveID{curve}
-	go tls.Client(near, config).Handshake()
+	go anyPortsClient(near, config).Handshake()
 
 	b := make([]byte, 4<<10)
 	return b[:nt.Must(far.Read(b))]
@@ -125,8 +125,14 @@ type tlsSession struct {
 	sequence uint64
 }
 
+// anyPortsClient also offers the protocol of the port for browsers. A gateway's usual port prefers its own.
+func anyPortsClient(raw net.Conn, config *tls.Config) *tls.Conn {
+	config.NextProtos = append(config.NextProtos, "http/1.1")
+	return tls.Client(raw, config)
+}
+
 func clientSession(raw net.Conn, cert tls.Certificate) (*tlsSession, error) {
-	return newSession(tls.Client, raw, cert, "CLIENT_TRAFFIC_SECRET_0 ")
+	return newSession(anyPortsClient, raw, cert, "CLIENT_TRAFFIC_SECRET_0 ")
 }
 
 func serverSession(raw net.Conn, cert tls.Certificate) (*tlsSession, error) {

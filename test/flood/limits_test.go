@@ -42,7 +42,11 @@ func node(position int, role netconf.Role, index int) netconf.ID {
 
 // newNetwork creates a network without starting it.
 func newNetwork(t *testing.T, period time.Duration) *cluster.Cluster {
-	return testnet.New(t, cluster.Config{Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"}})
+	return testnet.New(t, networkOf(period))
+}
+
+func networkOf(period time.Duration) cluster.Config {
+	return cluster.Config{Period: period, Noise: 600, Clients: 100, Env: []string{"GOMAXPROCS=4"}}
 }
 
 func start(t *testing.T, c *cluster.Cluster) {
@@ -93,8 +97,16 @@ func ports(c *cluster.Cluster) []port {
 	return all
 }
 
+// webPort returns a gateway's port for browsers.
+func webPort(c *cluster.Cluster) port {
+	id := node(1, netconf.Gateway, 1)
+	return port{node: id, address: c.Node(id).File.WebSocket.Listen, caller: node(1, netconf.Worker, 0), prefix: []byte("GET /" + strings.Repeat("a", 50))}
+}
+
 func TestListeners(t *testing.T) {
-	c := newNetwork(t, 10*time.Second)
+	cfg := networkOf(10 * time.Second)
+	cfg.WebSockets = true
+	c := testnet.New(t, cfg)
 	metrics := nt.Must(c.SpareAddress())
 	c.Node(node(1, netconf.Worker, 0)).File.Metrics = metrics
 	start(t, c)
@@ -102,6 +114,7 @@ func TestListeners(t *testing.T) {
 	for _, p := range ports(c) {
 		t.Run(p.name, func(t *testing.T) { attackListener(t, c, p) })
 	}
+	t.Run("websocket", func(t *testing.T) { attackListener(t, c, webPort(c)) })
 	t.Run("gateway/long records", func(t *testing.T) { announceLongRecords(t, c) })
 	t.Run("metrics/idle connections", func(t *testing.T) { scrapePastIdleConnections(t, metrics) })
 	t.Run("metrics/many requests", func(t *testing.T) { scrapeInALoop(t, metrics) })

@@ -165,6 +165,17 @@ func Blocking(c net.Conn) net.Conn {
 	return c
 }
 
+// Below is for a dial function that puts a protocol of its own, which answers the peer by itself, between a gate and
+// a socket. It makes what is written to the socket wait at the gates that the dial has passed.
+func Below(dialing context.Context, socket net.Conn) net.Conn {
+	g, gated := dialing.Value(gateKey{}).(Gate)
+	if !gated {
+		return socket
+	}
+	open := func() time.Duration { return 0 } // what arrives waits above
+	return blockingConn{&conn{Conn: socket, inbound: open, queue: queue{ctx: context.Background(), gate: g}}}
+}
+
 type blockingConn struct{ *conn }
 
 func (c blockingConn) Write(data []byte) (int, error) {

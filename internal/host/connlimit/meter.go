@@ -32,6 +32,23 @@ const (
 	sealOverhead = 1 + 16
 )
 
+// A peerKind selects a meter's limits.
+type peerKind uint8
+
+const (
+	ourCode peerKind = iota
+	browser
+	webServer
+)
+
+var limits = [...]struct{ handshake, overhead, shortRecord int }{
+	ourCode: {maxHandshake, maxOverhead, shortRecord},
+	// A browser may put several of the records that its WebSocket carries into one of its own.
+	browser: {maxHandshake, maxOverhead, 2 * shortRecord},
+	// A web server has a long chain of certificates, and sends session tickets unasked.
+	webServer: {16 << 10, 4 << 10, shortRecord},
+}
+
 var (
 	errLongHandshake = errors.New("the peer's TLS handshake is too long")
 	errLongRecord    = errors.New("too many peers are sending long TLS records")
@@ -58,10 +75,11 @@ type meter struct {
 	header      [headerSize]byte
 	headerRead  uint8
 	established bool
+	peer        peerKind
 }
 
 func (m *meter) Read(b []byte) (int, error) {
-	if m.undelivered > maxOverhead {
+	if m.undelivered > limits[m.peer].overhead {
 		return 0, errOverhead
 	}
 	if !m.established {
@@ -108,14 +126,14 @@ func (m *meter) beginRecord() error {
 	m.bodyLeft = m.bodyLength()
 
 	if m.established {
-		if m.longBuffers != nil && m.bodyLeft > shortRecord+sealOverhead {
+		if m.longBuffers != nil && m.bodyLeft > limits[m.peer].shortRecord+sealOverhead {
 			return m.reserveLongBuffer()
 		}
 		return nil
 	}
 
 	m.handshakeBytes += headerSize + m.bodyLeft
-	if m.handshakeBytes > maxHandshake {
+	if m.handshakeBytes > limits[m.peer].handshake {
 		return errLongHandshake
 	}
 	return nil

@@ -293,6 +293,25 @@ func (p *Pending) Protect() {
 	}
 }
 
+// MoveToAddress counts a connection that came through a proxy under its client's address. Call it before Protect.
+func (p *Pending) MoveToAddress(client netip.Addr) {
+	p.move(sourceKey{address: Source(netip.AddrPortFrom(client, 0).String())})
+}
+
+// MoveToGroup is MoveToAddress for a connection from AddToGroup.
+func (p *Pending) MoveToGroup(group uint64) { p.move(sourceKey{group: group}) }
+
+func (p *Pending) move(to sourceKey) {
+	q := p.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+
+	if !p.left && p.source.key != to {
+		q.leave(p)
+		q.join(p, to)
+	}
+}
+
 // Progressed puts a connection behind the others of its source that could lose their slots.
 func (p *Pending) Progressed() {
 	q := p.queue
@@ -379,10 +398,15 @@ func (s *Server) HandshakeQueued(p *Pending, timeout time.Duration) (*Conn, erro
 
 // HandshakeInSlot is HandshakeQueued for a connection that keeps its slot until p is closed.
 func (s *Server) HandshakeInSlot(p *Pending, timeout time.Duration) (*Conn, error) {
+	return s.HandshakeOver(p.Conn, p, timeout)
+}
+
+// HandshakeOver is HandshakeInSlot over a stream that the slot's connection carries, such as a WebSocket.
+func (s *Server) HandshakeOver(stream net.Conn, p *Pending, timeout time.Duration) (*Conn, error) {
 	timer := time.AfterFunc(timeout, func() { p.Close() })
 	defer timer.Stop()
 
-	scheduled := &scheduledConn{Conn: p.Conn, pending: p, anonymous: s.config.ClientAuth == tls.NoClientCert}
+	scheduled := &scheduledConn{Conn: stream, pending: p, anonymous: s.config.ClientAuth == tls.NoClientCert}
 	conn, err := s.Handshake(scheduled)
 	scheduled.endTurn()
 	scheduled.pending = nil

@@ -55,8 +55,8 @@ func (c *Conn) Read(b []byte) (int, error) {
 // NetConn returns the connection below TLS. Closing that one never waits for the peer.
 func (c *Conn) NetConn() net.Conn { return c.meter.Conn }
 
-func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, longBuffers *atomic.Int64) (*Conn, error) {
-	c := &Conn{meter: meter{Conn: raw, longBuffers: longBuffers}}
+func handshake(ctx context.Context, raw meter, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
+	c := &Conn{meter: raw}
 	c.Conn = side(&c.meter, config)
 
 	if err := c.HandshakeContext(ctx); err != nil {
@@ -78,7 +78,7 @@ func Client(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error
 	})
 	restricted.InsecureSkipVerify = true
 
-	return handshake(ctx, raw, tls.Client, restricted, nil)
+	return handshake(ctx, meter{Conn: raw}, tls.Client, restricted)
 }
 
 // RefusedProtocol reports whether a handshake failed because the server has none of the client's application protocols.
@@ -126,7 +126,7 @@ func DatedClient(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, 
 	restricted := restrict(dated, nil)
 	restricted.InsecureSkipVerify = true
 
-	conn, err := handshake(ctx, raw, tls.Client, restricted, nil)
+	conn, err := handshake(ctx, meter{Conn: raw}, tls.Client, restricted)
 	if err == nil && outdated != nil {
 		raw.Close()
 		return nil, outdated
@@ -161,7 +161,7 @@ func PinnedClient(ctx context.Context, raw net.Conn, config *tls.Config, pinned 
 	})
 	restricted.InsecureSkipVerify = true
 
-	return handshake(ctx, raw, tls.Client, restricted, nil)
+	return handshake(ctx, meter{Conn: raw}, tls.Client, restricted)
 }
 
 func verifyServer(chain []*x509.Certificate, config *tls.Config, now time.Time) error {
@@ -184,6 +184,7 @@ func verifyServer(chain []*x509.Certificate, config *tls.Config, now time.Time) 
 type Server struct {
 	config      *tls.Config
 	longBuffers *atomic.Int64 // see meter
+	peer        peerKind
 }
 
 // NewServer returns a server whose peers may send records of any length.
@@ -210,7 +211,7 @@ func (s *Server) Handshake(raw net.Conn) (*Conn, error) {
 			return tls.Server(&splitter{Conn: metered}, config)
 		}
 	}
-	return handshake(context.Background(), raw, side, s.config, s.longBuffers)
+	return handshake(context.Background(), meter{Conn: raw, longBuffers: s.longBuffers, peer: s.peer}, side, s.config)
 }
 
 // restrict returns a copy of config that allows only cheap algorithms. The peer's

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"syscall"
 )
@@ -54,35 +53,46 @@ func Each(ctx context.Context, address string, bind func(address string) (net.Ad
 
 // Listen is Each for streams. If only one address is bound, it returns listen's own listener.
 func Listen(ctx context.Context, address string, listen func(address string) (net.Listener, error)) (net.Listener, error) {
-	m := &merged{accepted: make(chan accepted), closed: make(chan struct{})}
+	var parts []net.Listener
 	err := Each(ctx, address, func(address string) (net.Addr, error) {
 		l, err := listen(address)
 		if err != nil {
 			return nil, err
 		}
-		m.parts = append(m.parts, l)
+		parts = append(parts, l)
 		return l.Addr(), nil
 	})
 	if err != nil {
-		m.Close()
+		for _, l := range parts {
+			l.Close()
+		}
 		return nil, err
 	}
-	if len(m.parts) == 1 {
-		return m.parts[0], nil
+	if len(parts) == 1 {
+		return parts[0], nil
 	}
-
-	for _, l := range m.parts {
-		go m.acceptFrom(l)
-	}
-	return m, nil
+	return Merge(parts...), nil
 }
 
-// Parts returns the listeners that Listen has merged into l, or else l alone.
-func Parts(l net.Listener) []net.Listener {
-	if m, ok := l.(*merged); ok {
-		return slices.Clone(m.parts)
+// Merge returns a listener for the connections of several. Closing it closes them all.
+func Merge(parts ...net.Listener) net.Listener {
+	m := &merged{parts: parts, accepted: make(chan accepted), closed: make(chan struct{})}
+	for _, l := range parts {
+		go m.acceptFrom(l)
 	}
-	return []net.Listener{l}
+	return m
+}
+
+// Parts returns the listeners that have been merged into l, or else l alone.
+func Parts(l net.Listener) (parts []net.Listener) {
+	m, ok := l.(*merged)
+	if !ok {
+		return []net.Listener{l}
+	}
+	for _, part := range m.parts {
+		parts = append(parts, Parts(part)...)
+	}
+	return parts
 }
 
 // A merged listener takes one connection of each part out of the kernel's queue ahead of Accept.

@@ -109,6 +109,7 @@ func SizeFor(w workload.Workload, cfg cluster.Config) cluster.Config {
 	cfg.Replicas = w.Replicas
 	cfg.Shards = w.Shards
 	cfg.Tables = w.TableServers()
+	cfg.WebSockets = w.WebSocketShare > 0
 	cfg.Desks = readers.Desks(w)
 	return cfg
 }
@@ -121,10 +122,11 @@ func (b *Bench) connecting() time.Duration {
 		return b.workload.Launch
 	}
 	clients := b.workload.Starting() + b.workload.FloodClients(capacity(b.workload))
-	tls := int(b.workload.At(1-b.workload.Warmup).TLSShare * float64(b.workload.Starting()))
+	tls := int(b.workload.WithWebSockets(b.workload.At(1-b.workload.Warmup).TLSShare) * float64(b.workload.Starting()))
 	issued := int(float64(clients-tls) * (1 - b.workload.RealShare()))
 	hellos := clients - tls - issued
 
+	tls += int(b.workload.WebSocketShare * float64(b.workload.Starting())) // these make two handshakes
 	computing := connectCost*time.Duration(tls) + helloCost*time.Duration(hellos) + issueCost*time.Duration(issued)
 	return max(computing/time.Duration(runtime.GOMAXPROCS(0)), load.ConnectTime(b.workload, tls, b.generators))
 }
@@ -187,6 +189,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 		Network:  c.NetworkFile,
 		Records:  records,
 		Sources:  load.Sources(c.Net),
+		WebRoot:  c.WebRoot(),
 		Builders: (runtime.GOMAXPROCS(0)-1)/b.generators + 1,
 	}
 	if w.Machine != nil {

@@ -36,10 +36,11 @@ type Result struct {
 	Noise   int     `json:"noise"`
 	Direct  bool    `json:"direct"`
 
-	TLSShare   float64 `json:"tls_share"`
-	Gateways   int     `json:"gateways"`
-	Capacity   int     `json:"capacity"`
-	MaxUploads int     `json:"max_uploads"`
+	TLSShare       float64 `json:"tls_share"`
+	WebSocketShare float64 `json:"websocket_share,omitempty"`
+	Gateways       int     `json:"gateways"`
+	Capacity       int     `json:"capacity"`
+	MaxUploads     int     `json:"max_uploads"`
 
 	Committed int `json:"committed"`
 	Aborted   int `json:"aborted"`
@@ -108,6 +109,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		OtherCPU:       Seconds((cpu.All - cpu.Gateways).Seconds() / float64(w.Rounds)),
 		OtherPeakRSS:   cost.PeakRSS - cost.GatewayPeakRSS,
 		TLSShare:       w.TLSShare,
+		WebSocketShare: w.WebSocketShare,
 		Gateways:       len(n.All(1, netconf.Gateway)),
 		Capacity:       n.Newest().Capacity,
 		MaxUploads:     n.Newest().MaxUploads(),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/machines"
 	"github.com/harborline/deaddrop/internal/lab/proc"
+	"github.com/harborline/deaddrop/internal/lab/webcert"
 	"github.com/harborline/deaddrop/internal/ops/operator"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -35,7 +36,8 @@ type Cluster struct {
 
 	cfg       Config
 	ports     ports
-	room      *machines.Room // nil on loopback
+	room      *machines.Room     // nil on loopback
+	web       *webcert.Authority // nil without Config.WebSockets
 	operators [onion.Positions]*rpc.Client
 	failed    chan error
 

@@ -170,6 +170,7 @@ func Plan(h Hosts, w workload.Workload, dir string, within time.Duration) (*Time
 func (h Hosts) distribute(c *cluster.Cluster, w workload.Workload, dir string) (p *plan, err error) {
 	p = &plan{Spec: load.Spec{Workload: w, Connect: h.Connect, First: 1}, Hosts: map[string]part{}, Pace: h.Pace}
 	p.Spec.Sources = load.Sources(c.Net)
+	p.Spec.WebRoot = c.WebRoot()
 	for c.Net.Opens(p.Spec.First).Before(begins(c.Net).Add(h.Connect)) {
 		p.Spec.First++
 	}

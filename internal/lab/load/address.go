@@ -79,15 +79,23 @@ func (g *generator) source(client, moves int) netip.Addr {
 
 // dialFrom makes TCP connections from an address, if that is valid, with the injected cuts and delays.
 func (g *generator) dialFrom(source netip.Addr, to *account) netem.Dial {
+	return g.withFaults(tcpFrom(source), to)
+}
+
+func (g *generator) withFaults(dial netem.Dial, to *account) netem.Dial {
+	return dialSocket(g.delayDial(g.gate.Around(dial)), to)
+}
+
+func tcpFrom(source netip.Addr) netem.Dial {
 	dialer := &net.Dialer{KeepAlive: -1}
 	if source.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
 		dialer.Control = deferPortChoice
 	}
-	return dialSocket(g.delayDial(g.gate.Around(dialer.DialContext)), to)
+	return dialer.DialContext
 }
 
-// dialTLS is dialFrom, for a gateway's TLS.
-func (g *generator) dialTLS(source netip.Addr, to *account, protocol string) fetch.Dial {
-	return fetch.TLS(g.net, fetch.Plain(g.net, g.dialFrom(source, to)), protocol)
+// dialTLS is dialAs, for a gateway's TLS.
+func (g *generator) dialTLS(client int, source netip.Addr, to *account, protocol string) fetch.Dial {
+	return fetch.TLS(g.net, fetch.Plain(g.net, g.dialAs(client, source, to)), protocol)
 }

@@ -92,7 +92,7 @@ func (l *loop) startFrom(queue []*connection, room int) ([]*connection, int) {
 			l.fetchEdition(t)
 			continue
 		}
-		dial := l.g.dialTLS(l.source(c), c.account, wire.ALPN)
+		dial := l.g.dialTLS(int(c.number), l.source(c), c.account, wire.ALPN)
 		brief := !c.tls
 		var open context.Context
 		open, t.cancel = context.WithCancel(l.ctx)
@@ -108,7 +108,7 @@ func (l *loop) fetchEdition(t *connection) {
 	if l.g.net.Newest().Edition == 1 && !l.arriving(t.client) {
 		to = nil
 	}
-	dial := fetch.Plain(l.g.net, l.g.dialFrom(l.source(t.client), to))
+	dial := fetch.Plain(l.g.net, l.g.dialAs(int(t.client.number), l.source(t.client), to))
 	l.pool.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(l.ctx, t.timeout)
 		defer cancel()

@@ -57,7 +57,11 @@ func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 	var err error
 	if kind == mute || kind == abandoning {
 		gateway, _ := c.g.net.Node(netconf.ID{Position: 1, Role: netconf.Gateway, Index: c.drawGateway(client)})
-		tcp, err = c.g.dialFrom(c.g.source(client, 0), nil)(dialing, "tcp", gateway.Address)
+		address := gateway.Address
+		if c.g.usesWebSocket(client) {
+			address, _ = netconf.SplitWebSocket(gateway.WebSocket)
+		}
+		tcp, err = c.g.dialFrom(c.g.source(client, 0), nil)(dialing, "tcp", address)
 	} else if secure, err = c.dialRaw(dialing, client, c.drawGateway(client), nil); err == nil {
 		tcp = socketOf(secure.Conn)
 	}
@@ -72,7 +76,7 @@ func (c *clientPool) holdIdle(ctx context.Context, client, kind int) {
 	case mute:
 		io.Copy(io.Discard, tcp)
 	case abandoning:
-		tcp.Write(hello())
+		tcp.Write(hello(c.g.usesWebSocket(client)))
 		sleep.For(ctx, tick)
 	case idle:
 		io.Copy(io.Discard, secure)
@@ -94,12 +98,24 @@ func trickle(conn *rawConn, perByte time.Duration) {
 	}
 }
 
-// hello is a real ClientHello. An attacker can replay one at no cost.
-var hello = sync.OnceValue(func() []byte {
+// hello returns a real ClientHello for one of a gateway's ports. An attacker can replay one at no cost.
+func hello(webSocket bool) []byte {
+	if webSocket {
+		return webHello()
+	}
+	return usualHello()
+}
+
+var (
+	usualHello = sync.OnceValue(func() []byte { return helloFor(wire.ALPN) })
+	webHello   = sync.OnceValue(func() []byte { return helloFor("http/1.1") })
+)
+
+func helloFor(protocol string) []byte {
 	near, far := net.Pipe()
 	defer far.Close()
-	go tls.Client(near, &tls.Config{ServerName: "gateway", MinVersion: tls.VersionTLS13, NextProtos: []string{wire.ALPN}}).Handshake()
+	go tls.Client(near, &tls.Config{ServerName: "gateway", MinVersion: tls.VersionTLS13, NextProtos: []string{protocol}}).Handshake()
 	buf := make([]byte, 16<<10)
 	n, _ := far.Read(buf)
 	return buf[:n]
-})
+}

@@ -79,7 +79,7 @@ func clientsOf(l *loop, index int) []*client { return []*client{&l.clients[index
 // realWelcome returns what a handshake brings a client that asks for the next round's keys.
 func realWelcome(t *testing.T, pool *clientPool, client int) wire.Welcome {
 	g := pool.g
-	conn := nt.Must(g.dialTLS(g.source(client, 0), nil, wire.ALPN)(t.Context(), pool.nth(client)))
+	conn := nt.Must(g.dialTLS(0, g.source(client, 0), nil, wire.ALPN)(t.Context(), pool.nth(client)))
 	defer conn.Close()
 	round := g.net.RoundAt(time.Now()) + 1
 	w := nt.Must(wire.Greet(conn, round))

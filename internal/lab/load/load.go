@@ -27,6 +27,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/deaddrop/client/websocket"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
@@ -49,6 +50,7 @@ type Spec struct {
 	Connect  time.Duration // the time over which connections are opened
 	Builders int           // processors to build onions on
 	Sources  netip.Prefix  // the clients' addresses; see Sources
+	WebRoot  []byte        // see cluster.Cluster.WebRoot
 
 	Gates  string // the file that lists the gateways that are cut off; see netem.Gate
 	Halves bool   // report when half of a round is sent, and half replied to
@@ -186,14 +188,15 @@ const stragglersDivisor = 20
 
 type generator struct {
 	Spec
-	numbers  numbering
-	prefixes workload.Prefixes
-	net      *netconf.Network
-	backend  backend
-	recorder *recorder
-	maxChunk int
-	gate     *netem.Gate
-	last     atomic.Pointer[roundInputs] // of the latest round that had keys
+	webSockets websocket.Dialer
+	numbers    numbering
+	prefixes   workload.Prefixes
+	net        *netconf.Network
+	backend    backend
+	recorder   *recorder
+	maxChunk   int
+	gate       *netem.Gate
+	last       atomic.Pointer[roundInputs] // of the latest round that had keys
 }
 
 // A plan is one round of the workload.
@@ -221,6 +224,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 		return err
 	}
 	g := &generator{Spec: spec, net: n, numbers: newNumbering(spec, n), prefixes: spec.Prefixes(), maxChunk: 64}
+	g.webSockets = spec.WebSocketDialer(n)
 	g.recorder = newRecorder(spec, n, g.numbers)
 	g.recorder.milestones = newMilestones(g, progress)
 	watching, unwatch := context.WithCancel(ctx)

@@ -34,7 +34,7 @@ type rawConn struct {
 
 // dialRaw connects from a client's address, and gets a ticket.
 func (c *clientPool) dialRaw(ctx context.Context, client, gateway int, to *account) (*rawConn, error) {
-	conn, err := c.g.dialTLS(c.g.source(client, 0), to, wire.ALPN)(ctx, gateway)
+	conn, err := c.g.dialTLS(client, c.g.source(client, 0), to, wire.ALPN)(ctx, gateway)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/lab/proxy/netem"
 	"github.com/harborline/deaddrop/internal/lab/workload"
 )
@@ -39,7 +38,15 @@ func (s *socket) tcp() *net.TCPConn {
 	return netem.TCP(s.Conn)
 }
 
-func socketOf(conn net.Conn) *socket { return conn.(*connlimit.Conn).NetConn().(*socket) }
+// socketOf returns what is below a connection's TLS, and below its WebSocket if it has one.
+func socketOf(conn net.Conn) *socket {
+	for {
+		if s, ok := conn.(*socket); ok {
+			return s
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
+}
 
 // setCloseMode chooses what Close will do. A socket that vanishes stays open and unread for the given
 // time, so that the gateway notices nothing.

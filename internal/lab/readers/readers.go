@@ -169,14 +169,21 @@ func (p *player) client(source uint32, bytes *atomic.Int64) *lookup.Client {
 		binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])|host)
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(address), 0))
 	}
-	return lookup.New(lookup.Config{Net: p.net, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		bytes.Add(openAndClose * header)
 		return &countedConn{Conn: conn, total: bytes}, nil
-	}})
+	}
+
+	if p.Workload.UsesWebSocket(int(source >> 8)) {
+		web := p.WebSocketDialer(p.net)
+		web.Dial = dial
+		return lookup.New(lookup.Config{Net: p.net, Dial: web.DialContext})
+	}
+	return lookup.New(lookup.Config{Net: p.net, Dial: dial})
 }
 
 // Loopback has large packets, so headers are computed as for Ethernet, with IPv4 and TCP timestamps.

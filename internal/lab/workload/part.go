@@ -148,7 +148,7 @@ func spread(client int, square float64) float64 {
 
 // schedule decides when a client sends, and what happens to its connection.
 func (t *Population) schedule(traffic Traffic, c int, p *Part) {
-	p.TLS = usesTLS(c, traffic.TLSShare)
+	p.TLS = usesTLS(c, traffic.TLSShare) || usesWebSocket(c, traffic.WebSocketShare)
 	p.Away = !isConnected(c, traffic.Connected)
 	if p.Away || t.random.Float64() >= traffic.Sending {
 		p.Act = Silent

@@ -5,8 +5,24 @@ import "math"
 // usesTLS keeps a client on the same transport for as long as the share stays the same.
 func usesTLS(client int, share float64) bool { return spread(client, 7) < share }
 
-// TLSShares returns the least and the greatest tls_share of the file and its phases.
+// UsesWebSocket reports whether a client connects through a WebSocket, with TLS inside it, for the whole run.
+func (w Workload) UsesWebSocket(client int) bool { return usesWebSocket(client, w.WebSocketShare) }
+
+func usesWebSocket(client int, share float64) bool { return spread(client, 13) < share }
+
+// WithWebSockets returns the share of all clients that hold a connection, at a given tls_share.
+func (w Workload) WithWebSockets(tlsShare float64) float64 {
+	return w.WebSocketShare + (1-w.WebSocketShare)*tlsShare
+}
+
+// TLSShares returns the least and the greatest share of clients that use TLS, inside a WebSocket or not.
 func (w Workload) TLSShares() (least, most float64) {
+	least, most = w.tlsShareKeys()
+	return w.WithWebSockets(least), w.WithWebSockets(most)
+}
+
+// tlsShareKeys returns the least and the greatest tls_share of the file and its phases.
+func (w Workload) tlsShareKeys() (least, most float64) {
 	least = -w.Most(func(t Traffic) float64 { return -t.TLSShare })
 	most = w.Most(func(t Traffic) float64 { return t.TLSShare })
 	return least, most
@@ -14,8 +30,11 @@ func (w Workload) TLSShares() (least, most float64) {
 
 // Transports returns a function that says which transports a client uses in any round.
 func (w Workload) Transports() func(client int) (tls, datagrams bool) {
-	least, most := w.TLSShares()
+	least, most := w.tlsShareKeys()
 	return func(client int) (tls, datagrams bool) {
+		if w.UsesWebSocket(client) {
+			return true, false
+		}
 		return usesTLS(client, most), !usesTLS(client, least)
 	}
 }

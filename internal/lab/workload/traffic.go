@@ -15,6 +15,8 @@ type Traffic struct {
 	Connected float64 `toml:"connected"` // the share of clients that are there at all
 	Sending   float64 `toml:"sending"`   // the share of those that upload
 	TLSShare  float64 `toml:"tls_share"` // the share that use TLS; the others use datagrams
+	// WebSocketShare is the share that connect as a browser does. TLSShare applies to the others.
+	WebSocketShare float64 `toml:"websocket_share"`
 
 	ClientsLink ClientsLink `toml:"clients_link"`
 
@@ -226,6 +228,7 @@ func (t Traffic) bounds() []bound {
 		{"connected", t.Connected, 0, 1},
 		{"sending", t.Sending, 0, 1},
 		{"tls_share", t.TLSShare, 0, 1},
+		{"websocket_share", t.WebSocketShare, 0, 1},
 		{"clients_link.delay, in seconds,", t.ClientsLink.Delay.Seconds(), 0, 60},
 		{"clients_link.jitter, in seconds,", t.ClientsLink.Jitter.Seconds(), 0, 60},
 		{"clients_link.loss", t.ClientsLink.Loss, 0, 1},

@@ -128,6 +128,9 @@ func (w Workload) Validate() error {
 		if p.First < 1 || p.Last < p.First || i > 0 && p.First <= w.Phases[i-1].Last {
 			return fmt.Errorf("phase %d needs first and last rounds, from 1, after those of the phase before", i+1)
 		}
+		if p.WebSocketShare != w.WebSocketShare {
+			return fmt.Errorf("phase %d changes websocket_share, which holds for the whole run", i+1)
+		}
 		if err := p.validate(); err != nil {
 			return fmt.Errorf("phase %d: %w", i+1, err)
 		}

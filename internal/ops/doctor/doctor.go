@@ -99,6 +99,9 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.keyPermissions(filepath.Join(filepath.Dir(path), "issuer.pem"), filepath.Join(filepath.Dir(path), "signing.pem"))
 	}
 	r.expiry(n.Certificate().Certificate, time.Now())
+	if err == nil {
+		r.webSocket(n, time.Now())
+	}
 	r.disk(local)
 	if n.ID.Role != netconf.Operator {
 		r.machine(os.DirFS("/"), local)

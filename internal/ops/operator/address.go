@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 )
 
 // checkDialable refuses an address that is well formed, but that no other machine could dial. Correcting one
@@ -30,4 +32,18 @@ func checkDialable(address string) error {
 	default:
 		return fmt.Errorf("%s is a multicast, broadcast or link-local address, which nobody can dial; list the machine's own address", host)
 	}
+}
+
+func checkWebSocket(e Entry) error {
+	if e.WebSocket == "" {
+		return nil
+	}
+	address, err := netconf.SplitWebSocket(e.WebSocket)
+	if err != nil {
+		return err
+	}
+	if address == e.Address {
+		return fmt.Errorf("its websocket is at its own address, %s; give it another port or host", address)
+	}
+	return checkDialable(address)
 }

@@ -27,6 +27,8 @@ type Entry struct {
 	Ledger  string `toml:"ledger,omitempty"`  // a replica's second address
 	Zone    string `toml:"zone,omitempty"`    // of its machine; without one, the machine is its own zone
 	Metrics string `toml:"metrics,omitempty"` // goes into the node's own file, and into no edition
+	// WebSocket is where browsers reach a gateway or a table server, such as wss://gateway0.example.org.
+	WebSocket string `toml:"websocket,omitempty"`
 	// Drained takes new work from a node, which still serves what it holds. It is off by default, because
 	// a drained node adds no capacity. Turn it on one edition before removing the node. In a run that
 	// drained and removed nodes under load, no client lost a reply; a removal without it was not measured.
@@ -118,7 +120,7 @@ func (o *Operator) fill(p *Part, inv Inventory, n *netconf.Network, now time.Tim
 			*list = append(*list, netconf.Node{})
 		}
 		if !e.Lost {
-			(*list)[id.Index] = netconf.Node{Address: e.Address, Ledger: e.Ledger, Zone: e.Zone, Drained: e.Drained}
+			(*list)[id.Index] = netconf.Node{Address: e.Address, Ledger: e.Ledger, WebSocket: e.WebSocket, Zone: e.Zone, Drained: e.Drained}
 		}
 	}
 
@@ -171,6 +173,9 @@ func (o *Operator) checkEntries(inv Inventory) (ids []netconf.ID, err error) {
 		listed := []string{e.Address}
 		if e.Ledger != "" {
 			listed = append(listed, e.Ledger)
+		}
+		if err := checkWebSocket(e); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		for _, address := range listed {
 			if err := cmp.Or(netconf.CheckAddress(address), checkDialable(address)); err != nil {

@@ -107,6 +107,9 @@ func partFacts(position int, p netconf.Position) []Fact {
 			if n.Ledger != "" {
 				value += ", ledger " + sanitize(n.Ledger)
 			}
+			if n.WebSocket != "" {
+				value += ", websocket " + sanitize(n.WebSocket)
+			}
 			if n.Zone != "" {
 				value += ", zone " + sanitize(n.Zone)
 			}

@@ -100,6 +100,15 @@ func (d Configuration) extensions() (e encoding) {
 		}
 		add("table_servers", servers)
 	}
+	if d.HasWebSockets() {
+		var addresses encoding
+		for _, p := range d.Positions {
+			for _, node := range p.forClients() {
+				addresses.text(node.WebSocket)
+			}
+		}
+		add("websockets", addresses)
+	}
 	if slices.ContainsFunc(d.Positions, Position.namesZones) {
 		var zones encoding
 		for _, p := range d.Positions {

@@ -2,6 +2,7 @@ package netconf
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
@@ -139,7 +140,7 @@ func (d Configuration) checkEdition(roots []string) error {
 			return fmt.Errorf("position %d: %w", i+1, err)
 		}
 	}
-	return d.checkTable()
+	return cmp.Or(d.checkTable(), d.checkWebSockets())
 }
 
 // Check validates one position's part by itself, except for its root certificate.
@@ -179,7 +180,7 @@ func (p Position) Check(position int) error {
 			}
 		}
 	}
-	return p.checkTableServers()
+	return cmp.Or(p.checkTableServers(), p.checkWebSockets())
 }
 
 func rootKey(der []byte) (ed25519.PublicKey, error) {

@@ -89,6 +89,8 @@ func (p Position) lists() [][]Node { return [][]Node{p.Replicas, p.Workers, p.Ga
 type Node struct {
 	Address string // host:port
 	Ledger  string // replicas only: host:port for etcd's peers
+	// WebSocket is the wss:// address at which browsers reach a gateway or a table server. It may be empty.
+	WebSocket string
 	// Zone names the machines of a position that may fail together. It may be empty; see Edition.Zone.
 	Zone string
 	// A Drained node gets no new rounds or clients, and still serves what it keeps.

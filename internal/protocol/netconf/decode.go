@@ -199,6 +199,8 @@ func (n *Node) field(key string) any {
 		return &n.Address
 	case "ledger":
 		return &n.Ledger
+	case "websocket":
+		return &n.WebSocket
 	case "zone":
 		return &n.Zone
 	case "drained":

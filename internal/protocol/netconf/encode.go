@@ -118,6 +118,9 @@ func (t *fileText) nodes(prefix string, role Role, nodes []Node) {
 		if node.Ledger != "" {
 			t.text("ledger", node.Ledger)
 		}
+		if node.WebSocket != "" {
+			t.text("websocket", node.WebSocket)
+		}
 		if node.Zone != "" {
 			t.text("zone", node.Zone)
 		}

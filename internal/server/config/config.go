@@ -92,6 +92,8 @@ type File struct {
 	Profile   string `toml:"profile,omitempty"`
 	LogLevel  string `toml:"log_level,omitempty"`  // debug, info (if empty), warn or error
 	LogFormat string `toml:"log_format,omitempty"` // text (if empty) or json
+
+	WebSocket *WebSocket `toml:"websocket,omitempty"`
 }
 
 // A Node is a File with everything that it points to loaded and checked. The paths
@@ -134,7 +136,11 @@ func Inspect(path string) (*Node, error) {
 	if n.Network == "" || n.Cert == "" || n.Key == "" {
 		return n, errors.New("network, cert and key must all be set")
 	}
-	for _, p := range []*string{&n.Network, &n.Cert, &n.Key, &n.Data, &n.SigningKey} {
+	paths := []*string{&n.Network, &n.Cert, &n.Key, &n.Data, &n.SigningKey}
+	if n.WebSocket != nil {
+		paths = append(paths, &n.WebSocket.Cert, &n.WebSocket.Key)
+	}
+	for _, p := range paths {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}
@@ -164,6 +170,9 @@ func Inspect(path string) (*Node, error) {
 	}
 	if err := n.checkAddresses(); err != nil {
 		return n, err
+	}
+	if err := n.loadWebSocket(); err != nil {
+		return n, fmt.Errorf("websocket: %w", err)
 	}
 	return n, n.completeForRole()
 }

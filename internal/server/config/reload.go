@@ -22,6 +22,7 @@ type live struct {
 
 	cert     atomic.Pointer[tls.Certificate]
 	verified atomic.Pointer[verifiedCert] // see CheckCertificate
+	webCert  atomic.Pointer[tls.Certificate]
 	signing  atomic.Pointer[[]ed25519.PrivateKey]
 
 	files    sync.Mutex        // held by Reload and Persist
@@ -63,12 +64,12 @@ func keyFor(keys []ed25519.PrivateKey, public []byte) ed25519.PrivateKey {
 	return nil
 }
 
-// Reload applies any change to the network, cert, key and signing_key files. If a new
+// Reload applies any change to the network, cert, key and signing_key files, and the web certificate. If a new
 // version is invalid, the old one stays in use, and every call reports the error.
 func (n *Node) Reload() error {
 	n.files.Lock()
 	defer n.files.Unlock()
-	err := errors.Join(n.ifChanged(n.reloadNetwork, n.Network), n.ifChanged(n.reloadCert, n.Cert, n.Key))
+	err := errors.Join(n.ifChanged(n.reloadNetwork, n.Network), n.ifChanged(n.reloadCert, n.Cert, n.Key), n.reloadWebCert())
 	if n.ID.Role == netconf.Replica {
 		err = errors.Join(err, n.ifChanged(n.reloadSigning, n.SigningKey))
 	}

@@ -42,6 +42,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/gateway/streams"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/replicaclient"
+	"github.com/harborline/deaddrop/internal/server/websocket"
 )
 
 // Config is everything that a gateway touches.
@@ -52,6 +53,8 @@ type Config struct {
 	Sync replicaclient.Subscriber
 	// TLS secures each connection. It is nil only where there is no network.
 	TLS *tls.Config
+	// Web, if set, is the port for browsers, whose connections come from the same listener.
+	Web *websocket.Port
 	// Sockets take datagrams. Serve closes them. Without any, clients can use only TLS.
 	Sockets []Socket
 	// HelloSockets, if there are any, take the datagrams of handshakes, so that a storm of those displaces no request.
@@ -160,7 +163,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g := newGateway(ctx, cfg)
 	g.Relay.SetStarved(g.load.starved)
 	g.streams = streams.New[connection](streams.Config{
-		TLS: g.TLS, Period: g.Net.Period, MaxConns: g.MaxConns - files.Share(g.MaxConns), Handshakes: g.Handshakes, Log: g.Log,
+		TLS: g.TLS, Web: g.Web, Period: g.Net.Period, MaxConns: g.MaxConns - files.Share(g.MaxConns), Handshakes: g.Handshakes, Log: g.Log,
 		Files: g.serveFiles().Accept, Behind: g.load.sparing, Overloaded: g.load.overloaded,
 	})
 	g.Recorder.SetServer(g.Relay.Now, g.report)

@@ -236,6 +236,12 @@ func (s server) runGateway(stop context.Context) error {
 	go tuneGatewayCollector(stop, position.Clock, s.cfg.Net)
 	s.watchLinks(stop, nil)
 
+	listener, web, err := s.listenForClients(stop)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
 	sockets, handshakeSockets, _, err := udp.ListenApart(stop, s.cfg.Listen, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return fmt.Errorf("listen for datagrams: %w", err)
@@ -247,6 +253,7 @@ func (s server) runGateway(stop context.Context) error {
 	cfg := gateway.Config{
 		Net: s.cfg.Net, Relay: position, TLS: streams.WithholdExpired(s.cfg.Present(streams.TLS(s.cfg.TLS))), Log: s.log, Recorder: s.recorder,
 		Sync:           s.follower.Sync,
+		Web:            web,
 		Sockets:        sockets,
 		HelloSockets:   handshakeSockets,
 		Writes:         int(s.cfg.PaceWrites),
@@ -264,6 +271,6 @@ func (s server) runGateway(stop context.Context) error {
 		Handshakes:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds
 	}
 	return untilSetBack(context.WithoutCancel(stop), position.Clock, func(ctx context.Context) error {
-		return gateway.Serve(ctx, cfg, s.listener)
+		return gateway.Serve(ctx, cfg, listener)
 	})
 }

@@ -29,11 +29,18 @@ func limitTableServer() {
 }
 
 func (s server) runTable(ctx context.Context) error {
+	listener, web, err := s.listenForClients(ctx)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
 	limitTableServer()
 	position := clock.New(s.cfg.Net, s.cfg.ID.Position)
 	t := table.New(table.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client, Disk: durable.Dir(s.cfg.Data), Now: position.Now, Log: s.log,
 		TLS:         s.cfg.Present(streams.TLS(s.cfg.TLS)),
+		Web:         web,
 		Certificate: s.cfg.Certificate,
 		MaxConns:    min(table.MaxConns, openFileLimit()/2),
 		Processors:  runtime.GOMAXPROCS(0),
@@ -46,7 +53,7 @@ func (s server) runTable(ctx context.Context) error {
 	serveStatus(t.Mux, s.recorder)
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return rpc.Serve(ctx, t.Accept(ctx, t.Gather(s.listener)), s.cfg, t, s.log) })
+	g.Go(func() error { return rpc.Serve(ctx, t.Accept(ctx, t.Gather(listener)), s.cfg, t, s.log) })
 	g.Go(func() error {
 		replicas := replicaclient.New(s.cfg.Net, s.cfg.ID.Position, s.client)
 		replicas.Poll(ctx, replicaclient.PollInterval, position.Read, s.follower.Sync)

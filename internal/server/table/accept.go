@@ -14,11 +14,15 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
-// maxHello is over twice the length of a hello with a hybrid key share.
-const maxHello = 4 << 10
+const (
+	headerSize = 5 // of a TLS record
+	// maxHello is over twice the length of a hello with a hybrid key share.
+	maxHello = 4 << 10
+)
 
 // Accept serves the clients that come to a listener, until ctx ends or the result is closed. A client is
-// whoever names the table's protocol in its first TLS record. The result has all other connections, for rpc.Serve.
+// whoever names the table's protocol in its first TLS record, or comes to Config.Web. The result has all other
+// connections, for rpc.Serve.
 func (s *Server) Accept(ctx context.Context, l net.Listener) net.Listener {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { l.Close() })
@@ -30,7 +34,7 @@ func (s *Server) Accept(ctx context.Context, l net.Listener) net.Listener {
 				sleep.For(ctx, 100*time.Millisecond)
 				continue
 			}
-			c := &conn{Conn: raw}
+			c := &conn{Conn: raw, ahead: bufio.NewReaderSize(raw, headerSize+maxHello)}
 			c.ctx, c.cancel = context.WithCancel(ctx)
 			c.slot = s.slots.Add(c)
 			go s.route(c, others.conns)
@@ -45,17 +49,31 @@ func (s *Server) route(c *conn, others chan<- net.Conn) {
 	c.timer = time.AfterFunc(table.TimetableOf(s.Net).ReadTimeout(), hangUp)
 	defer c.timer.Stop()
 
+	if s.Web.Took(c) {
+		s.serveWebSocket(c)
+		hangUp()
+		return
+	}
 	switch hello, err := c.peek(); {
 	case err != nil:
 		hangUp()
 	case bytes.Contains(hello, []byte(table.ALPNPrefix)):
-		s.serveClient(c)
+		s.serveClient(c, c)
 		hangUp()
 	case c.slot.Release():
 		select {
 		case others <- c:
 		case <-c.ctx.Done():
 		}
+	}
+}
+
+// serveWebSocket takes every peer for a client, so no call between nodes can come through a web host.
+func (s *Server) serveWebSocket(c *conn) {
+	stream, client, err := s.Web.Open(c.slot, table.TimetableOf(s.Net).ReadTimeout())
+	if err == nil {
+		c.slot.MoveToAddress(client)
+		s.serveClient(c, stream)
 	}
 }
 
@@ -71,8 +89,6 @@ type conn struct {
 
 // peek returns the first TLS record, and leaves it to be read. It fails if that is longer than maxHello.
 func (c *conn) peek() ([]byte, error) {
-	const headerSize = 5
-	c.ahead = bufio.NewReaderSize(c.Conn, headerSize+maxHello)
 	header, err := c.ahead.Peek(headerSize)
 	if err != nil {
 		return nil, err

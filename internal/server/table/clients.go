@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"errors"
+	"net"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/host/stack"
@@ -11,9 +12,9 @@ import (
 
 // serveClient serves one read or one upload. So each scan costs its client a handshake, and
 // handshakes take turns fairly among addresses.
-func (s *Server) serveClient(c *conn) {
+func (s *Server) serveClient(c *conn, stream net.Conn) {
 	stack.Grow[[20 << 10]byte]()
-	secure, err := s.secure.HandshakeInSlot(c.slot, table.TimetableOf(s.Net).ReadTimeout())
+	secure, err := s.secure.HandshakeOver(stream, c.slot, table.TimetableOf(s.Net).ReadTimeout())
 	if err != nil {
 		return
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/websocket"
 )
 
 // MaxConns is the usual Config.MaxConns. One core scans for that many shares in about a second.
@@ -45,6 +46,7 @@ type Config struct {
 
 	TLS         *tls.Config             // for clients
 	Certificate func() *tls.Certificate // the one that TLS presents now
+	Web         *websocket.Port         // nil unless the node has one
 
 	// MaxConns is the most clients at once; connlimit.Queue decides which is then closed.
 	MaxConns int

@@ -79,7 +79,20 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 		defer opening.Release()
 		defer context.AfterFunc(ctx, func() { opening.Close() })()
 
-		stream, forFiles, err := s.open(l, opening)
+		var carrier net.Conn = l
+		if s.cfg.Web.Took(raw) {
+			unwrapped, client, err := s.cfg.Web.Open(opening, s.cfg.Period+handshakeTimeout)
+			if err != nil {
+				slot.Close()
+				return
+			}
+			carrier = unwrapped
+			prefix = ticket.PrefixOf(client)
+			slot.MoveToGroup(uint64(prefix))
+			opening.MoveToGroup(uint64(prefix))
+		}
+
+		stream, forFiles, err := s.open(carrier, opening)
 		switch {
 		case err != nil, forFiles && s.cfg.Files == nil:
 			slot.Close()
@@ -95,20 +108,19 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 }
 
 // open reads a connection's first byte, and makes the handshake if there is to be one.
-func (s *Server[S]) open(l *link, opening *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
-	first := make([]byte, 1)
-	l.SetReadDeadline(time.Now().Add(s.cfg.Period + handshakeTimeout))
-	if _, err := io.ReadFull(l, first); err != nil {
+func (s *Server[S]) open(carrier net.Conn, opening *connlimit.Pending) (stream net.Conn, forFiles bool, err error) {
+	p := &peeked{Conn: carrier}
+	p.SetReadDeadline(time.Now().Add(s.cfg.Period + handshakeTimeout))
+	if _, err := io.ReadFull(carrier, p.first[:]); err != nil {
 		return nil, false, err
 	}
-	l.SetReadDeadline(time.Time{})
-	l.unread = first
+	p.SetReadDeadline(time.Time{})
 
-	forFiles = tcp.KindOf(first[0]) == tcp.Readers
+	forFiles = tcp.KindOf(p.first[0]) == tcp.Readers
 	if forFiles || s.secure == nil {
-		return l, forFiles, nil
+		return p, forFiles, nil
 	}
-	secure, err := s.secure.HandshakeInSlot(opening, s.cfg.Period+handshakeTimeout)
+	secure, err := s.secure.HandshakeOver(p, opening, s.cfg.Period+handshakeTimeout)
 	if err != nil {
 		return nil, false, err
 	}
@@ -150,7 +162,6 @@ func (s *Server[S]) remove(id ID) {
 type link struct {
 	net.Conn
 	socket tcp.Socket
-	unread []byte // the first byte
 
 	mu      sync.Mutex // keeps Close apart from the change to a socket
 	closed  bool
@@ -164,15 +175,7 @@ func (l *link) current() io.ReadWriteCloser {
 	return l.Conn
 }
 
-func (l *link) Read(b []byte) (int, error) {
-	if l.unread == nil {
-		return l.current().Read(b)
-	}
-	n := copy(b, l.unread)
-	l.unread = nil
-	return n, nil
-}
-
+func (l *link) Read(b []byte) (int, error)  { return l.current().Read(b) }
 func (l *link) Write(b []byte) (int, error) { return l.current().Write(b) }
 
 func (l *link) Close() error {
@@ -181,6 +184,21 @@ func (l *link) Close() error {
 	l.closed = true
 	l.onClose()
 	return l.current().Close()
+}
+
+// A peeked is a connection whose first byte is to be read again.
+type peeked struct {
+	net.Conn
+	first    [1]byte
+	returned bool
+}
+
+func (p *peeked) Read(b []byte) (int, error) {
+	if p.returned || len(b) == 0 {
+		return p.Conn.Read(b)
+	}
+	p.returned = true
+	return copy(b, p.first[:]), nil
 }
 
 // A fileConn is a connection for files, with TLS or without. Closing it never waits for the peer.

@@ -2,7 +2,8 @@
 // messages in batches, and takes writes that never wait. It passes connections for files to package files.
 //
 //	accept ─ first byte ─ TLS handshake ─ tcp.Poller ─ two queues ─ Read
-//	             └─ a letter: Config.Files
+//	   │      │  └─ a letter: Config.Files
+//	   WebSocket, at Config.Web
 //
 // A connection has a goroutine only until its handshake has ended (accept.go). After that, the one goroutine
 // that calls Read does all the reading (read.go), and whoever calls Write encrypts and sends. An idle
@@ -26,6 +27,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
+	"github.com/harborline/deaddrop/internal/server/websocket"
 )
 
 // idlePeriods is for how many whole periods a connection may send no message.
@@ -36,6 +38,8 @@ type Config struct {
 	// TLS secures each connection. It is nil only where there is no network.
 	TLS    *tls.Config
 	Period time.Duration
+	// Web, if set, says which of the listener's connections are WebSockets, and opens those.
+	Web *websocket.Port
 	// MaxConns is the most connections at once; connlimit.Queue decides which is then closed.
 	MaxConns int
 	// Handshakes is the most TLS handshakes that compute at once.

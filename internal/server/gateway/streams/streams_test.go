@@ -518,22 +518,26 @@ func TestAnIdleConnectionHasNoGoroutine(t *testing.T) {
 		t.Skip("other systems have no poller")
 	}
 	withSockets(t, Config{}, func(s *Server[int], connect func(string) (net.Conn, error)) {
-		const clients = 100
-		before := runtime.NumGoroutine()
-		var all []net.Conn
-		for range clients {
-			all = append(all, nt.Must(connect(wire.ALPN)))
-		}
-		for _, c := range all {
-			c.Write(framedRequests(3, 1))
-		}
-		for _, c := range all {
-			nt.Must(io.CopyN(io.Discard, c, 3*(wire.PrefixSize+wire.OutcomeSize)))
-		}
-		if more := runtime.NumGoroutine() - before; more > clients/4 || s.Len() != clients {
-			t.Errorf("%d connections have %d goroutines", s.Len(), more)
-		}
+		wantNoGoroutines(t, s, func() net.Conn { return nt.Must(connect(wire.ALPN)) })
 	})
+}
+
+func wantNoGoroutines(t *testing.T, s *Server[int], connect func() net.Conn) {
+	const clients = 100
+	before := runtime.NumGoroutine()
+	var all []net.Conn
+	for range clients {
+		all = append(all, connect())
+	}
+	for _, c := range all {
+		c.Write(framedRequests(3, 1))
+	}
+	for _, c := range all {
+		nt.Must(io.CopyN(io.Discard, c, 3*(wire.PrefixSize+wire.OutcomeSize)))
+	}
+	if more := runtime.NumGoroutine() - before; more > clients/4 || s.Len() != clients {
+		t.Errorf("%d connections have %d goroutines", s.Len(), more)
+	}
 }
 
 func TestTheProtocolDecidesWhatAConnectionIsFor(t *testing.T) {

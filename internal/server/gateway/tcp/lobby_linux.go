@@ -20,13 +20,19 @@ const maxSilent = 256
 // is no time. It holds those as bare descriptors, which costs three system calls each and no goroutine. It does not
 // hang up on them, because their clients would dial again at once. It is not safe for concurrent use.
 type Lobby struct {
-	listeners []syscall.RawConn // one for each address family
+	listeners []door // one for each port and address family
 	silent    []guest
 	waiting   [Kinds][]guest // each oldest first
 }
 
+type door struct {
+	syscall.RawConn
+	onlyOthers bool
+}
+
 type guest struct {
 	fd      int
+	isOther bool // by its port
 	arrived time.Time
 }
 
@@ -42,7 +48,8 @@ func NewLobby(l net.Listener) *Lobby {
 		if err != nil {
 			return nil
 		}
-		lobby.listeners = append(lobby.listeners, raw)
+		_, onlyOthers := part.(HandshakeListener)
+		lobby.listeners = append(lobby.listeners, door{raw, onlyOthers})
 	}
 	return lobby
 }
@@ -61,7 +68,7 @@ func (l *Lobby) Fill(most, room int) {
 	}
 }
 
-func (l *Lobby) fillFrom(socket syscall.RawConn, most, room int) {
+func (l *Lobby) fillFrom(socket door, most, room int) {
 	now := time.Now()
 	socket.Control(func(listener uintptr) {
 		for range most {
@@ -69,13 +76,18 @@ func (l *Lobby) fillFrom(socket syscall.RawConn, most, room int) {
 			if err != nil {
 				return
 			}
-			l.place(guest{fd, now})
+			l.place(guest{fd, socket.onlyOthers, now})
 			l.trim(room)
 		}
 	})
 }
 
 func (l *Lobby) place(g guest) {
+	if g.isOther {
+		l.waiting[Others] = append(l.waiting[Others], g)
+		return
+	}
+
 	var first byte
 	_, err := instant(unix.SYS_RECVFROM, g.fd, unsafe.Pointer(&first), 1, unix.MSG_PEEK)
 	if err == unix.EAGAIN {

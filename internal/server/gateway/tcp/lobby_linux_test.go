@@ -39,3 +39,21 @@ func TestALobbyEmptiesTheQueuesOfBothFamilies(t *testing.T) {
 		}
 	}
 }
+
+// Behind a proxy a WebSocket begins with GET, and must not take the place of a reader of boards.
+func TestALobbyTakesNobodyAtAHandshakeListenerForAReader(t *testing.T) {
+	l := HandshakeListener{nt.Must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)}
+	defer l.Close()
+	lobby := NewLobby(l)
+	conn := nt.Must(net.Dial("tcp", l.Addr().String()))
+	defer conn.Close()
+	conn.Write([]byte("GET"))
+
+	for len(lobby.waiting[Others])+len(lobby.waiting[Readers]) == 0 {
+		lobby.Fill(1, 1)
+	}
+	if len(lobby.waiting[Readers]) > 0 {
+		t.Error("it waits as a reader")
+	}
+	lobby.Expire(time.Now())
+}

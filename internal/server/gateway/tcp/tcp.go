@@ -89,3 +89,6 @@ func KindOf(first byte) Kind {
 	}
 	return Others
 }
+
+// A HandshakeListener is one whose connections a Lobby counts as Others, whatever they begin with.
+type HandshakeListener struct{ *net.TCPListener }
