@@ -8,6 +8,6 @@
 
 **Fix.** The rule needs three unanswered uploads.
 
-**Tests.** `session.TestOneLostAnswerDoesNotMakeAWaryClientWaitAPeriod`.
+**Tests.** `session.TestOneLostAnswerDoesNotMakeACongestedClientWaitAPeriod`.
 
 **Cost.** A few more claims for an onion that was sent in a round's last moments.

@@ -486,15 +486,18 @@ func TestAUDPSocketUsesOnePortForAddressesAndNames(t *testing.T) {
 	}
 }
 
-// Three lost uploads make the client wary. Its next upload is too late for a repeat, and only the responses are lost.
-func TestOneLostAnswerDoesNotMakeAWaryClientWaitAPeriod(t *testing.T) {
+// Three lost claims count as congestion. Its next upload is too late for a repeat, and only the responses are lost.
+func TestOneLostAnswerDoesNotMakeACongestedClientWaitAPeriod(t *testing.T) {
 	playDatagrams(t, "a late upload", func(s *scenario) {
 		s.Script = func(c *gw.Conn) bool {
-			if c.Kind == wire.Upload && c.Round == 2 {
+			if c.Kind == wire.Upload {
 				s.Take(c.Request)
 			}
-			lost := c.Kind == wire.Upload && len(s.Uploads()) <= 3
-			return lost || (c.Kind != wire.Keys && c.Round == 2 && time.Since(s.Net.Deadline(2)) < gw.Latency)
+			if c.Kind == wire.Upload && c.Round == 1 {
+				c.Answer(wire.Accepted)
+			}
+			lost := c.Round == 1 && time.Since(s.Net.Deadline(1)) < gw.Period/4
+			return c.Kind != wire.Keys && (lost || (c.Round == 2 && time.Since(s.Net.Deadline(2)) < gw.Latency))
 		}
 		s.wantOutcome(-10, wire.Replied, gw.Period/2)
 

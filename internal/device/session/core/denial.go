@@ -102,7 +102,7 @@ func (m *Machine) believes(o *owed, a *attempt, denial *wire.Outcome) bool {
 		// An old round need not wait for its turn to ask a second gateway.
 		if o.claims == 0 {
 			o.due = m.now + minGap // the hedged claim's Outcome may be on its way
-		} else if !m.givesWay(o) {
+		} else if !m.probablyLeftOut(o) || m.overloaded() {
 			o.due = min(o.due, m.now+minGap)
 		}
 		if m.gateway != gateway && m.misses == 0 {

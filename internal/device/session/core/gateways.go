@@ -229,7 +229,7 @@ func (m *Machine) distrust(gateway uint16) {
 // returnDue reports, once each time, whether to try home now.
 func (m *Machine) returnDue(away bool) bool {
 	switch {
-	case !away || ((m.wary() || m.stalled) && m.serves(m.gatewayInUse())):
+	case !away || ((m.congested() || m.stalled) && m.serves(m.gatewayInUse())):
 		m.returnAt = never
 	case m.returnAt == never:
 		m.returnAt = m.after(doubled(m.net.Period, maxReturnPeriods*m.net.Period, m.departures))

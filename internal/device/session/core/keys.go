@@ -7,6 +7,7 @@ package core
 // gateway's false share cannot keep the client silent.
 //
 // A client also uses TLS once four long datagrams in a row have gone unanswered, which takes it to three zones.
+// Under overload it waits for four more periods, and any datagram calls that off.
 // It goes on sending datagrams whenever no connection serves it. Beside a good connection it only asks for
 // keys by datagram, at once and then half as often each time, and the first Answer ends the use of TLS.
 
@@ -52,12 +53,12 @@ type datagrams struct {
 	shard      uint16  // the one that it has named
 	misses     uint8   // long requests since the last Answer
 	probes     uint8
-	lossy      bool  // a datagram has come since the client became wary, so they are not simply blocked
+	lossy      bool  // a datagram has come since the congestion began, so they are not simply blocked
 	blocked    bool  // a connection has worked since the last Answer
 	leftOut    uint8 // rounds in a row that committed without the client's onion
 }
 
-// A query is a wish for a round's keys.
+// A query is a need for a round's keys.
 type query struct {
 	round      uint64 // zero if there is none
 	due, until instant
@@ -151,6 +152,9 @@ func (m *Machine) stepKeys() Action {
 		if m.stalled {
 			w.due = m.now + doubled(m.net.Period/9, m.net.Period/2, w.tries)
 		}
+		if m.misses > 1 && m.crowded() { // everybody may be asking, and three requests each would leave no time for claims
+			w.due = m.now + m.net.Period/2
+		}
 		increment(&w.tries)
 	}
 
@@ -173,8 +177,8 @@ func (m *Machine) stepKeys() Action {
 	return Action{}
 }
 
-// idleTime is how long the client may send no long request. Many fall silent at the start of a block of rounds,
-// so under overload it is random, and by datagram about one block on average.
+// idleTime is how long the client may send no long request. Many fall silent when the share is cut, so under
+// overload it is random. A client that is left out hears of a higher share only then, or when its turn comes.
 func (m *Machine) idleTime() time.Duration {
 	period := m.net.Period
 	switch {
@@ -186,9 +190,6 @@ func (m *Machine) idleTime() time.Duration {
 		return m.beforeUploads(m.askedAt+period*7/4+m.draw(m.askedAt, 2*period, saltDelay)) - m.askedAt
 	case m.overloaded():
 		return m.beforeUploads(m.askedAt+period*9/4+m.draw(m.askedAt, 4*period, saltDelay)) - m.askedAt
-	case m.misses > 0 && m.paths().has(Datagram):
-		// That is early in the next round, which spreads the requests of a crowd that has lost its keys.
-		return max(m.deadline(m.roundAt(m.askedAt))+m.draw(m.askedAt, period/4, saltDelay)-m.askedAt, period/4)
 	}
 	return idlePeriods * period
 }
@@ -207,43 +208,25 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 	}
 
 	// A datagram is lost more often than a gateway fails, so an upload's first repeat stays with its shard.
-	if m.misses > 1 || (m.misses == 1 && (what == Keys || m.overloaded() || m.owed(round).entered)) {
-		m.gateway = m.afterSilence()
+	if m.misses > 1 || (m.misses == 1 && (what == Keys || m.congested() || m.owed(round).entered)) {
+		m.gateway = m.next(m.gateway)
 	}
 	increment(&m.misses)
 
 	if m.misses >= fallbackMisses && m.fallbackAt == never {
 		m.fallbackAt = m.now + 2*minGap + m.handshakeWait()
 		if m.overloaded() {
-			m.fallbackAt += overloadPeriods * m.net.Period
-		} else if m.lossy && m.wary() {
+			m.fallbackAt += congestionPeriods * m.net.Period
+		} else if m.lossy && m.congested() {
 			m.fallbackAt = m.after(m.net.Period)
 		}
 	}
 	return Action{Kind: Send, Link: Datagram, Message: what, Gateway: int(m.gateway), Round: round}
 }
 
-// afterSilence returns where the next long datagram goes. A wary client has only five tries for an upload. It may be wary
-// because many gateways have failed, so the fifth goes to the one that last responded, unless that has had one of them.
-func (m *Machine) afterSilence() uint16 {
-	if m.misses != fallbackMisses || !m.wary() || m.responder == 0 {
-		return m.next(m.gateway)
-	}
-
-	alive := uint16(m.responder - 1)
-	tried := m.gateway == alive || m.gateway == m.next(alive) || m.gateway == m.next(m.next(alive))
-	if tried || !m.serves(alive) {
-		return m.next(m.gateway)
-	}
-	return alive
-}
-
-// datagramsWork is called for each new Answer by datagram.
+// datagramsWork is called for each new Answer by datagram, and under overload for an Outcome too.
 func (m *Machine) datagramsWork() {
-	if m.misses >= fallbackMisses-1 {
-		m.beWary()
-	}
-	m.lossy = m.wary()
+	m.lossy = m.congested()
 	m.blocked = false
 	m.misses = 0
 	m.probes = 0

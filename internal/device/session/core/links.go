@@ -83,19 +83,19 @@ type link struct {
 }
 
 type connections struct {
-	links     []link  // nil until the first dial, which most clients never make
-	dialAt    instant // no dial begins before this
-	recheckAt instant // see doubtsShare
-	servedAt  instant // when a connection last accepted an onion
-	rtt       time.Duration
-	nextDial  uint16
-	main      uint8
-	spare     uint8
-	dials     uint8 // since a connection was last all that the client needed
-	slowDials uint8 // those of them that timed out
-	hedges    uint8 // the hedged dials beside them
-	alarms    uint8 // responses that came after their timeouts, lately
-	probed    bool  // since the last dial
+	links      []link  // nil until the first dial, which most clients never make
+	dialAt     instant // no dial begins before this
+	recheckAt  instant // see doubtsShare
+	rtt        time.Duration
+	nextDial   uint16
+	main       uint8
+	spare      uint8
+	dials      uint8 // since a connection was last all that the client needed
+	slowDials  uint8 // those of them that timed out
+	hedges     uint8 // the hedged dials beside them
+	alarms     uint8 // responses that came after their timeouts, lately
+	dialFailed bool
+	probed     bool // since the last dial
 	// unwelcomed says that a connection has ended before its Welcome. The cause may be a bad ticket from a stolen
 	// gateway: an honest one resets the connection at that, which can discard the Welcome and its good ticket.
 	unwelcomed bool
@@ -171,7 +171,7 @@ func (m *Machine) answerTimeout(what Message, round uint64) time.Duration {
 	d := onPath + m.spreadTime()
 	switch {
 	case m.overloaded():
-		d = max(d, overloadPeriods*m.net.Period)
+		d = max(d, congestionPeriods*m.net.Period)
 	case what == Greeting:
 		d += 2 * time.Second // a gateway that has just started waits for its keys
 	case what == Upload:
@@ -304,7 +304,6 @@ func (m *Machine) stepLinks() Action {
 	if m.doubtsShare(main) && spare.state == closed {
 		m.distrust(main.gateway)
 		m.recheckAt = m.after(maxReturnPeriods * m.net.Period)
-		m.rechecked = true
 		a := m.dialGateway(m.spare, m.next(main.gateway))
 		spare.preferred = true
 		return a
@@ -317,15 +316,13 @@ func (m *Machine) stepLinks() Action {
 	case seeking && spare.state == closed:
 		return m.dial(m.spare)
 	case seeking && spareIsBad && m.reached(m.dialAt):
-		return m.hangUp(m.spare, m.grievance(spare))
+		return m.hangUp(m.spare, m.whyBad(spare))
 	case seeking:
 	case spare.state == closed && m.returnDue(main.gateway != m.home() || m.isOld(main)):
 		return m.goHome()
 	case spare.state == closed:
 	case spare.preferred && !spareIsBad && spare.greeting != welcomed:
 	case m.carries(spare):
-	case spare.state == open && m.overloaded() && !m.reached(spare.usedAt+idlePeriods*m.net.Period):
-		// Another round may soon be in doubt.
 	default:
 		return m.hangUp(m.spare, nil)
 	}
@@ -333,8 +330,8 @@ func (m *Machine) stepLinks() Action {
 }
 
 // doubtsShare keeps a connection good while overload explains why it does not serve, since handshakes would prolong
-// that. The share may be false, so it reports when to try one other gateway, once: after 16 to 48 periods, or
-// sooner if the share leaves out nearly everybody, or after 16 to 24 without any service. Then it does so after every 32 to 64.
+// that. The share may be false, so it reports when to try one other gateway, once: after 16 to 24 rounds without
+// service, or sooner if the share leaves out nearly everybody. Then it does so after every 32 to 64.
 func (m *Machine) doubtsShare(main *link) bool {
 	period := m.net.Period
 	if !m.overloaded() || !main.distrusted || main.leaveAt == never || len(m.order) == 1 {
@@ -347,10 +344,9 @@ func (m *Machine) doubtsShare(main *link) bool {
 	case m.share < wire.Everybody/16:
 		m.recheckAt = m.after(7 * period)
 	default:
-		m.recheckAt = m.now + 16*period + m.draw(m.now, 32*period, saltDelay)
+		m.recheckAt = m.now + 16*period + m.draw(m.now, 8*period, saltDelay)
 	}
-	served := max(m.servedAt, main.since)
-	return m.reached(m.recheckAt) || (!m.rechecked && m.reached(served+16*period+m.draw(served, 8*period, saltDelay)))
+	return m.reached(m.recheckAt)
 }
 
 func (m *Machine) needsChain() bool { return !m.hasTicket || m.now >= m.renewAt }
@@ -370,7 +366,7 @@ func (m *Machine) isOld(l *link) bool {
 	return m.now-l.since > renewalInterval+m.draw(l.since, renewalInterval, saltDelay)
 }
 
-func (m *Machine) grievance(l *link) error {
+func (m *Machine) whyBad(l *link) error {
 	if m.now >= l.silentAt {
 		return errUnanswered
 	}

@@ -3,38 +3,10 @@
 // package session runs one at a time. The caller reports each event with the present time, and then
 // calls Next and carries out its actions until one is Wait.
 //
-// A client follows a fixed timetable. It sends only at these moments, and only if it lacks something.
-// T is its upload time, D the deadline and P the period. E and S are the expected delivery time and
-// the spread of the latest Answer, and W is the greatest of 0.4 s, S and E/4. While two copies of the outcome
-// are expected, the first W and each later gap are at least 3 S − 2 s. If E is only a guess, the claims begin S later.
-//
-//	moment                                   request        by datagram, to
-//	T − 0.3 P, and P/15 and 2 P/15 later     keys           the present gateway, then the next each time
-//	T                                        upload         the present gateway
-//	1/4, 1/2, 2/3, 5/6, 11/12 of the way to D upload again   the same, then the next each time
-//	  or 1/2, 3/4, D − P/20 and D − P/40     if entered     the same while it answers
-//	in the max(E/4, 4 S) before D + E/2      hedged claim   a gateway in another zone
-//	  or in the 2 S before D, if S is over E/8
-//	in the W after D + E                     claim          the same
-//	in the next 2 W, the next 4 W, ...       claim          the next each time
-//	  but P/15 apart until D + P/2, if the onion was accepted and E is at most P/10
-//	from then on, twice a period             claim          the next; the old rounds take turns
-//	  but once, after D + P                                 a gateway whose denial no other has confirmed
-//	3 P after the last long request          keys           the present gateway
-//	  but 5/8 P after it, behind a proxy
-//	after silence, early in the next round   keys           the next
-//
-// Over TLS the same requests go on the connection at the same moments, except for the hedged claim. In its place, if E + S is
-// over 4.5 s or S over 1 s, a claim in the E/8 before D + E/4 shows whether the gateway is alive. Overload stops both, and every
-// second repeat of an upload. It also moves the claims for an onion that was not accepted into the first half of each round,
-// and adds up to P/4, at random, to each gap of P/2.
-// So in a period a line sends at most sixteen long requests and sixteen short ones, by datagram and on each of two
-// connections. A restart, a new connection or a new chain adds one request for each outstanding round, and a first
-// denial or a late outcome adds one claim.
-//
-// A client is wary for four periods after signs of congestion: three long datagrams in a row were lost, or a round
-// needed a third claim. It then skips the last repeat, does not try its home, is slow to dial, and claims an onion
-// whose three or more uploads had no Answer only once a period, while its datagrams are answered. For the first two it skips the early claim.
+// A client follows the fixed timetable in docs/protocol.md, which also defines the symbols that are used here: the period P,
+// and the expected delivery time E and the spread S of the latest Answer. rounds.go has it, and timing.go the states that thin it out.
+// In a period a line sends at most sixteen long requests and sixteen short ones, by datagram and on each of two connections. A restart,
+// a new connection or a new chain adds one request for each outstanding round, and a first denial or a late outcome adds one claim.
 //
 // The other rules are at the heads of the files: chain.go for handshakes, keys.go for the share and the
 // choice of transport, gateways.go for the order of gateways, links.go for connections, and denial.go
@@ -165,11 +137,11 @@ type Machine struct {
 	seed     uint64
 	round    uint64 // the open one
 
-	now        instant // of the latest call
-	wake       instant // the earliest timer that Next has come across
-	holdUntil  instant // see Hold
-	waryUntil  instant
-	disputedAt instant // when a gateway last disputed the clock, or never
+	now            instant // of the latest call
+	wake           instant // the earliest timer that Next has come across
+	holdUntil      instant // see Hold
+	congestedUntil instant
+	disputedAt     instant // when a gateway last disputed the clock, or never
 
 	rounds []owed    // in the order in which they were started
 	sent   []attempt // oldest first
@@ -184,12 +156,8 @@ type Machine struct {
 	// These are from the latest Answer.
 	expected, spread wire.Span
 	share            uint8 // an Outcome may have lowered it since
-	congested        bool
+	toldCongested    bool
 	stalled          bool
-
-	// These two are about connections, but fit in this struct's padding.
-	dialFailed bool
-	rechecked  bool // in this overload
 
 	tlsOnly, proxied bool
 }
@@ -205,7 +173,7 @@ func New(cfg Config, now time.Time) Machine {
 	m.chooseHome(cfg.Gateway)
 
 	m.holdUntil = m.now
-	m.waryUntil = m.now
+	m.congestedUntil = m.now
 	m.dialAt = m.now
 	m.askedAt = m.now
 	m.fallbackAt = m.now + firstContact
@@ -326,7 +294,7 @@ func (m *Machine) shiftTimers(by time.Duration) {
 		}
 	}
 
-	shift(&m.holdUntil, &m.recheckAt, &m.servedAt, &m.checkedAt, &m.waryUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
+	shift(&m.holdUntil, &m.recheckAt, &m.checkedAt, &m.congestedUntil, &m.renewAt, &m.joinedAt, &m.askedAt, &m.fallbackAt, &m.probeAt, &m.returnAt, &m.dialAt, &m.fetchAt)
 	for k := range m.links {
 		l := &m.links[k]
 		shift(&l.since, &l.usedAt, &l.silentAt, &l.leaveAt)

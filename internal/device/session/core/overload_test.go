@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -41,5 +42,38 @@ func TestAFalseShareInOutcomesCostsFewRounds(t *testing.T) {
 	}
 	if lost := w.mostLost(2, rounds); lost > rounds/4 {
 		t.Errorf("one of its clients lost %d rounds", lost)
+	}
+}
+
+// crowdedAndSilent has gateways that drop every request from round 3's uploads on, except for claims if they shed clients.
+func crowdedAndSilent(share uint8) *crowd {
+	w := newCrowd(network(period, 6, 3))
+	w.spread = 3 * time.Second
+	w.add(200, core.Config{Gateway: -1}, true, 0)
+	silence := w.net.Opens(3).Add(period / 2)
+	w.at(silence, func() { w.share = share })
+	w.health = func(_ *member, _ int, datagram bool) health { return map[bool]health{false: silent}[datagram] }
+	w.script = func(r *request) bool {
+		return w.now.After(silence) && (r.Message != core.Claim || share == wire.Everybody)
+	}
+	w.play(2, 6)
+	return w
+}
+
+func TestAClientThatHearsOfAnOverloadCallsOffItsDial(t *testing.T) {
+	w := crowdedAndSilent(wire.Everybody / 4)
+	for _, m := range w.members {
+		told := w.net.Deadline(3).Add(w.round(3).latency + period/10)
+		if dials := m.did(core.Dial, 0); len(dials) > 0 && dials[len(dials)-1].at.After(told) {
+			t.Fatalf("a client that had its outcome dialed %+v", dials)
+		}
+	}
+}
+
+func TestSilentCrowdedGatewaysGetTwoRequestsAPeriod(t *testing.T) {
+	w := crowdedAndSilent(wire.Everybody)
+	t.Log(w.report(5, 6))
+	if w.each(5, 6, longOf) > 1.5 || w.each(5, 6, claimsOf) > 1 {
+		t.Fail()
 	}
 }

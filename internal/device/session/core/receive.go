@@ -157,7 +157,7 @@ func (m *Machine) takeNumbers(answer *wire.Answer, gateway uint16) {
 	m.expected = answer.Expected
 	m.spread = answer.Spread
 	m.share = answer.Share
-	m.congested = answer.Congested
+	m.toldCongested = answer.Congested
 	m.noteEdition(answer.Edition, gateway)
 }
 
@@ -298,10 +298,10 @@ func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Durat
 
 // served ends the backoff of dials, unless a round is still in doubt.
 func (m *Machine) served(a *attempt) {
-	m.servedAt = m.now
 	if !m.overloaded() {
 		m.recheckAt = never
-		m.rechecked = false
+	} else if m.recheckAt != never && !a.answered {
+		m.recheckAt += m.net.Period
 	}
 	if !m.any(func(o *owed) bool { return m.now >= o.doubtAt }) {
 		m.forgetDials()
@@ -338,10 +338,13 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 
 	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, a, &e.Outcome))
 	betrayed := status == wire.NotIncluded && o.accepted
-	if a.path != Datagram {
+	switch {
+	case a.path != Datagram:
 		m.judgeLink(a, o, e, betrayed)
-	} else {
-		m.lossy = m.wary()
+	case m.overloaded() && !m.blocked:
+		m.datagramsWork()
+	default:
+		m.lossy = m.congested()
 	}
 	if !e.Done {
 		return

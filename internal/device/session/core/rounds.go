@@ -133,12 +133,14 @@ func (m *Machine) stepRounds() Action {
 		}
 		for o.onion != nil && m.reached(m.repeatAt(o)) {
 			o.uploads++
-			if !m.overloaded() || o.entered || o.uploads%2 == 1 {
+			skipped := (m.congested() && o.uploads == 2) || (m.overloaded() && o.uploads%2 == 0)
+			if o.entered || !skipped {
 				o.pending |= m.paths() &^ m.awaited()
 			}
 		}
 		if o.onion == nil && m.reached(m.claimAt(o)) {
-			if !m.givesWay(o) || m.misses == 0 {
+			// On a narrow link, requests for keys go first. A crowded gateway's clients need claims more, which bring the share too.
+			if !m.probablyLeftOut(o) || m.misses == 0 || m.overloaded() || m.crowded() {
 				o.pending |= m.claimPaths(o) &^ m.awaitedFor(o.round)
 			}
 			m.scheduleClaim(o)
@@ -195,7 +197,7 @@ func (m *Machine) claimPaths(o *owed) paths {
 }
 
 func (m *Machine) repeatAt(o *owed) instant {
-	if int(o.uploads) > len(repeats) || (int(o.uploads) == len(repeats) && (o.entered || m.wary())) {
+	if int(o.uploads) > len(repeats) || (int(o.uploads) == len(repeats) && o.entered) {
 		return never
 	}
 	span := m.deadline(o.round) - o.sentAt
@@ -233,8 +235,8 @@ func (m *Machine) knownTime() time.Duration {
 // enough, and the claim would cost the gateway nearly as much as the upload; see journal/test-bed-6.md.
 func (m *Machine) checksLink(o *owed) bool {
 	ready := m.usesTLS() && (m.paths() &^ m.awaited()).has(m.main)
-	// One slow round both makes a client wary and raises E, so the claim is left out for only half of that time.
-	congested := m.overloaded() || m.deadline(o.round) < m.waryUntil-overloadPeriods/2*m.net.Period
+	// One slow round both counts as congestion and raises E, so the claim is left out for only half of that time.
+	congested := m.overloaded() || m.deadline(o.round) < m.congestedUntil-congestionPeriods/2*m.net.Period
 	return ready && !congested && o.accepted && !o.hedged && o.claims == 0 && m.waitsLong()
 }
 
@@ -283,9 +285,6 @@ func (m *Machine) headStart(o *owed) time.Duration {
 }
 
 func (m *Machine) claimAt(o *owed) instant {
-	if m.overloaded() && o.uploads > 0 && !o.accepted && !o.entered {
-		return m.leftOutClaimAt(o)
-	}
 	if o.claims > 0 || o.lastDenier() >= 0 {
 		return o.due
 	}
@@ -298,6 +297,8 @@ func (m *Machine) claimAt(o *owed) instant {
 		wait += m.spreadTime() // a guess does not allow for sending a full gateway's outcomes
 	}
 	switch {
+	case m.overloaded() && m.probablyLeftOut(o):
+		wait = place
 	case o.accepted || m.overloaded():
 	case o.refused: // no gateway will send this outcome unasked
 		wait = min(wait, m.net.Period/10+place/2)
@@ -305,19 +306,6 @@ func (m *Machine) claimAt(o *owed) instant {
 		wait = min(wait, m.net.Period/6+place/2)
 	}
 	return max(m.deadline(o.round)+wait, o.due)
-}
-
-// leftOutClaimAt is claimAt for an onion that an overload has probably left out. Such claims keep to the first half
-// of each round. In the second they would displace uploads, whose clients would then have to claim too.
-func (m *Machine) leftOutClaimAt(o *owed) instant {
-	at := o.due
-	if _, place := m.claimWindow(o); o.claims == 0 {
-		at = max(at, m.deadline(o.round)+place)
-	}
-	if half := m.net.Period / 2; at%m.net.Period >= half {
-		at += half
-	}
-	return at
 }
 
 // scheduleClaim doubles the gap between claims. At half a period, the round queues behind the other old
@@ -342,7 +330,7 @@ func (m *Machine) scheduleClaim(o *owed) {
 	}
 	increment(&o.claims)
 	if o.claims == 3 {
-		m.beWary()
+		m.noteCongestion()
 	}
 
 	from := m.now
@@ -352,24 +340,27 @@ func (m *Machine) scheduleClaim(o *owed) {
 		}
 	}
 	o.due = from + gap
-	// An overloaded gateway drops what comes in the same part of each period, so a fixed gap could meet that part every time.
-	if m.overloaded() && gap == m.net.Period/2 {
-		o.due += m.draw(m.now, m.net.Period/4, saltClaim)
-	}
-	if m.givesWay(o) {
-		o.due = max(o.due, m.quietMoment())
+	jitter := m.draw(m.now, m.net.Period/4, saltClaim)
+	switch {
+	case m.probablyLeftOut(o):
+		// Later in a round the claim would displace uploads, whose clients would then have to claim too.
+		o.due = max(o.due, m.deadline(m.round)+jitter)
+	case m.overloaded() && gap == m.net.Period/2:
+		// An overloaded gateway drops what comes in the same part of each period, so a fixed gap could meet that part every time.
+		o.due += jitter
 	}
 }
 
-// givesWay reports whether a round's claims should leave the link to uploads. Its onion is probably in no round,
-// since three uploads had no Answer. One or two, which is all that a late onion has time for, are too little evidence.
-func (m *Machine) givesWay(o *owed) bool {
-	return o.uploads >= 3 && !o.accepted && !o.refused && !o.entered && m.now < m.waryUntil && !m.overloaded() && !m.blocked
-}
-
-// quietMoment returns a random time in the first fifth of the next round, before any line asks for keys.
-func (m *Machine) quietMoment() instant {
-	return m.deadline(m.round) + m.draw(m.now, m.net.Period/5, saltClaim)
+// probablyLeftOut reports whether congestion has probably kept an onion out of its round. Unless the gateways
+// are overloaded, one or two unanswered uploads, which is all that a late onion has time for, are too little evidence.
+func (m *Machine) probablyLeftOut(o *owed) bool {
+	switch {
+	case o.accepted || o.entered:
+		return false
+	case m.overloaded():
+		return o.uploads > 0
+	}
+	return m.congested() && o.uploads >= 3 && !o.refused && !m.blocked
 }
 
 // finish ends a round with its outcome. If that was an old round, the others have probably ended too,

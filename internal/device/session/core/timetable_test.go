@@ -238,8 +238,8 @@ func TestATLSClientLeavesASilentGatewayBeforeALateOutcomeIsExpected(t *testing.T
 	}
 }
 
-// This is round 9 of faults.toml. Round 2 is so slow that the clients are still wary in round 5.
-func TestAWaryTLSClientSoonChecksItsGatewayAgain(t *testing.T) {
+// This is round 9 of faults.toml. Round 2 is so slow that the clients are still congested in round 5.
+func TestACongestedTLSClientSoonChecksItsGatewayAgain(t *testing.T) {
 	w := newCrowd(network(period, 6, 3))
 	w.expected = 7 * time.Second
 	w.latency = func(round uint64) time.Duration {
@@ -317,8 +317,8 @@ func cutHalf(clients int, tlsOnly bool) *crowd {
 	return w
 }
 
-// Those whose gateway fell silent after the upload needed several claims, so they are wary, and have one repeat fewer.
-func TestAWaryClientUploadsWhereItsLastOutcomeCameFrom(t *testing.T) {
+// Those whose gateway fell silent after the upload needed several claims, so they are congested, and have one repeat fewer.
+func TestACongestedClientsUploadGetsPastManySilentGateways(t *testing.T) {
 	w := cutHalf(4000, false)
 	t.Log(w.report(3, 3))
 	if included, _ := w.worst(3, 3); included < 0.998 {

@@ -44,19 +44,25 @@ func (m *Machine) handshakeWait() time.Duration {
 	return m.draw(m.now, min(100*m.spreadTime(), m.net.Period), saltDelay)
 }
 
-// overloadPeriods is how long silence means nothing while the gateways are overloaded.
-const overloadPeriods = 4
+// A client is in one of three states, each of which includes the rules of the one before:
+//
+//	normal      silence means a lost datagram or a failed gateway
+//	congested   a round has lately needed a third claim, so more requests and handshakes might prolong the silence
+//	overloaded  the gateways have said that they are congested, or that they leave clients out
+//
+// congestionPeriods is how long the second lasts, and how long silence means nothing in the third.
+const congestionPeriods = 4
 
-// overloaded reports whether the gateways are leaving clients out, or have little to spare.
-func (m *Machine) overloaded() bool { return m.congested || m.share != wire.Everybody }
+func (m *Machine) congested() bool  { return m.overloaded() || m.now < m.congestedUntil }
+func (m *Machine) overloaded() bool { return m.toldCongested || m.share != wire.Everybody }
 
-// wary reports whether silence is likely to be congestion, which more requests and handshakes would prolong.
-func (m *Machine) wary() bool { return m.overloaded() || m.now < m.waryUntil }
-
-func (m *Machine) beWary() {
-	m.lossy = m.lossy && m.wary()
-	m.waryUntil = m.now + overloadPeriods*m.net.Period
+func (m *Machine) noteCongestion() {
+	m.lossy = m.lossy && m.congested()
+	m.congestedUntil = m.now + congestionPeriods*m.net.Period
 }
+
+// crowded reports whether one request from each client takes a noticeable part of a gateway's period.
+func (m *Machine) crowded() bool { return m.spreadTime() > m.net.Period/30 }
 
 // reached reports whether a timer has fired. If not, it makes Next wake up in time for it.
 func (m *Machine) reached(timer instant) bool {
