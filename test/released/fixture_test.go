@@ -27,11 +27,12 @@ type release string
 
 const (
 	first  release = "cadb7796"
-	second release = "0695a79b" // its network also has zones, table servers, and an answer that waits on those
+	second release = "0695a79b" // from here on, the network also has zones, table servers, and an answer that waits on those
+	third  release = "6c501405"
 )
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, r := range []release{first, second} {
+	for _, r := range []release{first, second, third} {
 		t.Run(string(r), func(t *testing.T) { test(t, r) })
 	}
 }

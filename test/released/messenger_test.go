@@ -173,7 +173,7 @@ func TestAReleasedMessageStillDisappears(t *testing.T) {
 				}
 			}
 			want := []string{"The accounts were altered.", "Which year?", "2026, en el año pasado. 港"}
-			if r == second {
+			if r != first {
 				want = slices.Insert(want, 0, "I hold no line.", "This answer has waited.")
 			}
 			if !slices.Equal(texts, want) {

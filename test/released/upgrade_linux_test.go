@@ -26,7 +26,7 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 			n.everyOperator("operator", "renew")
 			n.wantBoards()
 			n.wantUnclaimedReplies()
-			if r == second {
+			if r != first {
 				n.wantWaitingAnswer()
 			}
 			n.wantTipsAndMessages(r)
@@ -96,7 +96,7 @@ func (n *network) wantTipsAndMessages(r release) {
 		"The accounts were altered.", "2026, en el año pasado. 港", "This one lasts a week.",
 		"Nobody has read this tip yet.", "This tip was half posted.", n.text("long.txt"),
 	}
-	if r == second {
+	if r != first {
 		want = append(want, "I hold no line.")
 	}
 	slices.Sort(want)
