@@ -14,6 +14,7 @@ import (
 	neturl "net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,9 +31,16 @@ const (
 
 var errNoChat = errors.New("no chat has the store open")
 
+func isChatsFile(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), "chat-") }
+
 // Address is the URL of the chat that has the store in dir open. One that a
 // crash left behind is deleted.
 func Address(dir string) (string, error) {
+	// Taking the lock would create a file, and the folder's date would then show when somebody looked.
+	if entries, err := os.ReadDir(dir); err == nil && !slices.ContainsFunc(entries, isChatsFile) {
+		return "", errNoChat
+	}
+
 	// The lock is shared, so that two commands do not take each other for a chat.
 	lock, err := lockfile.Shared(filepath.Join(dir, addressLock))
 	if !errors.Is(err, lockfile.ErrHeld) {
