@@ -158,7 +158,7 @@ translates them.
 |---|---|
 | [waiting-answers](waiting-answers.md) | On paper: desks publish answers in a table that every client reads by authenticated PIR, and sources reply on the boards. About 13% more processor time, and 11.9 MB a month |
 | [table-servers](table-servers.md) | That table as built: a scan of 0.28 ms a share, 6% more processor time and 11.2 MB a month at two million clients, and what changed from the paper |
-| [cheap-arrivals](cheap-arrivals.md) | GFNI and connections in groups halve a busy table server's time. An arrival went from 6.8 to 4.6 ms, which misses the goal of 3. The crowd needs 25 table servers a position |
+| [cheap-arrivals](cheap-arrivals.md) | GFNI, byte shuffles and connections in groups halve a table server's time. An arrival went from 8.2 to 4.2 ms, which misses the goal of 3. The crowd needs 30 table servers a position |
 | [rows-and-posts](rows-and-posts.md) | Fourteen changes to that design in the conversation, eight faults that random histories found, and the test that fails without each rule |
 | [answers-on-the-device](answers-on-the-device.md) | Posts are shown from the desk's padded log, and a read makes three fixed writes. A desk holds 2,000 sources, and builds a full block in 0.3 s |
 | [answers-for-users-and-operators](answers-for-users-and-operators.md) | A message is saved first, and posted only after its cost was shown. One flag of a draft lists a desk |

@@ -3,9 +3,10 @@
 **The problem.** A crowd of readers stays for minutes. The target's crowd of 5,000,000 brings 25,000 arrivals a second, and up to 70,000 while it grows. Each makes a handshake with a gateway, asks for the edition, and reads the table at three servers.
 That cost the servers 6.6 to 7.0 ms, so the steady arrivals of one round took 5,000 CPU-seconds, many times the round itself. The goal was at most 3 ms, and half of what it was.
 
-**The goal was missed.** On the test bed an arrival now costs 4.5 to 4.7 ms, a third less. A busy table server takes half of the time that it did. What is left is mostly TLS, and needs another wire format.
+**The goal was missed.** An arrival now costs 4.2 ms in place of 8.2 [on 32 cores without AVX-512](#without-avx-512), which is 0.52 of what it did. On three cores with GFNI and few arrivals it costs 4.6 ms in place of 6.8.
+By estimate, two thirds of what is left is handshakes and system calls, which needs another wire format.
 
-**Method.** Three cores of a virtual machine with Zen 5 processors. Other work kept its other 29 cores busy, so the old scan ran at half of its [speed on a quieter machine](table-servers.md), and repeats differ by up to a third. Compare figures only within a table.
+**Method.** Unless a section says otherwise, three cores of a virtual machine with Zen 5 processors. Other work kept its other 29 cores busy, so the old scan ran at half of its [speed on a quieter machine](table-servers.md), and repeats differ by up to a third. Compare figures only within a table.
 
 ## Where the time went
 
@@ -60,17 +61,72 @@ Old and new ran alternately. In each run all 4,503 reads were right, every due c
 
 At such a low rate, batches and groups are small. With saturated table servers the sum would be 3 × 0.69 + 1.0 = 3.1 ms, against 5.1 before. That is computed, and was not run as a whole.
 
+## Without AVX-512
+
+The changes above were all measured with GFNI. On a machine with 32 Zen 3 hyperthreads they gained only 15%, because its scan still used masked XORs, and was about two thirds of a read.
+
+The first design had rejected the method of the four Russians, whose addresses depend on the share. But a table of sixteen bytes fits in a register, and a byte shuffle looks it up in constant time.
+So the AVX2 scan now transposes each tile, as GFNI's does, and one shuffle takes four rows for eight shares. A share needs 2.1 million instructions in place of 8.4 million.
+On Zen 5 that is as fast as the masked XORs were with AVX-512, so we deleted those too. We have not timed it on a processor that has AVX-512 without GFNI.
+
+| ms a share, on one Zen 3 core | alone | 64 at once | 256 at once | limit |
+|---|--:|--:|--:|--:|
+| masked XORs | 17.6 to 20.1 | 1.06 to 1.69 | | 0.68 |
+| shuffles | 13.0 to 14.4 | 0.39 to 0.53 | 0.26 to 0.32 | 0.19, at two loads a cycle, and 0.05 for reading the table |
+
+The whole test bed then ran on that machine with nothing else, with 1,333 arrivals a second, and so 444 reads a second for each of three servers a position:
+
+```toml
+clients = 60000
+rounds = 1
+period = "30s"
+noise = 6000
+tls_share = 0.2
+visits.rounds = 1.5
+table.rows = 16384
+```
+
+Each of the two comparisons alternated with b12c492d, three times. In each run all 40,058 reads were right, every due client got in, and there was no violation. The round took 0.62 to 0.80 s, and 1.22 s in the run that is marked.
+
+| | `visit_cpu_ms` | of that, the table | b12c492d, in the same comparison |
+|---|---|---|---|
+| the changes above, and one wake-up for each request | 6.87, 6.90, 6.45 | 6.24, 6.22, 5.81 | 7.98, 8.06, 8.22 |
+| and shuffles, at cd5d9847 | **4.22, 4.56\*, 4.02** | 3.53, 3.88\*, 3.37 | 8.19, 8.27, 7.70 |
+
+\* The host withheld 338 CPU-seconds from this run, and up to 111 from the others.
+
+**One wake-up for each request.** A client used to write the end of its handshake, its first request and the two records of its share one by one. It now holds its writes until it reads, and the server reads ahead.
+In one pair of profiles on Zen 5, the server's scheduler and its reading took 0.6 s less, of 16. The totals of 16.0 and 16.3 s did not show that.
+
+### What is left, and its limit
+
+This is a server's part of a read on Zen 5, at 75 reads a second, by `perf`.
+
+| | ms | with today's wire format |
+|---|--:|---|
+| the scan | 0.28 | 0.10 in full batches |
+| X25519 twice, ML-KEM and the signature | 0.30 | It stays. `crypto/tls` has no way to batch or prepare them |
+| the rest of TLS | 0.17 | It stays, unless we write our own |
+| system calls and Go's scheduler | 0.35 | The calls are 0.2, for four exchanges, an accept and a close |
+| all else | 0.08 | |
+
+So the limit is about 0.77 ms a server with GFNI, and 3.0 ms an arrival with the gateway's 0.65. With AVX2 it is about 3.4 ms.
+
+**The gateways' part is understated.** `visit_cpu_ms` takes it from the burst at the start of a run, where it was 0.23 to 0.69 ms. In the measured round the gateways used 0.9 ms for each arrival, with that round's uploads.
+In a profile of the scale model's crowd, the connection for the edition took about 0.45 ms an arrival, and the handshake 0.4.
+
 ## How many table servers a crowd needs
 
-Each position serves every read. A saturated core took 0.69 to 0.81 ms, and we allow 1.0 ms, as with distant clients. A server of four cores then answers 4,000 reads a second, or 2,800 at 70% load. It needs `GOMAXPROCS=4`, and a machine of its own.
+Each position serves every read. With AVX2 a read took a server 1.12 to 1.29 ms, and we allow 1.2. A server of four cores then answers 3,300 reads a second, or 2,300 at 70% load. It needs `GOMAXPROCS=4`, and a machine of its own.
+With GFNI a saturated core took 0.69 to 0.81 ms, and we allow 1.0, as with distant clients.
 
-| arrivals a second | servers in each position, before (1.8 ms) | now | and with one zone of three lost | each position's traffic |
-|--:|--:|--:|--:|--:|
-| 25,000 | 17 | **9** | 14 | 4.1 Gbit/s |
-| 70,000 | 45 | **25** | 38 | 11.6 Gbit/s |
+| arrivals a second | servers in each position, before (2.5 ms) | now | and with one zone of three lost | with GFNI | each position's traffic |
+|--:|--:|--:|--:|--:|--:|
+| 25,000 | 23 | **11** | 17 | 9 | 4.1 Gbit/s |
+| 70,000 | 63 | **30** | 45 | 25 | 11.6 Gbit/s |
 
-These are computed from one core. We did not run a server on four, whose scans share the memory's bandwidth. Processors without AVX-512 need about three times as many.
-A server holds 4,096 connections, so at 2,800 reads a second it needs clients that finish within 1.4 s on average. Readers behind Tor may not.
+These are computed. No server has been run at over 450 reads a second on several cores, whose scans share the memory's bandwidth.
+A server holds 4,096 connections, so at 2,300 reads a second it needs clients that finish within 1.8 s on average. Readers behind Tor may not.
 
 Table servers ask the replicas for nothing because of a read. With machines and links of their own, reads therefore take nothing that a round needs. We did not run that. [One run](visits.md#the-first-runs) in which everything shared saturated cores lost every round.
 
@@ -80,6 +136,8 @@ Table servers ask the replicas for nothing because of a read. With machines and 
 - Without prefetching, a batch of 64 took 27 ms in place of 14. With all prefetches in the multiplication, a batch of 8 was slower than the old kernel, 20 ms against 14. They are now spread over the transposition too.
 - Holding each handshake until a common tick, after accepting at once, gained half as much as pausing the listener. Beside the pause, holding every later message for a tick gained nothing.
 - The pause was first inside `Accept`. Three tests failed, whose listener has no queue and whose times are exact. It now wraps only the real listener, and has a test of its own. It ends before any byte is read.
+- The pause first followed any `Accept` that had taken over 0.2 ms. A review found that a listener for two address families could take that long for a queued connection, and so be held to some 40 reads a second. The server now asks the kernel whether its queue is empty.
+- P-256 in place of X25519, in the hybrid key exchange, took 67 to 77 µs against 84 to 108. That would save 3% of an arrival, which is too little for a change of the wire.
 
 ## Proposals that need a new wire format
 

@@ -21,6 +21,8 @@ A kernel keeps four shares' sums in registers, and computes `sum ^= row & mask` 
 The limit is for four vector operations a cycle, between 4 GHz and the nominal clock, since we could not read the real one. A share takes 2.1 million operations with AVX-512, and 8.4 million with AVX2.
 A pass also reads 128 MiB from memory, which took about 5 ms. So batching gains a factor of 17 by itself, and the vector code a factor of 21, or 7 with AVX2.
 
+*Later:* [GFNI and byte shuffles](cheap-arrivals.md) have replaced both vector kernels.
+
 **GFNI was not built.** One of its instructions does eight times the work, but the table would have to be transposed bit by bit, and the pass through memory would remain.
 At 2,000,000 clients all the arithmetic is 12,500 × 0.20 ms = 2.5 CPU-seconds a round, so it could save under 1% of a round's 302. The paper had not considered AVX-512's ternary logic, which is faster than its estimate for GFNI.
 
