@@ -53,6 +53,7 @@ On the scale model, with a quarter of a link in each position, the first round c
 
 ## What is left
 
+- In the simulator, the first round with a quarter of a link in position 1 aborted in 2 of 20 runs.
 - A machine that turns slow after the probe is waited for in that round, which can abort. That is a window of about 8 s in each period, and was one of 40 s.
 - The first round's replies are still late, since the slow gateway has accepted their uploads.
 - A gateway is judged by the worker on its machine. One that has a machine to itself is not measured.

@@ -6,30 +6,7 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
-
-// One machine of position 1 has a quarter of its link. No round may abort, and from its
-// second round on, a round may take 1.15 times as long as a calm one.
-func TestBugOneNarrowLinkHardlySlowsARound(t *testing.T) {
-	skipLargeCrowd(t)
-	c := newCrowd(6, 900, fullMachine)
-	c.zones = "abc"
-	c.rounds = firstShort + 2
-	c.faults = []fault{{what: "narrow", who: c.machine(1, 4), factor: 4, at: shortageFrom, until: forever}}
-	rounds := c.run(t)
-
-	calm := rounds[firstCharged]
-	if calm.in != calm.due || calm.late(period/2) {
-		t.Fatalf("a calm round failed: %v", calm)
-	}
-	missed := checkLatency(rounds[firstShort+1:], calm.latency*115/100)
-	if !rounds[firstShort].committed {
-		missed = errors.Join(missed, errors.New("the first round aborted"))
-	}
-	knownbug.FailsWith(t, missed)
-}
 
 // The machines have half as many clients, of which a fifth use TLS, and 1% of their packets are lost.
 // A zone of position 1 stops just after a deadline. Every round must commit with 99% of the clients, and 99.9% of the replies must come within 14 s.

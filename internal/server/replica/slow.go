@@ -43,16 +43,17 @@ type yardstick struct {
 //   - It spreads the times of equal machines, and a slow machine's much more. So the ratios are higher.
 //   - In an overload the times show only where the traffic is, and to take machines away would deepen it. So none is added.
 //   - It flatters a machine whose work has been taken away, which would get it back in every second round.
-//     So that one is compared with the others at their least busy, until it is about as fast as they were.
+//     So that one is compared with the others in their less busy rounds, until it is about as fast as they were.
 func yardstickOf(worker netconf.ID, period time.Duration, usual times, earlier []verdict) yardstick {
 	switch {
 	case worker.Position != 1:
 		return yardstick{usual, 1.5, 3}
-	case len(earlier) > 0 && slices.Contains(earlier[0].leftOut, worker.Index):
+	case wasLeftOut(worker, earlier):
+		medians := []times{usual}
 		for _, v := range earlier {
-			usual = times{api.Faster(usual.cores, v.usual.cores), api.Faster(usual.link, v.usual.link)}
+			medians = append(medians, v.usual)
 		}
-		return yardstick{usual, 1.3, 2.5}
+		return yardstick{quantiles(medians, 3), 1.3, 2.5}
 	case usual.cores+usual.link > period/5:
 		return yardstick{usual, math.MaxInt32, math.MaxInt32}
 	}
@@ -79,7 +80,7 @@ type rating struct {
 	worker    netconf.ID
 	slow      bool
 	crippling bool // it is so slow that rounds may abort
-	doubtful  bool // it moves no work; see steadyPeriod
+	doubtful  bool // it moves no work; see markDoubtful
 	old       bool // see carriedOver
 }
 
@@ -115,7 +116,6 @@ func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, 
 		y := yardstickOf(serving[k], period, usual, earlier)
 		r := rating{times: all[k], worker: serving[k], slow: true}
 		r.crippling = r.excess(y.usual, y.crippling) >= max(minCrippling, period/20)
-		r.doubtful = period < steadyPeriod && !wasSlow(r.worker, earlier)
 		if r.crippling {
 			crippling = append(crippling, r)
 		} else {
@@ -126,6 +126,7 @@ func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, 
 	}
 
 	ratings := slices.Concat(unanswered, crippling, slow)
+	markDoubtful(ratings, period, earlier)
 	for k, t := range all {
 		if t != (times{}) {
 			ratings = append(ratings, rating{times: t, worker: serving[k]})
@@ -142,12 +143,28 @@ func carriedOver(serving []netconf.ID, speeds []api.Speed, earlier []verdict) (r
 	}
 	for _, r := range earlier[0].ratings {
 		k := slices.Index(serving, r.worker)
-		if k >= 0 && speeds[k] == (api.Speed{}) && !r.old && slices.Contains(earlier[0].leftOut, r.worker.Index) {
+		if k >= 0 && speeds[k] == (api.Speed{}) && !r.old && wasLeftOut(r.worker, earlier) {
 			r.old = true
 			ratings = append(ratings, r)
 		}
 	}
 	return ratings
+}
+
+// markDoubtful marks the slow workers whose work moves only if the next probe agrees. In position 1, those are all but one: a very
+// slow machine makes its round late, and the late traffic then fills the links of the machines that stood in for it.
+func markDoubtful(slow []rating, period time.Duration, earlier []verdict) {
+	disturbed := slices.ContainsFunc(slow, func(r rating) bool { return r.crippling && wasLeftOut(r.worker, earlier) })
+	for k, r := range slow {
+		if !wasSlow(r.worker, earlier) {
+			slow[k].doubtful = period < steadyPeriod || (disturbed && r.worker.Position == 1)
+			disturbed = true
+		}
+	}
+}
+
+func wasLeftOut(worker netconf.ID, earlier []verdict) bool {
+	return len(earlier) > 0 && slices.Contains(earlier[0].leftOut, worker.Index)
 }
 
 func wasSlow(worker netconf.ID, earlier []verdict) bool {
@@ -175,15 +192,18 @@ func timesOf(speeds []api.Speed) []times {
 	return all
 }
 
-func usualOf(all []times) times {
+// usualOf returns the upper medians. So fewer than half of the workers exceed them.
+func usualOf(all []times) times { return quantiles(all, 2) }
+
+// quantiles returns the known times that are one part in so many of the way from the shortest to the longest.
+func quantiles(all []times, parts int) times {
 	return times{
-		cores: medianOf(all, func(t times) time.Duration { return t.cores }),
-		link:  medianOf(all, func(t times) time.Duration { return t.link }),
+		cores: quantileOf(all, parts, func(t times) time.Duration { return t.cores }),
+		link:  quantileOf(all, parts, func(t times) time.Duration { return t.link }),
 	}
 }
 
-// medianOf returns the upper median of the known times. So fewer than half of the workers exceed it.
-func medianOf(all []times, which func(times) time.Duration) time.Duration {
+func quantileOf(all []times, parts int, which func(times) time.Duration) time.Duration {
 	var known []time.Duration
 	for _, t := range all {
 		if which(t) > 0 {
@@ -194,7 +214,7 @@ func medianOf(all []times, which func(times) time.Duration) time.Duration {
 		return 0
 	}
 	slices.Sort(known)
-	return known[len(known)/2]
+	return known[len(known)/parts]
 }
 
 func ratedWorkers(ratings []rating) (workers []netconf.ID) {

@@ -110,7 +110,7 @@ func TestAMachineThatLooksFastOnlyBecauseItIsIdleGetsNoWork(t *testing.T) {
 	_, _, quiet := probed(".........", idle)
 	_, _, slowed := probed("...C.....", 2*idle)
 	_, _, relieved := probed(".........", 2*idle)
-	if out := leftOutAfter(30*time.Second, quiet, slowed, relieved, relieved); !slices.Equal(out, []int{3}) {
+	if out := leftOutAfter(30*time.Second, quiet, quiet, slowed, relieved, relieved); !slices.Equal(out, []int{3}) {
 		t.Errorf("while it is slow, the workers %v are left out", out)
 	}
 
@@ -119,8 +119,18 @@ func TestAMachineThatLooksFastOnlyBecauseItIsIdleGetsNoWork(t *testing.T) {
 	for nth := range api.ProbedPeers {
 		repaired[2-nth].Fetch[nth] = idle
 	}
-	if out := leftOutAfter(30*time.Second, quiet, slowed, relieved, repaired); len(out) != 0 {
+	if out := leftOutAfter(30*time.Second, quiet, quiet, slowed, relieved, repaired); len(out) != 0 {
 		t.Errorf("once it is repaired, the workers %v are left out", out)
+	}
+}
+
+// The machine that stood in for a slow one is still sending that round's replies.
+func TestASecondMachineIsTakenFromTheEntryOnlyIfTwoProbesAgree(t *testing.T) {
+	_, _, one := probed(".........", time.Second)
+	_, _, two := probed(".........", time.Second)
+	one[3].Cores, two[3].Cores, two[7].Cores = time.Minute, time.Minute, time.Minute
+	if once, twice := leftOutAfter(30*time.Second, one, two), leftOutAfter(30*time.Second, one, two, two); len(once) != 1 || len(twice) != 2 {
+		t.Errorf("the workers %v are left out after one probe, and %v after two", once, twice)
 	}
 }
 
