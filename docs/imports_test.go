@@ -60,7 +60,7 @@ var layers = map[string][]string{
 		"wire",
 	},
 	"server": {
-		"config rpc/multiplex health boardstore entry/intake gateway/tcp websocket",
+		"config rpc/multiplex health boardstore entry/intake gateway/tcp gateway/overload websocket",
 		"rpc health/metrics gateway/streams gateway/files",
 		"api ledger",
 		"replicaclient permits",

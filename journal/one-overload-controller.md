@@ -1,16 +1,96 @@
-# One controller for overload: a prototype
+# One controller for overload
 
-**Nothing here is in the product.** This page compares three control laws and three changes of the client in [the simulator](simulated-budgets.md), and ends with a design.
+One pure function, `overload.Controller`, sets the share that each gateway asks for. The replicas take the median. **Several targets are still missed, and the code is no shorter.**
 
 ## The problem
 
-Three controllers set the share of clients that may upload: a model of the gateway's cores, the lateness of the intake logs, and the lateness of commits. Their files have about 850 lines.
-With a third of the cores that they need, gateways take 5% of the uploads, and with a tenth of the links, five rounds abort.
+Three controllers set the share of clients that may upload: a model of the gateway's cores, the lateness of the intake logs, and the lateness of commits. The last acted only on a round that had an input, so full links could abort five rounds with nobody shed.
+With a third of the cores that they need, gateways took 5% of the uploads. After one surge, 8% got in 28 rounds later.
 
 The targets, for a load of up to 3, are these. At most two rounds abort. From the fourth on, each takes two thirds of what fits, within 15 s. Every uploader learns its outcome within 120 s.
 At a load of 10, rounds must commit after the second, and replies must come within 60 s.
 
-## What was tried
+## The design
+
+The controller runs at each deadline, so that the round's Outcomes carry the new share. Everybody is let in until a round fails. Each of three resources then gives a limit, and the lowest holds.
+
+| resource | it has failed if | the share falls to | and then follows | the floor, which no flood lowers |
+|---|---|---|---|---|
+| the gateway's cores | requests queued until the deadline, and a probe finds no more cores | what 80% of the cores served in the last rounds | the unused processor time | the cores over what the quota needs |
+| the links | the link is full, or the logs were late twice, and an eighth of the uploads are unconfirmed | the uploads that were confirmed, or 0.65 of those taken | the time of the last outcome | the confirmed uploads over the capacity |
+| the workers | three heavy rounds were late, or one aborted during congestion | what would have committed in 0.6 periods | the same | the same, over the capacity |
+
+- The replicas only say how long the last round took, and nothing if a position was down. A gateway believes what a majority of them say.
+- A gateway acts on its own figure without the replicas if it is short of cores, or if its link is full and it does not hear them. Without the second rule, four rounds aborted on a tenth of the links. With it, two or three do.
+- One gateway with a slow link sheds nobody while it hears the replicas, since its clients can go elsewhere.
+
+### What was kept, against the plan
+
+- **The spinning probe.** It runs only after requests have queued, and once a round while the gateway is short. Only trying shows that a shortage has passed, or that a flood and not the machine made the queue. `TestAShortageThatPassesLeavesNobodyOut` needs that at the deadline. The probe also ends an overload in one round. No version without it was built.
+- **One figure of cost,** the least processor time that an upload has lately taken. See the wrong guesses.
+- **Starved mode.** It was tuned on real processes, and there was no time to try those without it.
+
+So the files of the controllers, with those that measure for them, had 936 lines and now have 974.
+
+## Results
+
+The table is of [the simulator](simulated-budgets.md), with protocol 7. It has the percent of the clients that got in, in the shortage's fourth to sixth rounds. A star says that the round took over 15.5 s.
+Each cell is one run. Runs on links differ by up to 20 points.
+
+| load | the target | three controllers | one |
+|---|--:|--:|--:|
+| cores, 1.5 | 44 | 66, 63, 59 | 51, 68, 84 |
+| cores, 2 | 33 | 41, 57, 52 | 32, 33, 46 |
+| cores, 3 | 22 | 9\*, 5, 10 | 6, 22, 25 |
+| links, 1.5 | 44 | 100\*, 100\*, 100\* | 100\*, 100\*, 100\* |
+| links, 2 | 33 | 21\*, 19, 25\* | 29, 44, 48 |
+| links, 3 | 22 | 57\*, 23\*, 1 | 33, 34, 32 |
+
+The slowest outcome took up to 194 s with three controllers, and 98 s with one. The last column also has the [client that sends less to silent gateways](silent-gateways.md). Without it, the slowest took 135 s.
+After a load of 3 had ended, everybody was back in the seventh round, on cores and on links. After a load of 10 on links, it was the eighth.
+
+These ran with real processes and 20,000 or 24,000 clients, on three cores of a busy machine. At that size a gateway's own work is about two fifths of its need, and so it carries less than in the simulator.
+
+| scenario | three controllers | one, in drafts that differ in the first cut |
+|---|---|---|
+| two thirds of the need for 36 rounds: the mean share that got in | 34% | 40% |
+| all, two thirds and a third of the need | 70%, 45% and 10%, [earlier](overload-margins.md#the-goodput) | 59%, 26% to 30%, and 6%, in two runs of earlier drafts |
+| one slow round at 1.56 of the need | | over 99% in from the ninth round after it |
+| a tenth of the need, and then plenty | the seventh round had everybody | the seventh had 99% |
+
+### What it does not achieve
+
+- The fourth round is often under its target. A client that the first bad round left out misses about two more, and a shed one hears of a higher share only after two to six.
+- On links at 1.25 and 1.5, nobody is shed, since every upload is confirmed and every round commits. They take 15 to 20 s. A rule that shed after three such rounds would have let a flood of key queries lower the share.
+- At a load of 10 on cores, nobody gets in after the first round, and desks get no boards.
+- A cold start is limited by the handshakes. At a load of 1, the sixth round had 57% of the clients, and at 2 it had 22%.
+- It has not run on the scale model, or on real full links.
+
+### Wrong guesses
+
+- **Goodput alone is a poor measure of cores.** Repeats and claims take the time of a bad round. With real processes at a load of 1, two cuts by the goodput left 20% of the clients in, where 60% fit.
+- **Multiplying the share by the unused time is too slow,** because a gateway's own work hides the room at a low share. From 13% it had not moved after five rounds. The rise is now the unused time over the cost of all clients.
+- **Busy cores are no reason to shed.** Handshakes take what time is left, so the share sank by a tenth in each round, to 18% at two thirds of the need. Only a queue now lowers it.
+- **Queues of handshakes must not count.** With them, a cold start at a load of 1 had 27% in by the sixth round, and without them 57%.
+- **Fewer uploads than were due is no sign of full links.** The others lack keys, and the share fell in rounds that confirmed everything.
+- **A deeper cut for each failure in a row** took a load of 2 down to 15%, and gained nothing at 10.
+- The first cut to 68% of the cores suits real processes of this size, and 88% suits the simulator. It is 80%.
+
+## Tests that were replaced
+
+| before | now |
+|---|---|
+| The models in the gateway's and the replicas' tests of their controllers | They are in `overload`, with their scenarios and limits. Clients there return at a sixth in each round, and hear of a cut in the next. |
+| `TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow` | It plays aborts until the share is a quarter, since one no longer cuts to an eighth. |
+| `TestBusyLinksThatMayHaveCostARoundShedAtOnce` | The share falls at the next deadline, and not at the cutoff. |
+| `TestHandshakesAreNotTakenForWhatClientsCost` | Handshakes excuse one round, and not four. |
+| `TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers` | A second cut must be in that round's Outcomes, and no longer in its Answers. |
+| The two tests of outages | They give what the replica finds to the controller. |
+| The simulator's two expected failures | They came near enough to pass by chance. Both now hold a load of 10 to the targets for 3. Cores at 3 must commit every round, and reply within two periods. |
+
+## The prototypes
+
+These came first, and are in [trials/one-overload-controller.patch](trials/one-overload-controller.patch). "Today" is the code with three controllers and protocol 6.
 
 Each law runs in the gateway, at the deadline and again 0.48 periods later. The replicas only take the median. The cost model, the probes, the replicas' own controller and starved mode were switched off. An overloaded gateway still paced its handshakes. The prototype is based on commit bba5fe5d.
 A gateway observes the uploads that it took and answered, their mean wait, whether its sockets dropped requests, and when its last outcome left.
@@ -27,8 +107,6 @@ A gateway observes the uploads that it took and answered, their mean wait, wheth
 | news | Every Outcome carries the share, so a cut acts on the next round, and also reaches clients that got no Answer. |
 | rota | The draw advances by about 1/12 in each round, and wraps around. A shed datagram client sends nothing until it wraps, and then asks for keys once. |
 | rests | After four rounds, a client is silent for a random time that follows from the share. This belongs to the signal law's sketch. |
-
-## Results
 
 The figures are the percent of the clients that got in, as the mean of the shortage's fourth to sixth rounds. A star says that one of those rounds aborted or took over 15.5 s.
 Ranges are of three runs, and the other figures of one. Runs on links differ by up to 30 points, so only large differences there mean anything.
@@ -56,40 +134,9 @@ Ranges are of three runs, and the other figures of one. Runs on links differ by 
 
 The last row met all targets in 25 of 30 runs at loads of 1.25, 1.5, 2, 3 and 10, where today's code met them in 10. Three misses were a fourth or fifth round that took up to five points too few. The other two were a third abort on links at 10.
 
-### What it does not achieve
-
-- **Recovery is slower.** After a load of 3, everybody was back in the 12th round on cores and the 10th on links, against today's 7th and 6th. That probably breaks P94's tests.
-- **At a load of 10 on cores, nobody gets in after the first round,** and about 575 of the uploads were never told, against 820 today. Those claims alone need more than the gateway has.
-- **A cold start on cores is no better than today's.** A load of 1 had 49% in by the sixth round, against 35%, and a load of 3 had 11%, against 9%. A Hello costs as much as five rounds of its client.
-- At a load of exactly 1 on cores, it shed 3% for one round.
-- It was not tried against a flood, an outage of another position, one slow gateway, a growing crowd, or clients that all use TLS. The simulator is kinder to full links than a real machine is.
-
-### Wrong guesses
+These guesses were wrong.
 
 - Cutting to 0.85 of the goodput, and again in the next round, ended at under half of what fits. That round's trouble is the claims of those who were left out, so the law must hold for one round.
 - On full links few uploads are answered in time, although most would fit. A cut to a third left 35% in at a load of 1.25. A cut to 0.75 of the uploads taken aborted a round at a load of 3, so it is 0.65.
 - Shedding at the first sign of strain lost a tenth of the clients at a load of 1. Ending the second copies is enough there.
 - Counting dropped Hellos as overload kept a cold start at 10%.
-
-## The design
-
-Build it in this order. The first step is worth having alone.
-
-1. **Patience,** in `core`. The prototype always waits, but a client whose datagrams become blocked must still reach TLS within today's limits. So wait only if a datagram has come in the last few periods, and measure that again.
-2. **The protocol's change,** below.
-3. **The goodput law,** as a pure function in the gateway, in place of `estimate.go`, `congestion.go`, most of `report.go`, the probes, and all of `replica/throttle.go` but the median. The prototype has about 40 lines for the law and 70 to observe.
-   Keep two rules that it lacks. The floor against floods needs the cores, which the time used while requests are dropped gives without a probe. And a late round in which another position was down must not count.
-4. **Faster recovery.** The limit of 1/12 a round and the four rounds under the failed share cause the delay. Drop both once the delays are under a third of their limits, and shorten the rota's cycle to eight rounds. Neither has been tried.
-
-### What the protocol must carry
-
-| message | change | why |
-|---|---|---|
-| Outcome | One more byte, for the share. A claim and an upload are each padded by one more. | News. A reply's byte is masked but not authenticated, so let it only lower the share, and only for one round. Whoever can alter it can also drop the upload. |
-| Answer and Outcome | A flag for "send no hedged claim", in place of the share 254. | Ending the second copies is the first step, and a state of its own. |
-| the draw | A phase and a step from the serial, in place of a hash for each block of four rounds. | The rota. The steps must differ between clients, or two partners might never be in one round. Partners whose steps are close still meet seldom, which has not been measured. |
-| Answer to an upload | Position 1's signature on the share, or some other way to make a refusal final. Not tried. | A refused or unanswered upload costs more than an accepted one, because its client needs two gateways' word, or a proof. That debt is what remains at a load of 10. |
-
-None of these depends on what a client's onion or reply holds. A stolen gateway can silence a client until its next turn, so that request must go to another gateway, as it does today.
-
-The prototypes are in [trials/one-overload-controller.patch](trials/one-overload-controller.patch).

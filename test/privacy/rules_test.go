@@ -207,6 +207,8 @@ func isPollAnswerFor(caller netconf.ID, body []byte) bool {
 	allowed := strings.Fields("UnixNano Agreed Healthy Config Stale")
 	if caller.Role == netconf.Gateway {
 		allowed = append(allowed, "Bulletin", "Reserved", "Shed") // while a worker cannot work, or the position is overloaded
+		// The latency of a round, and its number of uploads, are public.
+		allowed = append(allowed, "Mixed", "Round", "Uploads", "Latency")
 	}
 	if caller.Role == netconf.Gateway && caller.Position == 1 && !answer.Stale {
 		allowed = append(allowed, "TicketKeys")

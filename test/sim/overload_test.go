@@ -9,6 +9,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -38,7 +39,7 @@ const (
 // Each gateway has cores of its own, which carry all clients at a load of 1.
 func TestBugGatewaysCarryWhatFitsInAnOverload(t *testing.T) {
 	const enoughCores = 0.7
-	testOverload(t, "3", func(c *crowd, load float64) fault {
+	testOverload(t, "3,10", func(c *crowd, load float64) fault {
 		c.budget.gatewayCores = c.budget.cores
 		return fault{what: "throttle", factor: load * c.budget.cores / enoughCores}
 	})
@@ -55,7 +56,8 @@ func TestBugLinksCarryWhatFitsInAnOverload(t *testing.T) {
 	})
 }
 
-// testOverload applies a shortage to every gateway's machine. Its usual loads miss the targets widely in every run.
+// testOverload applies a shortage to every gateway's machine. A load of 10 misses the targets widely in every run.
+// A load of 3 comes so near to them that it could meet them by chance, so it is held only to commits and replies.
 func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load float64) fault) {
 	skipLargeCrowd(t)
 	sweeping := *loads != ""
@@ -92,11 +94,15 @@ func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load 
 			}
 			c.faults = []fault{f}
 
-			missed := checkOverload(c.run(t)[firstShort:][:shortRounds], load)
-			if sweeping {
+			rounds := c.run(t)[firstShort:][:shortRounds]
+			missed := checkOverload(rounds, load)
+			switch {
+			case sweeping:
 				t.Log("limits that were missed:", missed)
-			} else {
+			case load > 3:
 				knownbug.FailsWith(t, missed)
+			case slices.ContainsFunc(rounds, func(f figures) bool { return f.late(2 * period) }):
+				t.Error("a round aborted, or kept a reply for over two periods")
 			}
 		})
 	}
@@ -110,7 +116,7 @@ func skipLargeCrowd(t *testing.T) {
 	}
 }
 
-// checkOverload holds the rounds of a shortage to the targets for its load.
+// checkOverload holds the rounds of a shortage to the targets for a load of up to 3.
 func checkOverload(rounds []figures, load float64) error {
 	var missed []error
 	for k, f := range rounds {
@@ -121,10 +127,6 @@ func checkOverload(rounds []figures, load float64) error {
 		if f.unanswered > 0 || f.latency > 2*period {
 			miss("kept a reply for over two periods")
 		}
-		if load > 3 {
-			continue
-		}
-
 		if f.untold > 0 || f.slowest > 4*period {
 			miss("kept an outcome for over four periods")
 		}

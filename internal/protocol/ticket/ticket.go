@@ -49,12 +49,6 @@ type Credential struct {
 // A Serial is the same in all the tickets of a chain, which are those that descend from one handshake.
 type Serial uint64
 
-// BlockRounds is about how many rounds it takes clients that are left out to hear of a higher share.
-const BlockRounds = 4
-
-// HighestDraw is the share by which the servers tell each other of congestion. Clients are told wire.Answer.Congested.
-const HighestDraw = 254
-
 // CycleRounds is the length of the cycle in which clients take turns under overload.
 const CycleRounds = 8
 

@@ -88,7 +88,7 @@ const maxProbe = 32 * netconf.MaxNodes
 // Served by replicas. Other positions learn only an offer and a signature, and gateways
 // learn nothing about the secret.
 var (
-	Poll       = define[None]("/poll", 0, 256+MaxBulletin*3/2+record.MaxEpochs*TicketKeySize*4/3+64, replicas, workers, gateways, tables, operators)
+	Poll       = define[None]("/poll", 0, 384+MaxBulletin*3/2+record.MaxEpochs*TicketKeySize*4/3+64, replicas, workers, gateways, tables, operators)
 	Offer      = define[uint64]("/offer/{round}", 0, 512, Caller{netconf.Replica, Any})
 	Signature  = define[uint64]("/signature/{round}", 0, 512, Caller{netconf.Replica, First})
 	Secret     = define[uint64]("/secret/{round}", 0, len(mix.Secret{}), replicas, workers)
@@ -209,6 +209,8 @@ type PollAnswer struct {
 
 	// Shed is only for gateways. It is wire.Everybody less the position's share.
 	Shed uint8 `json:",omitempty"`
+	// Mixed is only for gateways. It is about the latest round that says something about the workers' load.
+	Mixed Mixed `json:",omitzero"`
 
 	// Reserved is only for gateways. It is the open round, if that has reserve logs.
 	Reserved uint64 `json:",omitempty"`

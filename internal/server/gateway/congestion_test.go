@@ -14,7 +14,6 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -153,7 +152,7 @@ func TestLateLogsAreCongestionOnlyIfTheyFallBehindUnderLoad(t *testing.T) {
 				f.Errorf("after %d uploads that took %v each, the gateway reported %d", c.count, c.delay, share)
 			}
 
-			f.sleepUntil(3+ticket.BlockRounds, time.Second)
+			f.sleepUntil(3+4, time.Second)
 			if share := logs.reported.Load(); share != wire.Everybody {
 				f.Errorf("four rounds later, it reported %d", share)
 			}

@@ -59,8 +59,8 @@ func (g *Gateway) unsent() (total int) {
 
 func (g *Gateway) allSockets() []Socket { return slices.Concat(g.Sockets, g.HelloSockets) }
 
-func (g *Gateway) dropped() (total uint64) {
-	for _, socket := range g.allSockets() {
+func dropped(sockets []Socket) (total uint64) {
+	for _, socket := range sockets {
 		if s, ok := socket.(queueingSocket); ok {
 			total += s.Dropped()
 		}
@@ -114,7 +114,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 	}
 	in := newInbox(g)
 	filter := claimFilter{socket: socket}
-	forHellos := slices.Contains(g.HelloSockets, socket)
+	in.forHellos = slices.Contains(g.HelloSockets, socket)
 
 	for g.ctx.Err() == nil {
 		n, err := socket.ReadBatch(datagrams)
@@ -128,7 +128,7 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if n < batchSize || !g.load.starved() { // taking turns would leave all the time to connections, whose batches cost ten times as much
 			in.afterBatch(n == batchSize)
 		}
-		if forHellos && g.load.overloaded() {
+		if in.forHellos && g.load.overloaded() {
 			sleep.For(g.ctx, g.handshakePause(g.costOfHandshakes(datagrams[:n])))
 		}
 	}
@@ -186,7 +186,7 @@ func (in *inbox) waited(age time.Duration) {
 	g := in.gateway
 	wasBehind := in.lag >= behindAfter
 	in.lag = age - max(in.paused-longReadPause, 0)
-	g.load.waited(in.lag, wasBehind)
+	g.load.waited(in.lag, wasBehind, in.forHellos)
 }
 
 // afterBatch pauses if the reader has caught up. One that is behind would keep its processor for 10 ms at a time,

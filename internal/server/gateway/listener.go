@@ -14,7 +14,7 @@ import (
 // clients heard nothing. But if it left them in the kernel's queue, desks would wait behind them. So it moves
 // them all to a tcp.Lobby, and takes readers of files and handshakes from there, each at a rate of its own.
 //
-// The lobby is not fair among prefixes. But a flood does not make a gateway overloaded (estimate.go).
+// The lobby is not fair among prefixes. But a flood does not make a gateway overloaded (package overload).
 // The lobby also serves while the link is congested (link.go), which a flood can cause only by filling that link.
 
 const (

@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway"
@@ -113,12 +112,15 @@ func TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers(t *testing.T) {
 			s.Errorf("before the position had followed, a client was told the share %d", got[0].answer.Share)
 		}
 
-		// This report must come while the round's uploads are being answered, or the next round would fall short too.
+		// The round's Outcomes must tell of a second fall, or the next round would fall short too.
 		s.sleepUntil(4, -period/2)
-		m.limit(3)
-		m.overflow(period / 6)
-		if share := m.reported.Load(); share > half*6/10 {
-			s.Errorf("after a second fall, it reported %d", share)
+		c := s.newClient(1)
+		c.ask(s, upload(4))
+		m.fallShort(s, 4, 3)
+		s.sleepUntil(4, commitTime+time.Second)
+		got := c.receive(s)
+		if share := m.reported.Load(); share > half*6/10 || len(got) != 1 || int32(wire.Everybody-got[0].outcome.Shed) != share {
+			s.Errorf("after a second fall, it reported %d, and an uploader got %v", share, got)
 		}
 
 		m.limit(100)
@@ -145,7 +147,7 @@ func TestAShortageThatPassesLeavesNobodyOut(t *testing.T) {
 				m.limit(40) // which is still too little for its quota
 				for range 10 {
 					got := s.newClient(0).ask(s, keysOf(s.net.RoundAt(time.Now())))
-					if share := min(got[0].answer.Share, uint8(m.reported.Load())); share < ticket.HighestDraw {
+					if share := min(got[0].answer.Share, uint8(m.reported.Load())); share < api.Congested {
 						s.Fatalf("%s: the share is %d", name, share)
 					}
 				}
@@ -355,6 +357,36 @@ func TestOneReplicaCannotSilenceTheClients(t *testing.T) {
 			time.Sleep(period / 2)
 			if got := s.newClient(0).ask(s, keysOf(1)); got[0].answer.Share != want {
 				f.Errorf("with %d of 3 replicas shedding, the share is %d", shedding, got[0].answer.Share)
+			}
+		})
+	}
+}
+
+// The replicas say that heavy rounds abort while every position is up.
+func TestAGatewayShedsForLateWorkersOnlyOnAMajoritysWord(t *testing.T) {
+	for saying, sheds := range map[int]bool{1: false, 2: true} {
+		withFixture(t, 1, 125_000, func(f *fixture) {
+			m := &machine{at: time.Now()}
+			m.percent.Store(100)
+			position := rpctest.Peers(func(ctx context.Context, to netconf.ID, at string, body []byte) []byte {
+				switch {
+				case at == api.Load.Pattern:
+					m.reported.Store(int32(body[0]))
+					return []byte{}
+				case at == api.Poll.Pattern:
+					mixed := api.Mixed{Round: f.net.RoundAt(time.Now().Add(-period/2)) - 1, Uploads: 125_000, Latency: 0.1}
+					if to.Index < saying {
+						mixed.Latency = 1
+					}
+					return nt.Must(json.Marshal(api.PollAnswer{UnixNano: time.Now().UnixNano(), Healthy: true, Mixed: mixed}))
+				}
+				return f.answer(ctx, at, body)
+			})
+			s := f.start(0, through(position), func(cfg *gateway.Config) { cfg.Processors = m })
+
+			s.sleepUntil(6, time.Second)
+			if share := m.reported.Load(); (share < wire.Everybody) != sheds {
+				f.Errorf("on the word of %d of 3 replicas, it reported %d", saying, share)
 			}
 		})
 	}

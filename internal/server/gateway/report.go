@@ -1,14 +1,15 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/gateway/overload"
 )
 
 // Processors tells a gateway how much processor time it uses, and how much it could.
@@ -35,23 +36,43 @@ const (
 	leastProbe = 0.1
 	// leastCores keeps the rates that follow from the cores above zero.
 	leastCores = 0.001
+
+	// quotaCost is the processor time in each period that counts as enough for one place of a quota. A datagram client
+	// takes a sixth of it or less. The margin is for slower processors, and for the day when all clients use TLS.
+	quotaCost = 120 * time.Microsecond
+	// smallQuota is in places for each second of the period. So few clients cost little beside the
+	// gateway's own calls, and shedding them would not help.
+	smallQuota = 1000
+	// fewUploads is the uploads for each shard and second of the period that any worker mixes with ease.
+	fewUploads = 2000
+
+	// congestingUploads is the fewest uploads in a round that can be why the intake logs are late.
+	congestingUploads = 1000
+	// They are late if more than one in lateOneIn of the onions that they confirmed was late, and as many
+	// are unconfirmed at the deadline. A slow disk that keeps up must not make the next abort shed clients.
+	lateOneIn = 8
 )
 
-// A reporter measures a gateway's rounds, and tells the replicas what it can carry.
+// enoughCores is what a gateway needs for its quota. With so many, it sheds nobody for lack of processor time.
+func enoughCores(quota int, period time.Duration) float64 {
+	if float64(quota) < smallQuota*period.Seconds() {
+		return math.SmallestNonzeroFloat64
+	}
+	return float64(quota) * quotaCost.Seconds() / period.Seconds()
+}
+
+// A reporter measures a gateway's rounds for its overload.Controller, and tells the replicas what share that asks for.
 type reporter struct {
 	*Gateway
-	estimate   estimate
-	congestion congestion
+	controller overload.Controller
 	enough     float64 // cores, for the present round's quota
+	used       float64 // cores, in the last round
 	warning    rate.Sometimes
 	lagged     bool    // in the last round
 	since      reading // the last deadline
-	// scarce is the cores of a gateway that lets everybody in, but has little to spare. Otherwise it is zero.
-	scarce float64
 }
 
-// reportLoad reports at each deadline. While it is overloaded, it also probes shortly before the uploads,
-// so that the Answers to those can say that the shortage is over.
+// reportLoad reports at each deadline, so that the round's Outcomes can carry the share.
 func (g *Gateway) reportLoad() {
 	if g.Processors == nil || g.Relay.Agreed(g.ctx) != nil {
 		return
@@ -72,39 +93,24 @@ func (g *Gateway) reportLoad() {
 		r.lookForCores()
 
 		g.Relay.SleepUntil(g.ctx, deadline.Add(-period/2))
-		m := r.measure(deadline)
-		r.estimate.update(m)
-		r.congestion.update(m, g.Relay.TakeConfirmations())
+		m := r.measure(round) // which may change the controller
+		r.controller = r.controller.Next(m)
 		r.report()
 		r.warn()
 	}
 }
 
-// lookForCores finds out whether an overloaded gateway has more than it had.
+// lookForCores finds out whether an overloaded gateway has more than it had. A starved gateway's
+// queue shows what it has, and a probe would take time from the outcomes.
 func (r *reporter) lookForCores() {
-	switch had := r.estimate.cores; {
-	case r.load.starved() && r.load.behind():
-		// Its queue shows what it has, and a probe would take time from the outcomes.
-	case had > 0:
-		r.scarce = 0
-		r.estimate.probed(r.probe(farMore*had), r.enough)
-		if r.estimate.cores != had {
-			r.report()
-		}
-	case r.scarce > 0:
-		r.checkScarcity()
+	had := r.controller.Cores
+	if had == 0 || (r.load.starved() && r.load.behind()) {
+		return
 	}
-}
-
-// checkScarcity makes the gateway count as overloaded if it has little to spare. That turns nobody
-// away, and it saves the hedged claims, which may be enough.
-func (r *reporter) checkScarcity() {
-	wanted := min(farMore*r.estimate.cost, r.enough)
-	r.scarce = 0
-	if cores := r.probe(wanted); cores < wanted {
-		r.scarce = max(cores, leastCores)
+	r.controller = r.controller.Probed(r.probe(overload.FarMore*had), r.enough)
+	if r.controller.Cores != had {
+		r.report()
 	}
-	r.setCores(r.scarce)
 }
 
 // A reading is the processor time that the process had used at some moment.
@@ -120,39 +126,73 @@ func (r *reporter) coresSince(from reading) float64 {
 }
 
 // measure runs from the start of a round's upload time until its deadline.
-func (r *reporter) measure(deadline time.Time) measurement {
+func (r *reporter) measure(round uint64) overload.Round {
 	l := r.load
-	m := measurement{share: l.announced(), enough: r.enough}
+	deadline := r.Net.Deadline(round)
+	edition := r.Net.At(round)
+	m := overload.Round{
+		Share:    fraction(l.announced()),
+		Capacity: max(edition.Capacity/len(edition.Serving(1, netconf.Gateway)), 1),
+		Enough:   r.enough,
+	}
 	l.taken.Store(0)
 
 	began := r.read()
 	if deadline.Sub(r.Relay.Now()) < r.Net.Period/4 {
 		began = r.since // this goroutine is so late that its looks will all fall within one turn on a core
 	}
-	m.strain, m.cores = r.watch(began, deadline)
-	m.peak = r.coresSince(began)
-	m.taken = int(l.taken.Load())
-	m.unconfirmed = int(r.unconfirmed.Load())
-	m.handshakes = int(l.handshakes.Swap(0))
-	m.used = r.coresSince(r.since)
+	m.Queue, m.Got = r.watch(began, deadline)
+	m.Used = max(r.coresSince(began), r.coresSince(r.since))
+	r.used = m.Used
 	r.since = r.read()
-	if m.strain == fellShort && r.estimate.short == 0 {
-		m.probed = r.probe(farMore * m.cores)
+
+	m.Taken = int(l.taken.Load())
+	m.Confirmed = max(m.Taken-int(r.unconfirmed.Load()), 0)
+	m.Handshakes = int(l.handshakes.Swap(0))
+	m.LinkFull = l.link.congested.Load()
+	logs := r.Relay.TakeConfirmations()
+	m.LogsLate = logs.Late*lateOneIn > logs.Late+logs.InTime && (m.Taken-m.Confirmed)*lateOneIn > m.Taken &&
+		(m.Taken >= congestingUploads || m.Share < 1)
+	m.Before = r.mixing(round - 1)
+
+	if m.Queue == overload.LastingQueue && !r.load.starved() {
+		m.Probed = r.probe(overload.FarMore * m.Got)
+	}
+	return m
+}
+
+// mixing describes a round whose cutoff has passed.
+func (r *reporter) mixing(number uint64) overload.Mixing {
+	mixed, ok := r.load.mixed(number)
+	if !ok {
+		return overload.Mixing{}
+	}
+
+	e := r.Net.At(number)
+	m := overload.Mixing{
+		Commit: mixed.Latency,
+		Finish: mixed.Latency,
+		Load:   float64(mixed.Uploads) / float64(e.Capacity),
+		Heavy:  float64(mixed.Uploads) >= fewUploads*e.Period.Seconds()*float64(e.Positions[0].Shards),
+	}
+	if round := r.knownRound(number); round != nil {
+		m.Finish = max(m.Finish, float64(round.lastSent.Load())/float64(e.Period))
 	}
 	return m
 }
 
 // watch looks at the queues until a deadline. It also returns the cores that the process got until the last one that it saw.
-func (r *reporter) watch(began reading, deadline time.Time) (_ strain, cores float64) {
+// The queues of handshakes do not count, since shedding the clients that have tickets would not shorten them.
+func (r *reporter) watch(began reading, deadline time.Time) (_ overload.Queue, cores float64) {
 	var waits, unreadInRow int
 	var taken, takenBefore int64
-	dropped := r.dropped()
+	drops := dropped(r.Sockets)
 	for left := looks - 1; left >= 0; left-- {
 		r.Relay.SleepUntil(r.ctx, deadline.Add(-r.Net.Period/2*time.Duration(left)/looks))
-		droppedBefore := dropped
-		dropped = r.dropped()
+		dropsBefore := drops
+		drops = dropped(r.Sockets)
 		unreadInRow++
-		if !r.load.behind() && dropped == droppedBefore {
+		if r.load.lagging.Load() == 0 && drops == dropsBefore {
 			unreadInRow = 0
 		}
 
@@ -163,29 +203,31 @@ func (r *reporter) watch(began reading, deadline time.Time) (_ strain, cores flo
 		if unreadInRow > 0 || unanswered {
 			waits++
 			cores = r.coresSince(began)
-			r.react(waits, began)
+			if waits == 2 {
+				r.protect()
+			}
 		}
 	}
 
 	switch {
 	case waits < strainedLooks && unreadInRow < 2:
-		return atEase, cores
+		return overload.NoQueue, cores
 	case waits < strainedLooks || unreadInRow < 2:
-		return stretched, cores
+		return overload.PassingQueue, cores
 	}
-	return fellShort, cores
+	return overload.LastingQueue, cores
 }
 
-// react is called when uploads have been seen waiting so many times since their time began.
-func (r *reporter) react(waits int, began reading) {
-	e := &r.estimate
-	switch {
-	case waits == 2 && !r.load.overloaded() && e.cost > 0:
-		r.checkScarcity()
-	case waits == 3 && r.coresSince(began) < e.cores/farMore && r.probe(e.cores) < e.cores:
-		// It turns clients away already, and this round's Answers can still tell more of them.
-		e.queued(r.coresSince(began))
-		r.report()
+// protect makes the gateway count as overloaded at once, if it has little more than the last round took.
+// That turns nobody away, and it saves the hedged claims, which may be enough.
+func (r *reporter) protect() {
+	if r.load.overloaded() || r.used == 0 {
+		return
+	}
+	wanted := min(overload.FarMore*r.used, r.enough)
+	if cores := r.probe(wanted); cores < wanted {
+		r.controller.Cores = max(cores, leastCores)
+		r.setCores(r.controller.Cores)
 	}
 }
 
@@ -200,12 +242,12 @@ func (r *reporter) probe(wanted float64) float64 {
 }
 
 func (r *reporter) report() {
-	share := r.estimate.share(r.enough)
-	if r.congestion > 0 || r.load.link.congested.Load() {
+	share := shareOf(r.controller.Share())
+	if r.controller.LogsLate() || r.load.link.congested.Load() {
 		share = min(share, api.Congested)
 	}
+	r.setCores(r.controller.Cores)
 	r.load.setWish(share)
-	r.setCores(cmp.Or(r.estimate.cores, r.scarce))
 	r.tasks.Go(func() { r.Relay.ReportLoad(r.ctx, share) })
 }
 
@@ -217,7 +259,7 @@ func (r *reporter) warn() {
 		r.warning.Do(func() { r.Log.Warn("this gateway is short of processor time; give it more, or add gateways") })
 	} else if r.load.link.congested.Load() {
 		r.warning.Do(func() { r.Log.Warn("this machine's link is full; give it more bandwidth, or add machines") })
-	} else if r.congestion > 0 {
+	} else if r.controller.LogsLate() {
 		r.warning.Do(func() {
 			r.Log.Warn("the intake logs confirm uploads late; check position 1's links and disks, or add machines")
 		})

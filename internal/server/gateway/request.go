@@ -51,6 +51,7 @@ type inbox struct {
 	out     *outbox
 	moment
 	lastRound *round
+	forHellos bool          // it reads one of Config.HelloSockets
 	paused    time.Duration // the length of the reader's last pause
 	lag       time.Duration // how long this batch has waited, apart from a longer pause than usual
 	linkQueue int           // Gateway.linkQueue when a batch of datagrams began

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/ticket"
+	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/gateway/files"
 	"github.com/harborline/deaddrop/internal/server/health"
 	"slices"
@@ -32,11 +32,11 @@ func (g *Gateway) report(r *health.Report) {
 	r.Capacity = g.Net.At(r.Open).Capacity
 	r.OutOfService = !slices.Contains(g.Net.At(r.Open).Serving(1, netconf.Gateway), g.Self)
 	r.RefusedFull = g.refusedFull.Load()
-	r.Dropped = g.dropped()
+	r.Dropped = dropped(g.allSockets())
 
 	r.Clients = g.streams.Len()
 	r.Slots = g.MaxConns - files.Share(g.MaxConns)
-	if share := g.load.announced(); share < ticket.HighestDraw {
+	if share := g.load.announced(); share < api.Congested {
 		r.Shed = 1 - fraction(share)
 	}
 

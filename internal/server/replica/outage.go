@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -9,6 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
@@ -74,4 +77,47 @@ func (r *Replica) findOutage(ctx context.Context, round uint64) bool {
 		sleep.For(ctx, r.Net.Period/10)
 	}
 	return false
+}
+
+// These are parts of the period after the deadline. A round says nothing about the load if
+// this replica began to time it after lateStart, or if it aborted before earlyAbort.
+const (
+	lateStart  = 0.3
+	earlyAbort = 0.7
+)
+
+var errOutage = errors.New("a position is down")
+
+// timeRound finds out for the gateways how long a round took. It runs from the round's deadline to its cutoff.
+func (r *Replica) timeRound(ctx context.Context, round uint64) {
+	latency := func() float64 { return r.clock.Now().Sub(r.Net.Deadline(round)).Seconds() / r.Net.Period.Seconds() }
+	if latency() > lateStart {
+		return // this replica has only just started, or was paused
+	}
+
+	// The waits end with an outage, and the check ends with the waits.
+	ctx, cancel := context.WithCancelCause(ctx)
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	defer cancel(nil)
+	checking.Go(func() {
+		if r.findOutage(ctx, round) {
+			cancel(errOutage)
+		}
+	})
+
+	input, err := wait(ctx, r, record.Input, round)
+	if err != nil {
+		return // the ledger may have stalled, or another position may have given no keys
+	}
+	uploads := 0
+	for shard := range input.Shards {
+		uploads += input.Source(shard).Len
+	}
+
+	if ended, err := wait(ctx, r, record.Outcome, round); err == nil && ended.Committed {
+		r.mixed.Store(&api.Mixed{Round: round, Uploads: uploads, Latency: latency()})
+	} else if latency() > earlyAbort && context.Cause(ctx) != errOutage {
+		r.mixed.Store(&api.Mixed{Round: round, Uploads: uploads, Latency: 1})
+	}
 }

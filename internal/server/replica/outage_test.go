@@ -13,8 +13,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/record"
-	"github.com/harborline/deaddrop/internal/protocol/wire"
-	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/gateway/overload"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 )
@@ -96,9 +95,14 @@ func (tr trouble) replicas(t *testing.T, n *netconf.Network, uploads int) map[ne
 	return replicas
 }
 
-// lowestShare plays five rounds that abort, at a replica that has just started. Their uploads fill the network's
-// capacity. If those are few, the gateways report congestion, since nobody would be shed otherwise.
-func (tr trouble) lowestShare(t *testing.T, uploads int) (lowest uint8) {
+const (
+	busyUploads  = 1500
+	heavyUploads = 8_000_000
+)
+
+// lowestShare plays five rounds that abort, at a replica that has just started, and gives what it finds to a gateway's controller.
+// Their uploads fill the network's capacity. If those are few, the gateway's link is full, since nobody would be shed otherwise.
+func (tr trouble) lowestShare(t *testing.T, uploads int) (lowest float64) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := nt.Found(func(d *netconf.Configuration) {
 			d.Genesis = time.Now()
@@ -112,14 +116,17 @@ func (tr trouble) lowestShare(t *testing.T, uploads int) (lowest uint8) {
 		running.Go(func() { r.poll(ctx) })
 		running.Go(func() { r.clock.EachRound(ctx, n.Deadline, r.timeRound) })
 
-		lowest = wire.Everybody
+		var controller overload.Controller
+		lowest = 1
 		for round := uint64(1); round <= 5; round++ {
-			time.Sleep(time.Until(n.Deadline(round)))
-			if uploads == busyUploads {
-				reportCongestion(t, &r.throttle)
-			}
 			time.Sleep(time.Until(n.Cutoff(round).Add(time.Second)))
-			lowest = min(lowest, r.throttle.share(n.Period))
+			seen := overload.Round{Share: 1, Taken: uploads, Confirmed: uploads, LinkFull: uploads == busyUploads}
+			if mixed := r.mixed.Load(); mixed != nil && mixed.Round == round {
+				load := float64(mixed.Uploads) / float64(uploads)
+				seen.Before = overload.Mixing{Commit: mixed.Latency, Finish: mixed.Latency, Load: load, Heavy: uploads == heavyUploads}
+			}
+			controller = controller.Next(seen)
+			lowest = min(lowest, controller.Share())
 		}
 
 		cancel()
@@ -147,9 +154,9 @@ func TestAnOutageShedsNobody(t *testing.T) {
 		"the second half of a round": {silent: down(3, netconf.Worker), from: 0.5},
 		"a round that has no input":  {noInput: true},
 	} {
-		for _, uploads := range []int{busyUploads, throttledClients} {
-			if share := tr.lowestShare(t, uploads); share < api.Congested {
-				t.Errorf("%s, with %d uploads: the share fell to %d", name, uploads, share)
+		for _, uploads := range []int{busyUploads, heavyUploads} {
+			if share := tr.lowestShare(t, uploads); share < 1 {
+				t.Errorf("%s, with %d uploads: the share fell to %.2f", name, uploads, share)
 			}
 		}
 	}
@@ -163,9 +170,9 @@ func TestAnOverloadIsNotTakenForAnOutage(t *testing.T) {
 		"all workers but one, in each": {silent: func(_, to netconf.ID) bool { return to.Role == netconf.Worker && to.Index != 1 }},
 		"a short pause":                {silent: down(2), from: 0.2, until: 0.3},
 	} {
-		for _, uploads := range []int{busyUploads, throttledClients} {
-			if share := tr.lowestShare(t, uploads); share > wire.Everybody*2/3 {
-				t.Errorf("%s, with %d uploads: the share fell only to %d", name, uploads, share)
+		for _, uploads := range []int{busyUploads, heavyUploads} {
+			if share := tr.lowestShare(t, uploads); share > 2.0/3 {
+				t.Errorf("%s, with %d uploads: the share fell only to %.2f", name, uploads, share)
 			}
 		}
 	}

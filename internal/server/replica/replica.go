@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -93,6 +94,7 @@ type Replica struct {
 	reach      reachState
 	probes     probeState
 	throttle   throttle
+	mixed      atomic.Pointer[api.Mixed] // see timeRound
 	exclusions *rate.Limiter
 
 	reported reportedLengths // at position 1
@@ -269,6 +271,9 @@ func (r *Replica) servePoll(_ context.Context, req rpc.Request, _ api.None) ([]b
 		r.reach.notePoll(req.From)
 		r.intake.describe(&answer, r.Net.RoundAt(r.clock.Now()))
 		answer.Shed = wire.Everybody - r.throttle.share(r.Net.Period)
+		if mixed := r.mixed.Load(); mixed != nil {
+			answer.Mixed = *mixed
+		}
 		if news := r.monitor.news(); slices.Contains(news, api.CannotWork) {
 			answer.Bulletin = news
 		}
