@@ -31,6 +31,13 @@ Three things needed more than that:
 
 The outer key exchange is X25519 alone, because the inner one is post-quantum. Its saving was not measured by itself.
 
+## In a browser
+
+`client/websocket` calls the browser's own WebSocket directly. `coder/websocket` can do that too, but its reader chooses at random between a waiting message and the end of the connection,
+and a table server hangs up with its last message. That was read in its source, and not tried.
+
+`TestAReaderRunsInABrowser` runs `reader` in Chromium against real nodes. Once, the same reader and a Go one also ran behind nginx 1.22 with the manual's settings. Both took part in rounds and read the table.
+
 ## What it costs
 
 Three gateways held 12,000 clients at 8 s rounds, on two cores that also ran the other servers and the clients. The nodes had web certificates of their own, which is the dearer case. Each row ran three times, in turns.

@@ -10,7 +10,7 @@
 // ordinary to be connected. docs/readers.md says what that costs, and what it does not hide.
 //
 // The API passes only strings, bytes and numbers, apart from what a Dialer needs, so that an app in
-// another language can wrap it. The package also compiles for js/wasm.
+// another language can wrap it. Under js/wasm, the package connects through the browser's WebSockets.
 package reader
 
 import (
@@ -130,6 +130,8 @@ func (r *Reader) transport() (dial quiet.DialFunc, listen quiet.ListenFunc) {
 		dial = socks.Proxy(r.cfg.Proxy).Dial
 	case r.cfg.Dialer != nil:
 		dial = r.cfg.Dialer.DialContext
+	default:
+		dial = usualDial(r.net)
 	}
 	if datagrams, ok := r.cfg.Dialer.(interface{ Listen() (client.Socket, error) }); ok {
 		listen = datagrams.Listen

@@ -21,10 +21,10 @@ import (
 
 func TestMain(m *testing.M) { testnet.Main(m) }
 
+var network = cluster.Config{Period: 2 * time.Second, Noise: 600, Clients: 10, Tables: 2, TableRounds: netconf.MinTableRounds, WebSockets: true}
+
 func TestRoundsTheTableAndBoardsAllPassThroughWebSockets(t *testing.T) {
-	c := testnet.Start(t, cluster.Config{
-		Period: 2 * time.Second, Noise: 600, Clients: 10, Tables: 2, TableRounds: netconf.MinTableRounds, WebSockets: true,
-	})
+	c := testnet.Start(t, network)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 

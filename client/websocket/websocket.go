@@ -17,6 +17,7 @@ import (
 )
 
 // A Dialer opens the WebSockets that a network's editions list. Only Network must be set.
+// Under js/wasm the browser makes the connections, and the other fields are ignored.
 type Dialer struct {
 	// Network is the *client.Network that the line uses, so that it follows new editions.
 	Network interface{ Configuration() *netconf.Network }

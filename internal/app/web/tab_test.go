@@ -7,9 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +17,7 @@ import (
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
-	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/browsertest"
 )
 
 var (
@@ -30,28 +28,7 @@ var (
 // patience bounds a wait for one thing to show. It is no measure of speed.
 const patience = 2 * time.Minute
 
-// browser starts headless Chromium, or skips the test if there is none or the run is not a full one.
-func browser(t *testing.T) context.Context {
-	effort.SkipUnlessFull(t)
-	names := []string{"chromium", "chromium-browser", "google-chrome"}
-	i := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
-	if i < 0 && os.Getenv("DEADDROP_NEED_BROWSER") != "" {
-		t.Fatal("DEADDROP_NEED_BROWSER is set, and there is no chromium on PATH")
-	} else if i < 0 {
-		t.Skip("there is no chromium on PATH, so the page is not tested")
-	}
-	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(names[i]), chromedp.DisableGPU,
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // it refuses to start as root otherwise
-		chromedp.Flag("accept-lang", "en-GB"),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))...)
-	t.Cleanup(stop)
-	ctx, stop = chromedp.NewContext(ctx)
-	t.Cleanup(stop)
-	must(t, chromedp.Do(ctx))
-	return ctx
-}
+func browser(t *testing.T) context.Context { return browsertest.Start(t) }
 
 // A tab works a page by keyboard alone, and fails the test on any console
 // message, which is where a browser reports scripts' and the policy's errors.
