@@ -28,7 +28,7 @@ type priority uint8
 const (
 	receipt     priority = iota // Answers to admitted uploads, which clients would soon repeat
 	firstCopy                   // outcomes that no other gateway sends
-	claimedCopy                 // outcomes for claims that came after their round had ended
+	claimedCopy                 // outcomes for late claims, and for hedged ones whose other gateway may have failed
 	secondCopy                  // outcomes that nearly all clients already have
 	priorities
 )

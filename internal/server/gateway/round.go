@@ -244,8 +244,8 @@ func (r *round) reportLeftOut(ctx context.Context) {
 // slow because this gateway is, and a fresh attempt would then only be as slow again.
 func (r *round) deliver(p *parcel) {
 	g := r.gateway
-	if p.priority == secondCopy && r.homeHasFailed(p.shard) {
-		p.priority = firstCopy
+	if p.priority == secondCopy {
+		p.priority = r.priorityOfHedges(p.shard)
 	}
 	if p.priority == secondCopy {
 		sleep.For(r.kept, hedgeDelay)
@@ -265,13 +265,21 @@ func (r *round) deliver(p *parcel) {
 	}
 }
 
-// homeHasFailed reports whether a round committed without a shard's own worker. The gateways on that
-// worker's machine have probably failed too, and their clients then depend on their hedged claims.
-func (r *round) homeHasFailed(shard int) bool {
+// priorityOfHedges is that of a shard's hedged claims. If the round committed without the shard's own worker, the
+// gateways on that worker's machine have probably failed too, and their clients then depend on those claims.
+// But a worker that was replaced before intake began may only be slow, so this gateway's own clients then come first.
+func (r *round) priorityOfHedges(shard int) priority {
 	end := r.ending.Load()
 	workers := r.gateway.Net.At(r.number).Serving(1, netconf.Worker)
+	home := workers[shard%len(workers)].Index
 	stored := end.StoredBy(shard)
-	return shard < end.Shards() && !slices.Contains(stored[:], workers[shard%len(workers)].Index)
+	switch {
+	case shard >= end.Shards() || slices.Contains(stored[:], home):
+		return secondCopy
+	case r.gateway.Relay.LogOmits(r.number, shard, home):
+		return claimedCopy
+	}
+	return firstCopy
 }
 
 func (r *round) noteNotIncluded(left *row) {

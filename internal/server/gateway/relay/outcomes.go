@@ -139,6 +139,16 @@ func (r *Relay) Prefetch(ctx context.Context, round uint64, shard int, ids []oni
 	return p
 }
 
+// LogOmits reports whether a worker is known to have had no part in a shard's first intake log.
+func (r *Relay) LogOmits(round uint64, shard, worker int) bool {
+	open := r.intake(round)
+	if open.round != round || shard >= open.Shards() {
+		return false
+	}
+	pair := open.Logs[shard]
+	return pair[0].Worker != worker && pair[1].Worker != worker
+}
+
 // Lookup waits for the outcomes of up to MaxLookup onions of one shard; see Ending.ShardOf. early is the result
 // of Prefetch for the same arguments, or nil. If every copy of the shard's table is lost,
 // the outcome is Expired, which says only that it can no longer be known.
