@@ -4,7 +4,7 @@
 
 Only a source had a reason to run deaddrop, so a list of its users was a list of suspects. The remedy is CoverDrop's: let a newsroom's ordinary readers
 send the same traffic. A prototype ran the messenger as WebAssembly in Chromium and Firefox, at 3.25 MB and 999 bytes a round. This page records the
-first part of the product, the package `reader` and `deaddrop cover`. The site for browsers is not built; see [what it still needs](#what-the-site-still-needs).
+first part of the product, the package `reader` and `deaddrop cover`. It reaches the servers from a browser by [WebSockets](websockets.md). The site for browsers is not built; see [what it still needs](#what-the-site-still-needs).
 
 ## Options
 
@@ -44,5 +44,6 @@ The plan is a **shell**, which is this package in one Worker, and a **vault**, w
 2. **Row locators.** A row's tag derives from the conversation's ID today, and storing that would show that a conversation exists. With a locator, which is random for a reader, `Choose` reads the stored locator's row,
    and the record `issue` also holds the cell.
 3. **A vault of one size for everybody,** a Web Lock against a second tab, storage in OPFS, the page, and `deaddrop-server site`.
-4. **Brief tips, and the size of the crowd** shown to a source.
-5. **Tests in real browsers,** and a review by someone who did not write it. Nothing has been run on a phone.
+4. **The size of the crowd,** shown to a source. `knock --check` still says "hidden" on a network with no clients. The figure must reach every client in the same way, so it needs a field in what all of them already get,
+   such as the announcement. Brief tips exist, and the page must offer them.
+5. **Tests in real browsers** of storage, tabs, size and timing, and a review by someone who did not write it. Today one test runs a reader without storage in Chromium. Nothing has been run on a phone.

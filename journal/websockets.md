@@ -21,7 +21,7 @@ A prototype measured these in Chromium, against a stand-in server.
 |---|---|
 | `net/http` and `coder/websocket` | Not built. It needs a goroutine and two 4 KB buffers for each client, and a read that times out closes the connection, so it cannot use the gateway's poller. The prototype's stand-in took 36 KB a client without the inner TLS, where a TLS client took 16. |
 | a second accept loop, with limits of its own | Not built. Every limit would exist twice, and an overloaded gateway would give handshakes twice their share. |
-| `gobwas/ws`, with both listeners merged into one | Chosen. The library parses the request and the frames' headers. `wsconn` decodes in the caller's buffer, and resumes at any byte. The lobby, the slots and the handshakes' turns are the very same objects for both ports. |
+| `gobwas/ws`, with both listeners merged into one | Chosen. The library parses the request and the frames' headers. `wsconn` decodes in the caller's buffer, and resumes at any byte. The lobby, the slots and the handshakes' turns are the very same objects for both ports. An overloaded gateway counts a WebSocket as two handshakes. |
 
 Three things needed more than that:
 
@@ -52,8 +52,23 @@ All 36 rounds committed, with every client in.
 
 An arrival is nearest to the limit of twice, since it is two handshakes. A proxy takes the outer one away from the node; that was not measured.
 
+## Hostile clients
+
+`TestHostileClients` was run once in each of these ways, on two cores, where CI gives it three. In its second round every client reconnects at once. No run broke a promise.
+
+| clients | all had reconnected after | honest uploads that were due in time and got in | verdict |
+|---|---|---|---|
+| 4,000 on TLS | 12.9 s | 100% | passed |
+| 4,000 on WebSockets | 18.8 s | 91.5%, and 70.3% in the worst round | **failed** |
+| 2,000 on WebSockets | 11.1 s | 100% | passed |
+
+The failed run's storm outlasted the period of 15 s. Its clients made twice the handshakes on the cores of the servers, and the run with half as many passed, so the likely cause is processor time. It was not repeated on more cores.
+So plan for twice the handshakes in a storm. CI runs the workload with 400 clients, in `TestHostileClientsOnWebSockets`, and the attacks on TLS of `TestListeners` against the new port.
+
+`FuzzRead` compares the frame reader with a plain one, and `FuzzUpgrade` takes the request. They ran on 0.5 and 0.9 million inputs, and found nothing.
+
 ## Not done
 
-- An overloaded gateway paces handshakes by their number, and counts a WebSocket as one. They can then take up to twice their tenth of its time.
+- Only Chromium was tried, and no phone. A browser has no backpressure, so its dialer closes a connection that is 2 MiB behind, which may be too little for a desk's boards.
 - `status` and the alerts do not try the port. `doctor` checks its settings and its certificate.
 - The `deaddrop` program does not link the dialer, which would be a seventeenth module beside a source's keys.

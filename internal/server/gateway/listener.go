@@ -78,7 +78,7 @@ func (l *sparingListener) Accept() (net.Conn, error) {
 				continue
 			}
 			if conn := l.lobby.Take(kind); conn != nil {
-				l.paces[kind].Allow()
+				l.charge(kind, conn)
 				return conn, nil
 			}
 		}
@@ -88,6 +88,13 @@ func (l *sparingListener) Accept() (net.Conn, error) {
 		l.fillLobby()
 	}
 	return l.Listener.Accept()
+}
+
+// charge counts a connection against its kind's pace. A WebSocket makes two handshakes, and may leave a debt of one.
+func (l *sparingListener) charge(kind tcp.Kind, conn net.Conn) {
+	if l.paces[kind].Allow() && l.gateway.Web.Took(conn) {
+		l.paces[kind].Reserve()
+	}
 }
 
 func (l *sparingListener) fillLobby() {

@@ -4,13 +4,17 @@ package gateway
 
 import (
 	"io"
+	"math"
 	"net"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/deaddrop/internal/lab/effort"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
+	"github.com/harborline/deaddrop/internal/server/websocket"
 )
 
 // The gateway has time for a handshake in 1.4 s, so in one queue the reader would wait for minutes.
@@ -75,5 +79,29 @@ func TestHandshakesOverTLSFollowTheRoomOnACongestedLink(t *testing.T) {
 	free, full, freeAgain := paceAfter(25, 0), paceAfter(8, 1), paceAfter(25, 0)
 	if full <= 0 || full > free/50 || freeAgain != free {
 		t.Errorf("the pace went from %.0f to %.0f on a full link, and then to %.0f", free, full, freeAgain)
+	}
+}
+
+type arrival struct {
+	net.Conn
+	port int
+}
+
+func (a arrival) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: a.port} }
+
+func TestAWebSocketTakesTwoHandshakesOfThePace(t *testing.T) {
+	usual, web := arrival{port: 443}, arrival{port: 8443}
+	g := new(Gateway)
+	g.Web = websocket.New(websocket.Config{Addresses: []net.Addr{web.LocalAddr()}})
+	l := &sparingListener{gateway: g, paces: [tcp.Kinds]rate.Limiter{tcp.Others: *rate.NewLimiter(1e-9, 4)}}
+
+	for _, step := range []struct {
+		conn arrival
+		left float64
+	}{{usual, 3}, {web, 1}, {web, -1}, {web, -1}} {
+		l.charge(tcp.Others, step.conn)
+		if left := math.Round(l.paces[tcp.Others].Tokens()); left != step.left {
+			t.Errorf("after a connection to port %d, %v are left, and not %v", step.conn.port, left, step.left)
+		}
 	}
 }
