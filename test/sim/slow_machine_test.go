@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -37,15 +35,4 @@ func TestALostZoneDelaysNoClientOnALossyLink(t *testing.T) {
 	if late > in/1000 {
 		t.Fail()
 	}
-}
-
-// checkLatency wants 99% of the clients in each round, and 99.9% of those answered within a limit.
-func checkLatency(rounds []figures, limit time.Duration) error {
-	var missed []error
-	for _, f := range rounds {
-		if f.late(limit) || f.share() < 0.99 {
-			missed = append(missed, fmt.Errorf("%v; want 99%% in within %.1f s, which %d missed", f, limit.Seconds(), f.laterThan(limit)))
-		}
-	}
-	return errors.Join(missed...)
 }
