@@ -24,12 +24,13 @@ func TestARestoredDeskKeepsItsIdentityAndConversations(t *testing.T) {
 		toDesk := must(source.Knock("", card))
 		b.until("the knock arrives", func() bool { return len(desk.requests()) == 1 })
 		id := desk.requests()[0]
-		check(desk.Accept(id, "Port"))
+		const name = "Port of Harbor City" // a given four bytes are in one such backup of 16,000 by chance
+		check(desk.Accept(id, name))
 		must(desk.SendAs("Ana", id, "before the backup"))
 		b.until("it arrives", func() bool { return len(source.texts(toDesk, false)) == 1 })
 
 		file := must(desk.backup(secret))
-		if bytes.Contains(file, []byte("Port")) {
+		if bytes.Contains(file, []byte(name[:8])) {
 			t.Error("the backup is not encrypted")
 		}
 		spent := desk.Status().RoundsUsed
