@@ -52,3 +52,29 @@ allows 1 s to read a close that has already happened. Two copies of the `fleet` 
 **Scenarios on a fake clock** still draw upload offsets and pauses. We read those of `client` and `courier`, but only some of `messenger`'s, and repeated them on four shared cores with no
 failure: `client` 201 times, `courier` 224 (without its two slowest tests), `messenger` 11, `talk` 8, `mix` 14, `vault` 2, `gateway` 277, `worker` 269, `replica` 269, `link` 162, and nine other packages 19 to 511
 times each. As `TestNoTightLoop` shows, that rules out only frequent failures.
+
+## A second survey
+
+At 8df19bba we searched the tests again for short byte strings, bytes overwritten with constants, and comments that name a probability. This finds no limit whose margin is unstated, which is the kind that [bug 501](bugs/bug-501-a-new-board-waits-for-two-old-ones.md) broke.
+
+| test | chance of a false failure in a run of CI | |
+|---|---|---|
+| `messenger.TestARestoredDeskKeepsItsIdentityAndConversations` | 2.4 × 10⁻⁴, as `Port` must be absent from four backups of 256 KiB | Replaced: the name is longer, and its first 8 bytes must be absent. |
+| `bench.TestClientsWithIssuedTicketsBehaveAsTheOthers` | under 10⁻⁵, from about 100 comparisons at 5.5 standard errors | Left, since a wider limit would be weaker. |
+| the test of misbehaving readers in `gateway/files` | about 10⁻⁶ for each way, if two prefixes both share the attacker's queue | Left. |
+
+We also repeated 217 quick tests of the readers, the servers and the client 100 times each, with no failure.
+
+### Seeding `crypto/rand` does not give a commit one verdict
+
+A property test has one set of cases for each commit. We tried the same for tests on a fake clock, with `cryptotest.SetGlobalRandom` in `bubble.Test`. The trial was `messenger.TestANewBoardWaitsForOnlyOneThatStalls` without its fix, which names the knock at which it fails. Each row is ten runs on one processor.
+
+| seed | the knocks at which it failed |
+|---|---|
+| none | 2, 3, 6, 7 and 10 |
+| 1 | 2, 3, 6, 7 and 10 |
+| 2 | 3, 6, 7 and 10 |
+| 3 | 3, 6, 7 and 10 |
+| 4 | 2, 3, 6, 7 and 10 |
+
+So it was not adopted. The reader's pauses come from `math/rand/v2`, whose global source cannot be seeded, and twelve files of the product use that package. The order of `select`, of maps and of timers that are due together would still vary. Seeding also forbids parallel tests, and would hide a rare defect until a package changed.

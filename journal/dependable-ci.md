@@ -13,11 +13,17 @@
 
 These went in together, so we have no gain for each by itself.
 
+Two later changes:
+
+- The unit lane ended about 200 s after the cluster lane, while the lane at idle priority had been empty for 360 s. So more jobs that need no real time now run at idle priority, among them `.ci/deploy` and the messenger's plain tests. Those that were logged had held the unit lane's six cores for about 3,500 job-seconds.
+- `.ci/explore` began with the 29 long stories, so a short run reached no new seed. Now schedules, properties and fuzzing take turns in short jobs, and the stories come last.
+
 ## Not done
 
 - Only [some limits on real time](twins.md) have a twin in simulated time. The simulator's [budgets](simulated-budgets.md) make twins of the overload tests possible.
-- The cluster lane has not been run beside a process that takes half of each core. At 6c501405, seven of 15 jobs failed there, with no wrong result: `TestCostOfStayingOnline`, `TestChangeNoise`, `TestGatewaysThatAreALittleShortStillCarryManyUploads`, `TestNetworkScripts/answers`, `TestChangeGateway/tls`, `TestABigDeskOnARealCluster` and the race build of `TestNetworkScripts/bench`. Of these, only `answers` has changed: it has more cores.
-- The ledger's tests are still on the real clock.
+- The whole cluster lane has not been run beside a process that takes half of each core. At 6c501405, seven of 15 jobs failed there, with no wrong result: `TestCostOfStayingOnline`, `TestChangeNoise`, `TestGatewaysThatAreALittleShortStillCarryManyUploads`, `TestNetworkScripts/answers`, `TestChangeGateway/tls`, `TestABigDeskOnARealCluster` and the race build of `TestNetworkScripts/bench`. [Five of them have been run again](twins.md#beside-a-process-that-takes-half-of-each-core), and one of those still fails.
+- The ledger's tests are still on the real clock. A fake one needs two replaceable globals in the product, and a write to a private variable of etcd's client. None of 119 such tests failed at half speed.
+- `go test ./...` from a cold cache on two cores took 6 min 37 s at 224d0de0, in one run on a busy machine, where the goal is five minutes. It used 705 CPU-seconds. The tests themselves ran for 209 s in all, so most of that is compiling, vetting and linking.
 
 ## Whole runs
 

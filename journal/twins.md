@@ -31,3 +31,26 @@ These 14 jobs came first, because they forgive nothing for about 1,000 s of each
 **A wrong start.** The first twin killed its gateways and restarted them within 0.1 s, and it passed with a client that never changes gateways. With a second of downtime it failed on correct code, because a real gateway that is told to stop waits for a quiet moment. The simulator now stops a gateway in that way.
 
 The twins passed 79 runs of 79, which rules out only frequent failures. They take about 45 CPU-seconds.
+
+## Beside a process that takes half of each core
+
+That process had real-time priority, and ran for 10 ms in every 20. Each row is one run, at about 1cb65d21, on three cores unless it says otherwise.
+
+| test | result |
+|---|---|
+| `TestChangeNoise/tls`, `TestChangeStolen/datagrams`, `TestChangeCertificates/tls` † | passed, with every reply |
+| `TestChangeRestart/tls`, `TestChangeGateway/tls`, `TestChangeReplica/datagrams` † | passed, and were late: 89%, 85% and 94% of the replies came |
+| `TestChangeMachines/tls` † | **Failed.** New workers each missed a round, which now has its twin. Overload control also shed so many clients that the new gateway had under a third of them, which has none. |
+| `TestChangeFormat/datagrams` † | **Failed.** Workers missed rounds, as above. The last two rounds also stalled, so the run ended before 28 accepted onions had outcomes. |
+| `TestBrowserConversation`, `TestThreeOperators` | passed |
+| `TestCostOfStayingOnline` | passed with no abort. It had two cores in CI, and now has three. |
+| `TestNetworkScripts/bench`, race build, five cores | passed. It had four in CI, and now has five. |
+| `TestABigDeskOnARealCluster`, five cores | **Failed.** The first contact of 500 sources may take 60 rounds. It takes 32 at full speed, in which the desk uses 2.1 s of processor time in each 4 s. |
+| `TestNoGrowth/datagrams` | **Failed.** No round of 1 s committed. |
+| `TestAnUpgradeLosesNothing` | **Failed.** The desk did not show its texts within the test's patience, and we ended the run after eight minutes. |
+
+† Other tests shared these cores by mistake during some or all of these runs, so they had less than half.
+
+The last three wait for many rounds, so we expect them to outlast a short shortage. They have no twin. Neither have `TestChangeCertificates` and `TestCertificatesRenewWithoutCopying`, since the simulator has no TLS.
+
+Two of the seven tests that [failed at half speed before](dependable-ci.md#not-done) were not run again: `TestNetworkScripts/answers` and `TestGatewaysThatAreALittleShortStillCarryManyUploads`. Nor was the rest of the cluster lane. The tests of floods in `test/e2e` forgive no late upload either, and should get twins next.
