@@ -40,7 +40,7 @@ func TestAGatewayKeepsToItsLinkAndTellsClientsHowSlowThatIs(t *testing.T) {
 			if sent, dropped := link.counts(); sent != count || dropped > 0 {
 				f.Errorf("with a ceiling of %d, %d outcomes were sent and %d dropped", ceiling, sent, dropped)
 			}
-			if _, spread := s.newClient(0).expectedIn(s, 2); spread < needed*3/2 || spread > needed*5/2 {
+			if _, spread := s.newClient(0).expectedIn(s, 2); spread < needed*3 || spread > needed*5 {
 				f.Errorf("with a ceiling of %d, claims are spread over %v, and the outcomes took %v", ceiling, spread, needed)
 			}
 		})
@@ -49,7 +49,7 @@ func TestAGatewayKeepsToItsLinkAndTellsClientsHowSlowThatIs(t *testing.T) {
 
 // No round has shown the link's speed yet. If the claims of a slow first round came together, they would delay it further.
 func TestAGatewaySpreadsTheClaimsOfItsFirstCrowd(t *testing.T) {
-	for count, want := range map[int]time.Duration{100: 0, 3000: time.Second} {
+	for count, want := range map[int]time.Duration{100: 0, 3000: 2 * time.Second} {
 		withFixture(t, 1, 2*count, func(f *fixture) {
 			s := f.start(0)
 			f.sleepUntil(1, -period/4)

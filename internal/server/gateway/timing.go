@@ -71,12 +71,13 @@ func (g *Gateway) spreadOf(clients int) time.Duration {
 	return min(spread, g.Net.Period/2)
 }
 
-// spreadOfSending does the same for clients whose outcomes take so long to leave.
+// spreadOfSending does the same for clients whose outcomes take so long to leave. That fills the link, while
+// a ceiling is about half of its rate. The hedged claims share the link with intake, so they need the other half.
 func (g *Gateway) spreadOfSending(d time.Duration) time.Duration {
 	if d < briefSending {
 		return 0
 	}
-	return min(2*d, g.Net.Period/2)
+	return min(4*d, g.Net.Period/2)
 }
 
 // noteRound takes a round whose outcomes have just been sent.
