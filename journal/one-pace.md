@@ -1,78 +1,93 @@
-# One pace that the gateway finds itself: a trial that is not merged
+# One pace that the gateway finds itself
 
 ## The problem
 
-A gateway has three ways to keep its responses from overflowing its machine. With `pace_datagrams` it keeps to that rate, and pauses when the interfaces' count of drops rises. Without it, outcomes wait while the kernel's queue is long.
-So an operator has to know the machine's packet rate, and a gateway that has been given one cannot see a full queue. Its second copies of outcomes also take turns with the next round's Answers.
+A gateway had three ways to keep its responses from overflowing its machine. With `pace_datagrams` it kept to that rate, and paused when the interfaces' count of drops rose. Without it, outcomes waited while the kernel's queue was long.
+So an operator had to know the machine's packet rate, and a gateway that had been given one could not see a full queue. Its second copies of outcomes also took turns with the next round's Answers.
+The advised rate was half of the link's, so sending the outcomes was a third of a calm round of 10,000,000.
 
-## What was built
+## The choice
 
-One scheduler serves all responses that come in bulk, on both transports. The two settings remain as upper limits.
+One pace serves four priorities in a strict order: Answers to uploads, first copies, late claims and second copies. [docs/design.md](../docs/design.md#the-pace-of-responses) describes it. The two settings remain as ceilings.
 
-- **Priorities.** Immediate answers never wait. Answers to uploads and first copies take turns. Second copies get what is left. In the half of a period in which clients upload, they are left out if there is no room, or if requests are queueing.
-- **The kernel's queue.** Every batch waits while the sockets have 128 KiB unsent. Only the first sender of each priority polls.
-- **Drops.** A tunnel shows only a count of drops, which is read after every 256 responses. A rise pauses the responses for 20 ms, and multiplies the rate by the part that got through, between 0.25 and 0.8. Each response adds 0.25 a second to the rate. A floor keeps other programs' drops from stopping the outcomes.
-- **Clients' claims** are spread by the time that the last round's outcomes waited, where they were spread by the operator's rate.
+| question | choice | what was rejected |
+|---|---|---|
+| How is a queue seen? | `SIOCOUTQ` of the UDP sockets. For TLS, `SO_MEMINFO` of every 32nd connection that was written to | `IP_RECVERR` reports a drop only after it has happened, and lets any ICMP message fill the socket's buffer. Netlink would need another address family in the units. Both only by reasoning |
+| Who sees the TLS sample? | Only batches for TLS | In the common sum, a client that kept its own packets in a fair queue might have made the link pass for congested |
+| How long may a queue hold a batch? | Until it has got no shorter for 100 ms | A fixed 100 ms overflowed any link below 640 packets a second |
+| Are second copies left out? | As before: if the others still fill the link a third of a period after the deadline. Denials that need a proof are always sent | The first trial's rule, below |
+| What is S, the spread of claims? | Four times the time of the datagram clients' first copies, if that is over 0.5 s. Before any round, a guess from the uploads so far | The three failures below |
 
-## Results
+## The roofline
 
-These are runs of [the scale model](scale-model.md), once each, with no violation. The times are until 99.9% had their replies, in seconds. The trial's program was an earlier form, which read the count of drops only if it had a limit.
-The three runs at 1.25 times ran side by side on four cores, and **in their second round the host had only 0.3 of a core idle,** so trust the kind of result and not its digits.
+On [the scale model](scale-model.md) a gateway has 13,333 clients, and a link of 8,800 packets a second. So its first copies need **1.52 s**. They now take 1.6 to 2.2 s, where the typed rate allowed 2.78.
+The rest is processor time: an outcome costs 17 to 24 µs, as the host's load varies, and a machine has 0.16 cores. Most of that is the kernel, with the virtual switch.
+The commit comes at 5.6 to 5.9 s, so no pace can bring the round under 7.1 s.
 
-| case | program | rounds | uploads in |
-|---|---|---|---|
-| 1.25 times what the links carry | today's, with the rates set | 14.6, 14.5, 14.3, 25.5, 27.9 | all, but 97% in the last |
-| | today's, without them | aborted, aborted, 13.7, 14.3, 12.9 | 8% to 30% in those |
-| | the trial, without them | 12.2, 10.7, 10.6, 10.3, 10.5 | all |
-| 10,000,000, calm | the trial, without them | 8.3, 8.1 | all |
+## What each change gains
 
-Today's program takes 8.3 s in the calm case, with the rates set. So **the trial needed no rate, and lost nothing by that.** A pair of calm runs side by side was void, since the host had no idle core.
+The times are each round's 99.9% latency, in seconds. Each row is one run, on four cores of a busy host, with no violation. Other changes reached the program between the runs, so compare the times after the commit.
 
-In the simulator, this is the mean part of the uploads that got into the six rounds of a shortage. Each figure is one run.
+| calm, 10,000,000 | latency | after the commit |
+|---|---|---|
+| before, with the rates typed; a test shared its cores | 8.6, 9.1 | 2.8, 2.8 |
+| before, without them | 11.4, 10.2 | 3.3, 2.9 |
+| one pace, with S from the waits for the queue | 17.5, 16.4 | 5.0, 4.7 |
+| with S from the first copies' whole time; two runs | 8.9, 9.0; 7.7, 9.0 | 2.7, 3.0; 1.9, 2.9 |
+| and an arriving prefetch is waited for; rounds in which no worker of position 1 was replaced | 7.7, 7.5 | 1.9, 1.9 |
+| the same run's rounds in which one was | 8.7, 9.2, 9.0, 9.4 | 3.0 to 3.2 |
+| a replaced worker's hedged claims come after the first copies; no worker was replaced in this run | 7.8, 8.0, 8.0, 7.7 | 1.9 to 2.2 |
 
-| shortage | load | today's, with the rates set | the trial, with them | the trial, without them |
-|---|---|---|---|---|
-| gateways' cores | 1.25 | 73, 71, 74 | 74, 75, 75 | 77, 78, 78 |
-| | 1.5 | 61, 60, 58 | 62, 62, 60 | 64, 65, 64 |
-| | 2 | 31, 30, 30 | 30, 28, 30 | 42, 42, 43 |
-| | 3 | 10, 11, 12 | 10, 10, 10 | 13, 13, 12 |
-| links | 1.25 | 95, 92, 100 | 100, 100, 100 | 87, 100, 100 |
-| | 1.5 | 86, 87, 84 | 86, 100, 86 | 99, 77, 91 |
-| | 2 | 44, 32, 8 | **12, 9, 17** | **6, 10, 10** |
-| | 3 | 6, 2, 5 | 4, 4, 4 | 3, 2, 2 |
+- **A replaced worker.** The probe often gave a healthy worker's shard to the spare. The backup gateway took that for a failed machine, and sent 12,000 second copies among its own 13,333 first ones. It ended after 3.5 to 3.9 s, and the replaced worker's gateway after 2.5.
+  The fix has only a test on a fake clock: own clients get 400 of 400 replies in their time, in place of 256. Our first form lowered those copies after a real failure too. The simulator's lost zone then had 6, 7, 7, 15 and 15 late replies of 15,840, against 0, 3, 6 and 6 before, and 0, 0, 4 and 7 now.
+- **The prefetch.** A gateway gave up on a prefetch 0.3 s after the commit, and fetched the same bytes again beside it. A displaced gateway had its replies 0.9 and 1.5 s after the commit in the one round that we traced before, and 0.5 to 0.7 and 1.0 to 1.2 s in two rounds afterwards.
+- **Back pressure for TLS.** With 2,000 TLS clients a gateway, on 3,000 packets a second, three rounds took 3.5, 3.1 and 2.8 s without it, and a machine dropped up to 9,096 packets in one. With it they took 1.9, 1.8 and 1.8 s, and dropped none. The outcomes took 0.72 s, and their floor is 0.67.
+- **The priorities,** with the rates typed, in the simulator. These are the mean parts of the uploads that got in, one run each, at 1.25, 1.5, 2 and 2.01 times what the links carry. Before: 95, 71, 12 and 26%. Now: 100, 82, 37 and 51%. If no second copy is ever left out: 100, 100, 42 and 15%.
+  That is too few runs to choose by, and [bug 311](bugs/bug-311-narrow-links-collapse-position-1.md) needed the rule on real processes, so it stays. The simulator keeps its typed rates, since one of its batches stands for a thousand and overflows its queue.
 
-On a fake clock, a gateway with no rate behind a tunnel of 40,000 packets a second lost 7% of its first round's outcomes, and next to none afterwards. Today's loses two thirds in every round.
+## What failed
 
-## Why it is not merged
+- **The typed rate was also setting S.** Without it a first round's claims came within 0.6 s, delayed the commit, and kept every later round slow. Waits for the queue are no measure, since a gateway that is short of processor time has none.
+- **Counting TLS clients in S.** An S over 1 s makes every TLS client check its link, within an eighth of E. With only TLS clients those checks timed out, and the dials moved a commit from 1.1 to 6.8 s. A typed rate can still give such an S.
+- **Twice the first copies' time as S.** That fits the link, but hedged claims share it with intake.
+- **Fetching second copies only after the first have left.** We guessed that their prefetch delayed the commit. In three alternating rounds each, the commit followed the replies by 0.7 to 0.8 s either way, and second copies ended later.
 
-**It is worse at twice what the links carry.** We changed one thing at a time, with the rates set, at loads from 1.97 to 2.04. The runs fall into two groups, by whether clients learn a lower share in time, so they vary widely.
+## What is still missed
+
+**A link that suddenly becomes too narrow does better with a ceiling.** These are `overload-links`, at 1.25 times what the links carry.
+
+| | the first rounds of the shortage | uploads in |
+|---|---|---|
+| with the rates typed | 14.0, 13.8, 22.7 | 100, 100, 93% |
+| without, and S is twice the time | the ledger stalled for 65 s, and four rounds were lost | |
+| without, as it is now; two runs | 22.9, abort, 25.0; and 20.1 | 95, 1, 7%; and 97% |
+
+A low rate makes E 11 s, where it is now 5.6. So nobody claims before a commit that is 3 s late. In a trace, claims took a third of the link from 4.8 s until the commit at 13.7.
+Intake also fell behind in its last 3 s, which it did not with the rates. We guess that Answers in bursts delay the logs' connections. The program before this change also aborted two rounds without the rates. So only `calm` and `storm` do without them.
+
+**The storm,** in which all clients lose their connections and addresses at a deadline, took 24.8 s. It took 20.5 s with this pace, and 19.7 and 19.8 s with the claims of [bug 490](bugs/bug-490-a-lost-zone-on-a-lossy-link.md) too. The limit is 15.
+The machines' 0.16 cores are full from the deadline to the end, and a gateway uses 2.35 CPU-seconds of that. We estimate 0.9 for 1,333 TLS handshakes, and 0.5 for two copies to addresses that nobody has any more.
+The dials delay the commit by 0.4 to 0.8 s. Handshakes are not yet a priority of the pace.
+
+**It is not smaller.** The pace added about 90 lines to the gateway, the TLS sample 60, and the two fixes of fetching 55. About 35 of them only keep `pace_writes` working.
+
+## The first trial
+
+An [earlier form](trials/one-pace.patch) was not merged. Without rates it carried 1.25 times the links' load in one run of the model (12.2, 10.7, 10.6, 10.3 and 10.5 s, with all in), when E still included the second copies.
+But in the simulator it let 12% in at twice that load, where the old code let in 33%. It left out second copies whenever they found no room in the upload time, denials included. We changed one thing at a time:
 
 | variant | runs | mean part in |
 |---|--:|--:|
-| today's | 14 | 33% |
+| the old code | 14 | 33% |
 | the trial, with batches of one | 6 | 12% |
 | that, and Answers do not wait for the kernel's queue | 6 | 11% |
 | or nothing urgent waits for it | 6 | 12% |
 | or urgent responses may fill three times as much of it | 6 | 14% |
 | or the claims' spread ignores it | 6 | 10% |
-| the trial, with immediate answers charged to the rate, as today | 8 | 18% |
+| the trial, with immediate answers charged to the rate, as before | 8 | 18% |
 | the trial, but nothing is left out of a round that aborted | 4 | 17% |
 | that, and nothing while clients are shed | 4 | 14% |
 | **the trial, but second copies only wait, and are never left out** | 12 | **28%** |
 
-So leaving copies out does most of the harm. We have two guesses why, and tested neither. Many of those rows are not second copies, but the only claim of a client whose upload was lost, who then asks again. And a link that is relieved of them may no longer be reported as congested, so that nobody is shed.
-Never leaving any out was as good at 1.5 times (100, 100, 70 and 100%). But [bug 311](bugs/bug-311-narrow-links-collapse-position-1.md) found the opposite on real processes, and has a test that demands it.
-
-**It is not smaller.** It has one mechanism in place of three, but 15 more lines. About 30 of its lines only keep `pace_writes` working.
-
-**Most tests of overload on real processes were not run with it.** One was, and so were three of floods. They passed, with the earlier form.
-
-## What we learnt
-
-- Which responses to leave out cannot be decided apart from whom to shed. Build this together with one controller for overload, and let it report the time that responses have waited as the sign of a full link.
-- The simulator charges each datagram about 1,100 times, so one batch of 64 overflows its queue, and no short queue can be kept. With batches of one and no rates, the trial took 36, 42 and 28% at twice the links' load. That is today's figure, so a part of the loss above may be the simulator's.
-- A count of drops that is read by time never notices a burst that is shorter than the interval. Our first form did that, and learnt nothing on a fake clock.
-- The kernel's queue is seen only through the UDP sockets, so a gateway whose clients all use TLS has no sign of it. Polling it once a millisecond also allows only about 200,000 datagrams a second while the link is the limit.
-- A request takes 1,280 bytes of a socket's buffer by one comment in package `udp`, and up to 2.3 kB by another. We did not resolve that, since it sizes the overload controller's queue and not the pace.
-
-The code is in [trials/one-pace.patch](trials/one-pace.patch).
+- A count of drops that is read by time never notices a burst that is shorter than the interval. So it is read after every 256 responses.
+- On a fake clock, a gateway with no rate behind a tunnel of 40,000 packets a second loses up to 7% of its first round's outcomes, and up to 2% afterwards. The old code lost two thirds in every round. No real tunnel has been tried.
