@@ -64,7 +64,7 @@ type File struct {
 	//
 	// It is off by default, because a gateway finds its own pace from its machine's queue and drops, and a
 	// ceiling that is too low delays every reply. Turn it on if packets are dropped beyond the machine, as by
-	// a hypervisor or a switch, or if the system is not Linux. See journal/one-pace.md.
+	// a hypervisor or a switch, if the link is nearly full, or if the system is not Linux. See journal/one-pace.md.
 	PaceDatagrams uint32 `toml:"pace_datagrams,omitempty"`
 	// BoardMiB is the most disk space that a gateway uses for extra copies of boards, whose home is another
 	// gateway; 2048 if zero. It does not limit what a board's homes and its workers keep.
