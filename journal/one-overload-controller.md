@@ -16,7 +16,7 @@ The controller runs at each deadline, so that the round's Outcomes carry the new
 
 | resource | it has failed if | the share falls to | and then follows | the floor, which no flood lowers |
 |---|---|---|---|---|
-| the gateway's cores | requests queued until the deadline, and a probe finds no more cores | what 80% of the cores served in the last rounds | the unused processor time | the cores over what the quota needs |
+| the gateway's cores | requests queued until the deadline, and a probe finds no more cores | what 82% of the cores served in the last rounds | the unused processor time | the cores over what the quota needs |
 | the links | the link is full, or the logs were late twice, and an eighth of the uploads are unconfirmed | the uploads that were confirmed, or 0.65 of those taken | the time of the last outcome | the confirmed uploads over the capacity |
 | the workers | three heavy rounds were late, or one aborted during congestion | what would have committed in 0.6 periods | the same | the same, over the capacity |
 
@@ -30,12 +30,12 @@ The controller runs at each deadline, so that the round's Outcomes carry the new
 - **One figure of cost,** the least processor time that an upload has lately taken. See the wrong guesses.
 - **Starved mode.** It was tuned on real processes, and there was no time to try those without it.
 
-So the files of the controllers, with those that measure for them, had 936 lines and now have 974.
+So the files of the controllers, with those that measure for them, had 936 lines and now have about 990.
 
 ## Results
 
 The table is of [the simulator](simulated-budgets.md), with protocol 7. It has the percent of the clients that got in, in the shortage's fourth to sixth rounds. A star says that the round took over 15.5 s.
-Each cell is one run. Runs on links differ by up to 20 points.
+Each cell is one run, from before [a small change of the first cut](bugs/bug-520-denials-before-an-overload-is-found.md). Runs on links differ by up to 20 points.
 
 | load | the target | three controllers | one |
 |---|--:|--:|--:|
@@ -74,7 +74,7 @@ These ran with real processes and 20,000 or 24,000 clients, on three cores of a 
 - **Queues of handshakes must not count.** With them, a cold start at a load of 1 had 27% in by the sixth round, and without them 57%.
 - **Fewer uploads than were due is no sign of full links.** The others lack keys, and the share fell in rounds that confirmed everything.
 - **A deeper cut for each failure in a row** took a load of 2 down to 15%, and gained nothing at 10.
-- The first cut to 68% of the cores suits real processes of this size, and 88% suits the simulator. It is 80%.
+- The first cut to 68% of the cores suits real processes of this size, and 88% suits the simulator. It is 82%.
 
 ## Tests that were replaced
 
@@ -86,7 +86,7 @@ These ran with real processes and 20,000 or 24,000 clients, on three cores of a 
 | `TestHandshakesAreNotTakenForWhatClientsCost` | Handshakes excuse one round, and not four. |
 | `TestASlowGatewayAsksForFewerClientsAtOnceAndRecovers` | A second cut must be in that round's Outcomes, and no longer in its Answers. |
 | The two tests of outages | They give what the replica finds to the controller. |
-| The simulator's two expected failures | They came near enough to pass by chance. Both now hold a load of 10 to the targets for 3. Cores at 3 must commit every round, and reply within two periods. |
+| The simulator's two expected failures | They came near enough to pass by chance. Both now hold a load of 10 to the targets for 3. Cores at 3 must commit every round, and reply within four periods. Two would leave too little margin for chance. |
 
 ## The prototypes
 

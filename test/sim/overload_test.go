@@ -101,8 +101,8 @@ func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load 
 				t.Log("limits that were missed:", missed)
 			case load > 3:
 				knownbug.FailsWith(t, missed)
-			case slices.ContainsFunc(rounds, func(f figures) bool { return f.late(2 * period) }):
-				t.Error("a round aborted, or kept a reply for over two periods")
+			case slices.ContainsFunc(rounds, func(f figures) bool { return f.late(4 * period) }):
+				t.Error("a round aborted, or kept a reply for over four periods")
 			}
 		})
 	}

@@ -44,6 +44,8 @@ type load struct {
 	net  *netconf.Network
 	link linkState
 
+	lookDue atomic.Pointer[time.Time] // when the reporter should next wake, or should last have
+
 	taken         atomic.Int64  // uploads, since the upload time began
 	handshakes    atomic.Int64  // since the last deadline
 	lagged        atomic.Bool   // a batch has waited too long, likewise
@@ -119,9 +121,13 @@ func (l *load) coreShare() float64 {
 	return min(cmp.Or(math.Float64frombits(l.cores.Load()), 1), 1)
 }
 
-// provesDenials reports whether a client could hardly get a second gateway's word. That holds
-// for a few rounds after a gateway was starved, since its relief may be brief.
-func (l *load) provesDenials() bool { return l.overloaded() || l.wasStarved.Load() > 0 }
+// provesDenials reports whether a client could hardly get a second gateway's word. That holds for a few rounds after a
+// gateway was starved, since its relief may be brief. It also holds while the reporter is too slow to find the overload.
+func (l *load) provesDenials() bool {
+	due := l.lookDue.Load()
+	overdue := due != nil && time.Since(*due) > max(l.net.Period/8, 2*probes*probeTime)
+	return overdue || l.overloaded() || l.wasStarved.Load() > 0
+}
 
 // setWish follows setCores. Only an overloaded gateway acts at once on its own wish, since a slow link may be only this machine's.
 func (l *load) setWish(share uint8) {

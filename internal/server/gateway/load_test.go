@@ -263,6 +263,41 @@ func TestAnOverloadedGatewayProvesItsDenials(t *testing.T) {
 	})
 }
 
+// stuckProcessors hold up the gateway's reporter, as a deep shortage does.
+type stuckProcessors struct {
+	*machine
+	until time.Time
+}
+
+func (p stuckProcessors) Probe(context.Context, time.Duration, float64) float64 {
+	time.Sleep(time.Until(p.until))
+	return 1
+}
+
+func TestAGatewayThatIsTooSlowToFindItsOverloadProvesItsDenials(t *testing.T) {
+	withFixture(t, 1, 125_000, func(f *fixture) {
+		m := &machine{at: time.Now()}
+		m.percent.Store(100)
+		s := f.start(0, func(cfg *gateway.Config) {
+			cfg.Processors = stuckProcessors{m, f.net.Deadline(4)}
+			cfg.Sockets[0] = crowdedSocket{cfg.Sockets[0], m}
+		})
+		proof := netconf.Signature{1}
+		s.change(func() {
+			s.override = func(endpoint string, _ uint64) ([]byte, bool) { return proof[:], endpoint == "exclusions" }
+		})
+		s.sleepUntil(3, -period/2)
+		s.newClient(0).ask(s, upload(3))
+		m.fallShort(s, 3, 1)
+
+		got := s.newClient(1).ask(s, claimOf(upload(3)))
+		if len(got) == 0 || got[0].Status != wire.NotIncluded || got[0].outcome.Proof != proof {
+			s.Errorf("a claim for an onion that was left out got %v, without a proof", got)
+		}
+		s.sleepUntil(4, time.Second)
+	})
+}
+
 // Such a gateway's call for the proof, when it learns of the abort, is apt to time out.
 func TestAnOverloadedGatewayProvesThatARoundAborted(t *testing.T) {
 	withMachine(t, func(s *server, m *machine) {

@@ -79,7 +79,7 @@ func (g *Gateway) reportLoad() {
 	}
 	period := g.Net.Period
 	r := reporter{Gateway: g, warning: rate.Sometimes{Interval: 10 * period}}
-	g.Relay.SleepUntil(g.ctx, g.Net.Deadline(g.Net.RoundAt(g.Relay.Now())))
+	r.sleepUntil(g.Net.Deadline(g.Net.RoundAt(g.Relay.Now())))
 	r.since = r.read()
 	lead := period/2 + min(period*3/20, 3*time.Second)
 
@@ -88,16 +88,21 @@ func (g *Gateway) reportLoad() {
 		deadline := g.Net.Deadline(round)
 		r.enough = enoughCores(g.Net.At(round).GatewayQuota(), period)
 
-		g.Relay.SleepUntil(g.ctx, deadline.Add(-lead))
+		r.sleepUntil(deadline.Add(-lead))
 		g.load.nextRound()
 		r.lookForCores()
 
-		g.Relay.SleepUntil(g.ctx, deadline.Add(-period/2))
+		r.sleepUntil(deadline.Add(-period / 2))
 		m := r.measure(round) // which may change the controller
 		r.controller = r.controller.Next(m)
 		r.report()
 		r.warn()
 	}
+}
+
+func (r *reporter) sleepUntil(t time.Time) {
+	r.load.lookDue.Store(new(time.Now().Add(t.Sub(r.Relay.Now()))))
+	r.Relay.SleepUntil(r.ctx, t)
 }
 
 // lookForCores finds out whether an overloaded gateway has more than it had. A starved gateway's
@@ -188,7 +193,7 @@ func (r *reporter) watch(began reading, deadline time.Time) (_ overload.Queue, c
 	var taken, takenBefore int64
 	drops := dropped(r.Sockets)
 	for left := looks - 1; left >= 0; left-- {
-		r.Relay.SleepUntil(r.ctx, deadline.Add(-r.Net.Period/2*time.Duration(left)/looks))
+		r.sleepUntil(deadline.Add(-r.Net.Period / 2 * time.Duration(left) / looks))
 		dropsBefore := drops
 		drops = dropped(r.Sockets)
 		unreadInRow++

@@ -24,10 +24,10 @@ const (
 	// drift is the most by which the cost of an upload is taken to grow in a round. With few uploads, it only seems higher.
 	drift = 1.05
 	// After a failed intake it plans to use fewer, for the claims of those who were left out. Those last for about debtRounds.
-	usableInDebt = 0.8
+	usableInDebt = 0.82
 	debtRounds   = 3
-	// silentShare is the share that costs about as much as the gateway does with no uploads.
-	silentShare = 0.03
+	// idleCost is about what a gateway needs with no uploads, as a part of what it needs with all.
+	idleCost = 0.08
 )
 
 // Latency, in parts of the period after the deadline. A round that did not commit counts as 1.
@@ -206,7 +206,8 @@ func (c *Controller) noteCores(r Round, short bool) {
 	default:
 		c.Cores = max(c.Cores, r.Used) * creep
 	}
-	if c.Cores >= r.Enough || (c.shed == 0 && c.absent == 0 && !short && c.Cores >= FarMore*r.Used) {
+	everybody := c.shed == 0 && c.absent == 0
+	if c.Cores >= r.Enough || (everybody && r.Queue == NoQueue && c.Cores >= FarMore*max(r.Used, c.need())) {
 		c.Cores = 0
 	}
 }
@@ -219,13 +220,17 @@ func (c Controller) leastCut(in intake) float64 {
 	return in.present * gentleCut
 }
 
+// need is the cores that all clients would take, or zero if that is not known.
+func (c Controller) need() float64 { return c.cost * c.clients }
+
 // coreLimit is the share that the cores can serve.
 func (c Controller) coreLimit(in intake) float64 {
-	need := c.cost * c.clients // for everybody, or zero if that is not known
+	need := c.need()
 	floor := c.Cores / in.Enough
 	switch {
 	case in.short && !in.excused:
-		return max(min(usableInDebt*c.Cores/need-silentShare, c.leastCut(in)), floor)
+		fits := (usableInDebt*c.Cores/need - idleCost) / (1 - idleCost)
+		return max(min(fits, c.leastCut(in)), floor)
 	case c.Cores > 0 && c.shed > 0 && need > 0:
 		// Handshakes and readers take what time is left, so only a queue shows that uploads are too many.
 		least := c.Share()
@@ -288,7 +293,7 @@ func (c Controller) mixingLimit(r Round) float64 {
 func (c Controller) Probed(cores, enough float64) Controller {
 	switch {
 	case c.Cores == 0 || cores < min(FarMore*c.Cores, enough):
-	case cores >= enough || c.shed == 0:
+	case cores >= enough || (c.shed == 0 && cores >= FarMore*c.need()):
 		c.Cores = 0
 		c.shed = 0
 	default:

@@ -133,3 +133,16 @@ func TestHandshakesAreNotTakenForWhatClientsCost(t *testing.T) {
 		t.Error("handshakes that never end hid an overload")
 	}
 }
+
+// A gateway with a tenth of its need must go on proving its denials. Its probes can be half too high, from time that it had saved up.
+func TestARoughProbeDoesNotEndAnOverload(t *testing.T) {
+	calm := Round{Share: 1, Taken: usualClients, Confirmed: usualClients, Used: 1, Enough: enough}
+	for _, queue := range []Queue{NoQueue, PassingQueue, LastingQueue} {
+		c := Controller{}.Next(calm)
+		c.Cores = 0.16 // as found during the uploads
+		c = c.Next(Round{Share: 1, Queue: queue, Got: 0.1, Used: 0.1, Probed: 0.16, Enough: enough})
+		if c.Cores == 0 || c.Probed(0.25, enough).Cores == 0 {
+			t.Errorf("with a queue of the length %d, the gateway no longer counts as overloaded", queue)
+		}
+	}
+}
