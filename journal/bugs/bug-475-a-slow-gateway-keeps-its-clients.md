@@ -6,7 +6,7 @@
 
 **Cause.** Clients choose a gateway without knowing its speed, so a slow one has as many uploads, claims and outcomes as any other. A round's workers are also chosen up to 35 s before its deadline, and a machine that turns slow after that is waited for.
 
-**Fix.** [The gateway sends its clients away](../slow-gateways.md), and the probe that ends just before a round ejects a very slow worker from it.
+**Fix.** [The gateway sends its clients away](../slow-gateways.md), and the probe that ends just before a round ejects a very slow worker from it. That first round [can still abort](../slow-gateways.md#what-is-left), though rarely.
 
 **Tests.** `sim.TestOneNarrowLinkHardlySlowsARound`, `replica.TestEnoughGatewaysKeepTheirClients` and `relay.TestShardsStayEvenWhileASlowGatewaysClientsAreAway`.
 
