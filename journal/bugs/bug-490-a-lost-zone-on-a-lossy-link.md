@@ -10,4 +10,4 @@
 
 **Tests.** `core.TestOneClaimMakesUpForALostZoneAndALostCopy`, and `sim.TestALostZoneDelaysNoClientOnALossyLink`, which was the expected failure. That now counts the eight rounds of two runs together, since one round has too few clients for a 99.9th percentile.
 
-**Cost.** Nothing in a punctual round. In a late one, a client that claims is sent a third copy, of 157 bytes.
+**Cost.** No padding. A client that claims in a late round is sent a third copy, of 157 bytes.

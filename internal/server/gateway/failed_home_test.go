@@ -74,3 +74,32 @@ func storedOn(f *fixture, workers [2]int) func(string, uint64) ([]byte, bool) {
 		return record.Outcome.Encode(ended), true
 	}
 }
+
+// The round is so late that a full link would otherwise carry no second copies. Shard 0 has lost its worker, and the claims are for shard 1.
+func TestAFullLinkLeavesOutNoCopyAfterALostZone(t *testing.T) {
+	const count = 500
+	withFixture(t, 2, 4*count, func(f *fixture) {
+		f.override = func(endpoint string, round uint64) ([]byte, bool) {
+			if endpoint == "outcome" && round == 2 {
+				f.sleepUntil(2, period/2)
+			}
+			return storedOn(f, [2]int{1, 2})(endpoint, round)
+		}
+		link := &slowInterface{interval: time.Millisecond, queue: 400}
+		s := f.start(0, link.behindQueue(0))
+		other := f.start(1)
+
+		f.sleepUntil(2, -period/2)
+		uploadAll(s, 2, f.newClients(count, 0, count))
+		for c, u := range uploadAll(other, 2, f.newClients(count, count, count)) {
+			c.send(s, claimOf(u))
+		}
+		f.sleepUntil(2, 0)
+		link.activate()
+
+		f.sleepUntil(3, 0)
+		if sent, dropped := link.counts(); sent != 2*count || dropped > 0 {
+			f.Errorf("%d of %d outcomes were sent, and %d dropped", sent, 2*count, dropped)
+		}
+	})
+}

@@ -22,6 +22,7 @@ type parcel struct {
 	priority priority
 	late     bool  // the rows are claims that came after the round had ended
 	class    class // of those claims
+	needed   bool  // its second copies are sent however busy the link is
 	early    *relay.Prefetched
 
 	ids    []onion.ID // all different
@@ -203,7 +204,7 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 
 	overloaded := g.load.provesDenials()
 	ready, unproved := g.divide(p, end, &answers, overloaded)
-	if p.priority == secondCopy && (g.load.surprised() || g.linkIsNeeded(end.Round)) {
+	if p.priority == secondCopy && (g.load.surprised() || (!p.needed && g.linkIsNeeded(end.Round))) {
 		// Nearly all of these are second copies, and clients claim the others again.
 		for _, k := range ready {
 			atomic.StoreUint32(&p.rows[k].sent, 1)

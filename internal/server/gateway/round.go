@@ -248,6 +248,7 @@ func (r *round) deliver(p *parcel) {
 		p.priority = r.priorityOfHedges(p.shard)
 	}
 	if p.priority == secondCopy {
+		p.needed = r.zoneHasFailed()
 		sleep.For(r.kept, hedgeDelay)
 	}
 	fetching, cancel := context.WithCancel(r.kept)
@@ -280,6 +281,19 @@ func (r *round) priorityOfHedges(shard int) priority {
 		return claimedCopy
 	}
 	return firstCopy
+}
+
+// zoneHasFailed reports whether a quarter of the shards have just lost their workers, which is about a zone. Most clients
+// then have one gateway left, and many of the rows that look like second copies are their claims in a third zone.
+func (r *round) zoneHasFailed() bool {
+	shards := r.ending.Load().Shards()
+	failed := 0
+	for shard := range shards {
+		if r.priorityOfHedges(shard) == firstCopy {
+			failed++
+		}
+	}
+	return failed > 0 && 4*failed >= shards
 }
 
 func (r *round) noteNotIncluded(left *row) {

@@ -278,7 +278,7 @@ func (m *Machine) crowdWindow(o *owed) time.Duration {
 }
 
 // headStart is how long before E the first crowdWindow begins, so that it ends by E + 2 S. Clients claim in the order in
-// which their outcomes are sent, and those take about the S/2 before E, so none claims before its own is due.
+// which their outcomes are sent, and those take the S/4 to S/2 before E, so few claim before their own is due.
 // Later claims have no head start.
 func (m *Machine) headStart(o *owed) time.Duration {
 	return min(max(m.crowdWindow(o)-2*m.spreadTime(), 0), m.knownTime()/2)
