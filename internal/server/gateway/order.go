@@ -1,6 +1,10 @@
 package gateway
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
+)
 
 // A gateway sends its uploaders' outcomes in rising order of their places (ticket.Serial.Place), and second copies in
 // falling order. So a backup begins where a slow gateway would end, and every client has a copy once the two have met.
@@ -9,11 +13,12 @@ import "slices"
 //
 // Parcels take turns at the pace, so it is enough to sort each one.
 
-// sortRows orders a parcel that has one row for each ID. It does not move the IDs.
-func (p *parcel) sortRows(round uint64) {
+// sortRows orders a parcel that has one row for each ID, given the rows' serials, which it erases. It does not move the IDs.
+func (p *parcel) sortRows(round uint64, serials []ticket.Serial) {
+	defer clear(serials)
 	keys := make([]uint64, len(p.rows))
-	for k, r := range p.rows {
-		keys[k] = uint64(r.ticket.Serial.Place(round))<<32 | uint64(k)
+	for k, serial := range serials {
+		keys[k] = uint64(serial.Place(round))<<32 | uint64(k)
 	}
 	slices.Sort(keys)
 	if p.priority == secondCopy {

@@ -89,3 +89,22 @@ func TestClaimsThatWaitForTheFirstCopiesAreKept(t *testing.T) {
 		}
 	})
 }
+
+// The race detector checks this test. The claims are repeated at the moment when the table is put into parcels.
+func TestClaimsMayBeRepeatedWhileTheirRowsAreSorted(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0)
+		uploads := uploadAll(s, 1, f.newClients(200, 0, 200))
+		time.Sleep(time.Until(f.net.Freeze(1)))
+		for c, u := range uploads {
+			c.send(s, claimOf(u))
+		}
+
+		f.sleepUntil(1, commitTime+time.Second)
+		for c, u := range uploads {
+			if n := f.replies(c.receive(s), u); n != 1 {
+				f.Fatalf("a client got %d replies", n)
+			}
+		}
+	})
+}
