@@ -159,6 +159,7 @@ translates them.
 |---|---|
 | [waiting-answers](waiting-answers.md) | On paper: desks publish answers in a table that every client reads by authenticated PIR, and sources reply on the boards. About 13% more processor time, and 11.9 MB a month |
 | [table-servers](table-servers.md) | That table as built: a scan of 0.28 ms a share, 6% more processor time and 11.2 MB a month at two million clients, and what changed from the paper |
+| [processor-time](processor-time.md) | Scheduling the IFMA ladder saves a fifth of it. Calls and wake-ups matter only in small rounds. Without IFMA the worst round takes 0.90 as long and as much processor time, against goals of 0.8 |
 | [cheap-arrivals](cheap-arrivals.md) | GFNI, byte shuffles and connections in groups halve a table server's time. An arrival went from 8.2 to 4.2 ms, which misses the goal of 3. The crowd needs 30 table servers a position |
 | [rows-and-posts](rows-and-posts.md) | Fourteen changes to that design in the conversation, eight faults that random histories found, and the test that fails without each rule |
 | [answers-on-the-device](answers-on-the-device.md) | Posts are shown from the desk's padded log, and a read makes three fixed writes. A desk holds 2,000 sources, and builds a full block in 0.3 s |
@@ -262,7 +263,7 @@ translates them.
 | [weakened-tests-decided](weakened-tests-decided.md) | A second verdict on the tests that became weaker, and which of them were made strict again |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | An independent verdict on 18 changes to tests, of which two were rejected in part. What a longer timeout for dials costs |
 | [wycheproof](wycheproof.md) | Outside test vectors in every lane of the assembly. They found no defect, and caught 16 of 16 planted ones |
-| [visits](visits.md) | Clients that arrive and leave: who is due, what a leaver is owed, and the first runs of a crowd |
+| [visits](visits.md) | Clients that arrive and leave: who is due, what a leaver is owed, and the target's crowd on the scale model, in 8 s with everyone in |
 | [datagram-load](datagram-load.md) | The test bed runs the real state machine, thousands of clients to a socket, for 2 µs of its own on each reply datagram while the servers are timed |
 | [lighter-generator](lighter-generator.md) | Issue most first tickets in the generator, and keep the real state machine. 2,000,000 clients start in 27 s and take 12 GB; CPU time missed its target |
 | [test-bed-6](test-bed-6.md) | A response is matched with a request that is still owed one, which also shows amplification. The rules of the checker for version 6, and its first runs under faults |

@@ -24,4 +24,31 @@ These are `workloads/crowd.toml` on three cores, which carried all 30 servers, t
 **With 20,000 clients, no measured round committed.** The arrivals rose to 250 a second, which saturated the three cores. Three rounds aborted and four stalled. 4.6% of the due clients got in, where the share of on-time uploads was 24.4%.
 The run also showed a flaw in the test bed. The reads ran in the process that carries the servers' traffic when links are emulated, and competed with it for threads and files. They now have processes of their own.
 
-That workload has not been run since. Six runs of a steady audience of 6,750, with 150 arrivals a second, each committed their one measured round with every due client in ([cheap-arrivals](cheap-arrivals.md#on-the-test-bed)).
+Six runs of a steady audience of 6,750, with 150 arrivals a second, each committed their one measured round with every due client in ([cheap-arrivals](cheap-arrivals.md#on-the-test-bed)).
+
+## The target's crowd
+
+**On the scale model, every due client got in, and the worst round took 7.3 to 8.2 s of the 12 allowed.** It has not been run on separate machines.
+
+`workloads/scale/crowd.toml` stands for a crowd that grows fivefold to 5,000,000 in 90 s, with a fifth on TLS, 1% loss, and one machine of each position on half of its cores. `crowd-tls.toml` stands for 2,000,000 who all use TLS.
+Both leave out the table servers, which such a crowd needs on [machines of their own](cheap-arrivals.md#how-many-table-servers-a-crowd-needs). Their readers alone would need more cores than the whole model.
+
+These are all the runs, on four Zen 5 cores of a busy machine. The audience grows in the second to the fourth round. In every round of every run, all due clients got in, and there was no violation.
+
+| workload | code | each round's latency, s | |
+|---|---|---|---|
+| `crowd`, with typed paces | before 139a2d25, with its change | 2.9, 10.7, **14.9**, 11.0, 12.1, 11.1 | void: builds left under 0.5 idle cores |
+| | aff94678 | 5.5, 11.2, **15.1**, 9.9, 14.1, 13.1 | |
+| | aff94678 | 6.9, 12.4, **14.3**, 9.4, 11.8, 12.3 | the last round under a profiler |
+| `crowd` | c26fd30b | 3.3, 6.4, **8.2**, 7.6, 7.4, 7.3 | |
+| | ebd49411 | 3.4, 4.0, 6.4, **9.1**, 8.2, 7.0 | void: a build left no idle core |
+| | ebd49411 | 3.8, 6.8, 7.2, 7.1, **7.3**, 7.0 | |
+| | 8df19bba | 4.0, 6.2, 6.6, 6.5, **7.5** | one round fewer |
+| `crowd-tls` | cd5d9847 | 1.8, 2.7, 3.8, **5.7**, 4.5, 5.3 | |
+| | ebd49411 | 2.4, 4.2, 4.9, 3.6, 3.4, **5.0** | |
+
+In the first three runs the outcomes took up to 10 s after the commit, and in the one that we examined, position 1's slow machine used nearly all of its cores.
+Two changes came before the fourth run, and we did not separate them: a slow machine's gateway now sends its clients elsewhere, and gateways [find their own pace](one-pace.md).
+
+**With the reads.** `workloads/crowd.toml`, a fiftieth of the target with the full table, ran once at 8df19bba on 32 Zen 3 cores. All seven rounds committed with every due client in, and the worst took 1.3 s.
+All 154,134 visitors' reads were right, the slowest took 1.3 s, and an arrival cost 4.3 ms.

@@ -43,6 +43,8 @@ whole ladders and tables; their bounds rest on the argument.
 128 results share one inversion. One zero would wipe out all 128, and any client can send a point of small order, so zeros are
 replaced first. The portable ladder (39 µs, on `edwards25519/field`) shares inversions too, and allocates nothing.
 
+*Later:* [the ladder's instructions are now scheduled](processor-time.md#the-ifma-ladder), which saves a fifth to a quarter on Zen 5.
+
 ## Many scalars, one point
 
 A table on the Edwards curve: 42 windows of six bits, with odd signed digits, so that no digit is zero and a row has 32 entries.
