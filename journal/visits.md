@@ -37,7 +37,7 @@ These are all the runs, on four Zen 5 cores of a busy machine. The audience grow
 
 | workload | code | each round's latency, s | |
 |---|---|---|---|
-| `crowd`, with typed paces | before 139a2d25, with its change | 2.9, 10.7, **14.9**, 11.0, 12.1, 11.1 | void: builds left under 0.5 idle cores |
+| `crowd`, with typed paces | 0ce5007a, and the change of 139a2d25 | 2.9, 10.7, **14.9**, 11.0, 12.1, 11.1 | void: builds left under 0.5 idle cores |
 | | aff94678 | 5.5, 11.2, **15.1**, 9.9, 14.1, 13.1 | |
 | | aff94678 | 6.9, 12.4, **14.3**, 9.4, 11.8, 12.3 | the last round under a profiler |
 | `crowd` | c26fd30b | 3.3, 6.4, **8.2**, 7.6, 7.4, 7.3 | |
