@@ -1,9 +1,12 @@
 package gateway_test
 
 import (
+	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
@@ -63,6 +66,14 @@ func TestOutcomesAreExpectedWhenTheFirstCopiesHaveLeft(t *testing.T) {
 func TestClaimsThatWaitForTheFirstCopiesAreKept(t *testing.T) {
 	const shards, count, perSecond, claims = 512, 800, 200, 200
 	withShards(t, 2, shards, 200_000, func(f *fixture) {
+		f.override = func(endpoint string, round uint64) ([]byte, bool) {
+			if endpoint != "outcome" {
+				return nil, false
+			}
+			f.sleepUntil(round, commitTime)
+			storedBy := slices.Repeat([][2]int{{0, 1}}, shards)
+			return record.Outcome.Encode(record.Ended{Committed: true, ReplyReplicas: storedBy, PageDigests: make([]byte, shards*sha256.Size)}), true
+		}
 		s := f.start(0, paced(perSecond))
 		other := f.start(1)
 		theirs := crowd{}
