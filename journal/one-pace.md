@@ -37,6 +37,7 @@ The times are each round's 99.9% latency, in seconds. Each row is one run, on fo
 | and an arriving prefetch is waited for; rounds in which no worker of position 1 was replaced | 7.7, 7.5 | 1.9, 1.9 |
 | the same run's rounds in which one was | 8.7, 9.2, 9.0, 9.4 | 3.0 to 3.2 |
 | a replaced worker's hedged claims come after the first copies; no worker was replaced in this run | 7.8, 8.0, 8.0, 7.7 | 1.9 to 2.2 |
+| as it is now, on a quieter host | 7.3, 7.3 | 1.7, 1.7 |
 
 - **A replaced worker.** The probe often gave a healthy worker's shard to the spare. The backup gateway took that for a failed machine, and sent 12,000 second copies among its own 13,333 first ones. It ended after 3.5 to 3.9 s, and the replaced worker's gateway after 2.5.
   The fix has only a test on a fake clock: own clients get 400 of 400 replies in their time, in place of 256. Our first form lowered those copies after a real failure too. The simulator's lost zone then had 6, 7, 7, 15 and 15 late replies of 15,840, against 0, 3, 6 and 6 before, and 0, 0, 4 and 7 now.
@@ -69,7 +70,7 @@ Intake also fell behind in its last 3 s, which it did not with the rates. We gue
 The machines' 0.16 cores are full from the deadline to the end, and a gateway uses 2.35 CPU-seconds of that. We estimate 0.9 for 1,333 TLS handshakes, and 0.5 for two copies to addresses that nobody has any more.
 The dials delay the commit by 0.4 to 0.8 s. Handshakes are not yet a priority of the pace.
 
-**It is not smaller.** The pace added about 90 lines to the gateway, the TLS sample 60, and the two fixes of fetching 55. About 35 of them only keep `pace_writes` working.
+**It is not smaller.** The pace added about 90 lines to the gateway, the TLS sample 60, and the two fixes of fetching 33. About 35 of them only keep `pace_writes` working.
 
 ## The first trial
 
