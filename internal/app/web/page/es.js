@@ -771,6 +771,7 @@ export default {
     "you have already written this tip to this desk, so it was not added again; to send it anew, remove that contact first": "ya escribió esta pista a esta mesa, así que no se ha añadido otra vez; para enviarla de nuevo, elimine antes ese contacto",
     "so much of this tip has been posted that the desk may have it, so it cannot be cancelled; to erase it here, remove the conversation": "se ha depositado tanto de esta pista que la mesa ya puede tenerla, así que no se puede cancelar; para borrarla de aquí, elimine la conversación",
     "the tip is too long; shorten it to the essentials, and send the rest once the desk has answered": "la pista es demasiado larga; redúzcala a lo esencial, y envíe el resto cuando la mesa haya respondido",
+    "the text is too long for a brief tip, which holds about 400 characters of English; shorten it, or send an ordinary tip": "el texto es demasiado largo para una pista breve, que admite unos 400 caracteres en inglés; acórtelo, o envíe una pista normal",
     "the tip is damaged or forged": "la pista está dañada o falsificada",
     "This source's tip is incomplete, and none of it can be read.": "La pista de esta fuente está incompleta, y no se puede leer nada de ella."
   }
