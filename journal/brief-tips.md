@@ -25,6 +25,9 @@ Its key shows the desk in which rounds it was posted. By calculation, three visi
 
 A tip cannot be cancelled once the desk may have it, and that rule allowed for three boxes in flight. A brief tip can need fewer, so it could not have been cancelled before anything had left. The rule now also needs the first knock to have been counted.
 
+An independent check found two more. An addition pays, but a desk discards one whose request it has dropped, so it too stayed *posted* for ever. After a brief tip, the source must now knock again before it adds to it.
+And knocking again while the pieces were still going out was unpaid, and so was dropped again. Every knock after the first that reaches a board now pays.
+
 ## Measured
 
 On the tests' fake clock, with rounds of 30 s, a text of 131 packed bytes takes 6 knocks, and the desk shows it within three minutes (`messenger.TestABriefTipFitsOneVisitAndItsKeysAreRenewedAtTheFirstPost`). It has not run in a browser.

@@ -63,7 +63,7 @@ func (c *Conversation) addition(item uint64) (tipPlain, error) {
 		return tipPlain{}, errTipHeld
 	case c.knocks(0):
 		return tipPlain{}, ErrPosting
-	case s.Meeting.Tip.Item == 0 && !s.Meeting.Posted: // the desk discards an addition to nothing
+	case s.Meeting.Tip.Item == 0 && (!s.Meeting.Posted || s.Meeting.Unpaid): // the desk discards an addition to nothing
 		return tipPlain{}, errKnockFirst
 	case s.TipNeeded > 0 && item == TipItem:
 		return tipPlain{}, ErrNoRow

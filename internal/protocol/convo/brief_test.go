@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/deaddrop/internal/protocol/exchange"
 )
 
 func newBriefLine(packed []byte, round uint64) *tipLine {
@@ -75,5 +77,30 @@ func TestABriefTipCanBeCancelledUntilItsKnockIsCounted(t *testing.T) {
 	}
 	if !l.post().source.tipMayBeWhole() {
 		t.Error("all has left, and yet the desk cannot have it")
+	}
+}
+
+// A desk discards an addition to a request that it has dropped.
+func TestABriefTipTakesAnAdditionOnlyAfterAPaidKnock(t *testing.T) {
+	for _, pieces := range []int{1, MostTipKnocks} {
+		l := newBriefLine(Pack(tipText), firstRound)
+		if !l.source.KnocksUnpaid(l.round + 1) {
+			t.Error("the first knock is paid for")
+		}
+		for range 1 + pieces {
+			l.play(exchange.Posted)
+		}
+		item := must(l.source.Say("There is more."))
+		if _, _, err := l.source.AdditionCost(item); pieces > 1 && !errors.Is(err, errKnockFirst) {
+			t.Errorf("an addition after only an unpaid knock: %v", err)
+		}
+
+		must(0, l.source.KnockAgain(l.round))
+		if l.source.WantedKnock(l.round+1) == nil || l.source.KnocksUnpaid(l.round+1) {
+			t.Errorf("after %d rounds, knocking again sends no paid knock", pieces)
+		}
+		if _, _, err := l.post().source.AdditionCost(item); err != nil {
+			t.Errorf("an addition after a paid knock: %v", err)
+		}
 	}
 }

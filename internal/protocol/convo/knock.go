@@ -220,6 +220,7 @@ func (c *Conversation) countKnock(r exchange.Result, step step, known bool) bool
 	case step.knock && (r.Outcome == exchange.Posted || (tipping && onBoard(r))):
 		s.Tries = 0
 		m.Posted = true
+		m.Unpaid = c.KnocksUnpaid(r.Round)
 		if tipping && m.Tip.Since == 0 {
 			step := max(1, cmp.Or(c.BoardRounds, m.Desk.Span)/24)
 			m.Tip.Since = max(1, r.Round-r.Round%step)

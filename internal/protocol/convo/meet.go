@@ -58,6 +58,7 @@ type meeting struct {
 	Desk   *datedKeys `json:",omitzero"` // never changed, only replaced; set only if we knocked
 	Note   Note       `json:",omitzero"`
 	Posted bool       `json:",omitzero"`
+	Unpaid bool       `json:",omitzero"` // it began with a brief tip, and no paid knock is on a board, so the desk may have dropped it
 	Tip    tip        `json:",omitzero"` // the tip, or else the latest addition
 
 	FirstTip   tip       `json:",omitzero"` // how far the tip got, once there is an addition

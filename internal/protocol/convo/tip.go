@@ -97,6 +97,7 @@ func knockWithTip(n Network, card string, text tipPlain, round uint64) (*Convers
 	c.s.TipNeeded = text.needed()
 	m.Tip = newTip(tipNote, key, text)
 	m.TipTrailer = text.trailer
+	m.Unpaid = text.brief
 	m.TipSecret = m.Tip.encrypt(desk, text, round)
 	return c, nil
 }
