@@ -26,7 +26,7 @@ A prototype measured these in Chromium, against a stand-in server.
 Three things needed more than that:
 
 - **Pieces.** The gateway limits messages and TLS records, and cannot see that a record came in 300 frames, each in an outer record. A token bucket in `wsconn` does.
-- **Proxies.** Every connection has the proxy's address, so one flood would displace everybody. A connection moves to its client's prefix once the request is read. Its first letter is G, so the lobby would have taken it for a desk that reads boards; it now goes by the port.
+- **Proxies.** Every connection has the proxy's address, so one flood would displace everybody. A connection moves to its client's prefix once the request is read. Its first letter is G, so the lobby would have taken it for a desk that reads boards; it now goes by the port. The server of files was overlooked at first ([bug 570](bugs/bug-570-two-limits-missed-the-websocket-port.md)).
 - **The traffic gate.** A pong, or the next step of the outer handshake, is sent below the client's gate, and would let a host time its work on secrets. `quiet.Below` gates those writes too.
 
 The outer key exchange is X25519 alone, because the inner one is post-quantum. Its saving was not measured by itself.

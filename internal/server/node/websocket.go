@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/host/dualstack"
 	"github.com/harborline/deaddrop/internal/server/gateway/tcp"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 	"github.com/harborline/deaddrop/internal/server/websocket"
 )
 
@@ -23,7 +24,7 @@ func (s server) listenForClients(ctx context.Context) (net.Listener, *websocket.
 		cfg.Certificate = s.cfg.WebCertificate
 	}
 	web, err := dualstack.Listen(ctx, settings.Listen, func(address string) (net.Listener, error) {
-		l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+		l, err := rpc.ListenConfig(s.cfg).Listen(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}

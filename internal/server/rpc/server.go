@@ -200,10 +200,14 @@ func await(ctx context.Context, w http.ResponseWriter, h Handler, req Request) (
 	return h(ctx, req)
 }
 
+// ListenConfig has the socket options of each of a node's ports. Calls and clients have timeouts of their own, so TCP's probes are not needed.
+func ListenConfig(node *config.Node) *net.ListenConfig {
+	return &net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}
+}
+
 // Listen binds a node's address.
 func Listen(ctx context.Context, node *config.Node) (net.Listener, error) {
-	// Calls and clients have timeouts of their own, so TCP's probes are not needed.
-	tcp := net.ListenConfig{KeepAlive: -1, Control: tune(node.PaceMbit)}
+	tcp := ListenConfig(node)
 	l, err := dualstack.Listen(ctx, node.Listen, func(address string) (net.Listener, error) { return tcp.Listen(ctx, "tcp", address) })
 	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		err = fmt.Errorf("%w; stop what holds that address, or set listen in the node's file", err)

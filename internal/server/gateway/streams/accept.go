@@ -87,6 +87,7 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 				return
 			}
 			carrier = unwrapped
+			address = netip.AddrPortFrom(client, 0)
 			prefix = ticket.PrefixOf(client)
 			slot.MoveToGroup(uint64(prefix))
 			opening.MoveToGroup(uint64(prefix))
@@ -98,7 +99,7 @@ func (s *Server[S]) start(ctx context.Context, tasks *sync.WaitGroup, raw net.Co
 			slot.Close()
 		case forFiles:
 			tcp.TuneForFiles(raw)
-			s.cfg.Files(ctx, fileConn{stream, raw})
+			s.cfg.Files(ctx, fileConn{stream, raw, address})
 			slot.Release()
 		default:
 			slot.Progressed()
@@ -204,8 +205,12 @@ func (p *peeked) Read(b []byte) (int, error) {
 // A fileConn is a connection for files, with TLS or without. Closing it never waits for the peer.
 type fileConn struct {
 	net.Conn
-	raw net.Conn
+	raw    net.Conn
+	client netip.AddrPort
 }
+
+// RemoteAddr is the client's, even behind a proxy, because package files shares its slots and its rate by that.
+func (c fileConn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.client) }
 
 func (c fileConn) Close() error { return c.raw.Close() }
 

@@ -89,6 +89,23 @@ func TestMessagesThroughAProxyHaveTheirClientsPrefix(t *testing.T) {
 	})
 }
 
+func TestTheServerOfFilesSeesTheClientBehindAProxy(t *testing.T) {
+	seen := make(chan string, 1)
+	withFiles := func(cfg *Config) {
+		behindProxy(cfg)
+		cfg.Files = func(_ context.Context, conn net.Conn) {
+			seen <- conn.RemoteAddr().String()
+			conn.Close()
+		}
+	}
+	withFixture(t, withFiles, func(f *fixture) {
+		go f.proxied(7).Write([]byte("GET"))
+		if got := <-seen; got != "10.0.7.1:0" {
+			f.Errorf("it saw %s", got)
+		}
+	})
+}
+
 func TestTheWebPortClosesWhatTheUsualOneWould(t *testing.T) {
 	const patience = period + handshakeTimeout
 	for name, c := range map[string]struct {
