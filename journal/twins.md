@@ -30,7 +30,7 @@ These 14 jobs came first, because they forgive nothing for about 1,000 s of each
 
 **A wrong start.** The first twin killed its gateways and restarted them within 0.1 s, and it passed with a client that never changes gateways. With a second of downtime it failed on correct code, because a real gateway that is told to stop waits for a quiet moment. The simulator now stops a gateway in that way.
 
-The twins passed 79 runs of 79, which rules out only frequent failures. They take about 45 CPU-seconds.
+The twins passed 124 runs of 124, at four commits up to f6b669a1, which rules out only frequent failures. They take about 45 CPU-seconds.
 
 ## Beside a process that takes half of each core
 
