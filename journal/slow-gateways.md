@@ -7,7 +7,7 @@
 ## What we built
 
 - **The intake record names the gateways on slow machines** (`replica/slow.go`), as long as the others' quotas cover the capacity.
-- **Such a gateway answers *elsewhere*** to every upload, request for keys and greeting (`gateway/slow.go`). Clients already knew what to do: they repeat the upload at their next gateway, and try home again with backoff.
+- **Such a gateway answers *elsewhere*** to every upload and request for keys (`gateway/slow.go`). Clients already knew what to do: they repeat the upload at their next gateway, and try home again with backoff.
   In the last tenth of the period it takes uploads after all, so a client that is late, or has no other connection, keeps its round.
 - **The shards stay even** (`relay/shards.go`). The other gateways name the slow one's shard if a spare has it. For eight rounds afterwards, the gateway names all shards alike, so it does not matter how many clients have returned.
 - **The probe also serves the round that is about to start** (`replica/ratings.go`). It ends 3.5 s before a deadline, but counted only for the round after. A crippling worker is now ejected at once, and its backup workers take over as for a dead one.
@@ -22,6 +22,8 @@ Weights also gain little: a quarter of a gateway among nine takes 3% off the oth
 **Ejection, and not a later roster.** A roster that followed the probe would give the pieces to the spare, and not to a backup worker that has its own. But it would put a ledger write and a wait for silent workers into the last 3 s before the deadline. Ejection was there already, and a wrong one cancels no call.
 
 **Not a probe at the roll call.** The workloads' faults begin 22 s before a deadline, so it would have caught them all. It would have missed any fault that began 3 s later.
+
+**Greetings are answered as usual.** At first they were not, and `status` then reported a slow gateway as cut off. A TLS client that tries home is now sent away again by its upload, which costs it one more dial. The runs below came before that.
 
 **Hedged claims stay.** The slow gateway still sends second copies, late. They matter only to a client that has lost its first.
 
@@ -79,6 +81,7 @@ It is less strict in two ways. It applies the limit, with 1.5 s for chance, to t
 
 ## What is left
 
+- Without a spare, six machines miss the target: the old test's second and third rounds took 17.4 and 14.5 s against a limit of 14.4. It is not kept as an expected failure, because a calm round takes over 17 s about once in ten runs, which would decide it by chance.
 - The first round can still abort, and its replies are late, since the slow gateway has accepted their uploads. Giving an ejected worker's pieces to the spare would shorten it.
 - A machine that turns slow after the probe is waited for in that round. That is a window of about 9 s in each period, and was one of 40 s.
 - A gateway is judged by the worker on its machine. One that has a machine to itself is not measured.

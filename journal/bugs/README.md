@@ -449,7 +449,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 452 | [Opening a conversation could lift the restriction of a request to continue it](bug-452-a-restriction-by-hand-is-lifted.md) | fixed |
 | 465 | [An outage made position 1 shed clients](bug-465-an-outage-sheds-clients.md) | fixed |
 | 466 | [Under overload, a client's claims kept meeting the same busy moment](bug-466-claims-keep-their-phase.md) | fixed |
-| 475 | [A slow machine of position 1 keeps its gateway's clients](bug-475-a-slow-gateway-keeps-its-clients.md) | fixed |
+| 475 | [A slow machine of position 1 keeps its gateway's clients](bug-475-a-slow-gateway-keeps-its-clients.md) | **open in part** |
 | 490 | [After a lost zone, a client that loses one datagram waits for up to a period](bug-490-a-lost-zone-on-a-lossy-link.md) | fixed |
 | 495 | [The test bed's share left out the clients that could not send](bug-495-share-leaves-out-silent-clients.md) | fixed |
 | 500 | [A replica left every worker that was upgraded before it off the roster](bug-500-upgraded-workers-miss-the-roster.md) | fixed |

@@ -1,5 +1,7 @@
 # Bug 475: A slow machine of position 1 keeps its gateway's clients
 
+**Open in part:** the first round can abort, and without a spare the later ones [miss their target](../slow-gateways.md#what-is-left).
+
 **Found by** the runs of the scale model that followed the fix of [bug 414](bug-414-one-slow-link-aborts-rounds.md).
 
 **How it showed.** With 10,000,000 clients and one machine of position 1 at half of its cores, the worker was left out, but the last replies still took over 20 s. With a quarter of its link, the round in which the machine turned slow aborted.

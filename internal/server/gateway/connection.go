@@ -52,6 +52,5 @@ func (in *inbox) greet(m streams.Message[connection]) {
 	}
 	c.epoch = uint8(newest.Number)
 	welcome := in.out.welcome(newest, c.chain, wire.ParseGreeting(m.Bytes), in.open)
-	welcome.Status = g.advice(in.open)
 	g.streams.Write(m.Conn, welcome.Plain())
 }

@@ -8,7 +8,8 @@ import (
 
 // A gateway on a slow machine would send the round's last outcomes. So while the intake record calls it slow
 // (replica/slow.go), it tells every client to go elsewhere. A client repeats its upload at the next gateway of
-// its own order, and comes home once a request for keys, or a greeting, is answered as usual.
+// its own order, and comes home once a request for keys is answered as usual. Greetings always are, because
+// the operator's tools take "elsewhere" in a Welcome for a gateway that reaches no worker.
 
 // advice is the status for a client that has no onion here, and may choose where to send its next one.
 func (g *Gateway) advice(open uint64) wire.Status {
