@@ -31,6 +31,7 @@ The times are each round's 99.9% latency, in seconds. Each row is one run, on fo
 | calm, 10,000,000 | latency | after the commit |
 |---|---|---|
 | before, with the rates typed; a test shared its cores | 8.6, 9.1 | 2.8, 2.8 |
+| the same, on cores of its own and a busier host | 9.4, 9.3 | 2.9, 3.0 |
 | before, without them | 11.4, 10.2 | 3.3, 2.9 |
 | one pace, with S from the waits for the queue | 17.5, 16.4 | 5.0, 4.7 |
 | with S from the first copies' whole time; two runs | 8.9, 9.0; 7.7, 9.0 | 2.7, 3.0; 1.9, 2.9 |
@@ -66,7 +67,7 @@ The times are each round's 99.9% latency, in seconds. Each row is one run, on fo
 A low rate makes E 11 s, where it is now 5.6. So nobody claims before a commit that is 3 s late. In a trace, claims took a third of the link from 4.8 s until the commit at 13.7.
 Intake also fell behind in its last 3 s, which it did not with the rates. We guess that Answers in bursts delay the logs' connections. The program before this change also aborted two rounds without the rates. So only `calm` and `storm` do without them.
 
-**The storm,** in which all clients lose their connections and addresses at a deadline, took 24.8 s. It took 20.5 s with this pace, and 19.7 and 19.8 s with the claims of [bug 490](bugs/bug-490-a-lost-zone-on-a-lossy-link.md) too. The limit is 15.
+**The storm,** in which all clients lose their connections and addresses at a deadline, took 24.8 s. It took 20.5 s with this pace, and 19.7 and 19.8 s with the claims of [bug 490](bugs/bug-490-a-lost-zone-on-a-lossy-link.md) too. The final program took 18.1 s, in one run. The limit is 15.
 The machines' 0.16 cores are full from the deadline to the end, and a gateway uses 2.35 CPU-seconds of that. We estimate 0.9 for 1,333 TLS handshakes, and 0.5 for two copies to addresses that nobody has any more.
 The dials delay the commit by 0.4 to 0.8 s. Handshakes are not yet a priority of the pace.
 
