@@ -280,7 +280,7 @@ func (m *Machine) steerLink(a *attempt, answer *wire.Answer, patience time.Durat
 	}
 	l.hasServed = l.hasServed || hasKeys || answer.Status == wire.Accepted
 
-	if answer.Status == wire.Accepted {
+	if answer.Status == wire.Accepted && a.message == Upload {
 		l.unserved = false
 		l.distrusted = false
 		l.leaveAt = never
