@@ -31,6 +31,7 @@ Two later changes:
 |---|---|
 | 98555bc6 | **Failed** 2 of 4,682 jobs, in 1,486 s on 32 cores, with a little other work beside it. `TestCutDeposesLeader` failed because the test bed no longer gave it proxies. `TestChangeFormat/tls` found [a healthy worker left out](slow-machines.md#a-wrong-guess-among-three-workers). Both causes were fixed, and neither test changed. |
 | 5f3a7778 | **Failed** 1 job, in 1,510 s on 32 cores, with nothing beside it. In `TestNetworkScripts/tip`, the host withheld 25% of the processor time, rounds of 1 s kept aborting, and the tip gave up and said so. |
+| 0ce5007a | **Failed** 1 job, in 1,517 s on 32 cores. That was [bug 501](bugs/bug-501-a-new-board-waits-for-two-old-ones.md), which one story in 200 showed. |
 | 8df19bba | **Failed** in staticcheck after 80 s, for a test's helper that nothing used. |
 | e5f82d40 | **Failed** 11 jobs, in 1,606 s on 26 cores, with other work on the machine's other six. Four met one data race in the gateway, which 21050426 fixes. Seven met a missing translation, an undocumented key or an outdated list of commands. No limit on time was missed. The cluster, sim and unit lanes took 1,499, 1,501 and 1,566 s. |
 

@@ -69,3 +69,15 @@ Eleven tests of 0695a79b no longer exist by name. Someone who wrote none of thei
 The tests that bugs 380, 385, 388, 390 and 392 name, and those of c491a06a, passed with their fixes and failed without them.
 
 The tests of d703beb4 and 16db9dbc also failed once their rules were disabled, but neither shows that the server uses the rule. The first passed when `handlerFor` did not call `limitVersionRequests`, and the second when the repair pass did not call `isSource`.
+
+## The changes that came with protocol 7
+
+An independent reviewer, a model, compared each replaced test with its successor. The tests of the client are as strict. These are not, and have yet to be made so.
+
+| test | what it now allows |
+|---|---|
+| `sim.TestOneNarrowLinkHardlySlowsARound` | It has a spare and 1.5 s more, takes the best of three rounds, and ignores the first. The old test, with no spare, still missed its limit. |
+| `sim.TestALostZoneDelaysNoClientOnALossyLink` | It pools the rounds of two runs, where each round had to meet the limit. |
+| the simulator's expected failures of overload | They run at a load of 10, so nothing tracks the goodput at a load of 3 on cores. |
+| `TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow` | Up to ten aborts may pass before the share is a quarter, where one had to be enough. Two other tests of the controller check a cut later than they did. |
+| the changes under load, without `--timed` | A quarter of the replies may be missing. Their [twins](twins.md) demand all, but have 90 clients, and no TLS or etcd. |

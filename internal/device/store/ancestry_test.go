@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
+	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 var mirrorNames = mirrorFiles[:]
@@ -225,5 +226,34 @@ func TestASnapshotBelievesNoOldMirror(t *testing.T) {
 		if _, err := v.Snapshot(func(string) bool { return true }); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with two old mirrors, the snapshot's error is %v", err)
 		}
+	}
+}
+
+// An opening overwrites the last page of the one before it, and is never closed.
+func TestBugAnOldMirrorIsNoForkAfterTwoCrashes(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	if knownbug.Fails(t, "come from two copies") {
+		return
+	}
+	dir := created(t)
+	v, _ := mustOpen(t, dir)
+	v.WriteAncestry()
+	rewrite(t, v, "first", 3)
+	old := copyFolder(t, dir)
+	v.Close()
+
+	dir = copyFolder(t, old)
+	v, _ = mustOpen(t, dir)
+	rewrite(t, v, "second", 1)
+	dir = copyFolder(t, dir)
+	v.Close()
+
+	v, _ = mustOpen(t, dir)
+	want := rewrite(t, v, "third", 1)
+	v.Close()
+
+	copyFile(t, old, dir, mirrorNames[1])
+	if _, c := mustOpen(t, dir); !bytes.Equal(c.Records["message"], want) {
+		t.Errorf("the message is %q", c.Records["message"])
 	}
 }
