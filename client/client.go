@@ -146,6 +146,10 @@ type Config struct {
 	// on where the store cannot be encrypted. See journal/readers.md.
 	Forgets bool
 
+	// Discarded, if set, is called if Run ends after a call of Compose and before that round's onion is built.
+	// The message will never be sent. The call comes before the last Save.
+	Discarded func()
+
 	// By default a line sends UDP datagrams. It uses TLS while those are blocked, and plain HTTP on
 	// the same TCP port for the network's signed configuration.
 	//

@@ -46,6 +46,7 @@ type Line struct {
 
 	started    atomic.Bool
 	composing  atomic.Bool
+	discarded  bool                      // Run has ended between a Compose and its onion
 	lostInARow atomic.Int64              // see countLoss
 	uploadOver atomic.Pointer[uploadEnd] // of the latest upload
 	end        context.CancelFunc        // ends any hold for good
@@ -106,6 +107,9 @@ func (l *Line) Run(ctx context.Context) error {
 	err := l.runRounds(ctx)
 	stop()
 	l.tasks.Wait()
+	if l.discarded && l.cfg.Discarded != nil {
+		l.cfg.Discarded()
+	}
 
 	// A store that has failed once may still record which results were reported, so that the next run repeats none.
 	saveErr := l.save()
@@ -223,6 +227,7 @@ func (l *Line) runRound(ctx context.Context, round uint64) error {
 	composed := l.startCompose(round)
 	l.sleepUntil(ctx, l.buildAt(round))
 	if ctx.Err() != nil {
+		l.discarded = composed != nil
 		return ctx.Err()
 	}
 

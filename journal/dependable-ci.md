@@ -34,5 +34,6 @@ Two later changes:
 | 0ce5007a | **Failed** 1 job, in 1,517 s on 32 cores. That was [bug 501](bugs/bug-501-a-new-board-waits-for-two-old-ones.md), which one story in 200 showed. |
 | 8df19bba | **Failed** in staticcheck after 80 s, for a test's helper that nothing used. |
 | e5f82d40 | **Failed** 11 jobs, in 1,606 s on 26 cores, with other work on the machine's other six. Four met one data race in the gateway, which 21050426 fixes. Seven met a missing translation, an undocumented key or an outdated list of commands. No limit on time was missed. The cluster, sim and unit lanes took 1,499, 1,501 and 1,566 s. |
+| 2980ad08 | **Failed** 1 of 4,857 jobs, in 1,430 s on 32 cores, by [bug 504](bugs/bug-504-a-discarded-knock-is-counted.md). |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.

@@ -139,6 +139,13 @@ func (l *line) compose(round uint64) (m *client.Message) {
 	return m
 }
 
+// discard takes back the cost of a message that got no onion.
+func (l *line) discard() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cost = budgetUse{}
+}
+
 func (l *line) report(r client.Result) {
 	l.mu.Lock()
 	c := l.serves
@@ -175,7 +182,7 @@ func (l *line) config(ctx context.Context, r *run) client.Config {
 		l.m.notify()
 	}
 	return client.Config{
-		Network: l.m.net, Store: l, Compose: compose, Report: report, Rand: l.m.env.Random,
+		Network: l.m.net, Store: l, Compose: compose, Report: report, Discarded: l.discard, Rand: l.m.env.Random,
 		Dial: r.dial, Listen: r.listen, Proxied: r.proxied, AwaitQuiet: r.slots.Await, Resends: true,
 	}
 }

@@ -456,6 +456,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 501 | [A new board could wait for two old boards that stall](bug-501-a-new-board-waits-for-two-old-ones.md) | fixed |
 | 502 | [An older file of a store can be taken for another copy's](bug-502-an-old-file-is-taken-for-another-copys.md) | **open** |
 | 503 | [A gateway could keep a client dialling without a pause](bug-503-a-welcome-that-says-accepted.md) | fixed |
+| 504 | [A stop just after a knock was composed spent the budget for it](bug-504-a-discarded-knock-is-counted.md) | fixed |
 | 520 | [A starved gateway sent denials without proofs before it had found its overload](bug-520-denials-before-an-overload-is-found.md) | fixed |
 | 530 | [A gateway dropped most claims that came for one shard at once](bug-530-claims-for-one-shard-are-dropped.md) | fixed |
 | 540 | [A skipped probe could show when a step of the last position ended](bug-540-a-skipped-probe-times-a-secret-step.md) | fixed |
