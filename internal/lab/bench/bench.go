@@ -224,6 +224,7 @@ func (b *Bench) Run(ctx context.Context, progress io.Writer) (*Result, error) {
 	}
 	group.Go(func() (err error) { ledgers, err = followLedgers(loaded, c, spec, b.committed); return err })
 	group.Go(func() error { followSteps(loaded, c, spec, &b.steps); return nil })
+	group.Go(func() error { b.followCounters(loaded); return nil })
 	group.Go(func() (err error) { b.machines, err = b.followMachines(running, spec); return err })
 	if b.Meanwhile != nil {
 		group.Go(func() error { return b.Meanwhile(running, measured) })
@@ -286,7 +287,7 @@ func (b *Bench) evaluate(spec load.Spec, cost Costs, growth *Growth, ledgers led
 	result.Watch, result.Growth = watched, growth
 	result.AddNoise(noise)
 	result.AddCommits(b.Cluster.Net, report.Rounds[w.Warmup:], ledgers.commits)
-	result.AddTrace(report.Rounds[w.Warmup:], &b.steps)
+	result.AddTrace(b.Cluster.Net, report.Rounds[w.Warmup:], &b.steps)
 	for i, figures := range b.machines {
 		result.Rows[i].MachineFigures = figures
 	}

@@ -48,6 +48,7 @@ type Row struct {
 	In       int           `json:"in"`      // those of them that got in
 	Outside  int           `json:"outside"` // honest onions, due in good time, that the round committed without
 	P50      Seconds       `json:"latency_p50_s"`
+	P99      Seconds       `json:"latency_p99_s"`
 	P999     Seconds       `json:"latency_p999_s"`
 	Max      Seconds       `json:"latency_max_s"`
 
@@ -136,6 +137,7 @@ func rows(rounds []check.Round, cost Costs, direct bool) (all []Row) {
 			In:           r.Due.In,
 			Outside:      r.Honest.Stranded + r.Honest.Delayed,
 			P50:          Seconds(r.P50),
+			P99:          Seconds(r.P99),
 			P999:         Seconds(r.P999),
 			Max:          Seconds(r.Max),
 			GeneratorLag: Seconds(r.Lag.Seconds()),

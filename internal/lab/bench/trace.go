@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,9 +11,11 @@ import (
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/lab/check"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/counters"
 	"github.com/harborline/deaddrop/internal/lab/load"
 	"github.com/harborline/deaddrop/internal/lab/trace"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/onion"
 )
 
 // reportTimeout is how long a trace waits for a node, which may be paused.
@@ -44,10 +47,68 @@ func readReports(ctx context.Context, c *cluster.Cluster, into *trace.Collector)
 	}
 }
 
-// AddTrace adds the steps of each measured round.
-func (r *Result) AddTrace(measured []check.Round, steps *trace.Collector) {
+// followCounters samples the host, and each machine that has cores of its own, until ctx ends. A small run is
+// not sampled, since its phases are shorter than the time between samples.
+func (b *Bench) followCounters(ctx context.Context) {
+	if b.workload.Machine == nil && !b.workload.IsLarge() {
+		return
+	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	follow := func(nodes []netconf.ID, read func() counters.Sample) {
+		following.Go(func() {
+			var samples counters.Series
+			counters.Follow(ctx, b.Cluster.Net.Deadline(0), read, func(s counters.Sample) {
+				if len(samples) < maxSamples {
+					samples = append(samples, s)
+				}
+			})
+			b.steps.AddMachine(nodes, samples)
+		})
+	}
+
+	if b.workload.Machine == nil {
+		follow(nil, counters.Host("", func() []int { return processes(b.Cluster.Nodes()) }))
+		return
+	}
+	follow(nil, counters.Host("", func() []int { return nil }))
+	for position := 1; position <= onion.Positions; position++ {
+		for index := range b.workload.Topology().MachinesIn(position) {
+			var ids []netconf.ID
+			var limited []*cluster.Node
+			for _, n := range b.Cluster.Machine(position, index) {
+				ids = append(ids, n.ID)
+				if n.Host().Cores(n.ID.Role) != nil {
+					limited = append(limited, n)
+				}
+			}
+			if len(limited) > 0 {
+				part := limited[0].Host().Part()
+				part.Processes = func() []int { return processes(limited) }
+				follow(ids, part.Reader())
+			}
+		}
+	}
+}
+
+// maxSamples is an hour's.
+const maxSamples = int(time.Hour / counters.Interval)
+
+func processes(nodes []*cluster.Node) (all []int) {
+	for _, n := range nodes {
+		if n.Running() {
+			all = append(all, n.PID())
+		}
+	}
+	return all
+}
+
+// AddTrace adds the steps and phases of each measured round.
+func (r *Result) AddTrace(n *netconf.Network, measured []check.Round, steps *trace.Collector) {
 	for i, round := range measured {
 		r.Rows[i].Trace = steps.Round(round.Round)
+		replies := trace.Replies{Half: round.P50, Most: round.P90, Last: round.Max}
+		r.Rows[i].Trace.Phases = steps.Phases(round.Round, n.Deadline(round.Round), replies)
 	}
 }
 
@@ -70,5 +131,20 @@ func stepLines(rows []Row) string {
 	for _, row := range slowest[:min(len(slowest), tracedRounds)] {
 		shown[row.Round] = row.Trace
 	}
-	return trace.Table(shown)
+	lines := trace.Table(shown)
+	if len(slowest) > 0 {
+		lines += phaseLines("slowest", slowest[0])
+	}
+	if len(slowest) > 2 {
+		lines += phaseLines("median", slowest[len(slowest)/2])
+	}
+	return lines
+}
+
+func phaseLines(rank string, row Row) string {
+	if !slices.ContainsFunc(row.Trace.Phases, func(p trace.Phase) bool { return len(p.Use) > 0 }) {
+		return ""
+	}
+	return fmt.Sprintf("phases      of round %d, the %s, whose clients had half of their replies in %.2f s, 99%% in %.2f s and 99.9%% in %.2f s\n%s",
+		row.Round, rank, row.P50, row.P99, row.P999, trace.PhaseTable(row.Trace.Phases))
 }

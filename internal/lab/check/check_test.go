@@ -94,7 +94,7 @@ func (s script) check(t *testing.T) *Report {
 
 func TestCorrectRun(t *testing.T) {
 	report := correctRun().check(t)
-	all := Tally{Uploaded: 8, Accepted: 8, Replies: 8, Delivered: 4, Spread: Spread{P50: 4, P999: 8, Max: 8}}
+	all := Tally{Uploaded: 8, Accepted: 8, Replies: 8, Delivered: 4, Spread: Spread{P50: 4, P90: 8, P99: 8, P999: 8, Max: 8}}
 	want := Round{Round: 2, Verdict: Committed, Tally: all, Honest: all, FirstReply: 1, Lag: time.Second / 2, TLS: all.Spread}
 	want.OnTime = Inclusion{8, 8}
 	want.WithMargin = want.OnTime

@@ -94,8 +94,8 @@ type Tally struct {
 	Spread
 }
 
-// A Spread is the median, the 99.9th percentile and the greatest of some times.
-type Spread struct{ P50, P999, Max float64 }
+// A Spread is the median, three higher percentiles and the greatest of some times.
+type Spread struct{ P50, P90, P99, P999, Max float64 }
 
 func spread(seconds []float64) Spread {
 	if len(seconds) == 0 {
@@ -103,7 +103,7 @@ func spread(seconds []float64) Spread {
 	}
 	slices.Sort(seconds)
 	at := func(thousandths int) float64 { return seconds[(len(seconds)*thousandths+999)/1000-1] }
-	return Spread{at(500), at(999), at(1000)}
+	return Spread{at(500), at(900), at(990), at(999), at(1000)}
 }
 
 // tallies returns the two that a client counts in.

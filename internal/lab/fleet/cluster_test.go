@@ -83,7 +83,7 @@ func TestARunWithALostDisk(t *testing.T) {
 		r.MessagesDelivered == 0 || r.ServerCPU == 0 || r.WANBytes == 0 || r.Watch.WholeOutputs == 0 || r.NoiseChecked == 0 || len(r.Clocks) != len(h.Load) {
 		t.Errorf("%v\n%q", r, r.Deaths)
 	}
-	if r.AfterCommit == nil || r.Rows[0].GatewayShare == 0 || len(r.Rows[0].Trace.Steps) == 0 {
+	if r.AfterCommit == nil || r.Rows[0].GatewayShare == 0 || len(r.Rows[0].Trace.Steps) == 0 || len(r.Rows[0].Trace.Phases) == 0 {
 		t.Errorf("the time of a commit, the trace, or the gateways' CPU time, is missing: %+v", r.Rows)
 	}
 	files, _ := filepath.Glob(filepath.Join(out, "load1", recordDir, "*"))

@@ -106,7 +106,7 @@ func Judge(dir, gathered string) (*Result, error) {
 	r.Watch = between
 	r.AddNoise(noise)
 	r.AddCommits(n, report.Rounds[w.Warmup:], ev.commits)
-	r.AddTrace(report.Rounds[w.Warmup:], &ev.steps)
+	r.AddTrace(n, report.Rounds[w.Warmup:], &ev.steps)
 	r.Clocks = clocks
 	r.NotRun = append(r.NotRun, unmeasured...)
 	return r, nil
@@ -125,6 +125,9 @@ func gather(p *plan, n *netconf.Network, root string) (*hostReports, error) {
 			return fmt.Errorf("%s holds the output of %s twice", root, entries[0].Host)
 		}
 		ev.outputs = append(ev.outputs, filepath.Dir(path))
+		if len(entries) > 0 {
+			ev.addCounters(filepath.Dir(path), p.Hosts[entries[0].Host].Nodes)
+		}
 		for _, e := range entries {
 			for node, rounds := range e.Steps {
 				ev.steps.Add(node, rounds...)

@@ -128,6 +128,7 @@ func (h *host) load(ctx context.Context, ranges [][2]int) error {
 	loading, stop := context.WithCancel(ctx)
 	defer stop()
 	measuring.Go(func() { h.followClock(loading, client) })
+	measuring.Go(func() { h.followCounters(loading, nil) })
 
 	group, ctx := errgroup.WithContext(ctx)
 	var reads, visitors readers.Record
@@ -173,6 +174,7 @@ func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err e
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	running := map[netconf.ID]*proc.Process{}
+	var processes []int
 	for _, id := range nodes {
 		file, err := h.configure(ctx, id)
 		if err == nil && found && id.Role == netconf.Replica {
@@ -190,10 +192,12 @@ func (h *host) serve(ctx context.Context, nodes []netconf.ID, found bool) (err e
 		}
 		defer p.Kill()
 		running[id] = p
+		processes = append(processes, p.PID())
 		group.Go(func() error { return h.reportExit(ctx, id, p) })
 		group.Go(func() error { return h.followLedger(ctx, id, file) })
 	}
 	group.Go(func() error { return h.measure(ctx, running) })
+	group.Go(func() error { h.followCounters(ctx, processes); return nil })
 	if found {
 		group.Go(func() error { h.measureLaunch(ctx, running); return nil })
 	}

@@ -4,8 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"slices"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/harborline/deaddrop/internal/lab/counters"
 )
 
 // Traffic is what has crossed a machine's link, by the kernel's count. Several packets of one
@@ -51,6 +54,17 @@ func (m *Machine) Traffic() (t Traffic, err error) {
 		t.Dropped += n
 	}
 	return t, nil
+}
+
+// Part describes the machine's limited cores, for sampling. The caller adds the processes.
+func (m *Machine) Part() (p counters.Part) {
+	for _, group := range slices.Compact([]*Resource{m.others, m.gateways}) {
+		if group != nil {
+			p.Cores += group.cores
+			p.Groups = append(p.Groups, group.folder)
+		}
+	}
+	return p
 }
 
 func drops(tc *exec.Cmd, device string) (sum int64, err error) {

@@ -1,6 +1,6 @@
-// Package trace shows where a round's time went. It is made only of the moments in the nodes' status
-// reports, which their traffic already reveals (package health). So it needs no special build of
-// the servers, and shows nothing of who talks or of how the noise is split.
+// Package trace shows where a round's time went. From the servers it takes only the moments in their status
+// reports, which their traffic already reveals (package health), so it needs no special build of them.
+// What the machines did between those moments comes from the kernel (package counters).
 package trace
 
 import (
@@ -20,6 +20,7 @@ import (
 type Round struct {
 	Steps    []Step    `json:"steps,omitempty"` // in the order of their medians
 	StandIns []StandIn `json:"stand_ins,omitempty"`
+	Phases   []Phase   `json:"phases,omitempty"`
 }
 
 // A Step is when the nodes of one role and position reached a moment, in seconds from the deadline.
@@ -30,6 +31,7 @@ type Step struct {
 	Nodes    int           `json:"nodes"`
 	First    float64       `json:"first_s"`
 	Median   float64       `json:"median_s"`
+	Most     float64       `json:"p90_s"`
 	Last     float64       `json:"last_s"`
 	// Slowest is the node that came last, unless another was as late.
 	Slowest *netconf.ID `json:"slowest,omitempty"`
@@ -43,8 +45,9 @@ type StandIn struct {
 
 // A Collector gathers the nodes' reports. Its zero value is ready, and it is safe for concurrent use.
 type Collector struct {
-	mu     sync.Mutex
-	rounds map[uint64]*collected
+	mu       sync.Mutex
+	rounds   map[uint64]*collected
+	machines []machine
 }
 
 type collected struct {
@@ -115,7 +118,7 @@ func summarise(key stepKey, times map[netconf.ID]float64) Step {
 	last := len(nodes) - 1
 	s := Step{
 		Position: key.position, Role: key.role, Name: key.name, Nodes: len(nodes),
-		First: times[nodes[0]], Median: times[nodes[last/2]], Last: times[nodes[last]],
+		First: times[nodes[0]], Median: times[nodes[last/2]], Most: times[nodes[(len(nodes)*9-1)/10]], Last: times[nodes[last]],
 	}
 	if last > 0 && times[nodes[last-1]] < s.Last {
 		s.Slowest = &nodes[last]
