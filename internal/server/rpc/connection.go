@@ -170,7 +170,8 @@ func (c *connection) ping(ctx context.Context) bool {
 	return err == nil
 }
 
-func (c *connection) isSilent() bool { return c.expecting.Load() && c.isOpen() }
+// isSilent reports whether the connection is open, and has delivered nothing for at least quietAfter since a call was sent.
+func (c *connection) isSilent() bool { return c.checking.Load() && c.expecting.Load() && c.isOpen() }
 
 // isOpen reports whether the connection takes calls. It is false for nil.
 func (c *connection) isOpen() bool { return c != nil && c.calls.Err() == nil }

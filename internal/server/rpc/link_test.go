@@ -133,6 +133,37 @@ func TestAConnectionThatWasOnlyDelayedIsKept(t *testing.T) {
 	})
 }
 
+// A node's readiness rests on IsConnected, and servers have calls under way for most of the time.
+func TestAPeerCountsAsConnectedUntilItsAnswersAreOverdue(t *testing.T) {
+	withDialledPeer(t, func(t *testing.T, p *dialledPeer) {
+		p.call(t.Context(), 0)
+		go p.call(t.Context(), time.Hour)
+		for began := time.Now(); time.Since(began) < 2*heartbeatInterval; time.Sleep(roundTripTime / 2) {
+			if !p.IsConnected(worker0) {
+				t.Fatalf("the peer does not count as connected %v into a call", time.Since(began))
+			}
+		}
+
+		p.cut.Store(true)
+		go p.call(t.Context(), 0)
+		time.Sleep(quietAfter)
+		for range 100 {
+			time.Sleep(quietAfter / 7)
+			if p.IsConnected(worker0) {
+				t.Fatal("the peer counts as connected while it is cut off")
+			}
+		}
+
+		p.cut.Store(false)
+		time.Sleep(idleTimeout)
+		go p.call(t.Context(), time.Hour)
+		time.Sleep(roundTripTime / 2)
+		if !p.IsConnected(worker0) || p.CannotReach(worker0) {
+			t.Error("the peer does not count as connected after its return")
+		}
+	})
+}
+
 func TestCallsOnASilentConnectionFailOnceThePeerRefusesDials(t *testing.T) {
 	withDialledPeer(t, func(t *testing.T, p *dialledPeer) {
 		p.call(t.Context(), 0)
