@@ -54,7 +54,7 @@ type line struct {
 }
 
 func (m *Messenger) newLine(number int) *line {
-	m.store.Reserve(lineRecord(number), lineRecordSize)
+	m.writer.Reserve(lineRecord(number), lineRecordSize)
 	return &line{m: m, number: number, dummy: contact.NewDummy(&m.env, number, coverRecord(number)), asked: m.clock.Round()}
 }
 

@@ -143,7 +143,7 @@ type Messenger struct {
 // shared is the state of an open store, which all views of it have in common.
 type shared struct {
 	dir    string
-	store  *store.Store
+	store  *store.Store // nil in a Vault
 	writer *records.Writer
 	net    *client.Network
 	clock  *clock.Clock
@@ -201,6 +201,14 @@ func Create(dir string, passphrase []byte, o Options) error {
 }
 
 func create(dir string, secret store.Secret, o Options) error {
+	set, err := firstRecords(o)
+	if err != nil {
+		return err
+	}
+	return store.Create(dir, secret, set)
+}
+
+func firstRecords(o Options) (records.Set, error) {
 	n, err := client.ParseNetwork(o.Network)
 	if err == nil && o.Fingerprint != "" {
 		err = n.Require(o.Fingerprint)
@@ -208,15 +216,15 @@ func create(dir string, secret store.Secret, o Options) error {
 	o.Lines = cmp.Or(o.Lines, 1)
 	switch {
 	case err != nil:
-		return fmt.Errorf("the network's configuration cannot be used: %w", err)
+		return nil, fmt.Errorf("the network's configuration cannot be used: %w", err)
 	case o.Lines < 1 || o.Lines > MaxLines:
-		return errLines
+		return nil, errLines
 	}
 	first := origin{Format: format, Network: o.Network, Salt: rand.Text()}
 	set := records.Set{settingsRecord: records.Encode(settings{Lines: o.Lines})}
 	if o.Desk != "" {
 		if first.Desk, err = desk.Create(set, n, o.Desk, n.RoundAt(time.Now())); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, name := range originRecords {
@@ -225,7 +233,7 @@ func create(dir string, secret store.Secret, o Options) error {
 	for i := range o.Lines {
 		set[lineRecord(i+1)] = budgetUse{}.encode(nil)
 	}
-	return store.Create(dir, secret, set)
+	return set, nil
 }
 
 // Open unlocks a store, and keeps other processes out of it until Close. Damage that leaves
@@ -251,17 +259,25 @@ func open(dir string, secret store.Secret, tap store.Tap, machine clock.Machine,
 	if err != nil {
 		return nil, err
 	}
-	m := &Messenger{shared: &shared{dir: dir, store: v, writer: records.NewWriter(v), contacts: map[ID]*contact.Contact{}, warnings: map[string]string{}}}
-	m.pack = convo.Pack
-	m.try = contact.Bill.Try
-	m.env = contact.Env{Storage: m.writer, Random: random, Changed: m.notify}
-	m.changed.Store(new(make(chan struct{})))
+	m := newMessenger(v, random)
+	m.dir = dir
+	m.store = v
 	if err := m.load(contents, machine); err != nil {
 		v.Close()
 		return nil, err
 	}
-	m.life, m.end = context.WithCancel(context.Background())
 	return m, nil
+}
+
+// newMessenger returns a messenger that has yet to be loaded.
+func newMessenger(s records.Store, random io.Reader) *Messenger {
+	m := &Messenger{shared: &shared{writer: records.NewWriter(s), contacts: map[ID]*contact.Contact{}, warnings: map[string]string{}}}
+	m.pack = convo.Pack
+	m.try = contact.Bill.Try
+	m.env = contact.Env{Storage: m.writer, Random: random, Changed: m.notify}
+	m.changed.Store(new(make(chan struct{})))
+	m.life, m.end = context.WithCancel(context.Background())
+	return m
 }
 
 // Close stops Run, and releases the store.

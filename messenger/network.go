@@ -75,8 +75,10 @@ func (m *Messenger) keepNetwork() error {
 
 // trackNoise updates the lowest noise, once any line has had a round's keys and so may have sent. It goes by
 // those keys, because a new store may take part in some rounds before it has fetched their edition.
-func (m *Messenger) trackNoise() {
-	if announced := int64(m.net.AnnouncedNoise()); announced > 0 {
+func (m *Messenger) trackNoise() { m.noteNoise(int64(m.net.AnnouncedNoise())) }
+
+func (m *Messenger) noteNoise(announced int64) {
+	if announced > 0 {
 		m.leastNoise.Store(min(announced, cmp.Or(m.leastNoise.Load(), announced)))
 	}
 }

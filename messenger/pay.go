@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/price"
@@ -8,7 +9,10 @@ import (
 
 // payingTime is roughly by how long the work delays a knock, in whole periods. See journal/price.md.
 func (m *Messenger) payingTime() time.Duration {
-	const perTry = 2 * time.Minute / time.Duration(price.Full)
+	perTry := 2 * time.Minute / time.Duration(price.Full)
+	if runtime.GOARCH == "wasm" {
+		perTry *= 7 // 4 to 6 µs in Chromium on a server, where a native try took 0.7
+	}
 	return (perTry * time.Duration(m.net.KnockPrice(m.clock.Round()))).Round(m.net.Period())
 }
 

@@ -105,7 +105,7 @@ func (m *Messenger) configure(change func(*settings)) error {
 	if err := m.writer.Put(settingsRecord, data); err != nil {
 		return err
 	}
-	m.store.Reserve(settingsRecord, len(data)+records.Spare)
+	m.writer.Reserve(settingsRecord, len(data)+records.Spare)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.settings = s
@@ -143,7 +143,7 @@ func (m *Messenger) load(c store.Contents, machine clock.Machine) (err error) {
 	var saved savedClock
 	set.Decode(clockRecord, &saved)
 	m.clock = clock.New(machine, m.net, saved.State)
-	m.store.Reserve(clockRecord, clockRecordSize)
+	m.writer.Reserve(clockRecord, clockRecordSize)
 	m.env.Network = m.net
 	m.env.Clock = m.clock
 	m.env.Listed = m.listed
@@ -176,7 +176,7 @@ func (m *Messenger) loadSettings(set records.Set) {
 }
 
 func (m *Messenger) reportDamage(c store.Contents) {
-	m.store.Reserve(settingsRecord, len(c.Records[settingsRecord])+records.Spare)
+	m.writer.Reserve(settingsRecord, len(c.Records[settingsRecord])+records.Spare)
 	if c.Lost != m.settings.Lost {
 		m.settings.Lost = c.Lost
 		m.settings.LostAt = m.clock.Now()

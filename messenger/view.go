@@ -256,7 +256,7 @@ func (m *Messenger) Status() Status {
 	}
 	// A script may ask before cleanUp has run, and cleanUp may have reported another error.
 	saysSo := func(warning string) bool { return strings.Contains(warning, ErrUncertain.Error()) }
-	if m.store.Uncertain() && !slices.ContainsFunc(s.Warnings, saysSo) {
+	if m.store != nil && m.store.Uncertain() && !slices.ContainsFunc(s.Warnings, saysSo) {
 		s.Warnings = append(s.Warnings, diskWarning(ErrUncertain))
 	}
 	m.describeLines(&s, lines)

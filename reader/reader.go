@@ -1,6 +1,7 @@
 // Package reader runs what a newsroom's ordinary readers run, so that using deaddrop marks nobody as a source:
 // one idle line, and the scheduled reads of the table in which desks' answers wait. It needs no passphrase,
-// and holds no secret that outlasts a round.
+// and holds no secret that outlasts a round. A source attaches a vault to it (messenger.Vault), which changes
+// neither what it sends nor what it stores, as far as anyone without the passphrase can tell.
 //
 // On the wire a Reader is an idle messenger with one line, from the moment that it starts. Only a restart differs:
 // a Reader claims no onion of an earlier run, and does not read an issue of the table twice. It builds at most one
@@ -14,18 +15,22 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/lookup"
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/device/socks"
+	"github.com/harborline/deaddrop/internal/device/vault"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
@@ -66,6 +71,7 @@ type Reader struct {
 	started atomic.Bool
 
 	line         atomic.Pointer[client.Line] // the latest
+	attached     atomic.Pointer[attachment]
 	rounds       atomic.Int64
 	reads        atomic.Int64
 	readFailures atomic.Int64 // since the last good read
@@ -95,6 +101,7 @@ func New(cfg *Config) (*Reader, error) {
 
 	r := &Reader{cfg: *cfg, net: n, records: stored}
 	r.life, r.stop = context.WithCancel(context.Background())
+	r.Attach(nil)
 	return r, nil
 }
 
@@ -142,8 +149,10 @@ func (r *Reader) transport() (dial quiet.DialFunc, listen quiet.ListenFunc) {
 // runLine keeps a line going. Only a failing Storage stops one, since a round that cannot be recorded gets no onion.
 func (r *Reader) runLine(slots quiet.Slots, dial quiet.DialFunc, listen quiet.ListenFunc) {
 	cfg := client.Config{
-		Network: r.net, Store: r.records.line, Report: r.count, Rand: r.cfg.Rand,
-		Dial: dial, Listen: listen, Proxied: r.cfg.Proxy != "", AwaitQuiet: slots.Await,
+		Network: r.net, Store: lineStore{r, slots}, Rand: r.cfg.Rand,
+		Compose: func(round uint64) *client.Message { return r.compose(slots, round) },
+		Report:  func(result client.Result) { r.report(slots, result) },
+		Dial:    dial, Listen: listen, Proxied: r.cfg.Proxy != "", AwaitQuiet: slots.Await,
 		Resends: true, // as in a messenger, since gateways can tell
 		Forgets: true,
 	}
@@ -160,32 +169,55 @@ func (r *Reader) runLine(slots quiet.Slots, dial quiet.DialFunc, listen quiet.Li
 	}
 }
 
-func (r *Reader) count(result client.Result) {
-	if result.Outcome == client.Idle {
+func (r *Reader) report(slots quiet.Slots, result client.Result) {
+	if result.Outcome == client.Idle || result.Outcome == client.Posted {
 		r.rounds.Add(1)
 	}
+	r.call(slots, vault.Call{Result: &result})
 }
 
-// readTable reads a random row whenever a messenger would read.
+// readTable reads the row that the stored vault points to whenever a messenger would read.
 func (r *Reader) readTable(slots quiet.Slots, dial quiet.DialFunc) {
 	servers := lookup.New(lookup.Config{
 		Net: r.net.Configuration(), Dial: dial, Proxied: r.cfg.Proxy != "", AwaitQuiet: slots.Await, Random: r.cfg.Rand,
+		ByLocator: true,
 	})
 	servers.Run(r.life, lookup.Hooks{
-		Has:    func(issue uint64) bool { return r.records.issue.holds(issueRecord(r.net, issue)) },
-		Choose: func([]table.Head) (int, []byte) { return -1, nil },
-		Got:    r.noteRead,
+		Has:    func(issue uint64) bool { return r.records.issue.begins(issueRecord(r.net, issue)) },
+		Choose: r.choose,
+		Got: func(result lookup.Result) {
+			r.noteRead(slots, result)
+			r.call(slots, vault.Call{})
+		},
 	})
 }
 
-func (r *Reader) noteRead(result lookup.Result) {
+// choose selects among the listed desks, and not among the heads, since a corrupt position can withhold those.
+func (r *Reader) choose(heads []table.Head) (block int, locator []byte) {
+	n := r.net.Configuration()
+	state, _ := r.records.vault.state()
+	desk, row := state.Row(n.At(table.TimetableOf(n).IssueAt(time.Now())).Desks)
+	return slices.IndexFunc(heads, func(h table.Head) bool { return h.Desk == desk }), row[:]
+}
+
+func (r *Reader) noteRead(slots quiet.Slots, result lookup.Result) {
 	if result.Err != nil {
 		r.readFailures.Add(1)
 		return
 	}
 	r.readFailures.Store(0)
-	r.reads.Add(1)
-	r.records.issue.Save(issueRecord(r.net, result.Issue)) // if this fails, the next run reads the issue again
+	defer r.reads.Add(1)
+
+	slots.Await(r.life)
+	read := &vault.Read{Desk: result.Head.Desk, Issue: result.Head.Issue, Salt: result.Head.Salt, Cell: *cmp.Or(result.Cell, new(table.Cell))}
+	copy(read.Locator[:], result.ID)
+	for i, h := range result.Heads {
+		read.Served[i] = h.Desk
+	}
+	state, _ := r.records.vault.state()
+	if sealed, err := state.SealRead(read); err == nil {
+		r.records.issue.Save(append(issueRecord(r.net, result.Issue), sealed...)) // if this fails, the next run reads the issue again
+	}
 }
 
 // keepEdition stores each new edition, and tries again once a period while that fails.

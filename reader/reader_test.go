@@ -273,7 +273,7 @@ func TestAnIssueIsReadOnceHoweverManyVisitsItHas(t *testing.T) {
 		if !slices.Equal(reads, []int64{1, 0, 1, 0}) {
 			t.Errorf("two visits in each of two issues made %v reads", reads)
 		}
-		if names := slices.Sorted(maps.Keys(d.records)); !slices.Equal(names, []string{"edition", "issue", "line"}) {
+		if names := slices.Sorted(maps.Keys(d.records)); !slices.Equal(names, []string{"edition", "issue", "line", "vault.1", "vault.2"}) {
 			t.Errorf("it stored %q", names)
 		}
 	})

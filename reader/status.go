@@ -1,9 +1,11 @@
 package reader
 
 import (
+	"errors"
 	"time"
 
 	"github.com/harborline/deaddrop/client"
+	"github.com/harborline/deaddrop/internal/device/fetch"
 )
 
 // A Status is a Reader's state at one moment.
@@ -19,6 +21,8 @@ type Status struct {
 	Reads  int64 `json:"reads"`
 	// Warning is a sentence for the user about the most serious trouble, if there is any.
 	Warning string `json:"warning,omitempty"`
+	// Trouble names it for a program: "storage", "clock", "expired", "outdated", "offline" or "table".
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // failuresBeforeWarning leaves a read's quick retries time to succeed.
@@ -26,31 +30,38 @@ const failuresBeforeWarning = 4
 
 // Status returns the present state. It may be called at any time, and sends nothing.
 func (r *Reader) Status() *Status {
-	line := client.Status{State: client.Connecting}
-	if l := r.line.Load(); l != nil {
-		line = l.Status()
-	}
+	line := r.lineStatus()
+	trouble, warning := r.warning(line)
 	return &Status{
 		Network: r.net.Fingerprint(), Edition: r.net.Edition(),
 		State: string(line.State), Transport: string(line.Transport),
 		Rounds: r.rounds.Load(), Reads: r.reads.Load(),
-		Warning: r.warning(line),
+		Warning: warning, Trouble: trouble,
 	}
 }
 
-func (r *Reader) warning(line client.Status) string {
+func (r *Reader) lineStatus() client.Status {
+	if l := r.line.Load(); l != nil {
+		return l.Status()
+	}
+	return client.Status{State: client.Connecting}
+}
+
+func (r *Reader) warning(line client.Status) (trouble, sentence string) {
 	if err := r.records.failure(); err != nil {
-		return "The storage is full or failing, so rounds may be missed: " + err.Error() + "."
+		return "storage", "The storage is full or failing, so rounds may be missed: " + err.Error() + "."
 	}
 	switch expiry := r.net.CheckExpiry(time.Now()); {
 	case line.ClockWrong, line.DatesDisagree:
-		return "This device's clock seems to be wrong. Check its date and time."
+		return "clock", "This device's clock seems to be wrong. Check its date and time."
 	case expiry == client.ErrConfigurationExpired:
-		return "The network's configuration has expired. A newer one arrives by itself, unless all the gateways have moved."
+		return "expired", "The network's configuration has expired. A newer one arrives by itself, unless all the gateways have moved."
+	case errors.Is(line.Err, fetch.ErrOtherVersion):
+		return "outdated", "This program and the network are of different versions: " + line.Err.Error() + "."
 	case line.State == client.Offline && line.Err != nil:
-		return "No gateway can be reached: " + line.Err.Error() + "."
+		return "offline", "No gateway can be reached: " + line.Err.Error() + "."
 	case r.readFailures.Load() >= failuresBeforeWarning:
-		return "The servers that hold newsrooms' answers cannot be read. Check that this device can make TCP connections."
+		return "table", "The servers that hold newsrooms' answers cannot be read. Check that this device can make TCP connections."
 	}
-	return ""
+	return "", ""
 }

@@ -9,22 +9,26 @@ import (
 	"github.com/harborline/deaddrop/client"
 )
 
-// Storage keeps three small records, which need no encryption:
+// Storage keeps five records, which need no encryption:
 //
-//	"edition"  the newest configuration of the network
-//	"line"     the last round that got an onion
-//	"issue"    the last issue of the table that was read
+//	"edition"             the newest configuration of the network
+//	"line"                the last round that got an onion
+//	"issue"               the last issue of the table that was read, and its row, sealed for the vault
+//	"vault.1", "vault.2"  two copies of a vault, used or not; each has 128 KiB, and is saved in every round
 //
 // Whoever reads them learns which network was used, and when it last was. One Storage must serve one Reader at
 // a time, across all processes and tabs. Calls for different names may overlap.
 type Storage interface {
 	// Load returns what was last saved under a name, or nothing if nothing ever was.
 	Load(name string) ([]byte, error)
-	// Save replaces it. Once it returns nil, the data must survive a power cut.
+	// Save replaces it. Once it returns nil, the data must survive a power cut. One that is cut short may damage that record.
 	Save(name string, data []byte) error
 }
 
-type records struct{ edition, line, issue *record }
+type records struct {
+	edition, line, issue *record
+	vault                vaultCopies
+}
 
 // loadRecords reads the Storage, which may be nil, for the only time.
 func loadRecords(storage Storage) (*records, error) {
@@ -33,7 +37,9 @@ func loadRecords(storage Storage) (*records, error) {
 		line:    &record{name: "line", storage: storage},
 		issue:   &record{name: "issue", storage: storage},
 	}
+	all.vault.copies = [2]*record{{name: "vault.1", storage: storage}, {name: "vault.2", storage: storage}}
 	if storage == nil {
+		all.vault.load()
 		return all, nil
 	}
 
@@ -44,10 +50,13 @@ func loadRecords(storage Storage) (*records, error) {
 		}
 		r.data = bytes.Clone(data)
 	}
+	all.vault.load()
 	return all, nil
 }
 
-func (all *records) list() []*record { return []*record{all.line, all.edition, all.issue} }
+func (all *records) list() []*record {
+	return append([]*record{all.line, all.edition, all.issue}, all.vault.copies[:]...)
+}
 
 // failure returns why some record's latest save failed, or nil.
 func (all *records) failure() error {
@@ -92,10 +101,10 @@ func (r *record) Save(data []byte) (err error) {
 	return err
 }
 
-func (r *record) holds(data []byte) bool {
+func (r *record) begins(data []byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return bytes.Equal(r.data, data)
+	return bytes.HasPrefix(r.data, data)
 }
 
 // forget drops the copy, and reports whether there was one.
@@ -107,7 +116,15 @@ func (r *record) forget() bool {
 	return had
 }
 
-// issueRecord is only ever compared, so a damaged one costs a read and needs no checksum.
+const issueSize = 32 + 8
+
+// sealedRead is what follows the issue in its record.
+func (all *records) sealedRead() []byte {
+	data, _ := all.issue.Load()
+	return data[min(issueSize, len(data)):]
+}
+
+// issueRecord begins the record. It is only ever compared, so a damaged one costs a read and needs no checksum.
 func issueRecord(n *client.Network, issue uint64) []byte {
 	id := n.ID()
 	return binary.BigEndian.AppendUint64(id[:], issue)

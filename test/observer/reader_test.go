@@ -29,12 +29,12 @@ func (d tappedDialer) DialContext(ctx context.Context, network, address string) 
 func (d tappedDialer) Listen() (client.Socket, error) { return d.u.listen() }
 
 // runReader returns a user that has only a tap, and no messenger.
-func (b fixture) runReader() (*user, *reader.Reader) {
+func (b fixture) runReader(storage reader.Storage) (*user, *reader.Reader) {
 	u := &user{fixture: b, random: &scriptedRand{t: b.t}}
 	u.random.left.Store(1)
 	r := nt.Must(reader.New(&reader.Config{
-		Network: nt.Must(b.Net.Newest().Configuration.Marshal()),
-		Dialer:  tappedDialer{u}, TLSOnly: !b.path.datagrams, Rand: tabletest.SameSchedule{Reader: u.random},
+		Network: nt.Must(b.Net.Newest().Configuration.Marshal()), Storage: storage,
+		Dialer: tappedDialer{u}, TLSOnly: !b.path.datagrams, Rand: tabletest.SameSchedule{Reader: u.random},
 	}))
 
 	var running sync.WaitGroup
@@ -69,7 +69,7 @@ func testReader(t *testing.T, p path) {
 		b.after(start)
 
 		idle := b.create(t.TempDir(), messenger.Options{}).run()
-		tap, r := b.runReader()
+		tap, r := b.runReader(nil)
 		b.after(start + 5*issueRounds)
 
 		sameList(t, "a reader beside an idle messenger", tap.seen(), idle.seen())

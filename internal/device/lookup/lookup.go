@@ -37,6 +37,8 @@ type Config struct {
 	Now func() time.Time
 	// Random, if set, replaces crypto/rand in choosing times and servers. Only New reads it. Shares never come from it.
 	Random io.Reader
+	// ByLocator says that Choose returns a table.Locator in place of an ID.
+	ByLocator bool
 }
 
 // A Client can make one read and one upload at a time.

@@ -42,7 +42,7 @@ func (c *Client) read(ctx context.Context, choose Choose, used *servers) Result 
 	}
 
 	c.cfg.AwaitQuiet(ctx)
-	target, id := pick(heads, choose)
+	target, id := c.pick(heads, choose)
 	answers, err := a.ask(table.Split(a.manifests, target))
 	hangUp()
 	if err != nil {
@@ -61,16 +61,21 @@ func (c *Client) read(ctx context.Context, choose Choose, used *servers) Result 
 }
 
 // pick returns the chosen conversation's row and ID, or else a random row and nil.
-func pick(heads []table.Head, choose Choose) (table.Target, []byte) {
+func (c *Client) pick(heads []table.Head, choose Choose) (table.Target, []byte) {
 	anyBlock, _ := crand.Int(crand.Reader, big.NewInt(int64(len(heads))))
-	anyID := []byte(crand.Text())
+	anyID := make([]byte, len(table.Locator{}))
+	crand.Read(anyID)
+	index := table.Head.Index
+	if c.cfg.ByLocator {
+		index = func(h table.Head, locator []byte) int { return h.Locate(table.Locator(locator)) }
+	}
 
 	block, id := choose(heads)
 	if block < 0 {
 		block = int(anyBlock.Int64())
-		return table.Target{Block: block, Index: heads[block].Index(anyID)}, nil
+		return table.Target{Block: block, Index: index(heads[block], anyID)}, nil
 	}
-	return table.Target{Block: block, Index: heads[block].Index(id)}, id
+	return table.Target{Block: block, Index: index(heads[block], id)}, id
 }
 
 // An attempt is the public part of one try at reading.

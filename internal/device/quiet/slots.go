@@ -35,9 +35,15 @@ const (
 const maxAttempts = 10
 
 // NewSlots starts the first slot now.
-func NewSlots(period time.Duration) Slots {
-	return Slots{start: time.Now(), unit: period / slotsPerPeriod / slotEnds}
+func NewSlots(period time.Duration) Slots { return SlotsFrom(time.Now(), period) }
+
+// SlotsFrom returns slots that are in step with those whose Began gave the time, perhaps in another process.
+func SlotsFrom(began time.Time, period time.Duration) Slots {
+	return Slots{start: began, unit: period / slotsPerPeriod / slotEnds}
 }
+
+// Began is when the present slot did.
+func (s Slots) Began() time.Time { return time.Now().Add(-s.elapsed()) }
 
 func (s Slots) elapsed() time.Duration { return time.Since(s.start) % (slotEnds * s.unit) }
 

@@ -46,7 +46,7 @@ func BuildFrom(random io.Reader, network Hash, identity ed25519.PrivateKey, issu
 		if try == maxSalts {
 			return nil, errors.New("build a block: two contacts have the same ID")
 		}
-		random.Read(head.Salt[:])
+		random.Read(head.Salt[:SaltSize-saltMark])
 		head.Pilots = findPilots(padded, head.Salt, rows, pace)
 	}
 

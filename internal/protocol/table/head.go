@@ -100,14 +100,33 @@ func cutHead(b []byte) (h Head, rest []byte, err error) {
 // A tag stands for one conversation in one block.
 type tag Hash
 
-// newTag is the messenger's D(id, salt, "row tag").
-func newTag(id []byte, salt Salt) tag {
-	key, err := hkdf.Key(sha256.New, id, salt[:], "deaddrop talk 1 row tag", len(tag{}))
+// derive is the messenger's D.
+func derive(secret, salt []byte, label string) Hash {
+	key, err := hkdf.Key(sha256.New, secret, salt, "deaddrop talk 1 "+label, len(Hash{}))
 	if err != nil {
 		panic(err)
 	}
-	return tag(key)
+	return Hash(key)
 }
+
+// A Locator finds a conversation's row. Unlike the ID, it cannot tell whether the block has one for it.
+type Locator [sha256.Size]byte
+
+// LocatorOf returns the Locator of a conversation's ID.
+func LocatorOf(id []byte) Locator { return Locator(derive(id, nil, "row locator")) }
+
+// saltMark is how many zeros end the salt of a block whose tags come from locators. Earlier releases took
+// them from the IDs, and the servers keep such a block until its desk replaces it.
+const saltMark = 4
+
+func newTag(id []byte, salt Salt) tag {
+	if [saltMark]byte(salt[SaltSize-saltMark:]) != [saltMark]byte{} {
+		return tag(derive(id, salt[:], "row tag"))
+	}
+	return LocatorOf(id).tag(salt)
+}
+
+func (l Locator) tag(salt Salt) tag { return tag(derive(l[:], salt[:], "row tag")) }
 
 func (t tag) bucket(rows int) int {
 	return int(binary.BigEndian.Uint32(t[:]) % uint32(rows/rowsPerBucket))
@@ -123,10 +142,12 @@ func (t tag) index(pilot uint16, rows int) int {
 
 // Index is the row of the conversation with that ID. Every ID has one, but the row of an ID
 // that was not given to Build holds something else.
-func (h Head) Index(id []byte) int {
-	t := newTag(id, h.Salt)
-	return t.index(h.Pilots[t.bucket(h.Rows)], h.Rows)
-}
+func (h Head) Index(id []byte) int { return h.indexOf(newTag(id, h.Salt)) }
+
+// Locate is Index for the ID's Locator. In a block of an earlier release, it gives a random row.
+func (h Head) Locate(l Locator) int { return h.indexOf(l.tag(h.Salt)) }
+
+func (h Head) indexOf(t tag) int { return t.index(h.Pilots[t.bucket(h.Rows)], h.Rows) }
 
 // Check returns the row's cell if the row is the block's, at that very index.
 func (h Head) Check(index int, row *Row) (*Cell, error) {
