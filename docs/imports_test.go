@@ -27,7 +27,7 @@ var importRules = []struct {
 	// The client's side never imports the servers' side, nor the reverse.
 	{"app", "messenger reader client device protocol host", ""},
 	{"messenger", "client device protocol host/sleep", ""},
-	{"reader", "client device/lookup device/quiet device/socks protocol host/sleep", "os"},
+	{"reader", "client device/fetch device/lookup device/quiet device/socks device/vault protocol host/sleep", "os"},
 	{"client/websocket", "device/quiet protocol host/connlimit host/wsconn", ""},
 	{"client", "device/quiet device/session device/fetch device/socks protocol host/durable host/lockfile", ""},
 	{"device/contact", "client device/clock device/filelog device/history device/records protocol", "net os"},

@@ -149,6 +149,7 @@ translates them.
 | [scans-in-black-and-white](scans-in-black-and-white.md) | A page of text goes as a PNG of one bit a pixel, unless a threshold would bring out faint detail; JBIG is a third smaller, and no browser shows it |
 | [files-as-text-and-pixels](files-as-text-and-pixels.md) | Send what a file shows. PDFium in WebAssembly beat a pure-Go reader, at 9.8 MB; a character that changes no pixel is hidden |
 | [tips](tips.md) | A first message on the boards: 33 rounds for 1,000 characters, under ML-KEM, and with no write at the desk that depends on it |
+| [vaults](vaults.md) | A source's messenger inside a reader: who stores it and when, row locators, and the size of the crowd |
 | [brief-tips](brief-tips.md) | A kind of tip that fits one visit, and what it gives up |
 | [price](price.md) | A proof of work for each knock, hidden in the ephemeral key of its box, and why it is not memory-hard |
 | [spool](spool.md) | A desk writes every board to disk before it searches it, which replaces four mechanisms and drops no paid request |

@@ -38,12 +38,8 @@ so this tells the two programs apart. It will not tell a reader from a source wh
 
 The plan is a **shell**, which is this package in one Worker, and a **vault**, which is the messenger in a second Worker with no network.
 
-1. **A way to attach the vault.** `Reader` gets one method, which takes an interface of two calls in bytes: compose a round's message, and take its result. They become
-   `client.Config.Compose` and `Report` in `runLine`. The line already hides their time, and idles when `Compose` is late. The shell must make the same calls to a stand-in while no vault is open. Nothing in `Storage` changes,
-   because `Forgets` keeps messages out of it. The vault must count a knock before it hands it over.
-2. **Row locators.** A row's tag derives from the conversation's ID today, and storing that would show that a conversation exists. With a locator, which is random for a reader, `Choose` reads the stored locator's row,
-   and the record `issue` also holds the cell.
-3. **A vault of one size for everybody,** a Web Lock against a second tab, storage in OPFS, the page, and `deaddrop-server site`.
-4. **The size of the crowd,** shown to a source. `knock --check` still says "hidden" on a network with no clients. The figure must reach every client in the same way, so it needs a field in what all of them already get,
+1. **The vault and row locators** have [been built since](vaults.md).
+2. **For browsers,** a Web Lock against a second tab, storage in OPFS, the page, and `deaddrop-server site`.
+3. **The size of the crowd,** shown to a source. `knock --check` still says "hidden" on a network with no clients. The figure must reach every client in the same way, so it needs a field in what all of them already get,
    such as the announcement. Brief tips exist, and the page must offer them.
-5. **Tests in real browsers** of storage, tabs, size and timing, and a review by someone who did not write it. Today one test runs a reader without storage in Chromium. Nothing has been run on a phone.
+4. **Tests in real browsers** of storage, tabs, size and timing, and a review by someone who did not write it. Today one test runs a reader without storage in Chromium. Nothing has been run on a phone.
