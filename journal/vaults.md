@@ -37,4 +37,5 @@ A seized desk can still recognise its sources' locators on seized phones. No des
 All on the fake clock, which cannot see processor time.
 
 - `observer.TestASourceLooksLikeAReader`: a source that tips, reads and posts, through a vault that sometimes hangs for 45 s, has a plain reader's packets and writes to the nanosecond.
-- `messenger.TestNoKillLosesWhatAVaultHasSaved`: 80 kills, some in the middle of a write, lose nothing that was called saved, and leave no knock uncounted.
+  It failed when the reader skipped the write of an unchanged vault, and when the line's save waited for the vault.
+- `messenger.TestNoKillLosesWhatAVaultHasSaved`: 80 kills, some in the middle of a write, lose nothing that was called saved, and leave no knock uncounted. It failed with one copy in place of two.
