@@ -25,6 +25,7 @@ A reader keeps no results across visits, so the vault stores the rounds that may
 A conversation's ID opens its row's header. Stored in the clear, it would show anyone with the table that a conversation exists. The tag now comes from a locator, which is a hash of the ID. Three further things would have shown a vault's use:
 
 - **A stored desk.** A reader's would date from its first visit, and a source's from its tip. So the state has 32 random bytes, which select a listed desk by rendezvous hashing, and a vault tries values until its desk wins. When an edition adds a desk, one source in n + 1 reads the wrong block until it next unlocks.
+  A review found that the choice must be among the desks that the app offers. With ten listed and one offered, nine readers in ten were cleared by their storage.
 - **A stored cell.** After a tip it would be the old locator's. So it is sealed to a public key in the state, whose private key a reader never has.
 - **Choosing among the blocks that were served.** A corrupt position could then choose the desk.
 

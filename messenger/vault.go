@@ -50,6 +50,7 @@ type Vault struct {
 	line    *line
 	records *vaultRecords
 	key     *vault.Key
+	desks   string // as in reader.Config
 
 	paying     sync.WaitGroup
 	mu         sync.Mutex // held across each call of the reader, and each change
@@ -94,8 +95,8 @@ func openVault(handover []byte, secret store.Secret, create bool) (*Vault, error
 	}
 	state := (*vault.State)(call.State)
 	v := &Vault{
-		key:  vault.NewKey(state.Salt(), secret(state.Salt(), store.Normalised)),
-		held: call.Held, offered: call.Held, current: map[vault.Version]bool{}, stopPaying: func() {},
+		key:   vault.NewKey(state.Salt(), secret(state.Salt(), store.Normalised)),
+		desks: call.Desks, held: call.Held, offered: call.Held, current: map[vault.Version]bool{}, stopPaying: func() {},
 	}
 
 	contents, opened := v.key.Open(state)
@@ -286,8 +287,7 @@ func (v *Vault) seal() (s *vault.State) {
 	contents := v.records.encode()
 	defer clear(contents)
 
-	n := v.m.net.Configuration()
-	listed := n.At(table.TimetableOf(n).IssueOf(v.m.clock.Round())).Desks
+	listed := vault.Choices(v.m.net.Configuration(), v.m.clock.Round(), v.desks)
 	turns := v.m.readers()
 	next := slices.IndexFunc(turns, func(c *contact.Contact) bool { return locatorOf(c) == v.lastRow }) + 1
 	for _, c := range slices.Concat(turns[next:], turns[:next]) {

@@ -80,6 +80,7 @@ type phone struct {
 	*Vault
 	desk    *user
 	profile *profile
+	offered string // as reader.Config.Desks
 	reader  *reader.Reader
 	running sync.WaitGroup
 }
@@ -100,7 +101,7 @@ func withPhone(t *testing.T, f func(*phone)) {
 func (p *phone) visit() {
 	p.profile.set(false, 0)
 	r := must(reader.New(&reader.Config{
-		Network: p.Net.Text(), Storage: p.profile, Dialer: worldDialer{p.World}, Rand: tabletest.SameSchedule{Reader: cryptorand.Reader},
+		Network: p.Net.Text(), Storage: p.profile, Desks: p.offered, Dialer: worldDialer{p.World}, Rand: tabletest.SameSchedule{Reader: cryptorand.Reader},
 	}))
 	p.reader = r
 	p.running.Go(func() { r.Run() })
@@ -373,6 +374,33 @@ func TestAVaultRefusesWhatItCannotUse(t *testing.T) {
 		call.Network = gw.New(p.T, 1).Net.Text()
 		_, err = CreateVault(call.Encode(), string(passphrase))
 		p.want(err, ErrVaultNetwork)
+	})
+}
+
+// A reader whose storage pointed to a desk that the app does not offer could not be a source.
+func TestAVaultPointsOnlyToTheDesksThatAreOffered(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	withPhone(t, func(p *phone) {
+		other := p.create(Options{Desk: "Other"}).start()
+		tabletest.List(p.World, table.RowStep, must(other.Listing()).Key)
+		p.offered = p.desk.Status().Fingerprint
+		p.rounds(5)
+		p.kill()
+		p.visit()
+		p.unlock(true)
+		_, err := p.Tip(must(other.Card()), "a tip", true)
+		p.want(err, ErrNotListed)
+		p.tip("a tip", true)
+		p.untilSaved("a tip (posted)")
+		must(p.desk.Send(p.accept("a tip"), "go on"))
+		p.comeBack()
+		p.untilSaved("a tip (delivered)", "go on (received)")
+
+		round := p.Net.RoundAt(time.Now())
+		choices := vault.Choices(p.m.net.Configuration(), round, p.offered)
+		if all := vault.Choices(p.m.net.Configuration(), round, ""); len(all) != 2 || len(choices) != 1 {
+			p.Errorf("a reader chooses among %d of %d desks", len(choices), len(all))
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/deaddrop/internal/device/contact"
 	"github.com/harborline/deaddrop/internal/device/history"
 	"github.com/harborline/deaddrop/internal/device/records"
+	"github.com/harborline/deaddrop/internal/device/vault"
 )
 
 // A VaultView is a vault at one moment.
@@ -104,7 +105,7 @@ func (v *Vault) Tip(card, text string, brief bool) (string, error) {
 
 	var id ID
 	err = v.send("", func() (err error) {
-		if !v.m.listed(desk.Fingerprint) {
+		if !v.m.listed(desk.Fingerprint) || !vault.Offers(v.desks, desk.Fingerprint) {
 			return ErrNotListed
 		}
 		id, err = v.m.knockOnce(kindOfTip(brief), "", card, text)

@@ -42,6 +42,9 @@ type Config struct {
 	// Storage outlasts the Reader. Without it, each run starts from Network, reads the table, and is kept from a
 	// second onion only by the clock: it skips the round that is open when it starts.
 	Storage Storage
+	// Desks has the fingerprints, joined by commas, of the only desks that a vault may write to. Set it if the app offers
+	// only some of the listed ones. Otherwise storage that points to another would show that it is no source's.
+	Desks string
 
 	// Proxy is the HOST:PORT of a SOCKS5 proxy, such as Tor's. If it is set, nothing is sent by another way.
 	Proxy string
@@ -194,9 +197,8 @@ func (r *Reader) readTable(slots quiet.Slots, dial quiet.DialFunc) {
 
 // choose selects among the listed desks, and not among the heads, since a corrupt position can withhold those.
 func (r *Reader) choose(heads []table.Head) (block int, locator []byte) {
-	n := r.net.Configuration()
 	state, _ := r.records.vault.state()
-	desk, row := state.Row(n.At(table.TimetableOf(n).IssueAt(time.Now())).Desks)
+	desk, row := state.Row(vault.Choices(r.net.Configuration(), r.net.RoundAt(time.Now()), r.cfg.Desks))
 	return slices.IndexFunc(heads, func(h table.Head) bool { return h.Desk == desk }), row[:]
 }
 

@@ -65,6 +65,7 @@ func (r *Reader) describe(call *vault.Call) *vault.State {
 	call.Held = held.Version()
 	call.Stored = stored
 	call.Network = r.net.Text()
+	call.Desks = r.cfg.Desks
 	call.Noise = r.net.AnnouncedNoise()
 	call.Read = r.records.sealedRead()
 

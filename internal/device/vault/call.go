@@ -20,6 +20,7 @@ type Call struct {
 	State        []byte `json:",omitzero"` // the one that is held; only in a handover
 
 	Network    []byte // the newest configuration
+	Desks      string // as in reader.Config
 	Noise      int    // as client.Network.AnnouncedNoise
 	Signed     uint64 // this and the next are as in client.Status
 	ClockWrong bool

@@ -15,9 +15,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"github.com/harborline/deaddrop/internal/protocol/convo"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
@@ -69,7 +71,19 @@ func (s *State) Salt() []byte { return bytes.Clone(s[saltAt:versionAt]) }
 // Version tells the State from every other.
 func (s *State) Version() Version { return Version(s[versionAt:]) }
 
-// Row returns the desk and the locator to read. The desk is zero if none is listed.
+// Choices returns the desks that a State can point to in a round. They are the listed ones whose fingerprints are
+// offered, or all if none is. If readers pointed to a desk that no source can write to, their storage would clear them.
+func Choices(n *netconf.Network, round uint64, offered string) []netconf.Desk {
+	listed := slices.Clone(n.At(table.TimetableOf(n).IssueOf(round)).Desks)
+	return slices.DeleteFunc(listed, func(d netconf.Desk) bool { return !Offers(offered, convo.Fingerprint(d.Key)) })
+}
+
+// Offers reports whether reader.Config.Desks allows a desk.
+func Offers(offered, fingerprint string) bool {
+	return offered == "" || slices.Contains(strings.Split(offered, ","), fingerprint)
+}
+
+// Row returns the desk and the locator to read, given the Choices. The desk is zero if there are none.
 func (s *State) Row(listed []netconf.Desk) (table.Desk, table.Locator) {
 	return selected([32]byte(s[drawAt:]), listed), table.Locator(s[locatorAt:])
 }
