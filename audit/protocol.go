@@ -22,9 +22,9 @@ const (
 
 	ready, accepted, entered, isFull, isBusy, isSecond, elsewhere, stalled, otherRound, renew = 16, 17, 18, 19, 20, 21, 22, 23, 24, 25
 
-	answerSize, outcomeSize, keyHalfSize, welcomeSize, plainWelcomeSize = 393, 130, 710, 545, 517
+	answerSize, outcomeSize, keyHalfSize, welcomeSize, plainWelcomeSize = 394, 130, 710, 546, 518
 
-	longDatagram, shortDatagram = 551, 130 // over IPv4
+	longDatagram, shortDatagram = 552, 130 // over IPv4
 	headerSize                  = 28       // of IPv4 and UDP
 
 	everybody = 255
@@ -135,6 +135,7 @@ type response struct {
 	open             int
 	keys             []byte // with their numbers, less the shard
 	shard            int
+	crowd            byte
 	statement        []byte // of a Welcome
 
 	// These are an Outcome's.
@@ -143,7 +144,7 @@ type response struct {
 }
 
 func parseAnswer(b []byte) (response, error) {
-	r := response{status: int(b[0] & 0x1f), congested: b[0]&0x20 != 0, share: int(b[1]), expected: b[2], spread: b[3], edition: int(b[4])}
+	r := response{status: int(b[0] & 0x1f), congested: b[0]&0x20 != 0, share: int(b[1]), expected: b[2], spread: b[3], edition: int(b[4]), crowd: b[365]}
 	switch {
 	case r.status < ready || r.status > renew:
 		return r, fmt.Errorf("an Answer with status %d", r.status)
@@ -164,7 +165,7 @@ func parseWelcome(b []byte) (response, error) {
 	if err != nil || r.ticket == nil {
 		return r, fmt.Errorf("a Welcome with status %d", r.status)
 	}
-	r.ticket.serial, r.statement = b[365:373], b[373:]
+	r.ticket.serial, r.statement = b[366:374], b[374:]
 	return r, nil
 }
 

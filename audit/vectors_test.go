@@ -160,7 +160,7 @@ func (v vector) raw(name string) []byte  { return must(hex.DecodeString(v.Fields
 // The test opens a request as a gateway would. Sealing a valid one's fields must give the same bytes.
 func TestRequestVectors(t *testing.T) {
 	eachVector(t, "requests.json", func(t *testing.T, v vector) bool {
-		size := map[string]map[int]int{"ipv4": {130: 83, 551: 323, 571: 323}, "ipv6": {130: 83, 571: 323}, "tls": {83: 83, 323: 323}}[v.Over][len(v.Message)]
+		size := map[string]map[int]int{"ipv4": {130: 83, 552: 323, 572: 323}, "ipv6": {130: 83, 572: 323}, "tls": {83: 83, 323: 323}}[v.Over][len(v.Message)]
 		if size == 0 {
 			return false
 		}
@@ -192,7 +192,7 @@ func fieldsOf(r response, v vector) map[string]string {
 		maps.Copy(all, map[string]any{"open": r.open, "renew_in": r.renewIn})
 	}
 	if !r.isOutcome {
-		maps.Copy(all, map[string]any{"congested": r.congested, "expected": r.expected, "spread": r.spread, "edition": r.edition})
+		maps.Copy(all, map[string]any{"congested": r.congested, "expected": r.expected, "spread": r.spread, "edition": r.edition, "crowd": r.crowd})
 	}
 	if r.keys != nil {
 		maps.Copy(all, map[string]any{"keys": r.keys, "shard": r.shard})

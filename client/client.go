@@ -222,10 +222,23 @@ type Status struct {
 	// Signed is the latest round whose keys have come, signed by all three positions. Unlike
 	// ClockWrong it cannot be forged: that round's deadline is at most three periods away.
 	Signed uint64
+	// Crowd is what a gateway has last said, or zero if none could tell.
+	Crowd Crowd
 	// Err is why there is no connection, if that is known.
 	Err error
 	// Expiry is what Network.CheckExpiry returns now. Show it to the user, unless it is nil.
 	Expiry error
+}
+
+// SmallCrowd is the number of clients under which being online is suspicious in itself.
+const SmallCrowd = 1000
+
+// A Crowd says how many clients took part in a recent round. Every client is told that with each upload, and none
+// asks for it. It is only an upper bound on how many a user hides among, because an adversary can add clients
+// of its own, and a gateway can lie.
+type Crowd struct {
+	Clients int  `json:"clients"` // rounded down, by less than an eighth
+	Small   bool `json:"small"`   // there are fewer than SmallCrowd
 }
 
 // A DatesError in Status.Err says that the clock is outside the dates of a gateway's genuine
@@ -312,6 +325,9 @@ func (l *Line) countLoss(e entry) {
 func (l *Line) Status() Status {
 	s := l.session.Status()
 	status := Status{State: State(s.State.String()), ClockWrong: s.ClockWrong, DatesDisagree: s.DatesDisagree, Signed: s.Signed, Err: s.Err, Expiry: l.cfg.Network.CheckExpiry(time.Now())}
+	if clients, known := s.Crowd.Clients(); known {
+		status.Crowd = Crowd{clients, clients < SmallCrowd}
+	}
 	switch {
 	case s.Datagrams:
 		status.Transport = Datagrams

@@ -40,6 +40,5 @@ The plan is a **shell**, which is this package in one Worker, and a **vault**, w
 
 1. **The vault and row locators** have [been built since](vaults.md).
 2. **For browsers,** a Web Lock against a second tab, storage in OPFS, the page, and `deaddrop-server site`.
-3. **The size of the crowd,** shown to a source. `knock --check` still says "hidden" on a network with no clients. The figure must reach every client in the same way, so it needs a field in what all of them already get,
-   such as the announcement. Brief tips exist, and the page must offer them.
+3. **[The size of the crowd](vaults.md#the-size-of-the-crowd) and brief tips** exist, and the page must show them.
 4. **Tests in real browsers** of storage, tabs, size and timing, and a review by someone who did not write it. Today one test runs a reader without storage in Chromium. Nothing has been run on a phone.

@@ -33,6 +33,20 @@ The first plan was to change the tag for everybody, since version 7 makes all cl
 
 A seized desk can still recognise its sources' locators on seized phones. No design that reads the row without the passphrase avoids that.
 
+## The size of the crowd
+
+`knock --check` called a tip hidden on a network with no other client. The figure must reach all clients alike, and nobody may fetch it.
+
+| where | verdict |
+|---|---|
+| a board's summary | Only desks read one, and it counts knocks, not clients. |
+| the signed announcement | It is signed before the round. Signatures would add nothing either, since position 1 can add clients. |
+| the Welcome | It costs nothing in a round, but a messenger would show a figure up to six hours old. |
+| one byte in every Answer | Chosen, while version 7 is unreleased. A round by datagram costs two more bytes. |
+
+Gateways already hear the length of position 1's logged input from the replicas, for shedding. That input has no noise yet, and its length is public, so the figure shows nothing about the split or about who talks.
+A gateway takes what a majority of the replicas say. The limit of 1,000 for a warning is a judgement, and has no derivation.
+
 ## Checked
 
 All on the fake clock, which cannot see processor time.

@@ -11,17 +11,19 @@ import (
 	"github.com/harborline/deaddrop/internal/device/records"
 )
 
-const clockRecordSize = 400
+const clockRecordSize = 500
 
 // A savedClock is the clock's record.
 type savedClock struct {
 	clock.State
 	// RoundsUsed is a second copy of Status.RoundsUsed; see recountRounds.
 	RoundsUsed uint64 `json:",omitzero"`
+	Crowd      Crowd  `json:",omitzero"` // for a messenger that is not running
 }
 
 func (m *Messenger) saveClock(s clock.State) error {
-	return m.writer.Put(clockRecord, records.Encode(savedClock{s, m.Status().RoundsUsed}))
+	status := m.Status()
+	return m.writer.Put(clockRecord, records.Encode(savedClock{s, status.RoundsUsed, status.Crowd}))
 }
 
 // hear adds a line's status to the evidence.

@@ -162,6 +162,7 @@ type shared struct {
 	closing sync.Mutex
 
 	reads   atomic.Pointer[reads] // never changed, only replaced
+	crowd   atomic.Pointer[Crowd] // likewise
 	changed atomic.Pointer[chan struct{}]
 
 	networkMu    sync.Mutex

@@ -83,6 +83,18 @@ func (m *Messenger) noteNoise(announced int64) {
 	}
 }
 
+// A Crowd is the latest client.Crowd that a store has been told, and the hour of that.
+type Crowd struct {
+	client.Crowd
+	At time.Time `json:"at"`
+}
+
+func (m *Messenger) noteCrowd(told client.Crowd) {
+	if told != (client.Crowd{}) {
+		m.crowd.Store(&Crowd{told, m.clock.Now().UTC().Truncate(time.Hour)})
+	}
+}
+
 // trackNetwork updates the warning about unreachable gateways. It returns when a gateway was last reached.
 func (m *Messenger) trackNetwork(s Status, reached time.Time) time.Time {
 	if s.State != client.Offline && s.State != client.Connecting {

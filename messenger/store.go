@@ -142,6 +142,7 @@ func (m *Messenger) load(c store.Contents, machine clock.Machine) (err error) {
 
 	var saved savedClock
 	set.Decode(clockRecord, &saved)
+	m.crowd.Store(&saved.Crowd)
 	m.clock = clock.New(machine, m.net, saved.State)
 	m.writer.Reserve(clockRecord, clockRecordSize)
 	m.env.Network = m.net

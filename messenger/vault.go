@@ -199,6 +199,7 @@ func (v *Vault) hear(call *vault.Call) {
 	m.networkState.Edition = m.net.Edition() // so keepNetwork leaves the text out
 	m.noteNoise(int64(call.Noise))
 	m.keepNetwork()
+	m.noteCrowd(client.Crowd(call.Crowd))
 
 	now, _ := m.clock.Tick(clock.Evidence{Signed: call.Signed, Disputed: call.ClockWrong})
 	m.saveClock(now)

@@ -15,8 +15,10 @@ type VaultView struct {
 	// Saved says that all of this would survive a crash. Until then, ask the user to stay.
 	Saved bool `json:"saved"`
 	// Closed says that the vault must be opened again, and Warnings says why.
-	Closed        bool                `json:"closed,omitempty"`
-	Warnings      []string            `json:"warnings,omitempty"`
+	Closed   bool     `json:"closed,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
+	// Crowd is as in Status. Show it before the user sends, with a warning if it is small.
+	Crowd         Crowd               `json:"crowd,omitzero"`
 	KnocksUsed    int                 `json:"knocksUsed"`
 	FreeBytes     int                 `json:"freeBytes"`
 	Conversations []VaultConversation `json:"conversations"`
@@ -39,7 +41,9 @@ func (v *Vault) View() []byte {
 		return records.Encode(view)
 	}
 
-	view.KnocksUsed = v.m.Status().KnocksUsed
+	status := v.m.Status()
+	view.Crowd = status.Crowd
+	view.KnocksUsed = status.KnocksUsed
 	view.FreeBytes = v.records.free()
 	for _, c := range v.m.Contacts() {
 		view.Conversations = append(view.Conversations, VaultConversation{c, v.m.Messages(c.ID)})

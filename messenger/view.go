@@ -143,6 +143,8 @@ type Status struct {
 	KnocksUsed int    `json:"knocksUsed"`
 	// StayUntil is the time that was given to Messenger.StayUntil, if it is still to come.
 	StayUntil time.Time `json:"stayUntil,omitzero"`
+	// Crowd is zero unless this store has been online, and a gateway could tell.
+	Crowd Crowd `json:"crowd,omitzero"`
 	// Table is set if the network lets desks' answers wait for their readers.
 	Table *TableStatus `json:"table,omitempty"`
 }
@@ -260,6 +262,7 @@ func (m *Messenger) Status() Status {
 		s.Warnings = append(s.Warnings, diskWarning(ErrUncertain))
 	}
 	m.describeLines(&s, lines)
+	s.Crowd = *m.crowd.Load()
 	m.describeExpiry(&s)
 	s.ClockWrong = m.clock.Wrong()
 	s.DatesDisagree = s.heard.OutOfDates
@@ -298,6 +301,9 @@ func (m *Messenger) describeLines(s *Status, lines []*line) {
 		}
 		why = cmp.Or(why, now.Err)
 		m.hear(&s.heard, now)
+		if l == lines[0] && now.Transport != "" {
+			m.noteCrowd(now.Crowd)
+		}
 	}
 	if last.Round > 0 {
 		s.LastOutcome = last.Outcome.String()

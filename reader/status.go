@@ -19,6 +19,8 @@ type Status struct {
 	// Rounds counts those of this run that committed with the Reader's onion, and Reads its good reads of the table.
 	Rounds int64 `json:"rounds"`
 	Reads  int64 `json:"reads"`
+	// Crowd is left out until a gateway has told it. Show it to a source before it writes.
+	Crowd client.Crowd `json:"crowd,omitzero"`
 	// Warning is a sentence for the user about the most serious trouble, if there is any.
 	Warning string `json:"warning,omitempty"`
 	// Trouble names it for a program: "storage", "clock", "expired", "outdated", "offline" or "table".
@@ -35,7 +37,7 @@ func (r *Reader) Status() *Status {
 	return &Status{
 		Network: r.net.Fingerprint(), Edition: r.net.Edition(),
 		State: string(line.State), Transport: string(line.Transport),
-		Rounds: r.rounds.Load(), Reads: r.reads.Load(),
+		Rounds: r.rounds.Load(), Reads: r.reads.Load(), Crowd: line.Crowd,
 		Warning: warning, Trouble: trouble,
 	}
 }

@@ -72,6 +72,7 @@ func (r *Reader) describe(call *vault.Call) *vault.State {
 	line := r.lineStatus()
 	call.Signed = line.Signed
 	call.ClockWrong = line.ClockWrong
+	call.Crowd = vault.Crowd(line.Crowd)
 	return held
 }
 

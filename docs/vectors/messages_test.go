@@ -127,7 +127,7 @@ func workRequest(v vector) vector {
 
 func sampleAnswer(n *netconf.Network, f *nt.Founders) wire.Answer {
 	return wire.Answer{
-		Status: wire.Accepted, Share: 200, Expected: 150, Spread: 90, Edition: 1,
+		Status: wire.Accepted, Share: 200, Expected: 150, Spread: 90, Edition: 1, Crowd: 100,
 		Credential: ticket.Credential{Ticket: sampleTicket, Key: ticket.ClientKey(nt.Seed("next key"))},
 		HasKeys:    true, Keys: wire.PackKeys(new(nt.Announce(nt.Keys(n, round), f))), Shard: 259,
 	}
@@ -205,6 +205,7 @@ func (f fields) answer(a *wire.Answer) {
 	f.number("expected", a.Expected)
 	f.number("spread", a.Spread)
 	f.number("edition", a.Edition)
+	f.number("crowd", a.Crowd)
 	if a.Status.BringsTicket() {
 		f.hex("ticket", a.Credential.Ticket[:])
 		f.hex("key", a.Credential.Key[:])

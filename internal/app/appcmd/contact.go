@@ -128,7 +128,7 @@ func (c *cardCommand) Run(ctx context.Context) error {
 type knockCommand struct {
 	Card  string        `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
 	Name  string        `help:"What to call the desk. The default is the name on its card."`
-	Check bool          `xor:"check" help:"Only show the card's name and fingerprint."`
+	Check bool          `xor:"check" help:"Only show the card's name and fingerprint, and the size of the crowd."`
 	Again string        `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
 	Tip   string        `nonempty:"" placeholder:"FILE" help:"Post the text in this file, or - for standard input, as a tip of up to 4,000 characters. With --check, only show its cost."`
 	Brief bool          `help:"Post the tip as a brief one, of up to about 400 characters. It takes minutes, but a future quantum computer could read it, and a flooded desk may drop it."`
@@ -168,8 +168,8 @@ func (c *knockCommand) Run(ctx context.Context) error {
 	}
 	return c.use(ctx, func(s *store) (cli.Answer, error) {
 		var checked checkedKnock
-		err := s.post("inspect", web.Request{Card: card}, &checked.Claim)
-		text := describeClaim(checked.Claim)
+		err := s.post("inspect", web.Request{Card: card}, &checked.Inspection)
+		text := describeClaim(checked.Claim) + "\n" + describeCrowd(checked.Crowd)
 		if err == nil && tip != "" {
 			checked.Tip = new(messenger.TipCost)
 			err = s.post("tipcost", web.Request{Text: tip, Brief: c.Brief}, checked.Tip)

@@ -16,7 +16,7 @@ import (
 
 // A checkedKnock is what knock --check prints.
 type checkedKnock struct {
-	messenger.Claim
+	web.Inspection
 	Tip *messenger.TipCost `json:"tip,omitempty"`
 }
 
@@ -44,6 +44,21 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 	}
 	noteStripped(messenger.Stripped(text))
 	return text, nil
+}
+
+func describeCrowd(crowd messenger.Crowd) string {
+	if crowd.At.IsZero() {
+		return "How many others use this network is not known until deaddrop chat has run for a few rounds. If they are few, being online can identify you."
+	}
+	clients := "clients were"
+	if crowd.Clients == 1 {
+		clients = "client was"
+	}
+	text := fmt.Sprintf("About %d %s in a recent round, as of %s.", crowd.Clients, clients, crowd.At.Local().Format(time.DateOnly))
+	if crowd.Small {
+		text = "Warning: the crowd is small, so being online can identify you, whatever the cover traffic. " + text
+	}
+	return text + " You hide among that many at most, because an adversary can add clients of its own. Each further visit in which you post narrows the crowd."
 }
 
 func (c *knockCommand) describeTipCost(cost messenger.TipCost) string {

@@ -12,7 +12,7 @@ package web
 //	                           "tab","replaces"}             or for a copy whether it was {"sent"}; also whether it {"needsLine"}, and
 //	                                                         any {"post"}, a PostCost. The draft of a note is ID.note
 //	POST   api/closing        sealed drafts; see closing.go  {}
-//	POST   api/inspect                 {"card","name"}       {"name","fingerprint"}
+//	POST   api/inspect                 {"card","name"}       {"name","fingerprint","crowd"}
 //	POST   api/invite                  {"name"}              Contact
 //	POST   api/join                    {"name","invitation"} Contact
 //	GET    api/contacts/ID/messages                          [Message]
@@ -292,9 +292,15 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 	}
 }
 
+// An Inspection is what a user should see before knocking.
+type Inspection struct {
+	messenger.Claim
+	Crowd messenger.Crowd `json:"crowd,omitzero"`
+}
+
 func (a *api) inspect(r Request) (any, error) {
 	claim, err := a.as(r).Inspect(r.Card)
-	return claim, cmp.Or(err, messenger.CheckName(r.Name))
+	return Inspection{claim, a.m.Status().Crowd}, cmp.Or(err, messenger.CheckName(r.Name))
 }
 
 func (a *api) tipCost(r Request) (any, error) {

@@ -82,6 +82,8 @@ type Status struct {
 	Err error
 	// Signed is the latest round whose verified announcement has come, whatever the clock says.
 	Signed uint64
+	// Crowd is from the latest Answer.
+	Crowd wire.Count
 }
 
 // Announcements are kept from the round before the open one on.
@@ -105,8 +107,9 @@ type Session struct {
 	conns     [core.Links]*connection // nil where there is neither a connection nor a dial
 	socket    Socket                  // nil until a datagram is sent
 	lastErr   error
-	outdated  error                     // see noteDates
-	signed    uint64                    // see Status
+	outdated  error  // see noteDates
+	signed    uint64 // see Status
+	crowd     wire.Count
 	waiters   map[uint64]chan<- result  // by round
 	routes    [keptRoutes]verifiedRoute // by round, modulo the length
 	announced chan struct{}             // closed when a route is added
@@ -275,7 +278,7 @@ func (s *Session) updateFrom(due time.Time, event func(now time.Time)) {
 func (s *Session) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := Status{Status: s.machine.Status(time.Now()), Signed: s.signed}
+	status := Status{Status: s.machine.Status(time.Now()), Signed: s.signed, Crowd: s.crowd}
 	if status.State == Connecting || status.State == Offline {
 		status.Err = s.lastErr
 		// A clock that is wrong by days gets no further than the gateways' certificates.
@@ -506,6 +509,9 @@ func (s *Session) receive(c *connection, message []byte, e *core.Event) {
 		}
 		if s.cfg.Received != nil {
 			s.cfg.Received(e)
+		}
+		if !e.IsOutcome && e.To != core.KeyQuery {
+			s.crowd = e.Welcome.Answer.Crowd
 		}
 		if e.Signed {
 			s.noteStatement(now, e.Gateway, &e.Welcome.Statement)

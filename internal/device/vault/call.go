@@ -22,10 +22,17 @@ type Call struct {
 	Network    []byte // the newest configuration
 	Desks      string // as in reader.Config
 	Noise      int    // as client.Network.AnnouncedNoise
-	Signed     uint64 // this and the next are as in client.Status
+	Signed     uint64 // this and the next two are as in client.Status
 	ClockWrong bool
+	Crowd      Crowd
 	Read       []byte    // see SealRead
 	Slot       time.Time // when one of the traffic gate's slots began
+}
+
+// Crowd is client.Crowd.
+type Crowd struct {
+	Clients int
+	Small   bool
 }
 
 // Encode returns the Call's bytes.

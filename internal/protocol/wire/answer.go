@@ -26,6 +26,8 @@ type Answer struct {
 	Spread Span
 	// Edition is the low byte of the newest edition that it knows.
 	Edition uint8
+	// Crowd is how many uploads a recent round had in all. It changes nothing that a client sends.
+	Crowd Count
 
 	// RenewSoon comes with a ticket whose chain dates from before a revocation, and ends within four periods.
 	// The client must make a handshake at a random time in the next two, and goes on as usual meanwhile.
@@ -100,6 +102,7 @@ func (p *PackedKeys) Announcement(network [32]byte, round uint64) (a netconf.Ann
 func (a *Answer) put(b []byte) {
 	clear(b[:answerFields])
 	copy(b, []byte{byte(a.Status), a.Share, byte(a.Expected), byte(a.Spread), a.Edition})
+	b[keysEnd] = byte(a.Crowd)
 	if a.Status.BringsTicket() {
 		copy(b[5:], a.Credential.Ticket[:])
 		copy(b[5+ticket.Size:], a.Credential.Key[:])
@@ -117,13 +120,14 @@ func (a *Answer) put(b []byte) {
 	if a.HasKeys {
 		b[0] |= hasKeysBit
 		copy(b[5+credentialSize:], a.Keys[:])
-		last := b[answerFields-2:]
+		last := b[keysEnd-2:]
 		be.PutUint16(last, be.Uint16(last)|a.Shard&shardMask)
 	}
 }
 
 func parseAnswer(b []byte) (Answer, error) {
 	a := Answer{Status: Status(b[0] & statusMask), Share: b[1], Expected: Span(b[2]), Spread: Span(b[3]), Edition: b[4]}
+	a.Crowd = Count(b[keysEnd])
 	a.RenewSoon = b[0]&renewSoonBit != 0
 	a.Congested = b[0]&congestedBit != 0
 	switch {
@@ -144,6 +148,28 @@ func parseAnswer(b []byte) (Answer, error) {
 		be.PutUint16(last, be.Uint16(last)&^shardMask)
 	}
 	return a, nil
+}
+
+// A Count is a number of clients, or zero if that is unknown. It holds one more than the number, in floating point
+// with five bits of exponent e and three of mantissa m: m if e is zero, and otherwise (8+m) × 2^(e-1).
+type Count uint8
+
+const maxCount Count = 28 << 3 // about a billion
+
+// CountOf rounds a number down, by less than an eighth.
+func CountOf(clients int) Count {
+	n := uint64(max(clients, 0)) + 1
+	shift := max(0, bits.Len64(n)-4)
+	return Count(min(uint64(shift)<<3+n>>shift, uint64(maxCount)))
+}
+
+// Clients returns the number, and whether it is known.
+func (c Count) Clients() (clients int, known bool) {
+	c = min(c, maxCount)
+	if c < 8 {
+		return max(int(c)-1, 0), c != 0
+	}
+	return int(8+c&7)<<(c>>3-1) - 1, true
 }
 
 // A Span is a part of the period, as a floating-point number with four bits of exponent e and four of

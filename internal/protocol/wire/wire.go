@@ -35,7 +35,8 @@ const (
 	credentialSize = ticket.Size + len(ticket.ClientKey{})
 	keysSize       = onion.Positions*(onion.KeySize+len(netconf.Signature{})) + 8
 	outcomeBody    = 1 + onion.ReplySize
-	answerFields   = 5 + credentialSize + keysSize
+	keysEnd        = 5 + credentialSize + keysSize
+	answerFields   = keysEnd + 1 // and the crowd
 )
 
 // The lengths of requests and their responses.

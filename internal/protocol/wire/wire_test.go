@@ -16,9 +16,20 @@ import (
 
 func TestTheLengthsAreThoseOfTheSpecification(t *testing.T) {
 	got := []int{LongSize, ShortSize, AnswerSize, OutcomeSize, LongDatagram4, LongDatagram6, ShortDatagram, KeyQuerySize, KeyHalfSize, HelloSize, WelcomeSize, PlainWelcomeSize}
-	want := []int{323, 83, 393, 130, 551, 571, 130, 711, 710, 1157, 545, 517}
+	want := []int{323, 83, 394, 130, 552, 572, 130, 711, 710, 1157, 546, 518}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestACountIsRoundedDownByLessThanAnEighth(t *testing.T) {
+	if _, known := Count(0).Clients(); known {
+		t.Error("zero stands for a number")
+	}
+	for n := 0; n < 1<<29; n += 1 + n/100 {
+		if got, known := CountOf(n).Clients(); !known || got > n || got < n-(n+1)/8 {
+			t.Fatalf("%d became %d", n, got)
+		}
 	}
 }
 

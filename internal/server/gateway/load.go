@@ -60,6 +60,8 @@ type load struct {
 	share    atomic.Uint32 // the position's
 	enforced atomic.Uint32 // the highest share that a client may have heard for a round that is open
 
+	crowd atomic.Uint32 // a wire.Count; see countCrowd
+
 	mu       sync.Mutex
 	replicas map[netconf.ID]datedShare
 	highest  [2]uint8 // of share since the last report, and in the round before
@@ -167,6 +169,7 @@ func (l *load) receiveShare(_ context.Context, replica netconf.ID) replicaclient
 		if err == nil {
 			l.replicas[replica] = datedShare{wire.Everybody - answer.Shed, answer.Mixed, time.Now()}
 		}
+		l.crowd.Store(uint32(l.countCrowd()))
 
 		shares := slices.Repeat([]uint8{wire.Everybody}, netconf.MaxReplicas)
 		fresh := 0

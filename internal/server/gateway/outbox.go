@@ -135,6 +135,7 @@ func (g *Gateway) describe(a *wire.Answer) {
 		a.Expected = wire.SpanOf(g.Net.Period/2, g.Net.Period) // the longest that a client waits
 	}
 	a.Edition = uint8(g.Net.Newest().Edition)
+	a.Crowd = wire.Count(g.load.crowd.Load())
 }
 
 // addKeys gives an Answer a round's keys, if they are known, and the shard that the client should name.
