@@ -47,12 +47,16 @@ const (
 	lowestRate, highestRate = 10_000, 2_000_000
 
 	// The count of drops is read after every dropsEvery responses. A rise within dropsFresh is taken to be their doing.
-	dropsEvery = 256
+	dropsEvery = batchSize
 	dropsFresh = 100 * time.Millisecond
-	// A rise stops the responses for dropPause. It multiplies the rate by the part of them that got through, within these bounds.
-	dropPause              = 20 * time.Millisecond
-	deepestCut, mildestCut = 0.25, 0.8
-	// rateGrowth is added to the rate for each response. A rate that is in full use thus grows by this part in a second.
+	// A rise stops the responses for dropPause, and multiplies the rate by rateCut. The size of the rise says
+	// nothing, since it counts the drops of all the machine's programs, and of every moment in which a tunnel had no core.
+	dropPause = 20 * time.Millisecond
+	rateCut   = 0.85
+	// A rate far above tunnelRate, which is about what a tunnel passes, is halved instead.
+	tunnelRate = 150_000
+	// rateGrowth is added to the rate for each outcome. Answers come in short bursts, which test no rate.
+	// A rate that is in full use thus grows by this part in a second.
 	rateGrowth = 0.25
 )
 
@@ -163,7 +167,9 @@ func (p *pace) reserve(pr priority, n int, unsent func() int, began time.Time, w
 
 	p.due = now.Add(time.Duration(float64(n)/p.rate*float64(time.Second)) - min(now.Sub(p.due), paceInterval))
 	p.sent += n
-	p.rate = min(p.rate+rateGrowth*float64(n), p.most)
+	if pr != receipt {
+		p.rate = min(p.rate+rateGrowth*float64(n), p.most)
+	}
 	return 0
 }
 
@@ -194,9 +200,8 @@ func (p *pace) followDrops(now time.Time) {
 	}
 
 	drops := p.dropped()
-	if fresh && drops > p.drops && mildestCut*p.rate > p.least {
-		passed := 1 - float64(drops-p.drops)/float64(p.sent)
-		p.rate = max(p.rate*min(max(passed, deepestCut), mildestCut), p.least)
+	if fresh && drops > p.drops && rateCut*p.rate > p.least {
+		p.rate = min(rateCut*p.rate, max(p.rate/2, tunnelRate))
 		p.due = now.Add(dropPause)
 	}
 	p.drops = drops
