@@ -85,6 +85,7 @@ nfpms:
       - {src: deploy/systemd/deaddrop@.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.service, dst: /usr/lib/systemd/system/, file_info: *text}
       - {src: deploy/systemd/deaddrop-renew.timer, dst: /usr/lib/systemd/system/, file_info: *text}
+      - {src: deploy/position, dst: /usr/share/deaddrop-server/, file_info: {mode: 0755, mtime: "{{ .CommitDate }}"}}
       # These change the whole machine or only some nodes, so the administrator links them into /etc.
       - {src: deploy/systemd/60-deaddrop.conf, dst: /usr/share/deaddrop-server/, file_info: *text}
       - {src: deploy/systemd/low-port.conf, dst: /usr/share/deaddrop-server/, file_info: *text}

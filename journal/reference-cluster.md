@@ -9,8 +9,9 @@ On six machines a position:
 
 1. Does a gateway find its pace by itself where the network is a tunnel that uses its own cores? Does a lost zone at 1,000,000 clients then cost at most 15 s?
 2. Does the probe call healthy machines slow when their hosts are merely busy?
+3. The first run showed that it does not: outcomes took 4 s while the cores were idle. Which of six paces, one on each machine, is fastest there?
 
 On thirty, which no smaller cluster can stand in for, since each step waits for the slowest machine:
 
-3. How long do ten rounds of 10,000,000 clients take, with no machine replaced by hand? In each phase, what do the machines do, and why is the last one last?
-4. What do a lost zone at 5,000,000 and the target's crowd cost?
+4. How long do ten rounds of 10,000,000 clients take, with no machine replaced by hand? In each phase, what do the machines do, and why is the last one last?
+5. What do a lost zone at 5,000,000 and the target's crowd cost?

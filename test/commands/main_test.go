@@ -35,8 +35,9 @@ func runScripts(t *testing.T, dir string) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "halt_on_error=1") // a race in a node must not hide in its log
 			env.Setenv("GODEBUG", os.Getenv("GODEBUG"))
-			samples, err := filepath.Abs("../../internal/app/extract/testdata")
-			env.Setenv("SAMPLES", samples)
+			root, err := filepath.Abs("../..")
+			env.Setenv("SAMPLES", filepath.Join(root, "internal/app/extract/testdata"))
+			env.Setenv("DEPLOY", filepath.Join(root, "deploy"))
 			return err
 		},
 		Condition: func(name string) (bool, error) {

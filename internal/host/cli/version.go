@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"sync"
 
 	"github.com/alecthomas/kong"
 )
@@ -24,12 +25,17 @@ func (VersionCommand) Help() string {
 	return "With the same source and the same Go, deploy/release makes the same bytes.\n\nExample:\n\n\t" + filepath.Base(os.Args[0]) + " version --json"
 }
 
-func (c VersionCommand) Run(command *kong.Context) error {
+// Version names the release of this program.
+var Version = sync.OnceValue(func() string {
 	var module string
 	if info, ok := debug.ReadBuildInfo(); ok {
 		module = info.Main.Version
 	}
-	v := cmp.Or(version, module, "(devel)")
+	return cmp.Or(version, module, "(devel)")
+})
+
+func (c VersionCommand) Run(command *kong.Context) error {
+	v := Version()
 	system := runtime.GOOS + "/" + runtime.GOARCH
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(map[string]string{"version": v, "go": runtime.Version(), "system": system})

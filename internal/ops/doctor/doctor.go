@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/ops/sizing"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/server/config"
 )
@@ -93,6 +94,7 @@ func Examine(ctx context.Context, path string) (r Report) {
 		r.routes(n)
 		r.replicasInFile(n)
 		r.spares(n.Net.Newest(), n.ID)
+		r.size(n.Net.Newest(), n.ID)
 	}
 	r.keyPermissions(n.Key, n.SigningKey)
 	if n.ID.Role == netconf.Operator {
@@ -137,6 +139,16 @@ func (r *Report) routes(n *config.Node) {
 		if _, listed := n.Net.Node(id); err == nil && !listed {
 			r.add("config", Warn, "correct the name, or delete the line", "routes: %v is not in the network configuration", id)
 		}
+	}
+}
+
+// size tells an operator if its position has too few workers for the capacity.
+func (r *Report) size(e *netconf.Edition, self netconf.ID) {
+	if self.Role != netconf.Operator {
+		return
+	}
+	if err := sizing.Shortfall(e.Configuration, self.Position); err != nil {
+		r.add("size", Warn, "add machines, unless yours are larger; see deaddrop-server operator size", "%v", err)
 	}
 }
 

@@ -27,9 +27,8 @@ import (
 )
 
 const (
-	minSpace    = 64 << 20
-	ledgerSpace = 2 << 30               // etcd's quota, and as much for a copy of it
-	slowSync    = 50 * time.Millisecond // a ledger's leader steps down over this
+	minSpace = 64 << 20
+	slowSync = 50 * time.Millisecond // a ledger's leader steps down over this
 )
 
 func (r *Report) disk(n *config.Node) {
@@ -60,7 +59,7 @@ func (r *Report) disk(n *config.Node) {
 	case n.StoresRounds():
 		r.roomForAFlood(free, used, n)
 	case n.ID.Role == netconf.Replica:
-		r.room(free, used, ledgerSpace+n.DiskReserve())
+		r.room(free, used, config.LedgerSpace+n.DiskReserve())
 	case n.ID.Role == netconf.Table:
 		r.room(free, used, n.DiskNeeded())
 	default:

@@ -97,6 +97,19 @@ func (l Layout) Count(role netconf.Role) (count int) {
 	return count
 }
 
+// WorkersAfterALoss is the fewest that are left when one zone or one machine has failed.
+func (l Layout) WorkersAfterALoss() int {
+	fewest := l.Count(netconf.Worker)
+	for _, zone := range l.Zones() {
+		fewest = min(fewest, l.WithoutZone(zone).Count(netconf.Worker))
+	}
+	for _, machine := range l.Machines() {
+		left := l.Without(func(n Node) bool { return n.Machine == machine })
+		fewest = min(fewest, left.Count(netconf.Worker))
+	}
+	return fewest
+}
+
 // A Lack is something that a position needs and does not have. Its text says what is left.
 type Lack string
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -16,9 +17,11 @@ import (
 
 // An Inventory is the file in which an operator describes its machines. It is never sent to anyone.
 type Inventory struct {
-	Data   string           `toml:"data,omitempty"`  // on each machine, the parent of its nodes' data folders
-	Shards int              `toml:"shards,omitzero"` // if zero, one for each serving worker but the spares
-	Nodes  map[string]Entry `toml:"nodes"`           // by name, such as worker0, so deleting one renames no other
+	Data   string `toml:"data,omitempty"`  // on each machine, the parent of its nodes' data folders
+	Shards int    `toml:"shards,omitzero"` // if zero, one for each serving worker but the spares
+	// PaceMbit goes into each worker's own file when it is enrolled.
+	PaceMbit uint16           `toml:"pace_mbit,omitzero"`
+	Nodes    map[string]Entry `toml:"nodes"` // by name, such as worker0, so deleting one renames no other
 }
 
 // An Entry is one node of an Inventory.
@@ -57,7 +60,37 @@ func (inv Inventory) NodeFile(id netconf.ID) config.File {
 	if inv.Data != "" && id.Role != netconf.Operator {
 		f.Data = filepath.Join(inv.Data, ShortName(id))
 	}
+	if id.Role == netconf.Worker {
+		f.PaceMbit = inv.PaceMbit
+	}
 	return f
+}
+
+// A Placement is where a node runs.
+type Placement struct {
+	Name    string `json:"name"`
+	Host    string `json:"host"`
+	Port    string `json:"port"`
+	Metrics string `json:"metrics,omitempty"`
+}
+
+// Placements lists the inventory's nodes that are not lost, in the order of their numbers.
+func (o *Operator) Placements() (nodes []Placement, err error) {
+	inv, err := o.Inventory()
+	if err != nil {
+		return nil, err
+	}
+	ids, err := o.checkEntries(inv)
+	if err != nil {
+		return nil, fmt.Errorf("correct the inventory: %w", err)
+	}
+	for _, id := range ids {
+		if e := inv.Nodes[ShortName(id)]; !e.Lost {
+			host, port, _ := net.SplitHostPort(e.Address) // checkEntries has parsed it
+			nodes = append(nodes, Placement{ShortName(id), host, port, e.Metrics})
+		}
+	}
+	return nodes, nil
 }
 
 // Part derives the operator's part from its inventory, and checks that the part can safely

@@ -15,7 +15,7 @@ import (
 func checkShards(d netconf.Configuration) error {
 	for i, p := range d.Positions {
 		buckets := d.Positions[min(i+1, len(d.Positions)-1)].Shards
-		workers := max(workersAfterALoss(layout.Of(i+1, p)), 2) // a lone worker calls nobody
+		workers := max(layout.Of(i+1, p).WorkersAfterALoss(), 2) // a lone worker calls nobody
 		each := func(pieces int) int { return (pieces + workers - 1) / workers }
 
 		if calls := each(p.Shards) * each(buckets); calls >= multiplex.MaxCalls {
@@ -24,17 +24,4 @@ func checkShards(d netconf.Configuration) error {
 		}
 	}
 	return nil
-}
-
-// workersAfterALoss is the fewest that are left when one zone or one machine has failed.
-func workersAfterALoss(l layout.Layout) int {
-	fewest := l.Count(netconf.Worker)
-	for _, zone := range l.Zones() {
-		fewest = min(fewest, l.WithoutZone(zone).Count(netconf.Worker))
-	}
-	for _, machine := range l.Machines() {
-		left := l.Without(func(n layout.Node) bool { return n.Machine == machine })
-		fewest = min(fewest, left.Count(netconf.Worker))
-	}
-	return fewest
 }

@@ -17,8 +17,10 @@ import (
 
 // OperatorCommand groups the commands that work in an operator's folder.
 type OperatorCommand struct {
+	Size  operatorSizeCommand  `cmd:"" group:"Your part" help:"Work out the machines for a number of clients."`
 	Init  operatorInitCommand  `cmd:"" group:"Your part" help:"Make your folder and your root key."`
 	Part  operatorPartCommand  `cmd:"" group:"Your part" help:"Check your inventory, and write the part to send."`
+	Nodes operatorNodesCommand `cmd:"" group:"Your part" help:"List your nodes, for scripts and for Prometheus."`
 	Rekey operatorRekeyCommand `cmd:"" group:"Your part" help:"Make a new signing key for your replicas."`
 
 	Draft   operatorDraftCommand   `cmd:"" group:"Editions" help:"Write a configuration for all three to sign."`

@@ -77,6 +77,7 @@ func (c operatorDraftCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return cli.Answer{}, err
 		}
+		adviseOn(d)
 		r := operator.Describe(d)
 		return cli.Answer{Value: r, Text: fmt.Sprintf("%v\n\nWrote %s. All three operators must sign it, you too.", r, c.File)}, operator.WriteDraft(c.File, d)
 	})

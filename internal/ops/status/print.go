@@ -53,6 +53,7 @@ func (v View) Text(colour bool) string {
 	}
 	p.line("\nLedger   %s\nEdition  %s\nExpires  %s", ledger, edition, v.Expires.UTC().Format(time.DateOnly))
 	p.line("Network  %s, a round every %gs", v.Fingerprint, v.Period)
+	v.printReleases(p)
 	if !v.started() {
 		p.line("Starts   %s, in %s\n", v.Starts.UTC().Format("2006-01-02 15:04:05 UTC"), span(v.Starts.Sub(v.Time)))
 		v.printNodes(p)
@@ -80,7 +81,11 @@ func (v View) printRounds(p *screen) {
 	for _, s := range stages(v.Position) {
 		heading += fmt.Sprintf("%8s", s.name)
 	}
-	p.line("%s", p.styled("heading", fmt.Sprintf("%-9s %-9s%s%8s", "ROUND", "RESULT", strings.ToUpper(heading), "TOTAL"), 0))
+	heading += fmt.Sprintf("%8s", "total")
+	if v.Position == 1 {
+		heading += fmt.Sprintf("%8s", "sent")
+	}
+	p.line("%s", p.styled("heading", fmt.Sprintf("%-9s %-9s%s", "ROUND", "RESULT", strings.ToUpper(heading)), 0))
 	p.line("%-9d open", v.Open)
 	for _, r := range v.Rounds {
 		rest := "   " + r.Why
@@ -91,6 +96,9 @@ func (v View) printRounds(p *screen) {
 				rest += cell(seconds, ended)
 			}
 			rest += cell(r.Total, r.good())
+			if v.Position == 1 {
+				rest += cell(max(r.Sent, r.Total), r.Sent > 0) // moments are rounded up
+			}
 		}
 		if len(r.Slow) > 0 && r.Why == "" {
 			var names []string

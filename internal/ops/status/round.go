@@ -32,6 +32,10 @@ type Round struct {
 	Stages map[string]float64 `json:"stages_s"`
 	Total  float64            `json:"total_s,omitempty"` // from the deadline to the commit, or the last reply
 	Slow   []netconf.ID       `json:"slow,omitempty"`
+
+	// Sent is the time from the deadline until the gateways had sent every client its reply, and SentLast is the last of them.
+	Sent     float64    `json:"sent_s,omitempty"`
+	SentLast netconf.ID `json:"sent_last,omitzero"`
 }
 
 func (r Round) good() bool { return r.Result == Committed || r.Result == Served }
@@ -79,6 +83,9 @@ func summarizeRound(position int, number, open uint64, answers []survey.Answer) 
 			for m, at := range part.Moments {
 				seen[m] = append(seen[m], at)
 				slices.Sort(seen[m])
+			}
+			if part.Sent > r.Sent {
+				r.Sent, r.SentLast = part.Sent, part.SentLast
 			}
 			r.Slow = slices.Concat(r.Slow, part.BackupFor, part.Slow)
 			if left, ok := part.Moments[health.Scattered]; ok {

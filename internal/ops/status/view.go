@@ -86,6 +86,7 @@ type Node struct {
 	Zone    string     `json:"zone,omitempty"`
 	State   string     `json:"state"`
 	Detail  string     `json:"detail,omitempty"`
+	Release string     `json:"release,omitempty"` // of its program, if it has said
 	Drained bool       `json:"drained,omitempty"`
 	Spare   bool       `json:"spare,omitempty"`   // drained, and keeps nothing that is still needed
 	Edition int        `json:"edition,omitempty"` // the newest that it has
@@ -146,6 +147,7 @@ func Summarize(n *netconf.Network, position int, now time.Time, answers []survey
 		v.Nodes = append(v.Nodes, v.summarizeNode(n, a))
 	}
 	v.addTimes(answers)
+	v.addReleases(answers)
 	v.State = v.checkRounds(n.At(v.Open), answers)
 	v.Expires, _ = n.Expires(now)
 	if err := n.CheckExpiry(now); err != nil {

@@ -38,6 +38,9 @@ const (
 	replyRowSize = len(onion.ID{}) + onion.ReplySize
 )
 
+// LedgerSpace is etcd's quota, and as much for a copy of it. A replica needs it besides DiskNeeded.
+const LedgerSpace = 2 << 30
+
 // StoresRounds reports whether the node keeps replies or boards.
 func (n *Node) StoresRounds() bool {
 	return n.ID.Position == 1 && n.ID.Role != netconf.Replica && n.ID.Role != netconf.Table
@@ -47,8 +50,12 @@ func (n *Node) StoresRounds() bool {
 func (n *Node) ExtraBoardRoom() int64 { return int64(cmp.Or(n.BoardMiB, defaultBoardMiB)) << 20 }
 
 // DiskNeeded is the room, in bytes, with which the node keeps its whole reserve even if every round is flooded with knocks.
-func (n *Node) DiskNeeded() int64 {
-	e := n.Net.Newest()
+func (n *Node) DiskNeeded() int64 { return n.diskNeeded(n.Net.Newest(), n.Net.Current()) }
+
+// DiskNeededIn is DiskNeeded for a node that is only planned, and has the default settings.
+func DiskNeededIn(e *netconf.Edition, id netconf.ID) int64 { return (&Node{ID: id}).diskNeeded(e, e) }
+
+func (n *Node) diskNeeded(e, current *netconf.Edition) int64 {
 	kept := int64(e.CommitsKept()) * n.keptPerRound(e, e.MaxUploads())
 	if n.ID.Role == netconf.Gateway {
 		kept += n.ExtraBoardRoom()
@@ -56,13 +63,14 @@ func (n *Node) DiskNeeded() int64 {
 	if n.ID.Role == netconf.Table {
 		kept += tablesKept * table.MaxRows * table.RowSize
 	}
-	return max(kept+n.DiskReserve(), reserveDivisor*n.fullUploadReserve(e))
+	return max(kept+n.diskReserve(current), reserveDivisor*n.fullUploadReserve(e))
 }
 
 // DiskReserve is the free space, in bytes, below which the node's disk counts as nearly full.
 // It depends on what the node writes, and not on the size of the disk.
-func (n *Node) DiskReserve() int64 {
-	e := n.Net.Current()
+func (n *Node) DiskReserve() int64 { return n.diskReserve(n.Net.Current()) }
+
+func (n *Node) diskReserve(e *netconf.Edition) int64 {
 	return max(minDiskReserve, n.fullUploadReserve(e)+warningRounds*n.keptPerRound(e, e.MaxUploads()))
 }
 

@@ -197,7 +197,9 @@ func (r *round) answerTable(ctx context.Context) {
 	case <-time.After(max(lookupOverdue, g.Net.Period/2)):
 	}
 	if r.number+2 >= g.Net.RoundAt(g.Relay.Now()) {
-		g.noteRound(r.uploads, r.ending.Load().Status == wire.Replied, time.Duration(cmp.Or(r.firstSent.Load(), r.lastSent.Load())))
+		sent := time.Duration(cmp.Or(r.firstSent.Load(), r.lastSent.Load()))
+		g.noteRound(r.uploads, r.ending.Load().Status == wire.Replied, sent)
+		g.tasks.Go(func() { g.Relay.ReportSent(g.ctx, r.number, sent) })
 	}
 	r.reportLeftOut(ctx)
 	close(r.done)

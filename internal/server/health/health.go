@@ -88,6 +88,11 @@ type Round struct {
 	Moments   map[Moment]float64 `json:"moments"`             // in seconds from the deadline
 	BackupFor []netconf.ID       `json:"stood_for,omitempty"` // workers whose shards it peeled in their place
 
+	// Sent is when the last gateway that has told a replica of position 1 had sent its clients their outcomes, in
+	// seconds from the deadline. SentLast is that gateway.
+	Sent     float64    `json:"sent_s,omitempty"`
+	SentLast netconf.ID `json:"sent_last,omitzero"`
+
 	// A replica's findings at the roll call. Only the latest round that has Speeds keeps them.
 	Slow   []netconf.ID `json:"slow,omitempty"`
 	Speeds []Speed      `json:"speeds,omitempty"`
@@ -130,6 +135,10 @@ type Report struct {
 	Leads    bool       `json:"leads,omitempty"`    // it is the ledger's leader
 	Replicas int        `json:"replicas,omitempty"` // how many the position has; only replicas say
 	Spare    bool       `json:"spare,omitempty"`    // a drained worker that keeps nothing, and may be switched off
+
+	// Release is that of the node's program. A replica of position 1 also passes on what the gateways have said of theirs.
+	Release         string                `json:"release,omitempty"`
+	GatewayReleases map[netconf.ID]string `json:"gateway_releases,omitempty"`
 
 	Format               int       `json:"format"` // of the rounds that it can replay
 	Edition              int       `json:"edition"`
@@ -298,6 +307,19 @@ func (d *Recorder) RecordSpeeds(round uint64, speeds []Speed, slow []netconf.ID)
 	})
 }
 
+// RecordSent notes what a gateway has told a replica after a round.
+func (d *Recorder) RecordSent(round uint64, gateway netconf.ID, after time.Duration, release string) {
+	d.locked(func() {
+		if r := d.round(round); inSteps(after) > r.Sent {
+			r.Sent, r.SentLast = inSteps(after), gateway
+		}
+		if d.totals.GatewayReleases == nil {
+			d.totals.GatewayReleases = map[netconf.ID]string{}
+		}
+		d.totals.GatewayReleases[gateway] = release
+	})
+}
+
 func (d *Recorder) round(number uint64) *Round {
 	if d.rounds[number] == nil {
 		maps.DeleteFunc(d.rounds, func(n uint64, _ *Round) bool { return n+Kept < number })
@@ -310,10 +332,13 @@ func (d *Recorder) round(number uint64) *Round {
 func (d *Recorder) Report() Report {
 	d.mu.Lock()
 	report := d.totals
+	report.GatewayReleases = maps.Clone(report.GatewayReleases)
 	now := d.now
 	sources, cause := d.sources, d.cause
 	for _, r := range d.rounds {
-		report.Rounds = append(report.Rounds, Round{r.Number, maps.Clone(r.Moments), slices.Clone(r.BackupFor), r.Slow, r.Speeds})
+		round := *r
+		round.Moments, round.BackupFor = maps.Clone(r.Moments), slices.Clone(r.BackupFor)
+		report.Rounds = append(report.Rounds, round)
 	}
 	d.mu.Unlock()
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/mix"
@@ -29,6 +30,7 @@ import (
 func startMonitoring(ctx context.Context, cfg *config.Node, log *slog.Logger, background *sync.WaitGroup) (*health.Recorder, error) {
 	recorder := health.NewRecorder(cfg.Net, cfg.ID)
 	recorder.AddSource(func(r *health.Report) {
+		r.Release = cli.Version()
 		r.Format = mix.Format
 		chain, _ := netconf.Chain(*cfg.Certificate())
 		r.Expires = health.Expiry(chain)

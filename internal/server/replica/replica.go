@@ -135,6 +135,7 @@ func New(cfg Config) *Replica {
 		r.serve(api.Reached, r.serveReached)
 		api.Load.Serve(r.Mux, r.throttle.serveLoad)
 		r.serve(api.LeftOut, r.intake.serveLeftOut)
+		r.serve(api.Sent, r.serveSent)
 		r.epochs = newEpochStore(r)
 		r.serve(api.EpochShare, r.epochs.serveShare)
 		r.Recorder.AddSource(r.intake.report)

@@ -52,6 +52,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	send(gauge, "ready", boolValue(r.Unready() == ""), "1 if the node has caught up, so that it is safe to restart the next one.")
 	send(gauge, "majority", boolValue(r.Majority), "1 if the node can reach a ledger that has a quorum.")
+	send(gauge, "release_info", 1, "The release of the program that the node runs.", "release", r.Release)
 	send(gauge, "format", float64(r.Format), "The format of the rounds that this program can replay.")
 	send(gauge, "edition", float64(r.Edition), "The edition of the network configuration that is in force.")
 	send(gauge, "newest_edition", float64(r.NewestEdition), "The newest edition that the node has.")
