@@ -172,6 +172,8 @@ translates them.
 | | |
 |---|---|
 | [set-up](set-up.md) | Three operators sign files that any channel can carry, with a tool that answers ten tricks of the other two |
+| [sizing](sizing.md) | One rule for machines, and one script that installs and restarts a position |
+| [reference-cluster](reference-cluster.md) | Where the time goes on separate machines, with spares, a probe and one pace |
 | [inventory](inventory.md) | One file of named nodes replaces four commands, and six commands lead to running nodes. The code did not get smaller |
 | [zone-layouts](zone-layouts.md) | Which layouts the tools refuse, and zones in quotas and clients. Late TLS uploads that missed a round fell from 149 of 500 to none |
 | [editions](editions.md) | One signed file carries the editions that still matter, 16 earlier ones at most, so machines and noise change while rounds run |

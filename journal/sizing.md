@@ -13,7 +13,7 @@
 | positions 2 and 3 | 330,000 onions | 10,000,000 on 28 working machines are 370,000 each, in a round of 8 s. |
 | a table server | 2,280 reads a second | [Four cores at 70%](cheap-arrivals.md). |
 
-Disks come from the function that `doctor` uses. Traffic is calculated from the sizes of onions and replies, and matches the 1,500 MB between positions that 2,000,000 clients took.
+Disks come from the function that `doctor` uses. Traffic is calculated from the sizes of onions and replies, and is 4% under the 1,500 MB between positions that 2,000,000 clients took, since it leaves out padding and calls.
 
 We rejected sizing the machines for a flood of 4.5 times the capacity. That was the source of the 87, and gateways now shed such a load.
 We also rejected flags for cores and links. Position 1 is bound by packets on some machines and by cores on others, and we have measured only one kind.

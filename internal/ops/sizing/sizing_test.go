@@ -19,7 +19,7 @@ func TestPlansAgreeWithTheRuns(t *testing.T) {
 	}
 
 	two, _ := For(2_000_000, 300_000)
-	if got := (two.between(1) + two.between(2)) / 1e6; math.Abs(got-1500) > 30 {
+	if got := (two.between(1) + two.between(2)) / 1e6; math.Abs(got-1500) > 75 {
 		t.Errorf("2,000,000 clients moved 1,500 MB between the positions, and the plan has %.0f", got)
 	}
 }
