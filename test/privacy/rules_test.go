@@ -39,7 +39,7 @@ var (
 	// These are for /config alone: the caller's edition, digests of its revocations and renewals, and a constant.
 	syncFields = strings.Fields("Edition Digest Renewals Version")
 	// These have one length of request and of answer; a share has two, and a share of a ticket key three.
-	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout rollcall speed linktest load up epochshare")
+	fixedEndpoints = strings.Fields("secret share signature boot keep echo leftout sent rollcall speed linktest load up epochshare")
 
 	publicAttributes = strings.Fields("time level msg node round err step index shard record reason sync to edition")
 	// A busy machine can cause these messages in any round.
