@@ -206,6 +206,7 @@ func (u *user) holds(texts ...string) (found bool) {
 
 // pagesOf returns the offsets that a call writes to.
 func (u *user) pagesOf(call func()) (offsets []int64) {
+	u.store.WriteAncestry() // or it could be the first of them
 	u.disk.set(func(at int64) error { offsets = append(offsets, at); return nil })
 	defer u.disk.set(nil)
 	call()

@@ -2,7 +2,7 @@ package store
 
 // Two copies of a store both count on from the version at which they parted. So versions alone
 // cannot tell a mirror that is merely old from one that belongs to a copy with a shorter history.
-// Each opening that writes at all therefore also writes a version vector, its ancestry, which follows
+// Each opening that writes at all therefore first writes a version vector, its ancestry, which follows
 // the size in the size record.
 
 import (
@@ -114,11 +114,19 @@ func (s scan) nextAncestry() []byte {
 	return data
 }
 
-// WriteAncestry records, once, which openings this one descends from. Close does so if anything has been
-// written. Call it sooner if the store will be open for long, and may never be closed. A failure only
-// makes it harder to notice that the mirrors come from two copies, so it is not reported.
+// WriteAncestry records now which openings this one descends from, so that no later write has to. It writes the same
+// whether or not an earlier one has.
 func (v *Store) WriteAncestry() {
-	if !v.ancestryDue.Swap(false) || !v.growing.TryLock() {
+	v.ancestryDue.Store(true)
+	v.writeAncestryIfDue()
+}
+
+// writeAncestryIfDue comes before every write, since that may overwrite the last page of the opening before. A failure
+// only makes it harder to tell an old mirror from another copy's, so it is not reported, and the next write tries again.
+func (v *Store) writeAncestryIfDue() {
+	v.describing.Lock()
+	defer v.describing.Unlock()
+	if !v.ancestryDue.Load() || !v.growing.TryLock() {
 		return // growth writes the size record itself
 	}
 	defer v.growing.Unlock()
@@ -135,5 +143,9 @@ func (v *Store) rewriteSize() error {
 
 // putSize writes the size record.
 func (v *Store) putSize(pages int) error {
-	return v.Put(sizeRecord, append(binary.BigEndian.AppendUint32(nil, uint32(pages)), v.ancestry...))
+	err := v.Put(sizeRecord, append(binary.BigEndian.AppendUint32(nil, uint32(pages)), v.ancestry...))
+	if err == nil {
+		v.ancestryDue.Store(false)
+	}
+	return err
 }

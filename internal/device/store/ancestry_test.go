@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/harborline/deaddrop/internal/lab/effort"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 var mirrorNames = mirrorFiles[:]
@@ -230,11 +229,8 @@ func TestASnapshotBelievesNoOldMirror(t *testing.T) {
 }
 
 // An opening overwrites the last page of the one before it, and is never closed.
-func TestBugAnOldMirrorIsNoForkAfterTwoCrashes(t *testing.T) {
+func TestAnOldMirrorIsNoForkAfterTwoCrashes(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	if knownbug.Fails(t, "come from two copies") {
-		return
-	}
 	dir := created(t)
 	v, _ := mustOpen(t, dir)
 	v.WriteAncestry()
@@ -255,5 +251,39 @@ func TestBugAnOldMirrorIsNoForkAfterTwoCrashes(t *testing.T) {
 	copyFile(t, old, dir, mirrorNames[1])
 	if _, c := mustOpen(t, dir); !bytes.Equal(c.Records["message"], want) {
 		t.Errorf("the message is %q", c.Records["message"])
+	}
+}
+
+// Each opening in the middle removes the last trace of the first one, and is never closed.
+func TestAnOldMirrorIsNoForkAfterAFailedWrite(t *testing.T) {
+	for name, use := range map[string]func(m *machine, keepCopy func()){
+		"the ancestry's write fails": func(m *machine, keepCopy func()) {
+			keepCopy()
+			v, _ := m.open(t)
+			m.failAt = m.calls + 1
+			v.WriteAncestry()
+			rewrite(t, v, "second", 1)
+		},
+		"a repair undoes half of a write": func(m *machine, keepCopy func()) {
+			v, _ := m.open(t)
+			v.WriteAncestry()
+			m.failAt = m.calls + 2
+			v.Put("message", filled(1, 2*pieceSize))
+			keepCopy()
+			m.open(t)
+		},
+	} {
+		m, _ := started(t)
+		v, _ := m.open(t)
+		rewrite(t, v, "first", 3)
+		var old *machine
+		use(m, func() { old = m.clone() })
+		v, _ = m.open(t)
+		want := rewrite(t, v, "third", 1)
+
+		m.files[0].cache = old.files[0].cache
+		if c, err := m.attach().recover(); err != nil || !bytes.Equal(c.Records["message"], want) {
+			t.Errorf("%s: %q, %v", name, c.Records["message"], err)
+		}
 	}
 }

@@ -139,8 +139,6 @@ func Open(dir string, secret Secret, tap Tap) (_ *Store, c Contents, err error) 
 		v.closeMirrors()
 		return nil, c, err
 	}
-	v.ancestryDue.Store(true)
-	v.opened = v.version.Load()
 	v.lock = lock
 	v.heldKeys = early.heldKeys
 	c.Repaired += repaired

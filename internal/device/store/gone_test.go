@@ -39,6 +39,7 @@ func TestWritesFailOnceTheFilesAreGone(t *testing.T) {
 	} {
 		dir := created(t)
 		v, _ := mustOpen(t, dir)
+		v.WriteAncestry()
 		whole := v.mirrors[1]
 		v.mirrors[1] = hookedFile{whole, func() {
 			if err := c.change(dir); err != nil {

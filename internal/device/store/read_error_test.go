@@ -142,6 +142,7 @@ func TestAReadErrorInTheOnlyGoodCopyDestroysNothing(t *testing.T) {
 	for name, spoil := range map[string]func(m *machine){
 		"half written": func(m *machine) {
 			v, _ := m.open(t)
+			v.WriteAncestry()
 			m.calls = 0
 			m.failAt = 2
 			v.Put("b", filled(8, 9000))

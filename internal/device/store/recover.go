@@ -209,6 +209,7 @@ func (v *Store) recover() (Contents, error) {
 		return c, ErrTooFarApart
 	}
 	v.ancestry = s.nextAncestry()
+	v.ancestryDue.Store(true)
 	for at := range s[0] {
 		if p := s.newest(at); p != nil {
 			v.version.Store(max(v.version.Load(), p.version))
@@ -237,6 +238,9 @@ func (v *Store) recover() (Contents, error) {
 	delete(c.Records, sizeRecord)
 	if err := v.repair(s, want, &c); err != nil {
 		return c, repairError(err)
+	}
+	if c.Outdated > 0 {
+		v.writeAncestryIfDue() // the repair may have undone the last write of the opening before
 	}
 	for name, data := range c.Records {
 		if len(data) == 0 {

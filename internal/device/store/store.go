@@ -113,9 +113,9 @@ type Store struct {
 
 	ancestry    []byte      // encoded; nil for a new store
 	ancestryDue atomic.Bool // this opening has yet to write it
+	describing  sync.Mutex  // held while it does, so that no other write comes first
 
 	anyFailed atomic.Bool // whether failed has an entry
-	opened    uint64      // the version when Open returned
 
 	growing      sync.Mutex // held across writes
 	blanked      int        // both mirrors have this many pages, even if the size record does not say so; guarded by growing
@@ -199,6 +199,9 @@ func (v *Store) put(r *record, name string, data []byte) error {
 	if lost := v.keyLost.Load(); lost != nil {
 		return *lost
 	}
+	if name != sizeRecord {
+		v.writeAncestryIfDue()
+	}
 	if r.erasing {
 		if err := v.erase(r); err != nil {
 			return err
@@ -281,6 +284,7 @@ func (v *Store) blank(r *record, name string) (err error) {
 // erase overwrites a record's pages with free ones. Its next write then begins in the first mirror, as a new
 // record's must: recovery takes pieces in the second to mean that the record was once whole.
 func (v *Store) erase(r *record) error {
+	v.writeAncestryIfDue()
 	freed := page{stamp: v.newStamp()}
 	r.erasing = true
 	if err := v.write(r, func(int) page { return freed }); err != nil {
@@ -343,6 +347,7 @@ func (v *Store) HalfFull() bool {
 func unpaced() {}
 
 func (v *Store) double(from int, pace func()) error {
+	v.writeAncestryIfDue() // other writes cannot do so while the files grow
 	v.growing.Lock()
 	defer v.growing.Unlock()
 	if v.pages != from {
@@ -395,9 +400,6 @@ func (v *Store) double(from int, pace func()) error {
 
 // Close lets another process in. No write may be under way.
 func (v *Store) Close() error {
-	if v.version.Load() != v.opened {
-		v.WriteAncestry()
-	}
 	v.evictKey()
 	_, err := v.KeepKey()
 	if v.keyLost.Load() == nil || errors.Is(err, ErrWiped) {
