@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/device/session/core"
+	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
@@ -75,5 +76,53 @@ func TestSilentCrowdedGatewaysGetTwoRequestsAPeriod(t *testing.T) {
 	t.Log(w.report(5, 6))
 	if w.each(5, 6, longOf) > 1.5 || w.each(5, 6, claimsOf) > 1 {
 		t.Fail()
+	}
+}
+
+// hedgingEarly has clients that send their hedged claims to gateway 0 before the deadline, as in a large round.
+// That gateway is stolen, and responds to each with deceive.
+func hedgingEarly(deceive func(r *request, pending func(share uint8))) *crowd {
+	w := newCrowd(network(period, 3, 3))
+	w.spread = 2 * time.Second
+	w.add(20, core.Config{Gateway: 2}, true, 0)
+	w.script = func(r *request) bool {
+		if r.Gateway != 0 || !r.Hedged {
+			return false
+		}
+		deceive(r, func(share uint8) {
+			outcome := wire.Outcome{Status: wire.Pending, Shed: wire.Everybody - share}
+			r.respond(w.sealer.Outcome(make([]byte, wire.OutcomeSize), &r.exchange, &outcome))
+		})
+		return true
+	}
+	return w
+}
+
+// The share lets the client into the open round, in which it has already uploaded, and not into the next.
+func TestAStolenBackupCannotAimAShareAtTheNextRound(t *testing.T) {
+	const rounds = 40
+	deceived := 0
+	w := hedgingEarly(func(r *request, pending func(uint8)) {
+		deceived++
+		pending(ticket.Serial(r.index).Draw(r.Round))
+	})
+	w.play(2, rounds)
+
+	if lost := w.mostLost(2, rounds); lost > 0 || deceived == 0 {
+		t.Errorf("%d false shares cost a client %d of %d rounds", deceived, lost, rounds)
+	}
+}
+
+// Promise P86. A gateway can respond to one claim without end, and the network can replay a response.
+func TestRepeatedOutcomesProvokeNoMoreRequests(t *testing.T) {
+	w := hedgingEarly(func(r *request, pending func(uint8)) {
+		for k := range 100 {
+			r.w.after(time.Duration(k)*period/1000, func() { pending(0) })
+		}
+	})
+	w.play(2, 6)
+
+	if long := w.each(3, 6, longOf); long > 3 || long <= 1 {
+		t.Errorf("a client sent %.1f long requests in a round", long)
 	}
 }

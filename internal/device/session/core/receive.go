@@ -334,9 +334,11 @@ func (m *Machine) receiveOutcome(a *attempt, e *Event) {
 		m.renewIn(e.Outcome.RenewIn)
 	}
 
-	m.takeShare(a, o, &e.Outcome)
-
 	e.Done = status == wire.Replied || (status.Ends() && m.believes(o, a, &e.Outcome))
+	if e.Done || !a.answered { // or each repeat of an Outcome could provoke a request
+		m.takeShare(a, o, &e.Outcome)
+	}
+
 	betrayed := status == wire.NotIncluded && o.accepted
 	switch {
 	case a.path != Datagram:
@@ -383,8 +385,12 @@ func (m *Machine) takeShare(a *attempt, o *owed, outcome *wire.Outcome) {
 	}
 
 	m.share = share
+	next := m.round
+	if m.owed(next) != nil { // it has uploaded already, so no Answer would correct the share
+		next++
+	}
 	switch gateway := a.exchange.Gateway; {
-	case m.TakesPart(m.round):
+	case m.TakesPart(next):
 	case gateway != m.gatewayInUse() && o.accepted:
 		m.want.pending |= m.paths()
 	case gateway == m.gateway && a.path == Datagram:
