@@ -41,6 +41,10 @@ const (
 	// The time between two looks at a long queue follows the link's speed, within these bounds.
 	minLook, maxLook = 250 * time.Microsecond, 16 * time.Millisecond
 
+	// maxClaimsAhead is how long late claims may hold up second copies, after which the two take turns. Anybody can invent
+	// claims without end, and a round's table stays in memory until its last copy has left.
+	maxClaimsAhead = 10 * time.Second
+
 	// paceInterval is the longest time whose packets may be sent together.
 	paceInterval = 5 * time.Millisecond
 	// These are in responses a second. A gateway cannot make the highest rate, and any interface takes the lowest.
@@ -73,6 +77,7 @@ type pace struct {
 	ended   sync.Cond     // a sender has ended
 	changed time.Time     // when the last began or ended
 	busy    time.Duration // see timeOfFirstCopies
+	copying time.Time     // since when second copies have had a sender
 	rate    float64
 	due     time.Time     // when the rate allows the next batch
 	look    time.Duration // see minLook
@@ -112,6 +117,9 @@ func (p *pace) count(pr priority, senders int) {
 	if p.senders[firstCopy] > 0 {
 		p.busy += now.Sub(p.changed)
 	}
+	if p.senders[secondCopy] == 0 {
+		p.copying = now
+	}
 	p.changed = now
 	p.senders[pr] += senders
 }
@@ -128,6 +136,10 @@ func (p *pace) timeOfFirstCopies() time.Duration {
 // giveWay returns when no earlier priority has a sender. The caller holds p.mu.
 func (p *pace) giveWay(pr priority) {
 	for slices.ContainsFunc(p.senders[:pr], func(senders int) bool { return senders > 0 }) {
+		if pr == secondCopy && time.Since(p.copying) > maxClaimsAhead {
+			pr = claimedCopy
+			continue
+		}
 		p.ended.Wait()
 	}
 }

@@ -209,6 +209,9 @@ func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notI
 
 	overloaded := g.load.provesDenials()
 	ready, unproved := g.divide(p, end, &answers, overloaded)
+	if p.priority == secondCopy {
+		defer g.pace.begin(secondCopy)() // the wait in linkIsNeeded counts towards maxClaimsAhead
+	}
 	if p.priority == secondCopy && (g.load.surprised() || (!p.needed && g.linkIsNeeded(end.Round))) {
 		// Nearly all of these are second copies, and clients claim the others again.
 		for _, k := range ready {
