@@ -1,6 +1,6 @@
 # Bug 335: with a cut link, `status` promised to survive any machine
 
-**Open in part.** An independent test of the fix showed that a node checks only its own dials. One that returns behind an inbound firewall is ready, and its peers take it for dead, so the next restart stalled the position (`monitoring.TestBugANodeThatNobodyReachesIsNotReady`).
+**Fixed,** in three steps.
 
 **Found by** an independent test of the operators' tools, on real processes, at commit 6c501405.
 
@@ -27,3 +27,13 @@ Allowing that time from the start was rejected: a node can be ready sooner, so a
 
 **Cost.** While a peer is down, each node calls each replica once a second. A start takes up to 3 s longer to become ready. Replicas that lack the call count as reaching nobody, so nodes can upgrade in any order.
 A peer that answers no replica within a second counts as dead. `status` lists a node with a cut link as ready, and names the link.
+
+## A node that nobody reaches
+
+**Cause.** A node checked only its own dials. One that returned behind an inbound firewall was ready, and its peers took it for dead, so the next restart stalled the position.
+
+**Fix.** A worker or replica also asks the replicas to ping itself, and is unready unless one of them has an answer. No endpoint changed.
+
+**Tests.** `node.TestANodeIsUnreadyWhileNoReplicaReachesIt`, and `monitoring.TestANodeThatNobodyReachesIsNotReady` on real processes.
+
+**Cost.** Each such node calls each replica once in 15 s. After a restart it waits until a replica has dialled it again, which takes up to 5 s. A firewall that stops only some of its peers makes those unready, as before.

@@ -3,14 +3,11 @@
 package monitoring
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/lab/cluster"
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 	"github.com/harborline/deaddrop/internal/ops/status"
 )
 
@@ -75,7 +72,8 @@ func TestANodeIsNotReadyWhileALinkIsCut(t *testing.T) {
 	})
 }
 
-func TestBugANodeThatNobodyReachesIsNotReady(t *testing.T) {
+// The worker listens on another port than its peers dial.
+func TestANodeThatNobodyReachesIsNotReady(t *testing.T) {
 	t.Parallel()
 	b := newFixture(t)
 	b.start()
@@ -84,11 +82,15 @@ func TestBugANodeThatNobodyReachesIsNotReady(t *testing.T) {
 	b.must(worker.Stop())
 	b.must(worker.Start())
 
-	var ready error
-	for began := time.Now(); ready == nil && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if _, err := worker.Get(t.Context(), "/readyz"); err == nil {
-			ready = errors.New("the worker says that the next node can be restarted")
+	// That reason comes last, so the worker then has all else that it needs.
+	b.await(func() error {
+		_, err := worker.Get(t.Context(), "/readyz")
+		if err == nil {
+			t.Fatal("the worker says that the next node can be restarted")
 		}
-	}
-	knownbug.FailsWith(t, ready)
+		if !strings.Contains(err.Error(), "a connection from a replica") {
+			return err
+		}
+		return nil
+	})
 }

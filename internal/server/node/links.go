@@ -21,12 +21,17 @@ const (
 	probeTimeout = time.Second
 	// cutAfter is longer than it takes to connect to a peer that has come back.
 	cutAfter = 15 * time.Second
+	// askAgainAfter is how long a node believes that the replicas reach it.
+	askAgainAfter = 15 * time.Second
 )
 
 // A linkWatch tells a cut link from a dead peer by indirect probing, as SWIM does: it asks the replicas to ping
 // the peers that this node misses. Only a cut link makes the node unready, or one dead worker would hold up
-// every upgrade. Rounds make no use of the result.
+// every upgrade. It also has them ping the node itself, whose peers would take it for dead behind an inbound
+// firewall. Rounds make no use of the result.
 type linkWatch struct {
+	// self is this node, if the replicas keep connections to it. Otherwise it is empty.
+	self []netconf.ID
 	// missing lists the peers to which this node has no working connection.
 	missing func() []netconf.ID
 	// probe returns those that answer some replica. It reports false if no other replica could be asked.
@@ -47,13 +52,26 @@ func (w *linkWatch) waiting() string {
 // once, because a rolling restart would go on to the next node in that time.
 func (w *linkWatch) run(ctx context.Context) {
 	var patience time.Duration
+	var reached time.Time // when a replica last pinged this node
 	since := map[netconf.ID]time.Time{}
 	for ; ctx.Err() == nil; sleep.For(ctx, linkInterval) {
-		up, asked := w.probe(ctx, w.missing())
+		var self []netconf.ID
+		if time.Since(reached) >= askAgainAfter {
+			self = w.self
+		}
+		up, asked := w.probe(ctx, slices.Concat(self, w.missing()))
 		if !asked {
 			continue
 		}
+
 		cut := slices.DeleteFunc(w.missing(), func(id netconf.ID) bool { return !slices.Contains(up, id) })
+		for _, id := range self {
+			if slices.Contains(up, id) {
+				reached = time.Now()
+			} else {
+				cut = append(cut, id)
+			}
+		}
 		maps.DeleteFunc(since, func(id netconf.ID, _ time.Time) bool { return !slices.Contains(cut, id) })
 		if len(cut) == 0 {
 			patience = cutAfter
@@ -64,7 +82,11 @@ func (w *linkWatch) run(ctx context.Context) {
 			if since[id].IsZero() {
 				since[id] = time.Now()
 			}
-			if time.Since(since[id]) >= patience {
+			switch {
+			case time.Since(since[id]) < patience:
+			case slices.Contains(self, id):
+				verdict = "a connection from a replica; check its address and its firewall"
+			default:
 				verdict = fmt.Sprintf("its link to %v, which is up; check the firewalls and routes", id)
 			}
 		}
@@ -92,7 +114,8 @@ func (s server) probe(ctx context.Context, peers []netconf.ID) (up []netconf.ID,
 		case err == nil && json.Unmarshal(bodies[i], &answered) == nil:
 			up = append(up, answered...)
 			asked = asked || replicas[i] != s.cfg.ID // a replica that is starting reaches nobody yet
-		case errors.Is(err, rpc.ErrMissing): // it has not been upgraded yet
+		case errors.Is(err, rpc.ErrMissing): // it has not been upgraded yet, which must not make this node unready
+			up = append(up, s.cfg.ID)
 			asked = true
 		}
 	}

@@ -56,3 +56,42 @@ func TestOnlyACutLinkMakesANodeUnready(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeIsUnreadyWhileNoReplicaReachesIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var reachable atomic.Bool
+		var calls atomic.Int64
+		w := linkWatch{
+			self:    []netconf.ID{{Position: 1, Role: netconf.Worker}},
+			missing: func() []netconf.ID { return nil },
+			probe: func(_ context.Context, peers []netconf.ID) ([]netconf.ID, bool) {
+				calls.Add(int64(len(peers)))
+				if !reachable.Load() {
+					return nil, true
+				}
+				return peers, true
+			},
+		}
+		go w.run(t.Context())
+
+		time.Sleep(linkInterval / 2)
+		for _, s := range []struct {
+			name             string
+			reachable, ready bool
+			lasts            time.Duration
+			mostCalls        int64
+		}{
+			{"it starts behind a firewall", false, false, linkInterval, 2},
+			{"that is opened", true, true, linkInterval, 1},
+			{"all is well", true, true, 4 * askAgainAfter, 4},
+			{"the replicas have just restarted", false, true, askAgainAfter + cutAfter - linkInterval, 15},
+			{"they stay away", false, false, 2 * linkInterval, 2},
+		} {
+			reachable.Store(s.reachable)
+			time.Sleep(s.lasts)
+			if got, calls := w.waiting(), calls.Swap(0); (got == "") != s.ready || calls > s.mostCalls {
+				t.Errorf("%s: after %d calls it waits for %q", s.name, calls, got)
+			}
+		}
+	})
+}

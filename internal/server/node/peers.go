@@ -55,6 +55,9 @@ func (s server) watchLinks(ctx context.Context, silentLedgers func() []netconf.I
 		},
 		probe: s.probe,
 	}
+	if s.cfg.ID.Role != netconf.Gateway {
+		w.self = []netconf.ID{s.cfg.ID}
+	}
 	s.recorder.AddSource(func(r *health.Report) { r.Link = w.waiting() })
 	go w.run(ctx)
 }
