@@ -13,3 +13,6 @@
 **Tests.** `client.TestOneFailedSaveRepeatsNoResult`, and for what is open, `TestBugAStoreThatKeepsFailingRepeatsNoResult`.
 
 **Cost.** One more call of `Save`.
+
+**A second look** found no fix. The result is reported while the store still works, and no write succeeds after that. So the next run finds the same bytes as after a crash just before the report, which must not lose the result.
+Only the program's memory can tell the two apart. A line could hand its last round to its successor, but that is the comparison that a program already makes, and it needs more of the API. `Run` could wait for the store to recover, but it would then hide the failure.
