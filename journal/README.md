@@ -229,6 +229,7 @@ translates them.
 | [roster-review](roster-review.md) | An independent review found no leak in the roster or in HTTP/2, reserve logs that came too late, and three weakened tests |
 | [frames-and-memory-reviewed](frames-and-memory-reviewed.md) | A second reader found no wrong answer in the frames or the pool, two buffers that kept secrets, and three looser tests |
 | [protocol-6-attacked](protocol-6-attacked.md) | Version 6 under attack: two wrong answers, seven ways for a stolen gateway to silence a client, and what its ported tests loosened |
+| [capacity-attacked](capacity-attacked.md) | The probe, the steering, the pace and version 7 under attack: a stolen backup could silence a client, a flood could stop second copies, and nothing was found to depend on who talks |
 | [gateway-attack](gateway-attack.md) | An independent attack on the second gateway: seven defects, most of which needed one address. What became of each old test |
 | [final-flood-attack](final-flood-attack.md) | An independent attack by floods on the final code: a slow accept loop, lookups aimed at one worker, and boards that were never finished |
 | [messenger-review](messenger-review.md) | An independent attack on tips, turns and the shared desk. A failed tip lost its ML-KEM protection, a cancelled one stayed in the store, and one knock could double two sizes |

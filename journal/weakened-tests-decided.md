@@ -81,3 +81,6 @@ An independent reviewer, a model, compared each replaced test with its successor
 | the simulator's expected failures of overload | They run at a load of 10, so nothing tracks the goodput at a load of 3 on cores. |
 | `TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow` | Up to ten aborts may pass before the share is a quarter, where one had to be enough. Two other tests of the controller check a cut later than they did. |
 | the changes under load, without `--timed` | A quarter of the replies may be missing. Their [twins](twins.md) demand all, but have 90 clients, and no TLS or etcd. |
+
+`gateway.TestNothingThatAGatewaySeesStopsItsOutcomes` replaced a test of the old pauses, and was not as strict. It ends within 3 s, before the rate has settled. It passed with the floor under a ceiling a tenth lower, with the lowest rate a fifth lower, and with no floor for the quota.
+`TestEndlessDropsLeaveThePaceItsFloor` runs for the old test's 20 s, bounds the rate from both sides as that did, and fails on all three. The promise itself is weaker without a ceiling: endless drops used to leave half of the time, and now leave the floor.
