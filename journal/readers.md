@@ -4,7 +4,7 @@
 
 Only a source had a reason to run deaddrop, so a list of its users was a list of suspects. The remedy is CoverDrop's: let a newsroom's ordinary readers
 send the same traffic. A prototype ran the messenger as WebAssembly in Chromium and Firefox, at 3.25 MB and 999 bytes a round. This page records the
-first part of the product, the package `reader` and `deaddrop cover`. It reaches the servers from a browser by [WebSockets](websockets.md). The site for browsers is not built; see [what it still needs](#what-the-site-still-needs).
+first part of the product, the package `reader` and `deaddrop cover`. It reaches the servers from a browser by [WebSockets](websockets.md). [Vaults](vaults.md) and [the site](site.md) were built on it later.
 
 ## Options
 
@@ -33,12 +33,3 @@ could cause a second one. In 200 random kills, with records that were cleared, d
 
 A reader with storage reads an issue once. Visits are short, and a read costs 62.5 KB, which is as much as about 60 rounds. A messenger reads at each start,
 so this tells the two programs apart. It will not tell a reader from a source who uses the same site, which is the comparison that matters there.
-
-## What the site still needs
-
-The plan is a **shell**, which is this package in one Worker, and a **vault**, which is the messenger in a second Worker with no network.
-
-1. **The vault and row locators** have [been built since](vaults.md).
-2. **For browsers,** a Web Lock against a second tab, storage in OPFS, the page, and `deaddrop-server site`.
-3. **[The size of the crowd](vaults.md#the-size-of-the-crowd) and brief tips** exist, and the page must show them.
-4. **Tests in real browsers** of storage, tabs, size and timing, and a review by someone who did not write it. Today one test runs a reader without storage in Chromium. Nothing has been run on a phone.

@@ -1,12 +1,14 @@
 package web
 
 import (
+	"bytes"
 	"encoding/json"
 	"go/ast"
 	"go/parser"
 	"go/token"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -44,11 +46,14 @@ var (
 	looseSuffix = regexp.MustCompile(`( ?%s)+\.?$`)
 )
 
-// pageTexts returns the English of index.html, and of each call of t in the scripts.
-func pageTexts(t *testing.T) (texts []string) {
-	index, err := files.Open("page/index.html")
+// sitePage is the readers' page, which has the same catalogues as the messenger's.
+var sitePage = os.DirFS("../site")
+
+// textsOf returns the English of a page's index.html, and of each call of t in its scripts.
+func textsOf(t *testing.T, files fs.FS) (texts []string) {
+	index, err := fs.ReadFile(files, "page/index.html")
 	must(t, err)
-	document, err := html.Parse(index)
+	document, err := html.Parse(bytes.NewReader(index))
 	must(t, err)
 	for n := range document.Descendants() {
 		if n.Type == html.TextNode && !untranslated(n.Parent) {
@@ -63,14 +68,19 @@ func pageTexts(t *testing.T) (texts []string) {
 
 	scripts, _ := fs.Glob(files, "page/*.js")
 	for _, name := range scripts {
-		script, _ := files.ReadFile(name)
+		script, _ := fs.ReadFile(files, name)
 		for _, match := range translated.FindAllSubmatch(script, -1) {
 			text, err := strconv.Unquote(string(match[1]))
 			must(t, err)
 			texts = append(texts, text)
 		}
 	}
+	return texts
+}
 
+// pageTexts returns the English of both pages, and of the labels.
+func pageTexts(t *testing.T) []string {
+	texts := slices.Concat(textsOf(t, files), textsOf(t, sitePage))
 	labels, err := parser.ParseFile(token.NewFileSet(), labelFile, nil, parser.SkipObjectResolution)
 	must(t, err)
 	for n := range ast.Preorder(labels) {

@@ -13,8 +13,8 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/effort"
 )
 
-// Start runs headless Chromium, or skips the test if there is none or the run is not a full one.
-func Start(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
+// Find returns the name of Chromium's program, or skips the test if there is none or the run is not a full one.
+func Find(t *testing.T) string {
 	effort.SkipUnlessFull(t)
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
 	i := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
@@ -23,8 +23,13 @@ func Start(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
 	} else if i < 0 {
 		t.Skip("there is no chromium on PATH, so the page is not tested")
 	}
+	return names[i]
+}
+
+// Start runs the Chromium that Find returns, without a window.
+func Start(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(slices.Concat(chromedp.DefaultExecAllocatorOptions[:], more),
-		chromedp.ExecPath(names[i]), chromedp.DisableGPU,
+		chromedp.ExecPath(Find(t)), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // it refuses to start as root otherwise
 		chromedp.Flag("accept-lang", "en-GB"),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,8 +22,11 @@ import (
 	"github.com/harborline/deaddrop/internal/app/web"
 	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/internal/lab/cluster"
+	"github.com/harborline/deaddrop/internal/lab/devsite"
 	"github.com/harborline/deaddrop/internal/lab/load"
+	"github.com/harborline/deaddrop/internal/lab/webcert"
 	"github.com/harborline/deaddrop/internal/lab/workload"
+	"github.com/harborline/deaddrop/internal/ops/site"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/messenger"
 )
@@ -39,7 +43,8 @@ type devCommand struct {
 func (*devCommand) Help() string {
 	return `Every node is a process of its own, with its own keys, ports and folder. A source
 and a desk are on the network from the start, each with a chat page. The desk is
-listed, and deaddrop-lab list lists others. All is new each time,
+listed, and deaddrop-lab list lists others. It also serves the readers' site,
+which it compiles with Go at the first visit. All is new each time,
 and is deleted when it stops. It keeps running until Ctrl-C.
 
 Example:
@@ -61,7 +66,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	}
 	nodes, err := cluster.New(cluster.Config{
 		Binary: binary, Dir: dir, Period: c.Period, Noise: c.Noise, Clients: c.Clients,
-		Tables: netconf.MinTableServers, TableRounds: netconf.MinTableRounds,
+		Tables: netconf.MinTableServers, TableRounds: netconf.MinTableRounds, WebSockets: true,
 		NewDesk: func(network []byte) (netconf.Desk, error) { return createDesk(filepath.Join(dir, "desk"), network) },
 	})
 	if err != nil {
@@ -88,7 +93,7 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait() // the stores are closed before their folders go
 	defer stop()
-	ended := make(chan error, 3)
+	ended := make(chan error, 4)
 	start := func(name string, cfg web.Config) (url string, err error) {
 		cfg.Dir = filepath.Join(dir, name)
 		cfg.Passphrase = []byte(devPassphrase)
@@ -114,7 +119,14 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	c.greet(source, desk, nodes.NetworkFile)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return fmt.Errorf("start the readers' site: %w", err)
+	}
+	readers := &http.Server{Handler: readersSite(ctx, nodes, card), ReadHeaderTimeout: time.Minute}
+	defer readers.Close()
+	go func() { ended <- readers.Serve(listener) }()
+	c.greet(source, desk, "http://"+listener.Addr().String()+"/", nodes.NetworkFile)
 
 	w := workload.Default()
 	w.Clients = c.Clients
@@ -129,6 +141,17 @@ func (c *devCommand) show(ctx context.Context, nodes *cluster.Cluster) error {
 	case err := <-nodes.Failed():
 		return err
 	}
+}
+
+// readersSite serves a site whose visitors can write to the desk with this card.
+func readersSite(ctx context.Context, nodes *cluster.Cluster, card string) http.Handler {
+	return devsite.Handler(nodes.Net, webcert.Pool(nodes.WebRoot()), func() (*site.Site, error) {
+		source, err := site.FindSource("")
+		if err != nil {
+			return nil, err
+		}
+		return site.Build(ctx, site.Inputs{Source: source, Network: nodes.Net.Text(), Cards: []site.Card{{File: "the desk's card", Text: card}}})
+	})
 }
 
 // createDesk makes the desk's store, and returns its listing.
@@ -187,7 +210,7 @@ func progressPrinter(w io.Writer, terminal bool) func(load.Progress) {
 	}
 }
 
-func (c *devCommand) greet(source, desk, network string) {
+func (c *devCommand) greet(source, desk, reader, network string) {
 	dir := filepath.Dir(network)
 	program := "deaddrop"
 	if strings.Contains(os.Args[0], "go-build") {
@@ -205,6 +228,11 @@ machine's other users. Knock as the source, and accept as the desk.
 
 If you press the padlock, the passphrase of both is: %[10]s
 
+The site for readers sends a tip from the browser alone. Its first visit waits
+up to a minute, while Go compiles it.
+
+reader    %[11]s
+
 Or use a second terminal, or join as a third person:
 
   %[4]s inbox --store %[5]s
@@ -213,5 +241,5 @@ Or use a second terminal, or join as a third person:
 A round closes every %[8]v, with a crowd of %[9]d simulated clients.
 This command keeps running. Ctrl-C stops it all.
 
-`, c.Noise, source, desk, program, filepath.Join(dir, "desk"), filepath.Join(dir, "guest"), network, c.Period, c.Clients, devPassphrase)
+`, c.Noise, source, desk, program, filepath.Join(dir, "desk"), filepath.Join(dir, "guest"), network, c.Period, c.Clients, devPassphrase, reader)
 }

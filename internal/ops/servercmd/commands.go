@@ -11,6 +11,7 @@ type commands struct {
 	Ledger   LedgerCommand      `cmd:"" help:"Start a position's ledger."`
 	Doctor   DoctorCommand      `cmd:"" help:"Check that a node can work on this machine."`
 	Status   StatusCommand      `cmd:"" help:"Show how your position is doing, live."`
+	Site     SiteCommand        `cmd:"" help:"Write the static site for a newsroom's readers."`
 	Version  cli.VersionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -1,0 +1,131 @@
+// @ts-check
+// The page's screens, and the drawing of all of them from the states of the shell and the vault.
+// The address never changes, so that the browser's history is the same for a reader and a source.
+
+import { stayAwake } from "./awake.js";
+import { drawConversations, forgetConversations } from "./conversations.js";
+import { $, $$, empty, onSubmit, put, reconcile } from "./dom.js";
+import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
+import { setOff, shell, start } from "./shell.js";
+import { drawTip, forgetTip, setUpTip } from "./tip.js";
+import { isSending, lock, suggestPassphrase, unlock, vault } from "./vault.js";
+import * as wording from "./wording.js";
+
+/** @typedef {"home" | "create" | "open" | "tip" | "conversations" | "locking"} Screen */
+
+const lockAfter = 15 * 60_000;
+
+/** @type {Screen} */
+let screen = "home";
+let lastTouch = Date.now();
+
+/** @param {Screen} next */
+function show(next) {
+  screen = next;
+  if (next === "home" || next === "locking") forgetSecrets();
+  if (next === "home") lock();
+  draw();
+  scrollTo(0, 0);
+  $(`#${screen} h1`).focus({ preventScroll: true });
+}
+
+function forgetSecrets() {
+  forgetTip();
+  forgetConversations();
+  for (const part of $$("#create, #open, #tip, #conversations, #confirm")) empty(part);
+}
+
+/** The screen to which the states force the page, if any.
+ * @returns {Screen | undefined} */
+function forcedScreen() {
+  const { view } = vault;
+  if (screen === "home") return;
+  if (!shell.running) return "home";
+  if (screen === "create" || screen === "open") return Date.now() - lastTouch > lockAfter ? "home" : undefined;
+  if (!view) return "home";
+  if (screen === "locking") return view.saved ? "home" : undefined;
+  if (Date.now() - lastTouch > lockAfter && !view.conversations.some(isSending)) return "locking";
+  if (screen === "conversations" && !view.conversations.length) return "tip";
+}
+
+function draw() {
+  const forced = forcedScreen();
+  if (forced) return show(forced);
+
+  const { phase, status } = shell;
+  for (const section of $$("main > section")) section.hidden = section.id !== screen;
+  put($("#state"), wording.state(phase, status));
+  put($("#language"), language === "en" ? "Español" : "English");
+  $("#language").lang = language === "en" ? "es" : "en";
+  $("#lock").hidden = !vault.view || screen === "locking";
+  drawBanners();
+  stayAwake(!!vault.view?.conversations.some(isSending));
+
+  if (screen === "home") drawHome();
+  if (screen === "tip") drawTip();
+  if (screen === "conversations" && vault.view) drawConversations(vault.view.conversations);
+  $("#leave-tip").hidden = !vault.view?.conversations.length;
+  for (const note of $$(".crowd")) {
+    put(note, wording.crowd(status));
+    note.classList.toggle("caution", wording.crowdIsSmall(status));
+  }
+}
+
+function drawBanners() {
+  const view = screen === "locking" ? null : vault.view;
+  const texts = [
+    wording.trouble(shell.phase, shell.status),
+    vault.failure,
+    ...(view?.warnings ?? []).map(fromProgram),
+  ].filter(Boolean);
+  reconcile($("#banners"), texts, String, () => Object.assign(document.createElement("p"), { className: "caution" }), put);
+}
+
+function drawHome() {
+  const { phase, status } = shell;
+  put($("#part"), wording.part(phase, status));
+  put($("#crowd"), wording.crowdSize(status));
+  put($("#switch"), phase === "off" ? t("Turn it on") : t("Turn it off"));
+  put($("#fingerprint"), status ? t("This network's fingerprint is {network} (edition {edition}). Compare it with the one that its operators publish.", status) : "");
+  put($("#caveat"), caveat());
+  for (const button of $$("#begin, #return")) button.disabled = !shell.running;
+}
+
+/** @param {"open" | "create"} how @param {string} passphrase */
+async function enter(how, passphrase) {
+  await unlock(how, passphrase);
+  empty($(`#${how}`));
+  show("conversations");
+}
+
+useLanguage("");
+shell.changed = draw;
+vault.changed = draw;
+setUpTip(() => show("conversations"));
+
+for (const button of $$("[data-show]")) button.addEventListener("click", () => show(button.dataset.show));
+for (const type of ["pointerdown", "keydown", "input"]) {
+  addEventListener(type, () => {
+    draw(); // a touch after a long sleep must find the page locked
+    lastTouch = Date.now();
+  });
+}
+document.addEventListener("visibilitychange", draw);
+addEventListener("beforeunload", event => vault.view && !vault.view.saved && event.preventDefault());
+
+$("#switch").addEventListener("click", () => setOff(shell.phase !== "off"));
+$("#lock").addEventListener("click", () => show("locking"));
+$("#lock-now").addEventListener("click", () => show("home"));
+$("#language").addEventListener("click", () => {
+  useLanguage(language === "en" ? "es" : "en");
+  draw();
+});
+$("#suggest").addEventListener("click", async () => put($("#suggestion"), await suggestPassphrase().catch(() => "")));
+
+onSubmit($("#open form"), (/** @type {Record<string, string>} */ { passphrase }) => enter("open", passphrase));
+onSubmit($("#create form"), (/** @type {Record<string, string>} */ { passphrase, again }) => {
+  if (passphrase !== again) throw new Error(t("The two passphrases differ."));
+  return enter("create", passphrase);
+});
+
+start();

@@ -1,0 +1,92 @@
+// @ts-check
+// The site's own words for each state. The messenger's words.js has those that the two pages share.
+
+import { t } from "./language.js";
+import * as words from "./words.js";
+
+/** @typedef {import("./shell.js").Phase} Phase */
+/** @typedef {import("./shell.js").Status} Status */
+/** @typedef {import("./vault.js").Conversation} Conversation */
+
+/** @type {(table: Record<string, string>, key: string | undefined) => string} */
+const pick = (table, key) => table[key ?? ""] ?? "";
+
+/** @param {string} at */
+const moment = at => `${words.date(at)}, ${words.clock(at)}`;
+
+/** @type {(phase: Phase, status: Status | null) => string} */
+export const state = (phase, status) => (status && words.connection(status.state)) || (phase === "loading" ? t("Starting…") : t("Not running"));
+
+/** @param {Phase} phase @param {Status | null} status */
+export function part(phase, status) {
+  if (phase === "off") return t("It is turned off, and sends nothing.");
+  if (!status) return phase === "loading" ? t("Starting…") : t("This tab sends nothing.");
+  if (!status.rounds) return t("Joining the crowd…");
+  return t("You have been in the crowd for {n} round.|You have been in the crowd for {n} rounds.", { n: status.rounds });
+}
+
+/** @param {Phase} phase @param {Status | null} status */
+export const trouble = (phase, status) => pick({
+  unsupported: t("This page cannot run here. It needs a recent browser, an address that begins with https, and a tab of its own."),
+  unloadable: t("The page could not load its program. Check your connection, and reload it. If that does not help, try a newer browser."),
+  elsewhere: t("This page is already open in another tab or window. Use that one, or close it, and this one takes over."),
+  unstorable: t("The browser does not let this page use its storage. Leave the private window, or allow this site to store data, or make room on the device. Then reload it."),
+  stopped: t("The page's program has stopped. Reload the page. Whatever it showed as saved is safe."),
+}, phase) || pick({
+  storage: t("This device's storage is full or failing, so nothing new can be saved, and rounds may be missed. Make room, but do not clear this site's data."),
+  clock: t("This device's clock seems to be wrong. Check its date and time."),
+  expired: t("This site's list of servers has expired. A newer one arrives by itself, unless the servers have moved. Then the site's publisher must update it."),
+  outdated: t("This site and the network run different versions. Reload the page. If this stays, the site's publisher must update it. Nothing that is saved is lost."),
+  offline: t("The network cannot be reached. Check your connection. If that is fine, the network is down or blocked, or this site is too old to find it."),
+  table: t("The servers that hold newsrooms' answers cannot be read, so an answer may be late."),
+}, status?.trouble);
+
+/** @param {Status | null} status */
+export const crowdSize = status => (status?.crowd
+  ? t("About {n} person was in a recent round.|About {n} people were in a recent round.", { n: status.crowd.clients })
+  : "");
+
+/** @param {Status | null} status */
+export const crowdIsSmall = status => status?.crowd?.small ?? true;
+
+/** What a source should know of the crowd before each post.
+ * @param {Status | null} status */
+export const crowd = status => [
+  crowdSize(status) || t("The size of the crowd is not known yet."),
+  status?.crowd?.small && t("That is too few to hide among."),
+  t("Such a count is only an upper bound, because an adversary can add visitors of its own. Each further visit in which you post narrows your crowd."),
+].filter(Boolean).join(" ");
+
+/** @param {import("./vault.js").Cost} cost */
+export const cost = ({ time, hidden }) => [
+  t("Posting it takes about {time}.", { time: words.span(words.seconds(time)) }),
+  !hidden && t("This network does not hide that you sent it."),
+].filter(Boolean).join(" ");
+
+/** @param {import("./shell.js").Desk} desk */
+export const desk = ({ fingerprint, until }) => (Date.parse(until) < Date.now()
+  ? t("This site's card for the newsroom has expired, so no tip can be sent. The site's publisher must update it.")
+  : t("Its fingerprint is {fingerprint}. Compare that with one that the newsroom gives elsewhere, such as in print.", { fingerprint }));
+
+/** Stage says what is happening in a conversation, and what the source should do.
+ * @param {Conversation} c @param {boolean} sending */
+export function stage({ tip, offline }, sending) {
+  const stay = t("Keep this page open, unlocked and on the screen. If you leave, it goes on when you next unlock it.");
+  if (offline?.posting) return `${t("Posting, with about {time} left.", { time: words.span(words.seconds(offline.posting.left)) })} ${stay}`;
+  if (sending) return `${t("Your tip is being posted: {pieces} of {total} pieces are out.", { pieces: tip?.pieces ?? 0, total: tip?.total ?? 1 })} ${stay}`;
+  if (tip?.keptUntil) {
+    return t("Your tip is posted, but only an answer shows that it has arrived. The newsroom can collect it until {time}. If it has not answered by then, knock again. Lock the page, and leave it open for a while: closing it at once would single you out.", { time: moment(tip.keptUntil) });
+  }
+  if (offline?.reconnectDue) return t("This newsroom's answers can no longer be read. Send it a new tip.");
+  if (offline?.confirmDue) return t("Further answers wait until you post a message, or confirm what you have received.");
+  if (offline?.needLine) return t("The newsroom has sent a file or a very long message, which this page cannot receive. Ask it for a short text.");
+  return t("Answers wait for you, and can take a minute to appear in a visit. Come back when you usually would.");
+}
+
+/** Fate is the line under a message. It promises nothing for one that a crash would lose.
+ * @type {(m: import("./vault.js").Message, saved: boolean) => string} */
+export function fate(m, saved) {
+  if (!m.mine) return words.day(m.at);
+  if (!saved) return t("Not saved yet. Keep this page open.");
+  return t(m.label).replace(/^./, (/** @type {string} */ first) => first.toUpperCase());
+}
