@@ -119,3 +119,28 @@ func TestClaimsMayBeRepeatedWhileTheirRowsAreSorted(t *testing.T) {
 		}
 	})
 }
+
+// Bug 665. A client that has changed its address claims when its outcome is due, which can be just before the commit.
+// The second copies take four seconds, and its place among those would be random.
+func TestAClaimJustBeforeTheCommitGoesBeforeTheSecondCopies(t *testing.T) {
+	const moved, hedged, perSecond = 20, 800, 200
+	withFixture(t, 2, 10_000, func(f *fixture) {
+		f.slower = 3 * time.Second
+		home, other := f.start(0), f.start(1, paced(perSecond))
+		uploads := uploadAll(home, 1, f.newClients(moved, 0, moved))
+		for c, u := range uploadAll(home, 1, f.newClients(hedged, moved, hedged)) {
+			c.send(other, claimOf(u))
+		}
+
+		f.sleepUntil(1, commitTime+f.slower-time.Second/2)
+		for c, u := range uploads {
+			c.send(other, claimOf(u))
+		}
+		f.sleepUntil(1, commitTime+f.slower+time.Second)
+		for c, u := range uploads {
+			if f.replies(c.receive(other), u) != 1 {
+				f.Fatal("a claim waited for the second copies")
+			}
+		}
+	})
+}

@@ -24,6 +24,7 @@ type parcel struct {
 	late     bool  // the rows are claims that came after the round had ended
 	class    class // of those claims
 	needed   bool  // its second copies are sent however busy the link is
+	missed   bool  // its claims are not hedged ones; see missedBothCopies
 	early    *relay.Prefetched
 
 	ids    []onion.ID // all different
@@ -154,12 +155,22 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 	}
 	for k, parcel := range p.parcels {
 		parcel.sortRows(r.number, p.serials[k])
+		parcel.missed = r.missedBothCopies(t)
 	}
+	t.packs++
 	for _, c := range p.copies {
 		p.parcels[c.parcel].addRow(c.row, c.id)
 	}
 	r.parcels = append(r.parcels, p.parcels...)
 	return p.parcels
+}
+
+// missedBothCopies reports whether the datagram clients that have claimed since a table was last packed have probably
+// no other outcome coming, as when their addresses have changed. Hedged claims are in the first two packs.
+// In a slow round everybody claims, and still gets the first copy.
+func (r *round) missedBothCopies(t *table) bool {
+	g := r.gateway
+	return t.packs >= 2 && !g.load.overloaded() && g.Relay.Now().Sub(g.Net.Deadline(r.number)) < g.Net.Period/3
 }
 
 // deliver fetches a parcel's outcomes, sends them, and reports whether it could. It calls
@@ -168,6 +179,9 @@ func (r *round) pack(t *table, end *relay.Ending) []*parcel {
 // In an overload, a failed call for a denial's proof may show only this gateway's own delays, so the client is
 // left to ask again. Otherwise the denial is sent without it; see proofs.go.
 func (g *Gateway) deliver(ctx context.Context, end relay.Ending, p *parcel, notIncluded func(*row)) bool {
+	if p.missed {
+		p.priority = min(p.priority, claimedCopy)
+	}
 	if lacksProof(end.Status, end.Proof) && g.load.provesDenials() {
 		end = g.Relay.SlowDenial(ctx, end.Round, end.Status)
 		if lacksProof(end.Status, end.Proof) {

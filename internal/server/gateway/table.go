@@ -21,7 +21,9 @@ type table struct {
 	// of admitted uploads instead.
 	room [classes]int
 
-	unplaced []*row // it belongs to round.pack
+	// These belong to round.pack.
+	unplaced []*row
+	packs    int
 }
 
 type row struct {
