@@ -14,6 +14,7 @@ package core
 // handshake with the next gateway if only one responds, again and again, and no round brings a reply or an abort.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
@@ -53,30 +54,30 @@ type chain struct {
 
 // A handshake is the state of one by datagram.
 type handshake struct {
-	signed wire.SignedKey
-	key    *wire.HandshakeKey // once both halves are verified
-	nonce  wire.Nonce         // of the present try's queries
-	cookie ticket.Cookie
+	signed  wire.SignedKey
+	key     *wire.HandshakeKey // once both halves are verified
+	cookie  ticket.Cookie
+	gateway uint16     // which made the cookie
+	queries []keyQuery // that are unanswered, since the last Hello
 
 	due     instant // of the next try
 	dialAt  instant
-	gateway uint16
-	epoch   uint8 // of the halves
-	have    paths // which halves have come
-	unasked paths // which are still to be asked for in this try
+	asking  uint16 // the gateway of the present try
+	epoch   uint8  // of the halves
+	have    paths  // which halves have come
+	unasked paths  // which are still to be asked for in this try
 	tries   uint8
 	hellos  uint8
-	state   tryState
+	ready   bool // for a Hello
 }
 
-type tryState uint8
+// A keyQuery is kept beyond its own try. A busy gateway answers later than the first tries follow each other.
+type keyQuery struct {
+	wire.KeyQuery
+	gateway uint16
+}
 
-const (
-	tryBegun tryState = iota
-	tryAsked          // its nonce has been drawn
-	tryReady          // it has a key and a cookie
-	tryOver
-)
+const maxKeyQueries = 10
 
 const bothHalves paths = 3
 
@@ -180,7 +181,7 @@ func (m *Machine) stepChain() Action {
 }
 
 func (m *Machine) beginHandshake(gateway uint16) {
-	m.handshake = &handshake{due: m.now, dialAt: m.after(m.net.Period), gateway: gateway}
+	m.handshake = &handshake{due: m.now, dialAt: m.after(m.net.Period), asking: gateway}
 }
 
 func (m *Machine) stepHandshake() Action {
@@ -192,47 +193,56 @@ func (m *Machine) stepHandshake() Action {
 
 	if m.reached(h.due) {
 		if h.tries > 0 {
-			h.gateway = m.next(h.gateway)
+			h.asking = m.next(h.asking)
 		}
-		h.state = tryBegun
 		h.unasked = max(bothHalves&^h.have, 1) // it needs a cookie in any case
 		h.due = m.now + m.backoff(minGap*4/3, max(m.net.Period/2, minGap), h.tries)
 		increment(&h.tries)
+		if h.hellos > 0 {
+			h.due = max(h.due, m.now+m.helloWait(h.hellos-1))
+		}
 		if !m.needsChain() {
 			h.due = m.after(m.net.Period) // an outage is more likely than a lost key
 		}
 	}
 
-	a := Action{Kind: Send, Link: Datagram, Gateway: int(h.gateway)}
 	switch {
-	case h.unasked != 0:
-		a.Message = KeyQuery
-		a.half = h.unasked.take()
-	case h.state == tryReady:
-		// A Hello may wait in a queue, so it gets longer than a query does.
-		h.state = tryOver
-		h.due = m.now + m.backoff(max(m.net.Period/15, 2*minGap), max(m.net.Period/2, 2*minGap), h.hellos)
+	case h.ready:
+		h.ready = false
+		h.due = m.now + m.helloWait(h.hellos)
 		increment(&h.hellos)
-		a.Message = Hello
-		a.Round = m.neededRound()
-	default:
-		return Action{}
+		return Action{Kind: Send, Link: Datagram, Message: Hello, Gateway: int(h.gateway), Round: m.neededRound()}
+	case h.unasked != 0:
+		return Action{Kind: Send, Link: Datagram, Message: KeyQuery, Gateway: int(h.asking), half: h.unasked.take()}
 	}
-	return a
+	return Action{}
+}
+
+// helloWait is the time for a Welcome. Gateways that answer queries and not Hellos have a crowd waiting. Its tries
+// keep getting rarer, so however large it is, they soon cost the gateways little beside the handshakes that succeed.
+func (m *Machine) helloWait(failures uint8) time.Duration {
+	return m.backoff(max(m.net.Period/15, 2*minGap), max(2*m.net.Period, 2*minGap), failures)
 }
 
 func (m *Machine) receiveHalf(message []byte) bool {
 	h := m.handshake
 	half, err := wire.ParseKeyHalf(message)
-	if err != nil || h == nil || h.state != tryAsked || half.Nonce != h.nonce {
+	if err != nil || h == nil {
 		return false
 	}
-	if !m.hasTicket && !m.usesTLS() {
+	k := slices.IndexFunc(h.queries, func(q keyQuery) bool { return q.KeyQuery == half.KeyQuery })
+	if k < 0 {
+		return false
+	}
+	h.gateway = h.queries[k].gateway
+	h.queries = slices.Delete(h.queries, k, k+1)
+
+	if !m.hasTicket && !m.blocked {
 		m.fallbackAt = never
 	}
 	if !m.needsChain() && half.Epoch == m.credential.Ticket.Epoch() {
 		// The ticket is good, so an outage has just ended. Every client is in that state, and needs no handshake.
-		h.state = tryOver
+		h.queries = nil
 		m.gateway = h.gateway
 		m.misses = 0
 		m.want.pending |= 1 << Datagram
@@ -253,18 +263,22 @@ func (m *Machine) receiveHalf(message []byte) bool {
 		return true
 	}
 
+	h.queries = nil
+	h.unasked = 0
 	if h.key == nil {
 		h.key, err = m.verifier.HandshakeKey(&h.signed)
 	}
 	if err != nil || h.key.Statement.Epoch < uint64(m.epoch) || m.now-m.deadline(h.key.Statement.FirstRound) > maxKeyAge {
 		// Our clock or our edition may be the cause, and only a connection can show that.
 		h.dialAt = min(h.dialAt, m.now+firstContact)
-		h.state = tryOver
 		h.have = 0
 		h.key = nil
 		return true
 	}
 	m.epoch = uint32(h.key.Statement.Epoch)
-	h.state = tryReady
+	h.ready = true
+	if h.hellos == 0 && !m.hasTicket { // only a path that drops long datagrams still needs the dial
+		h.dialAt = m.after(congestionPeriods * m.net.Period)
+	}
 	return true
 }

@@ -57,11 +57,9 @@ func (m *Machine) Encode(s *wire.Sealer, buffer []byte, a Action) []byte {
 	case Greeting:
 		return append(buffer[:0], wire.Greeting(a.Round)...)
 	case KeyQuery:
-		if h.state == tryBegun {
-			h.nonce = s.NewNonce()
-			h.state = tryAsked
-		}
-		return wire.KeyQuery{Nonce: h.nonce, Half: a.half}.Append(buffer[:0])
+		query := wire.KeyQuery{Nonce: s.NewNonce(), Half: a.half}
+		h.queries = append(h.queries[max(len(h.queries)+1-maxKeyQueries, 0):], keyQuery{query, uint16(a.Gateway)})
+		return query.Append(buffer[:0])
 	case Hello:
 		// Only a key that position 1 made badly fails. The empty datagram then counts as lost.
 		hello, exchange, err := h.key.Hello(h.cookie, uint16(a.Gateway), a.Round)

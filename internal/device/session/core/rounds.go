@@ -179,11 +179,11 @@ func (m *Machine) transmit(o *owed) Action {
 		}
 		return a
 	}
+
+	o.hedged = true
 	if path != Datagram {
 		return m.write(path, Claim, o.round)
 	}
-
-	o.hedged = true
 	o.gateway = m.nextWitness(o)
 	return Action{Kind: Send, Link: Datagram, Message: Claim, Gateway: int(o.gateway), Round: o.round}
 }
