@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -26,6 +27,7 @@ import (
 // each arrival slow would fill the kernel's queue, which is fair to nobody.
 type Queue struct {
 	slots int
+	turns int
 	busy  func() bool // see YieldWhile; may be nil
 
 	mu        sync.Mutex
@@ -90,6 +92,7 @@ func NewQueue(slots, turns int) *Queue {
 	byLoss := ranking[*source]{before: (*source).losesBefore, place: func(s *source) *int { return &s.lossPlace }}
 	return &Queue{
 		slots:              slots,
+		turns:              turns,
 		freeTurns:          turns,
 		sources:            map[sourceKey]*source{},
 		unprotectedSources: byLoss,
@@ -98,15 +101,7 @@ func NewQueue(slots, turns int) *Queue {
 	}
 }
 
-// While more urgent work is waiting, a turn is followed by a rest of restFactor times its length,
-// within these limits. So handshakes get an eighth of their usual time, and never stop.
-const (
-	restFactor   = 7
-	shortestRest = 2 * time.Millisecond
-	longestRest  = 250 * time.Millisecond
-)
-
-// YieldWhile makes handshakes rest whenever busy returns true. Call it before any connection is added.
+// YieldWhile makes each turn end with GiveWay. Call it before any connection is added.
 func (q *Queue) YieldWhile(busy func() bool) { q.busy = busy }
 
 // Full reports whether one more connection would displace another.
@@ -500,6 +495,9 @@ func hasEncryptedRecord(flight []byte) bool {
 	return len(flight) >= headerSize
 }
 
+// shortestTurn is the least that a turn counts for. It holds only a handshake's arithmetic, and its packets cost as much again.
+const shortestTurn = 700 * time.Microsecond
+
 func (c *scheduledConn) endTurn() {
 	if !c.hasTurn {
 		return
@@ -507,9 +505,13 @@ func (c *scheduledConn) endTurn() {
 	c.hasTurn = false
 
 	q := c.pending.queue
-	if q.busy != nil && q.busy() {
-		time.AfterFunc(min(max(restFactor*time.Since(c.since), shortestRest), longestRest), q.returnTurn)
-	} else {
+	if q.busy == nil || !q.busy() {
 		q.returnTurn()
+		return
 	}
+	work := max(time.Since(c.since), shortestTurn)
+	go func() {
+		GiveWay(context.Background(), work, q.turns, q.busy)
+		q.returnTurn()
+	}()
 }

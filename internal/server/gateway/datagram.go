@@ -121,30 +121,22 @@ func (g *Gateway) readDatagrams(socket Socket) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		began := time.Now()
 		if n > 0 {
 			g.handleDatagrams(in, datagrams[:n])
+		}
+		if in.forHellos {
+			g.giveWay(began)
 		}
 		filter.afterBatch(datagrams[:n], g.load.starved())
 		if n < batchSize || !g.load.starved() { // taking turns would leave all the time to connections, whose batches cost ten times as much
 			in.afterBatch(n == batchSize)
-		}
-		if in.forHellos && g.load.overloaded() {
-			sleep.For(g.ctx, g.handshakePause(g.costOfHandshakes(datagrams[:n])))
 		}
 	}
 }
 
 // isStale reports whether the client of a KeyQuery will have asked elsewhere, and would ignore the answer.
 func (g *Gateway) isStale(query *Datagram) bool { return query.Age > max(g.Net.Period/4, time.Second) }
-
-// costOfHandshakes is about the processor time of a batch. One that was only read costs a third as much.
-func (g *Gateway) costOfHandshakes(batch []Datagram) time.Duration {
-	cost := time.Duration(len(batch)) * requestCost
-	if len(batch) > 0 && g.isStale(&batch[0]) {
-		return cost / 3
-	}
-	return cost
-}
 
 // manyClaims, in one pass of a starved gateway's reader, show that it owes more outcomes than it can soon send.
 const manyClaims = 16

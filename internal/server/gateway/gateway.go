@@ -87,6 +87,8 @@ type Config struct {
 	BoardRate int
 	// Processors may be nil. The gateway then never asks for fewer clients.
 	Processors Processors
+	// CoresAreBusy, if set, reports whether any thread of the machine is waiting for a core. It must not block.
+	CoresAreBusy func() bool
 	// Stop, once closed, ends Serve at the next moment that costs no client its round.
 	Stop <-chan struct{}
 }
@@ -164,7 +166,7 @@ func Serve(ctx context.Context, cfg Config, l net.Listener) error {
 	g.Relay.SetStarved(g.load.starved)
 	g.streams = streams.New[connection](streams.Config{
 		TLS: g.TLS, Web: g.Web, Period: g.Net.Period, MaxConns: g.MaxConns - files.Share(g.MaxConns), Handshakes: g.Handshakes, Log: g.Log,
-		Files: g.serveFiles().Accept, Behind: g.load.sparing, Overloaded: g.load.overloaded,
+		Files: g.serveFiles().Accept, Behind: g.load.sparing, Pressed: g.pressed, Overloaded: g.load.overloaded,
 	})
 	g.Recorder.SetServer(g.Relay.Now, g.report)
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/host/connlimit"
 	"github.com/harborline/deaddrop/internal/host/sleep"
 	"github.com/harborline/deaddrop/internal/protocol/ticket"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
@@ -17,15 +18,15 @@ import (
 
 // A Hello costs as much as forty requests, and anybody can send one. So the goroutine that reads it only checks its
 // cookie, which proves its address, and queues it. Other goroutines open the Hellos, taking the prefixes in
-// turn. While the readers are behind, they and those goroutines yield to each other after each piece of work.
-// A batch of requests takes about twice as long as a Hello, so neither kind can starve the other.
+// turn. Handshakes come last in the gateway's order of priority, and take whatever time is left (Gateway.pressed).
 // Hellos are also paced, so that a flood from few prefixes leaves the machine's other processors free.
 
 const (
 	// maxHellos bounds the queue, at about 20 MB and two seconds of one core.
 	maxHellos = 1 << 14
-	// helloLife is how long a Hello is worth answering. Its client has tried another gateway by then.
-	helloLife = 5 * time.Second
+	// A Hello is worth answering for a twentieth of a period, or for shortestHelloLife. Its client then sends
+	// another, and gateways with longer queues would open both.
+	shortestHelloLife = 1500 * time.Millisecond
 	// cookieLife is how long a cookie works, besides the round in which it was made and the next.
 	cookieLife = 30 * time.Second
 	// welcomeBatch is the most Welcomes that wait to be sent together.
@@ -73,34 +74,59 @@ func (g *Gateway) queueHello(d *Datagram, open uint64) {
 func (g *Gateway) answerHellos() {
 	out := newOutbox(g)
 	for g.ctx.Err() == nil {
-		h := g.hellos.take()
-		if h == nil {
-			out.flush()
-			select {
-			case <-g.hellos.wake:
-			case <-g.ctx.Done():
-			}
-			continue
-		}
-
-		var pause time.Duration
-		if time.Since(h.queued) < helloLife {
-			g.answerHello(out, h)
-			pause = g.hellos.pace(time.Now())
-		}
-		g.hellos.free.Put(h)
-		if out.n == welcomeBatch || g.load.behind() {
-			out.flush()
-			runtime.Gosched()
-		}
-		if g.load.overloaded() { // all the clients that it has not answered want a new ticket
-			pause = max(pause, g.handshakePause(helloCost))
-		}
+		began := time.Now()
+		pause, more := g.answerSomeHellos(out)
+		out.flush()
+		g.giveWay(began)
 		if pause > 0 {
-			out.flush()
 			sleep.For(g.ctx, pause)
 		}
+		if more {
+			runtime.Gosched()
+			continue
+		}
+		select {
+		case <-g.hellos.wake:
+		case <-g.ctx.Done():
+		}
 	}
+}
+
+// answerSomeHellos opens up to welcomeBatch. It returns the pause that their pace asks for, and whether more may be waiting.
+func (g *Gateway) answerSomeHellos(out *outbox) (pause time.Duration, more bool) {
+	for opened := 0; opened < welcomeBatch && pause == 0; {
+		h := g.hellos.take()
+		if h == nil {
+			return 0, false
+		}
+		if time.Since(h.queued) < max(g.Net.Period/20, shortestHelloLife) {
+			g.answerHello(out, h)
+			pause = g.hellos.pace(time.Now())
+			opened++
+		}
+		g.hellos.free.Put(h)
+	}
+	return pause, true
+}
+
+// giveWay follows a piece of work on handshakes by datagram.
+func (g *Gateway) giveWay(began time.Time) {
+	connlimit.GiveWay(g.ctx, time.Since(began), len(g.Sockets), g.pressed)
+}
+
+// pressed reports whether handshakes, by either transport, would now delay what the gateway has accepted.
+func (g *Gateway) pressed() bool {
+	if g.load.lagging.Load() > 0 || g.load.starved() || g.pace.owes() {
+		return true
+	}
+	return g.CoresAreBusy != nil && g.awaitsCommit() && g.CoresAreBusy()
+}
+
+// awaitsCommit reports whether a round is being mixed. The machine's worker then has transfers that it waits for.
+func (g *Gateway) awaitsCommit() bool {
+	now := g.Relay.Now()
+	r := g.knownRound(g.Net.RoundAt(now) - 1)
+	return r != nil && r.ending.Load() == nil && now.Before(g.Net.Cutoff(r.number))
 }
 
 func (g *Gateway) answerHello(out *outbox, h *queuedHello) {

@@ -118,29 +118,87 @@ func TestAQueryThatItsClientHasGivenUpIsNotAnswered(t *testing.T) {
 	})
 }
 
-// It has a twentieth of a core, so a Hello takes 4 ms of its time.
-func TestHandshakesTakeOnlyAPartOfAnOverloadedGatewaysTime(t *testing.T) {
-	withMachine(t, func(s *server, m *machine) {
-		s.sleepUntil(3, -period*3/4)
-		hellos := make([]gateway.Datagram, 30)
-		for k := range hellos {
-			hellos[k], _ = s.hello(addressOf(k))
-		}
-		s.sleepUntil(3, -period/2)
-		m.fallShort(s, 3, 5)
+// A slowSocket takes welcomeCost for each Welcome, which stands for the key exchange, and outcomeCost for each Outcome.
+type slowSocket struct{ gateway.Socket }
 
-		for _, hello := range hellos {
-			s.in <- hello
+const welcomeCost, outcomeCost = time.Millisecond, 20 * time.Millisecond
+
+func (s slowSocket) WriteBatch(datagrams []gateway.Datagram) {
+	for _, d := range datagrams {
+		time.Sleep(map[int]time.Duration{wire.WelcomeSize: welcomeCost, wire.OutcomeSize: outcomeCost}[len(d.Data)])
+	}
+	s.Socket.WriteBatch(datagrams)
+}
+
+func slowly(cfg *gateway.Config) { cfg.Sockets[0] = slowSocket{cfg.Sockets[0]} }
+
+func TestHandshakesGiveWayToOutcomesButNeverStop(t *testing.T) {
+	const uploaders, hellos = 50, 1000
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, slowly)
+		hello, _ := s.hello(addressOf(uploaders))
+		round := f.net.RoundAt(time.Now())
+		for k := range uploaders {
+			s.newClient(k).send(s, upload(round))
 		}
-		welcomesIn := func(d time.Duration) (n int) {
-			time.Sleep(d)
-			for _, hello := range hellos {
-				n += len(s.sentTo(hello.Peer))
-			}
-			return n
+
+		s.sleepUntil(round, commitTime+outcomeCost)
+		welcomes := s.floodWithHellos(hello, hellos)
+		time.Sleep(uploaders * outcomeCost * 8 / 10)
+		if got := welcomes(); got < 80 || got > 112 {
+			f.Errorf("beside the outcomes, it made %d handshakes in the time for 800", got)
 		}
-		if soon, later := welcomesIn(250*time.Millisecond), welcomesIn(time.Second); later == 0 || soon+later != len(hellos) {
-			s.Errorf("it made %d handshakes in a quarter of a second, and %d in the next second", soon, later)
+		time.Sleep(uploaders*outcomeCost*2/10 + 400*welcomeCost)
+		if got := welcomes(); got < 480 {
+			f.Errorf("with time for 400 more after the outcomes, it had made %d", got)
 		}
 	})
+}
+
+// The machine's worker then needs the cores for the round's transfers.
+func TestHandshakesGiveWayToBusyCoresOnlyUntilTheCommit(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, slowly, func(cfg *gateway.Config) { cfg.CoresAreBusy = func() bool { return true } })
+		hello, _ := s.hello(addressOf(0))
+		welcomesFrom := func(offset time.Duration) int {
+			s.sleepUntil(1, offset)
+			welcomes := s.floodWithHellos(hello, 800)
+			earlier := welcomes()
+			time.Sleep(800 * welcomeCost)
+			return welcomes() - earlier
+		}
+
+		before, during, after := welcomesFrom(-2*time.Second), welcomesFrom(0), welcomesFrom(2*commitTime)
+		if before < 700 || during == 0 || during > 112 || after < 700 {
+			f.Errorf("in the time for 800 handshakes, it made %d before the deadline, %d after it, and %d after the commit", before, during, after)
+		}
+	})
+}
+
+// Its clients have sent another Hello by then, and each would cost two key exchanges.
+func TestAHelloThatHasWaitedForItsRepeatIsNotOpened(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		s := f.start(0, slowly)
+		hello, _ := s.hello(addressOf(0))
+		welcomes := s.floodWithHellos(hello, 2000)
+		time.Sleep(period)
+		if took := time.Duration(welcomes()) * welcomeCost; took < time.Second || took > 1600*time.Millisecond {
+			f.Errorf("it opened Hellos for %v", took)
+		}
+	})
+}
+
+func TestHandshakesTakeOnlyAPartOfAStarvedGatewaysTime(t *testing.T) {
+	withMachine(t, func(s *server, m *machine) {
+		s.sleepUntil(3, -period/2)
+		m.fallShort(s, 3, 0)
+		s.sleepUntil(4, -period*3/4)
+		hello, _ := s.hello(addressOf(0))
+
+		welcomes := s.floodWithHellos(hello, 200)
+		time.Sleep(800 * welcomeCost)
+		if soon := welcomes(); soon == 0 || soon > 112 {
+			s.Errorf("it made %d handshakes in the time for 800", soon)
+		}
+	}, slowly)
 }

@@ -4,12 +4,14 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/server/gateway"
 )
 
 // floodWithHellos repeats one Hello from many ports, which costs its sender no key exchange.
 // The function that it returns counts the Welcomes so far.
-func (s *server) floodWithHellos(from netip.AddrPort, hellos int) (answered func() int) {
-	hello, _ := s.hello(from)
+func (s *server) floodWithHellos(hello gateway.Datagram, hellos int) (answered func() int) {
+	from := hello.Peer
 	port := func(k int) netip.AddrPort { return netip.AddrPortFrom(from.Addr(), uint16(2000+k)) }
 	for k := range hellos {
 		hello.Peer = port(k)
@@ -31,7 +33,8 @@ func TestOneAddressCannotBuyKeyExchangesWithoutLimit(t *testing.T) {
 	withFixture(t, 1, 1000, func(f *fixture) {
 		s := f.start(0)
 		newcomer, _ := s.hello(addressOf(1))
-		answered := s.floodWithHellos(addressOf(0), hellos)
+		hello, _ := s.hello(addressOf(0))
+		answered := s.floodWithHellos(hello, hellos)
 
 		time.Sleep(100 * time.Millisecond)
 		if got := answered(); got > hellos/4 {

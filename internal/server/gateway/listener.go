@@ -18,16 +18,12 @@ import (
 // The lobby also serves while the link is congested (link.go), which a flood can cause only by filling that link.
 
 const (
-	// These are about the processor time of a handshake by datagram and over TLS, of a reader's
-	// first request, and of a connection that never leaves the lobby.
-	helloCost  = 200 * time.Microsecond
+	// These are about the processor time of a TLS handshake, of a reader's first request, and of a connection that never leaves the lobby.
 	tlsCost    = 700 * time.Microsecond
 	readerCost = 300 * time.Microsecond
 	lobbyCost  = 12 * time.Microsecond
 
 	// These are the most of an overloaded gateway's time for each. A starved one owes outcomes, which come first.
-	helloShare        = 0.25 // for opening Hellos, and as much for the datagrams of handshakes
-	starvedHelloShare = 0.05
 	tlsShare          = 0.1 // and none while clients upload
 	readerShare       = 0.2
 	lobbyShare        = 0.5
@@ -41,16 +37,6 @@ const (
 // perSecond is how often a gateway can do something in a share of its time.
 func (l *load) perSecond(cost time.Duration, share float64) float64 {
 	return l.coreShare() * share / cost.Seconds()
-}
-
-// handshakePause follows each piece of an overloaded gateway's work on handshakes by datagram.
-func (g *Gateway) handshakePause(cost time.Duration) time.Duration {
-	share := helloShare
-	if g.load.starved() {
-		share = starvedHelloShare
-	}
-	cores := g.load.coreShare() * share / float64(len(g.Sockets))
-	return min(time.Duration(float64(cost)/cores), g.Net.Period)
 }
 
 // A sparingListener has one user, which must call emptyLobby at the end.

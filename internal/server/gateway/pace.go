@@ -124,6 +124,13 @@ func (p *pace) count(pr priority, senders int) {
 	p.senders[pr] += senders
 }
 
+// owes reports whether responses to admitted uploads are leaving. Handshakes give way to those.
+func (p *pace) owes() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.senders[receipt]+p.senders[firstCopy] > 0
+}
+
 // timeOfFirstCopies returns for how long those have been leaving since it was last called.
 func (p *pace) timeOfFirstCopies() time.Duration {
 	p.mu.Lock()

@@ -266,6 +266,7 @@ func (s server) runGateway(stop context.Context) error {
 		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
 		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,
 		Processors:     processors{},
+		CoresAreBusy:   coresAreBusy(),
 		Stop:           stop.Done(),
 		MaxConns:       files - reserve,
 		Handshakes:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4), // four can fill every connection slot in a few seconds

@@ -47,6 +47,8 @@ type Config struct {
 	// Behind, if set, reports whether datagrams are waiting to be read. It must not block.
 	// Handshakes then get only a small part of the processors' time.
 	Behind func() bool
+	// Pressed, if set, reports whether other work is more urgent. It has the same effect on handshakes.
+	Pressed func() bool
 	// Overloaded, if set, reports whether the process is short of processor time. It must not block.
 	Overloaded func() bool
 	// Files, if set, takes over a connection that asks for files. It may wait until ctx ends.
@@ -108,7 +110,7 @@ func New[S any](cfg Config) *Server[S] {
 		conns:   map[ID]*conn[S]{},
 	}
 	s.ready.wake = make(chan struct{}, 1)
-	s.opening.YieldWhile(s.behind)
+	s.opening.YieldWhile(func() bool { return s.behind() || (cfg.Pressed != nil && cfg.Pressed()) })
 	if cfg.TLS != nil {
 		s.secure = connlimit.NewPublicServer(cfg.TLS)
 	}
