@@ -11,6 +11,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/harborline/deaddrop/internal/host/stack"
 )
 
 // A Queue holds connections that are not yet authenticated. It limits how many there are
@@ -402,6 +404,12 @@ func (s *Server) HandshakeOver(stream net.Conn, p *Pending, timeout time.Duratio
 	defer timer.Stop()
 
 	scheduled := &scheduledConn{Conn: stream, pending: p, anonymous: s.config.ClientAuth == tls.NoClientCert}
+	// Thousands may be waiting for their first turns, so they do that with small stacks and no state of TLS.
+	if _, err := scheduled.Read(nil); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	stack.Grow[[20 << 10]byte]()
 	conn, err := s.Handshake(scheduled)
 	scheduled.endTurn()
 	scheduled.pending = nil

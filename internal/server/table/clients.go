@@ -6,14 +6,12 @@ import (
 	"net"
 
 	"github.com/harborline/deaddrop/internal/host/connlimit"
-	"github.com/harborline/deaddrop/internal/host/stack"
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 // serveClient serves one read or one upload. So each scan costs its client a handshake, and
 // handshakes take turns fairly among addresses.
 func (s *Server) serveClient(c *conn, stream net.Conn) {
-	stack.Grow[[20 << 10]byte]()
 	secure, err := s.secure.HandshakeOver(stream, c.slot, table.TimetableOf(s.Net).ReadTimeout())
 	if err != nil {
 		return

@@ -162,7 +162,8 @@ func (s *Server[S]) remove(id ID) {
 // carries messages it is a socket, on which none does, and only Read, Write and Close may be called.
 type link struct {
 	net.Conn
-	socket tcp.Socket
+	socket     tcp.Socket
+	firstWrite sync.Once
 
 	mu      sync.Mutex // keeps Close apart from the change to a socket
 	closed  bool
@@ -176,8 +177,13 @@ func (l *link) current() io.ReadWriteCloser {
 	return l.Conn
 }
 
-func (l *link) Read(b []byte) (int, error)  { return l.current().Read(b) }
-func (l *link) Write(b []byte) (int, error) { return l.current().Write(b) }
+func (l *link) Read(b []byte) (int, error) { return l.current().Read(b) }
+
+// Write begins with the handshake's response. The client's next three messages follow that at once, and one packet can acknowledge them.
+func (l *link) Write(b []byte) (int, error) {
+	l.firstWrite.Do(func() { tcp.DelayAcks(l.Conn) })
+	return l.current().Write(b)
+}
 
 func (l *link) Close() error {
 	l.mu.Lock()

@@ -71,6 +71,14 @@ func control(conn *net.TCPConn, f func(fd int)) {
 	}
 }
 
+// DelayAcks makes a connection's acknowledgements wait for its responses, until one is late. Linux
+// otherwise acknowledges each of the first segments with a packet of its own.
+func DelayAcks(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		control(tcp, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+	}
+}
+
 func limitUnsent(conn *net.TCPConn) {
 	control(conn, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 }

@@ -15,4 +15,7 @@ func (*Poller) Close() {}
 
 func (*Poller) watch(*net.TCPConn, func()) Socket { return nil }
 
+// DelayAcks does nothing.
+func DelayAcks(net.Conn) {}
+
 func limitUnsent(*net.TCPConn) {}
