@@ -111,6 +111,7 @@ translates them.
 | [overload-margins](overload-margins.md) | The audit's flood failed by its own recorder's lock. Stalls shed nobody. Two faults of overloaded gateways, and how far their tests are from failing |
 | [late-not-lost](late-not-lost.md) | After a surge, every accepted onion gets its reply, but a claim waits behind those of the clients who were left out |
 | [one-pace](one-pace.md) | A gateway finds its pace from the kernel's queue, and serves four priorities in order. Outcomes take 1.9 s in place of 2.8, but a link that suddenly narrows does better with a ceiling |
+| [handshakes-last](handshakes-last.md) | Handshakes take the time that a round leaves, and waiting clients ask less. A storm's tail was dropped claims, and is now the timetable itself |
 | [fair-draw](fair-draw.md) | A draw among address prefixes, with no state between rounds, replaces reserved places. One budget stands in front of every request |
 | [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop. A second pass removed more wake-ups, and shared the intake logs' syncs |
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |

@@ -1,0 +1,62 @@
+# Handshakes come last
+
+## The problem
+
+When all clients lose their connections and addresses at a deadline, `workloads/scale/storm.toml` took 18.1 s, against a limit of 15. We had put that down to the gateways' cores. Cold starts left clients out for rounds.
+Handshakes had no place in [the pace's order](one-pace.md). An overloaded gateway gave them fixed shares of at most one core, by a table of their costs, and any other gave them all that they asked for.
+
+## What the traces showed
+
+We counted each gateway's requests and responses by kind, for every second.
+
+| where | finding |
+|---|---|
+| the storm, on the scale model | The handshakes ended at 10 s, and the cores were idle from 13 s. The tail was 6% of the datagram clients, whose first claims had been dropped ([bug 665](bugs/bug-665-claims-before-the-commit-are-left-out.md)). The handshakes delayed the commit by 1.2 s |
+| a cold start, in the simulator | Clients ignored late keys, and dialled ([bug 666](bugs/bug-666-late-keys-are-ignored.md)). TLS handshakes took twenty times the time of those by datagram |
+| `cold-starved`, on the scale model | A Hello could wait for 5 s, and its client sends the next after 2. One gateway got 61,088 Hellos and opened 24,565, for 22,500 clients |
+| a lost zone, on six real machines a position | The survivors' cores were full for 10 s, which is about 1.6 ms for each TLS handshake. Half of that was the kernel's. The steps from position 2's replies to the commit took 3.3 s in place of 0.9 |
+
+## The choice
+
+One rule serves both transports (`connlimit.GiveWay`, `Gateway.pressed`). After each piece of work, handshakes wait while something more urgent does, but no longer than leaves them an eighth of a core.
+That limit goes by the work's time on the clock, so it needs no table of costs, and follows a quota. More urgent are requests that queue, Answers to uploads, first copies, and a starved gateway's claims.
+
+**The round's own transfers belong to another process.** So from a deadline until the commit, handshakes also wait while the machine has more runnable threads than cores.
+
+| option | why not |
+|---|---|
+| No handshakes until the commit | Displaced TLS clients need one for their replies, and position 1's cores are idle for most of a round |
+| A lower priority for the gateway | It would slow the outcomes too, and [gained nothing](thirty-machines.md#a-lost-zone-on-six-machines) |
+| Threads of the lowest priority, only for handshakes | Such a thread can be left without a core while Go's collector waits for it. Only by reasoning |
+| Resting when a turn took longer than usual | Under a quota, handshakes cause that themselves. Only by reasoning |
+
+The count of threads is the host's, so a gateway that may use only some of the cores does without it. The scale model therefore does not test it.
+In one run it was in use by mistake, on a host that was always busy. The commit then came 0.45 s later than in the calm round, and the last TLS client had its reply at 14.2 s in place of 11.3.
+
+The other changes are these.
+
+- A Hello waits for at most as long as its client does.
+- A client that gets keys but no Welcome backs off to two periods in place of half a period, and dials after four to eight periods in place of one or two. The cost falls on a path that drops datagrams of 1,157 bytes and passes those of 711.
+- A TLS handshake waits for its turn before `crypto/tls` has grown its stack, and the gateway acknowledges the client's next three messages together. `streams.BenchmarkPacketsInAStorm` counts 14.0 packets in place of 16.0.
+- A client that has claimed on a new connection does not claim again to check it.
+
+## What each change gains
+
+These are the percent of the clients in the first six rounds of the simulator's cold start (`-run GatewaysCarryWhatFits -loads 1 -cold`), in one run each.
+The simulator's TLS handshakes do not give way, as a real gateway's have long done. For the last three rows we made them wait while handshakes by datagram queued.
+
+| | percent in |
+|---|---|
+| before | 8, 15, 25, 36, 45, 59 |
+| the gateway's rule, with waits that did not end early | 8, 16, 23, 30, 36, 45 |
+| and the client's changes | 11, 19, 25, 33, 42, 47 |
+| before, with TLS giving way | 12, 23, 31, 42, 53, 67 |
+| **all changes** | **14, 26, 38, 53, 68, 83** |
+| and Hellos give way to KeyQuerys | 5, 16, 27, 42, 58, 70 |
+
+At a load of 2, the sixth round had 24% before and 30% with all changes.
+
+## What failed
+
+- **Answering KeyQuerys first,** in the last row. It calls off more dials, but begins handshakes that nobody finishes.
+- **A shorter window for claims.** A storm now ends with that window, at E + 2 S. Making it a tenth shorter gained 0.85 s. But in the model of a full machine, it cost two of three late rounds 1.0 and 1.4 s, and late rounds are the commoner case.
