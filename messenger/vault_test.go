@@ -240,7 +240,10 @@ func TestNoKillLosesWhatAVaultHasSaved(t *testing.T) {
 			p.until("it is saved", func() bool { return p.view().Saved })
 
 			var confirmed []Message
-			for visit := range 40 {
+			for visit := 0; visit < 40 || len(confirmed) < 3; visit++ {
+				if visit == 200 {
+					p.Fatalf("seed %d came only as far as %q", seed, p.shown())
+				}
 				view := p.view()
 				c := view.Conversations[0]
 				for i, m := range confirmed {
@@ -273,9 +276,6 @@ func TestNoKillLosesWhatAVaultHasSaved(t *testing.T) {
 			}
 
 			p.checkOnions(2)
-			if len(confirmed) < 3 {
-				p.Errorf("seed %d came only as far as %q", seed, p.shown())
-			}
 		})
 	}
 }

@@ -131,9 +131,12 @@ func (r *vaultRecords) Delete(name string) error {
 }
 
 func (r *vaultRecords) forget() {
-	for name := range r.all() {
-		r.Delete(name)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, packed := range r.packed {
+		clear(packed)
 	}
+	clear(r.packed)
 }
 
 // HalfFull is asked only before a file is taken, for which a vault has no room.
