@@ -18,6 +18,8 @@ The two copies are written in turn, as the store's mirrors are, because a browse
 The logic is the messenger's: `Vault` has a `Messenger` whose records are in memory, compressed, without the dummies and the network's configuration. It feeds that messenger's one line by hand.
 A conversation with a tip, an answer and a post took 42.7 KB, most of it the card's daily keys. Those are now dropped once the desk has answered.
 
+A tip's price needed both privacy budgets, which took 2.3 to 2.4 s as WebAssembly in Node, in three runs at a noise of 300,000. It now computes only that of knocks, in 0.7 to 0.9 s.
+
 A reader keeps no results across visits, so the vault stores the rounds that may have taken a knock. The next result charges exactly those. The messenger's rule for a lost line would have charged several tries at each visit.
 
 ## Row locators

@@ -103,7 +103,7 @@ func (m *Messenger) affordable(usual, most int) (cost TipCost, left int, err err
 	if err != nil || !cost.Hidden {
 		return cost, 0, err
 	}
-	_, budget, err := m.Budget()
+	budget, err := privacy.KnockBudget(m.noise())
 	if err != nil {
 		return TipCost{}, 0, err
 	}
@@ -134,16 +134,16 @@ func (m *Messenger) prepareTip(text string) (clean string, packed []byte, err er
 }
 
 func costOfKnocks(usual, most, noise int, period time.Duration) (TipCost, error) {
-	level, err := privacy.Describe(noise, period)
+	budget, err := privacy.KnockBudget(noise)
 	if err != nil {
 		return TipCost{}, err
 	}
 
 	cost := TipCost{Knocks: usual, MostKnocks: most, Time: time.Duration(usual) * period}
 	switch {
-	case level.Knocks == 0: // the user is told already that knocks are not hidden here
+	case budget == 0: // the user is told already that knocks are not hidden here
 		return cost, nil
-	case level.Knocks < int64(most):
+	case budget < int64(most):
 		return TipCost{}, ErrTipNotCovered
 	}
 	cost.Hidden = true

@@ -176,6 +176,9 @@ func (p *phone) post(id, text string) {
 func TestAVaultTipsReadsOnALaterVisitAndWritesBack(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	for _, brief := range []bool{true, false} {
+		if !brief && effort.Racing {
+			break
+		}
 		withPhone(t, func(p *phone) {
 			p.unlock(true)
 			var cost TipCost
@@ -233,6 +236,9 @@ func TestAVaultsConversationsTakeTurnsAtTheReads(t *testing.T) {
 func TestNoKillLosesWhatAVaultHasSaved(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	for seed := range uint64(2) {
+		if seed > 0 && effort.Racing {
+			break
+		}
 		withPhone(t, func(p *phone) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			p.unlock(true)

@@ -61,6 +61,9 @@ func TestASourceLooksLikeAReader(t *testing.T) {
 		})
 	}
 
+	if effort.Racing {
+		return
+	}
 	t.Run("a planted leak shows", func(t *testing.T) {
 		var once sync.Once
 		source, plain := compareWithAReader(t, overTLS, func(link *user, storage *tappedStorage) {

@@ -30,8 +30,22 @@ type Level struct {
 	Meaning  string `json:"meaning"`
 }
 
-// budgets caches the number of rounds and of knocks that each distribution covers.
-var budgets sync.Map
+// These cache the number of rounds, and of knocks, that each distribution covers.
+var roundBudgets, knockBudgets sync.Map
+
+func cached(budgets *sync.Map, dist any, solve func() int64) int64 {
+	once, _ := budgets.LoadOrStore(dist, sync.OnceValue(solve))
+	return once.(func() int64)()
+}
+
+// KnockBudget is Describe's Knocks, without the time that the rounds take to compute.
+func KnockBudget(mean int) (int64, error) {
+	dist, err := noise.ForMean(mean)
+	if err != nil {
+		return 0, err
+	}
+	return cached(&knockBudgets, dist, func() int64 { return NewKnocks(dist, 1).Rounds(UsualEpsilon, UsualDelta) }), nil
+}
 
 // Describe puts both budgets into plain words, rounding pessimistically. The first
 // call for a mean takes about half a second, and later ones no time. It is safe
@@ -41,13 +55,6 @@ func Describe(mean int, period time.Duration) (Level, error) {
 	if err != nil {
 		return Level{}, err
 	}
-	solve, _ := budgets.LoadOrStore(dist, sync.OnceValues(func() (rounds, knocks int64) {
-		var wg sync.WaitGroup
-		wg.Go(func() { knocks = NewKnocks(dist, 1).Rounds(UsualEpsilon, UsualDelta) })
-		rounds = New(dist, 1).Rounds(UsualEpsilon, UsualDelta)
-		wg.Wait()
-		return rounds, knocks
-	}))
 	l := Level{
 		Headline: "Too little cover to rely on",
 		Talking:  "This network makes too little cover traffic to hide whom you talk to.",
@@ -57,7 +64,11 @@ func Describe(mean int, period time.Duration) (Level, error) {
 			"Reaching both limits makes that nearly three times, and past them the protection fades slowly. " +
 			"That you use this service is not hidden, and the person you talk to could find you with the network's help.",
 	}
-	l.Rounds, l.Knocks = solve.(func() (int64, int64))()
+	var solving sync.WaitGroup
+	solving.Go(func() { l.Knocks, _ = KnockBudget(mean) }) // the mean is valid
+	l.Rounds = cached(&roundBudgets, dist, func() int64 { return New(dist, 1).Rounds(UsualEpsilon, UsualDelta) })
+	solving.Wait()
+
 	seconds := float64(l.Rounds) * period.Seconds()
 	if l.Rounds > 0 {
 		l.Talking = fmt.Sprintf("Whom you talk to stays hidden through %s of being online.", lasting(seconds))
