@@ -65,7 +65,7 @@ func endpoints(p int) map[string][]rpc.Group {
 		"/announcement/R": own(gateway), "/intake/R": own(worker, gateway), "/reassignment/R": own(worker, gateway), "/outcome/R": own(worker, gateway, operator),
 		"/commits/R": own(worker, gateway), "/summary/R": own(gateway), "/accepted/R": own(gateway), "/leftout/R": own(gateway), "/sent/R": own(gateway), "/reached/R": own(gateway),
 
-		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker),
+		"/cell/R/0/0": own(worker), "/back/R/0/0": own(worker), "/copy/R/0/0": own(worker), "/onions/R/0/0": own(worker), "/rest/R/0/0": own(worker),
 		"/table/R/0": own(worker), "/kept/R/0": own(worker), "/earlycell/R/0/0": own(worker), "/early/R": own(worker), "/prefix/R/0": own(replica),
 		"/boot": own(replica), "/received/R/0": own(replica), "/freeze/R/0": own(replica, worker), "/keep/R/0": own(replica),
 		"/append/R/0": own(gateway), "/lookup/R/0": own(gateway, replica), "/prefetch/R/0": own(gateway),

@@ -110,6 +110,7 @@ func TestAWorkerThatCannotCallSaysSoWithinThreeSeconds(t *testing.T) {
 			return time.Since(start)
 		}
 
+		w.sleepUntil(w.net.RollCall(1).Sub(w.net.Genesis) - 10*time.Second) // the replicas are then watching by the first fault
 		for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
 			pingUntil(10*time.Second + phase)
 			shut.Store(true)

@@ -17,7 +17,7 @@ import (
 // These routes have a request, or an answer, that grows with the clients. So do cells; see cellOf.
 var (
 	growingRequests = []string{"append", "copy", "lookup", "prefetch", "exclusions"}
-	growingAnswers  = []string{"onions", "output", "reply", "table", "kept", "lookup", "prefetch", "exclusions"}
+	growingAnswers  = []string{"onions", "rest", "output", "reply", "table", "kept", "lookup", "prefetch", "exclusions"}
 )
 
 // cellPadding is about the size of a real cell, over that of its onions. A simulated one is mostly padding.

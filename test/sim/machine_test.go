@@ -84,6 +84,7 @@ type link struct {
 	queue               []queuedDatagram // the first is being sent
 	room                int
 	dropped             uint64
+	carried             struct{ bytes, packets float64 }
 }
 
 type queuedDatagram struct {
@@ -159,8 +160,8 @@ func (p *process) computing(seconds float64) demand {
 // demands is what real packets take of a link. Its resources count bytes and packets in place of seconds.
 func (l *link) demands(bytes, packets, weight float64) []demand {
 	return []demand{
-		{on: l.bytes, seconds: bytes + packets*frameSize, weight: weight},
-		{on: l.packets, seconds: packets, weight: weight},
+		{on: l.bytes, seconds: bytes + packets*frameSize, weight: weight, used: &l.carried.bytes},
+		{on: l.packets, seconds: packets, weight: weight, used: &l.carried.packets},
 		{on: l.all, seconds: packets, weight: weight},
 	}
 }

@@ -266,7 +266,7 @@ func (w *world) start(n *node) {
 		w.running.Go(func() { r.Run(p.ctx) })
 	case netconf.Worker:
 		k := worker.New(worker.Config{
-			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp, Recorder: n.recorder, Sleep: p.sleep, Multiply: p.multiply,
+			Net: n.net, Self: n.id, Client: client, Log: log, CatchUp: p.catchUp, Recorder: n.recorder, Sleep: p.sleep, Multiply: p.multiply, Received: p.received,
 			OpenStore: entry.Config{Disk: diskOf{p}, Boot: w.random.Uint64(), DiskIsFull: p.diskIsFull}.Open,
 		})
 		p.handler = k

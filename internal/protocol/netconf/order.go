@@ -30,10 +30,13 @@ type Order []ID
 // Allowed returns the workers that may compute the piece. The others refuse.
 func (o Order) Allowed() []ID {
 	if o[0].Position == onion.Positions {
-		return o[:min(len(o), lastPositionWorkers)]
+		return o.First(lastPositionWorkers)
 	}
 	return o
 }
+
+// First returns up to n choices.
+func (o Order) First(n int) []ID { return o[:min(len(o), n)] }
 
 // Orders returns the order for each of a position's pieces. A shard and a bucket with the
 // same number have the same order. Any list of working workers is valid; see Pairs.

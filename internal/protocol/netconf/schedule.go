@@ -27,8 +27,8 @@ const BoardsKept = DefaultRetention
 //	-7/6   Probe    workers time their cores and links, while no round is being mixed
 //	-7/6   Assign   position 1 chooses the two workers of each intake log
 //	-1     Opens    intake opens
-//	-2/3   RollCall each position finds out which of its workers are working
 //	-0.6   Prepare  workers make noise, while no earlier round needs them
+//	-1/6   RollCall each position finds out which workers are working and, by the next round's probe, fast enough
 //	-0.1   Start    requests for pieces are sent, and wait for their answers
 //	-1/15  Draw     a flooded gateway draws among the uploads that wait
 //	 0     Deadline intake closes
@@ -79,10 +79,29 @@ func (s Schedule) ProbePart() time.Duration { return s.period / 80 }
 // Opens is when intake opens.
 func (s Schedule) Opens(round uint64) time.Time { return s.Deadline(round).Add(-s.period) }
 
-// RollCall is when the replicas ask which workers can take part in the round. The roster is then logged
-// by Prepare even if some are silent, unless the period is very short.
+// RollCall is when the replicas ask which workers can take part in the round.
 func (s Schedule) RollCall(round uint64) time.Time {
-	return s.Prepare(round).Add(-min(s.AssignTimeout(), s.period*4/10))
+	return s.RosterDue(round).Add(-min(s.AssignTimeout(), s.period*4/10))
+}
+
+// lateRosterPeriod is the shortest period in which a roll call that waits for silent workers fits between Assign and Start.
+const lateRosterPeriod = 15 * time.Second
+
+// RosterDue is when the roster is logged even if some workers are silent, unless the period is very short. The later
+// that is, the fewer failures come after it.
+func (s Schedule) RosterDue(round uint64) time.Time {
+	if s.period < lateRosterPeriod {
+		return s.Prepare(round)
+	}
+	return s.Start(round)
+}
+
+// LastProbed is the round whose probe is the last to end by a round's RosterDue.
+func (s Schedule) LastProbed(round uint64) uint64 {
+	if s.period < lateRosterPeriod {
+		return round
+	}
+	return round + 1
 }
 
 // Prepare is when workers start on what needs no input.

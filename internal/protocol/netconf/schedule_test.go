@@ -35,6 +35,9 @@ func TestScheduleInequalities(t *testing.T) {
 		check(0, "connections stay open from round to round, and the caller closes them first",
 			s.Deadline(r+1), after(s.ClientIdleTimeout()), after(s.ServerIdleTimeout()))
 
+		check(0, "the roster follows a whole probe, and the round does not wait for it",
+			s.Probe(s.LastProbed(r), 3), s.RosterDue(r), s.Start(r).Add(1))
+
 		check(1500*time.Millisecond, "a round is not late while it may still take onions", s.LastFreeze(r), s.Overdue(r))
 		check(2*time.Second, "a gateway gives up on a batch before the round ends", s.LastFreeze(r), s.SubmitEnds(r), s.Cutoff(r))
 		check(2*time.Second, "a gateway needs the intake records of two rounds at most", s.SubmitEnds(r), s.Assign(r+2))

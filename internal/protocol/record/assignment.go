@@ -178,12 +178,27 @@ func (k ShardKey) ShardOf(id onion.ID, shards int) int {
 	return int(shard)
 }
 
-// Orders gives the order in which position 1's workers are asked for each shard's pieces. The two that
-// hold its first log come first, if they are among the working ones.
+// Orders gives the order in which position 1's workers are asked for each shard's pieces. The two that hold its first log
+// come first, if they are among the working ones. If the head is not, the shard goes to the worker that has the fewest.
 func (a Assignment) Orders(e *netconf.Edition, working []netconf.ID) []netconf.Order {
 	pairs := make([][2]netconf.ID, a.Shards())
+	load := map[netconf.ID]int{}
 	for shard := range pairs {
 		pairs[shard] = [2]netconf.ID(IDs(a.Logs[shard][:]))
+		load[pairs[shard][0]]++
+	}
+
+	for shard, pair := range pairs {
+		head, tail := pair[0], pair[1]
+		if len(working) == 0 || slices.Contains(working, head) {
+			continue
+		}
+		heir := slices.MinFunc(working, func(a, b netconf.ID) int { return load[a] - load[b] })
+		if slices.Contains(working, tail) && load[tail] == load[heir] { // it has the log
+			heir = tail
+		}
+		pairs[shard][0] = heir
+		load[heir]++
 	}
 	return e.OrdersFrom(1, pairs, working)
 }

@@ -93,3 +93,28 @@ func TestLogsAreInTwoZonesAndOneOutlastsAnyZone(t *testing.T) {
 		}
 	})
 }
+
+func TestTheShardsOfHeadsThatAreNotWorkingGoToTheIdlestWorkers(t *testing.T) {
+	workers := make([]record.IntakeReplica, 9)
+	for k := range workers {
+		workers[k].Worker = k
+	}
+	e := nt.Zoned("abcabcabc", 8)
+	a := nt.Must(record.NewAssignment(e, workers))
+	for _, c := range []struct{ working, want []int }{
+		{[]int{0, 1, 2, 3, 4, 5, 6, 7, 8}, []int{0, 1, 2, 3, 4, 5, 6, 7}},
+		{[]int{0, 1, 2, 4, 5, 6, 7, 8}, []int{0, 1, 2, 8, 4, 5, 6, 7}},
+		{[]int{0, 2, 3, 5, 6, 8}, []int{0, 8, 2, 3, 5, 5, 6, 8}}, // after the spare, each goes to its tail
+	} {
+		var got []int
+		for _, order := range a.Orders(e, record.Workers(c.working...)) {
+			got = append(got, order[0].Index)
+			if !e.SpansZones(order[:2]) {
+				t.Errorf("with the workers %v, an order begins with %v", c.working, order[:2])
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("with the workers %v, the shards go to %v, want %v", c.working, got, c.want)
+		}
+	}
+}

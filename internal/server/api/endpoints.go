@@ -40,6 +40,7 @@ var (
 	Prefix = define[LogArgs]("/prefix/{round}/{log}", 0, 512, replicas)
 	Freeze = define[LogArgs]("/freeze/{round}/{log}", 0, 512, replicas, workers)
 	Onions = define[OnionsArgs]("/onions/{round}/{log}/{count}", 0, Varies, workers)
+	Rest   = define[CopyArgs]("/rest/{round}/{log}/{offset}", 0, Varies, workers)
 )
 
 // BootDiskFull is the last byte of Boot's answer if the worker's disk has room only for empty rounds.

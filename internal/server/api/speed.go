@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -19,17 +20,18 @@ func ProbedPeer(place, nth, workers int) int { return (place + nth + 1) % worker
 type Speed struct {
 	Cores time.Duration              // to decrypt it
 	Fetch [ProbedPeers]time.Duration // to fetch it from each ProbedPeer
+	Alone [ProbedPeers]time.Duration // the same, if the worker's link had carried nothing else
 }
 
 // Faster returns the shorter of two of a Speed's times, or the one that was measured.
 func Faster(a, b time.Duration) time.Duration { return cmp.Or(min(a, b), a, b) }
 
 // SpeedSize is the length of an encoded Speed, which has whole milliseconds.
-const SpeedSize = 4 * (1 + ProbedPeers)
+const SpeedSize = 4 * (1 + 2*ProbedPeers)
 
 // Encode rounds up, so that a measured time is never zero.
 func (s Speed) Encode() (b []byte) {
-	for _, d := range append([]time.Duration{s.Cores}, s.Fetch[:]...) {
+	for _, d := range slices.Concat([]time.Duration{s.Cores}, s.Fetch[:], s.Alone[:]) {
 		b = binary.BigEndian.AppendUint32(b, uint32((d+time.Millisecond-1)/time.Millisecond))
 	}
 	return b
@@ -44,6 +46,7 @@ func DecodeSpeed(b []byte) (s Speed) {
 	s.Cores = field(0)
 	for k := range s.Fetch {
 		s.Fetch[k] = field(1 + k)
+		s.Alone[k] = field(1 + ProbedPeers + k)
 	}
 	return s
 }

@@ -100,6 +100,7 @@ func (c Config) Open(w *worker.Worker) worker.Store {
 	api.Prefix.Serve(w.Mux, s.servePrefix)
 	api.Freeze.Serve(w.Mux, s.serveFreeze)
 	api.Onions.Serve(w.Mux, s.serveOnions)
+	api.Rest.Serve(w.Mux, s.serveRest)
 
 	api.Keep.Serve(w.Mux, worker.Timed(w, health.Replied, s.serveKeep))
 	api.Table.Serve(w.Mux, s.serveTable)
@@ -119,6 +120,7 @@ type round struct {
 	stopped   atomic.Bool
 	lastBatch atomic.Pointer[time.Time] // see logCopy
 	tables    sync.Map                  // of *fetchedTable, by shard
+	begunLogs sync.Map                  // of *begunLog, by log
 	indexers  sync.Map                  // of *intake.Indexer, by shard
 }
 

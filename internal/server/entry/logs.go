@@ -289,13 +289,17 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 	if err != nil {
 		return nil, err
 	}
+	return s.readLog(req, api.LogArgs{Round: args.Round, Log: args.Log}, local, 0, args.Count)
+}
 
+// readLog answers with a log's first n onions, but for those that it is to skip.
+func (s *store) readLog(req rpc.Request, args api.LogArgs, local logCopy, skip, n int) ([]byte, error) {
 	var memory *arena.Arena // an answer to this worker itself outlasts the call, so it is on Go's heap
 	if req.From != s.Self {
 		memory = s.Pool.NewArena()
 		req.AfterAnswer(memory.Release)
 	}
-	if onions, ok := local.Recall(memory, args.Count); ok {
+	if onions, ok := local.Recall(memory, skip, n); ok {
 		return onions, nil
 	}
 
@@ -304,7 +308,7 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 			return nil, rpc.ErrGone
 		}
 		defer memory.Release()
-		return local.Read(memory, args.Count)
+		return local.Read(memory, skip, n)
 	}
 	onions, err := s.copies.read(durable.Name(IntakeFile, args.Round, args.Log), s.Net.Period, read)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -313,22 +317,35 @@ func (s *store) serveOnions(ctx context.Context, req rpc.Request, args api.Onion
 	return onions, err
 }
 
-// PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker is
-// its head, so that little is left for after the deadline. The first log has the shard's number.
+// PeelEarly decrypts the onions of shard i's first log as they arrive, if this worker is its head, so that little is left
+// for after the deadline. The first log has the shard's number. If Ahead has more onions, it decrypts those instead.
 func (r *round) PeelEarly(shard *mix.Shard, i int, stop <-chan struct{}) []byte {
 	copies, _ := r.logs().Wait(r.Ctx)
-	for local, ok := copies[i]; ok; {
-		onions := local.All()
+	ahead := r.Ahead(i)
+	inMemory := func() (onions []byte, own bool) {
+		if local, ok := copies[i]; ok {
+			onions = local.All()
+		}
+		if fetched, _ := ahead.Known(); len(fetched) > len(onions) {
+			return fetched, false
+		}
+		return onions, true
+	}
+
+	for {
+		onions, own := inMemory()
 		shard.Reserve(cap(onions) / onion.Size)
 		shard.Peel(onions)
-		r.indexer(i).Update(onions)
+		if own {
+			r.indexer(i).Update(onions)
+		}
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-stop:
-			return local.All()
+			onions, _ = inMemory()
+			return onions
 		}
 	}
-	return nil
 }
 
 // Input returns an input shard of position 1: its logs, concatenated, each cut to the length
@@ -362,13 +379,7 @@ func (r *round) Input(i int) *worker.Future[[]byte] {
 		if err := g.Wait(); err != nil {
 			return nil, err
 		}
-
-		// All logs but one are normally empty, so this normally copies nothing.
-		parts = slices.DeleteFunc(parts, func(part []byte) bool { return len(part) == 0 })
-		if len(parts) == 1 {
-			return parts[0], nil
-		}
-		return slices.Concat(parts...), nil
+		return join(parts), nil
 	})
 }
 
@@ -413,6 +424,10 @@ func (r *round) frozenLog(log int, replicas [2]record.IntakeReplica, want mix.So
 		if own, ok := local.Prefix(want); ok {
 			return own, nil
 		}
+	}
+
+	if whole, ok := r.completeAhead(log, want, late); ok {
+		return whole, nil
 	}
 
 	workers := record.Workers(replicas[0].Worker, replicas[1].Worker)

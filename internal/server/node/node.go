@@ -217,7 +217,7 @@ func (s server) runWorker(ctx context.Context) error {
 	rand.Read(boot[:])
 	w := worker.New(worker.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client, Pool: s.pool,
-		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp, Sync: s.follower.Sync,
+		Log: s.log, Recorder: s.recorder, CatchUp: s.follower.CatchUp, Sync: s.follower.Sync, Received: received,
 		OpenStore: entry.Config{Disk: durable.Dir(s.cfg.Data), Boot: binary.BigEndian.Uint64(boot[:]), DiskIsFull: watchDisk(ctx, s.cfg, s.log)}.Open,
 	})
 	serveStatus(w.Mux, s.recorder)

@@ -20,8 +20,7 @@ import (
 //
 // A worker is not working if it is silent, or if it fails a test that most of the others pass. The second rule is
 // outlier ejection, as in load balancers. When most workers fail a test, the cause is an overload or is in
-// another position, and to compute their pieces twice would only make it worse. A worker that would hold a round up
-// for longer than a dead one is ejected too (ratings.go).
+// another position, and to compute their pieces twice would only make it worse.
 
 const (
 	// vitalsLife is how long a worker's vitals count after it sent them.
@@ -48,12 +47,11 @@ type monitor struct {
 	position int
 	client   *rpc.Client
 
-	mu        sync.Mutex
-	workers   map[netconf.ID]*monitored
-	bulletin  api.Bulletin
-	written   time.Time
-	fetch     time.Duration // see shardFetch
-	crippling []int         // the indexes of the workers that are ejected for their speed
+	mu       sync.Mutex
+	workers  map[netconf.ID]*monitored
+	bulletin api.Bulletin
+	written  time.Time
+	fetch    time.Duration // see shardFetch
 }
 
 // monitored is what a worker has last said of itself.
@@ -133,9 +131,6 @@ func (m *monitor) ping(id netconf.ID) rpc.Call {
 		}
 		m.workers[id].vitals = api.Vitals(answer)
 		m.workers[id].received = time.Now()
-		if slices.Contains(m.crippling, id.Index) {
-			return rpc.ErrImpaired // so that this replica's own hedged requests bypass it
-		}
 		return nil
 	}
 	return call
@@ -164,9 +159,6 @@ func (m *monitor) news() api.Bulletin {
 			bulletin[id.Index] = api.CannotWork
 		} else if w := heard[id]; w != nil {
 			bulletin[id.Index] = max(api.RoundTripNews(finding.RoundTrip), w.fault(m.position))
-		}
-		if slices.Contains(m.crippling, id.Index) {
-			bulletin[id.Index] = max(bulletin[id.Index], api.CannotMix)
 		}
 	}
 	m.bulletin = bulletin[:min(len(bulletin), api.MaxBulletin)]
@@ -215,12 +207,6 @@ func (m *monitor) noteShardFetch(d time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fetch = cmp.Or(d, m.fetch)
-}
-
-func (m *monitor) setCrippling(workers []int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.crippling = workers
 }
 
 // unable lists the indexes of the workers that cannot work.

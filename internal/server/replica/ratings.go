@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
@@ -11,11 +10,10 @@ import (
 	"github.com/harborline/deaddrop/internal/server/health"
 )
 
-// A replica fetches the results of each probe, has them rated (slow.go), and uses the ratings three times:
+// A replica fetches the results of each probe, has them rated (slow.go), and uses the ratings twice:
 //
-//	at once, for the round that is about to be mixed   a crippling worker is ejected, so its backup workers take over
-//	at once, for the next round's intake record        a slow worker gets no log, and its machine's gateway no clients
-//	at the next round's roll call                      a slow worker is left off the roster
+//	for the next roster          a slow worker gets no piece and no reply table
+//	for the next intake record   a slow worker gets no log, and its machine's gateway no clients
 
 // probeState is safe for concurrent use.
 type probeState struct {
@@ -60,8 +58,7 @@ func (s *probeState) before(round uint64) []verdict {
 	return earlier
 }
 
-// rateWorkers asks all the round's serving workers for the results of their probes, and rates those that answer. It asks
-// only once, as the probe ends: by the roll call, a slow worker's link may be too full for an answer.
+// rateWorkers asks all the round's serving workers for the results of their probes, and rates those that answer.
 func (r round) rateWorkers(ctx context.Context) {
 	if r.clock.SleepUntil(ctx, r.Net.Assign(r.number)) != nil {
 		return
@@ -78,7 +75,7 @@ func (r round) rateWorkers(ctx context.Context) {
 	}
 	v := rateSpeeds(r.Net.Period, workers, speeds, r.probes.before(r.number))
 	v.leftOut = tooSlow(v.ratings, ratedWorkers(v.ratings), edition.Positions[r.Self.Position-1].Shards)
-	r.monitor.noteShardFetch(v.usual.link)
+	r.monitor.noteShardFetch(v.fetch)
 
 	p := r.probes.of(r.number)
 	p.verdict = v
@@ -107,19 +104,4 @@ func (r round) reportRatings(ratings []rating) {
 		}
 	}
 	r.Recorder.RecordSpeeds(r.number, speeds, slow)
-}
-
-// ejectCrippling uses the next round's probe, which ends just before this round starts, on this round's roster. The ejection
-// lasts until ctx ends. It costs what a dead worker does, and waiting for such a worker could abort the round.
-func (r round) ejectCrippling(ctx context.Context) {
-	ratings := round{r.Replica, r.number + 1}.verdict(ctx).ratings
-	working, err := r.working(ctx)
-	if err != nil {
-		return
-	}
-
-	crippling := slices.DeleteFunc(slices.Clone(ratings), func(rated rating) bool { return !rated.crippling })
-	r.monitor.setCrippling(tooSlow(crippling, working))
-	<-ctx.Done()
-	r.monitor.setCrippling(nil)
 }

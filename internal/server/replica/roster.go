@@ -23,7 +23,7 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 	calling, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
 	defer cancel()
 	_, errs := r.Client.BroadcastAll(calling, api.RollCall.Call(r.number, nil).Each(workers))
-	ratings := r.verdict(ctx).ratings
+	ratings := r.lastRatings(ctx)
 
 	roster := chooseRoster(edition, workers, errs, news)
 	slow := tooSlow(ratings, roster.At(r.Self.Position), edition.Positions[r.Self.Position-1].Shards, edition.Pieces(r.Self.Position))
@@ -31,6 +31,13 @@ func (r round) callRoll(ctx context.Context) (record.Working, error) {
 		r.reportRatings(ratings)
 	}
 	return slices.DeleteFunc(roster, func(index int) bool { return slices.Contains(slow, index) }), ctx.Err()
+}
+
+// lastRatings returns nothing if this replica has not begun the round of the last probe.
+func (r round) lastRatings(ctx context.Context) []rating {
+	ctx, cancel := context.WithTimeout(ctx, r.Net.AssignTimeout())
+	defer cancel()
+	return round{r.Replica, r.Net.LastProbed(r.number)}.verdict(ctx).ratings
 }
 
 // chooseRoster is given the result of each worker's roll call.

@@ -60,6 +60,7 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 	if r.CatchUp != nil {
 		r.CatchUp(ctx)
 	}
+	wg.Go(func() { r.rateWorkers(ctx) }) // the round before needs that too, even if this one gets no keys
 	plan, err := decide(ctx, r, record.Plan, r.plan)
 	if err != nil {
 		return err
@@ -73,17 +74,11 @@ func (r round) steps(ctx context.Context, wg *sync.WaitGroup) error {
 		return err
 	}
 
-	wg.Go(func() { r.rateWorkers(ctx) })
 	rollCall := r.Net.RollCall(r.number)
 	wg.Go(func() { r.surveyWorkers(ctx, rollCall.Add(-choiceLead), rollCall) })
 	wg.Go(func() { decide(ctx, r, record.Roster, r.callRoll) })
 	wg.Go(func() { r.surveyWorkers(ctx, r.Net.Start(r.number).Add(-startLead), r.Net.Deadline(r.number)) })
-	mixing, mixed := context.WithCancel(ctx)
-	wg.Go(func() { r.ejectCrippling(mixing) })
-	wg.Go(func() {
-		defer mixed()
-		r.monitorMixing(ctx)
-	})
+	wg.Go(func() { r.monitorMixing(ctx) })
 
 	if r.Self.Position > 1 {
 		_, err = decide(ctx, r, record.Input, func(ctx context.Context) (mix.Input, error) {

@@ -30,48 +30,52 @@ const (
 	steadyPeriod = 8 * time.Second
 )
 
-// A yardstick says at how many times the usual time a worker is slow, and crippling. Without a spare, another worker
-// gets two shares and so takes twice as long. That pays only for one that is crippling.
+// A yardstick says how long a worker may take before it is slow, and before it is crippling. Without a spare, another
+// worker gets two shares and so takes twice as long. That pays only for one that is crippling.
 type yardstick struct {
 	usual           times
-	slow, crippling float64
+	slow, crippling ratios
 }
 
-// yardstickOf returns the one for a worker, given the median of the present probe, and the earlier verdicts.
+// ratios are multiples of the usual times.
+type ratios struct{ cores, link float64 }
+
+// yardstickOf returns the one for a worker, given the medians of the present probe, and the earlier verdicts.
 //
-// In position 1 the probe gets only what the clients' traffic leaves of a machine. That has three effects.
-//   - It spreads the times of equal machines, and a slow machine's much more. So the ratios are higher.
+// In position 1 the probe runs beside the clients' traffic. A link's time allows for that, but the cores' time cannot.
+//   - That spreads the times of equal cores, and a slow machine's much more. So the ratios are higher.
 //   - In an overload the times show only where the traffic is, and to take machines away would deepen it. So none is added.
 //   - It flatters a machine whose work has been taken away, which would get it back in every second round.
 //     So that one is compared with the others in their less busy rounds, until it is about as fast as they were.
-func yardstickOf(worker netconf.ID, period time.Duration, usual times, earlier []verdict) yardstick {
+func yardstickOf(worker netconf.ID, period time.Duration, now verdict, earlier []verdict) yardstick {
 	switch {
 	case worker.Position != 1:
-		return yardstick{usual, 1.5, 3}
+		return yardstick{now.usual, ratios{1.5, 1.5}, ratios{3, 3}}
 	case wasLeftOut(worker, earlier):
-		medians := []times{usual}
+		medians := []times{now.usual}
 		for _, v := range earlier {
 			medians = append(medians, v.usual)
 		}
-		return yardstick{quantiles(medians, 3), 1.3, 2.5}
-	case usual.cores+usual.link > period/5:
-		return yardstick{usual, math.MaxInt32, math.MaxInt32}
+		return yardstick{quantiles(medians, 3), ratios{1.3, 1.3}, ratios{2.5, 2.5}}
+	case now.usual.cores+now.fetch > period/5:
+		never := ratios{math.MaxInt32, math.MaxInt32}
+		return yardstick{now.usual, never, never}
 	}
-	return yardstick{usual, 2.5, 6}
+	return yardstick{now.usual, ratios{2.5, 1.5}, ratios{6, 3}}
 }
 
 // times is how long a worker would take for one shard. A time that is not known is zero.
 type times struct{ cores, link time.Duration }
 
-// excess is by how much the times that are over ratio times the usual ones exceed those.
-func (t times) excess(usual times, ratio float64) time.Duration {
-	over := func(d, usual time.Duration) time.Duration {
+// excess is by how much the times that are over their limits exceed the usual ones.
+func (t times) excess(usual times, limits ratios) time.Duration {
+	over := func(d, usual time.Duration, ratio float64) time.Duration {
 		if float64(d) <= ratio*float64(usual) {
 			return 0
 		}
 		return d - usual
 	}
-	return over(t.cores, usual.cores) + over(t.link, usual.link)
+	return over(t.cores, usual.cores, limits.cores) + over(t.link, usual.link, limits.link)
 }
 
 // A rating is of one worker.
@@ -88,7 +92,8 @@ type rating struct {
 type verdict struct {
 	ratings []rating // in the order in which their workers give way
 	usual   times
-	leftOut []int // the workers that get no work, if all that were rated stay up
+	fetch   time.Duration // the usual time for a shard, beside the links' other traffic
+	leftOut []int         // the workers that get no work, if all that were rated stay up
 }
 
 // rateSpeeds takes the result of each serving worker's probe, and rates those that have one. earlier has the verdicts
@@ -97,23 +102,29 @@ type verdict struct {
 // A slow worker slows its peers' transfers too. So once it has been found, the others are rated without those.
 func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, earlier []verdict) verdict {
 	speeds = slices.Clone(speeds)
+	v := verdict{fetch: usualOf(timesOf(speeds)).link}
+	for k := range speeds {
+		speeds[k].Fetch = speeds[k].Alone
+	}
 	all := timesOf(speeds)
-	usual := usualOf(all)
+	v.usual = usualOf(all)
 	unanswered := carriedOver(serving, speeds, earlier)
 
 	var crippling, slow []rating
 	for {
 		excesses := make([]time.Duration, len(all))
 		for k, t := range all {
-			y := yardstickOf(serving[k], period, usual, earlier)
-			excesses[k] = t.excess(y.usual, y.slow)
+			y := yardstickOf(serving[k], period, v, earlier)
+			if excess := t.excess(y.usual, y.slow); excess >= leastExcess(serving[k], period, earlier) {
+				excesses[k] = excess
+			}
 		}
 		k := slices.Index(excesses, slices.Max(excesses))
-		if excesses[k] < max(minExcess, period/100) {
+		if excesses[k] == 0 {
 			break
 		}
 
-		y := yardstickOf(serving[k], period, usual, earlier)
+		y := yardstickOf(serving[k], period, v, earlier)
 		r := rating{times: all[k], worker: serving[k], slow: true}
 		r.crippling = r.excess(y.usual, y.crippling) >= max(minCrippling, period/20)
 		if r.crippling {
@@ -132,7 +143,17 @@ func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, 
 			ratings = append(ratings, rating{times: t, worker: serving[k]})
 		}
 	}
-	return verdict{ratings: ratings, usual: usual}
+	v.ratings = ratings
+	return v
+}
+
+// leastExcess is how much longer than usual a slow worker takes at least. It is less for one that
+// is left out already, so that a worker near the limit does not get work in every second round.
+func leastExcess(worker netconf.ID, period time.Duration, earlier []verdict) time.Duration {
+	if wasLeftOut(worker, earlier) {
+		return max(minExcess, period/200)
+	}
+	return max(minExcess, period/100)
 }
 
 // carriedOver returns the last ratings of the workers that were left out, and have no result now. Such a worker's
@@ -172,7 +193,8 @@ func wasSlow(worker netconf.ID, earlier []verdict) bool {
 }
 
 // timesOf ignores the workers that have no result, and the transfers from them. A transfer is as slow as its slower end,
-// so a link's time in each direction is that of its best transfer. Its time in all is the mean of the two.
+// so a link's time in each direction is that of its best transfer. Its time in all is a weighted mean of the two. Fetching counts
+// more, since only the worker that fetches can allow for its link's other traffic.
 func timesOf(speeds []api.Speed) []times {
 	in := make([]time.Duration, len(speeds))
 	out := make([]time.Duration, len(speeds))
@@ -187,7 +209,7 @@ func timesOf(speeds []api.Speed) []times {
 
 	all := make([]times, len(speeds))
 	for k, s := range speeds {
-		all[k] = times{cores: s.Cores, link: (cmp.Or(in[k], out[k]) + cmp.Or(out[k], in[k])) / 2}
+		all[k] = times{cores: s.Cores, link: (3*cmp.Or(in[k], out[k]) + cmp.Or(out[k], in[k])) / 4}
 	}
 	return all
 }

@@ -29,6 +29,7 @@ func probed(machines string, unit time.Duration) (workers, live []netconf.ID, sp
 			peer := api.ProbedPeer(k, nth, len(machines))
 			s.Fetch[nth] = max(cost(k, map[byte]time.Duration{'l': 2, 'L': 4}), cost(peer, map[byte]time.Duration{'l': 2, 'L': 4, 'S': 10, 'x': 40}))
 		}
+		s.Alone = s.Fetch
 		speeds[k] = api.DecodeSpeed(s.Encode())
 	}
 	return workers, live, speeds
@@ -115,12 +116,25 @@ func TestAMachineThatLooksFastOnlyBecauseItIsIdleGetsNoWork(t *testing.T) {
 	}
 
 	repaired := slices.Clone(relieved)
-	repaired[3] = api.Speed{Cores: idle, Fetch: [api.ProbedPeers]time.Duration{idle, idle}}
+	repaired[3] = api.Speed{Cores: idle, Alone: [api.ProbedPeers]time.Duration{idle, idle}}
 	for nth := range api.ProbedPeers {
-		repaired[2-nth].Fetch[nth] = idle
+		repaired[2-nth].Alone[nth] = idle
 	}
 	if out := leftOutAfter(30*time.Second, quiet, quiet, slowed, relieved, repaired); len(out) != 0 {
 		t.Errorf("once it is repaired, the workers %v are left out", out)
+	}
+}
+
+// The clients take most of some links, and nothing of the slow one. Its fetches are then the quickest.
+func TestALinkIsRatedWithoutItsOtherTraffic(t *testing.T) {
+	_, _, speeds := probed("...l.....", time.Second)
+	for k := range speeds {
+		for nth := range api.ProbedPeers {
+			speeds[k].Fetch[nth] = time.Duration(2+(k+1)%4) * time.Second
+		}
+	}
+	if out := leftOutAfter(30*time.Second, speeds); !slices.Equal(out, []int{3}) {
+		t.Errorf("the workers %v are left out", out)
 	}
 }
 

@@ -28,20 +28,23 @@ type earlyShard struct {
 // the prefix that the record names. A backup worker gets that prefix only with the whole input.
 func (r *Round) scatteredEarly(i int) *Future[earlyShard] {
 	return Mixing(r, Step{Name: "scatter early", Index: i}, func() (earlyShard, error) {
-		mixer, err := r.mixer().Wait(r.Ctx)
+		logged := Fetch(r, record.Early)
+		ahead := r.Store.Ahead(i)
+		shard, err := r.noise(i).Take(r.Ctx)
 		if err != nil {
 			return earlyShard{}, err
 		}
-		logged := Fetch(r, record.Early)
-		shard := r.newShard(mixer, i)
-		r.AtEnd(shard.Erase)
 
 		onions := r.Store.PeelEarly(shard, i, logged.Done)
 		early, err := logged.Wait(r.Ctx)
 		if err != nil || len(early) == 0 {
 			return earlyShard{shard: shard}, err
 		}
-		if i < len(early) && len(onions)/onion.Size < early[i].Len {
+		lacksPrefix := func() bool { return i < len(early) && len(onions)/onion.Size < early[i].Len }
+		if lacksPrefix() {
+			onions, _ = ahead.Wait(r.Ctx)
+		}
+		if lacksPrefix() {
 			if onions, err = r.Store.Input(i).Wait(r.Ctx); err != nil {
 				return earlyShard{}, err
 			}

@@ -34,25 +34,47 @@ func (w *Worker) serveWorking(ctx context.Context, _ rpc.Request, number uint64)
 // orders returns the order of each of a position's pieces.
 func (r *Round) orders(position int) *Future[[]netconf.Order] {
 	return Once(r, Step{Name: "orders", Index: position}, func() ([]netconf.Order, error) {
-		if position != r.Self.Position {
-			return r.Edition.Orders(position, r.askRoster(position).At(position)), nil
+		roster, err := r.roster(position)
+		if err == nil {
+			r.lastRosters[position-1].Store(&roster)
 		}
-		roster, err := Fetch(r, record.Roster).Wait(r.Ctx)
 		return r.Edition.Orders(position, roster.At(position)), err
 	})
 }
 
-// askRoster returns what another position says its roster is, or nothing if it has not said in time. The answer
-// decides only which of that position's workers is asked first, so a wrong or missing one costs only time.
-func (r *Round) askRoster(position int) record.Working {
+// roster returns this position's roster, or what another position says that its own is. That answer decides only which
+// of the other's workers is asked first, so a wrong one costs only time, and the last one will do if none comes in time.
+func (r *Round) roster(position int) (record.Working, error) {
+	if position == r.Self.Position {
+		return Fetch(r, record.Roster).Wait(r.Ctx)
+	}
+	if err := r.Clock.SleepUntil(r.Ctx, r.Net.RosterDue(r.Number)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(r.Ctx, max(r.Net.Start(r.Number).Sub(r.Clock.Now()), r.Net.AssignTimeout()))
 	defer cancel()
 
-	usual := r.Edition.Orders(position, nil)
-	calls := api.Working.Call(r.Number, nil).Each(usual[r.Self.Index%len(usual)])
-	answer, _ := r.Client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Once: true})
+	expected := r.expectedOrders(position)
+	calls := api.Working.Call(r.Number, nil).Each(expected[r.Self.Index%len(expected)])
+	answer, err := r.Client.First(ctx, rpc.Hedge{Calls: calls, Eager: true, Once: true})
+	if err != nil {
+		return r.lastRoster(position), nil
+	}
 	roster, _ := record.Roster.Decode(answer)
-	return roster
+	return roster, nil
+}
+
+// lastRoster is the latest that this worker has learnt of a position, or nothing.
+func (w *Worker) lastRoster(position int) record.Working {
+	if roster := w.lastRosters[position-1].Load(); roster != nil {
+		return *roster
+	}
+	return nil
+}
+
+// expectedOrders are a position's orders if its roster stays the same.
+func (r *Round) expectedOrders(position int) []netconf.Order {
+	return r.Edition.Orders(position, r.lastRoster(position).At(position))
 }
 
 // order is the order in which a position's workers are asked for a bucket's pieces or, at positions 2 and 3,

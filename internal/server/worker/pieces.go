@@ -191,7 +191,9 @@ func (r *Round) peelInput(mixer *mix.Round, i int) (shard *mix.Shard, input []by
 		shard, input, err = r.peelUploads(i)
 	} else {
 		received := r.received(mixer.Shape, i)
-		shard = r.newShard(mixer, i)
+		if shard, err = r.noise(i).Take(r.Ctx); err != nil {
+			return nil, nil, 0, err
+		}
 		shard.Digester = &r.arrival(i).digester
 		shard.AfterInput = r.arrival(i).free
 		input, spent = r.arrival(i).peel(r.Ctx, shard, onion.SizeAt(r.Self.Position))

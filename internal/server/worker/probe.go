@@ -38,6 +38,11 @@ const (
 	// maxStall is the most that is added to the cores' time because the probe woke late.
 	maxStall = 500 * time.Millisecond
 
+	// A link is as busy with one more packet as with packetCost more bytes, if it carries 1 Gbit/s or 220,000 packets a second.
+	// Each of the probe's calls brings about packetsPerCall.
+	packetCost     = 568
+	packetsPerCall = 3
+
 	// A transfer doubles its open calls in each round trip, as TCP's slow start does. So a slow link is left with a short queue.
 	firstCalls = 4
 	mostCalls  = 64
@@ -59,9 +64,7 @@ func (r *Round) speed() *Future[api.Speed] {
 					return r.multiplySample(ctx, onions), true
 				})
 			} else if peer := serving[api.ProbedPeer(place, nth, len(serving))]; peer != r.Self {
-				s.Fetch[nth] = p.time(part, linkSampleParts, func(ctx context.Context, onions int) (float64, bool) {
-					return r.fetchSample(ctx, peer, onions*onion.SizeAt(r.Self.Position))
-				})
+				s.Fetch[nth], s.Alone[nth] = p.timeFetch(part, peer)
 			}
 		}
 
@@ -145,6 +148,32 @@ func (p *probe) time(part, sampleParts int, work func(ctx context.Context, onion
 	return estimate(sample)
 }
 
+// timeFetch is time for a fetch from a peer. It also returns how long that would take if the link had no other traffic.
+//
+// In position 1 the clients take a part of each link, which is large on a slow machine, and nothing on one that has sent them
+// away. The interface's counts say what part was left for the probe. Anybody who watches the link knows them too.
+func (p *probe) timeFetch(part int, peer netconf.ID) (took, alone time.Duration) {
+	var own, all float64
+	took = p.time(part, linkSampleParts, func(ctx context.Context, onions int) (float64, bool) {
+		bytes := onions * onion.SizeAt(p.Self.Position)
+		before := p.linkUse()
+		done, ok := p.fetchSample(ctx, peer, bytes)
+		own = done * float64(bytes) * (1 + packetsPerCall*packetCost/float64(api.LinkTestSize))
+		all = p.linkUse() - before
+		return done, ok
+	})
+	if all <= own {
+		return took, took
+	}
+	return took, time.Duration(float64(took) * own / all)
+}
+
+// linkUse is what the machine has received so far, in bytes, with a cost for each packet.
+func (w *Worker) linkUse() float64 {
+	bytes, packets := w.Received()
+	return float64(bytes) + packetCost*float64(packets)
+}
+
 func (p *probe) hasSpare() bool {
 	position := p.Self.Position
 	return len(p.Edition.Serving(position, netconf.Worker)) > p.Edition.Positions[position-1].Shards
@@ -171,11 +200,20 @@ func (r *Round) noteMixingStopped() {
 	r.mixingStopped.Store(true)
 }
 
-// newShard makes a shard's noise. That comes before the round's start.
-func (r *Round) newShard(mixer *mix.Round, i int) *mix.Shard {
-	r.noiseBegun.Add(1)
-	defer r.noiseMade.Add(1)
-	return mixer.NewShard(i)
+// noise begins shard i, by making its noise. Only one step may use the result.
+func (r *Round) noise(i int) *Future[*mix.Shard] {
+	return Mixing(r, Step{Name: "noise", Index: i}, func() (*mix.Shard, error) {
+		mixer, err := r.mixer().Wait(r.Ctx)
+		if err != nil {
+			return nil, err
+		}
+
+		r.noiseBegun.Add(1)
+		defer r.noiseMade.Add(1)
+		shard := mixer.NewShard(i)
+		r.AtEnd(shard.Erase)
+		return shard, nil
+	})
 }
 
 // fetchSample fetches some bytes from a peer. It fails if the peer refuses a call, or is down.

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/deaddrop/internal/protocol/arena"
+	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
@@ -70,6 +72,9 @@ func (r *Round) run() {
 		for _, position := range sources(r.Self.Position) {
 			r.orders(position)
 		}
+		if r.Clock.Now().Before(r.Net.RosterDue(r.Number)) {
+			r.prepare(shape)
+		}
 		for i := range shape.Shards {
 			if order, err := r.ShardOrder(i); err == nil && order[0] == r.Self && r.takeOn(PeelShard, i, shape.Shards) {
 				r.peeled(i)
@@ -78,6 +83,26 @@ func (r *Round) run() {
 		r.standBy(shape)
 	}
 	<-r.Ctx.Done()
+}
+
+// prepare begins the work that is too long to wait for the roster, on a guess at that. A wrong guess wastes only
+// this worker's own time. The heir of a shard has from the roster until the deadline to make its noise.
+func (r *Round) prepare(shape mix.Shape) {
+	if shape.Position == 1 {
+		assignment, _ := Fetch(r, record.Intake).Wait(r.Ctx)
+		for i := range min(shape.Shards, assignment.Shards()) {
+			if assignment.Logs[i][0].Worker == r.Self.Index && r.takeOn(PeelShard, i, shape.Shards) {
+				r.scatteredEarly(i)
+			}
+		}
+	} else {
+		for i, order := range r.expectedOrders(shape.Position)[:shape.Shards] {
+			if order[0] == r.Self && r.takeOn(PeelShard, i, shape.Shards) {
+				r.noise(i)
+			}
+		}
+	}
+	r.warmConnections(shape, r.expectedOrders, 2, r.Net.RollCall(r.Number))
 }
 
 // erase waits for the mixing to stop, so that no step computes on a wiped key. It does not

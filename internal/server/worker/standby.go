@@ -66,14 +66,15 @@ func (r *Round) firstTwo(position, piece int) []netconf.ID {
 // standBy returns when the position has served all its pieces, or at WatchEnds.
 func (r *Round) standBy(shape mix.Shape) {
 	assignments := r.assignments(shape)
-	r.warmConnections(shape, assignments)
+	var watches sync.WaitGroup
+	defer watches.Wait()
+	watches.Go(func() { r.warmForRoster(shape) })
 	if r.Clock.SleepUntil(r.Ctx, r.Net.Start(r.Number)) != nil {
 		return
 	}
 
 	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.WatchEnds(r.Number))
 	defer cancel()
-	var watches sync.WaitGroup
 	for _, a := range assignments {
 		if a.first == r.Self {
 			continue
@@ -94,29 +95,55 @@ func (r *Round) standBy(shape mix.Shape) {
 	r.Clock.SleepUntil(ctx, r.Net.Deadline(r.Number))
 	for !r.tests.positionIsIdle() && sleep.For(ctx, idleAfter/6) {
 	}
-	cancel()
-	watches.Wait()
 }
 
-// warmConnections prepares every connection between positions that this worker needs if one worker
-// of each position fails. It gives up at Start, when the connections must be free.
-func (r *Round) warmConnections(shape mix.Shape, assignments []assignment) {
-	ctx, cancel := r.Clock.Until(r.Ctx, r.Net.Start(r.Number))
+// warmForRoster prepares the connections that the roster calls for. If the round has started by then,
+// there is time only for those between first choices. Most are warm already.
+func (r *Round) warmForRoster(shape mix.Shape) {
+	orders := func(position int) []netconf.Order {
+		orders, _ := r.orders(position).Wait(r.Ctx)
+		return orders
+	}
+	if start := r.Net.Start(r.Number); r.Net.RosterDue(r.Number).Before(start) {
+		r.warmConnections(shape, orders, 2, start)
+	} else {
+		r.warmConnections(shape, orders, 1, r.Net.Deadline(r.Number))
+	}
+}
+
+// warmConnections prepares this worker's connections to other positions, among the first few choices for each piece.
+// With two choices, it has all that it needs if one worker of each position fails. It gives up at a time.
+func (r *Round) warmConnections(shape mix.Shape, ordersOf func(position int) []netconf.Order, choices int, until time.Time) {
+	ctx, cancel := r.Clock.Until(r.Ctx, until)
 	defer cancel()
 
 	size := min(r.Edition.Capacity/shape.Shards*onion.SizeAt(shape.Position), api.MaxFiller)
+	filler := api.Filler.CallUpTo(size, size, nil)
+	own := ordersOf(shape.Position)
 	var calls sync.WaitGroup
-	for _, a := range assignments {
-		filler := api.Filler.CallUpTo(size, size, nil)
-		for _, source := range a.sources {
-			calls.Go(func() {
-				discarded := r.Pool.NewArena()
-				defer discarded.Release()
-				call := filler.At(source)
-				call.Memory = ReceiveInto(discarded)
-				r.Client.Warm(ctx, call)
-			})
+	warm := func(position, pieces int) {
+		theirs := ordersOf(position)
+		for piece := range min(pieces, len(own), len(theirs)) {
+			if !slices.Contains(own[piece].First(choices), r.Self) {
+				continue
+			}
+			for _, source := range theirs[piece].First(choices) {
+				calls.Go(func() {
+					discarded := r.Pool.NewArena()
+					defer discarded.Release()
+					call := filler.At(source)
+					call.Memory = ReceiveInto(discarded)
+					r.Client.Warm(ctx, call)
+				})
+			}
 		}
+	}
+
+	if shape.Position > 1 {
+		warm(shape.Position-1, shape.Shards)
+	}
+	if !shape.Last() {
+		warm(shape.Position+1, shape.Buckets)
 	}
 	calls.Wait()
 }

@@ -134,7 +134,8 @@ func (w *Worker) vitals() (v api.Vitals, ejected bool) {
 			v[position] = api.Overdue
 		}
 	}
-	v[api.TimerTest] = result(time.Since(t.timersTested) < punctualFor && time.Since(t.timerLate) > punctualFor, t.timersFail)
+	// A test that is overdue is no pass. When an overload begins, the first worker to fail would otherwise seem to be alone.
+	v[api.TimerTest] = result(time.Since(t.timersTested) < testInterval+slightlyLate && time.Since(t.timerLate) > punctualFor, t.timersFail)
 	v[api.Awaited] = result(t.awaited > 0, false)
 	v[api.Pinged] = result(time.Since(t.pinged) < idleAfter, false)
 	return v, t.ejected
@@ -145,8 +146,6 @@ func (w *Worker) lacks() string {
 	v, ejected := w.vitals()
 	fails := slices.Contains(v[:], api.Failing)
 	switch {
-	case !fails && w.bulletins.On(w.Self) == api.CannotMix:
-		return "a faster link or more processor time" // the replicas have compared its probe with the others'
 	case !fails || !ejected:
 		return ""
 	case v[api.TimerTest] == api.Failing:

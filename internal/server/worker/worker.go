@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/mix"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/protocol/record"
 	"github.com/harborline/deaddrop/internal/server/api"
 	"github.com/harborline/deaddrop/internal/server/clock"
 	"github.com/harborline/deaddrop/internal/server/health"
@@ -45,6 +46,8 @@ type Config struct {
 	Sleep func(context.Context, time.Duration) bool
 	// Multiply, if set, replaces onion.Rehearse in the worker's probe. It is called concurrently.
 	Multiply func(points int)
+	// Received, if set, counts what the machine's network interface has received, for the probe.
+	Received func() (bytes, packets uint64)
 	// Pool is the memory for rounds. If it is nil, New makes one on Go's heap.
 	Pool *arena.Pool
 	// OpenStore is called once by New, and only at position 1.
@@ -73,6 +76,9 @@ type RoundStore interface {
 	// PeelEarly opens the onions of shard i as they are uploaded, until stop is closed. It returns
 	// those that it then has in memory.
 	PeelEarly(shard *mix.Shard, i int, stop <-chan struct{}) []byte
+	// Ahead returns a guess at the start of that Input, if this worker has inherited the shard or its first log has failed.
+	// It ends soon after the input record is logged, at the latest.
+	Ahead(i int) *Future[[]byte]
 	// DoneWithInput says that the mixing will not read that Input again.
 	DoneWithInput(i int)
 	// NewTable returns an empty reply table for shard i, and the place in it for the reply to each onion.
@@ -96,6 +102,8 @@ type Worker struct {
 	bulletins   *replicaclient.Bulletins
 	serveFiller api.Handler[int]
 
+	lastRosters [onion.Positions]atomic.Pointer[record.Working]
+
 	noiseBegun, noiseMade atomic.Int64 // these count shards
 
 	mu     sync.Mutex
@@ -109,6 +117,9 @@ func New(cfg Config) *Worker {
 	}
 	if cfg.Multiply == nil {
 		cfg.Multiply = onion.Rehearse
+	}
+	if cfg.Received == nil {
+		cfg.Received = func() (bytes, packets uint64) { return 0, 0 }
 	}
 	if cfg.Pool == nil {
 		cfg.Pool = new(arena.Pool)

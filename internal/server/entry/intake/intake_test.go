@@ -50,9 +50,9 @@ func (index Index) Table(replies []byte) []byte {
 
 // first returns a log's first n onions, as a worker serves them.
 func (l *Log) first(n int) []byte {
-	onions, ok := l.Recall(nil, n)
+	onions, ok := l.Recall(nil, 0, n)
 	if !ok {
-		onions, _ = l.Read(nil, n)
+		onions, _ = l.Read(nil, 0, n)
 	}
 	return onions
 }
@@ -348,11 +348,14 @@ func TestALongLogIsReadUpToItsFirstDamage(t *testing.T) {
 	if err := folder.Write("log", file); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := l.Read(nil, n-1); err != nil || !bytes.Equal(got, onions[:(n-1)*onion.Size]) {
+	if got, err := l.Read(nil, 0, n-1); err != nil || !bytes.Equal(got, onions[:(n-1)*onion.Size]) {
 		t.Errorf("the sound onions gave %d bytes, %v", len(got), err)
 	}
+	if got, err := l.Read(nil, 2, n-1); err != nil || !bytes.Equal(got, onions[2*onion.Size:(n-1)*onion.Size]) {
+		t.Errorf("those after the first two gave %d bytes, %v", len(got), err)
+	}
 	for _, count := range []int{n, n + 1} {
-		if _, err := l.Read(nil, count); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := l.Read(nil, 0, count); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%d onions: %v", count, err)
 		}
 	}

@@ -82,18 +82,19 @@ func appendEncoded(file []byte, name string, onions []byte, offset int) []byte {
 // decode stops at the first onion that is torn or damaged. So a damaged copy is a prefix of the
 // log, as an old one is.
 func decode(name string, file []byte) []byte {
-	return appendDecoded(make([]byte, 0, len(file)/StoredSize*onion.Size), name, file)
+	return appendDecoded(make([]byte, 0, len(file)/StoredSize*onion.Size), name, file, 0)
 }
 
-// appendDecoded is decode for the part of a file that follows data.
-func appendDecoded(data []byte, name string, file []byte) []byte {
+// appendDecoded is decode for the part of a file whose onions lie at an offset in their log.
+func appendDecoded(data []byte, name string, file []byte, offset int) []byte {
 	summer := durable.NewSummer(name)
 	for ; len(file) >= StoredSize; file = file[StoredSize:] {
 		o := file[:onion.Size]
-		if summer.Sum(int64(len(data)), o) != binary.BigEndian.Uint32(file[onion.Size:]) {
+		if summer.Sum(int64(offset), o) != binary.BigEndian.Uint32(file[onion.Size:]) {
 			break
 		}
 		data = append(data, o...)
+		offset += onion.Size
 	}
 	return data
 }
@@ -338,20 +339,20 @@ func (l *Log) Close() {
 	memory.Release()
 }
 
-// Recall returns a copy of the first n onions, if they are in memory.
-func (l *Log) Recall(into *arena.Arena, n int) ([]byte, bool) {
+// Recall returns a copy of the first n onions, but for those that it is to skip, if they are in memory.
+func (l *Log) Recall(into *arena.Arena, skip, n int) ([]byte, bool) {
 	data, _, release := l.borrow()
 	defer release()
 	if n > len(data)/onion.Size {
 		return nil, false
 	}
-	return append(arena.Make[byte](into, n*onion.Size)[:0], data[:n*onion.Size]...), true
+	return append(arena.Make[byte](into, (n-skip)*onion.Size)[:0], data[skip*onion.Size:n*onion.Size]...), true
 }
 
 var errTooShort = fmt.Errorf("the intake log is too short: %w", fs.ErrNotExist)
 
-// Read returns the first n onions from the disk. The error wraps fs.ErrNotExist if the file has fewer.
-func (l *Log) Read(into *arena.Arena, n int) ([]byte, error) {
+// Read is Recall from the disk. The error wraps fs.ErrNotExist if the file has fewer.
+func (l *Log) Read(into *arena.Arena, skip, n int) ([]byte, error) {
 	file, err := l.folder.Open(l.name)
 	if err != nil {
 		return nil, err
@@ -361,16 +362,16 @@ func (l *Log) Read(into *arena.Arena, n int) ([]byte, error) {
 		return nil, errTooShort
 	}
 
-	data := arena.Make[byte](into, n*onion.Size)[:0]
-	buffer := make([]byte, min(n, MaxBatch)*StoredSize)
-	for from := 0; from < n; from += MaxBatch {
+	data := arena.Make[byte](into, (n-skip)*onion.Size)[:0]
+	buffer := make([]byte, min(n-skip, MaxBatch)*StoredSize)
+	for from := skip; from < n; from += MaxBatch {
 		to := min(from+MaxBatch, n)
 		part := buffer[:(to-from)*StoredSize]
 		if got, err := file.ReadAt(part, int64(from)*StoredSize); got < len(part) {
 			return nil, err
 		}
-		data = appendDecoded(data, l.name, part)
-		if len(data) < to*onion.Size {
+		data = appendDecoded(data, l.name, part, from*onion.Size)
+		if len(data) < (to-skip)*onion.Size {
 			return nil, errTooShort
 		}
 	}
