@@ -72,6 +72,7 @@ translates them.
 | [between-the-transfers](between-the-transfers.md) | A radix sort, work during transfers, shorter cells and direct I/O shorten the steps between transfers. Processor time and memory did not fall |
 | [slow-machines](slow-machines.md) | Spare workers, a probe of cores and links before each round, and no backup that cannot win |
 | [slow-gateways](slow-gateways.md) | A slow machine's gateway sends its clients away with no change of protocol, and the probe also serves the round that is about to start |
+| [late-roster](late-roster.md) | A spare takes over in the first round of a fault, an heir prefetches its logs, and the probe allows for the clients' traffic. What ranges weighted by speed could gain |
 | [large-shard-hedging](large-shard-hedging.md) | Fixed hedge delays made three workers peel one large shard. They now grow with the capacity. Two other causes of slow failovers remain |
 | [hedge-budget](hedge-budget.md) | Ask backups for at most half of a position at once. Ten silent neighbours cost 3 s, not 16 |
 | [failure-detector](failure-detector.md) | Ping a peer while a hedged request waits, and probe a backup before using it. A silent machine is suspected after 0.6 to 0.9 s, not 1.5 |

@@ -81,6 +81,8 @@ It is less strict in two ways. It applies the limit, with 1.5 s for chance, to t
 
 ## What is left
 
+*Later:* [the roster moved behind the probe](late-roster.md), and replaced the ejection.
+
 - Without a spare, six machines miss the target: the old test's second and third rounds took 17.4 and 14.5 s against a limit of 14.4. It is not kept as an expected failure, because a calm round takes over 17 s about once in ten runs, which would decide it by chance.
 - The first round can still abort, and its replies are late, since the slow gateway has accepted their uploads. Giving an ejected worker's pieces to the spare would shorten it.
 - A machine that turns slow after the probe is waited for in that round. That is a window of about 9 s in each period, and was one of 40 s.

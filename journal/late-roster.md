@@ -1,0 +1,60 @@
+# A late roster, and a probe that allows for other traffic
+
+## The problem
+
+On the scale model, the round in which a machine turned slow took 20 to 37 s, and its late traffic then spoilt the next. A lost zone with one survivor at half speed took 37 s ([before](slow-gateways.md), and [lost-zone](lost-zone.md)).
+On real hosts the slow machines change within minutes, so such first rounds decide the worst round. Reading the traces and logging every probe gave three causes.
+
+1. **The roster was logged 20 s before the deadline, from a probe that was 14 s older.** A newer probe could only eject a worker, whose pieces then went to a backup that had its own, while the spare stood idle.
+2. **A worker that took over a shard of position 1 began after the deadline.** A log's tail keeps no onions in memory, and a dead worker's uploads are in a later log on other machines.
+3. **Position 1's probe measured what the clients left of a link.** Healthy links took 1.2 to 3.7 s for a shard, so the threshold had to be 2.5 times the median, and half of a link often passed.
+
+## What we built
+
+- **The roster follows the probe** (`Schedule.RosterDue`). The roll call is 5 s before the deadline, and the record is logged about 3.5 s before. Ejection for speed is gone.
+  Workers still make noise and warm their connections 18 s before, on the guess that the last roster holds. If a period is under 15 s, a roll call does not fit there, and stays where it was.
+- **An heir prefetches** (`entry/ahead.go`). A shard whose head is off the roster goes to the idlest worker, which fetches the logs at once and decrypts them. After the deadline it fetches only the rest, and checks the digest.
+- **A link's time allows for its other traffic** (`worker/probe.go`). The worker reads its interface's counts around each fetch, and counts a packet as 568 bytes, which is the reference machine's ratio. Position 1's links now have the others' ratios, 1.5 and 3.
+
+| time to fetch a shard in position 1, at 10,000,000 clients, s | as timed | with the allowance |
+|---|--:|--:|
+| healthy machines under the full load | 1.2 to 3.7 | 0.9 to 1.2 |
+| a quarter of a link, busy | over 180 | 3.0 to 3.1 |
+| a quarter of a link, once it has no work | 5 to 26 | 3.2 to 3.7 |
+
+The allowance corrects only the end that fetches, and it flatters a slow sender. So fetching now has three quarters of the weight in a link's time. With half, the slow survivor got work again after the zone's loss, and that round took 17.9 s.
+
+## Options that we rejected
+
+- **A second probe just before the uploads,** when position 1 is quiet. A slow machine makes its round late, the late replies then spoil that probe, and the machine is never found. That is reasoned.
+- **The spare as every piece's second choice.** A lost zone's ten shards would then go to two spares.
+- **A second record that amends an early roster.** It is one more record and one more call between positions, and gives what a guess at the roster gives.
+
+## Measurements
+
+These are from the scale model, on three or four cores of a shared host, with no violation. Each row is one run, and times are the 99.9% latency in seconds. A calm round took about 9.2 s, so the limit for a second round is 10.6.
+The column *before* is from the earlier pages, and other changes have landed since.
+
+| workload | round | before | now | with |
+|---|---|--:|--:|---|
+| `slow-link-half` | a fault's first; the next fault's | 20.9; 25.7 | 10.7; 12.9 | the first two changes |
+| | their second rounds | 9.9; 11.6 | 10.1; 10.2 | |
+| `slow-link-quarter` | the first rounds | 19.9; 37.4 | 19.0; 17.0 | all three |
+| | the second rounds | 9.6; 14.0 | 9.3; 10.2 | |
+| `dead` | as position 1's machine dies, and the next | 14.6, 10.1 | 13.0, 9.1 | all three |
+| `zone-slow` | the loss, and the next | 37.1, 14.1 | 14.6, 14.6 | the first two; the probe happened to pass the old threshold |
+| | | | 14.3, 17.9 | all three, with equal weights for fetching and serving |
+| | | | 15.8, 16.3 | all three |
+
+## What it changed elsewhere
+
+The replicas now watch the workers from 9.5 s before a deadline, and no longer from 24.5 s before. That exposed [bug 635](bugs/bug-635-the-first-of-many-starved-workers-is-ejected.md), and moved two tests.
+
+- `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds` began its faults 20 s before a deadline, which was then the roll call. It now begins them at the roll call by name, with the same limit.
+- `sim.TestSlowMachinesGiveWayToSpares` demanded that the first round be slow. It now demands that this round's roster lacks the slow workers too, and limits its time.
+
+## What is left
+
+- A gateway learns that it is slow only with the next intake record, so its clients' replies are late in the first round. With a quarter of a link, that round takes twice as long as a calm one.
+- A machine that fails in the last 4 s, or during the mixing, is still replaced by its backup and not by a spare.
+- The cores' time has no allowance for other work, so position 1 keeps the higher ratios for it.
