@@ -147,6 +147,8 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
 		case x.endpoint == "copy":
 			ok = asked%onion.Size == 0 && got == 0
+		case x.endpoint == "rest": // what the copies have carried
+			ok = asked == 0 && got%onion.Size == 0
 		case x.endpoint == "board", x.endpoint == "page", x.endpoint == "leaf": // bare boxes, which any reader can count
 			ok = asked == requestSize(x) && got%onion.BoxSize == 0
 		case x.endpoint == "summary": // a signature, and an entry for each page unless the round aborted
