@@ -114,7 +114,10 @@ func (e Endpoint[A]) Call(args A, body []byte) rpc.Call {
 
 // CallUpTo is Call for an endpoint whose answer has no fixed limit.
 func (e Endpoint[A]) CallUpTo(maxAnswer int, args A, body []byte) rpc.Call {
-	return rpc.Call{Path: e.Path(args), Body: body, Limit: maxAnswer, Bulk: e.bulk(), LossProbes: e.crossesLongLink()}
+	return rpc.Call{
+		Path: e.Path(args), Body: body, Limit: maxAnswer,
+		Bulk: e.bulk(), LossProbes: e.crossesLongLink(), Striped: e.crossesLongLink() || e.Pattern == Table.Pattern,
+	}
 }
 
 // Serve adds the endpoint to a node's endpoints.
@@ -140,6 +143,7 @@ func (e Endpoint[A]) Serve(mux *rpc.Mux, handle Handler[A]) {
 // NewMux returns the endpoints that every replica and worker has.
 func NewMux(position int, client *rpc.Client) *rpc.Mux {
 	mux := rpc.NewMux(position)
+	mux.PaceMbit = client.PaceMbit()
 	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {
 		t := client.Traffic()
 		return json.Marshal(Traffic{WANBytes: t.WANBytes.Load(), Calls: t.Calls.Load(), Handshakes: t.Handshakes.Load()})

@@ -24,6 +24,8 @@ type Call struct {
 	// Bulk says that the request or the answer may be long. Such calls share a connection of their own to
 	// each peer, so that pings and other short calls never wait behind them.
 	Bulk bool
+	// Striped says that a long answer is the only one on its link, and so may need several connections; see stripes.go.
+	Striped bool
 	// LossProbes asks for the padding that speeds up the end of an answer on a long link; see multiplex/probes.go.
 	LossProbes bool
 	// Check, if set, rejects a wrong answer, which then counts as a failure.
@@ -61,6 +63,7 @@ type Client struct {
 	self         netconf.ID
 	own          http.Handler // nil without a Shortcut
 	routedToSelf bool
+	paceMbit     uint16
 	stale        func() bool                 // nil without a node; see servedWhileStale
 	cutOffFor    func() time.Duration        // nil without a node
 	starved      atomic.Pointer[func() bool] // see SetStarved
@@ -81,6 +84,7 @@ func NewClient(transport http.RoundTripper) *Client {
 func Connect(node *config.Node) *Client {
 	c := newPooledClient(nodeDialer{node: node}, node.Net.Schedule)
 	c.traffic = &node.Traffic
+	c.paceMbit = node.PaceMbit
 	c.stale = node.Stale
 	c.cutOffFor = node.CutOffFor
 	_, c.routedToSelf = node.Routes[node.ID.String()]
@@ -164,7 +168,11 @@ func (c *Client) askOther(ctx context.Context, call Call, late bool, done *func(
 		}
 	}
 
-	status, body, err := c.send(ctx, route{call.To, call.Bulk}, framed)
+	send := c.send
+	if c.isStriped(call) {
+		send = c.sendStriped
+	}
+	status, body, err := send(ctx, route{to: call.To, bulk: call.Bulk}, framed)
 	switch {
 	case err != nil && context.Cause(ctx) == errSilent:
 		return nil, errSilent

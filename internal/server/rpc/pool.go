@@ -43,8 +43,9 @@ type pool struct {
 
 // A route names a link.
 type route struct {
-	to   netconf.ID
-	bulk bool
+	to     netconf.ID
+	bulk   bool
+	stripe int // the first is the bulk link itself, and the others are opened when they are first needed
 }
 
 func newPool(d dialer, schedule netconf.Schedule) *pool {
@@ -97,7 +98,7 @@ func (p *pool) openMissing(ctx context.Context, peers []netconf.ID) {
 	opening.SetLimit(maxOpening)
 	for _, to := range peers {
 		for _, bulk := range []bool{false, true} {
-			l := p.link(route{to, bulk})
+			l := p.link(route{to: to, bulk: bulk})
 			if !l.dueToReopen() {
 				continue
 			}

@@ -73,7 +73,9 @@ type Mux struct {
 	// Bodies, if set, is the memory for requests of more than 4 KiB. Their handlers must
 	// then not keep them, nor answer with them.
 	Bodies *arena.Pool
-	mux    http.ServeMux
+	// PaceMbit, if not zero, limits the stripes of one answer together.
+	PaceMbit uint16
+	mux      http.ServeMux
 }
 
 // NewMux returns a Mux that answers only pings.
@@ -105,7 +107,13 @@ func Caller(r *http.Request) netconf.ID {
 }
 
 // ServeHTTP answers a request whose context is from WithCaller.
-func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTTP(w, r) }
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if rest, isStripe := strings.CutPrefix(r.URL.Path, StripePath); isStripe {
+		m.serveStripe(w, r, rest)
+		return
+	}
+	m.mux.ServeHTTP(w, r)
+}
 
 // Handle adds an endpoint, which takes bodies of at most limit bytes.
 func (m *Mux) Handle(pattern string, limit int, h Handler, allowed ...Group) {

@@ -7,10 +7,15 @@ import "context"
 // for. At other times it only pings, which shows whether the connection has died. A failure leaves the connection cold.
 func (c *Client) Warm(ctx context.Context, call Call) {
 	c.Do(ctx, Call{To: call.To, Path: PingPath, Bulk: call.Bulk})
+	if c.isStriped(call) {
+		for stripe := 1; stripe < stripes; stripe++ {
+			go c.send(ctx, route{call.To, true, stripe}, Call{Path: PingPath}.framed(false))
+		}
+	}
 	if c.pool == nil {
 		return
 	}
-	conn, _, err := c.pool.link(route{call.To, call.Bulk}).await(ctx)
+	conn, _, err := c.pool.link(route{to: call.To, bulk: call.Bulk}).await(ctx)
 	if err != nil || conn.warmed.Load() {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -58,6 +59,11 @@ func (t *Tap) Serve(ctx context.Context, l net.Listener) error {
 }
 
 func (t *Tap) pass(w http.ResponseWriter, r *http.Request) {
+	if strings.HasPrefix(r.URL.Path, rpc.StripePath) {
+		w.WriteHeader(int(rpc.ErrMissing)) // the caller then asks for the whole piece, which is what hooks and checks need
+		return
+	}
+
 	from := downstream{rpc.Caller(r), r.RemoteAddr}
 	t.mu.Lock()
 	if t.proxies[from] == nil {

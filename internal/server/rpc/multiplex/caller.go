@@ -34,6 +34,9 @@ type Call struct {
 
 	// Memory, if set, returns at least n bytes, into which the answer is read.
 	Memory func(n int) []byte
+	// Consume, if set, is given each part of the answer in turn, and must not keep it. The answer is then not
+	// kept either, and OnProgress sees none of it. An error ends the call.
+	Consume func(part []byte) error
 	// OnHeartbeat is called for each heartbeat that comes before the answer has begun.
 	OnHeartbeat func()
 	// OnProgress is called when the answer begins, after each MaxData bytes of it, and at its end.
@@ -78,6 +81,7 @@ type openCall struct {
 	ended    bool
 	status   int // zero until the answer begins
 	length   int
+	arrived  int
 	answer   []byte // what has arrived
 	reported int    // the length that OnProgress last saw
 	err      error
@@ -333,8 +337,11 @@ func (o *openCall) beginAnswer(status int, length int64) {
 	}
 
 	o.status = status
-	var err error
-	if o.answer, err = o.Allocate(length); err != nil {
+	err := WithinLimit(length, o.Limit)
+	if o.Consume == nil {
+		o.answer, err = o.Allocate(length)
+	}
+	if err != nil {
 		o.end(err)
 		return
 	}
@@ -347,15 +354,22 @@ func (o *openCall) beginAnswer(status int, length int64) {
 }
 
 func (o *openCall) extend(part []byte) {
-	if len(part) > o.length-len(o.answer) {
+	if len(part) > o.length-o.arrived {
 		o.end(errProtocol)
 		return
 	}
 
-	o.answer = append(o.answer, part...)
-	isWhole := len(o.answer) == o.length
-	if isWhole || len(o.answer)-o.reported >= MaxData {
-		o.reported = len(o.answer)
+	o.arrived += len(part)
+	if o.Consume == nil {
+		o.answer = append(o.answer, part...)
+	} else if err := o.Consume(part); err != nil {
+		o.end(err)
+		return
+	}
+
+	isWhole := o.arrived == o.length
+	if isWhole || o.arrived-o.reported >= MaxData {
+		o.reported = o.arrived
 		o.OnProgress(o.answer)
 	}
 	if isWhole {
