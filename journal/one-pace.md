@@ -73,6 +73,23 @@ The dials delay the commit by 0.4 to 0.8 s. Handshakes are not yet a priority of
 
 **It is not smaller.** The pace added about 90 lines to the gateway, the TLS sample 60, and the two fixes of fetching 33. About 35 of them only keep `pace_writes` working.
 
+## On a real tunnel
+
+With six machines a position and 333,000 clients each, the outcomes took 3.5 to 4.5 s, while the cores were half idle. Each machine had three gateways, and a tunnel with a queue of 2,000 packets.
+Our first guess was the cores, since the kernel took twice the programs' time. A model of the pace then lost only 15 to 30%, so we gave each machine of one run another rule, and a queue of 30,000.
+
+| rule | the first copies of four rounds took, s | dropped meanwhile |
+|---|---|---|
+| as it was: a cut by the part that was dropped, down to a quarter | 2.6, 4.2, 1.2, 3.0 | 0 to 511 |
+| the same, without back pressure | 2.0, 2.4, 2.8, 2.4 | 167 to 229 |
+| no rate, and a pause of 0.1 s at each drop | 2.0, 2.2, 2.0, 1.6 | 126 to 1,043 |
+| 45,000 a second for each gateway | 2.6 each | none |
+| 60,000 | 2.0 each | none |
+| **cuts of 15%, and the count is read at each batch** | **1.8, 1.6, 1.8, 1.6** | 173 to 289 |
+
+The machines differed, and the times are in steps of 0.2 s. The count of drops is the whole machine's, so each gateway took all three's for its own. One burst cut a rate from 153,000 to 29,000, and it then grew by a quarter a second.
+The last rule was kept, with two changes that only the model has timed: a rate above 300,000 is halved, and Answers no longer raise it. See [bug 620](bugs/bug-620-gateways-that-share-a-tunnel.md).
+
 ## The first trial
 
 An [earlier form](trials/one-pace.patch) was not merged. Without rates it carried 1.25 times the links' load in one run of the model (12.2, 10.7, 10.6, 10.3 and 10.5 s, with all in), when E still included the second copies.

@@ -2,7 +2,7 @@
 // caller's position and role from its certificate. Package api lists the endpoints.
 //
 // A node has two long-lived connections to each peer, and opens them when it starts (pool.go). Calls share
-// them, so waiting, hedging and cancelling cost no handshake.
+// them, so waiting, hedging and cancelling cost no handshake. The longest answers use a few more (stripes.go).
 //
 // Every call is idempotent, and may be made before its answer exists. While a server works or
 // waits, it sends heartbeats, so a caller can tell that the connection is alive.

@@ -152,8 +152,8 @@ func (r *Round) warmConnections(shape mix.Shape, ordersOf func(position int) []n
 var filler [api.MaxFiller]byte
 
 // fillerPerPeriod is how many bytes of filler each neighbouring position may ask for in a period.
-// That warms every connection to a worker that is the first choice for 8 pieces and the second
-// for 8 more, each with two callers. A connection that is refused only starts more slowly.
+// That warms every connection to a worker that is the first choice for 8 pieces and the second for 8 more, each with
+// two callers, or for a quarter as many if they ask in stripes. A connection that is refused only starts more slowly.
 const fillerPerPeriod = 32 * api.MaxFiller
 
 func newFillerHandler(period time.Duration) api.Handler[int] {
