@@ -34,6 +34,8 @@ const (
 	lengthSize  = 4
 	// minStriped is the lowest Limit of a striped call. One connection carries less in about a tenth of a second.
 	minStriped = 8 << 20
+	// maxCatchUp is the most lost time that a stripe makes up for. After a longer stall, the burst would overflow a queue.
+	maxCatchUp = 10 * time.Millisecond
 )
 
 var errBadStripe = errors.New("the stripes of an answer do not fit together")
@@ -70,10 +72,12 @@ func (w stripeWriter) Write(answer []byte) (int, error) {
 	w.Header().Set("Content-Length", strconv.Itoa(lengthSize+stripeLength(w.stripe, len(answer))))
 	_, err := w.ResponseWriter.Write(binary.BigEndian.AppendUint32(nil, uint32(len(answer))))
 
-	began := time.Now()
+	due := time.Now()
 	for at := w.stripe * stripeBlock; at < len(answer) && err == nil; at += stripes * stripeBlock {
 		if w.mbit > 0 {
-			time.Sleep(8*time.Microsecond*time.Duration(at)/time.Duration(w.mbit) - time.Since(began))
+			wait := time.Until(due)
+			time.Sleep(wait)
+			due = due.Add(max(-wait-maxCatchUp, 0) + stripes*stripeBlock*8*time.Microsecond/time.Duration(w.mbit))
 		}
 		_, err = w.ResponseWriter.Write(answer[at:min(at+stripeBlock, len(answer))])
 	}
