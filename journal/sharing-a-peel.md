@@ -1,0 +1,40 @@
+# Idle workers help a slow one to peel
+
+## The problem
+
+On six rented machines a position, the hosts withheld between none and half of a machine's cores, and that changed from one second to the next. No [probe](slow-machines.md) foresees it.
+In four calm rounds of one run, position 2's last worker had peeled 0.4 to 1.0 s after its median one, and position 3's 0.2 to 0.7 s. Meanwhile the others were over 80% idle.
+A backup worker cannot win that race, since it must first fetch and peel the whole shard.
+
+## Options
+
+| option | bytes for an onion | |
+|---|---|---|
+| **Helpers multiply, and the shard's worker does the rest** | 32 each way | Chosen. The multiplication was about 85% of a peel on the scale model |
+| Helpers open whole onions | about 400 | Only reasoned about. It takes as long as the slow worker would |
+| Smaller shards, dealt as workers become free | | Only reasoned about. Their cells need more padding, and a shard's worker is chosen before its input leaves |
+
+The worker opens its onions from the front, and gives chunks from the back to up to six helpers, as in work stealing. It never waits for one, so a helper that fails costs only its chunk.
+
+## What it gains
+
+RESULT
+
+**The first form gained nothing at half speed:** 9.45 and 8.94 s, and with larger chunks 9.67 and 9.20, against 9.39 and 9.10. A trace showed two causes.
+A helper becomes idle just when its cells leave, and its answers waited a quarter of a second behind those. They now use the connection for short calls.
+And a shard is peeled in several runs as it arrives, each of which waited 50 ms and asked again who was idle. That is now done once a round.
+
+The rest of a slow machine's delay stays. It still receives, decrypts and sorts for itself, and on the model it runs for only 4 ms in every 50.
+
+## Privacy
+
+This is only reasoned, except where a test is named.
+
+| concern | answer |
+|---|---|
+| A helper multiplies any point by the round key. | Only for its own position's workers, which can all fetch the secret. A spare now does that in most rounds, where it used to wait until it was needed. |
+| The products open the onions. | They are in the round's pool at both ends, which erases them once they have been sent or used. |
+| Help could change a piece. | A product is a function of the point and the key. `mix.TestHelpChangesNothing` has copies, junk and a point of small order. |
+| The calls show who is slow, and when. | The cells' times show that already. Their lengths follow from the input's, and every distinct onion costs the same. |
+| The speed of a helper would show when its own secret step ends, in spite of the jitter. | A worker gives no help from the start of a peel until its jitter has ended, nor from its first match on. A chunk that is under way stops within 128 points. `worker.TestAWorkerGivesNoHelpDuringASecretStep` checks the refusals. |
+| A backup worker may ask for help while it matches its own bucket. | The times of its calls then show how busy it is, as its answers to pings do. That is [not bounded](../docs/privacy.md#timing-at-the-servers). |
