@@ -18,7 +18,18 @@ The worker opens its onions from the front, and gives chunks from the back to up
 
 ## What it gains
 
-RESULT
+These are `workloads/scale/slow-suddenly.toml`, on five cores of a shared host. In three rounds, one machine of each position loses cores 0.5 s before the deadline.
+The last four rows ran alternately. Every client got in, with no violation. The times are each round's 99.9% latency, in seconds.
+
+| | calm | at half speed | at a quarter | at half speed |
+|---|--:|--:|--:|--:|
+| without help, earlier | 7.67 | 9.39 | 10.93 | 9.10 |
+| with | 7.41 | 8.75 | 10.16 | 8.43 |
+| without | 7.39 | 9.42 | 10.90 | 8.91 |
+| with | 7.37 | 8.26 | 9.88 | 8.71 |
+| without | 7.46 | 9.05 | 11.11 | 8.74 |
+
+That is 0.5 s at half speed and 1.0 s at a quarter, by the means of the last four rows. The servers' processor time did not change: 24.2 and 22.5 s a round with help, and 24.1 and 22.7 without.
 
 **The first form gained nothing at half speed:** 9.45 and 8.94 s, and with larger chunks 9.67 and 9.20, against 9.39 and 9.10. A trace showed two causes.
 A helper becomes idle just when its cells leave, and its answers waited a quarter of a second behind those. They now use the connection for short calls.

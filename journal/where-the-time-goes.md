@@ -1,0 +1,79 @@
+# Where the time goes, phase by phase
+
+**The problem.** A round's [steps](scale-model.md#where-a-calm-round-goes) said when it was slow, and not why. Averages over a second misled us twice in one hour: we blamed the cores for [slow outcomes](one-pace.md#on-a-real-tunnel), and loss for [slow transfers](stripes.md).
+
+**The choice.** The test bed samples the kernel's counters on every machine, and joins them with the steps. [docs/bench.md](../docs/bench.md#where-a-rounds-time-goes) explains the columns.
+The servers time nothing new, since at position 3 that could show who talks. Samples are 0.1 s apart, because the steps are rounded to that. A host's file takes about 6 KB a round.
+
+With under ten machines, the 90% mark is the last machine's, so the long tail lies between *half* and *last*.
+
+## Six machines a position
+
+Each machine has 4 cores and the load of 10,000,000 clients on thirty, so there are 2,000,000. Positions are 80 ms apart, and `pace_mbit` is 1,700. This was before stripes and helpers, and each gateway machine tried another pace.
+Four rounds took 8.16, 9.50, 9.15 and 8.38 s, with every client in. This is the last of them, in which the typical reply came at 6.98 s, and the slowest 1% after 8.12 s.
+
+```
+                      seconds                   % of  cores                           % of time Mbit/s      packets/s
+                phase    half 90% last who   of user kernel irq stolen idle servers queued disk     in  out        in    out resent dropped
+  p1 freezes, gathers     0.2 0.2  0.2       p1   38      8   2      1   51      42     25    1     93  179      3816   1843      8       0
+          p1 shuffles     0.2 0.3  0.3  #1   p1   35      9   3      2   51      38     18    0      2 1087      1053   3031     24       0
+             p1 to p2     1.0 1.5  1.5  #1   p1    6     12   3      4   76       7     14    0     11  404     11977  12685     40       0
+                                             p2   36     10   2      5   47      37     19    0    462   68      1550   1009      0       0
+             p2 peels     1.5 1.5  1.5
+          p2 shuffles     1.7 1.8  1.8       p2   11     17   6      8   58      12     21    0   1170 1402      4208   4562     13       0
+             p2 to p3     2.5 2.8  2.8  #5   p2    2      4   2      6   86       3      4    0      1  371       776   1237     14       0
+                                             p3   41      9   2      5   43      43     22    0    404    4      1384    818      1       0
+             p3 peels     2.9 3.0  3.0  #4   p3   10     21   6     11   52      10     24    0   1307 1360      4514   4584      3       0
+ p3 shuffles, matches     3.2 3.2  3.2       p3   11     14   5     10   59      14     20    0    934 1027      3350   3611      3       0
+     p3 shuffles back     3.4 3.5  3.5  #4   p3   11      9   4      8   68      13     12    0    293  631      1652   2120      2       0
+             p3 to p2     3.8 4.1  4.1  #5   p3    2      4   2      5   86       2      4    0      1  331       862   1103     23       0
+                                             p2    5     16   3     10   65       8     13    0    813  432      2648   2220      1       0
+     p2 shuffles back     4.2 4.2  4.2       p2   23     11   2      7   57      23     15    1    239  629      1581   2482      0       0
+             p2 to p1     4.5 5.0  5.0  #4   p2    2      5   2      5   86       3      4    0      2  339       817   1139     12       0
+                                             p1    6     14   3      9   67       8     14    0    682  308      2291   1839     10       0
+     p1 shuffles back     5.2 5.4  5.4  #1   p1   24     21   6      6   43      31     33   11    671  695      2734   2783     14       0
+   p1 copies, commits     6.0 6.0  6.0       p1   10     12   3      5   70      15     16    4    244  244      2678  11832      4       0
+       to the clients     7.0 7.7  9.7       p1   14     36   5      8   37      35     32    2      9  234     19643 177199    332      89
+                                           host   21     28   4     12   35       0     45    0    120    5     88777   9716      3       0
+```
+
+**The limit is 4.3 s,** so these rounds took 1.9 to 2.2 times as long. After the deadline a machine sends [about 1,440 bytes](bytes-after-the-deadline.md#the-bytes-today-calculated) for each of its 333,000 clients, in transfers that must follow one another, which is 2.25 s at 1,700 Mbit/s.
+The freeze, the long links, the jitters and the ledger take 0.55 s, and the outcomes 1.5 s at 220,000 packets a second. The count assumes that peeling hides behind the transfers.
+
+| the tail of | the last machines were last because |
+|---|---|
+| the four long transfers and the table's copy, 0.3 to 0.6 s each | their senders' one connection carried [a third of the link](stripes.md) |
+| the outcomes | their gateways had [cut their rates too far](one-pace.md#on-a-real-tunnel), or had been given low ones |
+| peeling, in other runs, 0.2 to 1.0 s at each of two positions | their hosts [withheld their cores](sharing-a-peel.md) |
+
+## The scale model
+
+`workloads/scale/calm.toml` took 7.42 and 7.38 s in one run. In the first round the typical reply came at 6.57 s, and the slowest 1% after 7.35 s. A machine's link has 40 Mbit/s and 8,800 packets a second.
+
+```
+                      seconds                   % of  cores                           % of time Mbit/s     packets/s
+                phase    half 90% last who   of user kernel irq stolen idle servers queued disk     in out        in  out resent dropped
+  p1 freezes, gathers     0.2 0.2  0.2       p1   47     16   0      0   37      63     17    0     11  10       704  695     18       0
+          p1 shuffles     0.3 0.3  0.3       p1   31      8   0      0   61      39      4    0      2  37       735  948      4       0
+             p1 to p2     1.0 1.0  1.0       p1    7      4   0      0   89      11      0    0      1  33       771 1159      2       0
+                                             p2   96      2   0      0    2      98     78    0     34   2       670  298      0       0
+             p2 peels     1.0 1.1  1.1  #6   p2   39      0   0      0   61      39     17    0     36  36      1002  984     22       0
+          p2 shuffles     1.7 1.7  1.7       p2   17      9   0      0   74      26      0    0     30  36      1052 1090     20       0
+             p2 to p3     2.3 2.4  2.4       p2    3      1   0      0   95       5      0    0      0  25       222  532      0       0
+                                             p3   91      0   0      0    9      91     76    0     27   3       614  289      0       0
+             p3 peels     2.4 2.5  2.5  #7   p3   16      0   0      0   84      16      9    0     33  35       989  933      2       0
+ p3 shuffles, matches     3.0 3.1  3.1       p3   20      5   0      0   75      25      0    0     29  29       908  906     10       0
+     p3 shuffles back     3.5 3.5  3.5       p3   25     14   0      0   61      39      1    0     25  32       904  921     10       0
+             p3 to p2     3.8 3.9  3.9       p3    4      0   0      0   96       4      0    0      0  29       278  485      0       0
+                                             p2   16     16   0      0   69      31      0    0     38  10       702  494      0       0
+     p2 shuffles back     4.3 4.3  4.3       p2   18     17   0      0   64      36      0    0     30  32      1071 1074     10       0
+             p2 to p1     4.7 4.7  4.7       p2    1      4   0      0   94       6      0    0      0  32       335  563      1       0
+                                             p1   20     22   0      0   59      41      0    0     37   6       709  490      3       0
+     p1 shuffles back     5.2 5.8  5.8  #8   p1   21     27   0      0   52      48     15    0     28  31       897 1240      9       0
+   p1 copies, commits     5.8 5.8  5.8
+       to the clients     6.6 7.2  7.4       p1   14     39   0      0   47      53      9    0      1  12      1011 8488      1       0
+                                           host   38     16  16      0   30       0     72   24      0   0         0    0      0       0
+```
+
+**The limit is 5.7 s:** 4.0 for the bytes of eight shards, 0.2 for the jitters and 1.52 for the outcomes. The round takes 1.3 times that, and has no tail.
+The links are at about three quarters of their rate or more in each transfer, and at 96% of their packets for the outcomes. Machine 8 is the spare, and is last only because it holds nothing but second copies.
