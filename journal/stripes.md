@@ -41,4 +41,14 @@ A stripe's length follows from the piece's, which is public. The three further c
 
 ## What it gains
 
-RESULT
+These are two runs of 2,000,000 clients on the same six machines a position, eight minutes apart, each with three rounds. **The hosts withheld more time in the second,** 5 to 32% of a position's cores during the transfers against 6 to 14%, so they overstate the gain.
+
+| | position 2 has its input, s | commit, s | 99.9% have their reply, s |
+|---|---|---|---|
+| with stripes | 1.0, 1.2, 1.2 | 6.9, 6.3, 6.1 | 9.49, 8.96, 8.28 |
+| without | 2.3, 2.1, 3.0 | 7.6, 8.2, 11.2 | 10.25, 12.08, 15.06 |
+
+In the round whose samples we read, five senders of six reached 1,700 Mbit/s. Peeling then took longer than the transfer.
+
+**The cost is loss.** Senders resent 57 to 467 segments a second, where those without stripes resent 25 to 194. A sender that had half of its cores withheld resent most of what it sent, and ended 0.8 s after the median.
+That form made up for any stall with a burst. A stripe now makes up for at most 10 ms.
