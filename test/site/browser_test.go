@@ -43,6 +43,13 @@ type profile struct {
 	quota    int // in bytes, if not zero; only Firefox takes it from here
 }
 
+// browserFolder is t.TempDir for a browser, whose helper processes may write for a moment after it has been killed.
+func browserFolder(t *testing.T) string {
+	dir := nt.Must(os.MkdirTemp("", "browser"))
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
 type browser struct {
 	t       *testing.T
 	process *proc.Process
@@ -90,7 +97,7 @@ func (p *profile) start() *browser {
 	if *firefox != "" {
 		command, path = p.firefox, "/session"
 	}
-	scratch := p.t.TempDir()
+	scratch := browserFolder(p.t)
 	log := filepath.Join(scratch, "log")
 	cmd := command()
 	cmd.Env = append(os.Environ(), "HOME="+scratch)

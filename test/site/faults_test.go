@@ -149,8 +149,11 @@ func TestLongNoRoundGetsTwoOnions(t *testing.T) {
 		result := n.countUploads()
 		o.restart()
 		done := map[string]int{}
-		for range steps {
+		for i := range steps {
 			done[o.step(period)]++
+			if i%25 == 24 {
+				t.Logf("%d steps are done", i+1)
+			}
 		}
 		o.b.kill()
 

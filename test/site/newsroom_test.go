@@ -192,5 +192,5 @@ func (n *newsroom) visitor(host string) *profile {
 			}
 		}
 	}
-	return &profile{t: n.t, dir: n.t.TempDir(), wire: newWiretap(n.t, roles), language: "en-GB"}
+	return &profile{t: n.t, dir: browserFolder(n.t), wire: newWiretap(n.t, roles), language: "en-GB"}
 }
