@@ -143,11 +143,13 @@ func TestLongNoRoundGetsTwoOnions(t *testing.T) {
 	n := newNewsroom(t, period, shortIssues)
 	n.startNodes()
 
-	run := func(steps int, planted ...fault) (doubled int) {
+	run := func(t *testing.T, steps int, planted ...fault) (doubled int) {
 		h := n.serve(planted...)
 		o := &ordeal{profile: n.visitor(h.URL), url: h.URL, random: rand.New(rand.NewPCG(1, 1))}
 		result := n.countUploads()
 		o.restart()
+		o.active()
+		time.Sleep(5 * period)
 		done := map[string]int{}
 		for i := range steps {
 			done[o.step(period)]++
@@ -170,14 +172,18 @@ func TestLongNoRoundGetsTwoOnions(t *testing.T) {
 		return doubled
 	}
 
-	if doubled := run(200); doubled > 0 {
-		t.Errorf("%d rounds had more than one upload", doubled)
-	}
-	noLock := fault{"shell.js", `request("reader"`, `request("reader" + Math.random()`}
-	ownFiles := fault{"worker.js", "getFileHandle(name,", "getFileHandle(name + (self.own ??= Math.random()),"}
-	if run(3, noLock, ownFiles) == 0 {
-		t.Error("two tabs that ignore each other went unnoticed")
-	}
+	t.Run("planted", func(t *testing.T) {
+		noLock := fault{"shell.js", `request("reader"`, `request("reader" + Math.random()`}
+		ownFiles := fault{"worker.js", "getFileHandle(name,", "getFileHandle(name + (self.own ??= Math.random()),"}
+		if run(t, 0, noLock, ownFiles) == 0 {
+			t.Error("two tabs that ignore each other went unnoticed")
+		}
+	})
+	t.Run("real", func(t *testing.T) {
+		if doubled := run(t, 200); doubled > 0 {
+			t.Errorf("%d rounds had more than one upload", doubled)
+		}
+	})
 }
 
 func TestLongAFullStoreAndAnOldSiteAreExplained(t *testing.T) {

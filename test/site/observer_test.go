@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/deaddrop/internal/ops/site"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 )
 
@@ -97,7 +96,7 @@ func (n *newsroom) watch(suspects []*suspect, act func(*suspect), done func(*sus
 		s.tab.kill()
 	}
 	for i, s := range suspects {
-		finder := s.start().open(s.host.URL + "/" + site.Manifest)
+		finder := s.start().open(s.host.URL + "/" + n.site.Folder + "/style.css") // a page of the origin that runs nothing
 		finder.until(`location.pathname !== "blank"`)
 		must(s.t, json.Unmarshal([]byte(finder.eval(listStorage)), &views[i].files))
 		finder.kill()
