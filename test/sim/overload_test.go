@@ -56,8 +56,8 @@ func TestBugLinksCarryWhatFitsInAnOverload(t *testing.T) {
 	})
 }
 
-// testOverload applies a shortage to every gateway's machine. A load of 10 misses the targets widely in every run.
-// A load of 3 comes so near to them that it could meet them by chance, so it is held only to commits and replies.
+// testOverload applies a shortage to every gateway's machine. Each of the usual loads misses the targets widely in every run:
+// at 3, the fourth round takes about half of its target. That load must still commit every round, and reply.
 func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load float64) fault) {
 	skipLargeCrowd(t)
 	sweeping := *loads != ""
@@ -96,14 +96,14 @@ func testOverload(t *testing.T, usualLoads string, shortage func(c *crowd, load 
 
 			rounds := c.run(t)[firstShort:][:shortRounds]
 			missed := checkOverload(rounds, load)
-			switch {
-			case sweeping:
+			if sweeping {
 				t.Log("limits that were missed:", missed)
-			case load > 3:
-				knownbug.FailsWith(t, missed)
-			case slices.ContainsFunc(rounds, func(f figures) bool { return f.late(4 * period) }):
+				return
+			}
+			if load <= 3 && slices.ContainsFunc(rounds, func(f figures) bool { return f.late(4 * period) }) {
 				t.Error("a round aborted, or kept a reply for over four periods")
 			}
+			knownbug.FailsWith(t, missed)
 		})
 	}
 }

@@ -48,10 +48,12 @@ const (
 	// gentleCut is the most for a round that was only slow, and the least for a failed intake.
 	gentleCut = 0.9
 	// blindCut is for a failed intake that does not show how much would have fitted.
-	blindCut   = 0.65
-	deepestCut = 0.25 // on full links
+	blindCut = 0.65
+	// On full links, the first cut follows the confirmed uploads down to firstCut, and none goes below deepestCut.
+	firstCut   = 0.4
+	deepestCut = 0.25
 	// blindGrowth applies while nothing shows a shortage. Rounds may be slow for a reason that shedding does not cure.
-	blindGrowth = 1.35
+	blindGrowth = 1.4
 	leastShare  = 1.0 / 256
 )
 
@@ -78,7 +80,7 @@ const (
 // A Round is what a gateway knows at a deadline. Shares are parts of all clients, and processor time is in cores.
 type Round struct {
 	Share      float64 // the position's, when the uploads began
-	Taken      int     // uploads
+	Taken      int     // uploads, with those that a jam kept out
 	Confirmed  int     // those of them that the intake logs had confirmed by the deadline
 	Capacity   int     // this gateway's part of the network's
 	Handshakes int
@@ -109,6 +111,7 @@ type Controller struct {
 	Cores float64
 
 	shed    float64 // one less the share
+	offered float64 // the position's share in the last round
 	absent  float64 // the part of the clients that sat out the last round
 	mixed   float64 // and the part that was in it
 	cost    float64 // the fewest cores that an upload has lately taken, with its part of the gateway's other work
@@ -146,6 +149,7 @@ func (c Controller) Next(r Round) Controller {
 	if !in.short && !in.jammed {
 		c.failures = 0
 	}
+	c.offered = r.Share
 	c.absent = 1 - in.present
 	c.mixed = in.present * max(float64(r.Taken)/in.due, 0.5)
 	c.shed = 1 - min(max(limit, leastShare), 1)
@@ -154,7 +158,6 @@ func (c Controller) Next(r Round) Controller {
 
 func (c Controller) judge(r Round) intake {
 	in := intake{Round: r, present: min(r.Share, 1-c.absent+returning)}
-	in.due = max(c.clients*in.present, float64(r.Taken), 1)
 	in.short = r.Queue == LastingQueue && r.Probed < FarMore*r.Got && max(r.Probed, r.Got) < r.Enough
 	in.excused = r.arriving() && !c.arriving && c.Cores == 0
 
@@ -162,6 +165,10 @@ func (c Controller) judge(r Round) intake {
 	in.LogsLate = r.LogsLate && !in.short
 	lateTwice := in.LogsLate && c.lateLogs == congestedRounds
 	in.jammed = (r.LinkFull || lateTwice) && float64(r.Confirmed) < mostUploads*float64(r.Taken)
+	if in.jammed && c.failures > 0 && c.clients > 0 { // a round without timely Outcomes has told no client of its cut
+		in.present = max(in.present, min(float64(r.Taken)/c.clients, c.offered))
+	}
+	in.due = max(c.clients*in.present, float64(r.Taken), 1)
 	return in
 }
 
@@ -182,7 +189,8 @@ func (c *Controller) learn(in intake) {
 
 	// After a failure, repeats swell the count of uploads, and clients that had no keys are missing from it.
 	taken := max(float64(in.Taken), 1)
-	if !in.jammed && !in.short && c.failures == 0 {
+	calm := !in.jammed && !in.short && c.failures == 0
+	if calm || (in.jammed && c.clients == 0) {
 		c.clients = max(taken/in.present, shrink*c.clients)
 	}
 	if in.Queue != LastingQueue {
@@ -253,8 +261,12 @@ func (c Controller) linkLimit(in intake) float64 {
 	if c.failures > 0 && c.failures < debtRounds && 2*in.Confirmed > in.Taken {
 		return max(in.present*gentleCut, floor) // the claims of those who were left out took the links
 	}
-	carried := in.present * max(float64(in.Confirmed), blindCut*float64(in.Taken)) / in.due
-	return max(min(carried, c.leastCut(in)), in.present*deepestCut, floor)
+	fitted := blindCut // what an earlier round still owes hides how much would have fitted
+	if c.failures == 0 && in.Before.Finish < wantedFinish {
+		fitted = firstCut
+	}
+	carried := in.present * max(float64(in.Confirmed), fitted*float64(in.Taken)) / in.due
+	return max(min(carried, c.leastCut(in), c.Share()), in.present*deepestCut, floor)
 }
 
 // mixingLimit is the share at which the round before would have been in time.

@@ -120,6 +120,30 @@ func TestAnIntakeThatFailsOnAFullLinkShedsAtItsDeadline(t *testing.T) {
 	}
 }
 
+// Rounds that abort bring no timely Outcomes, so each cut reaches the clients a round late, with the Answers.
+func TestACutThatNoClientHasHeardIsNotRepeated(t *testing.T) {
+	jam := func(c Controller, present, confirmed float64) Controller {
+		return c.Next(Round{
+			Share: c.Share(), Taken: int(present * usualClients), Confirmed: int(confirmed * usualClients),
+			Capacity: 2 * usualClients, Enough: enough, LinkFull: true,
+		})
+	}
+	first := jam(Controller{}, 1, 0.6)
+	second := jam(first, 1, 0)
+	if first.Share() < 0.5 || first.Share() > 0.6 || second.Share() < gentleCut*first.Share() {
+		t.Errorf("two rounds with all clients took the share to %.2f and %.2f", first.Share(), second.Share())
+	}
+
+	// However many clients come, it goes on falling.
+	c := second
+	for range 6 {
+		c = jam(c, 10, 0)
+	}
+	if c.Share() > 0.2 {
+		t.Errorf("after six more failures, the share is %.2f", c.Share())
+	}
+}
+
 // P83: the links carry the capacity, and the flood is what they cannot.
 func TestAFloodOfUploadsThatFillsTheLinksShedsNobody(t *testing.T) {
 	var c Controller
@@ -134,20 +158,25 @@ func TestAFloodOfUploadsThatFillsTheLinksShedsNobody(t *testing.T) {
 	}
 }
 
-// These rounds are slow for a reason that has nothing to do with their uploads.
+// These rounds are slow for a reason that has nothing to do with their uploads. They begin with at most an eighth of the clients.
 func TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow(t *testing.T) {
 	const few = 0.08 // of the usual load
 	for latency, rounds := range map[float64]int{0.44: 45, 0.5: 7, 0.65: 7, 0.8: 7} {
 		p := position{narrow: true}
-		for k := 0; k < 10 && p.Share() > 0.25; k++ {
+		for range 3 {
+			before := p.Share()
 			p.play(few*p.load(), 1, true)
+			p.play(few*p.load(), 1, true) // at whose deadline the abort is known
+			if p.Share() > before/2 {
+				t.Errorf("one abort took the share only from %.2f to %.2f", before, p.Share())
+			}
 		}
 		cut := p.Share()
 
 		for range rounds {
 			p.play(few*p.load(), latency, false)
 		}
-		if cut > 0.25 || p.Share() != 1 {
+		if p.Share() != 1 {
 			t.Errorf("in %d rounds of %v periods, the share went from %.2f to %.2f", rounds, latency, cut, p.Share())
 		}
 	}
