@@ -47,6 +47,7 @@ type load struct {
 	lookDue atomic.Pointer[time.Time] // when the reporter should next wake, or should last have
 
 	taken         atomic.Int64  // uploads, since the upload time began
+	refused       atomic.Int64  // those of them that a jam kept out
 	handshakes    atomic.Int64  // since the last deadline
 	lagged        atomic.Bool   // a batch has waited too long, likewise
 	lagging       atomic.Int32  // readers of requests whose last batch had waited for behindAfter
@@ -115,6 +116,9 @@ func (l *load) overloaded() bool { return l.cores.Load() != 0 }
 
 // strained reports whether it is overloaded, or its link is congested.
 func (l *load) strained() bool { return l.overloaded() || l.link.congested.Load() }
+
+// positionIsStrained reports whether most gateways are strained. One that cannot hear the replicas must assume so.
+func (l *load) positionIsStrained() bool { return l.share.Load() < wire.Everybody || l.cutOff.Load() }
 
 func (l *load) starved() bool { return l.overloaded() && l.wish.Load() < starvedShare }
 

@@ -61,6 +61,12 @@ func enoughCores(quota int, period time.Duration) float64 {
 	return float64(quota) * quotaCost.Seconds() / period.Seconds()
 }
 
+// capacity is this gateway's part of the network's.
+func (g *Gateway) capacity(round uint64) int {
+	edition := g.Net.At(round)
+	return max(edition.Capacity/len(edition.Serving(1, netconf.Gateway)), 1)
+}
+
 // A reporter measures a gateway's rounds for its overload.Controller, and tells the replicas what share that asks for.
 type reporter struct {
 	*Gateway
@@ -134,13 +140,13 @@ func (r *reporter) coresSince(from reading) float64 {
 func (r *reporter) measure(round uint64) overload.Round {
 	l := r.load
 	deadline := r.Net.Deadline(round)
-	edition := r.Net.At(round)
 	m := overload.Round{
 		Share:    fraction(l.announced()),
-		Capacity: max(edition.Capacity/len(edition.Serving(1, netconf.Gateway)), 1),
+		Capacity: r.capacity(round),
 		Enough:   r.enough,
 	}
 	l.taken.Store(0)
+	l.refused.Store(0)
 
 	began := r.read()
 	if deadline.Sub(r.Relay.Now()) < r.Net.Period/4 {
@@ -152,9 +158,9 @@ func (r *reporter) measure(round uint64) overload.Round {
 	r.since = r.read()
 
 	m.Taken = int(l.taken.Load())
-	m.Confirmed = max(m.Taken-int(r.unconfirmed.Load()), 0)
+	m.Confirmed = max(m.Taken-int(l.refused.Load()+r.unconfirmed.Load()), 0)
 	m.Handshakes = int(l.handshakes.Swap(0))
-	m.LinkFull = l.link.congested.Load()
+	m.LinkFull = l.link.congested.Load() || l.link.narrow.Load()
 	logs := r.Relay.TakeConfirmations()
 	m.LogsLate = logs.Late*lateOneIn > logs.Late+logs.InTime && (m.Taken-m.Confirmed)*lateOneIn > m.Taken &&
 		(m.Taken >= congestingUploads || m.Share < 1)
@@ -192,6 +198,9 @@ func (r *reporter) watch(began reading, deadline time.Time) (_ overload.Queue, c
 	var waits, unreadInRow int
 	var taken, takenBefore int64
 	drops := dropped(r.Sockets)
+	link := &r.load.link
+	busyLooks := link.busyLooks.Load()
+	narrow := false
 	for left := looks - 1; left >= 0; left-- {
 		r.sleepUntil(deadline.Add(-r.Net.Period / 2 * time.Duration(left) / looks))
 		dropsBefore := drops
@@ -212,7 +221,14 @@ func (r *reporter) watch(began reading, deadline time.Time) (_ overload.Queue, c
 				r.protect()
 			}
 		}
+
+		answered := 1 - float64(r.unconfirmed.Load())/float64(max(taken, 1))
+		narrow = narrow || (taken >= congestingUploads && isNarrow(link.busyLooks.Load()-busyLooks, time.Since(began.at), answered))
+		if narrow && !link.narrow.Swap(true) {
+			r.report()
+		}
 	}
+	link.narrow.Store(narrow)
 
 	switch {
 	case waits < strainedLooks && unreadInRow < 2:
@@ -248,7 +264,7 @@ func (r *reporter) probe(wanted float64) float64 {
 
 func (r *reporter) report() {
 	share := shareOf(r.controller.Share())
-	if r.controller.LogsLate() || r.load.link.congested.Load() {
+	if r.controller.LogsLate() || r.load.link.congested.Load() || r.load.link.narrow.Load() {
 		share = min(share, api.Congested)
 	}
 	r.setCores(r.controller.Cores)

@@ -38,7 +38,7 @@ func (in *inbox) handleUpload(req *request) {
 		req.age = min(max(age-g.Relay.Now().Sub(in.now), 0), maxAge)
 	}
 
-	if req.conn == nil && in.cannotKeepUp() && !g.isHome(req.Round, req.Shard) {
+	if req.conn == nil && in.cannotKeepUp() && !g.isHome(req.Round, req.Shard) && !g.isJammed(req.Round) {
 		return // it is a repeat of one that waits at another gateway, and serving those would double the work
 	}
 
@@ -121,6 +121,10 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 	case !r.admission.hasShard(req.Shard):
 		return wire.Elsewhere // another gateway may have had the round's edition in time
 	case r.admitted && g.Relay.DisksAreFull(r.number):
+	case r.admission.forArrivals.total > 0 && g.isJammed(r.number): // in a flood, the draw decides
+		g.load.taken.Add(1)
+		g.load.refused.Add(1)
+		return wire.Busy
 	case r.admission.admitNow(req.Shard, established):
 		if !r.admitted {
 			r.admitted = true
@@ -186,7 +190,7 @@ func (r *round) repeat(latest *row) (status wire.Status, repeated bool) {
 		return wire.Second, true
 	case first.progress == accepted:
 		status = wire.Accepted
-	case first.progress == held:
+	case first.progress == held, r.gateway.isJammed(r.number):
 		status = wire.Entered
 	default:
 		status = r.whileSubmitted()
