@@ -64,7 +64,7 @@ These ran with real processes and 20,000 or 24,000 clients, on three cores of a 
 - On links at 1.25 and 1.5, nobody is shed, since every upload is confirmed and every round commits. They take 15 to 20 s. A rule that shed after three such rounds would have let a flood of key queries lower the share.
 - At a load of 10 on cores, nobody gets in after the first round, and desks get no boards.
 - A cold start is limited by the handshakes. At a load of 1, the sixth round had 57% of the clients, and at 2 it had 22%.
-- It has not run on the scale model, or on real full links.
+- It has not run on real full links. *Later:* on the scale model it collapsed, which [narrow-links](narrow-links.md) explains.
 
 ### Wrong guesses
 
