@@ -106,6 +106,7 @@ translates them.
 | [batched-gateway](batched-gateway.md) | Requests run to completion in batches, and first tickets come by datagram. The kernel's work on packets is what is left |
 | [overload-share](overload-share.md) | The replicas set one share of the clients, from probes of the gateways' cores and from late commits. No collapse, but the targets are missed. Starved gateways showed that clients dropped their own late replies |
 | [one-overload-controller](one-overload-controller.md) | One pure function in the gateway sets the share, and the replicas take the median. The control law matters less than patient clients and a share in every Outcome |
+| [narrow-links](narrow-links.md) | Hedged claims filled the incoming link, and silence made clients dial. The first Answers now measure the link, and a jammed gateway refuses. Three times the load still collapses |
 | [patient-clients](patient-clients.md) | Version 7 puts the share in every Outcome, and clients take turns. Silent clients send half as much. Their dials remain, since blocked datagrams look the same |
 | [overload-lobby](overload-lobby.md) | Stale dials in the kernel's queue kept desks out for minutes. An overloaded gateway now accepts them all, and serves readers first |
 | [overload-by-shortfall](overload-by-shortfall.md) | A gateway sheds clients only after uploads have queued until a deadline, and first stops the hedged claims. The goodput's targets are still missed |

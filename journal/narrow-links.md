@@ -31,7 +31,15 @@ So there are two causes.
 
 ## Results
 
-RESULTS
+These are `overload-links` with other factors, on five cores that three or four runs shared. The figures are the percent of the clients that got in, and A is an abort. No run at these loads had a violation.
+
+| load | target | rounds | 99.9% latency from the fourth round, s |
+|---|--:|---|---|
+| 1.25 | 53 | 100 in all six | 10.1 to 10.3, and 10.8 in the first |
+| 1.5 | 44 | 93, 4, 75, 65, 81, 93 | 8.1 to 11.4 |
+| 2 | 33 | A, 5, 6, 35, 33, 33 | 6.0 to 9.1 |
+
+A calm run of four rounds took 5.4 to 5.5 s, and no gateway reported congestion.
 
 ## What each part gains
 
@@ -71,7 +79,8 @@ The row with 48% had a bug that reported congestion at the very first batch, and
 
 ## The gateways' cores
 
-CORES
+`overload-gateways` was no overload, so we found its factor again. A gateway with 33,333 clients carried them all with 0.05 cores, in 12.7 s. It needs about 0.012 without any, so a load of N is taken to be 0.012 + 0.036/N cores.
+At 1.25, one run took 93, 50, 50, 51, 65 and 81% of the clients, where the target is 53. Every round committed within 14.4 s. The first cut is too deep there, because the cost of an upload was measured with the hedged claims, and with cores to spare.
 
 ## Tests
 
