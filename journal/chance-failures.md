@@ -78,3 +78,20 @@ A property test has one set of cases for each commit. We tried the same for test
 | 4 | 2, 3, 6, 7 and 10 |
 
 So it was not adopted. The reader's pauses come from `math/rand/v2`, whose global source cannot be seeded, and twelve files of the product use that package. The order of `select`, of maps and of timers that are due together would still vary. Seeding also forbids parallel tests, and would hide a rare defect until a package changed.
+
+## A third search, by repetition
+
+After [bug 600](bugs/bug-600-a-busy-connection-counts-as-silent.md), we repeated tests for an hour on six cores, mostly with their folders in memory. **None failed**, apart from two that our own limit on processor time killed.
+
+| tests | commit | runs |
+|---|---|---|
+| 1,290 tests of the messenger, the client, the servers and the simulator, for up to 6 CPU-seconds each | d174cfe7 | 90,302. The median test ran 41 times, and 422 ran fewer than ten times |
+| tests that were new or changed since then, and the gateway's and the session's again | up to b3046bbf | 61,881 |
+| tests of real processes, two to four networks at a time | up to b3046bbf | 159 |
+| ten minutes of `.ci/explore` | 0bf94816 | 64 jobs |
+
+That used no race detector, and would miss most tests that fail once in 200 runs.
+
+**A test's duration shows a defect sooner than its verdict does.** The test of bug 600 passed 17 times of 17, but one run took 68 s where the others took 42 to 48. A wait of two minutes had forgiven all but the longest delays.
+
+`TestALostZoneDelaysNoClientOnALossyLink` had 1 to 4 late replies in six runs, where 15 are allowed. In six runs of `TestOneNarrowLinkHardlySlowsARound`, the best round was at least 2.1 s within its limit.

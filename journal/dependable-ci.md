@@ -13,10 +13,11 @@
 
 These went in together, so we have no gain for each by itself.
 
-Two later changes:
+Three later changes:
 
 - The unit lane ended about 200 s after the cluster lane, while the lane at idle priority had been empty for 360 s. So more jobs that need no real time now run at idle priority, among them `.ci/deploy` and the messenger's plain tests. Those that were logged had held the unit lane's six cores for about 3,500 job-seconds.
 - `.ci/explore` began with the 29 long stories, so a short run reached no new seed. Now schedules, properties and fuzzing take turns in short jobs, and the stories come last.
+- A test on a fake clock has new keys and a new order of goroutines in each run, and [seeding does not cure that](chance-failures.md#seeding-cryptorand-does-not-give-a-commit-one-verdict). So `.ci/explore` also repeats such tests, picked at random, for ten seconds each.
 
 ## Not done
 
@@ -35,5 +36,7 @@ Two later changes:
 | 8df19bba | **Failed** in staticcheck after 80 s, for a test's helper that nothing used. |
 | e5f82d40 | **Failed** 11 jobs, in 1,606 s on 26 cores, with other work on the machine's other six. Four met one data race in the gateway, which 21050426 fixes. Seven met a missing translation, an undocumented key or an outdated list of commands. No limit on time was missed. The cluster, sim and unit lanes took 1,499, 1,501 and 1,566 s. |
 | 2980ad08 | **Failed** 1 of 4,857 jobs, in 1,430 s on 32 cores, by [bug 504](bugs/bug-504-a-discarded-knock-is-counted.md). |
+| d174cfe7 | Passed with `--timed`: 4,869 jobs in 1,463 s on 32 cores. |
+| d174cfe7 | **Failed** 1 job, in 1,349 s on 32 cores, without `--timed`. The host was not slow. That was [bug 600](bugs/bug-600-a-busy-connection-counts-as-silent.md). |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.

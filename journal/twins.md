@@ -54,3 +54,8 @@ That process had real-time priority, and ran for 10 ms in every 20. Each row is 
 The last three wait for many rounds, so we expect them to outlast a short shortage. They have no twin. Neither have `TestChangeCertificates` and `TestCertificatesRenewWithoutCopying`, since the simulator has no TLS.
 
 Two of the seven tests that [failed at half speed before](dependable-ci.md#not-done) were not run again: `TestNetworkScripts/answers` and `TestGatewaysThatAreALittleShortStillCarryManyUploads`. Nor was the rest of the cluster lane. The tests of floods in `test/e2e` forgive no late upload either, and should get twins next.
+
+## A twin that was not adopted
+
+[A twin](trials/big-desk-twin.patch) of the first contact in `TestABigDeskOnARealCluster` has its 500 sources, its period and its limit of 60 rounds. It needed 13 rounds in one run, and 42 CPU-seconds.
+Real processes need 32 rounds, presumably because they spend the others computing, which a fake clock does not count. So the twin would pass a desk that had become several times slower, and it is not as strict. The real test is unchanged.

@@ -10,4 +10,4 @@ Two replicas that miss the same peer each call it once a second, so their calls 
 **Fix.** A connection is silent only once it has delivered nothing for 2 s since a call.
 
 **Tests.** `rpc.TestAPeerCountsAsConnectedUntilItsAnswersAreOverdue` fails without the fix. The test that found the bug is unchanged.
-We ran it with and without the fix, 12 networks at a time on six cores. In 14 runs each, it took 50 to 136 s without, and 51 to 63 s with it. None of those failed, and a trace showed the restarts.
+We ran it with and without the fix, 12 networks at a time on six cores. In the first 14 runs of each, none failed. It took 50 to 136 s without the fix and 51 to 63 s with it, and a trace showed the restarts. Ten more runs of each were void: compilers shared the cores, and seven of the 20 failed before their first commit.
