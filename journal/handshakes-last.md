@@ -56,6 +56,32 @@ The simulator's TLS handshakes do not give way, as a real gateway's have long do
 
 At a load of 2, the sixth round had 24% before and 30% with all changes.
 
+On the scale model, each row is one run on five cores of a busy host, with no violation. The storm is the one at a deadline.
+
+| | before | after |
+|---|--:|--:|
+| `storm`: the round's latency, s | 18.5 | 15.0 |
+| its last TLS client, s | 11.3 | 6.7 |
+| its commit, after a calm round's, s | 1.2 | 0.4 |
+| a gateway's time for a TLS client's return, ms | 0.85 | 0.55 |
+| `cold-starved`: in the first round, and its latency | 88%, 11.0 s | 99.999%, 7.9 s |
+| one gateway's Hellos: received, and opened | 61,088, 24,565 | 30,292, 22,648 |
+| `cold`: the same round | 100%, 8.7 s | 100%, 9.0 s |
+
+The rows of `cold-starved` lack the cheaper TLS handshake. `crowd` took at most 6.2 s, with every due client in. `zone-loss` took 12.5 and 12.4 s, and its first figure is void, since the host had no idle core.
+
+**On six real machines a position,** with 1,000,000 clients, a lost zone took 17.0 s in place of 21.2, in one run each. The second run also had other changes to the pace and the transfers, and lacked the cheaper TLS handshake.
+The steps from position 2's replies to the commit took 1.4 s in place of 3.3, and 99.9% of the datagram clients had their replies by 11.6 s.
+
+## What is still missed
+
+- **The storm takes 15.0 s, just over its limit.** The last claim is due at E + 2 S, which is 7.5 + 7.5 s, and the gateways are idle for most of that window. It falls with the calm round.
+- **The real lost zone's tail is its TLS handshakes,** which ended at 18 s. Before the commit, the rule left a quarter to two fifths of the cores idle, so it may give way too readily. A threshold of one and a half threads a core was not run.
+  A handshake's profile is flat: a third is arithmetic in `crypto/tls`, and a sixth is the collector. A spare connection to another zone, made in advance, would remove that storm, but double the connections. It was not built.
+- **Clients that have a ticket and hear nothing still dial,** and those that are shed still have [no common budget](patient-clients.md#what-was-tried-and-not-kept) for their requests.
+- **An arrival** was not measured again. Its [limit with this wire format](cheap-arrivals.md#what-is-left-and-its-limit) is above the goal.
+- **The code is longer,** by 134 lines.
+
 ## What failed
 
 - **Answering KeyQuerys first,** in the last row. It calls off more dials, but begins handshakes that nobody finishes.
