@@ -26,6 +26,10 @@ const (
 	// After a failed intake it plans to use fewer, for the claims of those who were left out. Those last for about debtRounds.
 	usableInDebt = 0.82
 	debtRounds   = 3
+	// keptGoodput is the least part of that intake's confirmed uploads that it plans for. That raises
+	// the share by at most needError, since uploads that the sockets dropped are not counted.
+	keptGoodput = 0.62
+	needError   = 1.35
 	// idleCost is about what a gateway needs with no uploads, as a part of what it needs with all.
 	idleCost = 0.08
 )
@@ -238,6 +242,9 @@ func (c Controller) coreLimit(in intake) float64 {
 	switch {
 	case in.short && !in.excused:
 		fits := (usableInDebt*c.Cores/need - idleCost) / (1 - idleCost)
+		if c.failures == 0 { // the need was measured with the hedged claims, and with cores to spare
+			fits = max(fits, min(keptGoodput*in.present*float64(in.Confirmed)/in.due, needError*fits))
+		}
 		return max(min(fits, c.leastCut(in)), floor)
 	case c.Cores > 0 && c.shed > 0 && need > 0:
 		// Handshakes and readers take what time is left, so only a queue shows that uploads are too many.

@@ -75,6 +75,16 @@ func TestTheShareSettlesJustBelowWhatMakesUploadsWait(t *testing.T) {
 	}
 }
 
+// With cores to spare, the calm round used far more than its uploads needed.
+func TestAnIntakeThatNearlyFittedKeepsMostClients(t *testing.T) {
+	c := Controller{}.Next(Round{Share: 1, Taken: usualClients, Confirmed: usualClients, Used: 1.6, Enough: enough})
+	const confirmed = usualClients * 9 / 10
+	c = c.Next(Round{Share: 1, Taken: confirmed, Confirmed: confirmed, Queue: LastingQueue, Used: 1, Got: 1, Probed: 1, Enough: enough})
+	if c.Share() < 0.55 || c.Share() > gentleCut {
+		t.Errorf("nine tenths got in, and the share is %.2f", c.Share())
+	}
+}
+
 // It has never seen a round without queues, so it does not know how many clients it has.
 func TestAGatewayThatStartsOverloadedFindsItsShare(t *testing.T) {
 	goodput, lag := newGateway(0.45).run(24, 1.0/3)
