@@ -31,15 +31,15 @@ So there are two causes.
 
 ## Results
 
-These are `overload-links` with other factors, on five cores that three or four runs shared. The figures are the percent of the clients that got in, and A is an abort. No run at these loads had a violation.
+These are three runs each of `overload-links` with other factors. Three to six runs shared five cores, and some rounds had under half an idle core. The figures are the percent of the clients that got in, and A is an abort. None had a violation.
 
 | load | target | rounds | 99.9% latency from the fourth round, s |
 |---|--:|---|---|
-| 1.25 | 53 | 100 in all six | 10.1 to 10.3, and 10.8 in the first |
-| 1.5 | 44 | 93, 4, 75, 65, 81, 93 | 8.1 to 11.4 |
-| 2 | 33 | A, 5, 6, 35, 33, 33 | 6.0 to 9.1 |
+| 1.25 | 53 | 100 in all six, in all three runs | 10.1 to 11.1, as in the first three |
+| 1.5 | 44 | 93, 4, 75, 65, 81, 93; and 97, 2, 76, 65, 81, 93; and 96, 3, 50, 47, 47, 66 | 6.3 to 11.5 |
+| 2 | 33.3 | A, 5, 6, 35, 33, 33; and A, A, 3, 36, 35, 47; and A, 6, 27, 37, 33, 43 | 6.0 to 9.1 |
 
-A calm run of four rounds took 5.4 to 5.5 s, and no gateway reported congestion.
+At a load of 2, two runs had a round that missed the target by up to half a point. No gateway reported congestion in one calm run of four rounds, or in one of `zone-loss`.
 
 ## What each part gains
 
@@ -72,15 +72,27 @@ The row with 48% had a bug that reported congestion at the very first batch, and
 
 - **At 3 times, the uploads alone fill the incoming link.** The ledger shares it, and stalls. Clients then lack keys, ask for them and dial, and no round committed in four runs of five rounds. The link has room for 3.5 packets from each client in a period, and a client that hears nothing sends over ten.
   A gateway cannot slow that down. Servers would need a link or a class of traffic of their own. The model is also harsher than a cluster here, since the fixed traffic weighs 25 times as much.
-- **The first round at 1.5 takes 25 to 31 s,** and costs most of the second.
+- **The first round at 1.5 takes 30 s, and once took 59,** and costs most of the second.
 - **The signal needs a queue on the gateway's own machine, and datagram clients.** It has not been tried at a real machine's packet rate, where a gateway may send more slowly than its link.
 - **The simulator does not reach the first two parts,** since they need 1,000 uploads at a gateway.
 - The code grew by about 60 lines. The spinning probe and the starved mode remain.
 
 ## The gateways' cores
 
-`overload-gateways` was no overload, so we found its factor again. A gateway with 33,333 clients carried them all with 0.05 cores, in 12.7 s. It needs about 0.012 without any, so a load of N is taken to be 0.012 + 0.036/N cores.
-At 1.25, one run took 93, 50, 50, 51, 65 and 81% of the clients, where the target is 53. Every round committed within 14.4 s. The first cut is too deep there, because the cost of an upload was measured with the hedged claims, and with cores to spare.
+`overload-gateways` was no overload, so we found its factor again. A gateway with 33,333 clients carried them all with 0.05 cores, in 12.7 s. It seems to need about 0.012 without any, so a load of N is taken to be 0.012 + 0.036/N cores.
+
+The first cut left half of the clients out after 93% had got in, because the cost of an upload is measured with the hedged claims, and with cores to spare. It now keeps 62% of the confirmed uploads, if that is at most 1.35 times the estimate.
+Each cell is one run, with no abort and no violation. From the fourth round on, all took under 12 s.
+
+| load | target | before | with the 62%, before it had its bound |
+|---|--:|---|---|
+| 1.25 | 53 | 93, 50, 50, 51, 65, 81 | 98, 60, 59, 60, 77 |
+| 1.5 | 44 | 86, 40, 39, 40, 56, 73 | 87, 51, 50, 50, 66 |
+| 2 | 33 | 68, 30, 30, 30, 33, 48 | 69, 41, 33, 36, 38 |
+
+With 0.022 cores, which is a load of about 3.6, an earlier program took 33, 7, 16, 19 and 18%, and 7,026 uploaders had not been told their outcomes when the run ended. That shortage began before the gateways had measured a round.
+
+In the simulator at a load of 3, half of the clients whose turn it is miss the fourth round for lack of keys. Their requests wait for over 2 s, or are dropped, behind the claims of those who were left out of the first. Accepting dials takes half of the second round's processor time.
 
 ## Tests
 
