@@ -29,7 +29,7 @@ func coresAreBusy() func() bool {
 	return func() bool {
 		var text [128]byte
 		n, _ := file.ReadAt(text[:], 0)
-		return runnableThreads(text[:n]) > cores*3/2
+		return runnableThreads(text[:n]) > cores
 	}
 }
 
