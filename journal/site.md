@@ -21,3 +21,69 @@ neither its host, nor an observer of the link, nor one copy of its storage can t
 | What drives the tests? | One small client for Chromium's and Firefox's protocols, in Go, beside the real desk and nodes. | chromedp cannot drive Firefox, and Puppeteer would put half of each test in Node.js. |
 
 The site shares the messenger's Spanish catalogue and three of its scripts, so the program's errors are translated once.
+
+## What was run
+
+`test/site` ran in Chromium 156 and Firefox 153, without a window, at 360 by 640 pixels. The browsers and 26 nodes shared three cores of a busy server, over loopback.
+The tests press buttons and insert text by script. Nothing was run on a phone, in WebKit, in a WebView, with a touch keyboard, behind a real web server, or across a power cut.
+The lock that keeps a screen awake, and the request for persistent storage, were never seen to take effect.
+
+### A tip and its answer, at 30 s rounds
+
+One run in each browser, with issues of four rounds. The test now uses twelve, so that a visit has exactly one read, and has not been run since.
+
+| | Chromium | Firefox | target |
+|---|---|---|---|
+| from Send until the desk shows 131 compressed bytes | 143 s | 134 s | 180 s |
+| after a kill, from the next visit's start until the answer shows | 24 s | 3 s | |
+| until the desk shows the reply | 60 s | 61 s | |
+| a reader's WebAssembly memory | 17.8 MB | 17.8 MB | 32 MB |
+| a reader's five minutes, above TCP | 41.4 KB | 41.4 KB | 120 KB |
+
+The read was 23 KB of that, because the table had one desk. A full table's read is 62.5 KB before the web's handshakes, so a visit should then take about 90 KB.
+The 24 s were probably a read that ended while the passphrase was being checked, which the vault then gets with its next call. The page says that an answer can take a minute.
+
+The bundle has 3.32 MB with Brotli, against a target of 3.5. A build in another folder, with an empty cache, had the same hash.
+
+### A source beside a reader
+
+A reader, a source and a source with planted leaks visit together twice, through a proxy that records each TLS record. The source tips in the first visit, and reads and writes back in the second.
+The test compares the host's requests, the records' lengths, how far the uploads move once the vault is open, and the names, sizes and dates in the storage.
+
+| run | result |
+|---|---|
+| Chromium, first version | It failed on the number of reads, which is random in a visit that spans several issues. Each visit now lies within one issue. |
+| Chromium, second version, on saturated cores | It failed on a request for keys, which a line makes or not by when in a round it starts, so the first five rounds of the gateway's link are now left out. The uploads' shifts also differed by 2.9 ms in one visit, where the limit is 2. |
+| Chromium | It passed. The shifts differed by 0.7 and 1.2 ms, and every planted leak was seen. No file of the source's profile held its texts or its passphrase. |
+| Firefox | Void: the test listed the storage from a page that Firefox shows in its JSON viewer. |
+| Firefox, while another test loaded its cores | **It failed:** in the second visit the *reader* made one more short request than the source, and got its answer. That looks like a retry, but its cause was not found. All else was equal, the shifts differed by 0.8 and 1.1 ms, and every planted leak was seen. |
+
+In all five of Chromium's visits the source's shift was the lower one, which looked like a leak. So two sources then locked and unlocked in turns, for 70 rounds each way. Their median upload times differed by 0.07 and 0.05 ms.
+In that run a reader's uploads fell on the edge of its gate, and jumped between two times 8 ms apart. That can fail the comparison by chance.
+
+The comparison covers the site's own storage. It does not cover what a browser records about a site, such as a refusal to save a password.
+
+### Kills, freezes and clearings
+
+One profile with two tabs was the network's only client, at 4 s rounds, and position 1's input records counted its uploads. Each browser had 61 kills, 62 closed tabs, 49 freezes and 28 clearings.
+
+| | rounds with no upload | one | two | a saved tip was looked for, and found |
+|---|---|---|---|---|
+| Chromium | 200 | 100 | 0 | 22 of 22 times |
+| Firefox | 190 | 91 | 0 | 22 of 22 times |
+
+One of Firefox's rounds had no input record to count. Both runs ended in failure all the same, because the planted fault that followed got too few rounds to show. Given five, two tabs without the lock doubled all five, in both browsers.
+A browser takes about a round to restart here, so this mostly tests the lock. `reader`'s own test has the quick restarts.
+
+### The start misses its target
+
+The whole browser was stopped for five sixths of the time, since its own tools do not slow a Worker. The target was 4 s from the address to a running reader, on a first visit.
+
+| ten starts each | Chromium | Firefox |
+|---|---|---|
+| the start | 3.7 to 5.6 s, median 4.6 | 5.1 to 6.8 s, median 5.6 |
+| opening a vault | 5.5 to 7.5 s | 5.6 to 7.0 s |
+
+In Chromium, the page's scripts took about 0.7 s, fetching the uncompressed program 1.1, compiling it 0.3, starting Go 0.9, `reader.New` with its five files 1.1, and the first status 0.3.
+Fetching the program before the page's other scripts, and opening the storage meanwhile, gave 3.8 to 4.7 s in four starts, against 3.4 to 5.0 s in eight without. That is no gain, so it was dropped.
+The next thing to try is opening the five files at once.
