@@ -176,6 +176,7 @@ translates them.
 | | |
 |---|---|
 | [set-up](set-up.md) | Three operators sign files that any channel can carry, with a tool that answers ten tricks of the other two |
+| [watching-a-desk](watching-a-desk.md) | A desk has a health address with one bit, and its owner a record of who removed or exported something |
 | [sizing](sizing.md) | One rule for machines, and one script that installs and restarts a position |
 | [reference-cluster](reference-cluster.md) | Where the time goes on separate machines, with spares, a probe and one pace |
 | [inventory](inventory.md) | One file of named nodes replaces four commands, and six commands lead to running nodes. The code did not get smaller |

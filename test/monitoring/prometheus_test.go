@@ -51,11 +51,11 @@ func dashboardQueries() (queries []string) {
 }
 
 func TestEveryAlertHasARunbookAndACase(t *testing.T) {
-	rules := read(shipped, "alerts.yml")
+	rules := read(shipped, "alerts.yml") + read(shipped, "desk_alerts.yml")
 	alerts := found(`alert: (\w+)`, rules)
 	for what, names := range map[string][]string{
 		"runbooks":        found(`(?m)^### (Deaddrop\w+)\n\n\w`, read("../../docs/alerts.md")),
-		"cases that fire": found(`alertname: (\w+)\n.*\n +exp_alerts`, read(shipped, "alerts_test.yml")),
+		"cases that fire": found(`alertname: (\w+)\n.*\n +exp_alerts`, read(shipped, "alerts_test.yml")+read(shipped, "desk_alerts_test.yml")),
 	} {
 		if len(alerts) == 0 || !slices.Equal(names, alerts) {
 			t.Errorf("the alerts are %v, and there are %s for %v", alerts, what, names)
@@ -82,7 +82,7 @@ func TestOnlyRealMetricsAreNamed(t *testing.T) {
 
 func TestPromtoolAcceptsTheRules(t *testing.T) {
 	needPrometheus(t)
-	for _, args := range []string{"check config prometheus.yml", "check rules alerts.yml", "test rules alerts_test.yml"} {
+	for _, args := range []string{"check config prometheus.yml desk.yml", "check rules alerts.yml", "test rules alerts_test.yml desk_alerts_test.yml"} {
 		cmd := exec.Command("promtool", strings.Fields(args)...)
 		cmd.Dir = shipped
 		if out, err := cmd.CombinedOutput(); err != nil {

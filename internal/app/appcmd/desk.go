@@ -19,6 +19,9 @@ const deskAddress = "127.0.0.1:8470"
 
 type serveCommand struct {
 	Listen string `placeholder:"HOST:PORT" default:"127.0.0.1:8470" help:"Where journalists' tunnels end, on loopback only (127.0.0.1:8470). A socket from systemd takes its place. Without one, choose a port below 1024, or another user can listen there while the desk is down."`
+	// Health is off by default, because any user of the machine can ask it, and two desks on one machine would
+	// clash. The systemd unit turns it on. Its gain was not measured. See journal/watching-a-desk.md.
+	Health string `placeholder:"HOST:PORT" help:"Serve /healthz and /metrics there, on loopback only. They say whether the desk is doing its job, as deaddrop status does, and nothing else."`
 	transportFlags
 	storeFlags
 }
@@ -42,8 +45,18 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	}
 
 	host := hostOf(server.URL())
+	listens := map[string]string{"listen": host}
+	if c.Health != "" {
+		// Whoever has taken that port must not be able to keep the desk down.
+		if at, err := server.Monitor(c.Health); err != nil {
+			cli.Notice("The desk runs without its health address: %v.", err)
+		} else {
+			listens["health"] = at.String()
+		}
+	}
+
 	// A closed output is no reason to stop the lines.
-	c.Print(cli.Answer{Value: map[string]string{"listen": host}, Text: "The desk is running, and listens at " + host + "."}, nil)
+	c.Print(cli.Answer{Value: listens, Text: "The desk is running, and listens at " + host + "."}, nil)
 	if err := server.Wait(); err != nil {
 		return c.Print(cli.Answer{}, err)
 	}
@@ -54,6 +67,9 @@ func (c *serveCommand) start(ctx context.Context) (*web.Server, error) {
 	// A new store would be a new desk with a new card, and would hide a disk that was not mounted.
 	if !messenger.Exists(c.Store) {
 		return nil, c.noStore()
+	}
+	if c.Health != "" && !web.IsLoopback(c.Health) {
+		return nil, fmt.Errorf("--health takes a loopback address such as 127.0.0.1:8471, not %q", c.Health)
 	}
 	cfg, err := c.config()
 	if err != nil {
