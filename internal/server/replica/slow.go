@@ -21,6 +21,9 @@ const (
 	minExcess    = 100 * time.Millisecond
 	minCrippling = time.Second
 
+	// A fetch that takes hungRatio times as long as usual has hung.
+	hungRatio = 6
+
 	// Unless there is a spare, a worker that is merely slow gives way only to so many others. Among fewer,
 	// one hiccup moves the median, and the rest have no room for another failure.
 	minHeirs = 4
@@ -93,6 +96,7 @@ type verdict struct {
 	ratings []rating // in the order in which their workers give way
 	usual   times
 	fetch   time.Duration // the usual time for a shard, beside the links' other traffic
+	choked  []int         // see chokedWorker
 	leftOut []int         // the workers that get no work, if all that were rated stay up
 }
 
@@ -103,6 +107,7 @@ type verdict struct {
 func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, earlier []verdict) verdict {
 	speeds = slices.Clone(speeds)
 	v := verdict{fetch: usualOf(timesOf(speeds)).link}
+	v.choked = chokedWorker(period, serving, speeds, v.fetch, earlier)
 	for k := range speeds {
 		speeds[k].Fetch = speeds[k].Alone
 	}
@@ -170,6 +175,33 @@ func carriedOver(serving []netconf.ID, speeds []api.Speed, earlier []verdict) (r
 		}
 	}
 	return ratings
+}
+
+// chokedWorker returns the index of the only worker that has fallen silent since the last probe, if the fetches from it hung and shards
+// are large. Its link may be too full for an answer. It gets no work in any case, but its gateway must lose its clients too.
+// That costs nothing if the machine is dead. Several silent workers are more likely a lost zone.
+func chokedWorker(period time.Duration, serving []netconf.ID, speeds []api.Speed, usual time.Duration, earlier []verdict) (silent []int) {
+	if len(earlier) == 0 || usual < max(minExcess, period/100) {
+		return nil
+	}
+	from := make([]time.Duration, len(speeds))
+	for k, s := range speeds {
+		for nth, took := range s.Fetch {
+			peer := api.ProbedPeer(k, nth, len(speeds))
+			from[peer] = api.Faster(from[peer], took)
+		}
+	}
+
+	rated := ratedWorkers(earlier[0].ratings)
+	for k, worker := range serving {
+		if speeds[k] == (api.Speed{}) && from[k] > hungRatio*usual && slices.Contains(rated, worker) {
+			silent = append(silent, worker.Index)
+		}
+	}
+	if len(silent) > 1 {
+		return nil
+	}
+	return silent
 }
 
 // markDoubtful marks the slow workers whose work moves only if the next probe agrees. In position 1, those are all but one: a very
@@ -276,7 +308,7 @@ func slowGateways(e *netconf.Edition, slow, useless []int) (gateways []int) {
 	useful := slices.DeleteFunc(slices.Clone(serving), func(id netconf.ID) bool { return slices.Contains(useless, id.Index) })
 	for _, worker := range slow {
 		for _, gateway := range serving {
-			if beside, ok := e.WorkerBeside(gateway); !ok || beside.Index != worker {
+			if beside, ok := e.WorkerBeside(gateway); !ok || beside.Index != worker || slices.Contains(gateways, gateway.Index) {
 				continue
 			}
 			others := slices.DeleteFunc(slices.Clone(useful), func(id netconf.ID) bool { return id == gateway })

@@ -163,6 +163,26 @@ func TestASlowWorkerThatMissesOneAnswerStillGetsNoWork(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatIsTooSlowToAnswerLosesItsGatewaysClients(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, now string
+		unit        time.Duration
+		want        []int
+	}{
+		"it has just fallen silent": {"......", "...x..", time.Second, []int{3}},
+		"it was silent before":      {"...x..", "...x..", time.Second, nil},
+		"so has its zone":           {"......", "x..x..", time.Second, nil},
+		"no link is nearly full":    {"......", "...x..", 10 * time.Millisecond, nil},
+	} {
+		workers, _, before := probed(c.before, c.unit)
+		_, _, now := probed(c.now, c.unit)
+		earlier := []verdict{rateSpeeds(30*time.Second, workers, before, nil)}
+		if got := rateSpeeds(30*time.Second, workers, now, earlier).choked; !slices.Equal(got, c.want) {
+			t.Errorf("%s: the workers %v seem choked, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestEnoughGatewaysKeepTheirClients(t *testing.T) {
 	n, _ := nt.Found(func(d *netconf.Configuration) {
 		entry := &d.Positions[0]

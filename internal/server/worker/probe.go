@@ -42,6 +42,8 @@ const (
 	// Each of the probe's calls brings about packetsPerCall.
 	packetCost     = 568
 	packetsPerCall = 3
+	// A link that leaves the probe less than leastShare is full, whatever it carries. Its time must show that.
+	leastShare = 0.2
 
 	// A transfer doubles its open calls in each round trip, as TCP's slow start does. So a slow link is left with a short queue.
 	firstCalls = 4
@@ -165,7 +167,7 @@ func (p *probe) timeFetch(part int, peer netconf.ID) (took, alone time.Duration)
 	if all <= own {
 		return took, took
 	}
-	return took, time.Duration(float64(took) * own / all)
+	return took, time.Duration(float64(took) * max(own/all, leastShare))
 }
 
 // linkUse is what the machine has received so far, in bytes, with a cost for each packet.

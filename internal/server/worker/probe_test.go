@@ -3,6 +3,7 @@ package worker_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
+	"github.com/harborline/deaddrop/internal/server/api"
+	"github.com/harborline/deaddrop/internal/server/rpc/rpctest"
 	"github.com/harborline/deaddrop/internal/server/worker"
 )
 
@@ -54,4 +57,38 @@ func checkThirdProbeIsSkipped(t *testing.T, n *netconf.Network, stepEnds time.Ti
 			t.Errorf("it probed for the rounds %v", probed)
 		}
 	})
+}
+
+func TestAFetchThatSharesItsLinkIsCreditedWithTheOtherTraffic(t *testing.T) {
+	n, _ := nt.Found(func(d *netconf.Configuration) { d.Period = 30 * time.Second })
+	beside := func(bytes, packets uint64) (speed api.Speed) {
+		bubble.Test(t, func(t *testing.T) {
+			l := newLone(n, 2, nil, nil)
+			var readings atomic.Uint64
+			l.Received = func() (uint64, uint64) {
+				time.Sleep(10 * time.Millisecond) // nothing else in a fetch takes time here
+				k := readings.Add(1)
+				return k * bytes, k * packets
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { l.Run(ctx) })
+
+			time.Sleep(time.Until(n.Opens(2)))
+			speed = api.DecodeSpeed(rpctest.Call(ctx, l, netconf.ID{Position: 2, Role: netconf.Replica}, "/speed/2", nil))
+			stop()
+			running.Wait()
+			time.Sleep(time.Minute)
+		})
+		return speed
+	}
+
+	if idle := beside(0, 0); idle.Fetch[0] == 0 || idle.Alone != idle.Fetch {
+		t.Errorf("on an idle link it found %v", idle)
+	}
+	for _, busy := range []api.Speed{beside(1<<25, 0), beside(0, 1<<16)} {
+		if busy.Alone[0] == 0 || busy.Alone[0] > busy.Fetch[0]/2 {
+			t.Errorf("on a busy link it found %v", busy)
+		}
+	}
 }
