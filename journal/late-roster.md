@@ -23,6 +23,7 @@ On real hosts the slow machines change within minutes, so such first rounds deci
 | a quarter of a link, once it has no work | 5 to 26 | 3.2 to 3.7 |
 
 The allowance corrects only the end that fetches, and it flatters a slow sender. So fetching now has three quarters of the weight in a link's time. With half, the slow survivor got work again after the zone's loss, and that round took 17.9 s.
+It also corrects a time at most fivefold, because of [bug 636](bugs/bug-636-a-choked-machine-keeps-its-clients.md). The table, and the runs below, are from before that limit.
 
 ## Options that we rejected
 
@@ -45,6 +46,37 @@ The column *before* is from the earlier pages, and other changes have landed sin
 | `zone-slow` | the loss, and the next | 37.1, 14.1 | 14.6, 14.6 | the first two; the probe happened to pass the old threshold |
 | | | | 14.3, 17.9 | all three, with equal weights for fetching and serving |
 | | | | 15.8, 16.3 | all three |
+| | | | 15.8, 15.1 | all three, and later changes to the gateway |
+| `slow-cores-half`, first fault | its first three rounds | 12.7, 10.2 | 10.5, 9.9, 10.1 | all three |
+
+**`zone-slow` still misses its 15 s, by about a second.** And its 37 s was the old code's bad case. We ran that code once more, and it took 13.0, 15.6 and 17.0 s in the three rounds, where the new code takes 7.8, 15.8 and 15.1.
+That time the old probe probably noticed the slow machine. So the gain there is that the verdict depends less on luck: none of seven runs with the late roster took over 18 s.
+
+- In the round of the loss, 99% of the clients had their replies by 11.5 s, and the TLS clients came last. The slow machine's tunnel dropped 2,500 packets. Its gateway is the backup of a dead one, and a sixth of the displaced clients dial it too.
+- In the next round, five machines carry everybody. Their tunnels were full from 0.6 to 3 s after the deadline, which held up position 1's shuffle. That fits the TLS clients' early claims, but we did not trace the packets.
+
+**[Tried](trials/slow-gateway-half-pace.patch), and not merged:** a gateway that has sent its clients away keeps to half of `pace_datagrams`. The loss and the next round took 13.6 and 15.2, 15.5 and 14.7, and 14.7 and 16.9 s. That is within the spread without it.
+
+## Ranges weighted by speed
+
+Such ranges would give each machine a bucket as wide as its speed. We did not build them, but measured the most that they could gain: with perfect weights, a position works like equal machines of the mean speed, with no spare.
+[These simulated runs](trials/spread-of-speeds.patch) vary the links and cores of positions 2 and 3, on nine machines, at 7,500,000 clients. Each ran once, and a cell has the range of four rounds' commits, in seconds.
+
+| the machines' speeds | a spare, as built | perfect weights |
+|---|--:|--:|
+| one at a half, and the others equal | 7.0 to 7.9 | 6.8 to 7.5 |
+| spread evenly from a half to one | 11.1 to 12.0 | 8.0 to 8.9 |
+
+So weights gain almost nothing against an outlier, and up to 3 s against a spread that lasts. But they need the probe to predict each machine's speed, and on six real machines a position it predicted only the outliers.
+We have three pairs of one position's probes, one or two rounds apart. This is the longest time for a shard by the second probe, in seconds, if the first had set the weights (calculated):
+
+| pair | even ranges | weighted | even, without the first probe's slowest machine, if there is a spare |
+|---|---|---|---|
+| position 1, with a machine at a third of the speed: link | 4.3 | 2.4 | 2.3 |
+| position 1, with none: link | 1.1 | 1.2 | 1.1 |
+| position 3: link | 1.3 | 1.0 | 0.6 or 1.3, since two machines tied |
+
+That is too little data to rule weights out. They would need a new `mix.Format`, and each position would have to log widths that the next one chooses, with limits against a corrupt choice. Build them if a cluster's probes show a spread that lasts from round to round.
 
 ## What it changed elsewhere
 
@@ -57,4 +89,4 @@ The replicas now watch the workers from 9.5 s before a deadline, and no longer f
 
 - A gateway learns that it is slow only with the next intake record, so its clients' replies are late in the first round. With a quarter of a link, that round takes twice as long as a calm one.
 - A machine that fails in the last 4 s, or during the mixing, is still replaced by its backup and not by a spare.
-- The cores' time has no allowance for other work, so position 1 keeps the higher ratios for it.
+- The cores' time has no allowance for other work, so position 1 keeps the higher ratios for it. It is also noisy: with half of its cores, position 3's machine still had its shard in two rounds of three, which cost 0.8 s.

@@ -462,6 +462,7 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 540 | [A skipped probe could show when a step of the last position ended](bug-540-a-skipped-probe-times-a-secret-step.md) | fixed |
 | 541 | [The probe took work from healthy machines, and gave it back to slow ones](bug-541-the-probe-misjudges-busy-machines.md) | fixed |
 | 635 | [When all workers were starved at once, the first to notice was ejected](bug-635-the-first-of-many-starved-workers-is-ejected.md) | fixed |
+| 636 | [A machine with a full link was sometimes not called slow](bug-636-a-choked-machine-keeps-its-clients.md) | fixed |
 | 650 | [Links that could carry every upload collapsed](bug-650-hedged-claims-and-silence-collapse-a-narrow-link.md) | fixed |
 | 665 | [A claim from just before the commit was left out as a second copy](bug-665-claims-before-the-commit-are-left-out.md) | fixed |
 | 666 | [A client ignored a busy gateway's key, and dialled](bug-666-late-keys-are-ignored.md) | fixed |
