@@ -67,16 +67,22 @@ Such ranges would give each machine a bucket as wide as its speed. We did not bu
 | one at a half, and the others equal | 7.0 to 7.9 | 6.8 to 7.5 |
 | spread evenly from a half to one | 11.1 to 12.0 | 8.0 to 8.9 |
 
-So weights gain almost nothing against an outlier, and up to 3 s against a spread that lasts. But they need the probe to predict each machine's speed, and on six real machines a position it predicted only the outliers.
-We have three pairs of one position's probes, one or two rounds apart. This is the longest time for a shard by the second probe, in seconds, if the first had set the weights (calculated):
+So weights gain almost nothing against an outlier, and up to 3 s against a spread that lasts. But they need the probe to predict each machine's speed, so we replayed real probes.
+These are from positions 2 and 3 of thirty busy virtual machines each, in a run of 10,000,000 clients with this roster: 22 pairs of consecutive probes. A cell is the median, over those pairs, of the slowest machine's time for its share, as cores plus link.
+The times are calculated from the later probe, in seconds. The median machine took 2.2 s for one shard of 28.
 
-| pair | even ranges | weighted | even, without the first probe's slowest machine, if there is a spare |
-|---|---|---|---|
-| position 1, with a machine at a third of the speed: link | 4.3 | 2.4 | 2.3 |
-| position 1, with none: link | 1.1 | 1.2 | 1.1 |
-| position 3: link | 1.3 | 1.0 | 0.6 or 1.3, since two machines tied |
+| the work is divided | by the probe of 30 s before | by the same probe, which no real rule could know |
+|---|--:|--:|
+| evenly among all 30 | 6.2 | 6.2 |
+| with the 2 slowest as spares | 6.2 | 5.3 |
+| with the 6 slowest as spares | 6.9 | 4.0 |
+| by weights | 6.4 | 2.1 |
 
-That is too little data to rule weights out. They would need a new `mix.Format`, and each position would have to log widths that the next one chooses, with limits against a corrupt choice. Build them if a cluster's probes show a spread that lasts from round to round.
+**The spread is real, but most of it does not last.** In a typical probe six machines of thirty took over 1.5 times the median, and consecutive probes had a correlation of only 0.3. So neither weights nor more spares gain anything from a probe that is 30 s old.
+The late roster's probe is 4 to 10 s old when the work is done, and we have no data at that distance. A sample of under 0.4 s also varies more than a step of a second would, so all these tails are probably too long.
+
+We therefore kept the spares, which cure the faults that do last. Weights would need a new `mix.Format`, and each position would have to log widths that the next one chooses, with limits against a corrupt choice.
+Before building them, log each machine's time for a step beside its last probe. If those agree no better than two probes do, only work that moves during a step can shorten this tail.
 
 ## What it changed elsewhere
 
@@ -90,3 +96,5 @@ The replicas now watch the workers from 9.5 s before a deadline, and no longer f
 - A gateway learns that it is slow only with the next intake record, so its clients' replies are late in the first round. With a quarter of a link, that round takes twice as long as a calm one.
 - A machine that fails in the last 4 s, or during the mixing, is still replaced by its backup and not by a spare.
 - The cores' time has no allowance for other work, so position 1 keeps the higher ratios for it. It is also noisy: with half of its cores, position 3's machine still had its shard in two rounds of three, which cost 0.8 s.
+- **In an overload, position 1's probe shows nothing.** In that run on thirty machines, which collapsed, the cores' median time was 7 to 14 s in the first three probes and about 100 s in the next three, against 0.8 s when idle. The probe yields to the decryption of uploads, which probably had a backlog.
+  The rule for overloads then took no further machine away, as intended. But machines that later probes found to be slow then kept their work through the worst rounds.
