@@ -215,7 +215,7 @@ translates them.
 | [thirty-machines](thirty-machines.md) | The reference cluster carries 7,000,000 clients, and collapses with 10,000,000. Dials and claims wait longer at full gateways |
 | [scale-model](scale-model.md) | Namespaces and control groups model that cluster on one host, with the released programs. A calm round takes 8.3 s, and a lost zone 22.5 |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a calm round beside its limit, with what the machines did meanwhile |
-| [sharing-a-peel](sharing-a-peel.md) | Idle workers do X25519 for a slow one. A machine that suddenly has half or a quarter of its cores costs 0.5 or 1.0 s less |
+| [sharing-a-peel](sharing-a-peel.md) | Idle workers do X25519 for a slow one. That gained 0.5 to 1.0 s on the scale model, and nothing that showed on real machines, so it is only a patch |
 | [stripes](stripes.md) | On some virtual machines one connection carries a third of the link, so the longest pieces use four |
 | [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |

@@ -88,7 +88,7 @@ Our first guess was the cores, since the kernel took twice the programs' time. A
 | **cuts of 15%, and the count is read at each batch** | **1.8, 1.6, 1.8, 1.6** | 173 to 289 |
 
 The machines differed, and the times are in steps of 0.2 s. The count of drops is the whole machine's, so each gateway took all three's for its own. One burst cut a rate from 153,000 to 29,000, and it then grew by a quarter a second.
-The last rule was kept, with two changes that only the model has timed: a rate above 300,000 is halved, and Answers no longer raise it. See [bug 620](bugs/bug-620-gateways-that-share-a-tunnel.md).
+The last rule was kept, with two changes that only the model has timed: a rate above 300,000 is halved, and Answers no longer raise it. Reading the count at each batch costs a calculated 0.2 µs more for each response. See [bug 620](bugs/bug-620-gateways-that-share-a-tunnel.md).
 
 ## The first trial
 

@@ -51,4 +51,5 @@ These are two runs of 2,000,000 clients on the same six machines a position, eig
 In the round whose samples we read, five senders of six reached 1,700 Mbit/s. Peeling then took longer than the transfer.
 
 **The cost is loss.** Senders resent 57 to 467 segments a second, where those without stripes resent 25 to 194. A sender that had half of its cores withheld resent most of what it sent, and ended 0.8 s after the median.
-That form made up for any stall with a burst. A stripe now makes up for at most 10 ms.
+That form made up for any stall with a burst. A stripe now makes up for at most 10 ms, but that did not end the loss: in the two rounds that we read of a later run, senders resent up to 290 segments a second.
+Four connections to four different peers never took over 0.41 s in the bare test, so we suspect a queue for each peer inside the tunnel. A lower `pace_mbit` with stripes was not tried.

@@ -9,7 +9,7 @@ With under ten machines, the 90% mark is the last machine's, so the long tail li
 
 ## Six machines a position
 
-Each machine has 4 cores and the load of 10,000,000 clients on thirty, so there are 2,000,000. Positions are 80 ms apart, and `pace_mbit` is 1,700. This was before stripes and helpers, and each gateway machine tried another pace.
+Each machine has 4 cores and the load of 10,000,000 clients on thirty, so there are 2,000,000. Positions are 80 ms apart, and `pace_mbit` is 1,700. This was before stripes, and each gateway machine tried another pace.
 Four rounds took 8.16, 9.50, 9.15 and 8.38 s, with every client in. This is the last of them, in which the typical reply came at 6.98 s, and the slowest 1% after 8.12 s.
 
 ```
@@ -77,3 +77,39 @@ The freeze, the long links, the jitters and the ledger take 0.55 s, and the outc
 
 **The limit is 5.7 s:** 4.0 for the bytes of eight shards, 0.2 for the jitters and 1.52 for the outcomes. The round takes 1.3 times that, and has no tail.
 The links are at about three quarters of their rate or more in each transfer, and at 96% of their packets for the outcomes. Machine 8 is the spare, and is last only because it holds nothing but second copies.
+
+## One machine
+
+This is [the comparison with 6c501405](processor-time.md#the-comparison) once more: 2,000,000 clients on 32 hyperthreads without IFMA. The versions ran alternately, three times each, with every client in and no violation.
+
+| version | the worst round of each run, s | servers' CPU-seconds a round | of which gateways | table servers, besides |
+|---|---|---|---|---|
+| 6c501405 | 5.81, 6.44, 6.40 | 260, 254, 258 | 79, 74, 75 | 34, 33, 33 |
+| 9b3b6879, which had [helpers](sharing-a-peel.md) | 6.23, 6.44, 6.85 | 275, 276, 279 | 83, 84, 84 | 20, 20, 20 |
+| ratio of the medians | 1.01 | 1.07 | 1.11 | 0.60 |
+
+**The goal of 0.8 is missed, and by more than before.** In the median run, the phases were:
+
+| phase | 90% had ended, s | user, kernel and interrupts, % | idle, % | what bound it |
+|---|--:|--:|--:|---|
+| position 1 freezes and shuffles | 0.2 | 53 | 47 | the freeze |
+| to position 2, and its peel | 2.4 | 82 to 100 | 0 to 19 | X25519 |
+| its shuffle | 2.5 | 99 | 2 | cores |
+| to position 3, and its peel | 4.4 | 99, and 37 in the last 0.1 s | 0, and then 63 | X25519 |
+| all the way back to position 1 | 4.9 | 36 to 54 | 46 to 64 | jitters, and steps on one core |
+| the reply tables | 5.3 | 51 | 48 | one disk for all the copies, 99% busy |
+| the commit, and the outcomes | 6.3 | 89 | 11 | the kernel's datagrams, at both ends |
+
+**The limit is 4.3 s:** 3.5 for the ladders after the deadline, 0.3 for the freeze and the jitters, and about 0.5 for the kernel to pass 2,000,000 outcomes. The round takes 1.5 times that.
+
+We did not find why the gateways cost more. In one pair of profiles with 300,000 clients, the only part that had grown by over 0.15 CPU-seconds was the TLS clients' checks of their links, by 0.6 of 7.7. But at this size both versions make those checks.
+
+## What stands in the way
+
+| where | obstacle | the measurement that shows it |
+|---|---|---|
+| real machines | Peeling. With stripes it takes about twice as long as the transfer that it should hide behind, at two positions | Most inputs had arrived 0.5 s after they left, and the median peel ended 1.0 to 1.1 s after, with the cores full |
+| | Withheld cores. Such a sender's tunnel also loses packets | A machine with 55% withheld ended 0.8 s after the median. Nine rounds on six machines a position took 8.3 to 10.2 s with stripes, as their hosts' load changed |
+| | The tunnel's packets | 172,000 to 186,000 a second while the outcomes leave, which is 1.8 to 1.9 s, with over a third of the cores idle |
+| the scale model | The links | Each transfer waits for all of the one before. [Every overlap that we found](bytes-after-the-deadline.md#what-we-reject) shares a link, or breaks an invariant |
+| one machine | The ladder | The two peels are 4.1 s of the 6.4, with hardly an idle core |

@@ -145,8 +145,6 @@ func (v *view) checkBodies(t *testing.T) {
 			ok = asked == len(v.net.All(x.server.Position, netconf.Worker)) && got == 7
 		case x.endpoint == "reached": // a byte for each worker
 			ok = asked == len(v.net.All(1, netconf.Worker)) && got == 0
-		case x.endpoint == "multiply": // a product for each point
-			ok = asked%onion.KeySize == 0 && got == asked
 		case x.endpoint == "copy":
 			ok = asked%onion.Size == 0 && got == 0
 		case x.endpoint == "rest": // what the copies have carried

@@ -19,9 +19,6 @@ type Shard struct {
 	AfterInput func()
 	// Digester may be replaced before the first Peel, by one that others use on the same input.
 	Digester *Digester
-	// Help, if set, is called whenever the shard begins to open many onions. It calls stop when they are open,
-	// and that must wait until nothing uses the Backlog.
-	Help func(*Backlog) (stop func())
 
 	memory    *arena.Arena
 	round     *Round
@@ -119,11 +116,7 @@ func (s *Shard) openNew(input []byte) {
 	s.original = s.original[:n]
 
 	s.findOriginals(done)
-	backlog := newBacklog(input[done*r.inputSize():], r.inputSize())
-	if s.Help != nil && n-done >= minBacklog {
-		defer s.Help(backlog)()
-	}
-	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to, backlog.reach(from, to)) })
+	parallel(n-done, onion.Batch, func(from, to int) { s.open(done+from, done+to) })
 }
 
 // findOriginals sets original, for the onions from an index on.
@@ -148,8 +141,8 @@ func (s *Shard) findOriginals(from int) {
 	}
 }
 
-// open peels and tags a range of the input, except for the duplicates in it. products may be nil.
-func (s *Shard) open(from, to int, products []byte) {
+// open peels and tags a range of the input, except for the duplicates in it.
+func (s *Shard) open(from, to int) {
 	r := s.round
 	for k := from; k < to; k++ {
 		s.opened[k] = int(s.original[k]) == k
@@ -157,7 +150,7 @@ func (s *Shard) open(from, to int, products []byte) {
 	in := r.inputSize()
 	out := r.resultSize()
 	results := s.results[(from-s.early.len)*out:][:(to-from)*out]
-	s.opener.OpenMultiplied(results, s.input[from*in:to*in], products, s.keys[from:to], s.opened[from:to])
+	s.opener.OpenBatch(results, s.input[from*in:to*in], s.keys[from:to], s.opened[from:to])
 	r.tag(s.tags[from:to], results, func(k int) bool { return s.opened[from+k] })
 
 	var junk hmac16.MAC

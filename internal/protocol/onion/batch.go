@@ -15,30 +15,11 @@ const Batch = x25519.Batch
 // OpenBatch opens each onion k of sealed for which ok[k] is set. It writes what
 // is inside to dst, and sets keys[k]; or else it zeroes both and clears ok[k].
 func (o *Opener) OpenBatch(dst, sealed []byte, keys []ReplyKey, ok []bool) {
-	o.OpenMultiplied(dst, sealed, nil, keys, ok)
-}
-
-// OpenMultiplied is OpenBatch with less to do, if products is Multiply's result for the onions' first KeySize bytes. It may be nil.
-func (o *Opener) OpenMultiplied(dst, sealed, products []byte, keys []ReplyKey, ok []bool) {
-	o.openBatch(dst, sealed, products, keys, ok, nil)
-}
-
-// Multiply writes the X25519 products of up to Batch points and the private key.
-func (o *Opener) Multiply(products, points []byte) {
-	var dh [Batch][32]byte
-	defer clear(dh[:])
-	n := len(points) / KeySize
-	for k := range n {
-		dh[k] = [32]byte(points[k*KeySize:])
-	}
-	x25519.Mul(dh[:n], dh[:n], (*[32]byte)(o.key))
-	for k := range n {
-		copy(products[k*KeySize:], dh[k][:])
-	}
+	o.openBatch(dst, sealed, keys, ok, nil)
 }
 
 // openBatch also copies each onion's X25519 secret to shared, unless that is nil.
-func (o *Opener) openBatch(dst, sealed, products []byte, keys []ReplyKey, ok []bool, shared [][32]byte) {
+func (o *Opener) openBatch(dst, sealed []byte, keys []ReplyKey, ok []bool, shared [][32]byte) {
 	if len(ok) == 0 {
 		return
 	}
@@ -57,13 +38,7 @@ func (o *Opener) openBatch(dst, sealed, products []byte, keys []ReplyKey, ok []b
 				n++
 			}
 		}
-		if products == nil {
-			x25519.Mul(dh[:n], enc[:n], (*[32]byte)(o.key))
-		} else {
-			for i, k := range index[:n] {
-				dh[i] = [32]byte(products[k*KeySize:])
-			}
-		}
+		x25519.Mul(dh[:n], enc[:n], (*[32]byte)(o.key))
 		if shared != nil {
 			for i, k := range index[:n] {
 				shared[k] = dh[i]

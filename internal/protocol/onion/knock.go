@@ -89,7 +89,7 @@ func OpenPricedKnocks(network [32]byte, round uint64, key *PrivateKey, boxes []b
 		for k := range n {
 			ok[k] = true
 		}
-		o.openBatch(plain[:n*NoteSize], some, nil, keys[:n], ok[:n], shared)
+		o.openBatch(plain[:n*NoteSize], some, keys[:n], ok[:n], shared)
 		for k := range n {
 			bill := price.Bill{Price: asked, Round: round, Note: Note(item(plain, NoteSize, k))}
 			paid := bill.PaidBy(&shared[k])

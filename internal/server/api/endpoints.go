@@ -52,7 +52,6 @@ var (
 	Received  = define[ShardArgs]("/received/{round}/{shard}", 0, 512, replicas)
 	Cell      = define[CellArgs]("/cell/{round}/{shard}/{bucket}", 0, Varies, workers)
 	EarlyCell = define[CellArgs]("/earlycell/{round}/{shard}/{bucket}", 0, Varies, workers)
-	Multiply  = define[uint64]("/multiply/{round}", mix.MaxChunk*onion.KeySize, mix.MaxChunk*onion.KeySize, workers)
 	Output    = define[BucketArgs]("/output/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, Next})
 	Board     = define[BucketArgs]("/board/{round}/{bucket}", sha256.Size, Varies, Caller{netconf.Worker, First})
 	Back      = define[CellArgs]("/back/{round}/{shard}/{bucket}", 0, Varies, workers)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,8 +31,6 @@ type lone struct {
 	*worker.Worker
 	piece []byte
 	keys  [32]byte // the hash that other positions must send
-
-	multiplied atomic.Int64 // the points that it has had other workers multiply
 
 	mu      sync.Mutex
 	records map[string][]byte // by path
@@ -86,10 +83,6 @@ func (l *lone) answer(ctx context.Context, to netconf.ID, path string, body []by
 		return l.output(l.Self.Position, int(path[len(path)-1]-'0'))
 	case to.Position != l.Self.Position:
 		return l.piece
-	case rpctest.Endpoint(path) == "multiply":
-		products := rpctest.Call(ctx, l, l.Self, path, body)
-		l.multiplied.Add(int64(len(products) / onion.KeySize))
-		return products
 	case to.Role == netconf.Worker:
 		return rpctest.Call(ctx, l, l.Self, path, body)
 	}
@@ -147,8 +140,6 @@ func FuzzEndpoints(f *testing.F) {
 	f.Add(uint8(0), "gateway0.p1", "/append/1/0", make([]byte, onion.Size), []byte{})
 	f.Add(uint8(0), "gateway0.p1", "/lookup/1/0", make([]byte, 16), []byte{})
 	f.Add(uint8(0), "worker1.p1", "/copy/1/1/0", make([]byte, onion.Size), []byte{})
-	f.Add(uint8(1), "worker1.p2", "/multiply/1", make([]byte, onion.KeySize), []byte{})
-	f.Add(uint8(1), "worker1.p3", "/multiply/1", make([]byte, onion.KeySize), []byte{})
 	f.Add(uint8(1), "worker0.p3", "/output/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
 	f.Add(uint8(1), "replica0.p2", "/received/1/0", []byte{}, make([]byte, onion.SizeAt(2)))
 	f.Add(uint8(2), "worker0.p2", "/reply/1/1", []byte{}, make([]byte, onion.SizeAt(3)))

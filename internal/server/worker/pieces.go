@@ -151,12 +151,6 @@ func (r *Round) arrival(i int) *incoming {
 // record is logged.
 func (r *Round) peeled(i int) *Future[*mix.Peeled] {
 	return jittered(r, Step{Name: "peel", Index: i}, func() (*mix.Peeled, error) {
-		r.occupation.begin()
-		go func() {
-			<-r.peeled(i).Done // which is after the jitter
-			r.occupation.end()
-		}()
-
 		mixer, err := r.mixer().Wait(r.Ctx)
 		if err != nil {
 			return nil, err
@@ -290,7 +284,6 @@ func (r *Round) gathered(shape mix.Shape, j int) *Future[*mix.Bucket] {
 			return nil, err
 		}
 
-		r.occupation.begin() // for good, since every shard has been peeled
 		bucket, err := mixer.Gather(append(early, cells...), input)
 		if err == nil {
 			r.AtEnd(bucket.Erase)
@@ -414,7 +407,6 @@ func (r *Round) answered(shape mix.Shape, i int) *Future[func() []byte] {
 			return nil, err
 		}
 
-		r.occupation.begin() // for good
 		seal, err := peeled.Answer(back)
 		return func() []byte {
 			defer peeled.Erase()

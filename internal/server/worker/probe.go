@@ -213,7 +213,6 @@ func (r *Round) noise(i int) *Future[*mix.Shard] {
 		r.noiseBegun.Add(1)
 		defer r.noiseMade.Add(1)
 		shard := mixer.NewShard(i)
-		shard.Help = func(backlog *mix.Backlog) func() { return r.askForHelp(i, backlog) }
 		r.AtEnd(shard.Erase)
 		return shard, nil
 	})

@@ -26,9 +26,6 @@ type Round struct {
 	Memory, Lasting *arena.Arena
 
 	mixingStopped atomic.Bool // for good
-	occupation    occupation
-	behind        atomic.Bool // it has needed help
-	idlePeers     sync.Map    // the helpers that have been idle
 
 	steps    sync.WaitGroup
 	mixing   sync.WaitGroup // the steps that use keys or Memory

@@ -139,7 +139,6 @@ func New(cfg Config) *Worker {
 
 	api.Cell.Serve(w.Mux, Timed(w, health.Scattered, w.serveCell))
 	api.Back.Serve(w.Mux, Timed(w, health.Returned, w.serveBackCell))
-	api.Multiply.Serve(w.Mux, w.serveMultiply)
 	api.Filler.Serve(w.Mux, w.serveFiller)
 	api.Check.Serve(w.Mux, w.serveCheck)
 	api.LinkTest.Serve(w.Mux, w.serveLinkTest)
