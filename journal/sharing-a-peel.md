@@ -47,7 +47,7 @@ The rest of a slow machine's delay stays. It still receives, decrypts and sorts 
 | without | 9.29, 8.25, 9.52 | 1.3, 0.5, 1.3 |
 
 The hosts' noise hides any gain. There all the workers finish late, because peeling takes twice as long as the transfer, so helpers are idle for only about the last 0.3 s.
-That did not justify 300 lines and a new use of the round key. Try it again where a few machines are far slower than the rest, as is likelier among thirty.
+That did not justify 300 lines and a new use of the round key. Try it again where a few machines are far slower than the rest, as [among thirty](where-the-time-goes.md#thirty-machines-a-position). The one run of that size had help throughout, and so compares nothing.
 
 ## Privacy
 

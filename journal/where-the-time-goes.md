@@ -7,6 +7,53 @@ The servers time nothing new, since at position 3 that could show who talks. Sam
 
 With under ten machines, the 90% mark is the last machine's, so the long tail lies between *half* and *last*.
 
+## Thirty machines a position
+
+One run had 10,000,000 clients, with stripes and [helpers](sharing-a-peel.md). **It collapsed in its first intake, and never got them all in.** This is its tenth round, which took 7,133,734 onions and needed no backup worker.
+The typical reply came at 13.15 s, the slowest 1% after 14.39 s, and 99.9% by 14.60 s. Cores are given as the percentages that were busy, withheld by the host, and idle.
+
+| phase | half, s | 90% | last | cores, until the 90% | disk busy, % | Mbit/s in, out | thousand packets/s in, out | the last machine's cores |
+|---|--:|--:|--:|---|--:|--:|--:|---|
+| p1 freezes, gathers | 0.3 | 0.9 | 1.4 | p1: 28, 16, 56 | 1 | 101, 104 | 5, 4 | 26, 55, 20 |
+| p1 shuffles | 1.8 | 1.8 | 1.9 | p1: 26, 18, 56 | 0 | 51, 191 | 5, 5 | 24, 58, 18 |
+| p1 to p2 | 2.8 | 3.3 | 4.0 | p2: 49, 13, 39 | 0 | 267, 4 | 1, 1 | 41, 51, 7 |
+| p2 peels | 3.9 | 4.0 | 4.1 | p2: 19, 12, 69 | 0 | 295, 431 | 1, 2 | |
+| p2 shuffles | 4.5 | 4.6 | 4.7 | p2: 19, 18, 62 | 0 | 308, 525 | 2, 2 | 22, 50, 27 |
+| p2 to p3 | 5.4 | 6.0 | 6.0 | p3: 53, 10, 37 | 0 | 353, 190 | 2, 2 | |
+| p3 peels | 5.8 | 6.1 | 6.3 | p3: 15, 12, 73 | 0 | 214, 113 | 2, 2 | 24, 43, 33 |
+| p3 shuffles, matches | 6.5 | 6.6 | 6.7 | p3: 22, 12, 66 | 0 | 431, 484 | 2, 2 | |
+| p3 shuffles back | 7.0 | 7.1 | 7.2 | p3: 21, 15, 64 | 0 | 97, 458 | 1, 2 | 14, 48, 38 |
+| p3 to p2 | 7.3 | 7.8 | 8.2 | p2: 21, 15, 64 | 0 | 485, 340 | 2, 2 | 20, 63, 18 |
+| p2 shuffles back | 8.4 | 8.4 | 8.5 | p2: 13, 12, 75 | 0 | 135, 282 | 1, 1 | |
+| p2 to p1 | 8.6 | 9.1 | 10.2 | p1: 35, 12, 53 | 0 | 631, 398 | 7, 6 | 19, 68, 13 |
+| p1 shuffles back | 10.5 | 10.8 | 11.1 | p1: 29, 10, 60 | 4 | 271, 252 | 5, 5 | |
+| p1 copies, commits | 11.8 | 11.9 | 11.9 | p1: 26, 8, 66 | 2 | 64, 74 | 6, 14 | |
+| to the clients | 13.2 | 13.9 | 22.7 | p1: 57, 15, 28 | 2 | 41, 166 | 14, 105 | |
+
+**The limit for that many onions is 3.4 s,** counted as [below](#six-machines-a-position), so the round took 4.3 times as long. **The machines mostly waited for the slowest.**
+Wherever one machine was last by itself, its host had withheld 43 to 68% of its cores, against 8 to 18% on average. Each phase begins only when the last machine has ended the one before.
+
+### Why the first intake failed
+
+These are the means of position 1's machines in the first intake, in which all the clients uploaded. The figures in brackets are from six machines with the same load on each.
+
+| seconds to the deadline | thousand packets/s that the clients' hosts sent for each machine | that it received | servers' processes, % of the cores | the rest, which is mostly the tunnel | idle | TCP segments resent a second |
+|---|--:|--:|--:|--:|--:|--:|
+| 14 to 12 | 36 | 36 (36) | 31 (29) | 35 (23) | 24 (35) | 174 (36) |
+| 12 to 10 | 46 | 45 (43) | 33 (24) | 37 (23) | 17 (34) | 583 (20) |
+| 10 to 8 | 52 | 49 (50) | 35 (24) | 38 (24) | 13 (32) | 688 (20) |
+| 8 to 6 | 64 | 53 (58) | 37 (25) | 38 (25) | 7 (33) | 1,098 (40) |
+| 6 to 4 | 90 | 58 (63) | 38 (25) | 39 (27) | 4 (32) | 2,376 (26) |
+| 4 to 2 | 116 | 58 (51) | 40 (28) | 38 (24) | 3 (34) | 3,641 (52) |
+
+Uploads arrive at an even rate, so the rise in brackets is the hedged claims. With 150 machines, the tunnel took half as much again for the same packets. It reached its limit as the claims joined the uploads.
+What it then lost shows in no counter of drops. The intake logs confirmed late, and clients repeated their uploads.
+
+The run made 418,000 calls a round, against 86,000 in an earlier one. We take that for a result and not the cause, since the servers' processes at first cost no more than on six machines.
+One likely source is that every gateway sends a few uploads to the home shards of each slow or absent one. We have no count by endpoint.
+
+[A patch](trials/hedges-after-the-uploads.patch) moves the hedged claims to the 7.5 s around the deadline, when the uploads have ended. It changes the clients' timetable, and has no tests. It has not been run.
+
 ## Six machines a position
 
 Each machine has 4 cores and the load of 10,000,000 clients on thirty, so there are 2,000,000. Positions are 80 ms apart, and `pace_mbit` is 1,700. This was before stripes, and each gateway machine tried another pace.
@@ -108,7 +155,8 @@ We did not find why the gateways cost more. In one pair of profiles with 300,000
 
 | where | obstacle | the measurement that shows it |
 |---|---|---|
-| real machines | Peeling. With stripes it takes about twice as long as the transfer that it should hide behind, at two positions | Most inputs had arrived 0.5 s after they left, and the median peel ended 1.0 to 1.1 s after, with the cores full |
+| thirty machines | Position 1's intake | A tunnel with 150 peers took in at most about 58,000 packets a second while it sent 30,000 to 40,000. A calm intake peaks at 63,000 |
+| six or thirty | Peeling. With stripes it takes about twice as long as the transfer that it should hide behind, at two positions | Most inputs had arrived 0.5 s after they left, and the median peel ended 1.0 to 1.1 s after, with the cores full |
 | | Withheld cores. Such a sender's tunnel also loses packets | A machine with 55% withheld ended 0.8 s after the median. Nine rounds on six machines a position took 8.3 to 10.2 s with stripes, as their hosts' load changed |
 | | The tunnel's packets | 172,000 to 186,000 a second while the outcomes leave, which is 1.8 to 1.9 s, with over a third of the cores idle |
 | the scale model | The links | Each transfer waits for all of the one before. [Every overlap that we found](bytes-after-the-deadline.md#what-we-reject) shares a link, or breaks an invariant |
