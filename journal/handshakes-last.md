@@ -70,12 +70,23 @@ On the scale model, each row is one run on five cores of a busy host, with no vi
 
 The rows of `cold-starved` lack the cheaper TLS handshake. `crowd` took at most 6.2 s, with every due client in. `zone-loss` took 12.5 and 12.4 s, and its first figure is void, since the host had no idle core.
 
+Commits ae9dbb9e and 44554e68 then ran alternately, three times each, with four workloads at once on a 32-core EPYC that ran nothing else. Its cores were slower, so a calm round took 10.1 to 11.5 s. No run had a violation.
+
+| | before | after |
+|---|---|---|
+| `storm`, s | 19.2, 21.2, 18.8 | 18.3, 18.7, 18.3 |
+| `cold-starved`: percent in the first round | 56, 82, 76 | 90, 93, 99 |
+| and in the second | 65, 100, 91 | 100, 100, 100 |
+| its slower round of the two, s | 22.0, 13.3, 29.3 | 13.2, 14.7, 13.8 |
+| `cold`: its slower round of two, with all in, s | 12.4, 11.5, 12.3 | 11.7, 12.3, 11.7 |
+| `zone-loss`: its slowest round, s | 12.9, 12.9, 13.2 | 13.2, 13.0, 13.2 |
+
 **On six real machines a position,** with 1,000,000 clients, a lost zone took 17.0 s in place of 21.2, in one run each. The second run also had other changes to the pace and the transfers, and lacked the cheaper TLS handshake.
 The steps from position 2's replies to the commit took 1.4 s in place of 3.3, and 99.9% of the datagram clients had their replies by 11.6 s.
 
 ## What is still missed
 
-- **The storm takes 15.0 s, just over its limit.** The last claim is due at E + 2 S, which is 7.5 + 7.5 s, and the gateways are idle for most of that window. It falls with the calm round.
+- **The storm takes 7.5 s more than a calm round,** so 15.01 s in two runs on the faster host, and over 18 on the slower. The last claim is due at E + 2 S, and the gateways are idle for much of that window.
 - **The real lost zone's tail is its TLS handshakes,** which ended at 18 s. Before the commit, the rule left a quarter to two fifths of the cores idle, so it may give way too readily. A threshold of one and a half threads a core was not run.
   A handshake's profile is flat: a third is arithmetic in `crypto/tls`, and a sixth is the collector. A spare connection to another zone, made in advance, would remove that storm, but double the connections. It was not built.
 - **Clients that have a ticket and hear nothing still dial,** and those that are shed still have [no common budget](patient-clients.md#what-was-tried-and-not-kept) for their requests.
