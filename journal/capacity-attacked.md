@@ -36,3 +36,17 @@ Outcomes carry a share, and gateways take [WebSockets](websockets.md). A model t
 
 We found no way. *Elsewhere* is never final, and a repeat of an accepted upload is recognised before a slow gateway refuses it. A second copy that is left out is marked as sent, so the next claim for it is looked up.
 Under bug 681 a claim for an unsent second copy was ignored at that gateway, but a third one would have answered it.
+
+## Runs on real processes
+
+Each had six machines a position with five shards, 1% loss, duplicated datagrams, a tenth of the clients on WebSockets, and the test bed's checker. All four had no violation, no aborted round, and no accepted onion without its outcome.
+They ran on one or two cores of a busy host, so they say nothing about speed.
+
+| clients, and period | faults | replies checked | clients in the worst round |
+|---|---|--:|--:|
+| 3,000, 10 s | machines that ran a twentieth of the time, a paused zone, a killed leader, and a zone that lost its disks at a commit | 48,000 | 100% |
+| 1,200, 12 s | such a worker, a flood of three times the capacity, a gateway killed 0.6 s before a deadline, and a zone paused during the flood | 46,070 | 99.9% |
+| 2,400, 12 s; two runs | a machine with a 25th of its link, and during that a killed gateway, a flood and a zone paused 3.6 s before a deadline | 49,174 and 44,370 | 98.9 and 98.8% |
+
+In the second run the gateways' uploads stayed even, so a shard of that size was too small for the probe to act on. The last run read the same metric, and the slow gateway's uploads fell from 400 to none. The other two did not record it.
+The uploads that missed the last runs' worst round were told so.

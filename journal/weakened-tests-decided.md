@@ -72,12 +72,12 @@ The tests of d703beb4 and 16db9dbc also failed once their rules were disabled, b
 
 ## The changes that came with protocol 7
 
-An independent reviewer, a model, compared each replaced test with its successor. The tests of the client are as strict. These are not, and have yet to be made so.
+An independent reviewer, a model, compared each replaced test with its successor. The tests of the client are as strict. These were not, and only the second has been made so.
 
 | test | what it now allows |
 |---|---|
-| `sim.TestOneNarrowLinkHardlySlowsARound` | It has a spare and 1.5 s more, takes the best of three rounds, and ignores the first. The old test, with no spare, still missed its limit. |
-| `sim.TestALostZoneDelaysNoClientOnALossyLink` | It pools the rounds of two runs, where each round had to meet the limit. |
+| `sim.TestOneNarrowLinkHardlySlowsARound` | It has a spare and 1.5 s more, and ignores the first round. It took the best of three rounds, and now takes their median. It cannot be as strict as before, because the product misses that limit: in 23 runs the second round took over 1.15 times the calm one in 11, and up to 1.30 times. The old test, with no spare, missed it too. |
+| `sim.TestALostZoneDelaysNoClientOnALossyLink` | It pooled all the rounds of two runs, so the fault's round could have four times its share of late replies. Each round must now meet the limit again, counted over eight runs. One run cannot decide that: 2 of 144 rounds had two late replies, where one is allowed, although only 0.01% of all were late. With four runs a round once had 6 of the 7 that are allowed. With eight, the most in 14 tests was 7 of 15. |
 | the simulator's expected failures of overload | They run at a load of 10, so nothing tracks the goodput at a load of 3 on cores. |
 | `TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow` | Up to ten aborts may pass before the share is a quarter, where one had to be enough. Two other tests of the controller check a cut later than they did. |
 | the changes under load, without `--timed` | A quarter of the replies may be missing. Their [twins](twins.md) demand all, but have 90 clients, and no TLS or etcd. |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -9,7 +10,7 @@ import (
 // second round on, no round may abort, the machine's gateway has no clients, and a round may take 1.15 times a calm one.
 //
 // The order of goroutines moves any round by over a second, and now and then one client's reply by five. So the limit is
-// for the best of three rounds, and allows for the calm one's luck. A gateway that keeps its clients doubles every round.
+// for the median of three rounds, and allows for the calm one's luck. A gateway that keeps its clients doubles every round.
 func TestOneNarrowLinkHardlySlowsARound(t *testing.T) {
 	skipLargeCrowd(t)
 	const slow = 4
@@ -31,14 +32,15 @@ func TestOneNarrowLinkHardlySlowsARound(t *testing.T) {
 	rounds := c.run(t)
 
 	calm := rounds[firstCharged]
-	best := 2 * period
+	var latencies []time.Duration
 	for _, f := range rounds[firstShort+1:] {
 		if !f.committed || f.unanswered > 0 || f.share() < 0.99 {
 			t.Errorf("%v; want a commit, and a reply for 99%% of the clients", f)
 		}
-		best = min(best, f.latency)
+		latencies = append(latencies, f.latency)
 	}
-	if !calm.committed || best > calm.latency*115/100+1500*time.Millisecond {
-		t.Errorf("the best round after the first took %v, and a calm one %v", best, calm.latency)
+	slices.Sort(latencies)
+	if !calm.committed || latencies[1] > calm.latency*115/100+1500*time.Millisecond {
+		t.Errorf("the rounds after the first took %v, and a calm one %v", latencies, calm.latency)
 	}
 }
