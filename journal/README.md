@@ -133,6 +133,7 @@ translates them.
 |---|---|
 | [readers](readers.md) | The crowd runs the messenger's own line and reads, and stores only a round's number |
 | [site](site.md) | One program runs in two Workers, and the vault's is made from memory, so no request shows a source. A brief tip takes under 150 s |
+| [site-attacked](site-attacked.md) | The site and the vault under attack: one copy of the storage cleared most readers, and unlocking called every message saved. Both are fixed |
 | [file-transfers](file-transfers.md) | A verdict in the acknowledgement replaces offers and receipts, and a spare write in every eighth round hides the receiver's. Twenty pages take 100 minutes |
 | [big-desk](big-desk.md) | With 5,000 conversations, a restore takes 2 s where it took 10, and `inbox` 3 s where it took 6.5. Syncs were the cost |
 | [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |

@@ -50,3 +50,14 @@ They ran on one or two cores of a busy host, so they say nothing about speed.
 
 In the second run the gateways' uploads stayed even, so a shard of that size was too small for the probe to act on. The last run read the same metric, and the slow gateway's uploads fell from 400 to none. The other two did not record it.
 The uploads that missed the last runs' worst round were told so.
+
+## The changes that followed
+
+These were only read.
+
+| change | verdict |
+|---|---|
+| [The late roster](late-roster.md) | A prefetched log counts only if it matches the input record, so a round still has one input. The probe now reads its interface's counts, which anybody on the link knows. |
+| [Stripes](stripes.md) | Their lengths follow from the answer's. The tap of the tests of privacy refuses them, so those tests do not see a striped transfer. |
+| Handshakes that give way | Their speed shows when a machine of position 1 is busy. Its work follows from public lengths. |
+| [Refusals in a jam](narrow-links.md) | They come before the draw. So a flood that congests most links can displace honest clients, which stop at their first *busy* while it repeats. |
