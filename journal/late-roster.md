@@ -98,3 +98,5 @@ The replicas now watch the workers from 9.5 s before a deadline, and no longer f
 - The cores' time has no allowance for other work, so position 1 keeps the higher ratios for it. It is also noisy: with half of its cores, position 3's machine still had its shard in two rounds of three, which cost 0.8 s.
 - **In an overload, position 1's probe shows nothing.** In that run on thirty machines, which collapsed, the cores' median time was 7 to 14 s in the first three probes and about 100 s in the next three, against 0.8 s when idle. The probe yields to the decryption of uploads, which probably had a backlog.
   The rule for overloads then took no further machine away, as intended. But machines that later probes found to be slow then kept their work through the worst rounds.
+- **In that run, the wait for position 2's input was a wait for position 1's slowest outputs.** In the fourth round the trace shows the last shard received at 4.5 s, and the record logged at 10.9 s. But only 24 of 28 workers reported a shard, and backups fetched the other four, which the trace does not time.
+  Position 1 had 5 to 15 stand-ins in each of the five worst rounds, where the budget for late workers allows 3 at once. So most were probably for workers that were suspected or ejected under the load. We did not confirm that.
