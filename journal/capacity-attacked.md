@@ -53,11 +53,11 @@ The uploads that missed the last runs' worst round were told so.
 
 ## The changes that followed
 
-These were only read.
+These were only read, except for the last.
 
 | change | verdict |
 |---|---|
 | [The late roster](late-roster.md) | A prefetched log counts only if it matches the input record, so a round still has one input. The probe now reads its interface's counts, which anybody on the link knows. |
 | [Stripes](stripes.md) | Their lengths follow from the answer's. The tap of the tests of privacy refuses them, so those tests do not see a striped transfer. |
 | Handshakes that give way | Their speed shows when a machine of position 1 is busy. Its work follows from public lengths. |
-| [Refusals in a jam](narrow-links.md) | They come before the draw. So a flood that congests most links can displace honest clients, which stop at their first *busy* while it repeats. |
+| [Refusals in a jam](narrow-links.md) | They came before the draw, so a flood that congested most links displaced honest clients ([bug 682](bugs/bug-682-a-jam-favours-a-flood.md)). That was tested, and is fixed for a flood from few prefixes. |

@@ -26,7 +26,7 @@ So there are two causes.
 - **The Answers measure the link.** They leave in batches, so the time for which the queue is busy gives the link's speed within 3 s of the first uploads. A calm model is busy for 7% to 12% of the upload time, and one at 1.25 for 24% to 32%.
   From 20% on, the gateway reports congestion at once. If most gateways do, their Answers call the hedged claims off. That leaves nobody out, and is measured again in each round.
 - **The wait for the logs is bounded.** If the position and this link are congested, and an eighth of the gateway's capacity waits, new uploads are refused as *busy*, and repeats are answered *entered*.
-  Slow disks or one narrow link cause no refusal, and neither does a flood that has used up the quota.
+  Slow disks or one narrow link cause no refusal, and neither does a flood that has used up the quota. A flood from few prefixes has [only its own uploads refused](bugs/bug-682-a-jam-favours-a-flood.md).
 - **The controller does not repeat a cut that nobody has heard.** An aborted round's Outcomes come too late, so its cut acts a round later. The first cut also follows the confirmed uploads down to 0.4, where it stopped at 0.65.
 
 ## Results

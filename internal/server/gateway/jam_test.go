@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +97,32 @@ func TestAJammedGatewayAnswersARepeatAtOnce(t *testing.T) {
 
 		if got := first.ask(s, request); got.only() != wire.Entered {
 			f.Errorf("the repeat got %v", got)
+		}
+	})
+}
+
+// Promise P38. An honest client stops at its first refusal, and a flood takes each place that comes free.
+func TestAJamThatAFloodCausesRefusesNoClientOfASparsePrefix(t *testing.T) {
+	const flooding, honest = 1500, 100
+	withFixture(t, 2, 4000, func(f *fixture) {
+		f.reportCongestion()
+		s := (&slowLogs{delay: 11 * time.Second}).start(f, func(cfg *gateway.Config) { cfg.Sockets[0] = busyInterface{cfg.Sockets[0]} })
+		s.sleepUntil(3, -period/2)
+		flood, clients := s.newClients(flooding, 0, 4), s.newClients(honest, 10, honest)
+		for _, c := range slices.Concat(flood, clients) {
+			time.Sleep(time.Millisecond)
+			c.send(s, inShard(0, upload(3)))
+		}
+		f.sleepUntil(3, time.Second)
+
+		answered := func(clients []*client, status wire.Status) (n int) {
+			for _, c := range clients {
+				n += c.receive(s).count(status)
+			}
+			return n
+		}
+		if refused, accepted := answered(flood, wire.Busy), answered(clients, wire.Accepted); refused == 0 || accepted != honest {
+			f.Errorf("%d of the flood were refused, and %d of %d honest uploads accepted", refused, accepted, honest)
 		}
 	})
 }

@@ -55,6 +55,7 @@ type round struct {
 	filling          []*batch    // by shard; nil where all onions are on their way
 	unconfirmedSince []time.Time // by shard: when the first onion came after its last confirmation, if one has
 	admitted         bool        // it has admitted an onion
+	fromBusy         int         // how many it has admitted at once from busy prefixes
 	uploads          counts
 	answering        *table // the table, from the round's end until its rows have been answered
 }

@@ -121,7 +121,7 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 	case !r.admission.hasShard(req.Shard):
 		return wire.Elsewhere // another gateway may have had the round's edition in time
 	case r.admitted && g.Relay.DisksAreFull(r.number):
-	case r.admission.forArrivals.total > 0 && g.isJammed(r.number): // in a flood, the draw decides
+	case r.admission.forArrivals.total > 0 && g.isJammed(r.number) && !r.shieldsFromJam(req): // in a flood, the draw decides
 		g.load.taken.Add(1)
 		g.load.refused.Add(1)
 		return wire.Busy
@@ -129,6 +129,9 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 		if !r.admitted {
 			r.admitted = true
 			g.admitted.Store(r.number)
+		}
+		if req.busy {
+			r.fromBusy++
 		}
 		status := r.whileSubmitted()
 		latest.owed = status == answerLater
@@ -149,6 +152,12 @@ func (r *round) upload(req *request, refusal wire.Status, established bool) wire
 		g.refusedFull.Add(1)
 	}
 	return wire.Full
+}
+
+// shieldsFromJam reports whether an upload is from a sparse prefix, while busy ones have sent much of the jam. Its client
+// would stop at a refusal, and a flood would not. The caller holds r.mu.
+func (r *round) shieldsFromJam(req *request) bool {
+	return !req.busy && 4*r.fromBusy > r.uploads.datagram+r.uploads.tls
 }
 
 // logsAreSilent reports whether another gateway's shard has long confirmed none of this one's onions. The caller holds r.mu.
