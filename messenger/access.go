@@ -105,7 +105,17 @@ func (m *Messenger) SetReaders(id ID, journalists []string) error {
 		s.OwnReaders = len(readers) > 0
 		return restrict(s)
 	}
-	return m.urgently(c, func() error { return m.editOwn(id, choose) })
+	return m.do(func() error {
+		if err := m.urgently(c, func() error { return m.editOwn(id, choose) }); err != nil {
+			return err
+		}
+		if len(readers) > 0 {
+			m.logAction(ChoseReaders)
+		} else {
+			m.logAction(LiftedRestriction)
+		}
+		return nil
+	})
 }
 
 // urgently runs a call that saves a contact's readers. That must work in a full store, although a request may have no record yet.

@@ -282,6 +282,8 @@ func (m *Messenger) remove(ids ...ID) (err error) {
 		}
 		return err
 	}
+
+	defer m.logActions(removals(gone)) // last, when the erasure has made room
 	for _, c := range gone {
 		if line := c.Now().Line; line > 0 {
 			m.lines[line-1].assign(nil)

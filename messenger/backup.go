@@ -83,6 +83,7 @@ func (m *Messenger) backupCounted(secret store.Secret) (file []byte, leftOut int
 		for _, data := range set {
 			clear(data)
 		}
+		m.logAction(MadeBackup)
 		return nil
 	})
 	return file, leftOut, err

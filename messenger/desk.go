@@ -19,6 +19,7 @@ var errDeskLost = errors.New("the desk's keys were lost to damage, so nobody new
 
 func (m *Messenger) loadDesk(set records.Set) {
 	m.newsroom = desk.LoadNewsroom(m.writer, set)
+	m.activity = desk.LoadActivityLog(m.writer, set)
 	if m.origin.Desk == "" {
 		return
 	}

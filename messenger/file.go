@@ -149,6 +149,14 @@ func (m *Messenger) PeekFile(id ID, number uint64) (Attachment, error) {
 	if err != nil {
 		return Attachment{}, err
 	}
+
+	err = m.do(func() error {
+		m.logAction(SavedFile)
+		return nil
+	})
+	if err != nil {
+		return Attachment{}, err
+	}
 	return Attachment{info.Name, info.Type, data}, nil
 }
 

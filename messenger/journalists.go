@@ -36,7 +36,7 @@ func (m *Messenger) Journalists() []Journalist {
 	return list
 }
 
-func (m *Messenger) changeNewsroom(change func() error) error {
+func (m *Messenger) manageNewsroom(call func() error) error {
 	return m.do(func() error {
 		if m.origin.Desk == "" {
 			return ErrNoDesk
@@ -44,7 +44,7 @@ func (m *Messenger) changeNewsroom(change func() error) error {
 		if m.journalist != "" { // who could otherwise take the name of a revoked reader
 			return ErrOwnerOnly
 		}
-		return change()
+		return call()
 	})
 }
 
@@ -55,7 +55,7 @@ func (m *Messenger) AddJournalist(name string) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
-	err = m.changeNewsroom(func() (err error) {
+	err = m.manageNewsroom(func() (err error) {
 		token, err = m.newsroom.Add(name, m.clock.Now())
 		return err
 	})
@@ -66,7 +66,7 @@ func (m *Messenger) AddJournalist(name string) (token string, err error) {
 // conversations keep their lines and count as unassigned. Every open invitation ends too, because they could
 // use one to pass for its source. Even a restricted one was visible when it was made.
 func (m *Messenger) RevokeJournalist(name string) error {
-	return m.changeNewsroom(func() error {
+	return m.manageNewsroom(func() error {
 		m.admin.Lock()
 		defer m.admin.Unlock()
 		if m.newsroom.Named(name) == "" {
@@ -74,8 +74,12 @@ func (m *Messenger) RevokeJournalist(name string) error {
 		}
 
 		open := m.withdrawInvitations() // first, so that a revocation which a crash cuts short can be repeated
-		if err := m.newsroom.Revoke(name); err != nil || open == nil {
+		if err := m.newsroom.Revoke(name); err != nil {
 			return err
+		}
+		m.logAction(RevokedJournalist)
+		if open == nil {
+			return nil
 		}
 		return fmt.Errorf("their access is revoked, but an invitation that they may know is still open, so remove it: %w", open)
 	})

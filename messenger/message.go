@@ -229,6 +229,7 @@ func (m *Messenger) DeleteMessage(id ID, number uint64) error {
 		if err := c.DeleteMessage(number); err != nil {
 			return err
 		}
+		m.logAction(DeletedMessage)
 		return m.pruneKnocks() // it may have been a tip
 	})
 }

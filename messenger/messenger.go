@@ -30,7 +30,7 @@ package messenger
 //	history   what was said in a conversation, and each message's state
 //	contact   one conversation: its history and its delivery (package convo), saved in one write
 //	filelog   the files that arrive, stored a piece at a time
-//	desk      the boards, the knocks and posts that wait, the blocks of answers, and the journalists
+//	desk      the boards, the knocks and posts that wait, the blocks of answers, the journalists and their activity
 //	lookup    the reads of the table, and a desk's uploads
 //	clock     what time has certainly passed
 //	records   how all of them write to the store
@@ -154,6 +154,7 @@ type shared struct {
 	desk   *desk.Desk // nil unless this messenger is a desk
 
 	newsroom    *desk.Newsroom
+	activity    *desk.ActivityLog
 	passphrases passphrases
 
 	life    context.Context // ends with Close
@@ -293,7 +294,8 @@ func (m *Messenger) Close() error {
 		m.clock.CountUptime()
 		m.cleanUp(m.clock.ConfirmedTime())
 	}
-	m.writer.UndoAll() // if this fails, their own errors have said that they may take effect
+	m.activity.CleanUp(m.clock.ConfirmedTime()) // the last chance for an entry whose write has failed
+	m.writer.UndoAll()                          // if this fails, their own errors have said that they may take effect
 	m.forget()
 	return m.store.Close()
 }

@@ -50,6 +50,10 @@ func (m *Messenger) DeleteNote(id ID, number uint64) error {
 		if m.isColleagues(c.Now()) && !slices.ContainsFunc(m.Notes(id), own) {
 			return ErrColleagues
 		}
-		return c.DeleteMemo(number)
+		if err := c.DeleteMemo(number); err != nil {
+			return err
+		}
+		m.logAction(DeletedNote)
+		return nil
 	})
 }

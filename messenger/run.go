@@ -172,7 +172,7 @@ func (m *Messenger) cleanUp(erase time.Time) {
 	if m.desk != nil {
 		m.store.KeepSlack()
 	}
-	err := cmp.Or(m.writer.UndoAll(), records.Explain(m.store.Grow(m.awaitQuiet)), m.keepNetwork())
+	err := cmp.Or(m.writer.UndoAll(), records.Explain(m.store.Grow(m.awaitQuiet)), m.keepNetwork(), m.activity.CleanUp(erase))
 	for _, c := range slices.Concat(m.all(), m.dummies()) {
 		err = cmp.Or(c.CleanUp(erase), err)
 	}

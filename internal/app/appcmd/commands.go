@@ -40,6 +40,7 @@ type commands struct {
 
 	Serve      serveCommand      `cmd:"" group:"Desk" help:"Run a desk unattended, as a service."`
 	Journalist journalistCommand `cmd:"" group:"Desk" help:"Give, list or revoke journalists' access."`
+	Activity   activityCommand   `cmd:"" group:"Desk" help:"Show who removed, exported, restricted or revoked something."`
 	Assign     assignCommand     `cmd:"" group:"Desk" help:"Make a journalist responsible for a conversation."`
 	Restrict   restrictCommand   `cmd:"" group:"Desk" help:"Let only some journalists read a conversation."`
 	Note       noteCommand       `cmd:"" group:"Desk" help:"Add, list or delete private notes on a source."`

@@ -96,6 +96,8 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return c.on(ctx, func(s *store, contact messenger.Contact) (cli.Answer, error) {
 		messages, err := s.showAll(contact)
 		if err == nil {
+			// A desk that still runs an earlier release has no activity log, and must export all the same.
+			s.post("contacts/"+string(contact.ID)+"/exported", web.Request{}, nil)
 			err = c.saveFiles(s, contact, messages)
 		}
 		text := transcript(contact, messages)

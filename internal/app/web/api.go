@@ -39,7 +39,8 @@ package web
 //	POST   api/contacts/ID/unnote      {"number"}
 //	POST   api/contacts/ID/restrict    {"names","was"}       the journalists who may read it, or none for all; if "was" is given,
 //	                                                         it fails unless those are its readers now
-//	POST   api/contacts/ID/VERB        decline, park, refuse (the file that is arriving), remove or resume
+//	POST   api/contacts/ID/VERB        decline, park, refuse (the file that is arriving), remove, resume,
+//	                                                         or exported, which only makes an entry in the activity log
 //	POST   api/decline                 {"ids"}
 //	POST   api/search                  {"text","number"}     [Match], at most that number
 //
@@ -57,6 +58,7 @@ package web
 //	POST   api/stay                    {"stayUntil"}         in Unix milliseconds
 //	POST   api/journalists/add         {"name"}              {"token"}
 //	POST   api/journalists/revoke      {"name"}
+//	GET    api/activity                                      [Activity]
 //	POST   api/backup                  {"passphrase"}        the backup's bytes, with LeftOutHeader
 //	POST   api/passphrase              {"passphrase","next"}
 //	POST   api/wipe
@@ -226,6 +228,7 @@ func (a *api) sharedEndpoints() map[string]endpoint {
 		"POST /api/contacts/{id}/dismiss":  func(r Request) (any, error) { return nil, a.as(r).DismissShown(r.id, r.Text) },
 		"POST /api/contacts/{id}/park":     func(r Request) (any, error) { return nil, a.as(r).Park(r.id) },
 		"POST /api/contacts/{id}/resume":   func(r Request) (any, error) { return nil, a.as(r).Resume(r.id) },
+		"POST /api/contacts/{id}/exported": func(r Request) (any, error) { return nil, a.as(r).MarkExported(r.id) },
 		"POST /api/contacts/{id}/filecost": a.fileCost,
 		"POST /api/contacts/{id}/sendfile": a.sendFile,
 		"POST /api/contacts/{id}/file":     a.saveFile,
@@ -268,6 +271,7 @@ func (a *api) ownerEndpoints() map[string]endpoint {
 		"POST /api/lines":                   func(r Request) (any, error) { return nil, m.SetLines(r.Lines) },
 		"POST /api/stay":                    func(r Request) (any, error) { return nil, m.StayUntil(time.UnixMilli(r.StayUntil)) },
 		"POST /api/wipe":                    func(Request) (any, error) { return nil, m.Wipe() },
+		"GET /api/activity":                 func(Request) (any, error) { return m.Activity() },
 		"POST /api/journalists/add": func(r Request) (any, error) {
 			token, err := m.AddJournalist(r.Name)
 			return map[string]string{"token": token}, err

@@ -89,6 +89,8 @@ func TestTwoJournalistsShareADesk(t *testing.T) {
 		ana.expect(403, "POST", path, Request{Name: "Ben", Lines: 1, Passphrase: passphrase})
 	}
 
+	ana.expect(403, "GET", "activity", Request{})
+
 	// The owner's lock shuts out only the owner, and stops no line.
 	owner.post("lock", Request{}, nil)
 	owner.expect(423, "GET", "state", Request{})

@@ -1,8 +1,8 @@
-// A desk's dialogs: private notes, who can read a conversation, its listing, and declining several requests.
+// A desk's dialogs: private notes, who can read a conversation, its listing, its activity log, and declining several requests.
 
 import { $, $$, clone, put, reconcile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
-import { concernsMe, keepDraft, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
+import { concernsMe, get, keepDraft, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const noteField = $("#notes textarea");
@@ -24,6 +24,19 @@ function offer(list, choices) {
 }
 
 const values = selector => $$(selector).map(input => input.value);
+
+const describeAction = (kind, n) => ({
+  removed: t("Conversations removed: {n}", { n }),
+  declined: t("Requests declined: {n}", { n }),
+  deletedMessages: t("Messages deleted: {n}", { n }),
+  deletedNotes: t("Notes deleted: {n}", { n }),
+  exported: t("Conversations exported: {n}", { n }),
+  savedFiles: t("Files saved: {n}", { n }),
+  backups: t("Backups made: {n}", { n }),
+  restricted: t("Restrictions set: {n}", { n }),
+  unrestricted: t("Restrictions lifted: {n}", { n }),
+  revoked: t("Journalists revoked: {n}", { n }),
+})[kind];
 
 export const deskDialogs = {
   notes: {
@@ -51,6 +64,22 @@ export const deskDialogs = {
       put($("#listing-text"), `${listing.key}:${listing.wantedRows}`);
       put($("#listing-error"), listing.err ? t("The last answers were not published: {reason}", { reason: fromProgram(listing.err) }) : "");
       $("#listing-error").hidden = !listing.err;
+    },
+  },
+
+  activity: {
+    async fill() {
+      $("#activity-list").replaceChildren();
+      $("#no-activity").hidden = true;
+      const log = await get("activity");
+      if (!model.state) return; // the page has been locked meanwhile
+      for (const { day, by, counts } of log.reverse()) {
+        const row = $("#activity-list").appendChild(clone("#activity-entry"));
+        put($("b", row), by ?? t("You"));
+        put($("span", row), words.utcDate(day));
+        put($(".text", row), Object.entries(counts).map(([action, n]) => describeAction(action, n)).join(" · "));
+      }
+      $("#no-activity").hidden = log.length > 0;
     },
   },
 

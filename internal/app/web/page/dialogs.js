@@ -49,6 +49,7 @@ const dialogs = {
     async submit({ files }, c) {
       const messages = await get(`contacts/${encodeURIComponent(c.id)}/messages`);
       const { contacts } = await get("state?brief=1"); // the name may have changed a moment ago
+      await tell(c.id, "exported");
       saveFile("conversation.txt", words.transcript(contacts.find(({ id }) => id === c.id) ?? c, messages, model.setup.journalist));
       for (const { number } of messages.filter(m => files && m.file)) {
         const { name, bytes } = await fetchFile(c.id, number);

@@ -20,6 +20,7 @@ function formatter(options) {
 const isToday = at => new Date(at).toDateString() === new Date().toDateString();
 export const clock = formatter({ hour: "numeric", minute: "2-digit" });
 export const date = formatter({ month: "short", day: "numeric" });
+export const utcDate = formatter({ month: "short", day: "numeric", timeZone: "UTC" });
 export const day = at => (isToday(at) ? t("Today") : date(at));
 export const when = at => (isToday(at) ? clock(at) : date(at));
 
