@@ -37,6 +37,7 @@ func (b tab) create() {
 
 // knock goes on from the dialog that shows a card, and sends no tip.
 func (b tab) knock() {
+	b.sees("#knock .crowd", "only an upper bound")
 	b.t.Helper()
 	b.press("Continue")
 	b.finish("Only knock")

@@ -41,21 +41,7 @@ export const trouble = (phase, status) => pick({
   table: t("The servers that hold newsrooms' answers cannot be read, so an answer may be late."),
 }, status?.trouble);
 
-/** @param {Status | null} status */
-export const crowdSize = status => (status?.crowd
-  ? t("About {n} person was in a recent round.|About {n} people were in a recent round.", { n: status.crowd.clients })
-  : "");
-
-/** @param {Status | null} status */
-export const crowdIsSmall = status => status?.crowd?.small ?? true;
-
-/** What a source should know of the crowd before each post.
- * @param {Status | null} status */
-export const crowd = status => [
-  crowdSize(status) || t("The size of the crowd is not known yet."),
-  status?.crowd?.small && t("That is too few to hide among."),
-  t("Such a count is only an upper bound, because an adversary can add visitors of its own. Each further visit in which you post narrows your crowd."),
-].filter(Boolean).join(" ");
+export { crowd, crowdIsSmall, crowdSize } from "./words.js";
 
 /** @param {import("./vault.js").Cost} cost */
 export const cost = ({ time, hidden }) => [

@@ -354,6 +354,7 @@ export default {
     "I never used this store through Tor or another proxy": "Nunca usé este almacén a través de Tor ni de otro proxy",
     "Restore": "Restaurar",
     "Journalists": "Periodistas",
+    "That count is from {date}.": "Esa cifra es del {date}.",
     "Activity…": "Actividad…",
     "Activity": "Actividad",
     "Who removed, exported, restricted or revoked something in the last 30 days. Dates are in UTC. It never says which conversation, and cannot show what someone has read or copied from the screen.": "Quién eliminó, exportó, restringió o revocó algo en los últimos 30 días. Las fechas están en UTC. Nunca indica de qué conversación se trata, ni puede mostrar lo que alguien haya leído o copiado de la pantalla.",

@@ -1,7 +1,7 @@
 // Writing to a newsroom, in two dialogs: first the card and how long to stay online, then the tip.
 // dialogs.js describes their form.
 
-import { $, complain, put, readFile } from "./dom.js";
+import { $, $$, complain, put, readFile } from "./dom.js";
 import { locale, t } from "./language.js";
 import { checkDraft, keepDraft, model, onDraftDropped, post, send, sendDraft } from "./model.js";
 import * as words from "./words.js";
@@ -97,8 +97,18 @@ export const tipDialogs = {
   },
 };
 
+// drawCrowd dates an old count, which is all that a messenger has until it is online again.
+function drawCrowd(status) {
+  const date = status.crowd && !words.isToday(status.crowd.at) ? t("That count is from {date}.", { date: words.date(status.crowd.at) }) : "";
+  for (const note of $$(".crowd")) {
+    put(note, `${words.crowd(status)} ${date}`.trim());
+    note.className = words.crowdIsSmall(status) ? "crowd caution" : "crowd quiet";
+  }
+}
+
 export function drawTip() {
   $("#begun-tip").hidden = !hasBegunTip();
+  drawCrowd(model.state.status);
   if (!desk) return;
   put($("#tip h2"), t("Your tip to {name}", desk));
   const cost = textField.value ? model.costs.get(tipDraft) : null;

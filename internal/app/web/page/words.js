@@ -17,12 +17,30 @@ function formatter(options) {
   return at => (kept[locale] ??= new Intl.DateTimeFormat(locale, options)).format(new Date(at));
 }
 
-const isToday = at => new Date(at).toDateString() === new Date().toDateString();
+export const isToday = at => new Date(at).toDateString() === new Date().toDateString();
 export const clock = formatter({ hour: "numeric", minute: "2-digit" });
 export const date = formatter({ month: "short", day: "numeric" });
 export const utcDate = formatter({ month: "short", day: "numeric", timeZone: "UTC" });
 export const day = at => (isToday(at) ? t("Today") : date(at));
 export const when = at => (isToday(at) ? clock(at) : date(at));
+
+/** @typedef {{crowd?: {clients: number, small: boolean}}} Status */
+
+/** @param {Status | null} status */
+export const crowdSize = status => (status?.crowd
+  ? t("About {n} person was in a recent round.|About {n} people were in a recent round.", { n: status.crowd.clients })
+  : "");
+
+/** @param {Status | null} status */
+export const crowdIsSmall = status => status?.crowd?.small ?? true;
+
+/** What a source should know of the crowd before each post.
+ * @param {Status | null} status */
+export const crowd = status => [
+  crowdSize(status) || t("The size of the crowd is not known yet."),
+  status?.crowd?.small && t("That is too few to hide among."),
+  t("Such a count is only an upper bound, because an adversary can add visitors of its own. Each further visit in which you post narrows your crowd."),
+].filter(Boolean).join(" ");
 
 export const connection = state => ({
   connecting: t("Connecting…"),
