@@ -54,6 +54,8 @@ type Contact struct {
 	Unpaid bool `json:"unpaid,omitempty"`
 	// Assignee is the journalist who is responsible for it, if any.
 	Assignee string `json:"assignee,omitempty"`
+	// Colleagues says that it is in the care of another journalist than the caller, so some calls give ErrColleagues.
+	Colleagues bool `json:"colleagues,omitempty"`
 	// Restricted says that no journalist but the Readers can see it; see SetReaders. If damage has destroyed
 	// that list, there are none.
 	Restricted bool     `json:"restricted,omitempty"`
@@ -188,6 +190,7 @@ func (m *Messenger) view(c *contact.Contact) Contact {
 	v.Unpaid = s.Unpaid
 	v.Restored = s.Unheard || s.Notice.FromBackup
 	v.Assignee = m.assignee(s)
+	v.Colleagues = m.isColleagues(s)
 	v.Unread, _ = s.Unread(m.clock.Now())
 	v.Read = s.Read
 	v.Restricted = s.Restricted

@@ -62,3 +62,28 @@ func TestADeskSaysThatEveryJournalistSeesASourcesName(t *testing.T) {
 		t.Errorf("the dialog says:\n%s", text)
 	}
 }
+
+func TestAJournalistIsNotOfferedWhatOnlyAColleagueMayDo(t *testing.T) {
+	chromium := browser(t)
+	_, owner, id := sharedDesk(t)
+	contact := "contacts/" + string(id)
+	ana := owner.addJournalist("Ana")
+	ana.post(contact+"/assign", Request{Name: "Ana"}, nil)
+	ana.post(contact+"/send", Request{Text: "Which ships?"}, nil)
+	ana.post(contact+"/note", Request{Text: "Works at pier 9"}, nil)
+	ben := newTab(t, chromium, owner.addJournalist("Ben").url)
+	ben.press("Port source")
+	ben.sees("#messages", "Which ships?")
+	ben.open("details")
+
+	const controls = `[...document.querySelectorAll("#assignee, #readers-button, #park-button, [data-open=remove], [data-open=cancel], [data-open=unnote]")]`
+	if offered := ben.eval(controls + `.filter(e => !e.hidden && !e.disabled).map(e => e.outerHTML).join()`); offered != "" {
+		t.Errorf("Ben is offered %s", offered)
+	}
+	ben.finish("Save")
+
+	ana.post(contact+"/assign", Request{Name: "Ben"}, nil)
+	ben.until(`!document.querySelector("#assignee").disabled`)
+	ben.open("details")
+	ben.until("%s.every(e => !e.hidden && !e.disabled)", controls)
+}

@@ -2,7 +2,7 @@
 
 import { $, $$, clone, put, reconcile } from "./dom.js";
 import { fromProgram, t } from "./language.js";
-import { concernsMe, get, keepDraft, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
+import { concernsMe, get, keepDraft, mayDelete, model, noteDraft, onDraftDropped, post, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const noteField = $("#notes textarea");
@@ -128,5 +128,6 @@ export function drawNotes(c) {
     put($(".text", item), note.text);
     put($("span", item), `${words.author(note, model.setup.journalist)} · ${words.day(note.at)}`);
     $("button", item).dataset.number = note.number;
+    $("button", item).hidden = !mayDelete(c, note);
   });
 }

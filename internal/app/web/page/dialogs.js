@@ -82,7 +82,10 @@ const dialogs = {
       $("#their-card").hidden = !c.fingerprint;
       $("#expiry-slow").hidden = !words.answered(c) || !c.accepted;
       $("#renew-button").hidden = !words.mustPost(c) || c.state !== "active";
-      $("#park-button").hidden = c.parked || c.state === "request";
+      $("#park-button").hidden = c.parked || c.state === "request" || !!c.colleagues;
+      $("#details [data-open=remove]").hidden = !!c.colleagues;
+      fields.name.readOnly = !!c.colleagues;
+      for (const option of fields.seconds.options) option.disabled = !!c.colleagues && +option.value !== kept;
     },
     async submit({ name, verified, seconds }, c) {
       if (name !== c.name) await tell(c.id, "rename", { name });
@@ -95,7 +98,7 @@ const dialogs = {
     fill(fields, subject) {
       $("#line-exposes").hidden = !subject.fingerprint;
       const free = model.state.status.freeLines > 0;
-      const holders = free ? [] : model.state.contacts.filter(c => !c.parked && c.state !== "request");
+      const holders = free ? [] : model.state.contacts.filter(c => !c.parked && c.state !== "request" && !c.colleagues);
       fields.other.replaceChildren(...holders.map(c => new Option(`${c.name} (${words.presence(c)})`, c.id)));
       $("#line-free").hidden = !free;
       $("#line-taken").hidden = free;

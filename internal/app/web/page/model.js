@@ -405,8 +405,16 @@ export async function watch(onChange) {
 }
 
 /**
- * concernsMe is false for a conversation that is assigned to a colleague.
- * @param {{assignee?: string}} c
+ * concernsMe is false for a conversation that is in a colleague's care.
+ * @param {{colleagues?: boolean}} c
  * @returns {boolean}
  */
-export const concernsMe = c => !c.assignee || !model.setup.journalist || c.assignee === model.setup.journalist;
+export const concernsMe = c => !c.colleagues;
+
+/**
+ * mayDelete says whether the user may delete a note, or cancel a message.
+ * @param {{colleagues?: boolean}} c
+ * @param {{by?: string}} item
+ * @returns {boolean}
+ */
+export const mayDelete = (c, item) => !c.colleagues || item.by === model.setup.journalist;

@@ -4,7 +4,7 @@ import { $, $$, clone, complain, idleFromNow, onSubmit, paintAvatar, put, reconc
 import { drawNotes } from "./desk.js";
 import { leaveConversation, openDialog } from "./dialogs.js";
 import { t } from "./language.js";
-import { checkDraft, current, keepDraft, model, onDraftDropped, sendDraft, tell } from "./model.js";
+import { checkDraft, current, keepDraft, mayDelete, model, onDraftDropped, sendDraft, tell } from "./model.js";
 import * as words from "./words.js";
 
 const composer = $("#composer");
@@ -51,7 +51,7 @@ export function drawThread() {
   put($("#notice-text"), notice);
   $("#notice").hidden = !notice;
   problem = c.problem ?? "";
-  $("#dismiss").hidden = !c.dismissible;
+  $("#dismiss").hidden = !c.dismissible || !!c.colleagues;
   $("#receipt").hidden = !c.offline?.confirmDue || !!c.offline.posting || c.present;
   $("#reconnect-button").hidden = !c.offline?.reconnectDue;
   $("#start-again").hidden = !c.restored || !!c.accepted || !!c.offline?.reconnectDue;
@@ -110,6 +110,8 @@ function drawAssignment(c) {
     put(option, name || t("Nobody"));
   });
   if (assignee.value !== (c.assignee ?? "")) assignee.value = c.assignee ?? "";
+  assignee.disabled = !!c.colleagues;
+  $("#readers-button").disabled = !!c.colleagues;
   put($("#readers-button span"), words.readers(c));
   const writing = (model.loaded === c.id && model.state.writing) || [];
   put($("#writing"), writing.length ? t("{names} has a draft here|{names} have drafts here", { names: writing.join(", "), n: writing.length }) : "");
@@ -137,7 +139,7 @@ function drawStage(c) {
   $("#stage").classList.toggle("below", !!c.tip && !!c.last);
   const arriving = c.tip?.state === "arriving" && c.tip.total > 0;
   Object.assign($("#tip-progress"), { hidden: !arriving, max: c.tip?.total || 1, value: c.tip?.pieces ?? 0 });
-  $("#request").hidden = c.state !== "request";
+  $("#request").hidden = c.state !== "request" || !!c.colleagues;
   $("#give-line").hidden = !words.hasRoom(model.state.listing) || !model.state.status.freeLines;
   $("#knock-again").hidden = c.state !== "waiting" || c.tip?.state === "held" || (c.tip?.state === "sending" && !c.problem);
   $("#invitation").hidden = !c.invitation;
@@ -154,10 +156,11 @@ function drawIncoming({ incoming }, moving) {
   Object.assign($("#incoming progress"), { hidden: !incoming.total, max: incoming.total || 1, value: incoming.received });
 }
 
-function drawIncomingFile({ incomingFile }, moving) {
+function drawIncomingFile({ incomingFile, colleagues }, moving) {
   $("#incoming-file").hidden = !incomingFile;
   put($("#incoming-file .file"), !incomingFile ? "" : incomingFile.name ? words.file(incomingFile) : t("A file is on its way"));
   if (!incomingFile) return;
+  $("[data-open=refuse]").hidden = !!colleagues;
   put($("#incoming-file .quiet"), words.incomingFile(incomingFile, moving));
   Object.assign($("#incoming-file progress"), { max: incomingFile.total || 1, value: incomingFile.received });
 }
@@ -170,10 +173,10 @@ function drawBubble(item, m, before, c, moving) {
   put($(".who", item), m.mine ? words.author(m, model.setup.journalist) : c.name);
   $(".who", item).classList.toggle("unseen", !m.mine || !model.state.journalists.length);
   for (const button of $$("button", item)) button.dataset.number = m.number;
-  $("[data-open=cancel]", item).hidden = !words.unfinished(m);
+  $("[data-open=cancel]", item).hidden = !words.unfinished(m) || !mayDelete(c, m);
   $("[data-open=post]", item).hidden = !m.canPost || c.present;
   $("[data-open=release]", item).hidden = m.state !== "held";
-  $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted";
+  $("[data-open=delete]", item).hidden = words.unfinished(m) || m.state === "posted" || !!c.colleagues;
   put($(".text", item), withheld ? t("A disappearing message. Click here to read it.") : m.text);
   $(".text", item).classList.toggle("quiet", withheld);
   put($(".file", item), m.file && !withheld ? words.file(m.file) : "");
