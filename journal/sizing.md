@@ -26,3 +26,22 @@ It checks every node before each restart, which is quadratic in SSH calls, but s
 Workers go first. A worker with a new data format never becomes ready beside old replicas, so the script stops after one node. With replicas first, such a release would have aborted every round.
 
 An operator cannot ask a gateway for a report, because its only port is public. So a gateway tells the replicas its release, and when its outcomes had left, in one call to each after each round.
+
+## A trial of the guide and the script
+
+A model that had written neither followed the pilot in docs/operating.md once. Each of the 15 machines was a systemd-nspawn container with Debian 12, on six shared cores, and a sixteenth had the desk and a source.
+
+| step | result |
+|---|---|
+| `install --new-network`, 41 nodes | 6 s for each position, with no change to the script |
+| a second edition that lists the desk, and a brief tip | The tip arrived during position 1's upgrade. |
+| `upgrade` of position 1, interrupted after 45 s and run again | It skipped the two workers that were done. The two runs took 3.5 minutes. |
+| `upgrade` of positions 2 and 3, at the same time | 1.5 minutes. One replica counted 45 commits and no abort, from its own restart to the end. Earlier rounds of position 1's upgrade were not counted. |
+| an answer written while the source was off | The source read it after the upgrades, while the desk was stopped. |
+| `restart` while a table server was down | It named that node, and restarted nothing. |
+
+The drafting organisation needs 12 commands: `init`, `draft`, `sign`, `accept`, `install` and `status`; `draft`, `sign` and `publish` for the desk; and `upgrade`, `status` and `renew`. The others need 10. `doctor` on every node adds 15, and ran on one. The count leaves out writing the inventory, exchanging files, and setting up SSH, chrony, firewalls and the renewal timer.
+
+The script did not fail, but the guide had five gaps, now filled. The script was not on the path. Nothing said to install the package on the operator's computer, that only position 1's inventory has gateways, or that the pilot's answers wait only after a second edition. And `status` just after `install` says that the ledger has no majority, which passes within half a minute.
+
+**What differed from a real pilot.** Rounds were 10 s, with 300 noise onions and an issue of 12 rounds. Addresses were numeric. A wrapper in `SSH` entered the containers, which could not change kernel settings and ran no chrony. The two packages were made with `dpkg-deb` from the same code, with different version numbers, so no change of format or protocol was crossed.
