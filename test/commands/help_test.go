@@ -54,7 +54,7 @@ func TestEachProgramHasItsCommandsAndEachCommandAnExample(t *testing.T) {
 	}
 
 	for program, want := range map[string]string{
-		"deaddrop":        "accept assign backup cancel card chat confirm cover decline delete disappear dismiss export inbox init invite join journalist knock lines listing lock note park passphrase post privacy reconnect refuse remove rename restore restrict resume save search send serve status unlock version wipe",
+		"deaddrop":        "accept activity assign backup cancel card chat confirm cover decline delete disappear dismiss export inbox init invite join journalist knock lines listing lock note park passphrase post privacy reconnect refuse remove rename restore restrict resume save search send serve status unlock version wipe",
 		"deaddrop-server": "doctor ledger node operator site status version",
 		"deaddrop-lab":    "bench dev fleet list version",
 	} {
