@@ -23,7 +23,7 @@ On real hosts the slow machines change within minutes, so such first rounds deci
 | a quarter of a link, once it has no work | 5 to 26 | 3.2 to 3.7 |
 
 The allowance corrects only the end that fetches, and it flatters a slow sender. So fetching now has three quarters of the weight in a link's time. With half, the slow survivor got work again after the zone's loss, and that round took 17.9 s.
-It also corrects a time at most fivefold, because of [bug 636](bugs/bug-636-a-choked-machine-keeps-its-clients.md). The table, and the runs below, are from before that limit.
+It also corrects a time at most fivefold, because of [bug 636](bugs/bug-636-a-choked-machine-keeps-its-clients.md). The table is from before that limit, as are the runs below except those of the final code.
 
 ## Options that we rejected
 
@@ -47,10 +47,12 @@ The column *before* is from the earlier pages, and other changes have landed sin
 | | | | 14.3, 17.9 | all three, with equal weights for fetching and serving |
 | | | | 15.8, 16.3 | all three |
 | | | | 15.8, 15.1 | all three, and later changes to the gateway |
+| | | | 16.4, 17.8 | the final code |
+| `slow-cores-quarter`, first fault | its first three rounds | 24.5, 10.1, 9.9 | 13.1, 9.4, 9.2 | the final code |
 | `slow-cores-half`, first fault | its first three rounds | 12.7, 10.2 | 10.5, 9.9, 10.1 | all three |
 
-**`zone-slow` still misses its 15 s, by about a second.** And its 37 s was the old code's bad case. We ran that code once more, and it took 13.0, 15.6 and 17.0 s in the three rounds, where the new code takes 7.8, 15.8 and 15.1.
-That time the old probe probably noticed the slow machine. So the gain there is that the verdict depends less on luck: none of seven runs with the late roster took over 18 s.
+**`zone-slow` still misses its 15 s, by 1 to 3 s.** And its 37 s was the old code's bad case. We ran that code once more, and it took 13.0, 15.6 and 17.0 s in the three rounds, where the final code took 7.5, 16.4 and 17.8 in its last run.
+That time the old probe probably noticed the slow machine. So we have shown no gain in the later rounds of a good case, only that the verdict depends less on luck: none of eight runs with the late roster took over 18 s.
 
 - In the round of the loss, 99% of the clients had their replies by 11.5 s, and the TLS clients came last. The slow machine's tunnel dropped 2,500 packets. Its gateway is the backup of a dead one, and a sixth of the displaced clients dial it too.
 - In the next round, five machines carry everybody. Their tunnels were full from 0.6 to 3 s after the deadline, which held up position 1's shuffle. That fits the TLS clients' early claims, but we did not trace the packets.

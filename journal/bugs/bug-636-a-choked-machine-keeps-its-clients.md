@@ -8,7 +8,7 @@
 In one, the allowance had brought its time from an hour down to 2.2 s. A healthy neighbour whose cores had stalled then seemed slower, and position 1 takes away only one machine at a time.
 
 **Fix.** If exactly one worker has fallen silent since the last probe, and its peers' fetches from it hung, its gateway sends its clients away. The allowance shortens a time at most fivefold.
-The slow gateway was then named in each of 62 runs, once by the first rule.
+The slow gateway was then named in each of 62 runs, once by the first rule, and the test passed 43 times in a row.
 
 **Tests.** The one that found it, unchanged, and `replica.TestAWorkerThatIsTooSlowToAnswerLosesItsGatewaysClients`.
 
