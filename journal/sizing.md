@@ -8,7 +8,7 @@
 
 | machine | carries | from |
 |---|--:|---|
-| position 1, steady clients | 250,000 | 5,000,000 on the 20 machines that a lost zone leaves: [about 13 s on the scale model](lost-zone.md). [Real machines](reference-cluster.md) are the check of it. |
+| position 1, steady clients | 250,000 | 5,000,000 on the 20 machines that a lost zone leaves: [about 13 s on the scale model](lost-zone.md). **[Virtual machines on busy hosts](reference-cluster.md) missed it:** six took 17 s, and thirty failed with no zone lost. |
 | position 1, short visits | 200,000 | Calculated, and **not run with a lost zone.** A handshake takes about 1 ms, so 15% of 200,000 take one core of four. |
 | positions 2 and 3 | 330,000 onions | 10,000,000 on 28 working machines are 370,000 each, in a round of 8 s. |
 | a table server | 2,280 reads a second | [Four cores at 70%](cheap-arrivals.md). |
