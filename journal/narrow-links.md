@@ -1,6 +1,6 @@
 # Narrow links: call the hedged claims off in time, and refuse where we were silent
 
-**At 1.25 times what position 1's links carry, every round now takes everybody, within 11 s. At 1.5 and 2 times, about two thirds of what fits gets in from the fourth round. At 3 times the position still collapses.**
+**At 1.25 times what position 1's links carry, every round now takes everybody, within 11 s. At 1.5 and 2 times, about two thirds of what fits gets in from the fourth round. At 3 times the position still collapses, as it does behind a tunnel that hides its queue.**
 
 ## The problem
 
@@ -41,6 +41,8 @@ These are three runs each of `overload-links` with other factors. Three to six r
 
 At a load of 2, two runs had a round that missed the target by up to half a point. No gateway reported congestion in one calm run of four rounds, or in one of `zone-loss`.
 
+From a cold start, with every handshake made within 60 s, one run at 1.25 took everybody in all six rounds, in 15.6 s and then 13.2. One at 2 took A, 16, 39, 42, 57 and 69%. Its last two rounds took 21 and 18 s, which sheds nobody.
+
 ## What each part gains
 
 Each row is one run of five rounds, with the percent of the clients that got in. A is an abort.
@@ -73,8 +75,11 @@ The row with 48% had a bug that reported congestion at the very first batch, and
 - **At 3 times, the uploads alone fill the incoming link.** The ledger shares it, and stalls. Clients then lack keys, ask for them and dial, and no round committed in four runs of five rounds. The link has room for 3.5 packets from each client in a period, and a client that hears nothing sends over ten.
   A gateway cannot slow that down. Servers would need a link or a class of traffic of their own. The model is also harsher than a cluster here, since the fixed traffic weighs 25 times as much.
 - **The first round at 1.5 takes 30 s, and once took 59,** and costs most of the second.
-- **The signal needs a queue on the gateway's own machine, and datagram clients.** It has not been tried at a real machine's packet rate, where a gateway may send more slowly than its link.
+- **The signal needs a queue on the gateway's own machine, and datagram clients.** **On thirty machines with 10,000,000 clients it did not fire, and the first rounds collapsed as they did here.** The limit there was a tunnel, which drops packets and shows no queue.
+  No gateway warned of a full link, and 78 of 90 warned of late logs. For 20 s after the second measured deadline, a machine received about 50,000 packets a second, which was its limit, and TCP sent up to 3,200 a second again.
+  Their mean size was 270 to 510 bytes, so most were the clients'. The counters do not tell claims from dials. The retransmissions of a gateway's own connections might show such a link; we have not tried that.
 - **The simulator does not reach the first two parts,** since they need 1,000 uploads at a gateway.
+- Gateways with a tenth of the cores that they need still leave their uploaders untold: 32,658 of them at the end of one run of five rounds ([bug 33](bugs/bug-33-overload.md)).
 - The code grew by about 60 lines. The spinning probe and the starved mode remain.
 
 ## The gateways' cores
@@ -84,11 +89,11 @@ The row with 48% had a bug that reported congestion at the very first batch, and
 The first cut left half of the clients out after 93% had got in, because the cost of an upload is measured with the hedged claims, and with cores to spare. It now keeps 62% of the confirmed uploads, if that is at most 1.35 times the estimate.
 Each cell is one run, with no abort and no violation. From the fourth round on, all took under 12 s.
 
-| load | target | before | with the 62%, before it had its bound |
-|---|--:|---|---|
-| 1.25 | 53 | 93, 50, 50, 51, 65, 81 | 98, 60, 59, 60, 77 |
-| 1.5 | 44 | 86, 40, 39, 40, 56, 73 | 87, 51, 50, 50, 66 |
-| 2 | 33 | 68, 30, 30, 30, 33, 48 | 69, 41, 33, 36, 38 |
+| load | target | before | with the 62%, before it had its bound | as it is now, on a busier host |
+|---|--:|---|---|---|
+| 1.25 | 53 | 93, 50, 50, 51, 65, 81 | 98, 60, 59, 60, 77 | 91, 53, 53, 54, 70 |
+| 1.5 | 44 | 86, 40, 39, 40, 56, 73 | 87, 51, 50, 50, 66 | 77, 47, 46, 46, 57 |
+| 2 | 33 | 68, 30, 30, 30, 33, 48 | 69, 41, 33, 36, 38 | 63, 34, 31, 33, 34 |
 
 With 0.022 cores, which is a load of about 3.6, an earlier program took 33, 7, 16, 19 and 18%, and 7,026 uploaders had not been told their outcomes when the run ended. That shortage began before the gateways had measured a round.
 

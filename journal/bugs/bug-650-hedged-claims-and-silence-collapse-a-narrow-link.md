@@ -1,6 +1,6 @@
 # Bug 650: links that could carry every upload collapsed
 
-**Fixed** for loads up to twice what the links carry. Deeper shortages are [bug 311](bug-311-narrow-links-collapse-position-1.md).
+**Fixed** for loads up to twice what the links carry, if the gateway's machine shows its queue. Deeper shortages and tunnels are [bug 311](bug-311-narrow-links-collapse-position-1.md).
 
 **Found by** `workloads/scale/overload-links.toml`, without typed paces.
 
