@@ -135,7 +135,10 @@ This is [the comparison with 6c501405](processor-time.md#the-comparison) once mo
 | 9b3b6879, which had [helpers](sharing-a-peel.md) | 6.23, 6.44, 6.85 | 275, 276, 279 | 83, 84, 84 | 20, 20, 20 |
 | ratio of the medians | 1.01 | 1.07 | 1.11 | 0.60 |
 
-**The goal of 0.8 is missed, and by more than before.** In the median run, the phases were:
+We repeated that without helpers, at ce3bd797. The worst rounds were 9.12, 6.74 and 6.30 s, against 15.22, 6.74 and 6.31, and the servers took 334, 291 and 271 CPU-seconds, against 420, 256 and 263.
+The first pair is void, since the host withheld 320 CPU-seconds from each run, and the old version then took only 83% of the clients. It also withheld 95 from the old version's second run. So the helpers were not the extra cost, or not all of it.
+
+**The goal of 0.8 is missed, and by more than before.** In the median run of 9b3b6879, the phases were:
 
 | phase | 90% had ended, s | user, kernel and interrupts, % | idle, % | what bound it |
 |---|--:|--:|--:|---|
