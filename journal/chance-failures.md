@@ -95,3 +95,5 @@ That used no race detector, and would miss most tests that fail once in 200 runs
 **A test's duration shows a defect sooner than its verdict does.** The test of bug 600 passed 17 times of 17, but one run took 68 s where the others took 42 to 48. A wait of two minutes had forgiven all but the longest delays.
 
 `TestALostZoneDelaysNoClientOnALossyLink` had 1 to 4 late replies in six runs, where 15 are allowed. In six runs of `TestOneNarrowLinkHardlySlowsARound`, the best round was at least 2.1 s within its limit.
+**Those margins misled us.** The second test passed 18 runs of 18 here, while a separate search saw it fail another of its checks in 2 of 42. That was bug 636. With its fix, and a stricter limit, the test passed 85 of 85 at b1c27274.
+There the first test, which now judges each round of eight stories, had at most 6 late replies in a round, in six runs. It still allows 15.

@@ -38,5 +38,6 @@ Three later changes:
 | 2980ad08 | **Failed** 1 of 4,857 jobs, in 1,430 s on 32 cores, by [bug 504](bugs/bug-504-a-discarded-knock-is-counted.md). |
 | d174cfe7 | Passed with `--timed`: 4,869 jobs in 1,463 s on 32 cores. |
 | d174cfe7 | **Failed** 1 job, in 1,349 s on 32 cores, without `--timed`. The host was not slow. That was [bug 600](bugs/bug-600-a-busy-connection-counts-as-silent.md). |
+| 36b0a333 | Passed: 4,988 jobs in 1,502 s on 26 cores, with other work on the machine's other six. |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.
