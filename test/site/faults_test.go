@@ -219,3 +219,32 @@ func TestLongAFullStoreAndAnOldSiteAreExplained(t *testing.T) {
 		p.persistUntil("the tip", n.shows(tip))
 	}
 }
+
+func TestLongAnOrdinaryTipOutlastsAKillAndThenLocksItself(t *testing.T) {
+	skipUnlessLong(t)
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	n.start()
+	h := n.serve(fault{"app.js", "15 * 60_000", "15_000"})
+	source := n.visitor(h.URL)
+	text := strings.Repeat(tip+" ", 3) + answer
+
+	p := source.start().open(h.URL)
+	p.createVault()
+	p.fill("#tip textarea", text)
+	p.press("An ordinary tip")
+	p.press("Send")
+	p.until(`/posted: [5-9] of/.test(document.body.innerText)`)
+	p.kill()
+
+	p = source.start().open(h.URL)
+	p.unlock(passphrase)
+	p.persistUntil("the tip", n.shows(text))
+	p.awaitRunning() // it is on the first screen, so the vault is locked
+
+	p.unlock(passphrase)
+	p.sees(".stage", "only an answer shows")
+	p.screen("posted")
+	p.press("Remove…")
+	p.until("(e => e && (e.click(), true))(" + shown("#agree", "Remove") + ")")
+	p.sees("#tip h1", "")
+}
