@@ -57,6 +57,9 @@ The test compares the host's requests, the records' lengths, how far the uploads
 | Chromium | It passed. The shifts differed by 0.7 and 1.2 ms, and every planted leak was seen. No file of the source's profile held its texts or its passphrase. |
 | Firefox | Void: the test listed the storage from a page that Firefox shows in its JSON viewer. |
 | Firefox, while another test loaded its cores | **It failed:** in the second visit the *reader* made one more short request than the source, and got its answer. That looks like a retry, but its cause was not found. All else was equal, the shifts differed by 0.8 and 1.1 ms, and every planted leak was seen. |
+| Firefox, again beside other tests, which moved both sides' uploads by up to 70 ms | **It failed** in the first visit: the reader made three short requests and the source two, and the shifts differed by 5.0 ms. The second visit was equal, and every planted leak was seen. |
+
+So the comparison has never passed in Firefox, and has never run there on idle cores.
 
 In all five of Chromium's visits the source's shift was the lower one, which looked like a leak. So two sources then locked and unlocked in turns, for 70 rounds each way. Their median upload times differed by 0.07 and 0.05 ms.
 In that run a reader's uploads fell on the edge of its gate, and jumped between two times 8 ms apart. That can fail the comparison by chance.
@@ -74,6 +77,11 @@ One profile with two tabs was the network's only client, at 4 s rounds, and posi
 
 One of Firefox's rounds had no input record to count. Both runs ended in failure all the same, because the planted fault that followed got too few rounds to show. Given five, two tabs without the lock doubled all five, in both browsers.
 A browser takes about a round to restart here, so this mostly tests the lock. `reader`'s own test has the quick restarts.
+
+### Other cases
+
+In both browsers, an ordinary tip went on after a kill, and the page then locked itself. A full store and a site of another version each got their message, and the full store sent no tip. In Chromium, that tip went out once there was room.
+The first of these tests found that a press without a key or a pointer, as from a screen reader, did not count as a touch, so after 15 minutes the passphrase's screen closed at once. That is fixed.
 
 ### The start misses its target
 

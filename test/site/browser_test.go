@@ -77,7 +77,7 @@ func (p *profile) firefox() *exec.Cmd {
 		"intl.accept_languages": p.language, "browser.sessionstore.resume_from_crash": false, "toolkit.startup.max_resumed_crashes": -1,
 	}
 	if p.quota != 0 {
-		settings["dom.quotaManager.temporaryStorage.fixedLimit"] = p.quota / 1024
+		settings["dom.quotaManager.temporaryStorage.fixedLimit"] = p.quota/1024 + 540 // in KiB, with room for its own index of the files
 	}
 	var text []byte
 	for name, value := range settings {

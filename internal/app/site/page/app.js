@@ -21,6 +21,7 @@ let lastTouch = Date.now();
 
 /** @param {Screen} next */
 function show(next) {
+  if (screen === "home") lastTouch = Date.now(); // a screen reader presses a button without a key or a pointer
   screen = next;
   if (next === "home" || next === "locking") forgetSecrets();
   if (next === "home") lock();
