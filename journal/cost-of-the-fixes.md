@@ -37,3 +37,15 @@ The same command ran on a separate, quiet machine with 32 cores, in turn with 6c
 **A calm round of this size takes 3.2 CPU-seconds more, which is a fifth.** Its latency is the same. The fixes alone had shown no cost, so we suspect [the workers' probe](slow-machines.md), whose work is fixed for each worker and comes before the deadline. We did not measure it by itself.
 
 At 5f3a7778, `workloads/faults.toml` and `workloads/zones.toml` ran once each, side by side on eight cores each, with other work on the machine's other cores. All 18 and 11 rounds committed with every upload, and no violation. In the worst rounds, 99.9% of the replies were in by 8.8 and 6.4 s. That is later than the 7.7 and 4.3 s above, and single runs do not show why.
+
+## With protocol 7
+
+These ran once each, on eight cores of a machine whose other cores were busy.
+
+| commit | run | result |
+|---|---|---|
+| d174cfe7 | `calm` | All 4 rounds committed, with no violation, in at most 0.8 s. |
+| d174cfe7 | `zones` | All 11 committed with everybody, and no violation, in at most 3.9 s. |
+| d174cfe7 | `faults` | All 18 committed with no violation. The worst took **15.7 s,** and one left out 0.5% of the clients. It overlapped the stalls of the next row. |
+| d174cfe7 | the audit's standard plan, seed 1 | **It failed,** with seven lost rounds, false refusals and clients left out. Other work had stalled the shared disk, as the workers' logs show, so we count it as void. |
+| 3367750d | the same, with its data in memory | It had no violation. |

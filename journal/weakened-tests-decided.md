@@ -84,3 +84,13 @@ An independent reviewer, a model, compared each replaced test with its successor
 
 `gateway.TestNothingThatAGatewaySeesStopsItsOutcomes` replaced a test of the old pauses, and was not as strict. It ends within 3 s, before the rate has settled. It passed with the floor under a ceiling a tenth lower, with the lowest rate a fifth lower, and with no floor for the quota.
 `TestEndlessDropsLeaveThePaceItsFloor` runs for the old test's 20 s, bounds the rate from both sides as that did, and fails on all three. The promise itself is weaker without a ceiling: endless drops used to leave half of the time, and now leave the floor.
+
+## With the late roster and narrow links
+
+A model that wrote none of these changes read them.
+
+| test | verdict |
+|---|---|
+| `sim.TestSlowMachinesGiveWayToSpares`, `TestALostZoneDelaysNoClientOnALossyLink`, `TestOneNarrowLinkHardlySlowsARound`, and the expected failure on cores at a load of 3 | Each is stricter than the version before it. |
+| `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds` | It has the same limit, but **covers less,** because the replicas now watch for a shorter part of each period. |
+| `overload.TestSheddingEndsAfterCongestionEvenIfRoundsStaySlow` | It is stricter. It checks each of three cuts, and must recover from an eighth and not a quarter. |
