@@ -99,8 +99,8 @@ func TestNodeSaysWhyItCannotStart(t *testing.T) {
 	}
 	for _, role := range []netconf.Role{netconf.Worker, netconf.Gateway} {
 		node := b.Node(netconf.ID{Position: 1, Role: role})
-		b.must(os.WriteFile(filepath.Join(node.Data(), "page-7-0"), nil, 0o600))
-		fails(node.Config(), "page-7-0 holds a board in format 1")
+		b.must(os.WriteFile(filepath.Join(node.Data(), "pages-7-0"), nil, 0o600))
+		fails(node.Config(), "pages-7-0 holds a board in format 2")
 	}
 	f, err := os.OpenFile(replica.Config(), os.O_WRONLY|os.O_APPEND, 0)
 	b.must(err)

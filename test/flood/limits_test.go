@@ -26,6 +26,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 	"github.com/harborline/deaddrop/internal/server/config"
 	"github.com/harborline/deaddrop/internal/server/rpc"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 func TestMain(m *testing.M) {
@@ -80,10 +81,11 @@ func (p port) isGateway() bool { return p.node.Role == netconf.Gateway }
 // ports returns a listener of each kind, each on a different node.
 func ports(c *cluster.Cluster) []port {
 	request := []byte("GET /" + strings.Repeat("a", 50))
+	greeting := []byte(strings.TrimSuffix(multiplex.Greeting, "\n"))
 	upload := wire.AppendFramed(nil, make([]byte, wire.LongSize))[:50]
 	all := []port{
-		{name: "worker", node: node(2, netconf.Worker, 0), caller: node(1, netconf.Worker, 0), prefix: request},
-		{name: "replica", node: node(3, netconf.Replica, 0), caller: node(1, netconf.Worker, 0), prefix: request},
+		{name: "worker", node: node(2, netconf.Worker, 0), caller: node(1, netconf.Worker, 0), prefix: greeting},
+		{name: "replica", node: node(3, netconf.Replica, 0), caller: node(1, netconf.Worker, 0), prefix: greeting},
 		{name: "etcd", node: node(3, netconf.Replica, 1), caller: node(3, netconf.Replica, 2), prefix: request},
 		{name: "gateway", node: node(1, netconf.Gateway, 0), caller: node(1, netconf.Worker, 0), prefix: upload},
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborline/deaddrop/internal/lab/cluster"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/protocol/wire"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // peerVariable holds a peer, which this test program then plays.
@@ -30,6 +32,7 @@ const peerVariable = "FLOOD_TEST_PEER"
 type peer struct {
 	Address  string
 	IsClient bool
+	IsLedger bool
 	Chain    [][]byte
 	Key      ed25519.PrivateKey
 }
@@ -43,7 +46,11 @@ type peerReport struct {
 // startPeer makes a new connection twice a second, until stop is called. Each must succeed.
 func startPeer(t *testing.T, c *cluster.Cluster, p port) (stop func()) {
 	cert := nt.Must(c.Identity(p.caller))
-	role := peer{Address: p.address, IsClient: p.isGateway(), Chain: cert.Certificate, Key: cert.PrivateKey.(ed25519.PrivateKey)}
+	listed, _ := c.Net.Node(p.node)
+	role := peer{
+		Address: p.address, IsClient: p.isGateway(), IsLedger: p.address == listed.Ledger,
+		Chain: cert.Certificate, Key: cert.PrivateKey.(ed25519.PrivateKey),
+	}
 
 	cmd := exec.CommandContext(t.Context(), os.Args[0])
 	cmd.Env = append(os.Environ(), peerVariable+"="+string(nt.Must(json.Marshal(role))))
@@ -99,10 +106,17 @@ func (p peer) connect() error {
 	defer conn.Close()
 
 	conn.SetDeadline(time.Now().Add(period))
-	if p.IsClient {
+	switch {
+	case p.IsClient:
 		conn.Write(wire.AppendFramed(nil, wire.Greeting(0)))
-	} else {
+	case p.IsLedger:
 		fmt.Fprint(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
+	default:
+		ctx, cancel := context.WithTimeout(context.Background(), period)
+		defer cancel()
+		caller := multiplex.NewTransport(func(context.Context) (net.Conn, error) { return conn, nil })
+		_, err := caller.RoundTrip(nt.Must(http.NewRequestWithContext(ctx, http.MethodGet, "/echo", nil)))
+		return err
 	}
 	_, err = conn.Read(make([]byte, 1))
 	return err

@@ -28,7 +28,7 @@ type release string
 const (
 	first  release = "cadb7796"
 	second release = "0695a79b" // from here on, the network also has zones, table servers, and an answer that waits on those
-	third  release = "6c501405"
+	third  release = "6c501405" // from here on, there is also an unlisted desk with files, a note and a spool
 )
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {

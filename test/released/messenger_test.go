@@ -1,9 +1,12 @@
 package released
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path"
 	"slices"
@@ -157,6 +160,37 @@ func TestAReleasedDeskKnowsItsJournalists(t *testing.T) {
 				t.Errorf("a revoked address gave %v", err)
 			}
 		})
+	})
+}
+
+// The desk was killed after it had fetched a tip's boards. It has no network now, so only its spool has them.
+func TestAReleasedDeskKeepsItsFileItsNoteAndItsSpool(t *testing.T) {
+	effort.SkipUnlessFull(t)
+	f := third.unpack(t, "unlisted")
+	f.after(t, time.Hour, func(t *testing.T) {
+		m := open(t, f.path("unlisted"), passphrase)
+		hasTip := func(c messenger.Contact) bool {
+			return slices.ContainsFunc(m.Messages(c.ID), func(m messenger.Message) bool { return m.Text == "This tip is in the spool." })
+		}
+		if slices.ContainsFunc(m.Contacts(), hasTip) {
+			t.Fatal("the released desk had already filed the tip")
+		}
+
+		contacts := m.Contacts()
+		filer := contacts[slices.IndexFunc(contacts, func(c messenger.Contact) bool { return c.Name == "Filer" })].ID
+		if notes := m.Notes(filer); len(notes) != 1 || notes[0].Text != "Check the dates." {
+			t.Errorf("the notes are %+v", notes)
+		}
+		if file, err := m.ReadFile(filer, 2); err != nil || !bytes.Equal(file.Data, f.bytes("whole.bin")) {
+			t.Errorf("the file has %d bytes: %v", len(file.Data), err)
+		}
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		m.Run(ctx, messenger.Transport{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
+		if !slices.ContainsFunc(m.Contacts(), hasTip) {
+			t.Errorf("the tip is not among %+v", m.Contacts())
+		}
 	})
 }
 

@@ -3,6 +3,7 @@
 package released
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,6 +31,9 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 				n.wantWaitingAnswer()
 			}
 			n.wantTipsAndMessages(r)
+			if r == third {
+				n.wantHalfSentFile()
+			}
 		})
 
 		// Only the commit records say which workers have a board. The oldest are those of the replaced ledger.
@@ -106,6 +110,13 @@ func (n *network) wantTipsAndMessages(r release) {
 	n.until("the source to learn of the delivery", func(output []byte) bool {
 		return slices.Contains(decode[inbox](n.t, output).texts(messenger.Delivered), n.text("long.txt"))
 	}, "deaddrop", "inbox", "--store", "source", "--json")
+}
+
+func (n *network) wantHalfSentFile() {
+	n.startMessengers("unlisted", "filer")
+	n.until("the rest of the file", func([]byte) bool {
+		return bytes.Equal(n.bytes("saved.bin"), n.bytes("half.bin"))
+	}, "deaddrop", "save", "--store", "unlisted", "Filer", "3", "saved.bin")
 }
 
 // texts returns those of the messages in a state, sorted.

@@ -7,7 +7,7 @@ import (
 )
 
 // One machine of position 1 has a quarter of its link from just before a round's uploads, and there is a spare. From its
-// second round on, no round may abort, the machine's gateway has no clients, and a round may take 1.15 times a calm one.
+// second round on, no round may abort, the machine's gateway keeps only its TLS clients, and a round may take 1.15 times a calm one.
 //
 // The order of goroutines moves any round by over a second, and now and then one client's reply by five. So the limit is
 // for the median of three rounds, and allows for the calm one's luck. A gateway that keeps its clients doubles every round.
@@ -23,8 +23,16 @@ func TestOneNarrowLinkHardlySlowsARound(t *testing.T) {
 		w.sleepUntil((firstShort + 3) * period)
 		w.do(func() {
 			for round := firstShort + 1; round <= c.rounds; round++ {
-				if kept := len(w.admitted[[2]int{round, slow}]); kept > c.clients/50 {
-					t.Errorf("the slow gateway accepted %d uploads in round %d", kept, round)
+				connections, datagrams := 0, 0
+				for client := range w.admitted[[2]int{round, slow}] {
+					if client%c.tlsOneIn == 0 {
+						connections++
+					} else {
+						datagrams++
+					}
+				}
+				if datagrams > c.clients/50 || connections == 0 {
+					t.Errorf("in round %d the slow gateway accepted %d uploads by datagram, and %d over TLS", round, datagrams, connections)
 				}
 			}
 		})

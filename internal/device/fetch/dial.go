@@ -99,7 +99,7 @@ func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
 		id := gatewayID(gateway)
 		config := n.DialTLS(id)
 		config.NextProtos = []string{protocol}
-		conn, err := connlimit.DatedClient(ctx, raw, config)
+		conn, err := handshake(ctx, raw, config)
 		if dates, ok := errors.AsType[*connlimit.DatesError](err); ok {
 			// The thief of a revoked key has no say about the clock.
 			if invalid := n.CheckStillValid(id, dates.Chain); errors.Is(invalid, netconf.ErrRevoked) {
@@ -115,6 +115,46 @@ func TLS(n *netconf.Network, plain Dial, protocol string) Dial {
 		}
 		return conn, nil
 	}
+}
+
+type patienceKey struct{}
+
+type patience struct {
+	ctx    context.Context // without the dial's timeout
+	until  time.Time
+	queued func()
+}
+
+// Patiently dials with a timeout. If the gateway says within that time that the TLS handshake waits in
+// its queue, it calls queued, and the limit is inQueue instead. It ignores that if inQueue is shorter.
+func Patiently(ctx context.Context, dial Dial, gateway int, timeout, inQueue time.Duration, queued func()) (net.Conn, error) {
+	if inQueue >= timeout {
+		ctx = context.WithValue(ctx, patienceKey{}, patience{ctx, time.Now().Add(inQueue), queued})
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return dial(ctx, gateway)
+}
+
+func handshake(ctx context.Context, raw net.Conn, config *tls.Config) (*connlimit.Conn, error) {
+	p, patient := ctx.Value(patienceKey{}).(patience)
+	if !patient {
+		return connlimit.DatedClient(ctx, raw, config)
+	}
+
+	longer, cancel := context.WithDeadline(p.ctx, p.until)
+	defer cancel()
+	stopTimeout := context.AfterFunc(ctx, cancel)
+	defer stopTimeout()
+	conn, err := connlimit.DatedClient(connlimit.OnWait(longer, func() {
+		if stopTimeout() {
+			p.queued()
+		}
+	}), raw, config)
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		err = ctx.Err()
+	}
+	return conn, err
 }
 
 // CheckNotRevoked fails if a connection's certificate has turned out to be revoked since its handshake.

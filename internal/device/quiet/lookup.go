@@ -30,6 +30,10 @@ func (g Gate) addTo(dial DialFunc) DialFunc {
 	}
 }
 
+// keepAlive is the silence after which TCP sends a probe. Go's default would cost two packets in each round of 30 s.
+// But a period can be an hour long, and a NAT may forget a connection that is idle for a few minutes.
+const keepAlive = time.Minute
+
 // dialDirect is net.Dialer's DialContext, behind the gates in its context. It does not change which
 // resolver the system uses. Go's own, which is the one on Linux, waits at the gates. That of macOS
 // or Windows repeats its queries by itself, as the kernel repeats a segment.
@@ -37,7 +41,8 @@ func dialDirect(ctx context.Context, network, address string) (net.Conn, error) 
 	g := gateOf(ctx)
 	usual := net.DefaultResolver
 	dialer := net.Dialer{
-		Resolver: &net.Resolver{PreferGo: usual.PreferGo, StrictErrors: usual.StrictErrors, Dial: g.toNameServer(usual.Dial)},
+		KeepAlive: keepAlive,
+		Resolver:  &net.Resolver{PreferGo: usual.PreferGo, StrictErrors: usual.StrictErrors, Dial: g.toNameServer(usual.Dial)},
 		ControlContext: func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
 			g.wait(ctx)
 			return ctx.Err()

@@ -39,11 +39,12 @@ func (s *Session) dial(ctx context.Context, a core.Action) {
 	ctx, cancel := context.WithCancel(ctx)
 	c := &connection{gateway: a.Gateway, link: a.Link, close: cancel}
 	s.conns[c.link] = c
+	inQueue := s.machine.QueueTimeout()
 
 	s.tasks.Go(func() {
-		dialing, cancel := context.WithDeadline(ctx, a.Until)
-		conn, err := s.cfg.Dial(dialing, c.gateway)
-		cancel()
+		conn, err := fetch.Patiently(ctx, s.cfg.Dial, c.gateway, time.Until(a.Until), inQueue, func() {
+			s.updateIfCurrent(c, func(now time.Time) { s.machine.Queued(now, c.link) })
+		})
 		s.noteDates(err)
 		if err != nil {
 			s.disconnected(c, err)

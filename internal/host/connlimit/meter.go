@@ -67,6 +67,7 @@ type meter struct {
 	// longBuffers counts the server's connections that have a long buffer. It is nil if
 	// there is no limit, or if this connection has been counted.
 	longBuffers *atomic.Int64
+	waiting     func() // see OnWait; nil once anything has been read
 
 	handshakeBytes int // announced by the headers so far
 	undelivered    int // content of complete records since the handshake, less what Conn.Read returned
@@ -88,6 +89,10 @@ func (m *meter) Read(b []byte) (int, error) {
 	}
 
 	n, err := m.Conn.Read(b)
+	if m.waiting != nil && n == 1 {
+		m.waiting()
+	}
+	m.waiting = nil
 	if refused := m.follow(b[:n]); refused != nil {
 		return 0, refused
 	}

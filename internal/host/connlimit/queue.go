@@ -404,6 +404,9 @@ func (s *Server) HandshakeOver(stream net.Conn, p *Pending, timeout time.Duratio
 	defer timer.Stop()
 
 	scheduled := &scheduledConn{Conn: stream, pending: p, anonymous: s.config.ClientAuth == tls.NoClientCert}
+	if s.announces {
+		scheduled.announcement = mayAnnounce
+	}
 	// Thousands may be waiting for their first turns, so they do that with small stacks and no state of TLS.
 	if _, err := scheduled.Read(nil); err != nil {
 		stream.Close()
@@ -426,7 +429,8 @@ type scheduledConn struct {
 	since   time.Time // when it got the turn
 	// An anonymous client's last flight costs almost nothing, and needs no turn. If it waited for one
 	// behind every other source's hello, a long queue would let no handshake finish in time.
-	anonymous bool
+	anonymous    bool
+	announcement announcement
 }
 
 func (c *scheduledConn) Read(b []byte) (int, error) {
@@ -478,7 +482,7 @@ func (c *scheduledConn) awaitTurn() bool {
 			c.pending.Close()
 		}
 	})
-	hasTurn := <-granted
+	hasTurn := c.awaitGrant(granted)
 
 	c.SetReadDeadline(time.Now())
 	reading.Wait()
@@ -491,7 +495,7 @@ func (c *scheduledConn) Write(b []byte) (int, error) {
 	if c.pending != nil && c.anonymous && hasEncryptedRecord(b) {
 		c.pending = nil
 	}
-	return c.Conn.Write(b)
+	return c.writeRest(b)
 }
 
 // hasEncryptedRecord reports whether a flight of whole records follows the key exchange.

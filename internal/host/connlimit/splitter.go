@@ -42,7 +42,6 @@ func (s *splitter) Read(b []byte) (int, error) {
 
 // readRecord relies on the meter below, which refuses a long record by its header.
 func (s *splitter) readRecord() error {
-	const handshakeRecord = 22
 	if _, err := io.ReadFull(s.Conn, s.header[:]); err != nil {
 		return err
 	}

@@ -57,6 +57,7 @@ func (c *Conn) NetConn() net.Conn { return c.meter.Conn }
 
 func handshake(ctx context.Context, raw meter, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
 	c := &Conn{meter: raw}
+	c.meter.waiting, _ = ctx.Value(waitKey{}).(func())
 	c.Conn = side(&c.meter, config)
 
 	if err := c.HandshakeContext(ctx); err != nil {
@@ -185,6 +186,7 @@ type Server struct {
 	config      *tls.Config
 	longBuffers *atomic.Int64 // see meter
 	peer        peerKind
+	announces   bool // see AnnounceWaits
 }
 
 // NewServer returns a server whose peers may send records of any length.

@@ -15,6 +15,9 @@ func TestASteadyRoundMakesNoHandshakeBetweenServers(t *testing.T) {
 	if r.Committed != s.load.Rounds || r.Calls == 0 || r.Handshakes != 0 {
 		t.Errorf("want every round committed, with calls and without handshakes:\n%v", r)
 	}
+	if r.ByEndpoint["append"] == 0 || r.ByEndpoint["echo"] == 0 || r.ByEndpoint["stats"] != 0 {
+		t.Errorf("want the servers' calls by endpoint, without the operator's: %#v", r.ByEndpoint)
+	}
 	if s.Traffic(t.Context()).Handshakes == 0 {
 		t.Error("the handshakes at the start were not counted")
 	}

@@ -49,6 +49,7 @@ type Result struct {
 	Violations int                         `json:"violations"`
 	ByKind     map[check.ViolationKind]int `json:"breaches,omitempty"`
 	Examples   []check.Violation           `json:"examples,omitempty"`
+	Histories  []check.History             `json:"histories,omitempty"`
 
 	Counts
 	Uninformed     int `json:"uninformed"`
@@ -85,6 +86,7 @@ type Result struct {
 	OtherPeakRSS   int64        `json:"other_servers_peak_rss_bytes"`
 	WANBytes       int64        `json:"wan_bytes_per_round"`
 	Calls          int64        `json:"server_calls_per_round"`
+	ByEndpoint     CallCounts   `json:"server_calls_by_endpoint,omitempty"`
 	Handshakes     float64      `json:"server_handshakes_per_round"`
 	Growth         *Growth      `json:"growth,omitempty"`
 	TableFigures
@@ -100,7 +102,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 	cpu := cost.totalCPU()
 	r := &Result{
 		Clients: w.Clients, Rounds: w.Rounds, Period: Seconds(w.Period.Seconds()), Noise: w.Noise, Direct: w.Direct,
-		Violations: report.Violations(), ByKind: report.ByKind, Examples: report.Examples,
+		Violations: report.Violations(), ByKind: report.ByKind, Examples: report.Examples, Histories: report.Histories,
 		ServerCPU:      Seconds(cpu.All.Seconds() / float64(w.Rounds)),
 		ServerPeakRSS:  cost.PeakRSS,
 		GatewayCPU:     Seconds(cpu.Gateways.Seconds() / float64(w.Rounds)),
@@ -116,6 +118,7 @@ func Summarise(spec load.Spec, n *netconf.Network, report *check.Report, cost Co
 		GeneratorDrops: report.Overflows,
 		WANBytes:       cost.Traffic.WANBytes / int64(w.Rounds),
 		Calls:          cost.Traffic.Calls / int64(w.Rounds),
+		ByEndpoint:     callsPerRound(cost.Traffic, w.Rounds),
 		Handshakes:     float64(cost.Traffic.Handshakes) / float64(w.Rounds),
 		FaultReport:    FaultReport{NotRun: append(w.TrafficNotRun(), prefixes.NotRun...), Rows: rows(report.Rounds[w.Warmup:], cost, w.Direct)},
 	}
@@ -183,6 +186,7 @@ func (r *Result) String() string {
 	fmt.Fprintf(&s, "servers     %.1f CPU-seconds and %.1f MB between positions a round; peak memory %.0f MB\n",
 		r.ServerCPU, float64(r.WANBytes)/1e6, float64(r.ServerPeakRSS)/1e6)
 	fmt.Fprintf(&s, "            %d calls and %.1f handshakes between them a round\n", r.Calls, r.Handshakes)
+	fmt.Fprintf(&s, "            most of them: %v\n", r.ByEndpoint)
 	if !r.Direct {
 		fmt.Fprintf(&s, "gateways    %d of the servers, with %.1f of those CPU-seconds and %.0f MB of that memory\n",
 			r.Gateways, r.GatewayCPU, float64(r.GatewayPeakRSS)/1e6)
@@ -193,6 +197,9 @@ func (r *Result) String() string {
 	s.WriteString(r.Growth.lines())
 	s.WriteString(r.Generator.lines())
 	s.WriteString(r.FaultReport.lines())
+	for _, h := range r.Histories {
+		fmt.Fprintf(&s, "history     %v\n", h)
+	}
 	fmt.Fprintf(&s, "violations  %d", r.Violations)
 	for _, v := range r.Examples {
 		fmt.Fprintf(&s, "\n  %v (one of %d)", v, r.ByKind[v.Kind])

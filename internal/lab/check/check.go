@@ -105,6 +105,8 @@ type Report struct {
 	Unpaid   int
 	Counters map[Counter]int64
 	Examples []Violation // the first few of each kind
+	// Histories explain the examples of a missing outcome, and the slowest reply.
+	Histories []History
 }
 
 // Violations counts the violations of all kinds.
@@ -182,6 +184,9 @@ func Check(run Run, record Record) (*Report, error) {
 	if err := c.traceFakes(run, record); err != nil {
 		return nil, err
 	}
+	if err := c.addHistories(run, record); err != nil {
+		return nil, err
+	}
 	return &c.Report, nil
 }
 
@@ -199,6 +204,8 @@ func (c *checker) readOutside(run Run, record Record) error {
 			c.Overflows += int(e.At)
 		case Counted:
 			c.Counters[Counter(e.Gateway)] += e.At
+		case Stopped:
+			c.stops = append(c.stops, e)
 		case Unpaid:
 			c.Unpaid++
 			if !run.MayDuplicate {
@@ -250,6 +257,7 @@ func (c *checker) conclude(part *checker, r Round, deadline int64) {
 	part.countIncluded(&r, deadline)
 	part.checkBoard(&r, deadline)
 	c.Rounds = append(c.Rounds, r)
+	c.noteSlowest(part.clients, r.Round, deadline)
 	c.requests.merge(part.requests)
 	c.requests.judge(&c.Report, int64(r.Round)-keysAhead)
 
@@ -289,6 +297,8 @@ type checker struct {
 	wrong map[Digest][]Violation
 
 	requests requestCounts
+	stops    []Event // one for each generator
+	slowest  lateReply
 
 	reading  reading
 	fakes    map[Digest]uint64 // the boxes that no client of their round sent, and that round

@@ -73,6 +73,11 @@ const (
 	Due
 	// Left is the end of a visit, while the visitor waited for the round or in the period after its deadline.
 	Left
+	// RequestLost and ResponseLost are datagrams that the emulated link dropped. Only a History uses them.
+	RequestLost
+	ResponseLost
+	// Stopped is in round 0. It is the end of the generator whose clients begin with Client.
+	Stopped
 )
 
 // A Counter is a total that the generators keep. No promise depends on one.

@@ -162,7 +162,7 @@ func (c *checker) read(round uint64, record Record) error {
 			s.wrongReason = s.wrongReason || (s.mustBeRefused() && e.Status != s.demanded && e.Status != wire.Renew)
 		case Entered:
 			s.entered = true
-		case Asked, Restarted, Resumed:
+		case Asked, Restarted, Resumed, RequestLost, ResponseLost:
 		case Stalled:
 			s.stalled = true
 		case Outcome:

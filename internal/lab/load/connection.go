@@ -35,6 +35,7 @@ type connection struct {
 	gateway int
 	link    uint8
 	timeout time.Duration // of the handshake
+	inQueue time.Duration // see core.Machine.QueueTimeout
 	client  *client
 	cancel  context.CancelFunc // nil while it is in the queue
 	conn    net.Conn           // nil until the handshake has finished
@@ -50,7 +51,7 @@ func (l *loop) dial(c *client, a core.Action, now time.Time) {
 		c.machine.Disconnected(now, a.Link)
 		return
 	}
-	t := &connection{gateway: a.Gateway, link: a.Link, timeout: a.Until.Sub(now), client: c}
+	t := &connection{gateway: a.Gateway, link: a.Link, timeout: a.Until.Sub(now), inQueue: c.machine.QueueTimeout(), client: c}
 	c.conns[a.Link] = t
 	l.queueDial(t)
 }
@@ -170,9 +171,9 @@ func (l *loop) report(t *connection, event func(c *client, at time.Time)) {
 // connect makes a connection, and leaves it to a new goroutine. The handshake has grown this one's
 // stack to several times what reading needs.
 func (l *loop) connect(ctx context.Context, t *connection, dial fetch.Dial, brief bool) {
-	dialing, cancel := context.WithTimeout(ctx, t.timeout)
-	conn, err := dial(dialing, t.gateway)
-	cancel()
+	conn, err := fetch.Patiently(ctx, dial, t.gateway, t.timeout, t.inQueue, func() {
+		l.report(t, func(c *client, at time.Time) { c.machine.Queued(at, t.link) })
+	})
 
 	l.pool.tasks.Go(func() {
 		if err == nil {

@@ -273,6 +273,7 @@ func Run(ctx context.Context, spec Spec, progress func(Progress)) error {
 	rounds.Wait()
 	giveUp.Stop()
 	stop()
+	g.recorder.mark(0, 0, check.Stopped)
 	if err := errors.Join(running.Wait(), g.recorder.close()); err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (l *loop) receive(socket int, p packet) {
 		return
 	}
 
-	for _, delay := range transit(l.link, new([2]time.Duration)) {
+	for _, delay := range l.cross(r, check.ResponseLost, p.at) {
 		data := slices.Clone(p.data)
 		at := p.at.Add(delay + reading)
 		l.requests.hold(id)

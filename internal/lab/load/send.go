@@ -155,8 +155,9 @@ func (l *loop) writeOut(out *outgoing) {
 func (l *loop) delay(out outgoing) {
 	now := time.Now()
 	out.data = slices.Clone(out.data)
-	c := &l.clients[l.requests.at(out.request).client]
-	for _, delay := range transit(l.link, new([2]time.Duration)) {
+	r := l.requests.at(out.request)
+	c := &l.clients[r.client]
+	for _, delay := range l.cross(r, check.RequestLost, now) {
 		l.requests.hold(out.request)
 		// A timer is half a slot late on average.
 		l.at(now.Add(max(delay-slot/2, 0)), c, func(*client) {
@@ -164,6 +165,15 @@ func (l *loop) delay(out outgoing) {
 			l.requests.release(out.request)
 		})
 	}
+}
+
+// cross is transit, for a request or one of its responses. It records the loss of either, if it is about an onion.
+func (l *loop) cross(r *sentRequest, lost check.Kind, at time.Time) []time.Duration {
+	delays := transit(l.link, new([2]time.Duration))
+	if len(delays) == 0 && (r.kind == wire.Upload || r.kind == wire.Claim) {
+		l.g.recorder.addOn(uint64(r.round), int(l.clients[r.client].number), int(r.stream), check.Event{Kind: lost}, at)
+	}
+	return delays
 }
 
 // enqueue hands a datagram that is sealed to its socket. Only now has it paid for any response.

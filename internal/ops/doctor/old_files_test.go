@@ -17,7 +17,7 @@ func TestDoctorRefusesFilesOfAnEarlierRelease(t *testing.T) {
 	for _, c := range []struct{ node, file, want string }{
 		{"gateway0.p1", "pages-7-0", "format 2"},
 		{"worker0.p1", "replies-7-0", "format 1"},
-		{"replica0.p1", "ledger/v3-from-0/member", "ledger replace"},
+		{"replica0.p1", "ledger/v2-from-0/member", "ledger replace"},
 	} {
 		node := files.Node(id(c.node))
 		path := filepath.Join(node.Data(), c.file)

@@ -21,9 +21,9 @@ const (
 
 // What one machine carries in a round that may take half of the Period, while a zone is lost.
 const (
-	steadyClients   = 250_000 // at position 1, which also has the gateways
-	visitingClients = 200_000 // the same, if each arrival also takes a handshake
-	mixedOnions     = 330_000 // at the other positions
+	steadyClients   = 167_000 // at position 1, which also has the gateways
+	visitingClients = 133_000 // the same, if each arrival also takes a handshake
+	mixedOnions     = 280_000 // at the other positions
 )
 
 // headroom is the capacity for each client, since clients spread unevenly over the gateways.

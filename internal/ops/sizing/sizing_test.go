@@ -11,8 +11,15 @@ import (
 // The figures on the right are those of docs/performance.md.
 func TestPlansAgreeWithTheRuns(t *testing.T) {
 	five, _ := For(5_000_000, 300_000)
-	if got := five.Steady[0]; got.Machines != 30 || got.Spares != 2 {
-		t.Errorf("5,000,000 clients lost a zone of 30 machines with two spares, and the plan has %+v", got)
+	if got := five.Steady[0]; got.Machines*(zones-1)/zones != 30 {
+		t.Errorf("5,000,000 clients needed all of 30 machines on busy hosts, and the plan has %+v", got)
+	}
+	if got := five.Steady[2]; got.Machines != 30 || got.Spares != 2 {
+		t.Errorf("position 3 carried them through a lost zone of 30 machines, and the plan has %+v", got)
+	}
+	one, _ := For(1_000_000, 300_000)
+	if got := one.Steady[0]; got.Machines <= 6 {
+		t.Errorf("1,000,000 clients took over 15 s through a lost zone of six machines, and the plan has %+v", got)
 	}
 	if got := five.ShortVisits[1]; got.TableServers != 18 || got.TablesShare {
 		t.Errorf("25,000 arrivals a second need 11 table servers outside any one zone, and the plan has %+v", got)

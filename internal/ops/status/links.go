@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -90,6 +91,7 @@ func (v *View) checkLinks(n *netconf.Network, answers []survey.Answer) {
 
 // takesClients reports whether some gateway to which clients are sent may be able to take their uploads.
 // One that answers counts as able unless the open round has been announced, and the last rounds have ended.
+// One with another protocol cannot be tried, and counts as able while rounds have clients.
 func (v *View) takesClients(e *netconf.Edition, answers []survey.Answer) bool {
 	announced := slices.ContainsFunc(answers, func(a survey.Answer) bool {
 		return slices.ContainsFunc(a.Report.Rounds, func(r health.Round) bool {
@@ -108,6 +110,9 @@ func (v *View) takesClients(e *netconf.Edition, answers []survey.Answer) bool {
 		asked = true
 		unable := a.Report.Waiting != "" && (!a.Gateway.Ticket || !a.Gateway.Keys || a.Gateway.CutOff)
 		if a.Err == nil && !(due && unable) {
+			return true
+		}
+		if errors.Is(a.Err, survey.ErrOtherProtocol) && v.Uploads > 0 {
 			return true
 		}
 	}

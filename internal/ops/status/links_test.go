@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/internal/server/health"
+	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // viewWithCut shows three machines in three zones, which started in the given round. Round 101 is open.
@@ -48,6 +49,23 @@ func TestAPositionWithoutGatewaysIsStalled(t *testing.T) {
 	}
 	if v := viewOf("abc", "gateway0", "gateway1", "gateway2")(); v.State != Stalled {
 		t.Errorf("with none:\n%s", v.Text(false))
+	}
+}
+
+// During an upgrade, the gateways get the new program last.
+func TestGatewaysOfAnotherProtocolAreNoStallWhileRoundsHaveClients(t *testing.T) {
+	n, _ := nt.Found(machines("abc"))
+	answers := answersIn(n, 101)
+	for i, a := range answers {
+		if a.ID.Role == netconf.Gateway {
+			answers[i] = survey.Answer{ID: a.ID, Err: rpc.Printable(survey.ErrOtherProtocol)}
+		}
+	}
+	for uploads, want := range []string{Stalled, Degraded} {
+		answers[0].Report.Uploads = uploads
+		if v := Summarize(n, 1, n.Opens(101), answers); v.State != want || !strings.Contains(v.Text(false), "does not speak") {
+			t.Errorf("want %s with %d uploads:\n%s", want, uploads, v.Text(false))
+		}
 	}
 }
 

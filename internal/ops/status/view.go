@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/deaddrop/internal/ops/survey"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/server/rpc"
 )
 
 // The states of a position, besides Stalled: its last two rounds failed, its
@@ -233,10 +232,6 @@ func (v *View) problem(format string, args ...any) {
 }
 
 func (v *View) checkRounds(e *netconf.Edition, answers []survey.Answer) (state string) {
-	if v.Quorum == 0 && slices.ContainsFunc(answers, func(a survey.Answer) bool { return errors.Is(a.Err, rpc.ErrOldRelease) }) {
-		v.problem("Nodes run an earlier release, which this program cannot ask, so rounds may be running after all. Use that release's status, or finish the upgrade.")
-		return Stalled
-	}
 	if !slices.ContainsFunc(v.Nodes, Node.answers) {
 		v.problem("No node answers. The fault may be this machine's: try deaddrop-server doctor with the same file.")
 		return Stalled

@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -146,7 +147,7 @@ func NewMux(position int, client *rpc.Client) *rpc.Mux {
 	mux.PaceMbit = client.PaceMbit()
 	Stats.Serve(mux, func(context.Context, rpc.Request, None) ([]byte, error) {
 		t := client.Traffic()
-		return json.Marshal(Traffic{WANBytes: t.WANBytes.Load(), Calls: t.Calls.Load(), Handshakes: t.Handshakes.Load()})
+		return json.Marshal(Traffic{WANBytes: t.WANBytes.Load(), Calls: t.Calls.Load(), Handshakes: t.Handshakes.Load(), ByEndpoint: mux.Calls()})
 	})
 	return mux
 }
@@ -154,14 +155,20 @@ func NewMux(position int, client *rpc.Client) *rpc.Mux {
 // A Traffic is a node's answer to Stats, in JSON. config.Traffic says what each field counts.
 type Traffic struct {
 	WANBytes, Calls, Handshakes int64
+	ByEndpoint                  map[string]int64 `json:",omitempty"` // see rpc.Mux.Calls
 }
 
 // Plus returns the sum of two counts.
-func (s Traffic) Plus(t Traffic) Traffic {
-	return Traffic{s.WANBytes + t.WANBytes, s.Calls + t.Calls, s.Handshakes + t.Handshakes}
-}
+func (s Traffic) Plus(t Traffic) Traffic { return s.add(t, +1) }
 
 // Since returns what has been added to an earlier count.
-func (s Traffic) Since(earlier Traffic) Traffic {
-	return Traffic{s.WANBytes - earlier.WANBytes, s.Calls - earlier.Calls, s.Handshakes - earlier.Handshakes}
+func (s Traffic) Since(earlier Traffic) Traffic { return s.add(earlier, -1) }
+
+func (s Traffic) add(t Traffic, sign int64) Traffic {
+	byEndpoint := map[string]int64{}
+	maps.Copy(byEndpoint, s.ByEndpoint)
+	for name, calls := range t.ByEndpoint {
+		byEndpoint[name] += sign * calls
+	}
+	return Traffic{s.WANBytes + sign*t.WANBytes, s.Calls + sign*t.Calls, s.Handshakes + sign*t.Handshakes, byEndpoint}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/harborline/deaddrop/internal/host/durable"
 	"github.com/harborline/deaddrop/internal/protocol/onion"
@@ -27,23 +26,13 @@ import (
 // A new format needs a new kind, because only its name tells an old file from a damaged one.
 const PageFile = "pages3"
 
-// oldKinds lists the kinds of file that each earlier version wrote, from version 1 on.
-var oldKinds = [][]string{{"page", "outcome", "boxes", "index"}, {"pages"}}
-
-// CheckFormat returns an error if a folder holds boards in an earlier format. A Store would
+// CheckFormat returns an error if a folder holds boards of commit 4cd39cd. A Store would
 // neither serve those files nor ever remove them.
 func CheckFormat(folder durable.Folder) error {
 	names, err := folder.List()
 	for _, name := range names {
-		isOfKind := func(kind string) bool {
-			_, ok := durable.RoundOf(name, kind)
-			return ok
-		}
-		for k, kinds := range oldKinds {
-			if slices.ContainsFunc(kinds, isOfKind) {
-				return fmt.Errorf("%s holds a board in format %d, but this program reads only format %d; delete the files whose names begin with %s-, and start the node again",
-					name, k+1, formatVersion, strings.Join(kinds, "-, "))
-			}
+		if _, isOld := durable.RoundOf(name, "pages"); isOld {
+			return fmt.Errorf("%s holds a board in format 2, but this program reads only format %d; delete the files whose names begin with pages-, and start the node again", name, formatVersion)
 		}
 	}
 	return err

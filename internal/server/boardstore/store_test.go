@@ -179,12 +179,10 @@ func TestTheOldFormatIsRefusedButDamageIsNot(t *testing.T) {
 		t.Errorf("a folder in the current format: %v", err)
 	}
 
-	for _, name := range []string{"page-7-0", "outcome-7-0", "boxes-7-0", "index-7-0", "pages-7-0"} {
-		nt.Must(0, folder.Write(name, nil))
-		if err := CheckFormat(folder); err == nil || !strings.Contains(err.Error(), name) {
-			t.Errorf("a folder with %s: %v", name, err)
-		}
-		nt.Must(0, folder.Remove(name))
+	const old = "pages-7-0"
+	nt.Must(0, folder.Write(old, nil))
+	if err := CheckFormat(folder); err == nil || !strings.Contains(err.Error(), old) {
+		t.Errorf("a folder with %s: %v", old, err)
 	}
 }
 

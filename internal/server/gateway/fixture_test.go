@@ -163,7 +163,7 @@ func (f *fixture) answer(ctx context.Context, at string, body []byte) []byte {
 	case "append":
 		log, _ := strconv.Atoi(path.Base(at))
 		for o := range slices.Chunk(body, onion.Size) {
-			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID(uint16(log%2)))
+			f.onions[round] = append(f.onions[round], (*onion.Onion)(o).ID(uint16(log%f.shards)))
 		}
 		return make([]byte, 4)
 	case "leftout":

@@ -62,6 +62,10 @@ const (
 	// rateGrowth is added to the rate for each outcome. Answers come in short bursts, which test no rate.
 	// A rate that is in full use thus grows by this part in a second.
 	rateGrowth = 0.25
+	// That soon undoes one cut. But other traffic may have caused many cuts and then ended, so a rate
+	// that has been in use for probeAfter without a drop grows by probeGrowth instead.
+	probeAfter  = 500 * time.Millisecond
+	probeGrowth = 2.0
 )
 
 // A pace is safe for concurrent use.
@@ -79,6 +83,7 @@ type pace struct {
 	busy    time.Duration // see timeOfFirstCopies
 	copying time.Time     // since when second copies have had a sender
 	rate    float64
+	clean   time.Duration // for how long outcomes have used the rate since the last drop
 	due     time.Time     // when the rate allows the next batch
 	look    time.Duration // see minLook
 	lowest  int           // the shortest queue of the present wait
@@ -184,12 +189,23 @@ func (p *pace) reserve(pr priority, n int, unsent func() int, began time.Time, w
 		return p.look
 	}
 
-	p.due = now.Add(time.Duration(float64(n)/p.rate*float64(time.Second)) - min(now.Sub(p.due), paceInterval))
+	takes := time.Duration(float64(n) / p.rate * float64(time.Second))
+	p.due = now.Add(takes - min(now.Sub(p.due), paceInterval))
 	p.sent += n
 	if pr != receipt {
-		p.rate = min(p.rate+rateGrowth*float64(n), p.most)
+		p.grow(n, takes)
 	}
 	return 0
+}
+
+// grow raises the rate for n outcomes, which take so long at it. The caller holds p.mu.
+func (p *pace) grow(n int, takes time.Duration) {
+	growth := rateGrowth
+	if p.clean > probeAfter {
+		growth = probeGrowth
+	}
+	p.rate = min(p.rate+growth*float64(n), p.most)
+	p.clean += takes
 }
 
 // queueIsLong reports whether a batch must wait for the kernel's queue. The caller holds p.mu.
@@ -219,6 +235,9 @@ func (p *pace) followDrops(now time.Time) {
 	}
 
 	drops := p.dropped()
+	if fresh && drops > p.drops {
+		p.clean = 0
+	}
 	if fresh && drops > p.drops && rateCut*p.rate > p.least {
 		p.rate = min(rateCut*p.rate, max(p.rate/2, tunnelRate))
 		p.due = now.Add(dropPause)

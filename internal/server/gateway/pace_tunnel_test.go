@@ -72,3 +72,25 @@ func TestThreeGatewaysFillTheTunnelThatTheyShare(t *testing.T) {
 		}
 	})
 }
+
+// Unpaced traffic fills the tunnel as the outcomes begin, and drives every gateway to its lowest rate.
+func TestThePaceRecoversSoonAfterABurstOfOtherTraffic(t *testing.T) {
+	const each, burst = 100_000, 2 * time.Second
+	bubble.Test(t, func(t *testing.T) {
+		link := &tunnel{rate: 130_000, room: 2000}
+		paces := []*pace{newPace(0, 0, link.drops), newPace(0, 0, link.drops), newPace(0, 0, link.drops)}
+		needed := 3 * each / link.rate
+
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() {
+			for range burst / time.Millisecond {
+				link.send(int(link.rate / 1000))
+				time.Sleep(time.Millisecond)
+			}
+		})
+		if took, _ := link.carry(t, paces, firstCopy, each, each, 0); (took - burst).Seconds() > 1.5*needed {
+			t.Errorf("the outcomes needed %.1f s, and ended %v after the burst", needed, took-burst)
+		}
+	})
+}

@@ -162,8 +162,8 @@ func (r *reporter) measure(round uint64) overload.Round {
 	m.Handshakes = int(l.handshakes.Swap(0))
 	m.LinkFull = l.link.congested.Load() || l.link.narrow.Load()
 	logs := r.Relay.TakeConfirmations()
-	m.LogsLate = logs.Late*lateOneIn > logs.Late+logs.InTime && (m.Taken-m.Confirmed)*lateOneIn > m.Taken &&
-		(m.Taken >= congestingUploads || m.Share < 1)
+	m.LogsLag = logs.Late*lateOneIn > logs.Late+logs.InTime && (m.Taken >= congestingUploads || m.Share < 1)
+	m.LogsLate = m.LogsLag && (m.Taken-m.Confirmed)*lateOneIn > m.Taken
 	m.Before = r.mixing(round - 1)
 
 	if m.Queue == overload.LastingQueue && !r.load.starved() {
@@ -180,11 +180,13 @@ func (r *reporter) mixing(number uint64) overload.Mixing {
 	}
 
 	e := r.Net.At(number)
+	light := fewUploads * e.Period.Seconds() * float64(e.Positions[0].Shards)
 	m := overload.Mixing{
 		Commit: mixed.Latency,
 		Finish: mixed.Latency,
 		Load:   float64(mixed.Uploads) / float64(e.Capacity),
-		Heavy:  float64(mixed.Uploads) >= fewUploads*e.Period.Seconds()*float64(e.Positions[0].Shards),
+		Heavy:  float64(mixed.Uploads) >= light,
+		Light:  light / float64(e.Capacity),
 	}
 	if round := r.knownRound(number); round != nil {
 		m.Finish = max(m.Finish, float64(round.lastSent.Load())/float64(e.Period))
@@ -264,7 +266,7 @@ func (r *reporter) probe(wanted float64) float64 {
 
 func (r *reporter) report() {
 	share := shareOf(r.controller.Share())
-	if r.controller.LogsLate() || r.load.link.congested.Load() || r.load.link.narrow.Load() {
+	if r.controller.LogsLate() || r.controller.Wary() || r.load.link.congested.Load() || r.load.link.narrow.Load() {
 		share = min(share, api.Congested)
 	}
 	r.setCores(r.controller.Cores)

@@ -62,6 +62,12 @@ func (g *Gateway) spans() (expected, spread wire.Span) {
 	return wire.SpanOf(t.expected, g.Net.Period), wire.SpanOf(needed, g.Net.Period)
 }
 
+// isFull reports whether one request from each client takes a noticeable part of the period. Clients use the same limit.
+func (g *Gateway) isFull() bool {
+	_, spread := g.spans()
+	return spread.Of(g.Net.Period) > g.Net.Period/30
+}
+
 // spreadOf lets a claim from each client, and its outcome, fit both one processor and the operator's ceiling.
 func (g *Gateway) spreadOf(clients int) time.Duration {
 	spread := time.Duration(float64(clients) * float64(requestCost) / g.load.coreShare())

@@ -33,10 +33,6 @@ const (
 	evidenceFile = "evidence1" // an evidence
 
 	maxSpans = 1024 // so that two such lists fit in one answer; see api.Rejoin
-
-	// The keys and values of a ledger in this format are the present ones, although etcd cannot run on it.
-	previousPrefix = "v3-from-"
-	replacedPrefix = "replaced-"
 )
 
 // commitRecords holds the outcome records of commits, by round.
@@ -128,11 +124,6 @@ func Replace(dir string, lowWater, open uint64, self int, stolen ...int) error {
 	if err := saveCommits(dir, open, stolen); err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
-	for _, name := range namesIn(dir, previousPrefix) {
-		if err := os.Rename(filepath.Join(dir, name), filepath.Join(dir, replacedPrefix+name)); err != nil {
-			return fmt.Errorf("ledger: %w", err)
-		}
-	}
 
 	epoch, found, _ := latestEpoch(dir) // Init reports an error
 	err = Init(dir, lowWater)
@@ -160,19 +151,19 @@ func namesIn(dir, prefix string) []string {
 	return names
 }
 
-// latestLedger returns the name of the data folder that a replica would run on, if there is one.
-func latestLedger(dir string) (found []string) {
-	var latest uint64
+// latestLedger returns the epoch of the data folder that a replica would run on, if there is one.
+// Unlike latestEpoch, it passes over a folder in an earlier format.
+func latestLedger(dir string) (latest uint64, found bool) {
 	for _, name := range namesIn(dir, epochPrefix) {
-		if epoch, ok := epochOf(name); ok && epoch >= latest {
-			latest = epoch
-			found = []string{name}
+		if epoch, ok := epochOf(name); ok {
+			latest = max(latest, epoch)
+			found = true
 		}
 	}
-	return found
+	return latest, found
 }
 
-// saveCommits adds the commits of the ledgers in dir to those that are saved there. It may be repeated.
+// saveCommits adds the commits of the ledger in dir to those that are saved there. It may be repeated.
 func saveCommits(dir string, open uint64, stolen []int) error {
 	s, err := readSaved(dir)
 	if isSystemError(err) {
@@ -188,8 +179,8 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 		stored, _ := os.ReadFile(filepath.Join(dir, name))
 		s.commits.add(stored)
 	}
-	for _, name := range slices.Concat(namesIn(dir, previousPrefix), latestLedger(dir)) {
-		data := filepath.Join(dir, name)
+	if epoch, found := latestLedger(dir); found {
+		data := dataDir(dir, epoch)
 		if isInUse(data) {
 			return errRunning
 		}
@@ -198,15 +189,14 @@ func saveCommits(dir string, open uint64, stolen []int) error {
 			return fmt.Errorf("cannot read the old ledger's commits; if that lasts, move %s away: %w", data, err)
 		}
 		maps.Copy(s.commits, commitsIn(file))
-		if epoch, ok := epochOf(name); ok {
-			closed := abortsIn(file, epoch)
-			s.Aborted = slices.DeleteFunc(s.Aborted, func(s record.Span) bool { return s[1] > epoch })
-			s.Aborted = append(s.Aborted, closed.Aborted.Reaching(epoch)...)
-			if closed.Below > 0 {
-				s.Last = closed
-			} else { // this ledger may have run rounds that the one before had closed
-				s.Last.Below = min(s.Last.Below, epoch)
-			}
+
+		closed := abortsIn(file, epoch)
+		s.Aborted = slices.DeleteFunc(s.Aborted, func(s record.Span) bool { return s[1] > epoch })
+		s.Aborted = append(s.Aborted, closed.Aborted.Reaching(epoch)...)
+		if closed.Below > 0 {
+			s.Last = closed
+		} else { // this ledger may have run rounds that the one before had closed
+			s.Last.Below = min(s.Last.Below, epoch)
 		}
 	}
 	if len(stolen) > 0 { // see mergeAborts

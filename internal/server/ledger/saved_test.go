@@ -30,7 +30,6 @@ func TestAReplacedLedgersCommitsAreKept(t *testing.T) {
 	c.commit(2, 5)
 	c.stop(1, 2)
 	check(t, os.RemoveAll(c.cfg[1].Dir))
-	check(t, os.Rename(dataDir(c.cfg[2].Dir, 0), filepath.Join(c.cfg[2].Dir, previousPrefix+"0")))
 
 	// A second replacement must not lose what the first has kept.
 	for _, epoch := range []uint64{50, 60} {

@@ -140,7 +140,7 @@ func (r round) assign(ctx context.Context) (record.Assignment, error) {
 	assignment, err := record.NewAssignment(edition, inTwoZones(edition, preferred, live))
 	assignment.Absent = r.absentGateways()
 	assignment.Silent = r.silentGateways()
-	assignment.Slow = slowGateways(edition, slices.Concat(probed.leftOut, probed.choked), slices.Concat(assignment.Absent, r.unheardGateways()))
+	assignment.Slow = slowGateways(edition, probed.shunned, slices.Concat(assignment.Absent, r.unheardGateways()))
 	assignment.DisksFull = slices.ContainsFunc(assignment.Logs, func(pair [2]record.IntakeReplica) bool {
 		return slices.Contains(full, pair[0].Worker) || slices.Contains(full, pair[1].Worker)
 	})

@@ -13,7 +13,7 @@ import (
 // A replica fetches the results of each probe, has them rated (slow.go), and uses the ratings twice:
 //
 //	for the next roster          a slow worker gets no piece and no reply table
-//	for the next intake record   a slow worker gets no log, and its machine's gateway no clients
+//	for the next intake record   a slow worker gets no log, and its machine's gateway may lose its clients (steering.go)
 
 // probeState is safe for concurrent use.
 type probeState struct {
@@ -73,8 +73,10 @@ func (r round) rateWorkers(ctx context.Context) {
 	for k, answer := range answers {
 		speeds[k] = api.DecodeSpeed(answer)
 	}
-	v := rateSpeeds(r.Net.Period, workers, speeds, r.probes.before(r.number))
+	earlier := r.probes.before(r.number)
+	v := rateSpeeds(r.Net.Period, workers, speeds, earlier)
 	v.leftOut = tooSlow(v.ratings, ratedWorkers(v.ratings), edition.Positions[r.Self.Position-1].Shards)
+	v.shunned = shunnedMachines(v, earlier)
 	r.monitor.noteShardFetch(v.fetch)
 
 	p := r.probes.of(r.number)

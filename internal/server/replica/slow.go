@@ -89,6 +89,10 @@ type rating struct {
 	crippling bool // it is so slow that rounds may abort
 	doubtful  bool // it moves no work; see markDoubtful
 	old       bool // see carriedOver
+
+	// lag is its excess by this probe alone, whatever earlier ones found. plain says that one probe is enough to show that.
+	lag   time.Duration
+	plain bool
 }
 
 // A verdict is what follows from one probe.
@@ -98,6 +102,7 @@ type verdict struct {
 	fetch   time.Duration // the usual time for a shard, beside the links' other traffic
 	choked  []int         // see chokedWorker
 	leftOut []int         // the workers that get no work, if all that were rated stay up
+	shunned []int         // see shunnedMachines
 }
 
 // rateSpeeds takes the result of each serving worker's probe, and rates those that have one. earlier has the verdicts
@@ -132,6 +137,7 @@ func rateSpeeds(period time.Duration, serving []netconf.ID, speeds []api.Speed, 
 		y := yardstickOf(serving[k], period, v, earlier)
 		r := rating{times: all[k], worker: serving[k], slow: true}
 		r.crippling = r.excess(y.usual, y.crippling) >= max(minCrippling, period/20)
+		r.lag, r.plain = lagOf(r.times, yardstickOf(serving[k], period, v, nil), period)
 		if r.crippling {
 			crippling = append(crippling, r)
 		} else {
@@ -299,24 +305,4 @@ func tooSlow(ratings []rating, able []netconf.ID, pieces ...int) (workers []int)
 func fits(pieces, workers int) bool {
 	busiest := func(workers int) int { return (pieces + workers - 1) / workers }
 	return workers >= min(pieces, minHeirs) && busiest(workers) == busiest(workers+1)
-}
-
-// slowGateways returns the gateways that should send their clients away: those on the machines of some workers that are too
-// slow, the slowest first. Enough gateways remain for the capacity, without counting those that may be of no use to clients.
-func slowGateways(e *netconf.Edition, slow, useless []int) (gateways []int) {
-	serving := e.Serving(1, netconf.Gateway)
-	useful := slices.DeleteFunc(slices.Clone(serving), func(id netconf.ID) bool { return slices.Contains(useless, id.Index) })
-	for _, worker := range slow {
-		for _, gateway := range serving {
-			if beside, ok := e.WorkerBeside(gateway); !ok || beside.Index != worker || slices.Contains(gateways, gateway.Index) {
-				continue
-			}
-			others := slices.DeleteFunc(slices.Clone(useful), func(id netconf.ID) bool { return id == gateway })
-			if len(others) >= max(2, e.Positions[0].GatewaysNeeded()) {
-				useful = others
-				gateways = append(gateways, gateway.Index)
-			}
-		}
-	}
-	return gateways
 }

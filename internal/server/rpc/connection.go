@@ -1,9 +1,7 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -27,18 +25,13 @@ const (
 	unaskedRate      = 64 << 10
 )
 
-// ErrOldRelease is the error of a call to a node of the first release.
-var ErrOldRelease = errors.New("the peer speaks only HTTP/1.1, so it runs an earlier release; run the same release on all nodes")
-
 // A connection is one connection to a peer. It is safe for concurrent use.
 type connection struct {
 	net.Conn // with TLS
 	calls    *multiplex.Caller
 	warmed   atomic.Bool // see Client.Warm
 
-	allowance  atomic.Int64 // bytes that the peer may still send at full speed
-	greeted    bool         // something has been read
-	oldRelease atomic.Bool
+	allowance atomic.Int64 // bytes that the peer may still send at full speed
 
 	expecting atomic.Bool // a call has been sent since the last bytes arrived
 	watchdog  *time.Timer // runs check
@@ -112,11 +105,7 @@ func (c *connection) send(ctx context.Context, call multiplex.Call) (status int,
 		c.watchdog.Reset(quietAfter)
 	}
 
-	status, body, err = c.calls.Call(ctx, call)
-	if err != nil && c.oldRelease.Load() {
-		return 0, nil, ErrOldRelease
-	}
-	return status, body, err
+	return c.calls.Call(ctx, call)
 }
 
 // Read is called only by c.calls, from one goroutine.
@@ -127,11 +116,6 @@ func (c *connection) Read(b []byte) (int, error) {
 	}
 
 	c.expecting.Store(false)
-	if !c.greeted {
-		c.greeted = true
-		c.oldRelease.Store(bytes.HasPrefix(b[:n], []byte("HTTP/1.")))
-	}
-
 	unasked := -c.allowance.Add(int64(-n))
 	if unasked > 0 {
 		c.allowance.Add(unasked)

@@ -1,15 +1,12 @@
 package rpc
 
 import (
-	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -154,28 +151,14 @@ func TestAnotherPositionsBytesAreReadAtALimitedRate(t *testing.T) {
 	}
 }
 
-func TestNodesOfAnEarlierReleaseAreRefusedClearly(t *testing.T) {
-	t.Run("as callers", func(t *testing.T) {
-		peer := listenAsWorker0(t)
-		peer.serve(t, NewMux(1))
-		conn := nt.Must(Dial(t.Context(), peer.worker(1), worker0, peer.listener.Addr().String()))
-		defer conn.Close()
-		io.WriteString(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
-		resp := nt.Must(http.ReadResponse(bufio.NewReader(conn), nil))
-		if resp.StatusCode != http.StatusHTTPVersionNotSupported || !resp.Close {
-			t.Errorf("got %+v", resp)
-		}
-	})
+func TestACallerOfAnotherProtocolGetsNoAnswer(t *testing.T) {
+	peer := listenAsWorker0(t)
+	peer.serve(t, NewMux(1))
+	conn := nt.Must(Dial(t.Context(), peer.worker(1), worker0, peer.listener.Addr().String()))
+	defer conn.Close()
 
-	t.Run("as servers", func(t *testing.T) {
-		peer := listenAsWorker0(t)
-		go http.Serve(tls.NewListener(peer.listener, peer.net.ListenTLS(peer.worker(1).TLS)), NewMux(1))
-		client := Connect(peer.worker(1))
-		for range 20 {
-			_, err := client.Do(t.Context(), Call{To: worker0, Path: PingPath})
-			if err == nil || !strings.Contains(err.Error(), "run the same release") {
-				t.Fatal(err)
-			}
-		}
-	})
+	io.WriteString(conn, "GET /echo HTTP/1.1\r\nHost: node\r\n\r\n")
+	if answer, _ := io.ReadAll(conn); len(answer) > 0 {
+		t.Errorf("got %q", answer)
+	}
 }

@@ -3,11 +3,13 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/protocol/netconf"
+	"github.com/harborline/deaddrop/internal/server/rpc/multiplex"
 )
 
 // servePrefixes returns some bytes, and a Mux that gives position 2 as many of them as it asks for.
@@ -119,4 +122,76 @@ func TestAStripeKeepsToItsPartOfThePace(t *testing.T) {
 			t.Errorf("the last block left after %v, want %v", took, want)
 		}
 	})
+}
+
+// A timedWriter notes the length and the time of each write.
+type timedWriter struct {
+	http.ResponseWriter
+	began  time.Time
+	writes []string
+}
+
+func (w *timedWriter) Write(b []byte) (int, error) {
+	w.writes = append(w.writes, fmt.Sprint(len(b), " at ", time.Since(w.began)))
+	return len(b), nil
+}
+
+// The tests in test/privacy see no stripes, but show that an answer's length is public.
+func TestAStripeShowsOnlyItsAnswersLength(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		observe := func(stripe int, answer []byte) []string {
+			w := &timedWriter{ResponseWriter: httptest.NewRecorder(), began: time.Now()}
+			stripeWriter{w, stripe, 100}.Write(answer)
+			return append(w.writes, fmt.Sprint(w.Header()))
+		}
+
+		content, _ := servePrefixes()
+		for _, size := range []int{0, 1, stripeBlock, stripes*stripeBlock + 1, len(content)} {
+			for stripe := range stripes {
+				if full, empty := observe(stripe, content[:size]), observe(stripe, make([]byte, size)); !slices.Equal(full, empty) {
+					t.Errorf("stripe %d of %d bytes is %q, but for zeros %q", stripe, size, full, empty)
+				}
+			}
+		}
+	})
+}
+
+// A caller works on each prefix at once. So a peer must not be able to change one, or have bytes reported that it never sent.
+func TestHostileStripesChangeNoReportedPrefix(t *testing.T) {
+	const limit = 6 * stripeBlock
+	random := rand.New(rand.NewPCG(1, 2))
+	whole := 0
+	for trial := range 200 {
+		var reported []byte
+		a := &assembly{call: multiplex.Call{Limit: limit, OnProgress: func(prefix []byte) {
+			if !bytes.HasPrefix(prefix, reported) || bytes.IndexByte(prefix, 0) >= 0 || cap(prefix) > limit {
+				t.Fatalf("trial %d: a wrong prefix of %d bytes came after one of %d", trial, len(prefix), len(reported))
+			}
+			reported = bytes.Clone(prefix)
+		}}}
+
+		total := random.IntN(limit + stripeBlock)
+		sometimes := func() int { return [16]int{-1, 1}[random.IntN(16)] }
+		var unsent [stripes][]byte
+		for stripe := range unsent {
+			content := bytes.Repeat([]byte{byte(1 + stripe)}, max(stripeLength(stripe, total)+sometimes(), 0))
+			unsent[stripe] = append(binary.BigEndian.AppendUint32(nil, uint32(total+sometimes())), content...)
+		}
+
+		// As on a connection, an error ends only its own stripe at once.
+		for slices.ContainsFunc(unsent[:], func(b []byte) bool { return len(b) > 0 }) {
+			stripe := random.IntN(stripes)
+			n := min(len(unsent[stripe]), 1<<random.IntN(18))
+			if n > 0 && a.add(stripe, unsent[stripe][:n]) != nil {
+				n = len(unsent[stripe])
+			}
+			unsent[stripe] = unsent[stripe][n:]
+		}
+		if len(reported) == total {
+			whole++
+		}
+	}
+	if whole < 20 || whole > 180 {
+		t.Errorf("%d of 200 answers were whole", whole)
+	}
 }

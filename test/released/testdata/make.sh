@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes a release's archive with the programs of that commit. It needs curl, jq and zstd, and takes about two minutes.
+# Makes a release's archive with the programs of that commit. It needs curl, jq and zstd, and takes about four minutes.
 #
 #   git worktree add /tmp/released cadb7796
 #   go -C /tmp/released build -o bin/ ./cmd/...
@@ -25,6 +25,7 @@ done
 
 declare -A pid
 is_later() { [ "$release" != cadb7796 ]; } # the first release had no zones or table servers
+has_files() { is_later && [ "$release" != 0695a79b ]; } # the earlier archives were made without this part
 start() { for n; do deaddrop-server node "$n/node.toml" >>"logs/${n//\//-}" 2>&1 & pid[$n]=$!; done; }
 chat() { for n; do deaddrop chat --store "$n" --json >"logs/$n.json" 2>>"logs/$n" & pid[$n]=$!; done; for n; do await test -s "logs/$n.json"; done; }
 stop() { for n; do kill "${pid[$n]}"; done; for n; do wait "${pid[$n]}" || true; done; }
@@ -129,6 +130,34 @@ if is_later; then
 	as desk accept "$(shows desk "$request" | jq -r .)" --name Reader
 	as desk send Reader 'This answer has waited.'
 	await shows desk 'any(.contacts[].messages[]; .state == "published")'
+fi
+
+# An unlisted desk with a note, a whole file, a half-sent one, and a tip that is only in its spool.
+if has_files; then
+	as unlisted init --network office1/network.toml --desk 'The Harbor Post'
+	as filer init --network office1/network.toml --lines 2
+	as unlisted card >unlisted.card
+	chat unlisted filer
+	as filer knock unlisted.card --name Newsroom --tip - <<<'Two files follow.'
+	await shows unlisted '.contacts[0].tip.state == "whole"'
+	as unlisted accept "$(shows unlisted '.contacts[0].id' | jq -r .)" --name Filer
+	as unlisted note add Filer 'Check the dates.'
+	await shows filer '.contacts[0].state == "active"'
+	head -c 300 /dev/urandom >whole.bin
+	head -c 1200 /dev/urandom >half.bin
+	as filer send Newsroom --file whole.bin --original --name whole.bin --wait 1m
+	as filer send Newsroom --file half.bin --original --name half.bin
+	await shows unlisted '.contacts[0].incomingFile | .name == "half.bin" and .received * 2 >= .total'
+	stop unlisted
+	as filer knock unlisted.card --name Spooled --tip - --wait 1m <<<'This tip is in the spool.'
+	posted=$(shows filer .status.round)
+	stop filer
+	sleep 3
+
+	# The desk fetches all the boards that it has missed before it files one.
+	deaddrop chat --store unlisted &>>logs/unlisted &
+	until [ -s unlisted/spool.*."$posted".true ]; do sleep 0.01; done
+	kill -KILL $!
 fi
 
 # What is on its way when everything stops.

@@ -196,7 +196,10 @@ func (m *Machine) stepHandshake() Action {
 			h.asking = m.next(h.asking)
 		}
 		h.unasked = max(bothHalves&^h.have, 1) // it needs a cookie in any case
-		h.due = m.now + m.backoff(minGap*4/3, max(m.net.Period/2, minGap), h.tries)
+		if h.tries > 0 && h.have == 0 {
+			h.unasked = 1 // one query shows whether a gateway answers
+		}
+		h.due = m.now + m.queryWait(h.tries)
 		increment(&h.tries)
 		if h.hellos > 0 {
 			h.due = max(h.due, m.now+m.helloWait(h.hellos-1))
@@ -218,6 +221,15 @@ func (m *Machine) stepHandshake() Action {
 	return Action{}
 }
 
+// queryWait is short until each of three zones has been asked. After that the likely cause of silence is a long
+// queue, which more queries would only lengthen; see journal/late-answers.md.
+func (m *Machine) queryWait(failures uint8) time.Duration {
+	if failures >= 2 {
+		failures *= 2
+	}
+	return m.backoff(minGap*4/3, max(m.net.Period/2, minGap), failures)
+}
+
 // helloWait is the time for a Welcome. Gateways that answer queries and not Hellos have a crowd waiting. Its tries
 // keep getting rarer, so however large it is, they soon cost the gateways little beside the handshakes that succeed.
 func (m *Machine) helloWait(failures uint8) time.Duration {
@@ -237,8 +249,9 @@ func (m *Machine) receiveHalf(message []byte) bool {
 	h.gateway = h.queries[k].gateway
 	h.queries = slices.Delete(h.queries, k, k+1)
 
-	if !m.hasTicket && !m.blocked {
+	if !m.hasTicket && !m.blocked && m.fallbackAt != never {
 		m.fallbackAt = never
+		h.dialAt = m.after(congestionPeriods * m.net.Period)
 	}
 	if !m.needsChain() && half.Epoch == m.credential.Ticket.Epoch() {
 		// The ticket is good, so an outage has just ended. Every client is in that state, and needs no handshake.
@@ -247,6 +260,13 @@ func (m *Machine) receiveHalf(message []byte) bool {
 		m.misses = 0
 		m.want.pending |= 1 << Datagram
 		return true
+	}
+
+	// Only the first half may turn the client to its sender, or a forger could keep it there with halves that never fit.
+	otherAsked := slices.ContainsFunc(h.queries, func(q keyQuery) bool { return q.gateway == h.gateway && q.Half != half.Half })
+	if h.have == 0 && !otherAsked {
+		h.asking = h.gateway
+		h.unasked = bothHalves &^ (1 << half.Half)
 	}
 
 	// A gateway of another epoch, or a forger, must not leave a half behind that spoils the later tries.

@@ -423,7 +423,7 @@ func (m *member) act(a core.Action) {
 func (m *member) dial(a core.Action) {
 	c := &conn{link: a.Link, gateway: a.Gateway, inUse: true}
 	m.conns[a.Link] = c
-	connected := false
+	connected, queued := false, false
 	var handshake func(left int, timeout time.Duration)
 	handshake = func(left int, timeout time.Duration) {
 		if left == 0 {
@@ -435,8 +435,20 @@ func (m *member) dial(a core.Action) {
 	}
 	m.w.queueDial(waitingDial{c, func() { handshake(handshakeSegments, synTimeout) }})
 
+	inQueue := m.QueueTimeout()
+	m.w.after(time.Second+4*m.w.delay, func() {
+		waits := slices.ContainsFunc(m.w.waiting[c.gateway], func(d waitingDial) bool { return d.conn == c })
+		if queued = waits && c.inUse && inQueue > 0 && m.w.health(m, c.gateway, false) == up; queued {
+			m.step(func() { m.Queued(m.w.now, a.Link) })
+		}
+	})
 	m.w.at(a.Until, func() {
-		if !connected {
+		if !connected && !queued {
+			m.reset(c)
+		}
+	})
+	m.w.after(inQueue, func() {
+		if !connected && queued {
 			m.reset(c)
 		}
 	})

@@ -61,6 +61,9 @@ func (m *Machine) nextWitness(o *owed) uint16 {
 
 	gateway := o.gateway
 	if o.claims == 1 && o.accepted && o.last == 0 && m.backup.is != 0 {
+		if m.backup.is != witness(gateway+1) { // it sent no hedged claim, so the backups may be those of an earlier gateway
+			return m.outsideZoneOf(gateway, m.secondBackup())
+		}
 		return m.secondBackup()
 	}
 	if o.claims > 1 || o.lastDenier() == int(gateway) || (o.refused && o.sentTo == witness(gateway+1)) {

@@ -224,7 +224,7 @@ func (m *Machine) sendLong(path uint8, what Message, round uint64) Action {
 	return Action{Kind: Send, Link: Datagram, Message: what, Gateway: int(m.gateway), Round: round}
 }
 
-// datagramsWork is called for each new Answer by datagram, and under overload for an Outcome too.
+// datagramsWork is called for each new Answer by datagram, for the last round's reply, and under overload for any Outcome.
 func (m *Machine) datagramsWork() {
 	m.lossy = m.congested()
 	m.blocked = false

@@ -2,6 +2,7 @@
 //
 // Everybody is let in until a round fails. The share then falls at once to what would have fitted, going by the goodput
 // of the last rounds. After a round that did not fail, it moves as far as the processor time and the latency allow.
+// After a jam on the links it rises only in steps, much as TCP's window does.
 //
 // There are three resources: the gateway's cores, the position's links, and the workers of all positions. Each gives a limit,
 // and the lowest holds. Each limit has a floor that no flood can lower, since it says how much of the network's
@@ -39,10 +40,14 @@ const (
 	wantedFinish = 0.47 // for the last outcome, which must not meet the next round's uploads
 	wantedCommit = 0.6
 	lateCommit   = 0.7
+	// climbCommit is what the share rises towards after an overload. A large round that takes longer is close to the next.
+	climbCommit = 1.0 / 3
 	// lateRounds in a row must be late before anybody is shed for that, since faults make rounds late too.
 	lateRounds = 3
 	// congestedRounds is for how long late logs count as congestion. Their signs end as soon as clients repeat less.
 	congestedRounds = 4
+	// waryRounds is for how long a jam is remembered. A jam feeds itself, so it costs far less to stop short of the next than to end it.
+	waryRounds = 20
 )
 
 // Factors of the share.
@@ -59,6 +64,15 @@ const (
 	// blindGrowth applies while nothing shows a shortage. Rounds may be slow for a reason that shedding does not cure.
 	blindGrowth = 1.4
 	leastShare  = 1.0 / 256
+)
+
+// While a jam is remembered, the share rises by a step in each round. That is small after the logs have lagged, and then grows.
+const (
+	leastStep  = 1.0 / 128
+	mostStep   = 1.0 / 8
+	stepGrowth = 1.5
+	// By regainedStep it has made up for a gentleCut. Lag cuts it again only then, since slow disks lag at any share.
+	regainedStep = 4 * leastStep
 )
 
 // Clients.
@@ -96,7 +110,8 @@ type Round struct {
 	Enough float64 // the cores that its quota needs
 
 	LinkFull bool
-	LogsLate bool // the intake logs confirmed many uploads, but late
+	LogsLag  bool // the intake logs confirmed many uploads, but late
+	LogsLate bool // and many were still unconfirmed at the deadline
 
 	Before Mixing
 }
@@ -107,6 +122,7 @@ type Mixing struct {
 	Finish float64 // and of this gateway's last outcome
 	Load   float64 // its uploads, as a part of the network's capacity
 	Heavy  bool    // those were enough to make workers late
+	Light  float64 // the load up to which they are not
 }
 
 // A Controller is the state of the law. Its zero value lets everybody in.
@@ -114,14 +130,19 @@ type Controller struct {
 	// Cores is what the gateway has, if that is too little or only just enough. Otherwise it is zero.
 	Cores float64
 
-	shed    float64 // one less the share
-	offered float64 // the position's share in the last round
-	absent  float64 // the part of the clients that sat out the last round
-	mixed   float64 // and the part that was in it
-	cost    float64 // the fewest cores that an upload has lately taken, with its part of the gateway's other work
-	clients float64 // how many would upload here if all were let in
+	shed     float64 // one less the share
+	withheld float64 // one less the climbLimit
+	offered  float64 // the position's share in the last round
+	heard    float64 // and the one that its clients went by, since they hear of a rise a round late
+	absent   float64 // the part of the clients that sat out the last round
+	mixed    float64 // and the part that was in it
+	cost     float64 // the fewest cores that an upload has lately taken, with its part of the gateway's other work
+	clients  float64 // how many would upload here if all were let in
+	step     float64 // by which the share may rise while a jam is remembered
 
 	lateLogs int  // the rounds for which they still count
+	wary     int  // and the rounds for which the last jam does
+	climbing int  // and for which a large network's last overload does
 	late     int  // rounds in a row
 	failures int  // intakes in a row
 	arriving bool // the last round had many handshakes
@@ -133,6 +154,9 @@ func (c Controller) Share() float64 { return 1 - c.shed }
 // LogsLate reports whether the intake logs have lately fallen behind.
 func (c Controller) LogsLate() bool { return c.lateLogs > 0 }
 
+// Wary reports whether an intake has lately jammed. Clients should then go on sparing the links, even if all are let in.
+func (c Controller) Wary() bool { return c.wary > 0 }
+
 // An intake is a Round, with what the controller makes of it.
 type intake struct {
 	Round
@@ -140,6 +164,7 @@ type intake struct {
 	due     float64 // and their number
 	short   bool    // it failed for lack of cores
 	jammed  bool    // it failed on the links, or at the logs
+	brink   bool    // it did not, but the logs have begun to lag
 	excused bool    // it had a crowd's handshakes, which are made only once
 }
 
@@ -147,12 +172,14 @@ type intake struct {
 func (c Controller) Next(r Round) Controller {
 	in := c.judge(r)
 	c.learn(in)
-	limit := min(c.coreLimit(in), c.linkLimit(in), c.mixingLimit(r))
+	c.withheld = 1 - min(c.climbLimit(in), 1)
+	limit := min(c.coreLimit(in), c.linkLimit(in), c.mixingLimit(in), 1-c.withheld)
 
 	c.failures++
 	if !in.short && !in.jammed {
 		c.failures = 0
 	}
+	c.heard = min(r.Share, c.offered)
 	c.offered = r.Share
 	c.absent = 1 - in.present
 	c.mixed = in.present * max(float64(r.Taken)/in.due, 0.5)
@@ -166,15 +193,27 @@ func (c Controller) judge(r Round) intake {
 	in.excused = r.arriving() && !c.arriving && c.Cores == 0
 
 	// A gateway that is short of cores may itself be why the logs are late. And a disk can stall once.
+	// After one late round, the logs may confirm too little to be found late again.
+	in.LogsLag = r.LogsLag && !in.short
 	in.LogsLate = r.LogsLate && !in.short
-	lateTwice := in.LogsLate && c.lateLogs == congestedRounds
-	in.jammed = (r.LinkFull || lateTwice) && float64(r.Confirmed) < mostUploads*float64(r.Taken)
-	if in.jammed && c.failures > 0 && c.clients > 0 { // a round without timely Outcomes has told no client of its cut
-		in.present = max(in.present, min(float64(r.Taken)/c.clients, c.offered))
+	lateAgain := (in.LogsLate && c.Wary()) || (c.lateLogs == congestedRounds && !in.short)
+	in.jammed = (r.LinkFull || lateAgain) && r.behind()
+	in.brink = in.LogsLag && !in.jammed && !c.LogsLate() && c.step > regainedStep
+
+	// A round without timely Outcomes has told no client of its cut.
+	if in.jammed && c.failures > 0 && c.clients > 0 {
+		came := float64(r.Taken) / c.clients
+		if !r.LinkFull { // see linkLimit
+			came = 1
+		}
+		in.present = max(in.present, min(came, c.offered))
 	}
 	in.due = max(c.clients*in.present, float64(r.Taken), 1)
 	return in
 }
+
+// behind reports whether the logs left too many uploads unconfirmed.
+func (r Round) behind() bool { return float64(r.Confirmed) < mostUploads*float64(r.Taken) }
 
 func (r Round) arriving() bool { return r.Handshakes > r.Taken/10 }
 
@@ -184,6 +223,20 @@ func (c *Controller) learn(in intake) {
 	c.lateLogs = max(c.lateLogs-1, 0)
 	if in.LogsLate {
 		c.lateLogs = congestedRounds
+	}
+	c.climbing = max(c.climbing-1, 0)
+	if in.Before.Heavy && (in.short || in.jammed || c.LogsLate()) {
+		c.climbing = waryRounds
+	}
+	c.wary = max(c.wary-1, 0)
+	switch {
+	case in.jammed:
+		c.wary = waryRounds
+		c.step = mostStep
+	case in.brink:
+		c.step = leastStep
+	case !in.LogsLag:
+		c.step = min(c.step*stepGrowth, mostStep)
 	}
 	if m := in.Before; m.Commit > lateCommit && (m.Heavy || c.congested(in.Round)) {
 		c.late++
@@ -261,25 +314,56 @@ func (c Controller) coreLimit(in intake) float64 {
 
 // linkLimit is the share that a jammed intake carried. Full links confirm few uploads in time, although most would have fitted.
 func (c Controller) linkLimit(in intake) float64 {
-	if !in.jammed {
+	if !c.Wary() {
 		return 1
 	}
 	floor := float64(in.Confirmed) / float64(in.Capacity)
-	if c.failures > 0 && c.failures < debtRounds && 2*in.Confirmed > in.Taken {
-		return max(in.present*gentleCut, floor) // the claims of those who were left out took the links
+	if !in.jammed {
+		return max(c.approach(in), floor)
 	}
+	if c.failures > 0 && c.failures < debtRounds && 2*in.Confirmed > in.Taken {
+		return max(min(in.present*gentleCut, c.Share()), floor) // the claims of those who were left out took the links
+	}
+
 	fitted := blindCut // what an earlier round still owes hides how much would have fitted
-	if c.failures == 0 && in.Before.Finish < wantedFinish {
+	if c.failures == 0 && (in.Before.Finish < wantedFinish || !in.LinkFull) {
 		fitted = firstCut
 	}
-	carried := in.present * max(float64(in.Confirmed), fitted*float64(in.Taken)) / in.due
+	sent := float64(in.Taken)
+	if !in.LinkFull { // a tunnel hides its queue, and also the uploads that it drops
+		sent = in.due
+	}
+	carried := in.present * max(float64(in.Confirmed), fitted*sent) / in.due
 	return max(min(carried, c.leastCut(in), c.Share()), in.present*deepestCut, floor)
 }
 
+// approach is the share that stops short of another jam. The latency gives no warning of one, but the logs lag a round before it.
+func (c Controller) approach(in intake) float64 {
+	tried := min(c.Share(), c.offered) // clients hear of a rise a round late
+	switch {
+	case in.brink:
+		return gentleCut * tried
+	case in.LogsLag || in.behind():
+		return tried
+	}
+	return c.Share() + c.step
+}
+
+// climbLimit is the highest share to return to after an overload. It never lowers the share.
+// It scales the clients that the round before really had, so it is not misled by rises that have yet to act.
+func (c Controller) climbLimit(in intake) float64 {
+	m := in.Before
+	if c.climbing == 0 || m.Commit == 0 {
+		return 1
+	}
+	had := max(min(c.mixed, c.heard), m.Load)
+	return max(had*climbCommit/m.Commit, m.Light, c.Share())
+}
+
 // mixingLimit is the share at which the round before would have been in time.
-func (c Controller) mixingLimit(r Round) float64 {
-	m := r.Before
-	congested := c.congested(r)
+func (c Controller) mixingLimit(in intake) float64 {
+	m := in.Before
+	congested := c.congested(in.Round)
 	switch {
 	case m.Commit == 0 && congested:
 		return c.Share()
@@ -295,7 +379,7 @@ func (c Controller) mixingLimit(r Round) float64 {
 	case congested:
 		floor = m.Load * wantedCommit / m.Finish
 	case c.Cores > 0 && m.Commit < wantedFinish: // only the gateway can have made the outcomes late
-		limit = max(limit, c.Cores/r.Enough)
+		limit = max(limit, c.Cores/in.Enough)
 	default:
 		limit = max(limit, c.Share()*blindGrowth)
 	}
@@ -304,6 +388,11 @@ func (c Controller) mixingLimit(r Round) float64 {
 	}
 	if m.Heavy {
 		limit = min(limit, c.mixed*wantedCommit/m.Commit)
+	}
+
+	// The repeats and claims of a jam keep rounds slow for a while at any share, and linkLimit has made the cut for that.
+	if c.LogsLate() && (m.Commit < 1 || in.jammed || c.failures > 0) {
+		limit = max(limit, c.Share())
 	}
 	return max(limit, floor)
 }
@@ -319,5 +408,6 @@ func (c Controller) Probed(cores, enough float64) Controller {
 		c.shed = 1 - min(c.Share()*cores/c.Cores, 1)
 		c.Cores = cores
 	}
+	c.shed = max(c.shed, c.withheld) // more cores do not make the mixing faster
 	return c
 }

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -123,11 +124,18 @@ func TestEverybodyIsBackSoonAfterASurge(t *testing.T) {
 
 // Strangers take all the processor time, and keep uploads waiting for ever.
 func TestAFloodCannotPushTheShareBelowItsFloor(t *testing.T) {
-	var c Controller
-	for range 100 {
-		c = c.Next(Round{Share: c.Share(), Queue: LastingQueue, Used: 10, Got: 10, Probed: 10, Enough: enough})
-		if c.Share() < 0.5 {
-			t.Fatalf("with half the cores that its quota needs, the share is %.2f", c.Share())
+	for _, r := range []Round{{}, {Taken: usualClients, Capacity: usualClients, LogsLag: true, LogsLate: true}} {
+		r.Queue = LastingQueue
+		r.Used, r.Got, r.Probed = 10, 10, 10
+		r.Enough = enough
+
+		var c Controller
+		for range 100 {
+			r.Share = c.Share()
+			c = c.Next(r)
+			if c.Share() < 0.5 || math.IsNaN(c.Share()) {
+				t.Fatalf("with half the cores that its quota needs and %d uploads, the share is %.2f", r.Taken, c.Share())
+			}
 		}
 	}
 }

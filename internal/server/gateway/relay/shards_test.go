@@ -55,6 +55,9 @@ func (p *position) assign(workers ...int) {
 	for _, worker := range workers {
 		live = append(live, record.IntakeReplica{Worker: worker})
 	}
+	time.Sleep(time.Millisecond) // a broadcast's slower calls still read the old record
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.intake = nt.Must(record.NewAssignment(p.net.Newest(), live))
 }
 

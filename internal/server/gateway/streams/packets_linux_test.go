@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,5 +37,41 @@ func BenchmarkPacketsInAStorm(b *testing.B) {
 			storm.Wait()
 		}
 		b.ReportMetric(float64(packets.Load())/float64(b.N*clients), "packets/client")
+	})
+}
+
+// BenchmarkPacketsOfARound counts the packets of an upload whose Answer waits for a batch, a claim that is answered at once, and the Outcome.
+func BenchmarkPacketsOfARound(b *testing.B) {
+	withSockets(b, Config{}, func(s *Server[int], connect func(string) (net.Conn, error)) {
+		c := nt.Must(connect(wire.ALPN)).(*connlimit.Conn)
+		count := func() (in, out uint32) {
+			nt.Must(c.NetConn().(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+				info := nt.Must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO))
+				in, out = info.Segs_in, info.Segs_out
+			})
+			return in, out
+		}
+		response := func() {
+			nt.Must(io.CopyN(io.Discard, c, wire.PrefixSize+wire.OutcomeSize))
+			time.Sleep(time.Second)
+		}
+		request := framedRequests(1, 1)
+		c.Write(request)
+		response()
+
+		in, out := count()
+		for b.Loop() {
+			c.Write(request[:1]) // the server has nothing to answer until the rest comes
+			time.Sleep(300 * time.Millisecond)
+			s.Write(1, make([]byte, wire.OutcomeSize))
+			response()
+			c.Write(request[1:])
+			response()
+			s.Write(1, make([]byte, wire.OutcomeSize))
+			response()
+		}
+		laterIn, laterOut := count()
+		b.ReportMetric(float64(laterOut-out)/float64(b.N), "to-gateway/round")
+		b.ReportMetric(float64(laterIn-in)/float64(b.N), "to-client/round")
 	})
 }

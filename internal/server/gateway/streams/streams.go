@@ -113,6 +113,7 @@ func New[S any](cfg Config) *Server[S] {
 	s.opening.YieldWhile(func() bool { return s.behind() || (cfg.Pressed != nil && cfg.Pressed()) })
 	if cfg.TLS != nil {
 		s.secure = connlimit.NewPublicServer(cfg.TLS)
+		s.secure.AnnounceWaits()
 	}
 	return s
 }

@@ -168,7 +168,19 @@ func (s *socket) Write(b []byte) (int, error) {
 	if err == nil && n < len(b) {
 		err = errUnread
 	}
+	s.delayAcks()
 	return n, err
+}
+
+// delayAcks lets the next request's response carry its acknowledgement. An upload's Answer is always
+// late in the sense of DelayAcks, so Linux would acknowledge the next claim with a packet of its own.
+func (s *socket) delayAcks() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		var off int32
+		unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+	}
 }
 
 func (s *socket) Age() time.Duration {

@@ -21,8 +21,7 @@ import (
 	"time"
 )
 
-// Greeting is what a caller sends first. It names the protocol's version. It is a whole line, so that a
-// server of HTTP/1.1 refuses it at once.
+// Greeting is what a caller sends first. It names the protocol's version.
 const Greeting = "deaddrop-calls1\n"
 
 // A Kind is the type of a frame.

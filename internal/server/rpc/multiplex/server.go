@@ -21,9 +21,6 @@ const (
 
 	// heartbeatSpacing lets the calls on a connection share their heartbeats.
 	heartbeatSpacing = time.Second
-
-	// oldReleaseAnswer is for a caller of the first release, which spoke HTTP/1.1.
-	oldReleaseAnswer = "HTTP/1.1 505 HTTP Version Not Supported\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 )
 
 var (
@@ -92,14 +89,10 @@ func (s *serving) readGreeting() error {
 	if _, err := io.ReadFull(s.conn, greeting[:]); err != nil {
 		return err
 	}
-	if string(greeting[:]) == Greeting {
-		return nil
+	if string(greeting[:]) != Greeting {
+		return errNoGreeting
 	}
-
-	// To close with the request unread would reset the connection, and could lose the answer.
-	s.out.send(&message{frames: []byte(oldReleaseAnswer)})
-	io.CopyN(io.Discard, s.conn, MaxData)
-	return errNoGreeting
+	return nil
 }
 
 func (s *serving) readFrame() error {
