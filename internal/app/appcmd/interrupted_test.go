@@ -84,6 +84,13 @@ func (c *securityChat) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	json.NewEncoder(w).Encode(answer)
 }
 
+// pretendChatRuns makes the commands on a store go to a server, until the test ends.
+func pretendChatRuns(t *testing.T, store string, chat *httptest.Server) {
+	lock := nt.Must(lockfile.Exclusive(filepath.Join(store, "chat-address.lock")))
+	t.Cleanup(func() { lock.Remove() })
+	securityCheck(t, os.WriteFile(filepath.Join(store, "chat-address"), []byte(chat.URL+"/"), 0o600))
+}
+
 // docs/scripts.md: a message "stays unread until --new has printed it".
 func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
 	effort.SkipUnlessFull(t)
@@ -95,8 +102,7 @@ func TestInboxNewLosesNoMessageThatItDidNotPrint(t *testing.T) {
 			c := inboxCommand{New: true, storeFlags: securityDesk(t)}
 			chat := httptest.NewServer(&securityChat{unread: map[string]int{"ana": 1, "ben": 1}, removed: first.removed})
 			defer chat.Close()
-			defer nt.Must(lockfile.Exclusive(filepath.Join(c.Store, "chat-address.lock"))).Remove()
-			securityCheck(t, os.WriteFile(filepath.Join(c.Store, "chat-address"), []byte(chat.URL+"/"), 0o600))
+			pretendChatRuns(t, c.Store, chat)
 
 			outputs := []string{filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")}
 			if first.output != "" {

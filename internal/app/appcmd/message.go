@@ -96,8 +96,10 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return c.on(ctx, func(s *store, contact messenger.Contact) (cli.Answer, error) {
 		messages, err := s.showAll(contact)
 		if err == nil {
-			// A desk that still runs an earlier release has no activity log, and must export all the same.
-			s.post("contacts/"+string(contact.ID)+"/exported", web.Request{}, nil)
+			// An error would withhold the text just when the disk fails, and an export may be the last way to save it.
+			if err := s.post("contacts/"+string(contact.ID)+"/exported", web.Request{}, nil); err != nil {
+				cli.Notice("The export could not be added to the activity log: %v.", err)
+			}
 			err = c.saveFiles(s, contact, messages)
 		}
 		text := transcript(contact, messages)

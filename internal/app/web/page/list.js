@@ -7,6 +7,7 @@ import * as words from "./words.js";
 
 const searchField = $("#search");
 const filter = $("#filter");
+let room = 100; // how many conversations are drawn, since every drawn one slows each later drawing
 const latest = c => Date.parse(c.last?.at ?? c.added);
 const found = c => (model.query ? model.state.found[c.id] : undefined);
 
@@ -30,12 +31,13 @@ export function drawList() {
     .filter(c => passesFilter(c) && (nameMatches(c) || found(c)))
     .sort((a, b) => latest(b) - latest(a));
   const requests = shown.filter(c => c.state === "request");
-  const others = shown.filter(c => c.state !== "request");
+  const others = shown.filter(c => c.state !== "request").slice(0, room);
   // Tab stops at the list once, however long it is; the arrows move within it.
-  const stop = shown.find(c => c.id === model.open) ?? others[0] ?? requests[0];
+  const stop = [...requests, ...others].find(c => c.id === model.open) ?? others[0] ?? requests[0];
   for (const [list, contacts] of [[$("#inbox"), requests], [$("#contacts"), others]]) {
     reconcile(list, contacts, c => c.id, () => clone("#row"), (row, c) => drawRow(row, c, c === stop));
   }
+  $("#older").hidden = requests.length + others.length === shown.length;
   put($("#inbox-title"), t("Inbox · {n} request|Inbox · {n} requests", { n: requests.length }));
   $("#inbox-head").hidden = $("#inbox").hidden = !requests.length;
   $("#clear-button").hidden = requests.length < 2 || shown.length < model.state.contacts.length;
@@ -59,6 +61,13 @@ function drawRow(row, c, isStop) {
 
 searchField.addEventListener("input", () => search(searchField.value.trim()));
 filter.addEventListener("change", drawList);
+
+$("#older").addEventListener("click", () => {
+  const next = room;
+  room *= 2;
+  drawList();
+  $$("#contacts .contact")[next]?.focus();
+});
 
 $("#lists").addEventListener("click", event => {
   const row = event.target.closest("li");
