@@ -10,7 +10,7 @@ set -eu
 cores=$1 folder=$2
 shift 2
 [ $# -gt 0 ] || set -- long calls disks messenger rough damage clocks split hung halves zones device \
-	standard library three rough3 pauses messenger:9602 power early flicker commands answers
+	standard library three rough3 pauses messenger:9602 power early flicker commands answers crowd
 mkdir "$folder"
 folder=$(cd "$folder" && pwd)
 bin=$folder/bin
@@ -51,6 +51,7 @@ one() {
 	hung) lines 9804 -plan hung -clients 800 -period 10s -begin 15s ;;
 	halves) lines 9805 -plan halves -replicas 3 -clients 800 -period 10s ;;
 	zones) lines 9807 -plan zones -clients 800 -period 10s ;;
+	crowd) lines 10610 -plan crowd -clients 3000 -begin 2m ;;
 	messenger) script 9523 messenger.py deaddrop ;;
 	answers) script 9901 answers.py deaddrop ;;
 	device) script 9806 device.py wrong ;;

@@ -52,6 +52,7 @@ type line struct {
 	congested    bool    // likewise
 
 	next    int     // the round to build for
+	last    int     // the last such round
 	offset  float64 // from that round's deadline
 	keys    map[int]*keySet
 	poll    retry
@@ -59,7 +60,7 @@ type line struct {
 }
 
 func (c *crowd) newLine(habit string, rng *rand.Rand) *line {
-	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, share: everybody, keys: map[int]*keySet{}, pending: map[*onion]*pending{}}
+	l := &line{endpoint: c.newEndpoint(), habit: habit, rng: rng, next: firstRound, last: c.Last, share: everybody, keys: map[int]*keySet{}, pending: map[*onion]*pending{}}
 	l.gateway = rng.IntN(gateways)
 	l.poll.gateway = l.gateway
 	l.useTLS = rng.IntN(5) == 0
@@ -106,7 +107,7 @@ func otherGateway(g int) int { return (g + 1 + rand.IntN(gateways-1)) % gateways
 func (l *line) run() {
 	defer l.close()
 	timer := time.NewTimer(0)
-	for !l.over() && (l.next <= l.Last || len(l.pending) > 0) {
+	for !l.over() && (l.next <= l.last || len(l.pending) > 0) {
 		timer.Reset(time.Until(l.at(l.step())))
 		select {
 		case a := <-l.inbox:
@@ -258,7 +259,7 @@ func (l *line) makeOnion(s *keySet, habit string) *onion {
 // should be called again.
 func (l *line) build(now float64) float64 {
 	r := l.next
-	if r > l.Last {
+	if r > l.last {
 		return math.Inf(1)
 	}
 	if now > float64(r)+max(0, l.offset+0.1) {

@@ -634,17 +634,22 @@ def in_order(got, sent, long):
 def check_wire(wire, hold):
     """In the calm rounds, idle, talking and knocking clients send one upload at a fixed offset, and get the same bytes.
 
+    They are behind a proxy, so each also sends one keep-alive of the same length, 5/8 of a period later.
     Besides that, a client claims after the deadline if its Outcome has not come yet. Each claim earns one more Outcome, which may say *pending*.
     All Outcomes have one length, so a client is known to have its round's last word once it has more Outcomes than it has sent claims."""
-    UPLOAD, CLAIM, OUTCOME = 325, 85, 131  # each with its length before it
+    UPLOAD, CLAIM, OUTCOME = 325, 85, 132  # each with its length before it
     lines, down = collections.defaultdict(list), {}
     for e in wire: lines[e["who"]].append(e)
     for who in sorted(set(lines) - {"desk"}):
-        calm = [e for e in lines[who] if CALM[0] + 0.45 <= e["t"] / P < CALM[1] + 0.45]
+        times = [e["t"] / P for e in lines[who] if (e["way"], e["size"]) == ("up", UPLOAD) and CALM[0] <= e["t"] / P < CALM[1]]
+        middle = statistics.median_high([t % 1 for t in times if t % 1 >= 0.5] or [0])
+        calm = [e for e in lines[who] if CALM[0] <= e["t"] / P - middle + 0.15 < CALM[1]]
         claims = [e["t"] / P for e in calm if (e["way"], e["size"]) == ("up", CLAIM)]
-        up = [(e["t"] / P, e["size"]) for e in calm if e["way"] == "up" and e["size"] != CLAIM]
+        requests = [(e["t"] / P, e["size"]) for e in calm if e["way"] == "up" and e["size"] != CLAIM]
+        up, keep_alives = requests[::2], requests[1::2]
         hold("equal wire", [(int(t), size) for t, size in up] == [(r, UPLOAD) for r in range(*CALM)], who, up)
-        middle = statistics.median([t % 1 for t, _ in up] or [0])
+        punctual = all(size == UPLOAD and abs(t - r - middle - 5 / 8) < 0.1 for r, (t, size) in enumerate(keep_alives, CALM[0]))
+        hold("equal wire", len(keep_alives) == len(up) and punctual, who, "keep-alives", keep_alives)
         hold("equal wire", 0.5 <= middle <= 0.87 and all(abs(t % 1 - middle) < 0.1 for t, _ in up), who, "offsets", up)
         sizes = [e["size"] for e in calm if e["way"] == "down"]
         arrivals = [e["t"] / P for e in calm if (e["way"], e["size"]) == ("down", OUTCOME)]
@@ -680,6 +685,7 @@ def plants(record):
              lambda e: [c["got"].extend(c["got"]) for c in e["contacts"].values()]),
             ("equal wire", wire("up"), lambda e: e.update(size=435)), ("equal wire", wire("up"), lambda e: e.update(t=e["t"] - 0.3)),
             ("equal wire", wire("down"), lambda e: e.update(way="up", size=next(w["size"] for w in record if w["kind"] == "wire"))),
+            ("equal wire", lambda e: wire("up")(e) and e["t"] / P % 1 < 0.5, lambda e: e.update(t=e["t"] + 0.3)),
             ("equal wire", wire("down"), lambda e: e.update(size=e["size"] + 1))]
 
 def judge(record):

@@ -106,6 +106,19 @@ func (s sealing) request(opaque []byte, q question) []byte {
 	return must(chacha20poly1305.New(s.key)).Seal(join(opaque, s.nonce), s.nonce, fields, associated)
 }
 
+// openRequest undoes request, with the key that keyOf has for its ticket.
+func openRequest(b []byte, gateway int, keyOf func(opaque []byte) []byte) (question, sealing, error) {
+	if len(b) < 32+12+7+16+16 || keyOf(b[:32]) == nil {
+		return question{}, sealing{}, errors.New("it has no known ticket")
+	}
+	s := sealing{keyOf(b[:32]), b[32:44], gateway}
+	fields, err := must(chacha20poly1305.New(s.key)).Open(nil, s.nonce, b[44:], join([]byte("deaddrop/7 ask"), u16(gateway)))
+	if err != nil {
+		return question{}, s, err
+	}
+	return question{int(fields[0]), number(fields[1:5]), number(fields[5:7]), fields[7:]}, s, nil
+}
+
 var errForged = errors.New("it is not authentic")
 
 // open returns the fields of a sealed response.

@@ -179,6 +179,7 @@ func (e *endpoint) take(a answer, conn int) (answer, bool) {
 		e.rec.add(Event{Kind: "tally", Path: fmt.Sprint("denials with a proof, status ", a.status)})
 	}
 
+	e.recordFigures(a)
 	if a.ticket != nil {
 		a.ticket.received = e.now()
 	}
