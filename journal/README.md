@@ -107,17 +107,22 @@ translates them.
 | [overload-share](overload-share.md) | The replicas set one share of the clients, from probes of the gateways' cores and from late commits. No collapse, but the targets are missed. Starved gateways showed that clients dropped their own late replies |
 | [one-overload-controller](one-overload-controller.md) | One pure function in the gateway sets the share, and the replicas take the median. The control law matters less than patient clients and a share in every Outcome |
 | [narrow-links](narrow-links.md) | Hedged claims filled the incoming link, and silence made clients dial. The first Answers now measure the link, and a jammed gateway refuses. Three times the load still collapses |
+| [after-a-jam](after-a-jam.md) | Behind a tunnel the controller cut too deeply, and then let everybody back into a second collapse. It now rises in steps, and stops when the logs lag |
+| [steering-and-noise](steering-and-noise.md) | On busy hosts most of the probe's verdicts do not last, so moving a gateway's clients takes more evidence than moving a shard |
 | [patient-clients](patient-clients.md) | Version 7 puts the share in every Outcome, and clients take turns. Silent clients send half as much. Their dials remain, since blocked datagrams look the same |
 | [overload-lobby](overload-lobby.md) | Stale dials in the kernel's queue kept desks out for minutes. An overloaded gateway now accepts them all, and serves readers first |
 | [overload-by-shortfall](overload-by-shortfall.md) | A gateway sheds clients only after uploads have queued until a deadline, and first stops the hedged claims. The goodput's targets are still missed |
 | [overload-margins](overload-margins.md) | The audit's flood failed by its own recorder's lock. Stalls shed nobody. Two faults of overloaded gateways, and how far their tests are from failing |
-| [late-not-lost](late-not-lost.md) | After a surge, every accepted onion gets its reply, but a claim waits behind those of the clients who were left out |
+| [late-not-lost](late-not-lost.md) | After a surge, every accepted onion gets its reply, but a claim waits behind those of the clients who were left out. How late the last of millions is on a lossy link |
 | [one-pace](one-pace.md) | A gateway finds its pace from the kernel's queue, and serves four priorities in order. Outcomes take 1.9 s in place of 2.8, but a link that suddenly narrows does better with a ceiling |
 | [handshakes-last](handshakes-last.md) | Handshakes take the time that a round leaves, and waiting clients ask less. A storm's tail was dropped claims, and is now the timetable itself |
+| [needless-dials](needless-dials.md) | Why clients dialled with no fault, and a TLS client's nine packets. Handshakes give way by idle time, and not by runnable threads |
 | [fair-draw](fair-draw.md) | A draw among address prefixes, with no state between rounds, replaces reserved places. One budget stands in front of every request |
 | [gateway-cpu](gateway-cpu.md) | Waking threads and the kernel cost far more than allocation did. Goroutines that wake together replace the event loop. A second pass removed more wake-ups, and shared the intake logs' syncs |
 | [gateway-second-pass](gateway-second-pass.md) | Outcomes from two gateways, fetched before the commit, measured against the earlier design |
 | [packets](packets.md) | None of a client's five packets can go. Full gateways' clients hedge before the deadline, and second copies wait for all first ones |
+| [hedges-after-the-uploads](hedges-after-the-uploads.md) | Later hedged claims halved a gateway's peak of packets in the simulator, gained nothing on real machines, and were taken back |
+| [late-answers](late-answers.md) | A client takes a late Answer for congestion, and asks for a handshake key less often. Each halves its packets behind a long queue |
 | [slow-rounds](slow-rounds.md) | Claims took half of a full machine's packets, and so prolonged slow rounds. A wider window for claims lost on six machines, and came back in part for thirty |
 | [lost-zone](lost-zone.md) | The first claim goes to a third zone, and sooner, and second copies leave in reverse order. A lost zone with 1% loss takes 13 s in place of 23, with no padding |
 | [one-client-state-machine](one-client-state-machine.md) | One pure state machine of about 700 bytes decides for both transports. Polls, and not unanswered uploads, decide when to fall back to TLS |
@@ -136,6 +141,7 @@ translates them.
 | [site-attacked](site-attacked.md) | The site and the vault under attack: one copy of the storage cleared most readers, and unlocking called every message saved. Both are fixed |
 | [file-transfers](file-transfers.md) | A verdict in the acknowledgement replaces offers and receipts, and a spare write in every eighth round hides the receiver's. Twenty pages take 100 minutes |
 | [big-desk](big-desk.md) | With 5,000 conversations, a restore takes 2 s where it took 10, and `inbox` 3 s where it took 6.5. Syncs were the cost |
+| [large-desk-page](large-desk-page.md) | The page redrew every conversation and message for each key. It now draws the latest 100, and opens a long conversation in 0.35 s where it took 8 |
 | [held-messages](held-messages.md) | A restored store holds what was queued, epoch 0 lasts for a day, and only proven time erases a message |
 | [ratchet](ratchet.md) | Keys step by round, in a tree of hashes: 3.6 µs after a year away, where a chain takes 108 ms. Four bytes of header |
 | [restored-stores](restored-stores.md) | Pieces name a hash of the stream before them, so a restored or copied store is noticed and recovers in a few rounds. The header grows to nine bytes |
@@ -190,6 +196,7 @@ translates them.
 | [changes-under-load](changes-under-load.md) | Eight kinds of change, with 176,000 of 176,000 replies. On two shared cores, two of them cost clients rounds |
 | [released-data](released-data.md) | Files made by the first release are test data, and the upgrade from it runs under a shifted clock on any date |
 | [install-and-upgrade-trials](install-and-upgrade-trials.md) | The manual goes into every package. The first release's parked conversations use waiting answers after an upgrade |
+| [upgrade-from-the-third-release](upgrade-from-the-third-release.md) | Two interrupted upgrades from 6c501405 lost nothing. Two fallbacks for old peers stay, since without one every round aborted |
 | [shipping](shipping.md) | One 25 MB program, built reproducibly, and why the usual systemd and Kubernetes forms were not used |
 | [releases](releases.md) | GoReleaser makes 16 reproducible files. The units work under systemd; Wine showed two faults on Windows |
 | [configuration-parser](configuration-parser.md) | A subset of TOML, read line by line. Refusing a hostile configuration takes 8 MB, where it took up to 596 |
@@ -218,6 +225,7 @@ translates them.
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a calm round beside its limit, with what the machines did meanwhile |
 | [sharing-a-peel](sharing-a-peel.md) | Idle workers do X25519 for a slow one. That gained 0.5 to 1.0 s on the scale model, and nothing that showed on real machines, so it is only a patch |
 | [stripes](stripes.md) | On some virtual machines one connection carries a third of the link, so the longest pieces use four |
+| [calls-by-endpoint](calls-by-endpoint.md) | On thirty machines most calls are pings, the probe and lookups, and not batches. The handshakes come from new pairs of workers |
 | [version-5-runs](version-5-runs.md) | Thirty machines a position, floods and failed gateways, with version 5 of the client protocol |
 | [growth](growth.md) | Memory and disks stay level over 200 rounds. Only crashes left anything behind |
 | [gateway-results](gateway-results.md) | 2,000,000 mixed clients on one machine in 4.0 to 4.3 s and 19 GB. A datagram client costs 64 µs a round, where the goal was 30 |
@@ -239,6 +247,7 @@ translates them.
 | [frames-and-memory-reviewed](frames-and-memory-reviewed.md) | A second reader found no wrong answer in the frames or the pool, two buffers that kept secrets, and three looser tests |
 | [protocol-6-attacked](protocol-6-attacked.md) | Version 6 under attack: two wrong answers, seven ways for a stolen gateway to silence a client, and what its ported tests loosened |
 | [capacity-attacked](capacity-attacked.md) | The probe, the steering, the pace and version 7 under attack: a stolen backup could silence a client, a flood could stop second copies, and nothing was found to depend on who talks |
+| [late-changes-attacked](late-changes-attacked.md) | Repeated tests of twins and a reading of the last changes: a stolen gateway could hold a new client, and long periods had lost their keep-alive |
 | [gateway-attack](gateway-attack.md) | An independent attack on the second gateway: seven defects, most of which needed one address. What became of each old test |
 | [final-flood-attack](final-flood-attack.md) | An independent attack by floods on the final code: a slow accept loop, lookups aimed at one worker, and boards that were never finished |
 | [messenger-review](messenger-review.md) | An independent attack on tips, turns and the shared desk. A failed tip lost its ML-KEM protection, a cancelled one stayed in the store, and one knock could double two sizes |

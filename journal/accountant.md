@@ -59,3 +59,17 @@ largest noise is too little for 10¹¹ rounds.
 - The first table said "an observer's odds at most double, apart from a chance of δ". That is false: by the normal approximation, the
   chance that they more than double is 1 in 600 after 24 years, sixteen times δ. The table now says what (ε, δ) does bound: how many talkers a
   method can catch for a given share of false accusations.
+
+## Why the composition holds
+
+- **Both directions.** p(x) = p(L−x), so a shift up and a shift down are equally hard to detect, and so are the two orders of A and B.
+- **Smaller shifts.** p is log-concave, so the best test for any shift is a threshold, and it does no worse on a larger one. A shift of
+  exactly g is the worst that g lines can do.
+- **The ends of the range.** If `pairs` is 0 or L, one scenario is ruled out for certain. That has a probability of about
+  840 / L⁴ a round, or 5 × 10⁻¹¹ in 24 years, and is counted in δ. With little noise it is most of δ.
+- **Adaptivity.** The adversary picks H, and so the shift and its sign, knowing all earlier rounds; people may react to their messages.
+  But each round's `pairs` is drawn afresh and unseen until its input is logged, also when rounds overlap, and whatever the choice the
+  round is no easier than "p against p shifted". Such a *dominating pair* composes under adaptive choice (Zhu, Dong and Wang, AISTATS
+  2022, theorem 10). So k rounds are bounded by k independent draws: `δ(ε) = E[max(0, 1 − e^ε × Π p(xᵢ−g)/p(xᵢ))]`.
+- **Overflow.** A padded cell overflows with probability under 2⁻⁵² a round at the honest position, for any input. That is visible, and
+  may depend on secrets, so it adds `(1 + e^ε) × k × 2⁻⁵²` to δ: 2 × 10⁻⁸ in 24 years. It is counted too.

@@ -2,6 +2,53 @@
 
 [docs/promises.md](../docs/promises.md#the-verdicts) has the present verdicts, and [audit/README.md](../audit/README.md) says how to run the check.
 
+## With arrivals and browsers
+
+**The problem.** The audit's clients never left, none used a WebSocket, and no network had table servers beside the recorded load. The site's own tests have no failing servers.
+
+**The choice.** Plan `crowd` puts all of that in one record, so every old rule judges a newcomer too. An observer cannot tell a browser's upload from its request for keys, and counting a round's input works only with one client.
+So a proxy opens each browser's connections with the gateways' keys. That changes their timing, so the plan does not compare a reader's traffic with a source's.
+
+The auditor is a language model that wrote none of the product. Folders were in memory, and the machine's other cores were busy. *Shared* means that two runs had the same seven cores.
+
+| run | product | plan | seed | cores | onions | rounds that had to commit, and did | result |
+|---|---|---|---|---|---|---|---|
+| 152 | 358ee502 | library | 10601 | shared | 365,590 | 29 of 29 | **Failed: *left out* in five rounds, *false refusal* 117 times, and *untested*.** |
+| 153 | 358ee502 | crowd | 10610 | shared | 227,751 | 77 of 77 | **Failed: *browser: saved survives*,** twice. The rule was wrong. |
+| 154 | 358ee502 | disks | 10602 | shared | 44,269 | 43 of 43 | no violation |
+| 155 | 600e514c | library | 10601 | 7 | 470,089 | 29 of 29 | no violation |
+| 156 | 600e514c | crowd | 10611 | 7 | 229,450 | 77 of 77 | no violation |
+| 157 | d23f7a95 | crowd, with planted faults | 10620 | shared | | | It failed, as it must. |
+| 158 | 8e66ff39 | zones | 10621 | shared | 27,954 | 34 of 34 | no violation |
+| 159 | 8e66ff39 | damage | 10622 | shared | 32,877 | 40 of 40 | no violation |
+| 160 | 8e66ff39 | halves | 10623 | shared | 9,052 | 11 of 11 | no violation |
+| 161 | 8e66ff39 | power | 10624 | shared | 62,712 | 17 of 17 | no violation |
+| 162 | c15e1a0e | answers | 10631 | shared | | | All held for 144 texts, and 7 of 7 plants were caught. |
+| 163 | c15e1a0e | messenger | 10632 | shared | | | **Failed: *equal wire*,** in 139 of 231 checks. All else held. |
+| 164 | c15e1a0e | device | 10633 | shared | | | All held, and 11 of 11 plants were caught. |
+| 165 | 66736d4e | crowd | 10641 | shared at first | 229,651 | 77 of 77 | no violation |
+| 166 | 1757d0a8 | messenger | 10702 | 8, beside CI | | | All held, *equal wire* too, and 21 of 21 plants were caught. |
+| 167 | 1757d0a8 | crowd | 10701 | 8, beside CI | | | **Void.** It was stopped, because CI still needed its cores. |
+| 168 | 1757d0a8 | rough3 | 10706 | 8, beside CI | | | **Void,** for the same reason. |
+| 169 | 1757d0a8 | library | 10704 | 8, shared at the end | 453,055 | 33 of 33 | **Failed: *left out* in three rounds, and *false refusal* 39 times.** |
+| 170 | 6df7ffe4 | crowd | 10709 | 8, shared at first | 222,914 | 78 of 78 | **Failed: *left out* in three rounds, and *false refusal* twice.** |
+
+The final code is 6df7ffe4. It differs from 1757d0a8 only in the time of a client's hedged claim, and has the same servers.
+The plans `rough`, `pauses`, `long`, `calls`, `flicker`, `hung`, `clocks`, `split` and `early`, three replicas under the standard plan, `files.py` and `power.py` were not run on this release.
+
+No run lost, doubled or misdelivered a message. A run of `crowd` has about 41,000 arrivals, 320 uploads from browsers, 75 kills, freezes and closed tabs, and about a dozen texts.
+
+- **Run 152** shared its cores with run 153, against the audit's own rule. Its lines missed rounds before the overload too, and its flood built half as many onions as it should. Run 155 had the same seed and the cores to itself. We did not prove that the sharing was the cause.
+- **Run 169 failed in the same way,** five to seven rounds after the overload, and it too shared its cores with a run of `crowd` by then. No gateway had lowered its share. The load process noted its own misses 1.3 to 3.1 s late in rounds 114 to 120, against under 0.1 s before, so it was short of processor time itself.
+  Everybody was back from round 122. The standard plan has thus passed once on this release, on cores of its own, and not on the final servers. **A slower recovery from an overload is not ruled out.**
+- **Run 170 failed in the product.** The overload ended at 73.8, with a share of 101, which then rose by 32 a round. So 237, 141 and 23 lines were left out of rounds 78 to 80, and two uploads were refused as *busy*. Everybody was back from round 81.
+  That is within the documented seven to ten rounds, but the audit allows four periods, and three earlier runs of the plan met that. We did not find out whether a late change or the seed made the difference. It counts against P23 and P94. The browsers broke no rule.
+- **In run 153** a page that had just been unlocked called a stored text *Not saved yet* until the next write. The text was there. The rule took that for a loss, and now looks at all of the page's texts. The page errs on the safe side, and we left it.
+- **Run 157** had a gateway that told eight times the crowd, and a site whose tabs shared neither their lock nor their files. It broke *wrong crowd*, and the browsers' *two onions*, *saved survives*, *delivered means stored*, *all arrives* and *equal storage*.
+  The other new rules have failed only on planted records, in `go test`.
+- **In run 163 the rule was out of date.** It had not run since an Outcome grew by a byte and a proxied line gained its keep-alive. It now demands both. On the same record, **2 of 277 checks still fail:** in one late round, an idle client and a talking one each got *pending* and a second copy of their Outcome for one claim.
+  The protocol allows that, and the rule allows only one Outcome for a claim. We did not loosen it. Another model read the new rule, and found it stricter.
+
 ## Planted faults in files.py
 
 `files.py --plants` has 18 faults, at least one for each check. Most change what a command reports, and so test the check and not the product. These runs had two shared cores, where the script asks for five.
@@ -641,7 +688,7 @@ The runs also checked the promises of the two earlier audits of version 3, and [
 | Partners renew their keys without losing a message, and an older backup cannot continue. | messenger.md | the first renewal of each conversation that had the time; one such backup | held. Erasure and later renewals were not checked |
 | An expired configuration carries no message until a new edition begins. | promises.md | | not checked |
 
-Not tested here: separate machines, real power losses, a lasting overload (from which [a run on separate machines](../docs/performance.md#fewer-machines) did not recover), a congested network, and two running copies of a store.
+Not tested here: separate machines, real power losses, a lasting overload (from which [a run on separate machines](earlier-runs.md#fewer-machines) did not recover), a congested network, and two running copies of a store.
 Besides the rows on this page that say *not checked*, `audit/` does not check these promises of [promises.md](../docs/promises.md): the gate and the servers' timing, a desk's traffic, a blocked contact, forward secrecy, the hybrid key of a tip,
 disappearing messages, floods of tips and handshakes, a desk's queue of knocks, store files of different ages, forged and reflected datagrams, a replay's search for a client's earlier address, the fair shares of one address, the rotation of ticket keys, one shard for each onion, and positions that disagree on keys. It compares clients' traffic only over TLS, and only in rounds with no fault.
 Nor does it check the README's figures for speed and data use, or that releases are reproducible.
@@ -719,7 +766,7 @@ The messenger's audit checks [its own list](#the-messengers-and-the-operators-pr
 
 ### Not covered by this audit
 
-- **Overload.** Three runs on separate machines, with too few machines for 2,000,000 clients, failed ([performance.md](../docs/performance.md#fewer-machines)). In one, 94,775 accepted onions of TLS clients got no outcome,
+- **Overload.** Three runs on separate machines, with too few machines for 2,000,000 clients, failed ([performance.md](earlier-runs.md#fewer-machines)). In one, 94,775 accepted onions of TLS clients got no outcome,
   and that defect was [fixed only later](client-second-pass.md#make-before-break-an-open-fault). In another, the clients' retries [kept the network full](congestion.md). The third had the new backoff, and still left 483 onions with no outcome.
 - Separate machines, real disks and real partitions. No auditor has run version 3 on those.
 - The rows above that say *not checked*, and the earlier list of [what was not tested](#not-tested).

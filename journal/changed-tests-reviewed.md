@@ -96,3 +96,33 @@ This review is a language model's, which wrote none of the changes. It read the 
 
 - A part of the probe is skipped or cut short while noise is being made, or while a round's mixing has not stopped. So the probe's traffic and result show whether such a step was running then.
 - `probe.time` notes how late it woke before it checks for such a step. A delay of over 1/160 of a period is added to `cores_s`, even if a shuffle caused it. *Later:* it checks first. A step that ends between the due time and the waking can still add its delay.
+
+## The tests and promises of the third release that changed
+
+This review is a language model's, which wrote none of the changes. It compared each test of 6c501405 that [no earlier review](weakened-tests-decided.md) had judged with its successor.
+
+| test | verdict |
+|---|---|
+| `site.TestLongNoRoundGetsTwoOnions` (d4f4cc73) | It is as strict. The real run keeps its 200 steps, its seed and its demand, and gains five quiet rounds. Only the planted run changed, which had too few rounds to show its fault. It now has no kills, so it shows that the count works, and not that a fault in a restart would be caught. |
+| The site's comparison of a reader and a source (d4f4cc73) | It is as strict. It lists the storage from another page of the same origin, and compares the same things. |
+| `site.TestLongAFullStoreAndAnOldSiteAreExplained` | Firefox's quota grew by 540 KiB, for its own index. The test still waits for the page to say that the storage is full, so a quota that was too large would fail it. |
+| `sim.TestAWorkerThatCannotCallSaysSoWithinThreeSeconds` | **It loses only the time before a network's first roll call.** We ran the old form with 20 faults in place of five, over about eight periods. Only the first failed, which began 10 s after the genesis, when no replica had yet watched a worker. The other 19 met the limit of 3 s. We also wrote a test of faults that begin 4 to 28 s before a roll call. It passed, but so did a planted fault, so we did not keep it. |
+| `messenger.TestABackupUnderAClockThatIsAheadSaysWhatItLeavesOut` | **It is weaker than the test that it replaced, and no test can be as strict.** That one demanded a live message in a backup under a fast clock. The new `TestABackupHoldsNoMessageThatDisappearedWhileTheMachineWasOff` demands the opposite in a state that an offline store cannot tell from it. The successor keeps the old assertions for a backup that is made once the clock is right, and demands that the user is told. So the product changed, in favour of P62, and the known issues list the cost. |
+| `overload.TestTheShareSettlesJustBelowWhatMakesUploadsWait`, `TestAFloodCannotPushTheShareBelowItsFloor` | They have the cases and the limits of `TestTheEstimateSettlesJustBelowWhatMakesUploadsWait` and `TestAFloodCannotPushTheEstimateBelowItsFloor`, and are as strict. The second now also tries a flood that makes the logs late. |
+| `gateway.TestLateLogsAreCongestionOnlyIfTheyFallBehindUnderLoad` | `TestLateLogsAreCongestionOnlyUnderLoad` demanded [bug 331](bugs/bug-331-a-slow-disk-passes-for-congestion.md). Its three successors keep its cases with the opposite demand, still demand congestion and its end with slower logs, and add a full link. They are as strict. |
+| The honest peer in `test/flood`, and `rpc.TestACallerOfAnotherProtocolGetsNoAnswer` | The peer now makes a real call within the same limit, which is stricter. `TestNodesOfAnEarlierReleaseAreRefusedClearly` and `TestNodesOfAnEarlierReleaseAreNotTakenForALostMajority` tested messages for the first release, which are deleted. The review missed that `flood.TestListeners` still spoke HTTP, and failed. With the calls' own greeting (2c9706ba) it has the same limits, and its abuses reach the code that they are for. |
+| `core.TestClaimsAddLittleToASlowRoundOnAFullMachine` (8046ed9e) | Three of its limits are tighter, but hold for a mean of twelve seeds. **Its third case is weaker:** the old test fails at that commit, with 13.05 s against 12.66, and the limit became 13.2. Its author measured the same mean before the change, so the old limit was met only by luck. The change was later taken out, and **the old test is back.** |
+| `sim.TestOneNarrowLinkHardlySlowsARound` (88f3edb1) | It follows a change of the design: a slow gateway now keeps its TLS clients. Its limits on time are the same. |
+| `gateway.TestClaimsForAllShardsMakeFewCallsAndWaitLittle` (de260080) | It has the same limit, and counts the calls of the two seconds that the limit is for. It no longer counts those of the last 0.2 s. |
+| `quiet.TestKeepAliveProbesBeginAfterAMinute` | It follows a change of the product, and still allows no probe in a round of 30 s. |
+
+Six promises have other words than at 6c501405. None is weaker, so nothing was restored.
+
+| promise | what changed | against the code |
+|---|---|---|
+| P33 | It lost "a ticket lasts for six hours instead". | That was an exception, so the promise is stronger. The product does not keep it, which is an open bug with a test. Tickets still last six hours. |
+| P49 | It lost "a datagram that fails position 1's tag is no reply". | That narrowed the word *reply*. [The promise holds without it](promises-not-kept.md#a-reply-that-is-not-authentic). |
+| P52 | It gained proxies in the environment. | It is stronger. |
+| P62 | It lost two sentences that let hidden text stay in stores and backups. | It is stronger. Backups now keep it, and stores do not (bug 43). |
+| P85 | It lost the exception for two gateways. | `core.believes` lost that exception too. As at 6c501405, it believes a network's only gateway, and counts a refusal as a second gateway's word. |
+| P97 | "Tips" became "ordinary tips". | Every tip of 6c501405 is an ordinary one. A file sends no piece under the first keys, so it is covered after a brief tip too. P114 has what a brief tip gives up. |

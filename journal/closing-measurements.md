@@ -3,6 +3,8 @@
 **`zones`, `launch`, `flood`, `lossy`, `faults` and `read-flood` meet their limits.** With 2,000,000 clients and no IFMA, the servers use 0.77 of cadb7796's CPU time and 0.60 of its memory, and the worst round takes 0.93 as long.
 **The targets were 0.7, 0.5 and 0.7, so all three are missed.** At 1,000,000 clients, changing addresses adds 0.84 s, against 0.7. **A paused gateway delays TLS clients by 3 s more than it did at cadb7796.**
 
+[Later runs of the final programs](#the-final-programs-against-older-ones) are at the end. **With 500,000 clients, their worst round takes 1.29 times as long as 6c501405's.**
+
 The runs had four virtual machines of 32 AMD EPYC cores (family 25, model 1, no IFMA), which also ran the clients. We wrote to 72 GB of each one's memory first.
 Every run on them is listed. **In each that finished, every round committed and there was no violation.** All on-time uploads got in, unless a row says otherwise.
 
@@ -137,3 +139,81 @@ The target for a first ticket was set against 1,100 µs on another machine, of w
 One run of ace36617 had 32 Zen 5 cores, with the command above and `--clients 5000000 --rounds 3`. **Every round committed, with no violation, but only the last was whole.**
 The warm-up's last reply came at 24 s, and the generator then fell 23 s behind, so its uploads were refused as late. The three rounds had 536,152, 3,626,435 and 5,000,000 onions. The last took 10.85 s.
 The servers used 389 CPU-seconds a round and the generator 461, of the machine's 960. We had not written to the machine's memory first.
+
+## The final programs against older ones
+
+**With 500,000 clients, the final programs are slower than 6c501405.** Their worst round takes 1.29 times as long, and the servers use 1.11 times the CPU time.
+With 2,000,000 clients the ratios are 0.94 and 1.05. **The target was 0.8 for both, so both are missed.** Against the first version, with 500,000 clients, they are 0.87 and 0.54.
+
+These runs came after those above. Each comparison had a fresh virtual machine with 32 AMD EPYC cores (family 25, model 1, no IFMA), which also ran the clients. We did not write to its memory first, and made no warm-up run.
+The two versions took turns, in the order of the rows, and every run is listed. **Every round committed, with no violation, and no run was void.** All on-time uploads got in, except that the first version does not report that share.
+
+Each comparison took the newest commit at its start. The three commits differ in 19 lines of Go, apart from tests. A latency's ratio compares the worst rounds, and **withheld** is how long the machine's cores waited for the host's.
+
+### 500,000 clients, against the first version
+
+```
+deaddrop-lab bench --clients 500000 --noise 300000 --period 20s --rounds 2 --json
+```
+
+In 6b1ba5f the command is `deaddrop bench`. **All of its clients use TLS, against a tenth in e71e5139,** so the ratios include the change of transport. We have no separate figures for its gateways or for a table.
+
+| version | withheld, s | latency, s | servers' CPU, s (gateways) | GB (gateways) | table's CPU, s | table's GB |
+|---|--:|---|---|---|--:|--:|
+| 6b1ba5f | 61 | **3.40**, 3.15 | 191 | 22.72 | | |
+| e71e5139 | 1 | 2.93, **3.05** | 106 (19) | 4.96 (1.41) | 8.2 | 2.32 |
+| 6b1ba5f | 5 | 3.07, **3.17** | 185 | 23.25 | | |
+| e71e5139 | 1 | 2.80, **2.97** | 100 (18) | 4.89 (1.36) | 7.9 | 2.32 |
+| 6b1ba5f | 34 | **3.65**, 3.29 | 198 | 23.10 | | |
+| e71e5139 | 1 | **2.89**, 2.82 | 103 (18) | 4.98 (1.44) | 7.9 | 2.34 |
+| ratio of the medians | | 0.87 | 0.54 | 0.21 | | |
+
+With the table included, the ratios are 0.58 for CPU time and 0.32 for memory. The host withheld more from the first version. Against its least disturbed run, the latency's ratio is 0.94.
+
+### 2,000,000 clients, against 6c501405
+
+```
+deaddrop-lab bench --clients 2000000 --noise 300000 --period 30s --rounds 2 --tls-share 0.1 --json
+```
+
+| version | withheld, s | latency, s | commit, s | servers' CPU, s (gateways) | GB (gateways) | table's CPU, s |
+|---|--:|---|---|---|---|--:|
+| 6c501405; disturbed | 65 | 6.88, **7.51** | 5.90, 6.52 | 288 (82) | 13.59 (5.40) | 37.3 |
+| c33e3201 | 13 | **6.62**, 6.46 | 5.53, 5.37 | 282 (85) | 12.38 (5.25) | 20.4 |
+| 6c501405 | 3 | 6.10, **7.00** | 5.25, 6.04 | 257 (75) | 12.10 (5.01) | 33.2 |
+| c33e3201 | 3 | **6.72**, 6.25 | 5.65, 5.17 | 277 (84) | 12.47 (5.27) | 19.5 |
+| 6c501405 | 2 | 6.31, **7.06** | 5.34, 6.12 | 264 (76) | 11.95 (4.79) | 34.5 |
+| c33e3201 | 1 | **6.16**, 6.09 | 5.15, 5.03 | 267 (82) | 12.37 (5.27) | 19.3 |
+| ratio of the medians | | 0.94 | | 1.05 (1.10) | 1.02 (1.05) | 0.57 |
+
+In the disturbed run the generator lagged by 2.3 s. In every other run of this section it lagged by less than 0.1 s.
+The worst rounds' ranges do not overlap, but only the second round became faster. The CPU times' ranges overlap because of the disturbed run. With the table included, their ratio is 0.99.
+
+### 500,000 clients, against 6c501405
+
+The command is the first comparison's.
+
+| version | withheld, s | latency, s | commit, s | most after the commit, s | servers' CPU, s (gateways) | GB (gateways) | table's CPU, s |
+|---|--:|---|---|--:|---|---|--:|
+| 6c501405 | 1 | **2.33**, 2.33 | 2.12, 2.11 | 0.22 | 98 (17) | 4.79 (1.28) | 11.2 |
+| a3f9019a | 2 | 3.07, **3.08** | 2.31, 2.31 | 0.76 | 110 (19) | 5.00 (1.48) | 8.5 |
+| 6c501405 | 3 | **2.44**, 2.40 | 2.21, 2.16 | 0.23 | 99 (17) | 4.89 (1.26) | 11.9 |
+| a3f9019a | 2 | **3.26**, 3.15 | 2.48, 2.38 | 0.78 | 111 (19) | 4.92 (1.38) | 8.2 |
+| 6c501405 | 2 | **2.42**, 2.39 | 2.18, 2.19 | 0.24 | 99 (17) | 4.76 (1.25) | 11.8 |
+| a3f9019a | 2 | 3.06, **3.13** | 2.34, 2.38 | 0.75 | 110 (19) | 4.85 (1.33) | 8.3 |
+| ratio of the medians | | **1.29** | | | **1.11** (1.15) | 1.03 (1.10) | 0.70 |
+
+**This is a regression, and the ranges do not overlap.** The commit comes about 0.2 s later, and the replies need about 0.5 s more after it. Datagram clients now finish 0.5 s after TLS clients, where they used to finish together.
+With the table included, the ratio of the CPU times is 1.06. Most of the added CPU time is outside the gateways.
+
+We traced neither loss. [The gateways' pace](one-pace.md) is our guess for the time after the commit. Timing 82d20a6a against its parent would test that guess.
+
+## The fault workloads on the final programs
+
+Each ran once at 1f4718d5, on eight cores of its own. Every round committed, every due client got in, and there was no violation. One machine cannot drop unsynced writes, so those faults were only kills.
+
+| workload | rounds | worst round, s |
+|---|--:|--:|
+| `calm` | 4 | 0.8 |
+| `faults` | 18 | 8.6 |
+| `zones` | 11 | 3.4 |

@@ -39,5 +39,8 @@ Three later changes:
 | d174cfe7 | Passed with `--timed`: 4,869 jobs in 1,463 s on 32 cores. |
 | d174cfe7 | **Failed** 1 job, in 1,349 s on 32 cores, without `--timed`. The host was not slow. That was [bug 600](bugs/bug-600-a-busy-connection-counts-as-silent.md). |
 | 36b0a333 | Passed: 4,988 jobs in 1,502 s on 26 cores, with other work on the machine's other six. |
+| 358ee502 | Passed: 5,005 jobs in 1,228 s on 32 cores, alone. |
+| e71e5139 | Void, on 24 cores. The unit and simulator lanes passed. The cluster lane then stalled, and we stopped the run. We had read its pipe of free processors by mistake, and the next row's test must have hung too. |
+| dcfcf752 | **Failed** on 32 cores, in one job. `TestNodeSaysWhyItCannotStart` planted a board in a format that no release wrote, whose check had been deleted, so its node started and the test hung. It now plants the format of 4cd39cd. |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.

@@ -369,3 +369,59 @@ Leaving out that run, the fixes may cost about 0.7 GB. A last comparison confirm
 | memory, GB | 20.6, 20.3, 20.3 | 21.1, 21.0, 21.1 |
 
 No promise was broken. Other work on the host disturbed the first run of each, and the second of 7cfe30b. That second run left out 7 of its 6,000,000 uploads, and we did not find out why.
+
+## The third release
+
+These figures are from before the third release. The first table had 30 machines a position, on quiet hosts.
+
+| clients | conditions | latency, s | uploads in | goal, s | limit, s |
+|---|---|---|---|---|---|
+| 2,000,000 | five calm rounds | 3.09 to 3.70 | 100% | 2.5, **missed** | 1.8 |
+| 5,000,000, a fifth on TLS | three calm rounds, at a low pace | 8.60 to 8.90 | 100% | | 3.3 |
+| | position 3 loses a zone, and the round after | 8.24, 9.89 | 100% | 15 | |
+| | position 1 loses one just after the deadline, and the round after | 33.96, 24.54 | 100%, 99.6% | 15, **missed** | |
+| | position 1 loses one 6 s before the deadline | 37.07 | 99.8% | 15, **missed** | |
+| 7,000,000 | five calm rounds | 6.64 to 8.40 | 100% | | 4.4 |
+| | one machine of each position is killed | 11.28 | 100% | | |
+| 10,000,000 | four runs | **the network failed in each** | | 8, **missed** | 5.9 |
+
+The machines were virtual, with AMD EPYC cores that have AVX-512 IFMA. Their network is a tunnel that uses their own cores. At any time, a few had up to half of their processor time withheld, and we replaced five such machines between runs.
+The limit is [calculated](bytes-after-the-deadline.md) from the most that such a machine carries: 1 Gbit/s, and 220,000 packets a second.
+
+```
+# on each server: deploy/systemd/60-deaddrop.conf with buffer limits of 64 MiB, and txqueuelen 30000
+# hosts.toml, for 7,000,000 clients: pace_mbit = 1500, pace_writes = 6300, pace_datagrams = 60000
+deaddrop-lab fleet plan hosts.toml workload.toml plan --within 60s
+deaddrop-lab fleet run plan/HOST --data DATA --out out       # on each host
+deaddrop-lab fleet judge plan gathered --json
+```
+
+The rows are runs 31, 27 and 30 of [the outputs](../docs/data/thirty-machines.jsonl), which name each commit and workload. [The journal](thirty-machines.md) has the other runs.
+
+**A round is limited by the slowest machine's network, and with 10,000,000 clients position 1 has nothing to spare.** One slow machine then makes a round overlap the next one's uploads, and several rounds abort.
+[The journal](where-the-time-goes.md) has each phase. [A smaller network](six-machines.md) also worked with packets of 1,500 bytes.
+
+### Fewer machines
+
+**With 16 cores a position, the network failed** to carry 2,000,000 clients that all made handshakes within a minute. Four machines of 4 cores aborted three rounds, and then took 60% of the uploads.
+Eight of 2 cores took at most a quarter, and left 694,000 others without an outcome.
+
+A datagram client sent and received 1,470 bytes a round in [earlier runs](closing-measurements.md).
+X25519 is over half of the servers' CPU time, and is [near its limit](without-ifma.md). Most of the gateways' part is [the kernel's work on packets](packets.md).
+Reading waiting answers [added about 0.3 s](one-machine-with-the-table.md) to a round. With 1,000,000 clients, changing addresses added 0.84 s, against a goal of 0.7.
+With 5,000,000 clients and IFMA, every round committed, but the load generator fell behind in two of three.
+
+With 100 machines in each position (`workloads/wide.toml`), [three runs](wide-networks.md) made 191,000 to 194,000 calls a round, against a goal of 200,000. [known-issues.md](../docs/known-issues.md) has the figures for overload.
+
+### Machines and bandwidth
+
+| clients | machines a position | CPU-seconds a round | memory in all, GB | between positions, MB a round | to and from clients, MB a round | evidence |
+|---|---|---|---|---|---|---|
+| 10,000 | 5 of 2 cores | 29 | | 270 | 15 | A projection from one run on one machine. |
+| 100,000 | 5 of 2 cores | | | 325 | 150 | A projection. |
+| 2,000,000 | 30 of 4 cores | 218 | 20 | 1,500 | 3,000 | Measured. |
+| 7,000,000 | 30 of 4 cores; more at position 1 to lose a zone | 531 | 45 | 4,490 | 10,500 | Measured. |
+
+The two links between positions carry 608 bytes for each client, and 264 MB for the noise. They carry it in bursts, so a round's latency needs far more bandwidth than these averages suggest. [operating.md](../docs/operating.md#sizing) has the disks.
+
+Reading waiting answers added 18% to the CPU time of both runs. Each table server held 250 MB, with a full table. A read takes 62.5 KB, which is 11 MB a month for each client.

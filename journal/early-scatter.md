@@ -48,3 +48,15 @@ in standard deviations a round, with 95% intervals. The noise itself lets throug
 | four cores, 19,250 trials | 99 ± 190 | 30 ± 188 |
 
 Neither shows a leak, and neither could show one near the bound. Nothing was timed over real links.
+
+## The rules that keep it private
+
+In a large round, position 1 scatters each shard in two parts: what had been accepted 3 s before the deadline, and the rest. The output is
+the same bytes wherever the shards are cut. But the adversary chooses each onion's part by delaying it, and can make Alice's the only one in either. Three rules cover that.
+
+1. **The early part is logged before it is scattered,** and a round whose input does not begin with it aborts. So no onion is sorted into two different sets of cells.
+2. **A bucket only stores its early cells** until it has the late ones. If it sorted them in advance, only Alice's bucket would have a client's onion to insert.
+3. **Each part has half of its shard's noise,** and is padded for its own logged length. No output exists without both parts.
+
+The adversary sees how long each early scatter takes before it chooses the late part. It cannot aim with that, because the shuffle key is still secret.
+Our tests [found no leak](early-scatter.md#what-the-timing-tells), but they would miss a small one.

@@ -39,3 +39,18 @@ in which the replacement key was made, so a gateway that restarts gives the same
 
 **What it costs.** The intake logs must hold a flooded round, so their limits, and with them the most that a corrupt position can make the next one receive, are about twice what they were.
 [gateway-second-pass.md](gateway-second-pass.md) has the measurements under a flood.
+
+## Further rules of a gateway under load
+
+A gateway also limits the uploads that name each shard, and allows the most for the shards that it names in its Answers.
+If the replicas hear fewer than `needed` gateways when they assign a round's logs, the silent ones lend their quotas for connections to the others, for uploads in order of arrival.
+
+A flood cannot lower it if the workers and their links are fast enough for the capacity, and each gateway can get 120 µs of processor time in a period for each place of its quota.
+
+Handshakes get the time that requests and their responses leave. A **starved** gateway, which can carry under a sixteenth of its clients, serves claims first, and may answer tens of periods late.
+
+A gateway has three quotas. One is for the round's first upload on each TLS connection that was open before the round, and one for other uploads in order of arrival. After those the round is **flooded**, and an upload is an **entrant** in a draw for the third.
+Three quarters of the third quota are drawn P/15 before the deadline. The rest follows at P/100, for clients whose gateway has just failed. An entrant learns the result by repeating its upload.
+The draw is fair among [prefixes](../docs/protocol.md#tickets): every prefix's first entrant goes before any prefix's second, in an order that is secret and new in each round. The prefix is the ticket's, so forging a datagram's source gains nothing.
+
+A full gateway closes a connection of the most crowded prefix, preferably one that has carried no upload or claim.

@@ -79,3 +79,20 @@ The server answers a conversion with the result, and the page sends those bytes 
 second conversion would rely on determinism alone. The price is that each crop uploads the picture again, over loopback.
 
 Sending the original is off by default. It lets a newsroom check that a document is genuine, and gives away everything above.
+
+## What each mark stands for
+
+| mark | what it stands for | to send it |
+|---|---|---|
+| `[left out: may not be visible]` | Text that is blacked out, or that a shape, a picture, a merged cell, a row's height or a condition may hide. | If you can read it, save the file as PDF. |
+| `[left out: cut off]` | The part of a cell for which its column is too narrow. | Widen the column, or let the cell wrap. |
+| `[left out: value]` | A cell whose number format deaddrop does not understand. | Give it a plainer format. |
+| `[left out: form field]` | A form's answers that cannot be read, such as a box that is shaded or filled in. The others are sent, with ☒ and ☐ for boxes. | Print the form to a PDF file, or send it as a picture. |
+| `[left out: equation]` | An equation. | Type it on one line. |
+| `[left out: object]` | A document's chart, a sheet's text box, an embedded file or anything unknown. | Save the file as PDF. |
+| `[left out: scanned page]` | A page that is mostly a picture. | Send it as a picture. |
+| `[struck out: …]`, `[may be struck out: …]` | Text with a line through it. The second depends on a sheet's condition, or its line may be a chart's. | |
+| `[note 7 of the document]` | A footnote whose number depends on where a page ends. | Save the file as PDF. |
+| � | A symbol that only its font can show. | Type it as a character. |
+
+`[item 2]` stands for a list's letter in another alphabet, `[end of row]` ends a row of a nested table, and `¶` is a new line within a cell or a footnote. Raised and lowered text is written as in `10⁶`, `2^k` and `x_i`.

@@ -29,3 +29,18 @@ Silent nodes are also found together now. At its first suspicion, a request star
 **A wrong test.** The first test of a lost zone asked for all 30 pieces at once. It passed without looking ahead, because those requests already watched every node. The case of one request was added for that reason.
 
 **A limit.** Each caller has its own budget, and two callers may bypass different halves. So the budget halves the extra calls of an overload, but most pieces may still be computed twice.
+
+## The rules of hedging in full
+
+Servers call each other over [long-lived multiplexed connections](../docs/api.md#connections), so waiting and cancelling cost no handshake. Any worker can compute any piece, so a caller can safely send **hedged requests**.
+It asks the first worker in [the piece's order](../docs/design.md#the-roster), and also the next one, a **backup worker**, if any of these happens:
+
+- The call fails.
+- The caller's **failure detector** suspects the worker (`rpc/detector.go`). For a worker of its own position, it takes [the replicas' word](../docs/design.md#the-roster). It pings any other peer while a request waits, and suspects it after 0.3 to 1.3 s.
+- Two thirds of the caller's pieces have arrived, and this one is still missing after the **hedge delay**. That starts at 0.3 s, and grows with the time that a shard takes to transfer. A piece that is arriving, and will be complete before a backup's could be, gets no backup (`rpc/backup.go`).
+
+Hedging must not feed an overload, so a caller asks for backups of at most half of a position's workers at once (`rpc/budget.go`). Backups of workers that are only late may fetch a tenth of the position's bytes, or one shard. A call that has failed is always replaced.
+A gateway's backups repeat whole transfers, so those that do not help may cost only about a tenth of the bytes that were answered in time (`rpc/repeats.go`). A shard whose first log has confirmed nothing for an eighth of a period is exempt, unless the gateway's link is congested.
+One controller in each gateway asks for a share of the clients (`gateway/overload`), and the replicas take the median. It goes by the gateway's cores, its link, and the latency of the last round. Before anybody is shed, gateways whose Answers take a fifth of their links call off the hedged claims.
+A gateway whose link is full reports congestion, slows down handshakes, and ignores datagrams that ask for keys while its queue is long (`gateway/link.go`). While most gateways report it, the replicas wait longer for a reply table's second copy.
+A backup worker also monitors the worker that it would replace, and takes over without being asked, so failures in several positions cost one timeout (`worker/standby.go`).

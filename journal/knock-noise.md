@@ -97,3 +97,15 @@ zero the town draws nothing more and nobody reads boards. `bench` with no file, 
 | she knocks in round r | in round s | Alice | ±(−1, 0, +1) in each | 0 | 1, twice |
 | any two scenarios without a difference in who knocks | | any | b is the same | as in step 4 | 0 |
 | g lines do anything | they do anything else | any | | ≤ g | ≤ g |
+
+## The draws today
+
+Each position blurs it with fakes. Its noise comes from three independent draws:
+
+```
+pairs   = dice(L)                                  L = 145,000   (29/60 of the mean)
+fakes   = dice(K)                                  K =   1,000   (1/300 of the mean)
+singles = 2 × (L − pairs) + (K − fakes) + dice(E)  E =  18,000   (what keeps the mean at 300,000)
+```
+
+Steps 1 and 2 still hold. The adversary can subtract its own boxes, and cannot copy an honest one, since it sees none before the input is logged. A fake looks like a real box, and making the fakes takes constant time.

@@ -45,3 +45,50 @@ The model in that file's tests has smaller fixed costs, and recovered within eig
 
 - We first took the long waits for lost replies to accepted onions. Without loss on the links, they were all denials. The test bed's line of progress gives the time of a round's last outcome of any kind.
 - We expected the claims' phase to explain the whole tail.
+
+## Two replies of run 43
+
+In [run 43](reference-cluster.md#thirty-machines-a-position), two accepted onions of the last round had no outcome when the generators stopped, 72 s after its deadline. Both were honest datagram clients, out of about 2,060,000. The links lost 1% each way, and the gateways were shedding clients.
+
+**We found no way to lose a reply, and one way to be that late. But that way explains those two poorly, and their record is gone.**
+
+### The tail that the timetable gives
+
+An overloaded client sends no hedged claim, so 1% get no copy unasked. Each claim then fails with a chance of 2%. E was at its limit of 15 s, so the claims came at 15 to 22.5 s, 22.5 to 37.5 s, 37.5 to 60 s, and then every 15 to 22.5 s.
+That fits the run: its last two rounds had 99.9% of their replies by 22 s, and the slowest of round 4 took 53 s.
+
+These are the expected numbers of clients without a reply, calculated from the claims of 20,000 real state machines.
+
+| seconds after the deadline | 30 | 40 | 50 | 60 | 72 | 90 |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 216 | 8.0 | 3.7 | 0.15 | 0.038 | 0.001 |
+| with [the fix](bugs/bug-790-too-few-claims-in-two-periods.md) | 216 | 6.3 | 0.37 | 0.0006 | 0.00001 | 0.0000002 |
+
+So one round in seven missed the goal of two periods. But two clients at 72 s have a chance of under one in a thousand. They would be likely if the servers had been stopped at about 50 s, which we believe was not so, or if the real network had lost another 3% of the claims or their responses. Round 4 speaks against that.
+
+### The search for another cause
+
+Only a run's last round has no later upload to wake a client, so we suspected a lost timer, in the library or in the generator. We also suspected a claim that a gateway drops for good.
+Reading both found neither. We then raised the loss, so that a small run has many claims, and followed each claim that an accepted onion's client sent by datagram over a period after the deadline.
+
+| run | accepted, honest | such claims | lost by the emulated link | answered | neither |
+|---|--:|--:|--:|--:|--:|
+| the scale model with 15% loss, in the last round after a collapse and a lost zone; without the fix | 3,682 | 83 | 28 | 55 | 0 |
+| loopback with 30% loss, four rounds of 8 s; with the fix | 356,206 | 8,117 | 4,148 | 3,969 | 0 |
+
+In the first, four clients had no reply at the end, and the calculation gives 3.3. No client there was silent for longer than the timetable's 22.5 s. In the second, two of 459,000 waits were over 0.8 periods. We looked at one, which lasted a period, as when two old rounds take turns.
+The first run's warm-up round stalled the ledger, and most claims for it got no response meanwhile. Ten of its 59,286 accepted onions had no outcome 192 s after the deadline. The three that we looked at were still claiming, and had lost three or more messages since the stall.
+
+`bench` and `fleet judge` now print the requests and responses of such a client, what the emulated link dropped, and when the generator stopped. So another case can be explained from the output alone.
+
+### The options
+
+| option | result |
+|---|---|
+| Keep the hedged claim under overload | Reasoned. It is the load that shedding must remove. |
+| Shorter gaps from 3/4 of a period after the deadline | Reasoned. In a round as slow as run 43's first, a third of all clients would send one more claim, at the next deadline. |
+| Shorter gaps for every onion in its second period | While no outcome comes at all, a client sends 4.7 claims a period, where it sent 3.8. |
+| Gaps of exactly P/4 | A claim could fall on the very instant at which a hold begins, and `test/observer` then saw twins differ at random. |
+| **Random gaps of at most P/4, only for the oldest accepted onion** | **Chosen.** Under 4 claims a period while no outcome comes, and none is added in the first 35 s. |
+
+In one run of the simulator's overloads at ten times the load, with gaps of exactly P/4, the slowest reply to an accepted onion took 23.2 s on starved cores and 22.5 s on narrow links. Denials took up to 179 s, which is [bug 33](bugs/bug-33-overload.md).

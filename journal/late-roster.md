@@ -51,7 +51,7 @@ The column *before* is from the earlier pages, and other changes have landed sin
 | `slow-cores-quarter`, first fault | its first three rounds | 24.5, 10.1, 9.9 | 13.1, 9.4, 9.2 | the final code |
 | `slow-cores-half`, first fault | its first three rounds | 12.7, 10.2 | 10.5, 9.9, 10.1 | all three |
 
-**`zone-slow` still misses its 15 s, by 1 to 3 s.** And its 37 s was the old code's bad case. We ran that code once more, and it took 13.0, 15.6 and 17.0 s in the three rounds, where the final code took 7.5, 16.4 and 17.8 in its last run.
+**`zone-slow` still misses its 15 s, by 1 to 3 s** ([later runs](lost-zone.md#the-slow-survivor-once-more) mostly met it). And its 37 s was the old code's bad case. We ran that code once more, and it took 13.0, 15.6 and 17.0 s in the three rounds, where the final code took 7.5, 16.4 and 17.8 in its last run.
 That time the old probe probably noticed the slow machine. So we have shown no gain in the later rounds of a good case, only that the verdict depends less on luck: none of eight runs with the late roster took over 18 s.
 
 - In the round of the loss, 99% of the clients had their replies by 11.5 s, and the TLS clients came last. The slow machine's tunnel dropped 2,500 packets. Its gateway is the backup of a dead one, and a sixth of the displaced clients dial it too.
@@ -102,3 +102,10 @@ The replicas now watch the workers from 9.5 s before a deadline, and no longer f
   The rule for overloads then took no further machine away, as intended. But machines that later probes found to be slow then kept their work through the worst rounds.
 - **In that run, the wait for position 2's input was a wait for position 1's slowest outputs.** In the fourth round the trace shows the last shard received at 4.5 s, and the record logged at 10.9 s. But only 24 of 28 workers reported a shard, and backups fetched the other four, which the trace does not time.
   Position 1 had 5 to 15 stand-ins in each of the five worst rounds, where the budget for late workers allows 3 at once. So most were probably for workers that were suspected or ejected under the load. We did not confirm that.
+
+## The probe's thresholds
+
+Between one round's cutoff and the next one's start, each worker runs a **probe**: it times a fetch from two peers, and some X25519 on all its cores (`worker/probe.go`). The replicas compare the results (`replica/slow.go`).
+A worker that takes 1.5 times the median is left off the roster of the round that is about to start, and out of the next round's intake logs, if a spare can take its place. One that takes three times as long, and would hold the round up for seconds, is left out even without a spare.
+In position 1 the probe competes with the clients' traffic. A link's time allows for that by the interface's counts, and for the cores the ratios are 2.5 and 6. No machine is taken away there during an overload, and a second one only if two probes agree.
+Its gateway loses its clients only [on more evidence](steering-and-noise.md). It is probed again for each round, and over half of the workers always remain. If the period is under 8 s, two probes in a row must agree.

@@ -57,3 +57,17 @@ With cancelling and renewals added, six of the first 6,000 histories failed, fro
 
 After those fixes the same 10,000 seeds passed, with 10,138 renewals of the keys and 32,795 cancelled messages. In 395 histories a backup from before a renewal ended the conversation, and both users were told.
 `go test ./messenger -run TestEveryMessageArrivesOrItsSenderIsTold -quick-histories 10000 -timeout 1h` repeats that, in about 15 minutes on three cores with `TMPDIR` in memory.
+
+## The rules today
+
+A message carries its own lifetime, so no restore can change it. The sender's copy is erased that long after it is delivered or has failed, and the receiver's that long after it is first shown. The page shows it only in an open conversation that has the focus, an export shows every message, and `deaddrop save` shows only its file. A command that fails shows nothing.
+
+A message is hidden when the machine's clock reaches its expiry, but erased only when that time has certainly passed, or the messenger has run for its lifetime. A backup that is made in between leaves it out, and says how many such messages there are. If the clock is ahead, set it and make another backup.
+
+If the clock is known to be behind, no expiry date is set, and the user is told. But if a slow clock is set after a message is read and before any gateway is heard, the message goes early.
+
+The messenger erases keys by a lower bound on the true time, so neither a wrong clock nor a gateway can destroy one early. A round's signed keys and its outcome raise the bound. In between, it follows the monotonic clock, but never passes the machine's date. Two running clones of a virtual machine count as one boot, so a store that moves between them can take on a wrong date.
+
+Gateways that withhold all keys can therefore [delay erasure](../docs/known-issues.md#open-bugs). A desk warns when its bound is a day behind its clock. A store that has never had signed keys erases none.
+
+A clock may have been ahead, so a side also adopts a choice that it had not known, under a new version, in two cases: its running time and the uptime prove that its own came first, or its own is dated in the future and the other is shorter.

@@ -94,3 +94,15 @@ The next steps are to leave such a worker out, and to spread the claims over TLS
 The timetable alone would also miss: E was 8.4 s, and E + 2 S is 15.9. A client that is told of its new address could claim at once, but this workload does not tell it.
 
 **A dead machine of position 1 costs 3 s before position 2 has its input.** Its stand-in fetches and peels the shard's second log only after the deadline. Doing that earlier was not tried.
+
+## The slow survivor, once more
+
+With [fewer dials](needless-dials.md), `zone-slow` ran three times on five cores. Every client got in, and there was no violation. The first run was before [the later hedges](hedges-after-the-uploads.md) and [the pace's faster recovery](one-pace.md#after-a-burst-of-other-traffic).
+
+| run | the round of the fault, s | the next, s | their commits, s | the slowest reply, s |
+|---|--:|--:|---|--:|
+| 1 | 13.4 | 10.6 | 6.2, 5.7 | 40.1 |
+| 2 | 13.5 | 11.3 | 6.1, 6.2 | 41.4 |
+| 3 | 13.6 | **17.1** | 6.2, 8.8 | 32.8 |
+
+So the limit of 15 s holds in five rounds of six. In the sixth, position 2 had its input only after 4.0 s, and the commit came 2.2 s after the replies. We did not find out why. The slowest replies were all [bug 792](bugs/bug-792-a-stale-backup-is-claimed-first.md).

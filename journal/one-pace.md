@@ -8,7 +8,7 @@ The advised rate was half of the link's, so sending the outcomes was a third of 
 
 ## The choice
 
-One pace serves four priorities in a strict order: Answers to uploads, first copies, late claims and second copies. [docs/design.md](../docs/design.md#the-pace-of-responses) describes it. The two settings remain as ceilings.
+One pace serves four priorities in a strict order: Answers to uploads, first copies, late claims and second copies. [The last section](#the-rules-in-full) describes it. The two settings remain as ceilings.
 
 | question | choice | what was rejected |
 |---|---|---|
@@ -90,6 +90,24 @@ Our first guess was the cores, since the kernel took twice the programs' time. A
 The machines differed, and the times are in steps of 0.2 s. The count of drops is the whole machine's, so each gateway took all three's for its own. One burst cut a rate from 153,000 to 29,000, and it then grew by a quarter a second.
 The last rule was kept, with two changes that only the model has timed: a rate above 300,000 is halved, and Answers no longer raise it. Reading the count at each batch costs a calculated 0.2 µs more for each response. See [bug 620](bugs/bug-620-gateways-that-share-a-tunnel.md).
 
+## After a burst of other traffic
+
+In a lost zone on six real machines, the round committed at 8.4 s, and 99.9% of the datagram clients had their replies only at 19.4 s. The survivors dropped packets until 10.5 s, while they sent 30,000 to 50,000 TLS responses a second and took in as many acknowledgements.
+Each machine's outcomes by datagram were then at about its three gateways' lowest rate. One machine sent 34,000, 49,000 and 64,000 in the next three seconds, which is about the usual growth. Meanwhile it dropped nothing, and a quarter to a third of its cores were idle. From 14 s on, the next round's uploads and the handshakes filled the cores.
+
+So a rate now grows eight times as fast once it has been in use for 0.5 s without a drop, much as TCP's CUBIC does. See [bug 791](bugs/bug-791-a-cut-rate-recovers-slowly.md).
+We compared the rules in a model: three gateways send 100,000 outcomes each through a tunnel of 130,000 packets a second. In the burst, other traffic fills it for the first 2 s. The ranges are over queues of 500, 2,000 and 30,000 packets, with one run of each.
+
+| growth in a second | a calm round, s | its drops | with the burst, s |
+|---|---|---|---|
+| 0.25, as it was | 2.2 to 2.7 | 43 to 122 | 6.1 to 6.4 |
+| always 1 | 2.3 to 2.8 | 236 to 332 | 4.1 to 4.7 |
+| 1 after 0.5 s | 2.3 to 2.7 | 76 to 170 | 4.4 to 5.1 |
+| **2 after 0.5 s** | 2.2 to 2.9 | 164 to 211 | 4.3 to 4.9 |
+| 4 after 0.5 s | 2.3 to 2.8 | 189 to 359 | 4.1 to 4.6 |
+
+A constant 1 would need no new rule. But it drops up to 0.11%, and under overload or without a zone each of those clients has no other copy, and waits for its claim.
+
 ## The first trial
 
 An [earlier form](trials/one-pace.patch) was not merged. Without rates it carried 1.25 times the links' load in one run of the model (12.2, 10.7, 10.6, 10.3 and 10.5 s, with all in), when E still included the second copies.
@@ -110,3 +128,25 @@ But in the simulator it let 12% in at twice that load, where the old code let in
 
 - A count of drops that is read by time never notices a burst that is shorter than the interval. So it is read after every 256 responses.
 - On a fake clock, a gateway with no rate behind a tunnel of 40,000 packets a second loses up to 7% of its first round's outcomes, and up to 2% afterwards. The old code lost two thirds in every round. No real tunnel has been tried.
+
+## The rules in full
+
+1. Answers to admitted uploads.
+2. First copies of outcomes.
+3. Outcomes for claims, other than the hedged ones.
+4. Second copies. After 10 s they take turns with those claims, which a flood could make endless. They are left out if the others still fill the link a third of a period after the deadline, unless the round has lost a zone.
+
+Handshakes give way to requests and to the first two, and from a deadline until the commit also to a machine whose cores are [hardly ever idle](needless-dials.md#handshakes-after-a-lost-zone). They then get an eighth of a core.
+The pace is back pressure from the kernel: a batch waits while about 150 packets are queued for the interface. A tunnel shows only a count of drops, so a rise in that count lowers a rate, which then grows again.
+Neither sign can stop the outcomes, since a flood could cause both. Immediate answers never wait.
+The time that a round's first copies took sets the spread of the next round's claims, so that those fit the link too.
+
+## Its limits
+
+- A gateway counts dropped packets on all of its machine's interfaces, so steady drops on an unrelated one slow its outcomes. They still leave at half of `pace_datagrams`, or else at a quota in half a period and at least 10,000 a second.
+- Without `pace_datagrams`, clients expect their outcomes sooner, and their claims further delay a round that is suddenly slow. On the scale model at 1.25 times what the links carry, [rounds then aborted](one-pace.md#what-is-still-missed), and with the setting they did not.
+- A gateway's TLS handshakes give way to a round's transfers only once its link has been congested for some seconds.
+
+## Setting a ceiling
+
+Set `pace_mbit` to about the link's speed. On Linux a gateway needs no packet rate, since it [follows its machine's queue](../docs/design.md#the-pace-of-responses). It cannot see a hypervisor or a switch drop packets. If one does, shape the interface to that rate with `tc`, or set `pace_datagrams` to about half of that rate. That ceiling costs a full machine's round about a second, and helps it [if its link suddenly narrows](../docs/known-issues.md). Give the interface a queue (`txqueuelen`) for 0.15 s of packets, and apply [these kernel settings](../deploy/systemd/60-deaddrop.conf).

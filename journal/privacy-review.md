@@ -102,3 +102,53 @@ choice of line, and the page's stop and proof. Those in the gateway, in `mix` an
 
 **One failure is unexplained.** With these fixes, `lab/e2e` failed once, beside three other packages on four cores of a busy machine. Only the end
 of its output was kept, which shows no restart and no aborted round. A second such run passed, and so did three runs of the likeliest three tests.
+
+## The argument for each position, in full
+
+**Position 1 is honest.** The adversary sees who uploads, and can open the two inner layers of everything that comes out.
+
+- *Order.* The output is sorted by a keyed hash of distinct byte strings, which is a uniform permutation of the whole batch.
+  The key is sent with the output, but linking an output onion to an input onion takes the position's private key.
+- *Lengths.* Output shards are equal ranges of tags, so their lengths are multinomial in their sum, whatever the onions hold and
+  whichever shard they came from. The sum gives away the noise total T, so we treat T as public. Cells are padded.
+- *Contents.* Noise is wrapped by the clients' own code under the same keys, which must have prime order. Inside, a real
+  mailbox and body are pseudorandom, like those of noise. The two bodies of a pair are under different keys, so they look unrelated.
+- *Replies.* Whatever the adversary sends back is encrypted once, at a fixed size, under a key that only the client and the honest position know.
+  So it cannot tell which reply holds which of its answers. When a client then sends, and how much, does not depend on the reply.
+
+What remains is the number of mailboxes with two accesses, `m2 = c + pairs`, and with one, `n + T − 2 × m2`.
+
+**Position 2 is honest.** The adversary also knows who sent each incoming onion. It can drop onions after they
+were accepted, and by trying shuffle keys it can choose the shards of a few. Apart from timing, that is no more than choosing H, because the output's order and lengths
+do not depend on the shards. It subtracts position 1's noise, and the rest is as above.
+
+**Position 3 is honest.** Mailboxes never leave the position. The adversary sees cells whose sizes are public, and one sealed reply of fixed size for each onion. Its own
+onions meet only each other. The simulator needs no answer for this view, so **ε = 0**, apart from cell overflow and timing.
+
+## The simulator and the input, in full
+
+The **view** of a round is the state of the corrupt positions and clients, the bytes of every message to them, and the sender, receiver and length of every other message, in order.
+It includes the honest position's records, logs, metrics and seized folders. It does not include how long a computation takes.
+
+The **simulator** is a program that plays the honest position and the honest clients to the adversary. It knows who is online, and does not know who talks. In each round it may ask one question:
+it names a set H of honest lines and is told `m2 = c + dice(L)`, where c is the number of conversations within H. It works as follows.
+
+1. It draws the round's keys and the noise total T as the honest position would. Each honest line uploads an onion whose layer for the honest position encrypts zeros.
+2. When the input record is logged, it takes H to be the n lines whose onions are in that input. It opens the adversary's own onions with the round key, and asks its question.
+3. As position 1 or 2, it makes n + T new onions with random bodies: m2 pairs that share a random mailbox, and singles for the rest. It adds the adversary's opened onions, and sorts them all by tag into the output.
+   As position 3, it ignores the answer, and matches the adversary's onions among themselves.
+4. It answers the adversary's onions as the protocol says, and each honest onion with random bytes of a reply's length. Messages inside the position become encryptions of zeros, with their public lengths.
+
+Call an onion *honest* if an honest client made the honest position's layer. That layer resists chosen-ciphertext attack, so
+any other onion either fails to open or holds something that the adversary already knows.
+
+- **Dropping.** It may leave out anyone: all but Alice and Bob, say. The noise does not depend on the load.
+- **Copying.** An honest onion opens in at most one shard. At position 1 that is the one that its client named in the outer layer, where duplicates are set aside unopened.
+  Positions 2 and 3 accept a shard only if its tags rise strictly and lie in its range, so they accept no duplicates at all.
+  Rewrapping outer layers gives the same bytes again, and a re-encoded key does not open, since HPKE hashes the encoding.
+  Nor can the adversary make an onion that peels to the same *result* as an honest one, since it sees no results until the input is logged.
+- **Its own onions.** It knows their contents, and which are bad, and can subtract them. It cannot address one to an honest or a noise mailbox, because those have 128 bits, are new in each round, and are first seen after the input is logged.
+
+So let H be the honest lines whose onions are in the logged input, and n their number. The adversary knows H. Let **c** be the
+number of mailboxes that two lines of H share. Every other line of H is alone in its mailbox: an idle line picks a fresh random mailbox, and
+a line whose partner is absent is in effect the same. No honest mailbox has three accesses.

@@ -90,3 +90,17 @@ This is a round with 1,000 clients, 15 machines and five replicas a position, an
 - **The configuration.** Each node verified its own certificate's two signatures every second, and hashed every peer's keys to look them up in an empty list. By the profile those were 1.3 s. We did not run it again.
 
 **Not built.** Socket calls that bypass the scheduler would leave the monitor thread asleep. But only that thread polls the network while all cores mix, so pings could wait for half a second, and the worker would be suspected.
+
+## What grew since 6c501405
+
+One pair of profiles had `bench --clients 300000 --noise 40000 --period 30s --rounds 2 --tls-share 0.1 --tables 0` on four cores of a busy Xeon with IFMA, at 6c501405 and 88f3edb1.
+Each gateway had 100,000 clients, about as many as in the comparison. The servers took 24.1 and 25.3 CPU-seconds a round, and the gateways 7.0 and 7.9.
+
+| | CPU-seconds more | why it stays |
+|---|--:|---|
+| workers: the probe's X25519 | 1.68 | The workers share the cores, so all seem slow in their trials and take the whole sample. A smaller one hides a quota |
+| gateways: reading and answering TLS claims | 0.38 | The old version made no checks of links at this size. They [find a silent gateway](silent-gateways.md) |
+| gateways: sorting outcomes by their places, and the cache misses that follow | 0.25 | Second copies [relieve a slow gateway](lost-zone.md) by that order |
+| gateways: reading the interfaces' count of drops | 0.14 | A count that is read less often [misses short bursts](one-pace.md) |
+
+The workers' peeling took 1.0 less. **So the probe is the largest new cost, and we cut none of these.** All four together are a tenth of the time, and the goal needs a quarter. The comparison with 2,000,000 clients was not run again, so these shares may differ there.

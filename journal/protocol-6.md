@@ -195,3 +195,7 @@ These limits remain.
 | A client sends at most six long requests and nine short ones in a period. | Sixteen of each. | See [the timetable](timetable.md). |
 
 **Wrong guesses.** We expected the client's state machine to halve, and it kept its length. We expected the gateway's own work to be most of a datagram client's cost, and [the kernel's is](batched-gateway.md).
+
+## Claims for onions of version 5
+
+An onion that was sent with version 5 is claimed with shard 65,535 and the ID `SHA-256(onion)[0:16]`. Its reply comes without bytes 112 to 127, which are position 2's tag under position 1's key stream. Compute those again before you check position 1's tag.

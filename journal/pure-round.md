@@ -34,3 +34,18 @@ someone else to produce bytes that a dead process may already have sent.
 **Evidence.** `e2e.TestPositionReplaysItsOutputAndRefusesAnotherBatch` kills each whole position after its first piece has
 left, all in one round, and compares the bytes. It also offers position 2 its batch less one onion, and asks every worker
 for every output. The round still commits.
+
+## The records today
+
+| record | what it holds | it is logged before | what could otherwise go wrong |
+|---|---|---|---|
+| plan | The secret's hash, the public round key, the number of shards, the edition and `mix.Format` | the round key is published | A restarted position could draw a new secret. |
+| keys | All three round keys and shard counts, and the noise | the position signs them or makes noise | Noise could use other keys than the clients did, and so stand out. |
+| announcement (position 1) | The keys, with three signatures | clients get the keys | Nothing. It is how gateways get them. |
+| intake (position 1) | Which two workers store each intake log | any onion is accepted | Uploads could be assigned to a dead machine. |
+| reassignment (position 1) | The reserve logs | they accept onions | A log might not be frozen. |
+| roster | [Which workers are working](../docs/design.md#the-roster) | any piece is computed | Nodes could disagree on who may compute a piece. |
+| early (position 1) | The length and digest of each shard's early part | that part is scattered | Two workers could cut a shard at different places. |
+| input | Each input shard's length and digest, and the previous position's shuffle key | any whole shard is scattered | An attacker could send the batch again without one onion, and compare the outputs. |
+| replies (positions 1 and 2) | The digests of the next position's replies | any reply leaves | An attacker could send them again with one changed, and see where that one goes. |
+| outcome (position 1) | That the round committed, who stores its results, and the digests of the board's pages | any client is told the result | Some clients could get replies while others are told *aborted*. |

@@ -60,7 +60,7 @@ These all had set M. In position 1, three machines lost 37 to 49% of their cores
 | 44 | 6c501405, with the paces of [run 27](thirty-machines.md#thirty-machines) | the same, with no fault | an abort, 31.9 with 80%, 30.9 with 75% | 1,375 |
 | 45 | 36b0a333 | the same, with no fault and no loss | 14.4, 8.5, 18.0, with everybody | 0 |
 
-Run 43 had collapsed before its fault, so it says nothing about a lost zone. **Two accepted onions of its last round had no outcome when the generators gave up.** We did not keep the records, so we cannot say whether those replies were late or lost.
+Run 43 had collapsed before its fault, so it says nothing about a lost zone. **Two accepted onions of its last round had no outcome when the generators gave up.** We did not keep the records, so we cannot say whether those replies were late or lost. [A later search](late-not-lost.md#two-replies-of-run-43) found only late ones.
 Run 44's violations were clients that had not been told, or had only one gateway's word, that they were left out. We did not run the crowd on thirty machines.
 
 The controller now ends a collapse: run 42 committed nine rounds in a row, and every uploader learnt its outcome. But it shed too many and let them back slowly. Rounds with a quarter of the clients took 6.6 and 9.1 s, while 7,100,000 took 14.6.
@@ -69,6 +69,67 @@ The controller now ends a collapse: run 42 committed nine rounds in a row, and e
 
 - **Position 1's packets decide, and most of them are TCP.** In 18 s around a deadline of run 45, one machine counted 1,440,000 TCP segments and 376,000 datagrams, although four fifths of its clients used datagrams. We do not know how many were the clients' and how many the servers'.
 - **The gateways cost 90 µs for each upload in run 45, and 49 in the first round of run 33,** with the same load on each. A profile of one machine had TLS handshakes at a ninth of its servers' time, in a round with no fault. So clients were dialling again.
-- **Servers made 340 to 500 handshakes with each other in each round,** against 73 in run 44 and none on six calm machines. Something closes their connections, and a new one begins in slow start.
+- **Servers made 340 to 500 handshakes with each other in each round,** against 73 in run 44 and none on six calm machines. We thought that something closed their connections, but [they are first uses](calls-by-endpoint.md).
 - **One percent of loss made the difference between runs 45 and 43,** unless the hosts did. The test bed gives every position 1 machine three gateways, because of its limit on open files, and each has its own connections and batches.
 - The scale model has neither a tunnel whose cost grows with its peers, nor cores that come and go by the second. It must have both before it can predict these runs.
+
+## The next questions
+
+These too were written before any machine was borrowed.
+
+6. On six machines a position, with 1% loss: which packets does a machine of position 1 handle in each second of a period, by peer and by kind? One machine cannot show the repeats that a full tunnel causes.
+7. On thirty, with the changes that follow from that: does the intake of 10,000,000 clients hold, and what do a lost zone at 5,000,000 and the target's crowd cost?
+
+## The next answers
+
+**No row of the target was met.** These runs took 638 core-hours, and [the outputs](../docs/data/reference-cluster.jsonl) have each one. The set-up was as above, and no machine was replaced.
+
+### The packets of position 1
+
+We sampled one packet in 64 on each machine. These are thousands of packets in a round of run 46, with no fault, for 133,000 clients on datagrams and 33,000 on TLS.
+
+| | uploads and Answers | claims | outcomes, and responses to claims | bare acknowledgements | all |
+|---|--:|--:|--:|--:|--:|
+| in | 146 by datagram, 37 by TLS | 134, 37 | | 130 | 519 |
+| out | 146, 35 | | 267, 83 | 77 | 640 |
+
+A TLS client cost about 12 packets, and a datagram client 5. The servers' own packets were 3% here, and 9% on thirty machines. That led to [fewer dials and acknowledgements](needless-dials.md).
+
+### The runs
+
+Six machines had 1,000,000 clients, and lost a zone in the third round. The thirty were set P, whose 90 servers had **no AVX-512 IFMA**, so they are slower than set M and than the sizing rule assumes. Their hosts withheld under 10% of most machines' cores, and 10 to 37% of a few.
+
+| run | machines | code | load | latency, s, and the due clients that got in | violations |
+|---|--:|---|---|---|--:|
+| 46 | 6 | 358ee502 | a lost zone | 7.9, 8.0, **25.7** | 0 |
+| 47 | 6 | 266d066f | the same; two machines had half of their cores withheld | 6.1, 12.1, **27.3**, 12.3 | 0 |
+| 48 | 30 | d23f7a95 | 10,000,000 | An abort; then 19.9, 21.9, 14.6, 9.1, 10.9, 17.6 and 19.6, with 12, 46, 45, 46, 60, 81 and 93%; then two aborts | 9 |
+| 49 | 30 | the same | the crowd, without table servers | 4.5, 29.1, 48.4, 67.3 and two rounds with no figure, with 100, 100, 38, 27, 21 and 17% | 3,511,539 |
+| 50 | 30 | 1b58537c | 5,000,000, a fifth on TLS, 1% loss; a zone is lost in round 3 | 20.2, 21.5, two aborts, and 21.1 with 80% | 8 |
+| 51 | 30 | the same | 5,000,000 | 11.6, 10.3, 11.7, 11.7 | 0 |
+| 52 | 30 | 358ee502 | the same | 9.2, 8.2, 8.4, 8.3 | 0 |
+| 53 | 30 | e71e5139 | the crowd | 7.4, 16.6, 43.8, an abort, 50.6 and no figure, with 100, 100, 98, 69, 26 and 23% | 1,527,092 |
+| 55 | 30 | 32350964, with the earlier window of hedged claims | 5,000,000 | 7.3, 17.8, 17.5, 10.1 | 0 |
+
+Run 54 was the same as 55, and is void: our script deleted its records. Rows without shares had at least 99.98% in.
+
+- **Most violations are clients that were not told that they had been left out.** But in runs 49 and 53, **1,644 and 1,155 accepted onions had no outcome** when the generators stopped ([bug 793](bugs/bug-793-replies-wait-for-a-jammed-tunnel.md)).
+- **Run 48 collapsed twice,** since the controller let clients back although rounds already took over 15 s. It now [stops short](after-a-jam.md#on-thirty-machines), which only a model has exercised.
+- **Runs 51, 52 and 55 do not show whether the recent changes help or harm a calm round.** Run 55 had the quickest round of the three, and also the slowest, in which one machine of position 1 had 43 to 54% of its cores withheld. We [took one change back](hedges-after-the-uploads.md#why-we-took-it-back).
+
+### Why the crowd collapses
+
+1. While it grows, 1,500 visitors a second reach each machine, and fill 85% of its cores.
+2. The round is then later than announced, so its clients claim. In run 49 that was 26,000 datagrams a second, and 11,000 requests over TLS.
+3. The tunnel queues packets for 10 to 40 s, in front of the kernel, where no order of service helps. Clients that hear nothing ask again, and dial.
+4. From then on, each machine receives its limit of about 50,000 packets a second. About half are dials that never finish.
+
+Between runs 49 and 53, requests for keys fell from 280,000 to 119,000 for a machine and round, and the jam came one round later. The SYNs did not fall: 250,000, and then 289,000.
+
+### What to try next
+
+- **The kernel repeats each SYN while the queue holds it,** and every copy draws a response. We infer that from five SYNs for each connection that sent anything. A limit on those repeats is untried.
+- **Every visitor fetches the edition over TCP,** even if it uses datagrams. A site could bring it along, and a machine without a gateway could serve it.
+- **A late round makes every client claim.** A gateway could instead announce a new E, which needs a change of protocol.
+- **One slow worker in a position costs 2 to 4 s,** and a host's load changes faster than the probe runs.
+- **Uploads use 12 s of the period.** A wider window would lower their peak in proportion, but a reply then misses the next onion more often.

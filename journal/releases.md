@@ -42,3 +42,15 @@ was still down. It now waits for the state `well`. A run takes two and a half mi
 
 Releases are not signed, because the project has nobody to hold a key. They carry our licence, but not yet the notices of the libraries in them, which a published release needs. *Later:* `deploy/notices` collects them.
 The packages' maintainer address is a placeholder.
+
+## Each trial in detail
+
+| what | has been run | has not |
+|---|---|---|
+| the packages for amd64 | `deploy/try-systemd` installs them in a Debian 12 container, and starts 20 nodes and a desk from their units. It renews the certificates, delivers a tip and its answer, and delivers again after killing a worker and then the desk. | The container had no TPM and no memory controller, and could not change kernel settings. So the desk's passphrase was encrypted with a key file, and neither `MemorySwapMax` nor `60-deaddrop.conf` took effect. |
+| `deploy/position` | Once, it installed the pilot of [operating.md](../docs/operating.md) in 15 Debian 12 containers, with 10 s rounds and little noise, and upgraded all three positions. A source then read a waiting answer. | Real SSH, real machines, the kernel's settings, and an upgrade between releases whose code differs. |
+| `deaddrop` for Windows, amd64 | `deploy/try-wine`, under Wine 10.0: it sends a tip, receives the answer, is killed and continues. It then backs up, wipes and restores its store. | Real Windows, the page in a browser, and datagrams. No Go program can open a UDP socket under that Wine, so the messenger fell back to TLS. |
+| `deaddrop` for Linux, amd64 | It is the desk in `deploy/try-wine`, and the same program as in the package. | |
+| Linux, arm64 | An earlier build, under `qemu-aarch64`: `doctor`, the messenger delivering a message, and the tests of the cryptography and the protocol's vectors. | Real hardware, a node, and the packages. |
+| macOS; Windows on arm64; `deaddrop-server` for Windows | | **These are compiled, and have never been run.** |
+| reproducibility | `deploy/try-rebuild` gets the same 16 files from two clones that differ in folder, time zone, umask and build cache. | Two different machines, or a builder that is not Linux on amd64. |

@@ -87,3 +87,11 @@ what the partner has forgotten, no backoff, forgetting IDs while records are res
 - **The backoff makes the choice of mailbox depend on replies.** That does not affect one person's bound. But an adversary can make two pairs that swap
   partners shift the count by 2 rather than 1, which spends that budget 1.4 times as fast. We kept the backoff, and corrected docs/privacy.md.
 - It ran 6,000 further histories with a tiny memory of message IDs, and found no cut, splice, repeat or false delivery.
+
+## Two running copies use one key twice
+
+They seal different bodies under one key (`convo.TestBugTwoRunningCopiesUseNoKeyTwice`), and their three visits to one mailbox stand out. A cipher that tolerates a repeated key would hide only the first, and would cut off partners who have not upgraded.
+
+## Which messages are queried
+
+Both stores may have been restored, so after every restart the sender also queries its other messages of the last two epochs, newest first, and marks those that the report lacks. It skips any that was delivered before a remembered one was written, unless the report names a restart after that delivery. One query is outstanding at a time. Repeat it after a restart, or if the report has an unknown `ack`.

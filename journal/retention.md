@@ -71,3 +71,23 @@ Commit 5abc838b also deleted two mechanisms that seemed to serve only pauses. Bo
 | `TestADeepOverloadDelaysOutcomesAndLosesNone`, and `TestNoGrowth` | Both passed. |
 | `TestBugADeepOverloadDelaysNoBoardAndNoOutcome`, once clients asked two gateways about each denial | It failed: 1,418 senders had stopped asking. |
 | The same, with the socket filter | It failed with 1,530. All were TLS clients that held one denial, and waited for a handshake at a second gateway. |
+
+## Keeping, repairing and scrubbing today
+
+The ledger deletes a round's records about 26 rounds later, except for the record of a commit. It keeps as many of those as there are rounds in a day, and 27 more. An edition may set a shorter `retention` for later rounds (`ledger/commits.go`).
+Empty rounds commit even while no client can reach the position, so the latest 25 commits with onions are always spared.
+
+Only a later commit deletes a commit's record. So however long the network stalls, the ledger knows the outcome of every round since the last commit that it deleted.
+It also keeps the numbers of earlier aborted rounds for a day, whatever the retention. Any other earlier round may have committed, and is never called aborted.
+A new ledger imports the old one's commits, except from replicas that the operator names as stolen. If none is named, it also imports the aborts that a surviving disk shows (`ledger/import.go`).
+
+**Each reply table and each board is kept exactly as long as its round's commit record,** whatever any node thinks of another's health. Nothing is deleted to make room.
+A worker whose disk has room only for a day of empty rounds gets no intake logs. If too many are in that state, gateways refuse uploads as *full* until old rounds lapse. Each still takes one onion a round, because the spared commits would otherwise never lapse.
+
+A **drained** worker gets no new rounds, but serves what it stores until that has lapsed. If an edition removes a worker sooner, or puts both copies in one zone, a **successor** in another zone makes a further copy (`record.Holders`).
+An edition never deletes a copy, and may change the successors. So once an edition has followed a round's, a file counts as lost only if every worker denies having it, except those that were drained before the round (`record.Sources`).
+
+A server checks everything that it reads from its disk: files by CRC-32C, and shares of secrets by the hash in the ledger. A damaged copy counts as a missing one, so the same loop repairs it.
+A read that fails proves no damage, so that file is never overwritten. The other copy is stored beside it, under a name that ends in `.spare`. A gateway instead sends its readers elsewhere, and fetches the file again once an operator has deleted it.
+Workers and gateways also **scrub** their files, by reading them whole: when they start, each time a round's age doubles, and at least every 120 rounds.
+A worker is not ready until it has read them all, nor while one is overdue or awaits repair.

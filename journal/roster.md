@@ -10,7 +10,7 @@ A worker also had three verdicts on itself, *impaired*, *starved* and *cut off*.
 ## What we built
 
 The replicas log a roster before each round, and all orders of workers derive from it ([placement](placement.md)). They also ping the workers for everybody, compare the workers' tests of themselves by one rule, and send their findings with each ping.
-[design.md](../docs/design.md#the-roster) describes both.
+[The last section](#the-rules-in-full) describes both.
 
 ## The choices
 
@@ -79,3 +79,26 @@ Each ran once, on cores of its own, with `GOMAXPROCS=2`. None had a violation. T
 | `all-restart` | 2 | Each power cut cost two rounds, and the next one committed with every reply. |
 | `cold-start-5` | 3 | All 20 rounds committed, with every upload. |
 | `zone-p3-striped` | 4 | All nine rounds committed, with every upload. |
+
+## The rules in full
+
+Just over a tenth of a period before each deadline (two thirds, if the period is under 15 s), the replicas log the **roster** of workers that can take part in the round. It leaves out those that are silent, have been ejected, are too slow, or have another format or edition.
+If over half are silent or ejected, and not all in one zone, they stay on it, so that a moment's overload does not give the round to a few machines.
+
+Every node derives each piece's order of workers from the roster (`netconf/order.go`). First choices are spread evenly, and a failure moves only the failed workers' pieces.
+The second choice is in another zone. Workers that are not on the roster come last, so a wrong roster costs only time.
+Workers make their noise earlier, on the guess that the roster stays the same. In position 1, one that inherits a shard prefetches its intake logs and decrypts them before the deadline (`entry/ahead.go`).
+At position 3, only the first five may compute the piece, [to limit what timing reveals](../docs/privacy.md#timing-at-the-servers).
+
+The replicas ping each worker, every 200 ms while a round is being mixed (`replica/monitor.go`). Each ping says which workers the replica finds working. A worker believes a majority of the replicas, so workers need not all ping each other.
+
+A worker can answer pings and yet finish nothing, as on a link that loses large packets. So it tests its links, its access to the ledger and its timers, and answers each ping with the results.
+The replicas **eject** a worker that fails a test which over half of the others pass, as a load balancer ejects an outlier. So an overload, or another position's outage, ejects nobody.
+A corrupt position can choose who fails the test of the link to it. So a worker that fails only that test loses its mixing, but still stores uploads.
+
+## What the roster and the probe show
+
+Whoever controls a position's links can choose a round's [roster](../docs/design.md#the-roster). That gains nothing, because the roster decides only which honest machine computes a piece, and changes none of its bytes.
+It shows nothing of who talks, because it follows from pings and from tests of a fixed size and pace.
+[The probe](../docs/design.md#work-follows-capacity) works on zeros, and reports no time during which the worker was making noise or mixing. A skipped probe shows that such work was running: noise takes the same time whatever its split, and at position 3 the end of the mixing is jittered.
+In position 1 it runs beside the decryption of arriving uploads, whose number is public, and it counts the bytes and packets on its link. Whoever slows a machine's link can make its gateway send all clients away, as cutting the link would. That depends on no client, and each goes to the next gateway of its own random order.

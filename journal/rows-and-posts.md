@@ -68,3 +68,8 @@ We removed or broke 32 rules, one at a time, and saw these tests fail.
 
 The histories now also knock again, give a knock up, and borrow a line. That found [bugs 348 to 350](bugs/README.md) within a few thousand. After their fixes, 58,000 histories passed and one failed, with the seed 4175210815456417505 in `TestRowsAndPostsSurviveRestoresWithRepeatedKnocks`.
 In that one, a desk is restored to the last step of a turn, days after a post has confirmed the turn, and the source has opened no row since. The source is advised to reconnect, although one more post would probably do. We have not fixed that.
+
+## Checking deliveries against rows
+
+A row names the last 32 records stored by each way, and if its entries leave room, the 96 before those. So each side's last 16 deliveries are checked against the other's store. Lost ones are marked *possibly missing*, and all earlier ones if the oldest is among them.
+Each side also keeps its last 15 deliveries by row or post. After a restore, or once eight deliveries have followed one of those, the line sends a [query](../docs/messenger.md#restored-and-copied-stores) about them. A source also checks them against any row that has the earlier records, or names fewer than 32. Against any other row it checks only the deliveries that fewer than 16 deliveries and cancelled posts have followed.

@@ -111,3 +111,21 @@ So fewer calls would gain little unless the timers that remain fire together. We
 **One waste was plain.** A paced gateway reads its interfaces' count of drops up to 500 times a second, and that took 1.7 of the gateways' 15.3 s. It now keeps the file open, and parses one column.
 In a benchmark with three interfaces, a read takes 13.5 to 14.7 µs in place of 42.6 to 46.1, in three runs each. One pair of `calm` runs could not show that above the host's noise:
 the gateways took 14.4 s with it and 14.3 without, while the other servers took 27.6 and 24.0.
+
+## How the model differs from a cluster
+
+The model differs from a cluster. Positions have no delay between them unless `[links]` adds one, disks are not limited, and a gateway's fixed costs weigh more, so each client costs it two to three times as much.
+A gateway's buffers and its limits on late claims keep their real sizes, so storms of claims end somewhat sooner. The model's cores are as fast as the host's, so compare two versions alternately.
+
+## The collapse of run 42
+
+A real tunnel passed about 95,000 packets a second in both directions together, [during an intake](where-the-time-goes.md#why-the-first-intake-failed). That is 3,800 in the model. We added `all_packets_s` to `calm`, with three rounds, and ran each row once.
+
+| `all_packets_s` | the code | result |
+|--:|---|---|
+| 3,800 | edbbf0e4 | The warm-up and two rounds aborted, and the third took 12% of the clients. |
+| 4,200 | with [fewer dials](needless-dials.md) | The same, with 29%. |
+| 4,200 | de260080, also with [later hedges](hedges-after-the-uploads.md) | The same, with 11%. |
+| 4,800 | each of those two | Everybody got in, and rounds took 9.1 to 9.4 s. |
+
+**So the model has the cliff, between 4,200 and 4,800, and falls further than run 42 did.** It needs more than 3,800, probably because the servers' own packets do not shrink with the clients. Those changes did not move the cliff by as much as that step.

@@ -72,3 +72,17 @@ The last column compares five timings of that effect, through the jitter, with w
 
 With five or more buckets the sum is under 93%. This is an estimate from one machine, and not a proof. Above about 4,000 mailboxes a single pair is resolved only to between 3 µs and 1.7 ms, and no effect recurred in three runs.
 For those sizes we rely on the average, and on `mix.TestNoSizeDependsOnWhoSharesAMailbox`.
+
+## The rules today
+
+**At positions 1 and 2,** a bucket's work follows from its public length, [as far as we can measure](one-shard-per-onion.md). Copying still takes a little longer for a fuller cell.
+
+**At position 3,** three steps touch mailboxes: scattering a shard, matching a bucket, and putting a shard's answers in order. A corrupt position 2 can put two chosen onions in one shard, round after round,
+and can add onions of its own to bring a count to any value. Three rules limit what it learns.
+
+1. **No size or threshold depends on a secret count.** Every table and buffer is sized from public numbers, and is written in full. The steps are not constant-time.
+2. **Each of the three steps is followed by a jitter:** a new random wait of `dice(80 ms)`, before any result or error leaves.
+3. **At most five workers compute one piece,** each of them once. So the adversary gets at most five timings of a step.
+
+The largest repeatable effect of one pair in `mix.TestLeakOfOnePair` is 220 ns. With five or more buckets, five timings of each step through the jitter then reveal under 93% of what the noise does in a round at positions 1 and 2.
+That is [an estimate from one machine](secret-counts.md#the-jitter-against-the-noise), and not a proof. Above about 4,000 mailboxes it rests on the average over many pairs.

@@ -58,8 +58,9 @@ The test compares the host's requests, the records' lengths, how far the uploads
 | Firefox | Void: the test listed the storage from a page that Firefox shows in its JSON viewer. |
 | Firefox, while another test loaded its cores | **It failed:** in the second visit the *reader* made one more short request than the source, and got its answer. That looks like a retry, but its cause was not found. All else was equal, the shifts differed by 0.8 and 1.1 ms, and every planted leak was seen. |
 | Firefox, again beside other tests, which moved both sides' uploads by up to 70 ms | **It failed** in the first visit: the reader made three short requests and the source two, and the shifts differed by 5.0 ms. The second visit was equal, and every planted leak was seen. |
+| Firefox, on idle cores, at 358ee502 | It passed. |
 
-So the comparison has never passed in Firefox, and has never run there on idle cores.
+So the comparison has passed once in Firefox. The cause of its two failures on busy cores is unknown.
 
 In all five of Chromium's visits the source's shift was the lower one, which looked like a leak. So two sources then locked and unlocked in turns, for 70 rounds each way. Their median upload times differed by 0.07 and 0.05 ms.
 In that run a reader's uploads fell on the edge of its gate, and jumped between two times 8 ms apart. That can fail the comparison by chance.
@@ -94,4 +95,36 @@ The whole browser was stopped for five sixths of the time, since its own tools d
 
 In Chromium, the page's scripts took about 0.7 s, fetching the uncompressed program 1.1, compiling it 0.3, starting Go 0.9, `reader.New` with its five files 1.1, and the first status 0.3.
 Fetching the program before the page's other scripts, and opening the storage meanwhile, gave 3.8 to 4.7 s in four starts, against 3.4 to 5.0 s in eight without. That is no gain, so it was dropped.
-The next thing to try is opening the five files at once.
+
+### A second attempt
+
+**The target is still missed.** These runs had two cores of a busy server. Each thread's processor time came from `/proc`, and the compilations from V8's `--trace-wasm-compilation-times`.
+
+A start takes about 1.5 CPU-seconds in Chromium and 2.3 in Firefox. Two cores that run for a sixth of 4 s supply only 1.33, so no change of order can meet the target on them. In Firefox the start took 7.5 to 8.0 s.
+
+| CPU-seconds in Chromium | |
+|---|--:|
+| V8's optimising compiler, on 48 functions | 0.35 |
+| the page's main thread, with the download | 0.21 |
+| the Worker: Go's initialisers, checking the configuration, and 1,600 functions that are compiled at their first call | 0.20 |
+| validating the module | 0.10 |
+| the browser's other processes and threads: navigation, network, storage, drawing, and the test's own questions | 0.65 |
+
+V8 optimises large functions that have barely run, such as `time.parse` and those of `regexp`, probably because Go compiles each function as one loop around a switch. With the optimising compiler switched off, two starts took 3.8 s. We found no way for a page to ask for that.
+
+Each row below adds to the one before it, and the rows of a column ran in turns. The machine was slower during the second column.
+
+| seconds in Chromium | three starts | four starts |
+|---|---|---|
+| unchanged | 5.1 to 5.5 | 5.2 to 6.9 |
+| fetch the program before the page's other scripts | 4.9 to 5.1 | 5.7 to 7.2 |
+| compile it while it arrives, from a `Response` that has no address | 5.0 to 5.2 | |
+| start the Worker and open the five files at once, meanwhile | 4.5 to 5.1 | |
+| compile regular expressions at their first use | | 5.1 to 6.8 |
+| parse the configuration with no regular expression (a sketch without its checks) | | 5.2 to 6.0 |
+
+The test itself took 4.6 to 5.6 s unchanged, and 4.4 to 5.9 s with all but the last row. That is no gain, so the changes are kept only as [a patch](trials/site-start.patch). Nobody has run the site's other tests on it, or checked that its `Response` keeps optimised code off the disk.
+Merging the module's 100,000 data segments into 70 saved about 5 ms in Node.js.
+
+With five cores, three of which were running other tests, two starts took 3.8 and 4.8 s unchanged, and 3.0 and 3.4 s with nearly the same patch. Firefox took 7 to 9 s there, with or without the changes to the page. So the patch may meet the target in Chromium on four idle cores, which is the run to make next.
+Firefox appears to compile all 10 MB of code before it starts, and probably needs a smaller program.

@@ -8,10 +8,21 @@
 
 | machine | carries | from |
 |---|--:|---|
-| position 1, steady clients | 250,000 | 5,000,000 on the 20 machines that a lost zone leaves: [about 13 s on the scale model](lost-zone.md). **[Virtual machines on busy hosts](reference-cluster.md) missed it:** six took 17 s, and thirty failed with no zone lost. |
-| position 1, short visits | 200,000 | Calculated, and **not run with a lost zone.** A handshake takes about 1 ms, so 15% of 200,000 take one core of four. |
-| positions 2 and 3 | 330,000 onions | 10,000,000 on 28 working machines are 370,000 each, in a round of 8 s. |
+| position 1, steady clients | 167,000 | [Thirty virtual machines on busy hosts](reference-cluster.md) carried 5,000,000 with no zone lost, in 8.5 to 18.0 s. So the machines that a lost zone leaves get no more than those had. **With 1% loss, that run failed.** |
+| position 1, short visits | 133,000 | Four fifths of that. A handshake takes about 1 ms, so 15% of them take two thirds of a core. Six real machines carried 167,000 each in at most 11.1 s, with no zone lost. |
+| positions 2 and 3 | 280,000 onions | 5,000,000 clients and their noise on the 20 machines that position 3 had left: 8.2 and 9.9 s on real machines. |
 | a table server | 2,280 reads a second | [Four cores at 70%](cheap-arrivals.md). |
+
+The figures were first 250,000, 200,000 and 330,000, from the scale model and from calculation. Real machines missed that: six took 17 s through a lost zone with 1,000,000 clients, which now get nine.
+**No size has been run on real machines since.** We ran two on [the scale model](scale-model.md), with a fifth of the clients on TLS, 1% loss, tunnels, the full noise, and a zone of position 1 lost just after the second deadline.
+Each ran once, without table servers. Every due client got in, and there was no violation.
+
+| workload | stands for | machines a position | the 99.9% latency of each round, s | the slowest reply, s |
+|---|---|--:|---|--:|
+| `scale/size-steady.toml` | 1,000,000 steady clients | 9 | 5.0, **10.1**, 8.9 | 38.7 |
+| `scale/size-visits.toml` | 500,000 on short visits | 6 | 4.1, **8.4**, 7.9 | 21.8 |
+
+The client with the slowest reply had its backup in the lost zone, and the link lost its outcome and two claims.
 
 Disks come from the function that `doctor` uses. Traffic is calculated from the sizes of onions and replies, and is 4% under the 1,500 MB between positions that 2,000,000 clients took, since it leaves out padding and calls.
 
@@ -45,3 +56,7 @@ The drafting organisation needs 12 commands: `init`, `draft`, `sign`, `accept`, 
 The script did not fail, but the guide had five gaps, now filled. The script was not on the path. Nothing said to install the package on the operator's computer, that only position 1's inventory has gateways, or that the pilot's answers wait only after a second edition. And `status` just after `install` says that the ledger has no majority, which passes within half a minute.
 
 **What differed from a real pilot.** Rounds were 10 s, with 300 noise onions and an issue of 12 rounds. Addresses were numeric. A wrapper in `SSH` entered the containers, which could not change kernel settings and ran no chrony. The two packages were made with `dpkg-deb` from the same code, with different version numbers, so no change of format or protocol was crossed.
+
+## The limit on shards
+
+`shards` in the inventory says into how many shards a round is divided. The default is one for each worker that is not drained, less the **spares**: one from 8 workers on, and one more for each further 15. A spare takes the shard of a dead or slow worker, and `doctor` warns an operator who has too few. A draft is refused if, after the loss of a zone, this position's shards for each worker, times the next position's for each of those workers, reach 1,024.

@@ -81,7 +81,7 @@ It is less strict in two ways. It applies the limit, with 1.5 s for chance, to t
 
 ## What is left
 
-*Later:* [the roster moved behind the probe](late-roster.md), and replaced the ejection.
+*Later:* a slow gateway [keeps some TLS clients](needless-dials.md), since moving them cost more than serving them. [The roster moved behind the probe](late-roster.md), and replaced the ejection.
 
 - Without a spare, six machines miss the target: the old test's second and third rounds took 17.4 and 14.5 s against a limit of 14.4. It is not kept as an expected failure, because a calm round takes over 17 s about once in ten runs, which would decide it by chance.
 - The first round can still abort, and its replies are late, since the slow gateway has accepted their uploads. Giving an ejected worker's pieces to the spare would shorten it.

@@ -87,3 +87,9 @@ For the largest section, of 349,525 boxes, the filer's steps took 20 ms to read,
 | `TestBoardsWhoseExpiryIsUnconfirmedDoNotHideTheRest`, `TestAFailedBoardIsRetriedBeforeItIsEvicted`, `TestTheBoardsThatAreLeftAfterALongOutageAreRead` | Their gateways evicted boards within an hour. `TestBoardsThatFailSlowlyHideNoOther` and `TestTheBoardsOfALongOutageAreRead` demand the same, that no kept board is lost, of boards that are kept for a day. |
 | `TestAKnockOutlastsAFlood` | It failed, because it took the last request in the queue for the source's. It now demands that the source has gone ahead. Its first new form failed once, because the 150 requests that it declined at random could include the source. |
 | `TestADeskAcceptsDeclinesAndAnswers` | It demanded that a knock after a decline be ignored. |
+
+## The limits today
+
+The desk opens each board into an encrypted **spool** file, whose size depends only on the number of boxes. Requests then move to its store, which shows 1,000 at a time, paid ones first, and up to 100 paid ones however many unpaid ones are shown. A declined source that knocks again is shown up to 16 times in eight days.
+
+Beyond 101,000 requests, unpaid ones are dropped. Beyond 110,000, paid ones wait in the spool, which backups leave out. When that has 8 GiB, or the disk is full, the desk stops reading. The user is told, and nothing is displaced. A new passphrase gives the spool a new key. Even without the passphrase, the spool shows that the store is a desk's, and which boards it holds.

@@ -57,3 +57,11 @@ files' size was reused after its loss, and the loss forgotten.
 - Putting the whole folder back to an older copy is not detected, and its conversations will not go on. Nor is running two copies.
 - All records share two files, so a sync that hangs holds up all of them, and its error may reach only one of several writers.
 - The passphrase cannot be changed. macOS and Windows are compiled, and have not been run.
+
+## Repairs today
+
+A store keeps every page in two files, and repairs an old or damaged one from the other. It refuses to open, and changes nothing, if they come from two copies that were both used, are over 248 openings apart, or give a read error. In the last case, copy them to a good disk with a tool such as ddrescue, or move the failing one away. Whichever command makes a repair warns of it.
+
+A running messenger makes a deleted file of pages again within two rounds, and checks one record in both files in each round, or all once it has found damage. It warns if one file has been replaced.
+
+A running messenger puts its key file back if that is damaged, replaced or deleted. While it cannot, it confirms nothing, and can still make a backup. So deleting that file by hand is no wipe: use `deaddrop wipe`, which marks the store first.

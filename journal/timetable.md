@@ -129,3 +129,25 @@ These cases changed with the design:
 - *Elsewhere* by datagram is followed at the next moment, and not at once. After a long outage, an old round's claim comes within half a period, and not a fifth.
 - A TLS client needs 4 s, and not 3, to be refused by all of nine gateways. `TestNoTightLoop` asks for at least 5 handshakes in ten rounds, and not 10.
 - `TestClientsSpreadOverAnEditionsGateways` no longer confines a move to a quiet part of the round, because the old connection now stays open meanwhile.
+
+## The refinements of our client
+
+While you expect two copies of the outcome, the first claim's window and each later gap are at least 3 S − 2 s. In such a longer window, claim after the fraction [place](../docs/protocol.md#claim)/65,536 of it. If S is over 2 s, send the first claim, and no other, earlier by S − 2 s or E/2, whichever is less.
+If E is 0, hedge in the max(P/20, 4 S) before D, and claim in the W after D + P/5 + S.
+
+Over TLS, send the same requests except for the hedged claim, and repeat none within a period while the connection owes a response. If E + S is over 4.5 s, or S is over 1 s, also claim in the E/8 before D + E/4, to find out whether the gateway is alive. Skip that claim in an overload, and for two periods after congestion.
+
+Keep at most two connections. Dial the second if the first owes a response for about a second more than S, if its gateway keeps putting you off, or if a round has one unproved denial, or no outcome after two or three periods.
+Use both until the reason is gone, because a silent gateway may be only busy. Back off between dials, with jitter. Give the first dial the greatest of 2 s, P/10 and 5 S, and double that after each timeout. Avoid a silent connection's zone for four dials.
+Unless you are overloaded, you may [hedge a slow dial](../internal/device/session/core/hedge.go) at up to four more gateways, one at a time.
+
+Begin with a handshake by datagram, and repeat its Hello after P/15, and then half as often each time, down to once in 2 P. Also dial a TLS connection while nothing has answered after 1.25 s, if no Welcome has come after four to eight periods, or later if four long datagrams in a row go unanswered. While you use TLS, ask for keys by datagram, half as often each time, and go back to datagrams at the first Answer.
+
+A client sends less in two states. The second includes the rules of the first.
+
+| state | when | rules |
+|---|---|---|
+| congested | for four periods after a round's third claim | Skip the first repeat, and do not try home. If any datagram has come, wait one or two periods before you dial. Claim an unanswered upload only in the first quarter of each round. |
+| overloaded | while the share is under 255, or Answers say *congested* or [are late](late-answers.md) | Skip every second repeat, and the hedged claim. Take W to be P/4. Dial only after four silent periods, or over TLS after 16 to 24 rounds without service. While left out, ask for keys every two to six periods, in a round's first 45%. |
+
+Uploaders get their Outcomes in rising order of their **place**, `u16(SHA-256("deaddrop/7 place" ‖ u64(serial) ‖ u64(round))[0:2])`. Hedged claims then get theirs in falling order, so the second copies relieve a slow gateway.

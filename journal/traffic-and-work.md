@@ -56,3 +56,8 @@ Among these four runs, the worst single gap gave 0.57 ± 0.04 with the new code,
 
 **A mistake on the way.** At first a line still called `Compose` in a round that it was about to miss. The miss was then reported before the knock was composed, so the knock stayed outstanding and used up a try.
 `TestAKnockIsTriedThreeTimesUnasked` caught it.
+
+## The two defences today
+
+- *The clock decides when traffic leaves.* All network activity waits at a **gate** below TLS, which a line shuts for a twentieth of a period before it composes a message or opens a reply. A messenger also shuts it for a quarter of every sixtieth of a period, and works on results and knocks only then.
+- *The work is nearly the same.* A free line runs a dummy conversation through the same code and the same padded saves, and every board of one size causes the same writes.

@@ -72,3 +72,5 @@ So plan for twice the handshakes in a storm. CI runs the workload with 400 clien
 - Only Chromium was tried, and no phone. A browser has no backpressure, so its dialer closes a connection that is 2 MiB behind, which may be too little for a desk's boards.
 - `status` and the alerts do not try the port. `doctor` checks its settings and its certificate.
 - The `deaddrop` program does not link the dialer, which would be a seventeenth module beside a source's keys.
+
+The workload for those costs had `clients = 12000`, `period = "8s"`, `noise = 600`, `capacity = 16000`, `tls_share = 1.0` and `table.servers = 0`, with `websocket_share` at 1.0 or 0.0. The first two figures leave out what a gateway with 60 clients takes.

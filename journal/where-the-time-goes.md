@@ -33,6 +33,21 @@ The typical reply came at 13.15 s, the slowest 1% after 14.39 s, and 99.9% by 14
 **The limit for that many onions is 3.4 s,** counted as [below](#six-machines-a-position), so the round took 4.3 times as long. **The machines mostly waited for the slowest.**
 Wherever one machine was last by itself, its host had withheld 43 to 68% of its cores, against 8 to 18% on average. Each phase begins only when the last machine has ended the one before.
 
+### With 5,000,000 clients, and no IFMA
+
+This is the slowest round of [run 51](reference-cluster.md#the-runs), which took 11.7 s. The limit, counted as below, is 2.5 s if peeling hides behind the transfers, and on these cores it does not.
+
+| phase | half, s | 90% | last | cores: busy, withheld and idle, % | what bound it |
+|---|--:|--:|--:|---|---|
+| p1 freezes and shuffles | 0.9 | 0.9 | 0.9 | p1: 31, 2, 68 | one late machine |
+| to p2, and its peel | 2.1 | 2.3 | 4.3 | p2: 81, 2, 17 | X25519, and then one sender's tunnel |
+| p2 shuffles | 4.5 | 4.5 | 4.7 | p2: 15, 2, 83 | |
+| to p3, and its peel | 6.1 | 6.4 | 6.6 | p3: 77, 5, 18 | X25519 |
+| p3 matches, and shuffles back | 7.1 | 7.2 | 7.2 | p3: 27, 11, 63 | links and jitters |
+| back to p1, and its shuffle | 8.4 | 8.6 | 8.7 | p1: 62, 3, 36 | links |
+| p1 copies and commits | 8.9 | 8.9 | 8.9 | p1: 37, 2, 61 | |
+| to the clients | 9.6 | 10.1 | 18.2 | p1: 61, 5, 34 | the tunnel's packets |
+
 ### Why the first intake failed
 
 These are the means of position 1's machines in the first intake, in which all the clients uploaded. The figures in brackets are from six machines with the same load on each.
@@ -50,9 +65,9 @@ Uploads arrive at an even rate, so the rise in brackets is the hedged claims. Wi
 What it then lost shows in no counter of drops. The intake logs confirmed late, and clients repeated their uploads.
 
 The run made 418,000 calls a round, against 86,000 in an earlier one. We take that for a result and not the cause, since the servers' processes at first cost no more than on six machines.
-One likely source is that every gateway sends a few uploads to the home shards of each slow or absent one. We have no count by endpoint.
+[Later counts](calls-by-endpoint.md) show that most are pings, the probe and lookups.
 
-[A patch](trials/hedges-after-the-uploads.patch) moves the hedged claims to the 7.5 s around the deadline, when the uploads have ended. It changes the clients' timetable, and has no tests. It has not been run.
+Moving the hedged claims to after the uploads [did not help](hedges-after-the-uploads.md).
 
 ## Six machines a position
 
@@ -164,3 +179,13 @@ We did not find why the gateways cost more. In one pair of profiles with 300,000
 | | The tunnel's packets | 172,000 to 186,000 a second while the outcomes leave, which is 1.8 to 1.9 s, with over a third of the cores idle |
 | the scale model | The links | Each transfer waits for all of the one before. [Every overlap that we found](bytes-after-the-deadline.md#what-we-reject) shares a link, or breaks an invariant |
 | one machine | The ladder | The two peels are 4.1 s of the 6.4, with hardly an idle core |
+
+## How to read a trace
+
+A worker's steps are `received` (an input shard), `scattered` (a cell leaves), `forwarded` (its output leaves), `returned` (a cell leaves on the way back) and `replied`.
+Each is the first of its kind in the round. A replica's steps are the ledger's records.
+They come from the nodes' status reports, so they are rounded up to 0.1 s, and show only what the links already do. A node that is down at the round's cutoff is missing.
+
+A `use` is `of` a position's working machines, of the `last` one until it finished, or of the clients' `host`. The test bed reads the kernel's counters every 0.1 s, on Linux, in a fleet, a scale model or a large run.
+`user`, `kernel`, `interrupts`, `stolen` and `idle` are percentages of the cores, and `servers` is the nodes' part. `waits_for_core` (*queued*) and `disk_busy` are percentages of the time. The rest are rates.
+A scale model's cores are its quota, which a short phase can exceed, and its links' drops are under `machines`.

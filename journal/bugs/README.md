@@ -466,3 +466,10 @@ Several pages also say what the fix leaves. The manual lists the [open ones](../
 | 650 | [Links that could carry every upload collapsed](bug-650-hedged-claims-and-silence-collapse-a-narrow-link.md) | fixed |
 | 665 | [A claim from just before the commit was left out as a second copy](bug-665-claims-before-the-commit-are-left-out.md) | fixed |
 | 666 | [A client ignored a busy gateway's key, and dialled](bug-666-late-keys-are-ignored.md) | fixed |
+| 780 | [After a jam, too many clients were shed, and then all came back into another](bug-780-a-second-collapse.md) | fixed in part |
+| 781 | [A noisy probe sent a healthy gateway's clients away](bug-781-noise-sends-clients-away.md) | fixed |
+| 790 | [Under overload, a lost reply had only three claims in two periods](bug-790-too-few-claims-in-two-periods.md) | fixed |
+| 810 | [During an upgrade, `status` called a working position stalled](bug-810-status-calls-an-upgrade-a-stall.md) | fixed |
+| 820 | [The page redrew a whole desk for each key](bug-820-the-page-redraws-a-whole-desk.md) | fixed |
+| 830 | [With a long period, nothing kept a TLS connection open behind a NAT](bug-830-no-keep-alive-in-a-long-period.md) | fixed |
+| 831 | [A stolen gateway could keep a new client asking it for key halves](bug-831-false-halves-hold-a-newcomer.md) | fixed |

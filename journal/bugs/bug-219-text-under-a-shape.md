@@ -38,3 +38,5 @@ One sheet has automatic text on black, and one PDF has a heading that is filled 
 **A failed attempt at boxes.** Measuring a box's text with the least width of its font, and with lines of 1.15 ems, caught two more of four hidden last words. But it sent 12 hidden words of Georgian ([bug 387](bug-387-guesses-in-conversion.md)), and was undone. One line too many is still sent (`extract.TestBugOneLineTooManyForABoxIsLeftOut`).
 
 **Latest figures.** Of the 181 ordinary files, 21 (12%) are marked and 3 (2%) refused. Their text is the same before and after the fixes for bars, cut cells and second pages. The 210 random documents send no word that their PDFs hide, and lose 30% of their visible words to marks.
+
+**PDFs.** A cell that a PDF paints after its table stays there if its row looks like prose. So does a heading or list that it paints late, if the lines around it are too short to show its column (`extract.TestBugAllThatAPDFPaintsLateReturnsToItsPlace`).

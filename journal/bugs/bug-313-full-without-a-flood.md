@@ -34,3 +34,5 @@ The simulator's limit on each gateway now follows the record, and its limit on t
 
 **Cost.** In a flood, old connections have no quota of their own at a gateway that is listed, or that lacks the round's intake record. The record has one more optional field.
 A listed gateway that has not been upgraded keeps the quota that it has lent, so a flood could then exceed `max_uploads`. The intake logs keep their own limits.
+
+**Also open.** Silent intake logs can still cause *full* among TLS clients, or where gateways share a shard.

@@ -22,3 +22,6 @@ In the last run the machine was slower: `sim.TestSchedules` took 8.3 s, against 
 **No run has met the five minutes.** Moving tests cannot achieve that on so busy a machine, and we did not measure an idle one. No test is expected to fail, because its result would depend on the machine's speed.
 
 **Cost.** A plain `go test` runs fewer tests. Most of its time goes to the compiler and the linker, so a slower machine can still miss the five minutes.
+
+*Later:* one run at 9409d45d passed in **4m36** and 523 CPU-seconds, with the empty cache and the temporary files in memory, on two cores of a busy machine. No further test was moved.
+Of its two parallel jobs' time, compiling took 279 s, linking 52 s, `vet` 46 s and the tests 160 s. The slowest test took 12 s, and is the only one that starts a network. The margin is smaller than the spread between runs, so the bug stays open.
