@@ -3,7 +3,8 @@
 //
 // Without the passphrase, one State that is in use cannot be told from one that is not, even with the
 // whole table of answers. Two copies from different times show whether the vault was open in between,
-// and a desk's keys show whether a State points to one of that desk's conversations.
+// and a desk's keys show whether a State points to one of that desk's conversations. In time, so does the
+// locator of another conversation with that desk (journal/bugs/bug-891-another-source-can-test-a-locator.md).
 package vault
 
 import (

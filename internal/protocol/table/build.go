@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	mathrand "math/rand/v2"
 	"slices"
 )
 
-// maxSalts bounds the search for pilots. In practice only a repeated ID makes a salt fail.
-const maxSalts = 16
+// These bound the search for pilots. In practice only a repeated ID makes a salt fail.
+const (
+	maxSalts = 16
+	maxDraws = 1 << 16 // for one bucket
+)
 
 // Build makes and signs a desk's block for an issue, with a row for each conversation's ID.
 //
@@ -47,7 +50,7 @@ func BuildFrom(random io.Reader, network Hash, identity ed25519.PrivateKey, issu
 			return nil, errors.New("build a block: two contacts have the same ID")
 		}
 		random.Read(head.Salt[:SaltSize-saltMark])
-		head.Pilots = findPilots(padded, head.Salt, rows, pace)
+		head.Pilots = findPilots(padded, head.Salt, rows, pilotDraws(random), pace)
 	}
 
 	cells := make([]Cell, rows)
@@ -66,47 +69,67 @@ func BuildFrom(random io.Reader, network Hash, identity ed25519.PrivateKey, issu
 	return b, nil
 }
 
-// findPilots gives each bucket, the largest first, the least pilot that puts its tags on free
-// rows. It returns nil if some bucket has none.
-func findPilots(ids [][]byte, salt Salt, rows int, pace func()) []uint16 {
+// findPilots gives each bucket, the largest first, a pilot that puts its tags on free rows.
+// It returns nil if some bucket has none.
+func findPilots(ids [][]byte, salt Salt, rows int, draw func() uint16, pace func()) []uint16 {
 	buckets := make([][]tag, rows/rowsPerBucket)
 	for _, id := range ids {
 		pace()
 		t := newTag(id, salt)
 		buckets[t.bucket(rows)] = append(buckets[t.bucket(rows)], t)
 	}
-	slices.SortStableFunc(buckets, func(a, b []tag) int { return len(b) - len(a) })
+	order := make([]int, len(buckets))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return len(buckets[b]) - len(buckets[a]) })
 
 	taken := make([]bool, rows)
-	var indexes []int
-	fits := func(bucket []tag, pilot uint16) bool {
+	pilots := make([]uint16, len(buckets))
+	for _, b := range order {
+		pace()
+		pilot, ok := place(buckets[b], taken, draw)
+		if !ok {
+			return nil
+		}
+		pilots[b] = pilot
+	}
+	return pilots
+}
+
+// place chooses uniformly among the pilots that put a bucket on free rows, and marks those rows as taken.
+//
+// Pilots are public, and so is the locator in a seized reader's storage. So every try must be a new draw, even
+// for an empty bucket. Counting up from zero would show the bucket's size, to which a source's locator adds one.
+// Counting up from a random start would show that the pilots just before the chosen one did not fit.
+// journal/bugs/bug-890-pilots-show-a-source.md has the argument, and its limits.
+func place(bucket []tag, taken []bool, draw func() uint16) (pilot uint16, ok bool) {
+	indexes := make([]int, 0, len(bucket))
+	for range maxDraws {
+		pilot = draw()
 		indexes = indexes[:0]
 		for _, t := range bucket {
-			i := t.index(pilot, rows)
+			i := t.index(pilot, len(taken))
 			if taken[i] || slices.Contains(indexes, i) {
-				return false
+				break
 			}
 			indexes = append(indexes, i)
 		}
-		return true
-	}
 
-	pilots := make([]uint16, len(buckets))
-	for _, bucket := range buckets {
-		if len(bucket) == 0 {
-			break
-		}
-		pace()
-		var pilot uint16
-		for ; !fits(bucket, pilot); pilot++ {
-			if pilot == math.MaxUint16 {
-				return nil
+		if len(indexes) == len(bucket) {
+			for _, i := range indexes {
+				taken[i] = true
 			}
-		}
-		pilots[bucket[0].bucket(rows)] = pilot
-		for _, i := range indexes {
-			taken[i] = true
+			return pilot, true
 		}
 	}
-	return pilots
+	return 0, false
+}
+
+// pilotDraws returns a generator of uniform pilots. It is cryptographic, or one could tell how many draws were refused.
+func pilotDraws(random io.Reader) func() uint16 {
+	var seed [32]byte
+	random.Read(seed[:])
+	stream := mathrand.NewChaCha8(seed)
+	return func() uint16 { return uint16(stream.Uint64()) }
 }

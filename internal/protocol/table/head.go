@@ -109,7 +109,8 @@ func derive(secret, salt []byte, label string) Hash {
 	return Hash(key)
 }
 
-// A Locator finds a conversation's row. Unlike the ID, it cannot tell whether the block has one for it.
+// A Locator finds a conversation's row. Unlike the ID, it cannot tell whether the block has one for it,
+// except beside another that is known to have one: two such never find the same row.
 type Locator [sha256.Size]byte
 
 // LocatorOf returns the Locator of a conversation's ID.
