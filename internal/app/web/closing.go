@@ -40,7 +40,7 @@ func (a *api) saveClosing(w http.ResponseWriter, r *http.Request) {
 
 	for id, draft := range last {
 		key := draftKey{who.journalist, id}
-		if _, err := a.m.As(who.journalist).Contact(key.conversation()); err == nil || (id == tipDraft && who.token == "") {
+		if _, err := a.m.As(who.journalist).Contact(key.conversation()); err == nil || (key.isTip() && who.token == "") {
 			a.drafts.putLast(key, draft)
 		}
 	}

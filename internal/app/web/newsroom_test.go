@@ -81,7 +81,7 @@ func TestTwoJournalistsShareADesk(t *testing.T) {
 	}
 
 	// A journalist can do nothing that shows on the network, and nothing to the store as a whole.
-	forbidden := "knock tipcost drafts/tip lines wipe lock unlock create restore backup passphrase journalists/add journalists/revoke reconnectcost"
+	forbidden := "knock tipcost drafts/tip/1 lines wipe lock unlock create restore backup passphrase journalists/add journalists/revoke reconnectcost"
 	for _, verb := range []string{"knock", "postcost", "post", "reconnect"} {
 		forbidden += " " + conversation + verb
 	}

@@ -38,7 +38,7 @@ func (b tab) delay(part string) (release func()) {
 }
 
 // chooseDesk gives the dialog for a knock the card of a new desk on a server's network.
-func (b tab) chooseDesk(server *Server) {
+func (b tab) chooseDesk(server *Server) (card string) {
 	b.t.Helper()
 	desk := serve(b.t, Config{Network: server.cfg.Network, Passphrase: []byte(passphrase), Options: messenger.Options{Desk: "Desk", Lines: 1}})
 	card, err := desk.open.Load().m.CardFile()
@@ -47,6 +47,7 @@ func (b tab) chooseDesk(server *Server) {
 	b.open("knock")
 	b.choose("#knock [name=file]", []byte(card))
 	b.sees("#claim", "Fingerprint")
+	return card
 }
 
 func (b tab) requireFocus(selector string, want bool) {

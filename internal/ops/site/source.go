@@ -21,7 +21,7 @@ const (
 	sharedSource = "internal/app/web/page"
 )
 
-var shared = []string{"dom.js", "es.js", "icon.svg", "language.js", "words.js"}
+var shared = []string{"dom.js", "es.js", "icon.svg", "language.js", "press.js", "words.js"}
 
 // FindSource returns the root of deaddrop's source. That is the named folder, or without a name, the one from which
 // this program was built, or else the one that contains the working folder.

@@ -6,6 +6,7 @@ import { stayAwake } from "./awake.js";
 import { drawConversations, forgetConversations } from "./conversations.js";
 import { $, $$, empty, onSubmit, put, reconcile } from "./dom.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
+import "./press.js";
 import { setOff, shell, start } from "./shell.js";
 import { drawTip, forgetTip, setUpTip } from "./tip.js";
 import { isSending, lock, suggestPassphrase, unlock, vault } from "./vault.js";
