@@ -2,6 +2,7 @@ package messenger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/base64"
@@ -80,7 +81,8 @@ type phone struct {
 	*Vault
 	desk    *user
 	profile *profile
-	offered string // as reader.Config.Desks
+	offered string        // as reader.Config.Desks
+	dialer  reader.Dialer // if set, it replaces the network
 	reader  *reader.Reader
 	running sync.WaitGroup
 }
@@ -101,7 +103,8 @@ func withPhone(t *testing.T, f func(*phone)) {
 func (p *phone) visit() {
 	p.profile.set(false, 0)
 	r := must(reader.New(&reader.Config{
-		Network: p.Net.Text(), Storage: p.profile, Desks: p.offered, Dialer: worldDialer{p.World}, Rand: tabletest.SameSchedule{Reader: cryptorand.Reader},
+		Network: p.Net.Text(), Storage: p.profile, Desks: p.offered, Dialer: cmp.Or[reader.Dialer](p.dialer, worldDialer{p.World}),
+		Rand: tabletest.SameSchedule{Reader: cryptorand.Reader},
 	}))
 	p.reader = r
 	p.running.Go(func() { r.Run() })
@@ -149,6 +152,15 @@ func (p *phone) shown() (list []string) {
 func (p *phone) untilSaved(want ...string) {
 	p.Helper()
 	p.until(fmt.Sprint(want), func() bool { return p.view().Saved && slices.Equal(p.shown(), want) })
+}
+
+// wantSavedInARound allows a tenth of a period for the calls before and after the write.
+func (p *phone) wantSavedInARound() {
+	p.Helper()
+	time.Sleep(gw.Period * 11 / 10)
+	if !p.view().Saved {
+		p.Fatal("a change is not saved after a round")
+	}
 }
 
 func (p *phone) tip(text string, brief bool) string {

@@ -12,7 +12,9 @@ import (
 // counts as stored only once both have it, so either may be loaded.
 type vaultCopies struct {
 	copies [2]*record
-	next   int // the copy to write first, since the other is whole; only save uses it
+
+	saving turn // held across both writes
+	next   int  // the copy to write first, since the other is whole
 
 	mu     sync.Mutex
 	held   *vault.State // never changed, only replaced
@@ -59,6 +61,8 @@ func (v *vaultCopies) save() error {
 	if v.copies[0].storage == nil {
 		return nil
 	}
+	defer v.saving.take()()
+
 	held, _ := v.state()
 	data := binary.BigEndian.AppendUint32(held[:], crc32.ChecksumIEEE(held[:]))
 	for range v.copies {

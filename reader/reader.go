@@ -74,6 +74,7 @@ type Reader struct {
 	started atomic.Bool
 
 	line         atomic.Pointer[client.Line] // the latest
+	lineSaved    atomic.Pointer[time.Time]   // when it last began to store its record
 	attached     atomic.Pointer[attachment]
 	rounds       atomic.Int64
 	reads        atomic.Int64
@@ -123,6 +124,7 @@ func (r *Reader) Run() error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.runLine(slots, dial, listen) })
 	tasks.Go(func() { r.readTable(slots, dial) })
+	tasks.Go(func() { r.keepVault(slots) })
 	tasks.Go(r.keepEdition)
 	tasks.Wait()
 	return nil

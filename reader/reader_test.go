@@ -304,3 +304,33 @@ func TestItCompilesForABrowser(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+// offline is a device without a network.
+type offline struct{}
+
+func (offline) DialContext(context.Context, string, string) (net.Conn, error) {
+	return nil, errors.New("the network is unreachable")
+}
+
+// Promise: both copies are written in each round, used or not, so a source's offline visit looks like a reader's.
+func TestAnOfflineReaderWritesItsVaultInEachRound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := newDisk()
+		r := nt.Must(reader.New(&reader.Config{Network: gw.New(t, 1).Net.Text(), Storage: d, Dialer: offline{}}))
+		var running sync.WaitGroup
+		running.Go(func() { r.Run() })
+		defer running.Wait()
+		defer r.Stop()
+
+		time.Sleep(gw.Period / 2)
+		for round := range 5 {
+			d.mu.Lock()
+			clear(d.records)
+			d.mu.Unlock()
+			time.Sleep(gw.Period)
+			if left := d.clone().records; left["vault.1"] == nil || left["vault.2"] == nil {
+				t.Fatalf("in round %d it wrote only %q", round, slices.Sorted(maps.Keys(left)))
+			}
+		}
+	})
+}

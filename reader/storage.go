@@ -37,6 +37,7 @@ func loadRecords(storage Storage) (*records, error) {
 		line:    &record{name: "line", storage: storage},
 		issue:   &record{name: "issue", storage: storage},
 	}
+	all.vault.saving = newTurn()
 	all.vault.copies = [2]*record{{name: "vault.1", storage: storage}, {name: "vault.2", storage: storage}}
 	if storage == nil {
 		all.vault.load()
@@ -69,6 +70,16 @@ func (all *records) failure() error {
 		}
 	}
 	return nil
+}
+
+// A turn is a lock that is held across writes. It is a channel, because a fake clock stands still while a mutex is awaited.
+type turn chan struct{}
+
+func newTurn() turn { return make(turn, 1) }
+
+func (t turn) take() (release func()) {
+	t <- struct{}{}
+	return func() { <-t }
 }
 
 // A record is a client.Store with one writer. It keeps a copy of what it last saved.

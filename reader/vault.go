@@ -7,6 +7,8 @@ package reader
 //	          tell the vault what is stored
 //	result    tell the vault; the state in its answer is stored in the next round
 //
+// While the line is in trouble it may take none of these steps, so keepVault then calls and stores the vault.
+//
 // Nothing but the compose step waits for an answer, and that has a time limit. So a vault that is slow or
 // gone costs its own knocks, and moves no packet and no write.
 
@@ -17,6 +19,7 @@ import (
 	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/device/quiet"
 	"github.com/harborline/deaddrop/internal/device/vault"
+	"github.com/harborline/deaddrop/internal/host/sleep"
 )
 
 // A Vault is a *messenger.Vault, or whatever carries bytes to one and back.
@@ -119,13 +122,16 @@ func (r *Reader) exchange(a *attachment, call *vault.Call) *client.Knock {
 	return knock
 }
 
+// answerTime is how long a vault may take over a call, if its answer is to count in this round.
+func (r *Reader) answerTime() time.Duration { return r.net.Period() / 20 }
+
 func (r *Reader) compose(slots quiet.Slots, round uint64) *client.Message {
 	select {
 	case k := <-r.call(slots, vault.Call{Compose: round}):
 		if k != nil {
 			return &client.Message{Knock: k}
 		}
-	case <-time.After(r.net.Period() / 20):
+	case <-time.After(r.answerTime()):
 	case <-r.life.Done():
 	}
 	return nil
@@ -140,9 +146,34 @@ type lineStore struct {
 func (s lineStore) Load() ([]byte, error) { return s.records.line.Load() }
 
 func (s lineStore) Save(data []byte) error {
+	s.lineSaved.Store(new(time.Now()))
 	defer s.call(s.slots, vault.Call{})
 	if err := s.records.vault.save(); err != nil {
 		return err
 	}
 	return s.records.line.Save(data)
+}
+
+// keepVault calls and stores the vault once a period, unless the line is doing so. That depends only on the
+// network and the clock.
+func (r *Reader) keepVault(slots quiet.Slots) {
+	for began := time.Now(); sleep.For(r.life, r.net.Period()-time.Since(began)); {
+		began = time.Now()
+		if r.lineKeepsVault() {
+			continue
+		}
+
+		r.call(slots, vault.Call{})
+		if sleep.For(r.life, r.answerTime()) {
+			r.records.vault.save() // a failure shows in Status
+			r.call(slots, vault.Call{})
+		}
+	}
+}
+
+// lineKeepsVault reports whether the line builds an onion in each round. Being connected is not enough, since a
+// line waits after a restart, and after its clock has been set back.
+func (r *Reader) lineKeepsVault() bool {
+	saved := r.lineSaved.Load()
+	return r.lineStatus().State == client.Connected && saved != nil && time.Since(*saved) <= r.net.Period()+r.answerTime()
 }
