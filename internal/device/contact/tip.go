@@ -43,9 +43,9 @@ type TipContent struct {
 }
 
 // NewRequest returns a source's request, which has no record until the user changes it. The tip is zero if
-// there is none, and its text and secret matter only if it is whole.
+// there is none, and its text and secret matter only if it is whole. The name holds all of the ID, so no two sources have the same.
 func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, paid bool, tip Tip, content TipContent) *Contact {
-	s := Snapshot{Name: "Source " + string(id[:6]), Added: posted, Note: &note, Unpaid: !paid}
+	s := Snapshot{Name: "Source " + string(id), Added: posted, Note: &note, Unpaid: !paid}
 	s.showTip(tip, content)
 	return New(env, id, s)
 }
