@@ -70,6 +70,8 @@ type Contact struct {
 	card  *convo.CardKeys
 	purse purse
 
+	preview atomic.Pointer[preview] // see FindPieces
+
 	mu         sync.Mutex // held across its writes
 	removed    bool
 	beforeSave func() error    // see BeforeNextSave

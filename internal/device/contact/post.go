@@ -103,7 +103,8 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 		return p, err
 	}
 
-	p.Renew = wish.Renew || (p.Item != 0 && t.RenewalDue(round))
+	worthIt := p.Item != 0 || t.Weak() // the weekly renewal waits for a text, since it makes a receipt 26 times as dear
+	p.Renew = wish.Renew || (worthIt && t.RenewalDue(round))
 	p.Missing = t.Row().Missing > 0
 	p.Usual, p.Most, err = t.PostCost(p.Post, round)
 	return p, err

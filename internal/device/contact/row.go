@@ -99,6 +99,7 @@ func (c *Contact) HasRoom() bool {
 
 // ShowPost applies a post that was whole by a round.
 func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.Offers) {
+	c.preview.Store(nil)
 	c.show(func(s *Snapshot) {
 		if s.IsSource() {
 			c.tellTime(s, max(c.env.Clock.Round(), round))

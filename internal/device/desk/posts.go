@@ -30,10 +30,17 @@ func (f *Filer) searchPosts(board convo.TipBoard) {
 	if board.Len() == 0 {
 		return
 	}
+	renewals := map[string][]contact.WholePost{}
+	for _, p := range f.Knocks.Posts() {
+		if !p.Shown && convo.MayRenew(p.Pieces) {
+			renewals[p.Contact] = append(renewals[p.Contact], contact.WholePost{Pieces: p.Pieces, Round: p.Round})
+		}
+	}
+
 	for some := range slices.Chunk(f.Inbox.Sources(), 100) {
 		f.pace()
 		for _, c := range some {
-			for _, piece := range c.Now().Talk.FindPieces(board) {
+			for _, piece := range c.FindPieces(board, renewals[string(c.ID())], f.published.Load().Offers) {
 				f.Knocks.AddPostPiece(string(c.ID()), board.Round(), piece)
 			}
 		}

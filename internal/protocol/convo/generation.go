@@ -5,7 +5,7 @@ package convo
 // docs/answers.md gives the formats. This file keeps the keys for both.
 //
 // Each epoch of the line begins a generation of those keys, and so does each renewal by post. The two sides never
-// negotiate which one to use. Each sends under the highest that it knows its partner to hold, and tries all of
+// negotiate which one to use. Each sends under the highest that it knows its partner to hold, or to be about to read, and tries all of
 // its own on what comes. Every conversation has generations, so that all are stored alike.
 
 import (
@@ -48,6 +48,8 @@ type generation struct {
 	// Until, unless it is zero, is the last round whose board can matter. A desk sets it once the source has a higher
 	// generation. At a source it marks a renewal that no row has confirmed yet.
 	Until uint64 `json:",omitzero"`
+	// Whole marks a source's renewal of which every piece is on the boards.
+	Whole bool `json:",omitzero"`
 	// Lapsed marks a source's renewal that the desk has searched past. A restored desk may still take it.
 	Lapsed bool `json:",omitzero"`
 	// Abandoned marks a lapsed renewal whose last piece has never been sent.
@@ -133,6 +135,18 @@ func (list generations) sending() *generation {
 		}
 	}
 	return nil
+}
+
+// posting returns the generation for a source's next post, or nil. A renewal counts as soon as it is on the boards, since
+// the desk reads those in order. If the desk turns out to lack it, a row shows that it lacks the later posts too.
+func (list generations) posting() *generation {
+	shared := list.sending()
+	for i := range list {
+		if g := &list[i]; shared != nil && g.Whole && g.Until != 0 && g.compare(shared.rank) > 0 {
+			return g
+		}
+	}
+	return shared
 }
 
 // beginGeneration adds the first generation of an epoch, from that epoch's chain key.

@@ -41,7 +41,7 @@ type outgoing struct {
 	Again     bool `json:",omitzero"` // it is a file that another copy of this state may have sent
 
 	OffLine  bool   `json:",omitzero"` // it has been given to a row, a post or an addition
-	Added    bool   `json:",omitzero"` // it has been an addition
+	Added    bool   `json:",omitzero"` // it has been an addition, or was posted under the first renewal before a row confirmed that
 	PostedBy uint64 `json:",omitzero"` // a round by which it was last whole on the boards
 	Entry    entry  `json:",omitzero"` // see row.go
 	Named    bool   `json:",omitzero"` // it was delivered off the line, and so is cancelled on it

@@ -94,11 +94,20 @@ func (s *saved) postable(item uint64) (*outgoing, error) {
 	}
 }
 
+// generationFor returns the keys for a post, or nil. While rows are locked, none can confirm a renewal, so a post without
+// a text then uses the keys that the desk is known to have had.
+func (s *saved) generationFor(p Post) *generation {
+	if p.Item == 0 && s.Row.LockedSince != 0 {
+		return s.Generations.sending()
+	}
+	return s.Generations.posting()
+}
+
 // contents returns a post's content, and then that of its renewal, with zeros in place of the answer. A renewal is a
 // post of its own, so that the text does not wait for it.
 func (c *Conversation) contents(p Post, round uint64) ([]postContent, error) {
 	s := &c.s
-	g := s.Generations.sending()
+	g := s.generationFor(p)
 	switch {
 	case !s.Host || g == nil:
 		return nil, ErrNoRow
@@ -170,7 +179,7 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 		return err
 	}
 
-	g := *s.Generations.sending()
+	g := *s.generationFor(p)
 	post := &posting{Item: p.Item, Renews: p.Renew, Up: g.Up, Until: max(round, g.Up.From) + postLife, begunHere: true}
 	if p.Renew {
 		renewal, next := s.answerOffer(&g, round)
@@ -185,6 +194,9 @@ func (c *Conversation) StartPost(p Post, round uint64) error {
 	post.Pieces = piecesOf(list)
 	if r := s.Out.pointerTo(p.Item); r != nil && !r.OffLine && !s.wasTip(r) {
 		post.Needed = len(piecesOf(list[:1])) / TipPieceSize
+	}
+	if r := s.Out.pointerTo(p.Item); r != nil && !g.weak() && s.Generations.sending().weak() {
+		r.Added = true // whoever makes the renewal fail must not get the text under X25519 alone
 	}
 	post.Tries = post.count() + tipRetries
 	for i := range post.count() {
@@ -294,6 +306,7 @@ func (s *saved) notePostedPiece(label, round uint64) {
 	for i := range s.Generations {
 		if g := &s.Generations[i]; p.Renews && g.Until != 0 {
 			g.Until = round
+			g.Whole = true
 		}
 	}
 	s.Post = nil

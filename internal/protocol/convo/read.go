@@ -152,6 +152,7 @@ func (s *saved) takeRow(body *rowBody, issue uint64, g generation, events *Event
 		}
 	}
 	g.Lapsed = false
+	g.Whole = false
 	g.Shared = true
 	g.Until = 0
 	g.Down.erase(issue)

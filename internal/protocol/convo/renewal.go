@@ -117,6 +117,12 @@ func (c *Conversation) RenewalDue(round uint64) bool {
 	return g != nil && c.s.mayRenew(round) && (g.weak() || round/day >= g.Day+daysPerWeek)
 }
 
+// Weak reports whether a source's next post would rest on X25519 alone.
+func (c *Conversation) Weak() bool {
+	g := c.s.Generations.posting()
+	return g != nil && g.weak()
+}
+
 // answerOffer returns the content of a source's renewal and the generation that it leads to, or nil if the offer is unusable.
 func (s *saved) answerOffer(g *generation, round uint64) (renewal []byte, next generation) {
 	secret, ciphertext := encapsulate(s.Row.Offer, s.renewalInfo())

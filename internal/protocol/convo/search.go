@@ -28,6 +28,9 @@ func (c *Conversation) FindPieces(b TipBoard) (found []PostPiece) {
 	return found
 }
 
+// MayRenew reports whether a post is long enough to hold a renewal.
+func MayRenew(pieces []PostPiece) bool { return len(pieces)*TipPieceSize > renewalSize }
+
 // HandlePost processes all the pieces of one post, which was whole by the given round. Posts may come
 // in any order, and more than once. It changes c. Save c and the events in one write.
 func (c *Conversation) HandlePost(pieces []PostPiece, round uint64, offers Offers) (events Events) {
