@@ -74,3 +74,32 @@ func TestThePageDoesNotSayConnectedWhileRoundsAreMissed(t *testing.T) {
 	b.invite("Maya")
 	b.sees("#connection", "Missing rounds")
 }
+
+func TestUndoBringsNothingBackAfterALock(t *testing.T) {
+	b, _ := alone(t)
+	typeAndCorrect := func(selector, text string) {
+		b.fill(selector, text)
+		b.eval(`document.execCommand("selectAll"); document.execCommand("delete"); ""`)
+		b.fill(selector, text)
+	}
+	lock := func() {
+		b.work("[data-lock]", "")
+		b.sees("#locked h1", "Locked")
+		b.focus("#unlock input", "")
+		text := b.eval(`["undo", "redo", "undo"].flatMap(command => Array.from({ length: 12 }, () => {
+			document.execCommand(command);
+			return [...document.querySelectorAll("[type=password], [name=name], #search, textarea")].map(field => field.value).join("");
+		})).join("")`)
+		if text != "" {
+			t.Errorf("Undo brings back %.80q", text)
+		}
+	}
+
+	b.invite("Jonas")
+	typeAndCorrect("#search", "Jonas")
+	typeAndCorrect(composer, "I have the logs")
+	lock()
+	typeAndCorrect("#unlock input", passphrase)
+	b.press("Unlock")
+	lock()
+}

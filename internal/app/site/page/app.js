@@ -19,9 +19,12 @@ const lockAfter = 15 * 60_000;
 /** @type {Screen} */
 let screen = "home";
 let lastTouch = Date.now();
+/** When the reader was last in a round, and in how many it has been. */
+let lastRound = { at: 0, count: 0 };
 
 /** @param {Screen} next */
 function show(next) {
+  if (screen === "locking" && next !== "home") return; // an action that was under way has ended
   if (screen === "home") lastTouch = Date.now(); // a screen reader presses a button without a key or a pointer
   screen = next;
   if (next === "home" || next === "locking") forgetSecrets();
@@ -34,8 +37,19 @@ function show(next) {
 function forgetSecrets() {
   forgetTip();
   forgetConversations();
-  for (const part of $$("#create, #open, #tip, #conversations, #confirm")) empty(part);
+  for (const part of $$("#create, #open, #tip, #conversations, #confirm")) forget(part);
 }
+
+/** Undo must bring back no passphrase or tip. A new field has no history in any browser, even one that we cannot test.
+ * @param {Element} part */
+function forget(part) {
+  empty(part);
+  for (const field of $$("[type=password], textarea", part)) field.replaceWith(field.cloneNode());
+}
+
+/** Sending holds the lock off only while rounds go on. A tip that cannot leave continues after the next unlocking.
+ * @param {import("./vault.js").View} view */
+const isUnattended = view => Date.now() - Math.max(lastTouch, view.conversations.some(isSending) ? lastRound.at : 0) > lockAfter;
 
 /** The screen to which the states force the page, if any.
  * @returns {Screen | undefined} */
@@ -46,11 +60,13 @@ function forcedScreen() {
   if (screen === "create" || screen === "open") return Date.now() - lastTouch > lockAfter ? "home" : undefined;
   if (!view) return "home";
   if (screen === "locking") return view.saved ? "home" : undefined;
-  if (Date.now() - lastTouch > lockAfter && !view.conversations.some(isSending)) return "locking";
+  if (isUnattended(view)) return "locking";
   if (screen === "conversations" && !view.conversations.length) return "tip";
 }
 
 function draw() {
+  const count = shell.status?.rounds ?? 0;
+  if (count !== lastRound.count) lastRound = { at: Date.now(), count };
   const forced = forcedScreen();
   if (forced) return show(forced);
 
@@ -96,7 +112,7 @@ function drawHome() {
 /** @param {"open" | "create"} how @param {string} passphrase */
 async function enter(how, passphrase) {
   await unlock(how, passphrase);
-  empty($(`#${how}`));
+  forget($(`#${how}`));
   show("conversations");
 }
 

@@ -32,6 +32,7 @@ function confirm({ title, purpose, button, price = "", posts }, action) {
 async function post(c, { number = 0, field }) {
   const text = field?.value ?? "";
   const cost = await costOf("postCost", c.id, number, text);
+  if ($("#conversations").hidden) return; // the page has been locked meanwhile
   const price = [
     wording.cost(cost),
     cost.renews && t("That includes renewing this conversation's keys, which is due."),

@@ -16,6 +16,21 @@ export function emptyLists(part = document) {
   for (const child of $$("[data-key]", part)) child.remove();
 }
 
+// forgetHistory keeps Undo from bringing back what was typed into fields that have been emptied. A browser drops the
+// history of a field that leaves the document.
+function forgetHistory(part) {
+  for (const field of $$("input, textarea", part)) {
+    const { parentNode, nextSibling, autofocus } = field;
+    field.remove();
+    field.autofocus = false; // or its return would ask for the focus
+    parentNode.insertBefore(field, nextSibling);
+    field.autofocus = autofocus;
+  }
+}
+
+// A form with a passphrase is reset when it has served, which may be long before the lock.
+document.addEventListener("reset", ({ target }) => $("[type=password]", target) && forgetHistory(target));
+
 // empty removes from a part of the page everything that came from the store or was typed.
 export function empty(part) {
   if (part.contains($("dialog[open]"))) $("dialog[open]").close();
@@ -23,6 +38,7 @@ export function empty(part) {
   for (const element of $$("[data-filled], #announcer, select[name=other]", part)) element.replaceChildren();
   for (const form of $$("form", part)) form.reset();
   for (const field of $$("[type=hidden], #search", part)) field.value = "";
+  forgetHistory(part);
   $("#qr", part)?.removeAttribute("src");
 }
 

@@ -1,0 +1,92 @@
+//go:build cluster && linux
+
+package site
+
+// What a lock, a reload and a clearing of the browser's data keep, and what they do not.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// undone returns all that Undo and Redo bring into any field, from the field on show.
+func (p *tab) undone(selector string) string {
+	p.t.Helper()
+	p.sees(selector, "")
+	return p.eval(`{ toString() {
+		let seen = "";
+		for (const command of ["undo", "redo", "undo"]) for (let i = 0; i < 12; i++) {
+			` + shown(selector, "") + `.focus();
+			document.execCommand(command);
+			seen += [...document.querySelectorAll("input:not([type=radio], [type=checkbox]), textarea")].map(field => field.value).join("");
+		}
+		return seen;
+	} }`)
+}
+
+// typeAndCorrect leaves a text in the field's history whichever way it is walked.
+func (p *tab) typeAndCorrect(selector, text string) {
+	p.t.Helper()
+	p.fill(selector, text)
+	p.eval(shown(selector, "") + `.select(), document.execCommand("delete")`)
+	p.fill(selector, text)
+}
+
+// lockAtOnce does not wait for the vault to be saved.
+func (p *tab) lockAtOnce() {
+	p.t.Helper()
+	p.press("Lock")
+	p.eval(`document.querySelector("#lock-now").click()`)
+	p.awaitRunning()
+}
+
+// passTime moves the page's clock, and not those of its Workers.
+func (p *tab) passTime(d time.Duration) {
+	p.t.Helper()
+	p.eval(`(now => Date.now = () => now() + ` + fmt.Sprint(d.Milliseconds()) + `)(Date.now)`)
+}
+
+func TestNothingThatWasTypedOutlastsALock(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+
+	p.press("Read an answer")
+	p.typeAndCorrect("#open [name=passphrase]", passphrase)
+	p.press("Back")
+	p.createVault()
+	p.typeAndCorrect("#tip textarea", tip)
+	p.lockAtOnce()
+
+	p.press("Read an answer")
+	if text := p.undone("#open [name=passphrase]"); text != "" {
+		t.Errorf("after the lock, Undo brings back %.80q", text)
+	}
+	p.press("Back")
+	p.press("Send a tip")
+	p.fill("#create [name=passphrase]", "walrus pencil orbit maple tundra quilt")
+	p.fill("#create [name=again]", "walrus pencil orbit maple tundra quilt")
+	p.press("I understand")
+	p.press("Continue")
+	if text := p.undone("#tip textarea"); text != "" {
+		t.Errorf("in another vault, Undo brings back %.80q", text)
+	}
+}
+
+// The network is never started here.
+func TestATipThatCannotLeaveDoesNotKeepThePageUnlocked(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	p.createVault()
+	p.writeBriefTip(tip)
+	p.press("Send")
+	p.sees(".mine .text", tip)
+
+	p.passTime(16 * time.Minute)
+	p.eval(`dispatchEvent(new Event("pointerdown"))`)
+	if p.holds(`document.body.textContent.includes("ferries")`) {
+		t.Error("the tip is still on the screen")
+	}
+}
