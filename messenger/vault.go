@@ -1,7 +1,7 @@
 package messenger
 
 // A vault is a messenger whose line, reads and disk are a reader's. This file opens one, and answers the
-// reader's calls; vaultactions.go has what its user does, and vaultrecords.go its records.
+// reader's calls; vaultactions.go has what its user does, vaultreads.go its reads, and vaultrecords.go its records.
 
 import (
 	"cmp"
@@ -18,9 +18,6 @@ import (
 	"github.com/harborline/deaddrop/internal/device/records"
 	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/device/vault"
-	"github.com/harborline/deaddrop/internal/protocol/convo"
-	"github.com/harborline/deaddrop/internal/protocol/netconf"
-	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
 // Errors of a Vault, beside those of a Messenger.
@@ -60,8 +57,11 @@ type Vault struct {
 	held, offered vault.Version          // the reader's state, and the one in our last answer
 	current       map[vault.Version]bool // those with all that the user has been shown; nil once one is stored
 	unreported    []uint64               // the rounds that may have taken a knock, and have had no result
-	sealedRead    []byte                 // the last that was handled
-	lastRow       table.Locator          // what that was for
+
+	pointer    vault.Pointer   // for the next state
+	readKeys   []vault.ReadKey // the stored one is last; the others open reads that were under way when it was drawn
+	sealedRead []byte          // the last that was handled
+	lastRead   vault.Read      // the last that could be opened
 }
 
 // OpenVault opens the vault in a reader's Handover. It changes nothing if it fails. An unused vault gives
@@ -95,8 +95,9 @@ func openVault(handover []byte, secret store.Secret, create bool) (*Vault, error
 	}
 	state := (*vault.State)(call.State)
 	v := &Vault{
-		key:   vault.NewKey(state.Salt(), secret(state.Salt(), store.Normalised)),
-		desks: call.Desks, held: call.Held, offered: call.Held, current: map[vault.Version]bool{}, stopPaying: func() {},
+		key:     vault.NewKey(state.Salt(), secret(state.Salt(), store.Normalised)),
+		pointer: state.Pointer(),
+		desks:   call.Desks, held: call.Held, offered: call.Held, current: map[vault.Version]bool{}, stopPaying: func() {},
 	}
 
 	contents, opened := v.key.Open(state)
@@ -116,8 +117,12 @@ func openVault(handover []byte, secret store.Secret, create bool) (*Vault, error
 	if err := v.load(call.Network); err != nil {
 		return nil, err
 	}
+	if err := v.loadReadKey(secret); err != nil {
+		return nil, err
+	}
 	v.m.clock.Start()
 	v.hear(call)
+	v.aim()
 	return v, nil
 }
 
@@ -212,34 +217,9 @@ func (v *Vault) hear(call *vault.Call) {
 	m.forgetRemoved(m.clock.ConfirmedTime())
 
 	if !slices.Equal(call.Read, v.sealedRead) {
-		v.sealedRead = call.Read
-		v.takeRead(v.key.OpenRead(call.Read))
+		v.openRead(call.Read)
 	}
 }
-
-// takeRead applies a read, which is harmless if an earlier opening has done so too.
-func (v *Vault) takeRead(r *vault.Read) {
-	if r == nil {
-		return
-	}
-	var served []table.Head
-	for _, desk := range r.Served {
-		served = append(served, table.Head{Desk: desk})
-	}
-	v.m.reads.Store(&reads{Served: fingerprints(served)})
-
-	v.lastRow = r.Locator
-	for _, c := range v.m.readers() {
-		if before := c.Now().Talk.Row().Issue; locatorOf(c) == r.Locator {
-			c.HandleCell(table.Head{Desk: r.Desk, Issue: r.Issue, Salt: r.Salt}, &r.Cell) // if this fails, the contact says so
-			if c.Now().Talk.Row().Issue != before {
-				v.changed()
-			}
-		}
-	}
-}
-
-func locatorOf(c *contact.Contact) table.Locator { return table.LocatorOf([]byte(c.Now().Talk.ID())) }
 
 // changed notes that no state so far has all that the user will be shown.
 func (v *Vault) changed() { v.current = map[vault.Version]bool{} }
@@ -283,23 +263,12 @@ func (v *Vault) pay(slots quiet.Slots) {
 	v.paying.Go(func() { v.m.payLoop(r) })
 }
 
-// seal returns the present state. It points to the conversation after the one that was last read.
-func (v *Vault) seal() (s *vault.State) {
+// seal returns the present state.
+func (v *Vault) seal() *vault.State {
+	v.aim()
 	contents := v.records.encode()
 	defer clear(contents)
-
-	listed := vault.Choices(v.m.net.Configuration(), v.m.clock.Round(), v.desks)
-	turns := v.m.readers()
-	next := slices.IndexFunc(turns, func(c *contact.Contact) bool { return locatorOf(c) == v.lastRow }) + 1
-	for _, c := range slices.Concat(turns[next:], turns[:next]) {
-		desk := slices.IndexFunc(listed, func(d netconf.Desk) bool { return convo.Fingerprint(d.Key) == c.Now().Fingerprint })
-		if desk >= 0 && s == nil {
-			s = v.key.SealPointing(contents, listed, desk, locatorOf(c))
-		}
-	}
-	if s == nil {
-		s = v.key.Seal(contents)
-	}
+	s := v.key.Seal(contents, v.pointer)
 
 	v.offered = s.Version()
 	if len(v.current) == maxUnconfirmed {
@@ -329,4 +298,6 @@ func (v *Vault) end(why error) {
 	v.m.forget()
 	v.records.forget()
 	v.key = nil
+	clear(v.readKeys)
+	v.lastRead = vault.Read{}
 }

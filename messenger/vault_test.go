@@ -17,7 +17,6 @@ import (
 	"time"
 
 	gw "github.com/harborline/deaddrop/internal/device/session/gatewaytest"
-	"github.com/harborline/deaddrop/internal/device/store"
 	"github.com/harborline/deaddrop/internal/device/vault"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
 	"github.com/harborline/deaddrop/internal/lab/effort"
@@ -31,7 +30,8 @@ type profile struct {
 	mu      sync.Mutex
 	records map[string][]byte
 	killed  bool
-	tearIn  int // if positive, that many writes from now the visit is killed in the middle of one
+	full    bool // every write fails
+	tearIn  int  // if positive, that many writes from now the visit is killed in the middle of one
 }
 
 func (p *profile) Load(name string) ([]byte, error) {
@@ -43,7 +43,7 @@ func (p *profile) Load(name string) ([]byte, error) {
 func (p *profile) Save(name string, data []byte) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.killed {
+	if p.killed || p.full {
 		return errDisk
 	}
 	if p.tearIn--; p.tearIn == 0 {
@@ -61,6 +61,12 @@ func (p *profile) set(killed bool, tearIn int) {
 	defer p.mu.Unlock()
 	p.killed = killed
 	p.tearIn = tearIn
+}
+
+func (p *profile) fill(full bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.full = full
 }
 
 func (p *profile) copy() map[string][]byte {
@@ -301,7 +307,6 @@ func TestNoKillLosesWhatAVaultHasSaved(t *testing.T) {
 func TestOnlyCreatingReplacesAVault(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withPhone(t, func(p *phone) {
-		other := func([]byte, store.Form) []byte { return bytes.Repeat([]byte{1}, 32) }
 		_, err := openVault(p.reader.Handover(), secret, false)
 		p.want(err, ErrPassphrase)
 		p.unlock(true)
@@ -310,14 +315,14 @@ func TestOnlyCreatingReplacesAVault(t *testing.T) {
 
 		p.reader.Attach(nil)
 		p.Vault.Close()
-		_, err = openVault(p.reader.Handover(), other, false)
+		_, err = openVault(p.reader.Handover(), otherSecret, false)
 		p.want(err, ErrPassphrase)
 		p.rounds(2)
 		p.unlock(true)
 		p.untilSaved("a tip (posted)")
 
 		p.Vault.Close()
-		p.Vault = must(openVault(p.reader.Handover(), other, true))
+		p.Vault = must(openVault(p.reader.Handover(), otherSecret, true))
 		p.reader.Attach(p.Vault)
 		p.untilSaved()
 		_, err = openVault(p.reader.Handover(), secret, false)
@@ -434,7 +439,7 @@ func TestASourcesStorageDoesNotNameItsConversation(t *testing.T) {
 		p.untilSaved("a tip (delivered)", "go on (received)")
 
 		c := p.m.all()[0].Now()
-		read := p.key.OpenRead(p.sealedRead)
+		read := p.readKeys[0].Open(p.sealedRead)
 		for name, data := range p.profile.copy() {
 			for _, telling := range [][]byte{[]byte(c.Talk.ID()), read.Desk[:], read.Cell[:32], read.Salt[:], []byte("go on")} {
 				if bytes.Contains(data, telling) {

@@ -28,6 +28,9 @@ type VaultView struct {
 type VaultConversation struct {
 	Contact
 	Messages []Message `json:"messages"`
+	// AwaitsTurn says that several conversations take turns at the reads, and that the last read was not this one's.
+	// So its desk may have confirmed or answered it although nothing here shows that.
+	AwaitsTurn bool `json:"awaitsTurn,omitempty"`
 }
 
 // View returns the JSON of a VaultView. That can change with each Exchange, and each of the user's actions.
@@ -45,8 +48,9 @@ func (v *Vault) View() []byte {
 	view.Crowd = status.Crowd
 	view.KnocksUsed = status.KnocksUsed
 	view.FreeBytes = v.records.free()
+	waiting := v.awaitingTurns()
 	for _, c := range v.m.Contacts() {
-		view.Conversations = append(view.Conversations, VaultConversation{c, v.m.Messages(c.ID)})
+		view.Conversations = append(view.Conversations, VaultConversation{c, v.m.Messages(c.ID), waiting[c.ID]})
 	}
 	return records.Encode(view)
 }
@@ -193,7 +197,13 @@ func (v *Vault) MarkRead(id string) error {
 	return v.change(func() error { return v.m.MarkRead(ID(id)) })
 }
 
-// Remove is Messenger.Remove.
+// Remove is Messenger.Remove. Once that is saved, nothing in the reader's storage has the conversation's locator.
 func (v *Vault) Remove(id string) error {
-	return v.change(func() error { return v.m.Remove(ID(id)) })
+	return v.change(func() error {
+		if err := v.m.Remove(ID(id)); err != nil {
+			return err
+		}
+		v.applyRead() // an answer that had no room may now fit, and the stored read is about to be erased
+		return v.replaceReadKey()
+	})
 }

@@ -102,7 +102,7 @@ func (r *vaultRecords) PutPadded(name string, data []byte, _ int) error {
 	r.packer.Close()
 
 	room := r.left() - vaultRecordHead - len(name)
-	if name != settingsRecord && !strings.HasPrefix(name, linePrefix) {
+	if name != settingsRecord && name != readKeyRecord && !strings.HasPrefix(name, linePrefix) {
 		room -= vaultMargin
 	}
 	if growth := packed.Len() - len(r.packed[name]); growth > max(room, 0) {

@@ -75,6 +75,7 @@ type Reader struct {
 
 	line         atomic.Pointer[client.Line] // the latest
 	lineSaved    atomic.Pointer[time.Time]   // when it last began to store its record
+	chosen       atomic.Pointer[vault.State] // the one whose row the latest attempt to read was for
 	attached     atomic.Pointer[attachment]
 	rounds       atomic.Int64
 	reads        atomic.Int64
@@ -125,6 +126,7 @@ func (r *Reader) Run() error {
 	tasks.Go(func() { r.runLine(slots, dial, listen) })
 	tasks.Go(func() { r.readTable(slots, dial) })
 	tasks.Go(func() { r.keepVault(slots) })
+	tasks.Go(r.keepRecords)
 	tasks.Go(r.keepEdition)
 	tasks.Wait()
 	return nil
@@ -163,7 +165,7 @@ func (r *Reader) runLine(slots quiet.Slots, dial quiet.DialFunc, listen quiet.Li
 	}
 	for r.life.Err() == nil {
 		line, err := client.New(cfg)
-		if err != nil && r.records.line.forget() {
+		if err != nil && r.records.line.trouble() == nil && r.records.line.forget() {
 			continue // it was damaged, or of another network; a line without a record skips the open round
 		}
 		if err == nil {
@@ -200,6 +202,7 @@ func (r *Reader) readTable(slots quiet.Slots, dial quiet.DialFunc) {
 // choose selects among the listed desks, and not among the heads, since a corrupt position can withhold those.
 func (r *Reader) choose(heads []table.Head) (block int, locator []byte) {
 	state, _ := r.records.vault.state()
+	r.chosen.Store(state)
 	desk, row := state.Row(vault.Choices(r.net.Configuration(), r.net.RoundAt(time.Now()), r.cfg.Desks))
 	return slices.IndexFunc(heads, func(h table.Head) bool { return h.Desk == desk }), row[:]
 }
@@ -214,13 +217,27 @@ func (r *Reader) noteRead(slots quiet.Slots, result lookup.Result) {
 
 	slots.Await(r.life)
 	read := &vault.Read{Desk: result.Head.Desk, Issue: result.Head.Issue, Salt: result.Head.Salt, Cell: *cmp.Or(result.Cell, new(table.Cell))}
-	copy(read.Locator[:], result.ID)
 	for i, h := range result.Heads {
 		read.Served[i] = h.Desk
 	}
+
+	// A conversation has had its turn even if its block is missing. The read is sealed for the state that chose it,
+	// since a later one may have erased that conversation.
 	state, _ := r.records.vault.state()
+	if len(result.Heads) > 0 {
+		state = r.chosen.Load()
+		read.Locator = state.Pointer().Locator()
+	}
 	if sealed, err := state.SealRead(read); err == nil {
-		r.records.issue.Save(append(issueRecord(r.net, result.Issue), sealed...)) // if this fails, the next run reads the issue again
+		r.records.issue.Save(append(issueRecord(r.net, result.Issue), sealed...)) // if this fails, keepRecords tries again
+	}
+}
+
+// keepRecords repeats the saves that have failed, once a period. The vault's copies are written that often anyway.
+func (r *Reader) keepRecords() {
+	for sleep.For(r.life, r.net.Period()) {
+		r.records.issue.retry()
+		r.records.line.retry()
 	}
 }
 

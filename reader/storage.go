@@ -33,12 +33,12 @@ type records struct {
 // loadRecords reads the Storage, which may be nil, for the only time.
 func loadRecords(storage Storage) (*records, error) {
 	all := &records{
-		edition: &record{name: "edition", storage: storage},
-		line:    &record{name: "line", storage: storage},
-		issue:   &record{name: "issue", storage: storage},
+		edition: newRecord("edition", storage),
+		line:    newRecord("line", storage),
+		issue:   newRecord("issue", storage),
 	}
 	all.vault.saving = newTurn()
-	all.vault.copies = [2]*record{{name: "vault.1", storage: storage}, {name: "vault.2", storage: storage}}
+	all.vault.copies = [2]*record{newRecord("vault.1", storage), newRecord("vault.2", storage)}
 	if storage == nil {
 		all.vault.load()
 		return all, nil
@@ -62,10 +62,7 @@ func (all *records) list() []*record {
 // failure returns why some record's latest save failed, or nil.
 func (all *records) failure() error {
 	for _, r := range all.list() {
-		r.mu.Lock()
-		err := r.failure
-		r.mu.Unlock()
-		if err != nil {
+		if err := r.trouble(); err != nil {
 			return err
 		}
 	}
@@ -82,14 +79,19 @@ func (t turn) take() (release func()) {
 	return func() { <-t }
 }
 
-// A record is a client.Store with one writer. It keeps a copy of what it last saved.
+// A record is a client.Store. It keeps what it was last given even if the Storage did not, so that this run can use it.
 type record struct {
 	name    string
 	storage Storage // may be nil
+	saving  turn
 
 	mu      sync.Mutex // never held across a write
 	data    []byte
-	failure error // of the latest save
+	failure error // of the latest write
+}
+
+func newRecord(name string, storage Storage) *record {
+	return &record{name: name, storage: storage, saving: newTurn()}
 }
 
 func (r *record) Load() ([]byte, error) {
@@ -98,18 +100,39 @@ func (r *record) Load() ([]byte, error) {
 	return r.data, nil
 }
 
-func (r *record) Save(data []byte) (err error) {
-	if r.storage != nil {
-		err = r.storage.Save(r.name, bytes.Clone(data))
+func (r *record) Save(data []byte) error {
+	r.mu.Lock()
+	r.data = data
+	r.mu.Unlock()
+	return r.write()
+}
+
+// retry writes the record if the latest write has failed.
+func (r *record) retry() {
+	if r.trouble() != nil {
+		r.write()
 	}
+}
+
+func (r *record) write() error {
+	if r.storage == nil {
+		return nil
+	}
+	defer r.saving.take()()
+	data, _ := r.Load()
+	err := r.storage.Save(r.name, bytes.Clone(data))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failure = err
-	if err == nil {
-		r.data = data
-	}
 	return err
+}
+
+// trouble returns why the latest write failed, or nil.
+func (r *record) trouble() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failure
 }
 
 func (r *record) begins(data []byte) bool {

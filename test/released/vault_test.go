@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/deaddrop/internal/device/store"
+	"github.com/harborline/deaddrop/internal/device/vault"
 	nt "github.com/harborline/deaddrop/internal/protocol/netconf/netconftest"
 	"github.com/harborline/deaddrop/messenger"
 	"github.com/harborline/deaddrop/reader"
@@ -43,8 +45,8 @@ func (noNetwork) DialContext(context.Context, string, string) (net.Conn, error) 
 	return nil, errors.New("the network is unreachable")
 }
 
-// visit opens the vault, lets use change it, and stays until it is saved. It returns the last view.
-func (f readerFolder) visit(t *testing.T, use func(*messenger.Vault)) []byte {
+// visit opens the vault and stays until it is saved. It returns the last view.
+func (f readerFolder) visit(t *testing.T) []byte {
 	r := nt.Must(reader.New(&reader.Config{Network: f.bytes("network.toml"), Storage: f, Dialer: noNetwork{}}))
 	var running sync.WaitGroup
 	running.Go(func() { r.Run() })
@@ -55,7 +57,6 @@ func (f readerFolder) visit(t *testing.T, use func(*messenger.Vault)) []byte {
 	check(t, err)
 	defer v.Close()
 	r.Attach(v)
-	use(v)
 
 	time.Sleep(2 * r.Network().Period())
 	if !parseView(t, v.View()).Saved {
@@ -87,9 +88,26 @@ func TestAReleasedVaultOpensWhole(t *testing.T) {
 	f.after(t, time.Minute, func(t *testing.T) {
 		want := contentsOf(t, f.bytes("view.json"))
 		for _, visit := range []string{"first", "second"} {
-			if got := contentsOf(t, f.visit(t, func(*messenger.Vault) {})); !slices.Equal(got, want) {
+			if got := contentsOf(t, f.visit(t)); !slices.Equal(got, want) {
 				t.Errorf("the %s visit shows %q, and not %q", visit, got, want)
 			}
 		}
 	})
+}
+
+// That release sealed its reads to a key that the passphrase alone gives, so a read could outlast its conversation.
+func TestThePassphraseAloneNoLongerOpensAReleasedVaultsRead(t *testing.T) {
+	f := readerFolder{usedVault.unpack(t)}
+	opens := func() bool {
+		salt := (*vault.State)(f.bytes("vault.1")).Salt()
+		key := vault.NewKey(salt, store.Passphrase([]byte(passphrase))(salt, store.Normalised))
+		return key.DerivedReadKey().Open(f.bytes("issue")[32+8:]) != nil
+	}
+	if !opens() {
+		t.Fatal("it does not open the released read")
+	}
+	f.after(t, time.Minute, func(t *testing.T) { f.visit(t) })
+	if opens() {
+		t.Error("it still opens the read")
+	}
 }

@@ -11,14 +11,14 @@ import (
 
 // A Read is what a reader's last read of the table brought.
 type Read struct {
-	Served [table.MaxBlocks]table.Desk // those whose blocks could be read, and then zeros
+	Served  [table.MaxBlocks]table.Desk // those whose blocks could be read, and then zeros
+	Locator table.Locator               // the State's, or zero if no block could be read
 
-	// The rest is zero unless the State's desk was among them.
-	Locator table.Locator
-	Desk    table.Desk
-	Issue   uint64
-	Salt    table.Salt
-	Cell    table.Cell
+	// The rest is zero unless the State's desk was served.
+	Desk  table.Desk
+	Issue uint64
+	Salt  table.Salt
+	Cell  table.Cell
 }
 
 // SealRead returns bytes of one length that only the vault can open. A cell that was stored in the clear would
@@ -28,10 +28,21 @@ func (s *State) SealRead(r *Read) ([]byte, error) {
 	return box.SealAnonymous(nil, plain, s.public(), rand.Reader)
 }
 
-// OpenRead returns nil if the read is damaged, or was made before the vault.
-func (k *Key) OpenRead(sealed []byte) *Read {
-	private := k.derive("reads")
-	plain, _ := box.OpenAnonymous(nil, sealed, new(publicKey(private)), &private)
+// A ReadKey is the private key for reads. It is kept only inside the vault, so replacing it erases the stored read.
+type ReadKey [32]byte
+
+// NewReadKey draws one.
+func NewReadKey() (k ReadKey) {
+	rand.Read(k[:])
+	return k
+}
+
+// DerivedReadKey is the key of a vault that 358ee502 stored, which holds none.
+func (k *Key) DerivedReadKey() ReadKey { return k.derive("reads") }
+
+// Open returns nil if the read is damaged, or was sealed to another key.
+func (k ReadKey) Open(sealed []byte) *Read {
+	plain, _ := box.OpenAnonymous(nil, sealed, new(publicKey(k)), (*[32]byte)(&k))
 	r := new(Read)
 	if _, err := binary.Decode(plain, binary.BigEndian, r); err != nil {
 		return nil

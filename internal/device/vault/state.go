@@ -69,6 +69,13 @@ func (s *State) public() *[32]byte { return (*[32]byte)(s[publicAt:]) }
 // Salt is for deriving the Key from a passphrase.
 func (s *State) Salt() []byte { return bytes.Clone(s[saltAt:versionAt]) }
 
+// NewSalt returns one for a new Key.
+func NewSalt() []byte {
+	salt := make([]byte, versionAt-saltAt)
+	rand.Read(salt)
+	return salt
+}
+
 // Version tells the State from every other.
 func (s *State) Version() Version { return Version(s[versionAt:]) }
 
@@ -86,7 +93,7 @@ func Offers(offered, fingerprint string) bool {
 
 // Row returns the desk and the locator to read, given the Choices. The desk is zero if there are none.
 func (s *State) Row(listed []netconf.Desk) (table.Desk, table.Locator) {
-	return selected([32]byte(s[drawAt:]), listed), table.Locator(s[locatorAt:])
+	return selected([32]byte(s[drawAt:]), listed), s.Pointer().Locator()
 }
 
 // selected is rendezvous hashing. Every draw selects some listed desk, so none shows that a source chose it,
@@ -128,28 +135,41 @@ func (k *Key) Open(s *State) (contents []byte, ok bool) {
 	return contents, err == nil
 }
 
-// Seal returns a State that points to no conversation's row. The contents must fit the Capacity.
-func (k *Key) Seal(contents []byte) *State {
-	return k.seal(contents, k.derive("draw"), k.derive("locator"))
+// A Pointer is the part of a State that tells a reader what to read, and for whom: the draw, the locator and the public key.
+type Pointer [saltAt]byte
+
+// Pointer returns the one that the State was sealed with.
+func (s *State) Pointer() Pointer { return Pointer(s[:]) }
+
+// Locator is that of the row to read.
+func (p Pointer) Locator() table.Locator { return table.Locator(p[locatorAt:]) }
+
+func newPointer(draw [32]byte, row table.Locator, reads ReadKey) Pointer {
+	public := publicKey(reads)
+	return Pointer(slices.Concat(draw[:], row[:], public[:]))
 }
 
-// SealPointing is Seal for a State that points to a row of listed[desk].
-func (k *Key) SealPointing(contents []byte, listed []netconf.Desk, desk int, row table.Locator) *State {
+// PointNowhere returns a Pointer to no conversation's row.
+func (k *Key) PointNowhere(reads ReadKey) Pointer {
+	return newPointer(k.derive("draw"), k.derive("locator"), reads)
+}
+
+// PointTo returns a Pointer to a row of listed[desk]. The same arguments give the same one.
+func (k *Key) PointTo(listed []netconf.Desk, desk int, row table.Locator, reads ReadKey) Pointer {
 	for try := 0; ; try++ {
 		if draw := k.derive(fmt.Sprint("draw ", try)); selected(draw, listed) == table.Desk(listed[desk].Key) {
-			return k.seal(contents, draw, row)
+			return newPointer(draw, row, reads)
 		}
 	}
 }
 
-func (k *Key) seal(contents []byte, draw [32]byte, row table.Locator) *State {
+// Seal returns a State with a new Version. The contents must fit the Capacity.
+func (k *Key) Seal(contents []byte, p Pointer) *State {
 	if len(contents) > Capacity {
 		panic("vault: the contents do not fit")
 	}
 	s := new(State)
-	copy(s[drawAt:], draw[:])
-	copy(s[locatorAt:], row[:])
-	*s.public() = publicKey(k.derive("reads"))
+	copy(s[:], p[:])
 	copy(s[saltAt:], k.salt)
 	rand.Read(s[versionAt:sealedAt])
 
