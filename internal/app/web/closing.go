@@ -30,6 +30,14 @@ type lastDraft struct {
 	Saved bool `json:"saved"`
 }
 
+// closing also locks the page if the tab was locking it, since that tab's own lock waited for its drafts.
+func (s *Server) closing(w http.ResponseWriter, r *http.Request) {
+	s.forward(w, r)
+	if r.URL.Query().Has("lock") && userOf(r).token == "" {
+		s.lock(Request{})
+	}
+}
+
 func (a *api) saveClosing(w http.ResponseWriter, r *http.Request) {
 	who := userOf(r)
 	last, err := openDrafts(who.proof, io.LimitReader(r.Body, closingSize))

@@ -113,3 +113,34 @@ func (b tab) fillAndSeal(text string) {
 	b.fill("#composer textarea", text)
 	b.until("sealing === 0")
 }
+
+// The lock waits for the drafts to be saved, and here that never ends.
+func TestClosingATabThatIsLockingLocksThePage(t *testing.T) {
+	b, server := alone(t)
+	b.invite("Jonas")
+	b.eval(`{
+		const real = fetch;
+		window.fetch = (path, options) => (options.keepalive ? real(path, options) : new Promise(() => {}));
+	} ""`)
+	b.fillAndSeal("Half a message")
+	b.work("[data-lock]", "")
+	b.sees("#locked h1", "Locking…")
+	b.close()
+
+	select {
+	case <-server.open.Load().access("").Done():
+	case <-time.After(patience):
+		t.Fatal("the page stays unlocked")
+	}
+	owner := caller{t, server.URL()}
+	owner.post("unlock", Request{Passphrase: passphrase}, nil)
+	if drafts := owner.expect(200, "GET", "drafts", Request{}); !strings.Contains(drafts, "Half a message") {
+		t.Errorf("the drafts are %s", drafts)
+	}
+}
+
+func TestAJournalistsClosingTabCannotLockTheOwnerOut(t *testing.T) {
+	_, owner, _ := sharedDesk(t)
+	owner.addJournalist("Ana").expect(400, "POST", "closing?lock", Request{})
+	owner.expect(200, "GET", "state", Request{})
+}

@@ -29,8 +29,16 @@ export async function saveOnClosing(proof, drafts) {
   ready.set(new Uint8Array(sealed), iv.length);
 }
 
+let isLocking = () => false;
+
+// lockOnClosing has the request also lock the page, if the test says that a lock is still under way.
+export function lockOnClosing(test) {
+  isLocking = test;
+}
+
 addEventListener("pagehide", () => {
-  if (ready) fetch("api/closing", { method: "POST", body: ready, keepalive: true, redirect: "error" }).catch(() => {});
+  const path = isLocking() ? "api/closing?lock" : "api/closing";
+  if (ready || isLocking()) fetch(path, { method: "POST", body: ready, keepalive: true, redirect: "error" }).catch(() => {});
 });
 
 // A draft that does not fit needs its ordinary save, so until then the browser asks before it leaves.
