@@ -4,6 +4,9 @@
 // A WebSocket carries the same bytes as a TCP connection, with the same TLS inside. So a web host learns no more than
 // anyone else on the path does. It can tell this package from a browser, and either from a client that uses TCP.
 //
+// A browser adds its name, its languages, the page's origin and the host's cookies. So under js/wasm, give the program a
+// WebSocket that a sandboxed, credentialless frame opens, as the readers' site does in internal/app/site/page/frame.js.
+//
 //	line, err := client.New(client.Config{Network: n, Store: store, Dial: (&websocket.Dialer{Network: n}).DialContext})
 package websocket
 

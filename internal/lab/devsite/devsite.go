@@ -38,6 +38,8 @@ func Handler(n *netconf.Network, roots *x509.CertPool, build func() (*site.Site,
 		}
 		script := path.Join(s.Folder, site.Runtime)
 		s.Files[script] = append(s.Files[script], detour...)
+		// In the frame that opens the WebSockets, Firefox does not take the relay for 'self'.
+		s.Files[site.Index] = bytes.Replace(s.Files[site.Index], []byte(" wss:;"), []byte(" wss: ws:;"), 1)
 		return Files(s), nil
 	})
 

@@ -8,14 +8,17 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"html"
 	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/andybalholm/brotli"
 )
@@ -29,6 +32,7 @@ const (
 	Runtime  = "wasm_exec.js"
 
 	settingsName = "site.json"
+	frameName    = "frame.js"
 )
 
 // folderMark stands for the Folder in the source of the first page and of the manifest.
@@ -59,6 +63,7 @@ func Build(ctx context.Context, in Inputs) (*Site, error) {
 		return nil, err
 	}
 	bundle[settingsName] = settings
+	embedFrame(bundle)
 	if bundle[Program], bundle[Runtime], err = compile(ctx, in.Source); err != nil {
 		return nil, err
 	}
@@ -73,6 +78,16 @@ func Build(ctx context.Context, in Inputs) (*Site, error) {
 	}
 	s.Files[Sums] = listSums(s.Files)
 	return s, nil
+}
+
+// embedFrame moves the frame's script into the first page, and allows it by its hash. A frame with an origin of
+// its own could not rely on the browser's cache, nor in every browser on the policy's 'self'.
+func embedFrame(bundle map[string][]byte) {
+	script := strings.ReplaceAll(string(bundle[frameName]), "\r\n", "\n") // as a browser reads it
+	sum := sha256.Sum256([]byte(script))
+	marks := strings.NewReplacer("FRAME_SCRIPT", html.EscapeString(script), "FRAME_HASH", "sha256-"+base64.StdEncoding.EncodeToString(sum[:]))
+	bundle[Index] = []byte(marks.Replace(string(bundle[Index])))
+	delete(bundle, frameName)
 }
 
 // Hash is that of the file Sums, and so covers the whole site.

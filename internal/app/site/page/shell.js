@@ -1,6 +1,7 @@
 // @ts-check
 // The shell, which every visitor runs: one reader, in at most one tab at a time.
 
+import { clone } from "./dom.js";
 import { download, loadProgram, Thread } from "./threads.js";
 
 /** @typedef {{name: string, fingerprint: string, until: string, card: string}} Desk */
@@ -98,6 +99,7 @@ async function run(program, settings, signal) {
   enter("loading");
   const thread = new Thread(program, "shell", { stopped: () => stop("stopped") });
   signal.addEventListener("abort", () => thread.end());
+  await thread.call("connect", await openFrame(signal));
 
   // A browser closes the files of the last tab's Worker a little after it has released that tab's lock.
   const desks = settings.desks.map(desk => desk.fingerprint).join(",");
@@ -114,6 +116,22 @@ async function run(program, settings, signal) {
     await pause(1000);
   }
 }
+
+/** Returns the port of a new frame for the reader's WebSockets; see frame.js. The signal removes it, which closes them.
+ * @param {AbortSignal} signal @returns {Promise<MessagePort>} */
+const openFrame = signal => new Promise((resolve, reject) => {
+  const frame = clone("#frame");
+  frame.onload = () => {
+    const { port1, port2 } = new MessageChannel();
+    frame.contentWindow.postMessage("", "*", [port1]);
+    resolve(port2);
+  };
+  signal.addEventListener("abort", () => {
+    frame.remove();
+    reject(signal.reason);
+  });
+  document.body.append(frame);
+});
 
 /** @param {number} milliseconds */
 const pause = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));

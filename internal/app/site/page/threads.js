@@ -20,12 +20,13 @@ const workerScripts = /** @type {any} */ (globalThis).trustedTypes?.createPolicy
  * only the functions that have run often, such as the check of a passphrase.
  * @returns {Promise<Program>} */
 export async function loadProgram() {
-  const [module, runtime, worker] = await Promise.all([
+  const [module, sockets, runtime, worker] = await Promise.all([
     download("deaddrop.wasm").then(response => response.arrayBuffer()).then(bytes => WebAssembly.compile(bytes)),
+    download("sockets.js").then(response => response.text()),
     download("wasm_exec.js").then(response => response.text()),
     download("worker.js").then(response => response.text()),
   ]);
-  const url = URL.createObjectURL(new Blob([runtime, "\n", worker], { type: "text/javascript" }));
+  const url = URL.createObjectURL(new Blob([sockets, "\n", runtime, "\n", worker], { type: "text/javascript" }));
   return { module, script: workerScripts?.createScriptURL(url) ?? url };
 }
 

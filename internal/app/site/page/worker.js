@@ -1,5 +1,5 @@
 // @ts-check
-// What runs in each of the two Workers, after Go's wasm_exec.js. threads.js is the other end.
+// What runs in each of the two Workers, after sockets.js and Go's wasm_exec.js. threads.js is the other end.
 //
 // A message is [name, ...arguments] with a port for the answer, which is {value} or {error}.
 // The first message is "shell" or "vault". Later names are those in `extras`, or those of the Go program.
@@ -77,6 +77,10 @@ const askVault = (port, request) => new Promise(resolve => {
 const extras = {
   /** @param {WebAssembly.Module} module */
   shell: module => run("shell", module),
+  /** @param {MessagePort} port leads to the frame that opens the WebSockets */
+  connect(port) {
+    FramedSocket.requests = port;
+  },
   /** @param {string} network @param {string} desks */
   start: (network, desks) => callGo("start", network, desks, storage),
 
