@@ -15,8 +15,12 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
 
-// BoardsKept is how long after its round's deadline a board can be read.
-const BoardsKept = netconf.BoardsKept
+// A board can be read for BoardsArchived after its round's deadline. A long flood of knocks
+// can shorten that, but never to less than BoardsKept.
+const (
+	BoardsKept     = netconf.BoardsKept
+	BoardsArchived = netconf.BoardsArchived
+)
 
 // ErrExpired says that a round's board is no longer kept.
 var ErrExpired = fetch.ErrExpired
@@ -34,10 +38,9 @@ type Board struct {
 // A messenger's desk serves paid knocks first. docs/messenger.md defines the proof of work.
 func (n *Network) KnockPrice(round uint64) uint64 { return uint64(price.For(n.n.At(round).Capacity)) }
 
-// BoardKeptUntil is the time until which a round's board can be read. That is BoardsKept after its
-// deadline, unless the operators have agreed on a shorter retention.
+// BoardKeptUntil is the time until which a round's board can certainly be read, which is BoardsKept after its deadline.
 func (n *Network) BoardKeptUntil(round uint64) time.Time {
-	return n.Deadline(round).Add(min(BoardsKept, n.n.At(round).KeptFor()))
+	return n.Deadline(round).Add(BoardsKept)
 }
 
 // An OpenedKnock is a note, and whether its sender has paid the KnockPrice.

@@ -18,6 +18,8 @@ But all three operators can sign a `retention` as short as one period, so that s
 
 *Later:* we looked at applying `retention` to replies alone. But the setting exists for floods of knocks, which fill the boards too, so a network that relies on it would fill its disks after the upgrade and refuse uploads. P79 also promises the edition's retention for boards. A source is already shown how long its tip is kept.
 
+*Later still:* this was done after all, and gateways now keep boards for a week ([bug 870](bugs/bug-870-a-weekend-loses-tips.md)).
+
 ## A reply that is not authentic
 
 P49 had gained "A datagram that fails position 1's tag is no reply". The sentence is gone, and we find that the earlier words hold. A client has always claimed a reply that did not come, and it treats such a datagram exactly as a lost one.

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
-// Bug 41. The desk's machine is off for three days, and then gets no round's keys.
+// Bug 41. The desk's machine is off for nine days, and then gets no round's keys.
 func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 	if knownbug.Fails(t, "still has the first day's key") {
 		return
@@ -23,11 +23,11 @@ func TestBugWithheldKeysCannotHideTheTimeThatADeskWasOff(t *testing.T) {
 		desk.reopen()
 
 		withheld.Store(true)
-		time.Sleep(3 * day)
+		time.Sleep(9 * day)
 		desk.start()
 		b.rounds(10)
 		if _, kept := desk.desk.Keys().Key(1); kept {
-			b.Error("after three days, the desk still has the first day's key")
+			b.Error("after nine days, the desk still has the first day's key")
 		}
 	})
 }

@@ -37,7 +37,7 @@ func TestWithheldKeysAndBoardsKeepNoDatedKeyAcrossRestarts(t *testing.T) {
 		b.Announced = func(uint64) bool { return !withheld.Load() }
 		b.ScriptBoards = func(*gw.Download) bool { return true }
 		desk := b.create(Options{Desk: "Desk"})
-		time.Sleep(convo.KeyLife + client.BoardsKept - 20*gw.Period)
+		desk.runIdly(convo.KeyLife + client.BoardsKept - 20*gw.Period)
 		desk.start()
 		b.rounds(4)
 
@@ -64,8 +64,8 @@ func TestWithheldBoardsKeepNoKeyOfAnUnfinishedTip(t *testing.T) {
 		check(desk.Close())
 
 		withheld.Store(true)
-		time.Sleep(4 * day)
-		desk.reopen().start()
+		desk.runIdly(4 * day)
+		desk.start()
 		b.rounds(10)
 		if len(desk.desk.Knocks.Arriving()) != 0 {
 			b.Error("the desk still has the key of a tip whose boards are all gone")

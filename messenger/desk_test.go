@@ -141,6 +141,7 @@ func TestAKnockIsTriedThreeTimesUnasked(t *testing.T) {
 func TestADeskCatchesUpAndDeletesOldKeys(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixture(t, func(b fixture) {
+		b.keepBoardsForOnlyADay()
 		desk := b.create(Options{Desk: "Desk"})
 		first := must(desk.Card())
 		b.knock(desk, randomNotes(1)...) // this one will be too old

@@ -109,7 +109,7 @@ func TestBlockedBoardsKeepNoOldKey(t *testing.T) {
 	withFixture(t, func(b fixture) {
 		b.ScriptBoards = func(*gw.Download) bool { return true }
 		desk := b.create(Options{Desk: "Desk"})
-		time.Sleep(convo.KeyLife + client.BoardsKept - 10*gw.Period)
+		desk.runIdly(convo.KeyLife + client.BoardsKept - 10*gw.Period)
 		desk.start()
 		for _, want := range []bool{true, false} {
 			b.rounds(7)

@@ -110,6 +110,7 @@ func TestARestoredStoreDoesNotCallADeliveredMessageCancelled(t *testing.T) {
 func TestATipThatARestoreHasLostIsMarkedForItsSource(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
+		b.keepBoardsForOnlyADay()
 		desk := b.create(Options{Desk: "Desk"}).start()
 		source, toDesk := b.sendTip(desk, shortTip)
 		b.rounds(6)

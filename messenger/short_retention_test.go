@@ -133,10 +133,9 @@ func TestTheBoardsThatAreLeftAfterALongOutageAreRead(t *testing.T) {
 	})
 }
 
-func TestAPostedTipsTimeIsCloseUnderAShortRetention(t *testing.T) {
+func TestAShortRetentionTakesNoTimeFromATip(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const kept = 60
-		b := keepingBoardsFor(t, kept)
+		b := keepingBoardsFor(t, 60)
 		desk, source := b.create(Options{Desk: "Desk"}), b.create(Options{})
 		toDesk := must(source.KnockWithTip("", must(desk.Card()), shortTip))
 		time.Sleep(50 * time.Minute)
@@ -146,22 +145,9 @@ func TestAPostedTipsTimeIsCloseUnderAShortRetention(t *testing.T) {
 			round++
 		}
 
-		early := b.Net.Deadline(round + kept).Sub(source.sees(toDesk).Tip.KeptUntil)
-		if early < 0 || early > kept*gw.Period/24 {
-			t.Errorf("the time that is shown is %v before the knock expires", early)
-		}
-	})
-}
-
-func TestATipIsKeptOnlyAsLongAsItsShortestLivedPiece(t *testing.T) {
-	withFixtureOver(t, false, func(b fixture) {
-		const kept = 40 * gw.Period
-		source := b.create(Options{}).start()
-		b.Publish(source.round()+10, func(d *netconf.Configuration) { d.Retention = kept })
-		id := must(source.KnockWithTip("", must(b.create(Options{Desk: "Desk"}).Card()), "a tip"))
-		b.until("the tip is posted", func() bool { return source.tipState(id) == TipPosted })
-		if left := time.Until(source.sees(id).Tip.KeptUntil); left > kept || left <= 0 {
-			b.Errorf("the tip is said to be kept for %v more", left)
+		early := b.Net.Deadline(round).Add(netconf.BoardsKept).Sub(source.sees(toDesk).Tip.KeptUntil)
+		if early < 0 || early > time.Hour {
+			t.Errorf("the time that is shown is %v before the knock is a day old", early)
 		}
 	})
 }

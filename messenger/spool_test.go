@@ -219,6 +219,7 @@ func TestALostSpoolIsFetchedAgainOrReported(t *testing.T) {
 	for _, lose := range losses {
 		for _, absence := range []time.Duration{0, 2 * client.BoardsKept} {
 			withFixtureOver(t, false, func(b fixture) {
+				b.keepBoardsForOnlyADay()
 				desk := b.create(Options{Desk: "Desk"}).withRoom(1, 1).start()
 				b.knockAndPay(desk, randomNotes(3)...)
 				b.rounds(20)
@@ -300,6 +301,7 @@ func TestABoardThatComesWhileTheDeskIsFarBehindIsSearchedForPieces(t *testing.T)
 func TestADeskSaysWhichTimeItMissed(t *testing.T) {
 	effort.SkipUnlessFull(t)
 	withFixtureOver(t, false, func(b fixture) {
+		b.keepBoardsForOnlyADay()
 		desk := b.create(Options{Desk: "Desk"}).start()
 		b.rounds(10)
 		from := b.Net.Deadline(desk.round() - 1)

@@ -84,7 +84,7 @@ type settings struct {
 }
 
 const (
-	removedFor = convo.InvitationLife + client.BoardsKept
+	removedFor = convo.InvitationLife + client.BoardsArchived
 	maxRemoved = MaxContacts + MaxRequests
 	warnFor    = 7 * 24 * time.Hour
 

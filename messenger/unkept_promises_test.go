@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/harborline/deaddrop/client"
 	"github.com/harborline/deaddrop/internal/lab/bubble"
-	"github.com/harborline/deaddrop/internal/lab/effort"
 	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
@@ -29,31 +26,6 @@ func TestBugAShortMessageStaysBehindALongOne(t *testing.T) {
 		must(alice.Send(toBob, "short"))
 		b.until("both have arrived", func() bool { return len(bob.Messages(toAlice)) == 2 })
 		knownbug.FailsWith(b.T, differs(bob.texts(toAlice, false), alice.texts(toBob, true)...))
-	})
-}
-
-func TestBugADeskThatWasOffForOverADayGetsItsTips(t *testing.T) {
-	effort.SkipUnlessFull(t)
-	withFixtureOver(t, false, func(b fixture) {
-		desk := b.create(Options{Desk: "Desk"}).start()
-		source := b.create(Options{}).start()
-		card := must(desk.Card())
-		b.rounds(2)
-		check(desk.Close())
-
-		toDesk := must(source.KnockOnce("", card, "a tip"))
-		b.until("the tip is posted", func() bool { return source.tipState(toDesk) == TipPosted })
-		check(source.Close())
-		time.Sleep(client.BoardsKept + 3*time.Hour)
-
-		desk.reopen().start()
-		source.reopen().start()
-		b.rounds(60)
-		var missed error
-		if len(desk.requests()) == 0 {
-			missed = errors.New("both are online again, and the desk has no request")
-		}
-		knownbug.FailsWith(b.T, missed)
 	})
 }
 

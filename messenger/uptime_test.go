@@ -20,14 +20,14 @@ func machine(boot string, ago time.Duration) func() clock.Uptime {
 	}
 }
 
-// The desk is stopped, and gets no round's keys when it starts again. Its clock is then three days ahead.
+// The desk is stopped, and gets no round's keys when it starts again. Its clock is then nine days ahead.
 func TestWithheldKeysCannotHideTheTimeThatADeskWasStopped(t *testing.T) {
 	for name, c := range map[string]struct {
 		stopped time.Duration
 		moved   bool
 		kept    bool
 	}{
-		"three days pass":                  {stopped: 3 * day},
+		"nine days pass":                   {stopped: 9 * day},
 		"a month passes":                   {stopped: 30 * day},
 		"only the clock jumps":             {stopped: time.Minute, kept: true},
 		"another machine has a fast clock": {stopped: time.Minute, moved: true, kept: true},
@@ -43,7 +43,7 @@ func TestWithheldKeysCannotHideTheTimeThatADeskWasStopped(t *testing.T) {
 
 			withheld.Store(true)
 			time.Sleep(c.stopped)
-			desk.clockError.Store(int64(3 * day))
+			desk.clockError.Store(int64(9 * day))
 			desk.uptime = host
 			if c.moved {
 				desk.uptime = machine("second", 100*day)

@@ -1,6 +1,6 @@
 # Bug 315: clients believed some denials without proof, and missed some revocations
 
-**Open in part;** see the end of this page.
+**Fixed.** What this page leaves open was closed with [bug 870](bug-870-a-weekend-loses-tips.md).
 
 **Found by** reading the code while bugs 209, 237, 238 and 272 were fixed. Only the last case was shown on real processes.
 

@@ -59,19 +59,19 @@ func (b *backlog) miss(round uint64) { b.missed = b.missed.join(span{round, roun
 
 func (b *backlog) size() uint64 { return uint64(len(b.untried) + len(b.failed)) }
 
-func (b *backlog) firstUnread() uint64 {
-	first := b.next
+func (b *backlog) firstUntried() uint64 {
 	if len(b.untried) > 0 {
-		first = b.untried[0]
+		return b.untried[0]
 	}
-	return slices.Min(append(b.failed, first))
+	return b.next
 }
+
+func (b *backlog) firstUnread() uint64 { return slices.Min(append(b.failed, b.firstUntried())) }
 
 // choose returns the board to fetch, given the round that is open. Unless the reader is searching, the oldest
 // goes first, because it expires first. One that has failed is tried again only while no untried board waits.
-// A board that is past a short retention comes last, or its failures could outlast the boards that are kept.
 // The boards that a failure has held up come before all others, so that no new board waits for two old ones.
-func (b *backlog) choose(open uint64, searching bool, isKept func(round uint64) bool) (round uint64, due bool) {
+func (b *backlog) choose(open uint64, searching bool) (round uint64, due bool) {
 	if b.stalled && b.next < open {
 		b.heldUp = span{b.next, open - 1}
 	}
@@ -81,16 +81,12 @@ func (b *backlog) choose(open uint64, searching bool, isKept func(round uint64) 
 			b.untried = append(b.untried, b.next)
 		}
 	}
-	for len(b.untried) > 0 && !isKept(b.untried[0]) {
-		b.failed = append(b.failed, b.untried[0]) // after a stall it may still be there
-		b.untried = b.untried[1:]
-	}
 
 	if i := slices.IndexFunc(b.untried, b.heldUp.has); i >= 0 {
 		return b.untried[i], true
 	}
 	if searching {
-		if round, found := b.search(isKept); found {
+		if round, found := b.search(); found {
 			return round, true
 		}
 	}
@@ -98,7 +94,7 @@ func (b *backlog) choose(open uint64, searching bool, isKept func(round uint64) 
 		return b.untried[0], true
 	}
 	if len(b.failed) > 0 {
-		return b.failed[max(0, slices.IndexFunc(b.failed, isKept))], true
+		return b.failed[0], true
 	}
 	return 0, false
 }
@@ -106,7 +102,7 @@ func (b *backlog) choose(open uint64, searching bool, isKept func(round uint64) 
 // search returns a board that is likely to come although others fail. Boards fail in runs, so it takes
 // the newest untried one that has just ended or is next to one that came. Without one it guesses, in turn, the
 // newest failed board next to one that came, and the middle of the longest untried run.
-func (b *backlog) search(isKept func(round uint64) bool) (round uint64, found bool) {
+func (b *backlog) search() (round uint64, found bool) {
 	unread := slices.Sorted(slices.Values(slices.Concat(b.failed, b.untried)))
 	atEdge := func(round uint64) bool {
 		_, before := slices.BinarySearch(unread, round-1)
@@ -128,7 +124,7 @@ func (b *backlog) search(isKept func(round uint64) bool) (round uint64, found bo
 		}
 	}
 
-	retries := slices.DeleteFunc(slices.Clone(b.failed), func(round uint64) bool { return !atEdge(round) || !isKept(round) })
+	retries := slices.DeleteFunc(slices.Clone(b.failed), func(round uint64) bool { return !atEdge(round) })
 	b.retried = len(retries) > 0 && (!b.retried || len(b.untried) == 0)
 	if b.retried {
 		return slices.Max(retries), true

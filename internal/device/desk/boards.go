@@ -67,6 +67,7 @@ func (s span) within(other span) span {
 // A Reach says how far the reader has come.
 type Reach struct {
 	Through uint64 // every board up to this round has been read, or is gone
+	tried   uint64 // every board up to this round has been asked for
 	unsure  bool   // the clock may have been ahead, so Through may include boards that are unread
 	missed  span   // boards that were gone before they were read
 }
@@ -214,18 +215,16 @@ func (d *Desk) open(ctx context.Context, f Fetched, waiting *spool.Spool) bool {
 }
 
 // firstToRead returns the round at which the reader starts. Until a desk has read a board, only the clock that made
-// it says when that was. If that clock may have been set since, the desk reads every board that is kept.
+// it says when that was. If that clock may have been set since, the desk reads at least the last day's boards.
 func (d *Desk) firstToRead() uint64 {
 	p, open := d.progress.Load(), d.Clock.Round()
 	fresh := d.Clock.TimerStart().Ran < d.Network.Period() && open <= p.Created+freshFor
 	unproved := p.Next > open+1 && p.Next > d.Clock.LastEnded()+1
 	if unproved || (p.Next == p.Created && !fresh) {
-		return min(p.Next, d.oldestKept())
+		return min(p.Next, d.Network.RoundAt(d.Clock.Now().Add(-client.BoardsKept)))
 	}
 	return p.Next
 }
-
-func (d *Desk) oldestKept() uint64 { return d.Network.RoundAt(d.Clock.Now().Add(-client.BoardsKept)) }
 
 // Read fetches boards until ctx ends, and emits them. A board can take minutes to fail, so after a
 // failure it spends as long again searching for boards that do come.
@@ -239,7 +238,7 @@ func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.S
 		} else {
 			b.missed = span{}
 		}
-		f.Reach = &Reach{Through: max(b.firstUnread(), 1) - 1, unsure: unsure, missed: missed}
+		f.Reach = &Reach{Through: max(b.firstUnread(), 1) - 1, tried: max(b.firstUntried(), 1) - 1, unsure: unsure, missed: missed}
 		emit(f)
 	}
 
@@ -253,7 +252,7 @@ func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.S
 			latest = open
 		}
 		latest = max(latest, open)
-		b.expire(d.oldestKept())
+		b.expire(d.oldestWanted())
 		d.counted.Store(b.next - b.size())
 		full := waiting.Size() >= d.Limits.Spool
 		d.spoolFull.Store(full)           // here too, because the filer may be busy for long
@@ -263,7 +262,7 @@ func (d *Desk) Read(ctx context.Context, boards *client.Boards, waiting *spool.S
 
 		began := time.Now()
 		searching := began.Before(searchUntil)
-		round, due := b.choose(open, searching, func(round uint64) bool { return d.Clock.Now().Before(n.BoardKeptUntil(round)) })
+		round, due := b.choose(open, searching)
 		if full { // but the spool cannot empty while the board before all of its own is unread
 			round = b.firstUnread()
 			due = round < open && round <= d.progress.Load().Next

@@ -72,6 +72,8 @@ type Progress struct {
 	// Created is the round in which the desk was made, by a clock that nothing had checked. Earlier versions left it zero.
 	Created uint64 `json:",omitzero"`
 
+	Attendance attendance
+
 	Missed   span      `json:",omitzero"` // covers the boards that were lately found gone
 	MissedAt time.Time `json:",omitzero"` // when the last of those was
 	FullAt   time.Time `json:",omitzero"` // when an unpaid knock was last dropped
@@ -126,7 +128,7 @@ func Create(set records.Set, n *client.Network, name string, round uint64) (stri
 		return "", err
 	}
 	set[KeysRecord] = records.Encode(keys)
-	set[ProgressRecord] = records.Encode(Progress{Next: round, PricedFrom: 1, Created: round})
+	set[ProgressRecord] = records.Encode(Progress{Next: round, PricedFrom: 1, Created: round, Attendance: attendance{Round: round, Tried: round}})
 	return keys.Name, nil
 }
 
@@ -140,6 +142,10 @@ func Load(c Config, set records.Set) *Desk {
 	set.Decode(ProgressRecord, p)                                              // if it is lost, every board is read again
 	if next := c.Clock.Round() + 1; p.PricedFrom == 0 || p.PricedFrom > next { // the latter if the clock was ahead
 		p.PricedFrom = next
+	}
+
+	if p.Attendance == (attendance{}) { // an earlier version wrote it
+		p.Attendance = attendance{Round: p.Next, Ran: c.Clock.TimerStart().Ran, Tried: p.Next}
 	}
 
 	d := &Desk{Config: c, Limits: Limits{unpaidRoom, paidRoom, maxSpool}, Knocks: knocklog.Load(c.Storage, set), shown: map[string]bool{}}
@@ -170,7 +176,7 @@ func (d *Desk) Progress() Progress { return *d.progress.Load() }
 
 // Behind is how many ended rounds' boards the desk has yet to read, while the given round is open.
 func (d *Desk) Behind(open uint64) int {
-	return max(0, int(open)-int(max(d.counted.Load(), d.oldestKept()))-1) // the board of the round that has just closed is not due yet
+	return max(0, int(open)-int(max(d.counted.Load(), d.oldestWanted()))-1) // the board of the round that has just closed is not due yet
 }
 
 // Warnings are sentences about what the desk has lost or cannot keep up with.

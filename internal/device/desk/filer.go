@@ -115,7 +115,8 @@ func (f *Filer) run(ctx context.Context, slots quiet.Slots) error {
 			}
 		}
 		f.Show()
-		f.eraseKeys(0) // if this fails, the next iteration tries again
+		f.noteAbsence() // if these fail, the next iteration tries again
+		f.eraseKeys(0)
 	}
 	return ctx.Err()
 }
@@ -303,6 +304,7 @@ func (f *Filer) save(tips []knocklog.Knock) error {
 		f.reached.Next = read + 1
 		f.reached.Created = min(f.reached.Created, f.Clock.Over())
 	}
+	f.reached.Attendance = f.attended()
 	if err := f.Storage.Put(ProgressRecord, records.Encode(f.reached)); err != nil {
 		return err
 	}
@@ -364,12 +366,6 @@ func (f *Filer) endTips(tips []knocklog.Knock, through uint64) {
 			f.Knocks.EndTip(tip.ID, knocklog.WholeTip, textKey)
 		}
 	}
-}
-
-// lastGone is the latest round whose board is certainly no longer kept.
-func (d *Desk) lastGone() uint64 {
-	kept := uint64(client.BoardsKept/d.Network.Period()) + 1
-	return max(d.Clock.Over(), kept) - kept
 }
 
 // lastRead says how much of the reader's progress is certain. It never goes past a round that is

@@ -4,7 +4,7 @@
 //
 //   - It believes a board or an abort only under position 1's signed summary, an edition only under the three
 //     roots' signatures, and a list of revoked gateways only under the hash in a signed Statement.
-//   - It skips a board on position 1's signed Expiry. Without one it asks again inside TLS, and needs
+//   - It skips a board that is a week old on position 1's signed Expiry. Otherwise it asks again inside TLS, and needs
 //     the word of several gateways (Reader), which counts only once its lines have the list of revoked ones.
 //     Any other response only sends it to another gateway.
 //   - A request has a path and perhaps an offset, and nothing else. The client reads every board in full, and

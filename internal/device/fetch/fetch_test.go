@@ -163,7 +163,7 @@ func forging(answer []byte) fetch.Dial {
 // Promise: no unsigned answer makes a desk skip a board. Someone on its path says that every board has expired,
 // at every gateway. That holds for a board whose day has ended by the desk's own clock, too.
 func TestAForgedExpirySkipsNoBoard(t *testing.T) {
-	for _, age := range []time.Duration{gw.Period, 2 * netconf.BoardsKept} {
+	for _, age := range []time.Duration{gw.Period, 2 * netconf.BoardsKept, 2 * netconf.BoardsArchived} {
 		bubble.Test(t, func(t *testing.T) {
 			s := newSite(t)
 			s.put(1)
@@ -208,6 +208,7 @@ func TestASignedExpiryNeedsOneGatewayAndNoHandshake(t *testing.T) {
 		expiry := wire.SignExpiry(s.founders.SigningKeys[0], s.net, 2)
 		s.server = files.New(files.Config{Net: s.net, Boards: &s.boards, Expiry: func() wire.Expiry { return expiry }})
 		go s.server.Run(t.Context())
+		time.Sleep(netconf.BoardsArchived + time.Hour)
 
 		if _, err := fetch.NewReader(s.net, s.dial, nil).Read(t.Context(), 1); err != fetch.ErrExpired || len(s.sent) != 1 {
 			t.Errorf("after %d connections, the error is %v", len(s.sent), err)

@@ -59,7 +59,7 @@ func (l *link) open(n *netconf.Network, round uint64, from int64) (file io.Reade
 		case r.StatusCode == http.StatusAccepted:
 		case r.StatusCode != http.StatusGone:
 			return nil, 0, statusError(r.StatusCode)
-		case wire.ProvesExpiry(proof, n, round):
+		case round < n.OldestArchived(time.Now()) && wire.ProvesExpiry(proof, n, round): // it says nothing of the gateways' copies
 			return nil, 0, ErrExpired
 		case l.secure:
 			return nil, 0, l.unsignedExpiry(n)

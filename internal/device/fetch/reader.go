@@ -205,9 +205,9 @@ func (r *Reader) fetch(ctx context.Context, in *download, earlier func(Section))
 // hasExpired reports whether enough gateways have said that a board is gone. Each of its two
 // home gateways keeps a copy, so both must say that they have lost it. They may have become
 // its homes only lately, so other gateways must say so as well. One that hangs up, is silent or cannot be
-// reached may have it. After a day any two are enough, but not one, since the clock may be fast.
+// reached may have it. After a week any two are enough, but not one, since the clock may be fast.
 func (r *Reader) hasExpired(round uint64, s search) bool {
-	if round < r.net.OldestBoard(time.Now()) {
+	if round < r.net.OldestArchived(time.Now()) {
 		return len(s.expired) >= min(len(r.serving()), 2)
 	}
 	homes := board.Homes(r.net.Current(), round)

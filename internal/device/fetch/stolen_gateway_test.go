@@ -434,7 +434,7 @@ func TestAGatewayThatSaysExpiredTwiceCountsOnce(t *testing.T) {
 }
 
 // A board is really gone, and a stolen gateway hangs up in place of saying so. If its word is not
-// needed, a few attempts confirm the expiry. If it is, the desk stops asking when the board's day ends.
+// needed, a few attempts confirm the expiry. If it is, the desk stops asking when the board's week ends.
 func TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver(t *testing.T) {
 	for name, round := range map[string]uint64{"it is a home": 6, "it is no home": 7} {
 		t.Run(name, func(t *testing.T) {
@@ -454,9 +454,9 @@ func TestAGatewayThatHangsUpCannotKeepAGoneBoardDueForEver(t *testing.T) {
 				if early := expires(); early != (name == "it is no home") {
 					t.Errorf("expired within its day: %v", early)
 				}
-				time.Sleep(netconf.BoardsKept)
+				time.Sleep(netconf.BoardsArchived)
 				if !expires() {
-					t.Error("the board is still due after its day")
+					t.Error("the board is still due after its week")
 				}
 				time.Sleep(3 * gw.Period)
 			})
@@ -488,12 +488,12 @@ func TestAStolenGatewayCannotSpoilEveryPageWhileTheOthersOftenSendNothing(t *tes
 	})
 }
 
-// The reader's clock may be fast, and a stall keeps boards for longer than a day.
-func TestOneGatewayCannotHideABoardThatSeemsADayOld(t *testing.T) {
+// The reader's clock may be fast, and a stall keeps boards for longer than a week.
+func TestOneGatewayCannotHideABoardThatSeemsAWeekOld(t *testing.T) {
 	for _, gateways := range []int{2, 5} {
 		bubble.Test(t, func(t *testing.T) {
 			th := newTheft(gateways)
-			time.Sleep(netconf.BoardsKept + time.Hour)
+			time.Sleep(netconf.BoardsArchived + time.Hour)
 			if boxes, err := th.reader(t.Context(), says(http.StatusGone), honest)(1); err != nil || len(boxes) == 0 {
 				t.Errorf("with %d gateways, the reader got %d bytes and the error %v", gateways, len(boxes), err)
 			}
@@ -528,7 +528,7 @@ func TestBugADeadGatewayHoldsUpNoRoundOfALostLedger(t *testing.T) {
 }
 
 // Under a short retention, position 1 signs an expiry that covers a round whose abort the gateways still keep.
-func TestBugOneGatewayCannotCallAnAbortedRoundsBoardExpired(t *testing.T) {
+func TestOneGatewayCannotCallAnAbortedRoundsBoardExpired(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		th := newTheft(3)
 		time.Sleep(time.Hour)
@@ -538,10 +538,25 @@ func TestBugOneGatewayCannotCallAnAbortedRoundsBoardExpired(t *testing.T) {
 		aborted := sends(func(th *theft, f ask) []byte { return answerOf(th.summary(f.Round), nil, f) })
 
 		_, err := th.reader(t.Context(), expired, func(int) responder { return aborted })(1)
-		if err != nil && err != fetch.ErrExpired {
+		if err != nil {
 			t.Error(err)
 		}
-		knownbug.FailsWith(t, err)
+		time.Sleep(3 * gw.Period)
+	})
+}
+
+// Position 1 signs an expiry when the replies are deleted, and the gateways keep the board for six more days.
+func TestASignedExpiryHidesNoBoardOfTheLastWeek(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		th := newTheft(3)
+		time.Sleep(netconf.BoardsArchived - time.Hour)
+		expired := sends(func(th *theft, f ask) []byte {
+			return response(http.StatusGone, wire.SignExpiry(th.founders.SigningKeys[0], th.net, f.Round+1).File())
+		})
+
+		if boxes, err := th.reader(t.Context(), expired, honest)(1); err != nil || len(boxes) == 0 {
+			t.Errorf("the reader got %d bytes and the error %v", len(boxes), err)
+		}
 		time.Sleep(3 * gw.Period)
 	})
 }

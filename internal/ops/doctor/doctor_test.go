@@ -166,8 +166,11 @@ func TestLevels(t *testing.T) {
 		{func(r *Report) { r.room(1<<30, 1<<30, 2<<30) }, "disk", OK, "1024 MiB free"},
 		{func(r *Report) { r.room(1<<30, 0, 2<<30) }, "disk", Warn, "enlarge"},
 		{func(r *Report) { r.room(1<<20, 4<<30, 2<<30) }, "disk", Fail, "enlarge"},
-		{func(r *Report) { r.roomForAFlood(1<<30, gateway.DiskNeeded(), gateway) }, "disk", OK, "1024 MiB free"},
-		{func(r *Report) { r.roomForAFlood(gateway.DiskNeeded()-1, 0, gateway) }, "disk", Fail, "shorter retention"},
+		{func(r *Report) {
+			r.roomForAFlood(1<<30, gateway.DiskNeeded()+gateway.ArchiveNeeded(gateway.Net.Newest()), gateway)
+		}, "disk", OK, "1024 MiB free"},
+		{func(r *Report) { r.roomForAFlood(1<<30, gateway.DiskNeeded(), gateway) }, "disk", Warn, "a week of boards"},
+		{func(r *Report) { r.roomForAFlood(gateway.DiskNeeded()-1, 0, gateway) }, "disk", Fail, "smaller capacity"},
 		{func(r *Report) { r.files(20000, gateway) }, "files", OK, "20000"},
 		{func(r *Report) { r.files(4096, gateway) }, "files", Warn, "add gateways"},
 		{func(r *Report) { r.files(256, gateway) }, "files", Fail, "LimitNOFILE"},

@@ -34,7 +34,7 @@ type operatorDraftCommand struct {
 	Period    time.Duration `help:"Time between deadlines. First edition only."`
 	Noise     int           `placeholder:"N" help:"Mean noise onions a position."`
 	Capacity  int           `placeholder:"N" help:"Most uploads a round, resends included."`
-	Retention time.Duration `placeholder:"TIME" help:"How long replies and boards are kept, from one period to 24h. A first edition's default is 24h."`
+	Retention time.Duration `placeholder:"TIME" help:"How long replies are kept, from one period to 24h. A first edition's default is 24h."`
 	Expires   timeFlag      `placeholder:"WHEN" help:"When clients stop trusting it, at most two years from now. The default is a year from now."`
 	Edition   int           `placeholder:"N" help:"Its number, if a signer has used up the next one."`
 

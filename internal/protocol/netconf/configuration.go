@@ -46,7 +46,7 @@ type Configuration struct {
 	From     uint64        // this edition's first round
 	Noise    int           // mean noise onions a position
 	Capacity int           // most uploads a round, resends included
-	// Retention is how long replies and boards are kept. Zero means DefaultRetention.
+	// Retention is how long replies are kept. Zero means DefaultRetention.
 	Retention time.Duration
 	// TableRounds is how many rounds an issue of the table lasts. Zero means the default; see IssueRounds.
 	TableRounds int

@@ -101,9 +101,11 @@ func TestASignerKeepsWhatStillMatters(t *testing.T) {
 	}{
 		"later":               {old.Next(200, now), now, 3},
 		"in place of one":     {old.Next(50, now), now, 2},
-		"a day on":            {old.Next(1e6, now.Add(netconf.BoardsKept)), now.Add(netconf.BoardsKept), 2},
+		"a day on":            {old.Next(1e6, now.Add(netconf.BoardsKept)), now.Add(netconf.BoardsKept), 3},
+		"a week on":           {old.Next(1e6, now.Add(netconf.BoardsArchived)), now.Add(netconf.BoardsArchived), 2},
+		"keeps only a day":    {old.Next(1e6, now.Add(netconf.BoardsArchived)), now.Add(netconf.BoardsKept), 2},
 		"signed a day later":  {old.Next(1e6, now), now.Add(netconf.BoardsKept), 3},
-		"forgets too soon":    {old.Next(1e6, now.Add(netconf.BoardsKept)), now, -1},
+		"forgets too soon":    {old.Next(1e6, now.Add(netconf.BoardsArchived)), now, -1},
 		"too soon":            {old.Next(20+netconf.Notice, now), now, -1},
 		"from an old edition": {n.Newest().Next(10, now).Next(101, now).Next(200, now), now, -1},
 		"the same number":     {n.Newest().Next(10, now).Next(200, now), now, -1},
@@ -129,5 +131,18 @@ func TestNoEditionChangesTheNumberOfReplicas(t *testing.T) {
 	nt.Must(five.Adopt(text))
 	if _, err := n.Adopt(text); err == nil {
 		t.Error("a node with three replicas adopted five")
+	}
+}
+
+func TestAWeekOfManyEditionsLeavesRoomForTheNext(t *testing.T) {
+	n, _ := nt.Found()
+	d := n.Newest().Configuration
+	for k := range 2 * netconf.MaxEarlier {
+		now := n.Genesis.Add(time.Duration(k) * 3 * time.Hour)
+		next := d.Next(n.RoundAt(now)+100, now)
+		if err := next.Follows(d, now); err != nil || len(next.Earlier) != min(k+1, netconf.MaxEarlier) {
+			t.Fatalf("edition %d has %d earlier ones: %v", next.Edition, len(next.Earlier), err)
+		}
+		d = next
 	}
 }

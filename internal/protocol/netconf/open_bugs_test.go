@@ -65,16 +65,3 @@ func TestBugAnOperatorCanWithdrawItsSigningKeyAlone(t *testing.T) {
 	}
 	knownbug.FailsWith(t, trusted)
 }
-
-func TestBugNoEditionKeepsBoardsForLessThanADay(t *testing.T) {
-	n, f := nt.Found()
-	d := n.Newest().Next(n.RoundAt(time.Now())+1000, time.Now())
-	d.Retention = time.Hour
-	n.Adopt(nt.Must(nt.Sign(d, f).Marshal()))
-
-	var shortened error
-	if n.Newest().KeptFor() < 24*time.Hour {
-		shortened = errors.New("an edition has shortened the retention")
-	}
-	knownbug.FailsWith(t, shortened)
-}

@@ -17,8 +17,12 @@ const RecentRounds = 24
 // Empty rounds commit even while no client can reach the position.
 const SparedCommits = 25
 
-// BoardsKept is how long after its deadline a round's board can be read, at the default retention.
-const BoardsKept = DefaultRetention
+// Gateways keep a round's board for BoardsArchived after its deadline, whatever the retention. Their disks are sized
+// for a flood that lasts for BoardsKept. One that runs short of room removes older boards, and never younger ones.
+const (
+	BoardsKept     = 24 * time.Hour
+	BoardsArchived = 7 * BoardsKept
+)
 
 // A Schedule says when each step of a round happens. For round r, in periods
 // from its deadline:
@@ -57,6 +61,9 @@ func (s Schedule) Oldest(t time.Time) uint64 {
 
 // OldestBoard is the first round whose deadline is at most BoardsKept before t.
 func (s Schedule) OldestBoard(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsKept)) }
+
+// OldestArchived is the first round whose deadline is at most BoardsArchived before t.
+func (s Schedule) OldestArchived(t time.Time) uint64 { return s.RoundAt(t.Add(-BoardsArchived)) }
 
 // Plan is when a position opens the round.
 func (s Schedule) Plan(round uint64) time.Time { return s.Deadline(round).Add(-s.period * 5 / 2) }
@@ -199,7 +206,7 @@ func (s Schedule) ServerIdleTimeout() time.Duration { return 2*s.period + 2*time
 // CommitsKept is for how many commits a commit record is kept at the default retention.
 func (s Schedule) CommitsKept() int { return Configuration{Period: s.period}.CommitsKept() }
 
-// KeptFor is the least time for which the replies and boards of an edition's rounds are kept.
+// KeptFor is the least time for which workers keep the replies and boards of an edition's rounds.
 func (d Configuration) KeptFor() time.Duration { return cmp.Or(d.Retention, DefaultRetention) }
 
 // CommitsKept is for how many commits the commit records of an edition's rounds are kept. At most one round commits

@@ -9,10 +9,11 @@ import (
 
 // Next returns an unsigned copy to edit, as the edition that begins at a given round.
 func (d Configuration) Next(from uint64, now time.Time) Configuration {
-	earlier := d.before(from)
-	for len(earlier) > 1 && earlier[1].From <= (Schedule{d.Genesis, d.Period}).OldestBoard(now) {
-		earlier = earlier[1:]
-	}
+	// An edition says where its rounds' boards are, and which key has signed them.
+	schedule := Schedule{d.Genesis, d.Period}
+	earlier := d.between(schedule.OldestArchived(now), from)
+	needed := len(d.between(schedule.OldestBoard(now), from))
+	earlier = earlier[max(0, len(earlier)-max(needed, MaxEarlier)):]
 
 	d.Edition++
 	d.From = from
@@ -35,6 +36,15 @@ func (d Configuration) before(from uint64) []Configuration {
 	return slices.DeleteFunc(d.editions(), func(e Configuration) bool { return e.From >= from })
 }
 
+// between is like before, but leaves out the editions that had ended by the round first.
+func (d Configuration) between(first, from uint64) []Configuration {
+	list := d.before(from)
+	for len(list) > 1 && list[1].From <= first {
+		list = list[1:]
+	}
+	return list
+}
+
 // Majorities of three replicas and of five need not overlap, so a ledger cannot change its size.
 var errReplicaCount = errors.New("it changes the number of a position's replicas, which is fixed for the network's life")
 
@@ -43,12 +53,13 @@ func (d Configuration) sameReplicaCounts(other Configuration) bool {
 }
 
 // Follows checks that d may replace old. It must not change the configuration of any
-// round that is already planned, or whose board is still kept.
+// round that is already planned, or is less than BoardsKept old.
 func (d Configuration) Follows(old Configuration, now time.Time) error {
 	same := func(a, b Configuration) bool { return a.Digest() == b.Digest() }
 	all := old.before(d.From)
 	kept := len(d.Earlier)
-	soonest := Schedule{old.Genesis, old.Period}.RoundAt(now) + Notice
+	schedule := Schedule{old.Genesis, old.Period}
+	soonest := schedule.RoundAt(now) + Notice
 	switch {
 	case d.ID() != old.ID():
 		return errors.New("it is for another network: the name, genesis, period or a root certificate differs")
@@ -60,7 +71,7 @@ func (d Configuration) Follows(old Configuration, now time.Time) error {
 		return errIssueRounds
 	case d.From < soonest:
 		return fmt.Errorf("its first round, %d, is too soon; draft it again from round %d or later", d.From, soonest)
-	case kept < len(old.Next(d.From, now).Earlier) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
+	case kept < len(old.between(schedule.OldestBoard(now), d.From)) || kept > len(all) || !slices.EqualFunc(d.Earlier, all[len(all)-kept:], same):
 		return fmt.Errorf("it does not keep the editions before it; draft it again from edition %d", old.Edition)
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 )
 
 // Lapsed reports whether a round's replies and board may be deleted, which is once the ledger has no commit record
-// for it. It is the only rule by which workers and gateways delete those.
+// for it. Workers delete those by no other rule. Gateways keep a board until it is a week old as well.
 //
 // A record normally outlasts the round's retention. One that was lost with a ledger does not, and gateways may still
 // have that round's board, so the retention must also have passed.

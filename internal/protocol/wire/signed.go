@@ -11,7 +11,7 @@ import (
 
 // Only position 1's replicas hold its signing key, so no gateway can make the statements in this file.
 
-// An Expiry says that no reply and no board of a round before Before is kept any longer.
+// An Expiry says that no worker keeps the replies or the board of a round before Before any longer.
 type Expiry struct {
 	Before    uint64
 	Signature netconf.Signature

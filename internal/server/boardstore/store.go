@@ -374,7 +374,7 @@ func (s *Store) Sweep(lapsed func(round uint64) bool) error {
 }
 
 // Trim removes the oldest of a gateway's extra copies, until the rest fit the room. A copy is extra if other gateways
-// are the board's homes. Those never remove it before it has lapsed, and nor do its workers.
+// are the board's homes. Those never remove it within its day.
 func (s *Store) Trim(room int64, isExtra func(round uint64) bool) (err error) {
 	for _, round := range s.excess(room, isExtra) {
 		err = errors.Join(err, s.DropRound(round))
@@ -405,6 +405,24 @@ func (s *Store) excess(room int64, isExtra func(round uint64) bool) (rounds []ui
 		}
 	}
 	return rounds
+}
+
+// Free removes the oldest of the rounds that may go, until so many bytes are free or none is left.
+func (s *Store) Free(bytes int64, mayGo func(round uint64) bool) (err error) {
+	if bytes <= 0 {
+		return nil
+	}
+	s.mu.Lock()
+	rounds := slices.Sorted(maps.Keys(s.index))
+	s.mu.Unlock()
+
+	for _, round := range rounds {
+		if bytes > 0 && mayGo(round) {
+			bytes -= footprint(s.filesOf(round)...)
+			err = errors.Join(err, s.DropRound(round))
+		}
+	}
+	return err
 }
 
 // CrowdedOut reports whether Trim has removed a round or a later one, so that an extra copy of it would not last.

@@ -12,9 +12,9 @@ import (
 	"github.com/harborline/deaddrop/internal/protocol/table"
 )
 
-// Nothing is deleted to make room. Admission bounds every round, so a disk is sized for a flood that lasts for the
-// whole retention (DiskNeeded). If it fills all the same, the operator is warned (DiskReserve), and then uploads are
-// refused until enough old rounds have lapsed (UploadReserve).
+// Nothing but boards that are over a day old is deleted to make room (ArchiveReserve). Admission bounds every round, so a disk
+// is sized for a flood that lasts for the whole retention, or a gateway's for a day (DiskNeeded). If it fills all the same, the
+// operator is warned (DiskReserve), and then uploads are refused until enough old rounds have lapsed (UploadReserve).
 
 const (
 	// minDiskReserve is ten times the usual size of a ledger, which a replica may have to copy.
@@ -30,8 +30,8 @@ const (
 	roundOverhead = 1 << 20
 	// blockSize is what even the smallest file takes.
 	blockSize = 4096
-	// defaultBoardMiB holds a calm day's boards several times over.
-	defaultBoardMiB = 2048
+	// defaultBoardMiB holds a calm week's boards.
+	defaultBoardMiB = 4096
 	// tablesKept counts a table server's blocks of the last issue, the present one and the next.
 	tablesKept = 3
 
@@ -52,11 +52,23 @@ func (n *Node) ExtraBoardRoom() int64 { return int64(cmp.Or(n.BoardMiB, defaultB
 // DiskNeeded is the room, in bytes, with which the node keeps its whole reserve even if every round is flooded with knocks.
 func (n *Node) DiskNeeded() int64 { return n.diskNeeded(n.Net.Newest(), n.Net.Current()) }
 
-// DiskNeededIn is DiskNeeded for a node that is only planned, and has the default settings.
-func DiskNeededIn(e *netconf.Edition, id netconf.ID) int64 { return (&Node{ID: id}).diskNeeded(e, e) }
+// DiskNeededIn is DiskNeeded and ArchiveNeeded for a node that is only planned, and has the default settings.
+func DiskNeededIn(e *netconf.Edition, id netconf.ID) int64 {
+	n := &Node{ID: id}
+	return n.diskNeeded(e, e) + n.ArchiveNeeded(e)
+}
+
+// ArchiveNeeded is the further room with which a gateway keeps every board for a week, even if one day of that is flooded.
+func (n *Node) ArchiveNeeded(e *netconf.Edition) int64 {
+	if n.ID.Role != netconf.Gateway {
+		return 0
+	}
+	rounds := int64((netconf.BoardsArchived - netconf.BoardsKept) / e.Period)
+	return rounds*n.keptPerRound(e, 0) + roundsInFlight*n.writtenPerRound(e, e.MaxUploads())
+}
 
 func (n *Node) diskNeeded(e, current *netconf.Edition) int64 {
-	kept := int64(e.CommitsKept()) * n.keptPerRound(e, e.MaxUploads())
+	kept := n.roundsKept(e) * n.keptPerRound(e, e.MaxUploads())
 	if n.ID.Role == netconf.Gateway {
 		kept += n.ExtraBoardRoom()
 	}
@@ -84,7 +96,22 @@ func (n *Node) UploadReserve(room int64) int64 {
 }
 
 func (n *Node) fullUploadReserve(e *netconf.Edition) int64 {
-	return roundsInFlight*n.writtenPerRound(e, e.MaxUploads()) + int64(e.CommitsKept())*n.keptPerRound(e, 0)
+	return roundsInFlight*n.writtenPerRound(e, e.MaxUploads()) + n.roundsKept(e)*n.keptPerRound(e, 0)
+}
+
+// ArchiveReserve is the free space below which a gateway removes boards that are over a day old. It is above
+// the other reserves, so that those boards cause no refusal and, on a disk that is large enough, no warning.
+func (n *Node) ArchiveReserve(room int64) int64 {
+	e := n.Net.Current()
+	return min(n.diskReserve(e)+roundsInFlight*n.writtenPerRound(e, e.MaxUploads()), 2*room/reserveDivisor)
+}
+
+// roundsKept is how many rounds the node keeps, however full its disk is.
+func (n *Node) roundsKept(e *netconf.Edition) int64 {
+	if n.ID.Role == netconf.Gateway {
+		return int64(netconf.Configuration{Period: e.Period}.CommitsKept())
+	}
+	return int64(e.CommitsKept())
 }
 
 // HasRoomForARound reports whether so much free space is enough for a round at the network's capacity. It

@@ -69,3 +69,30 @@ func TestAGatewaysDiskIsSizedForTheBoardsThatItKeeps(t *testing.T) {
 		}
 	}
 }
+
+func TestOldBoardsGoBeforeAGatewayWarnsOrRefusesUploads(t *testing.T) {
+	for _, capacity := range []int{1000, 2_000_000} {
+		var needs []int64
+		for _, retention := range []time.Duration{0, time.Hour} {
+			n, _ := nt.Found(func(d *netconf.Configuration) {
+				d.Capacity = capacity
+				d.Retention = retention
+			})
+			node := &config.Node{Net: n, ID: netconf.ID{Position: 1, Role: netconf.Gateway}}
+			need := node.DiskNeeded()
+			needs = append(needs, need)
+
+			if node.ArchiveReserve(need) <= node.DiskReserve() {
+				t.Errorf("capacity %d: old boards can cause a warning", capacity)
+			}
+			for room := int64(1 << 20); room < 4*need; room *= 2 {
+				if node.ArchiveReserve(room) <= node.UploadReserve(room) || node.ArchiveReserve(room) > room/2 {
+					t.Errorf("capacity %d: a disk of %d bytes keeps %d free", capacity, room, node.ArchiveReserve(room))
+				}
+			}
+		}
+		if needs[0] != needs[1] {
+			t.Errorf("capacity %d: the retention changes a gateway's disk from %d to %d bytes", capacity, needs[0], needs[1])
+		}
+	}
+}

@@ -376,3 +376,57 @@ func TestAnAbortsSummaryOutlastsAShortRetention(t *testing.T) {
 		}
 	})
 }
+
+// The ledger has forgotten the rounds, so the workers have deleted them, and the gateway has restarted.
+func TestABoardIsKeptForAWeekOrOnAFullDiskForADay(t *testing.T) {
+	for name, c := range map[string]struct {
+		age      time.Duration
+		shortage int64
+		want     [2]int // for rounds 1 and 2
+	}{
+		"a day on a full disk": {netconf.BoardsKept - time.Hour, 1 << 40, [2]int{http.StatusOK, http.StatusOK}},
+		"later on a full disk": {netconf.BoardsKept + time.Hour, 1 << 40, [2]int{http.StatusGone, http.StatusGone}},
+		"one byte short":       {netconf.BoardsKept + time.Hour, 1, [2]int{http.StatusGone, http.StatusOK}},
+		"a week":               {netconf.BoardsArchived - time.Hour, 0, [2]int{http.StatusOK, http.StatusOK}},
+		"over a week":          {netconf.BoardsArchived + time.Hour, 0, [2]int{http.StatusGone, http.StatusGone}},
+	} {
+		withFixture(t, 1, 1000, func(f *fixture) {
+			next := f.net.Newest().Next(2, time.Now())
+			next.Retention = period
+			nt.Must(f.net.Adopt(nt.Must(nt.Sign(next, f.founders).Marshal())))
+			disk := durable.Dir(f.TempDir())
+			first := f.start(0, func(cfg *gateway.Config) { cfg.Disk = disk })
+			f.sleepUntil(2, period/2)
+			first.kill()
+
+			time.Sleep(c.age)
+			f.beginEpoch(2)
+			f.change(func() {
+				f.override = func(endpoint string, _ uint64) ([]byte, bool) {
+					open := f.net.RoundAt(time.Now())
+					return nt.Must(json.Marshal(record.Commits{From: open, Below: open})), endpoint == "commits"
+				}
+			})
+			s := f.start(0, func(cfg *gateway.Config) {
+				cfg.Disk = disk
+				cfg.DiskShortage = func() int64 {
+					hasFirst := slices.ContainsFunc(nt.Must(disk.List()), func(name string) bool {
+						round, isPage := durable.RoundOf(name, boardstore.PageFile)
+						return isPage && round == 1
+					})
+					if c.shortage == 1 && !hasFirst {
+						return 0
+					}
+					return c.shortage
+				}
+			})
+			time.Sleep(2 * period)
+
+			for i, want := range c.want {
+				if status, _, err := plainhttp.New(s.dial(0)).Get(wire.BoardPath(uint64(i+1)), 10_000); status != want {
+					f.Errorf("%s: round %d has the status %d, want %d: %v", name, i+1, status, want, err)
+				}
+			}
+		})
+	}
+}

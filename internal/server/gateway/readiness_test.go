@@ -158,7 +158,7 @@ func TestAGatewayWhoseDiskHangsInADeletionIsNotReady(t *testing.T) {
 			open := f.net.RoundAt(time.Now())
 			return fmt.Appendf(nil, `{"From": %d, "Below": %d}`, open, open), endpoint == "commits" // it has no record of round 3
 		}
-		f.sleepUntil(1, netconf.BoardsKept)
+		f.sleepUntil(1, netconf.BoardsArchived)
 		f.beginEpoch(2)
 		f.start(0, func(cfg *gateway.Config) {
 			m.recorder = health.NewRecorder(cfg.Net, cfg.Self)

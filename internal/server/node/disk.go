@@ -39,3 +39,15 @@ func watchDisk(ctx context.Context, cfg *config.Node, log *slog.Logger) (isFull 
 	}()
 	return full.Load
 }
+
+// measureShortage returns a function that says how many bytes a gateway should free by removing old boards.
+func measureShortage(cfg *config.Node) func() int64 {
+	free, _ := durable.Free(cfg.Data)
+	room := free + cfg.DiskUsed()
+	return func() int64 {
+		if free, known := durable.Free(cfg.Data); known {
+			return cfg.ArchiveReserve(room) - free
+		}
+		return 0
+	}
+}

@@ -262,6 +262,7 @@ func (s server) runGateway(stop context.Context) error {
 		Self:           s.cfg.ID,
 		Disk:           durable.Dir(s.cfg.Data),
 		DiskIsFull:     watchDisk(stop, s.cfg, s.log),
+		DiskShortage:   measureShortage(s.cfg),
 		HasBadFiles:    s.cfg.HasBadFiles,
 		ExtraBoardRoom: s.cfg.ExtraBoardRoom(),
 		BoardRate:      int(s.cfg.BoardMbit) * 1_000_000 / 8,

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/deaddrop/internal/server/ledger"
 )
 
-// closeRounds closes the rounds under below, and deletes the commit records whose time is over. Workers and gateways
+// closeRounds closes the rounds under below, and deletes the commit records whose time is over. Workers
 // then delete those rounds' replies and boards.
 //
 // Each record says for how many commits it is kept, and only the oldest records are ever deleted. So neither an edition

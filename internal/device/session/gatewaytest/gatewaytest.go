@@ -285,6 +285,13 @@ func (w *World) Excluded(r wire.Request) wire.Outcome {
 
 // Board is a round's knocks so far. There are no fakes among them.
 func (w *World) Board(round uint64) (boxes []byte) {
+	w.mu.Lock()
+	empty := len(w.intake[round]) == 0
+	w.mu.Unlock()
+	if empty { // a desk that catches up asks for thousands of these
+		return nil
+	}
+
 	mailbox := must(onion.NewRoute(w.Announce(round).Keys)).Board()
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -8,7 +8,8 @@
 // In a flood of knocks a board can take longer than a period, and newest first would finish none.
 // So a gateway first finishes the boards that are owed: the new ones whose home it is.
 //
-// A board stays on its keepers (board.Keepers) until it has lapsed (record.Commits.Lapsed). The other gateways' copies only spread
+// A board stays on its keepers (board.Keepers) until it is a week old, and has lapsed on the workers (record.Commits.Lapsed).
+// A keeper that is short of room removes the oldest sooner, but none within a day. The other gateways' copies only spread
 // the readers' load. A day's flood of knocks would not fit on one disk, so those extra copies have a limited room.
 //
 // A round that is not in the store is unknown, never absent. It counts as expired here only if it has
@@ -70,6 +71,8 @@ type Config struct {
 	ExtraRoom int64
 	// DiskIsFull, if set, reports whether Disk lacks room for the boards of more uploads. It must not block.
 	DiskIsFull func() bool
+	// DiskShortage, if set, says how many bytes should be freed, so that old boards never make Disk full.
+	DiskShortage func() int64
 	// Commits returns the gateway's copy of the ledger's list, which is never nil.
 	Commits func() *record.Commits
 	Rounds  Rounds
@@ -112,6 +115,7 @@ type missingBoard struct {
 	// lost with an earlier ledger, and other gateways may then still have the board.
 	end      relay.Ending
 	gone     bool // the workers have said that they no longer have the board
+	final    bool // see Mirror.isFinal
 	owed     bool // this gateway is its home, and was running in the period after its deadline
 	unread   int  // for how many rounds in a row a file that may hold the board could not be read
 	failures int
@@ -122,7 +126,7 @@ type missingBoard struct {
 // pass, so it leaves that in doubt, but only for a while, because a desk waits for the answer.
 func (b missingBoard) isLost() bool {
 	inDoubt := b.unread > 0 && b.unread <= netconf.RecentRounds
-	return (b.gone || b.end.Status == wire.Expired) && !inDoubt
+	return (b.gone || b.final || b.end.Status == wire.Expired) && !inDoubt
 }
 
 // New returns a Mirror that touches nothing until Run.
@@ -155,9 +159,19 @@ func (m *Mirror) isExtra(round uint64) bool { return round < m.firstRecent() && 
 
 func (m *Mirror) crowdedOut(round uint64) bool { return m.store.CrowdedOut(round) && m.isExtra(round) }
 
-// lapsed reports whether a round's files may go. The summary of an abort stays for a day whatever the
-// retention, because it shows a desk that it has missed nothing.
+// lapsed reports whether a round's files must go.
 func (m *Mirror) lapsed(round uint64) bool {
+	return round < m.cfg.Net.OldestArchived(m.cfg.Relay.Now()) && m.isFinal(round)
+}
+
+// mayGo reports whether a round's board may be removed to make room.
+func (m *Mirror) mayGo(round uint64) bool {
+	return round < m.cfg.Net.OldestBoard(m.cfg.Relay.Now()) && m.isFinal(round)
+}
+
+// isFinal reports whether nothing more can be fetched of a round. The summary of an abort is fetched for a day whatever the
+// retention, because it shows a desk that it has missed nothing.
+func (m *Mirror) isFinal(round uint64) bool {
 	list := m.cfg.Commits()
 	now := m.cfg.Relay.Now()
 	if list.Aborted(round) && round >= m.cfg.Net.OldestBoard(now) {
@@ -236,8 +250,8 @@ func (m *Mirror) listMissing(ctx context.Context, open uint64) {
 
 	m.trim()
 
-	// After a stall, commits outlast the day. Readers are told only of the last day's aborts.
-	oldest := m.cfg.Net.OldestBoard(m.cfg.Relay.Now())
+	// After a stall, commits outlast the week.
+	oldest := max(m.cfg.Net.OldestArchived(m.cfg.Relay.Now()), 1)
 	rounds := slices.Clone(m.cfg.Commits().Before(oldest).Rounds)
 	for round := oldest; round < open; round++ {
 		rounds = append(rounds, round)
@@ -248,6 +262,7 @@ func (m *Mirror) listMissing(ctx context.Context, open uint64) {
 		if _, whole := m.whole(round); !whole && !m.lapsed(round) {
 			b := m.missing[round]
 			b.owed = b.owed || (round+1 == open && m.isHome(round))
+			b.final = m.isFinal(round)
 			b.unread++
 			if unswept == nil && !m.store.Unread(round) {
 				b.unread = 0
@@ -313,6 +328,8 @@ func (m *Mirror) next() (best uint64, ok bool) {
 	for round, b := range m.missing {
 		rank := [2]int64{int64(b.failures), -int64(round)}
 		switch {
+		case b.final:
+			continue
 		case b.owed && b.failures < owedFailures && round+netconf.RecentRounds >= open:
 			rank = [2]int64{-1, int64(round)}
 		case round >= recent:
@@ -496,17 +513,25 @@ func (m *Mirror) put(round uint64, total int, pages map[int][]byte) error {
 	return nil
 }
 
-// trim removes the oldest extra copies, if those no longer fit. A full disk has room for none.
+// trim removes the oldest boards if the disk is short of room, and the oldest extra copies if those no longer
+// fit. A full disk has room for none.
 func (m *Mirror) trim() {
+	if err := m.storing.Watch(m.makeRoom); err != nil {
+		m.cfg.Log.Warn("could not remove old boards", "err", err)
+	}
+}
+
+func (m *Mirror) makeRoom() (err error) {
+	if m.cfg.DiskShortage != nil {
+		err = m.store.Free(m.cfg.DiskShortage(), m.mayGo)
+	}
 	room := m.cfg.ExtraRoom
 	if m.cfg.DiskIsFull != nil && m.cfg.DiskIsFull() {
 		room = 0
 	} else if room == 0 {
-		return
+		return err
 	}
-	if err := m.storing.Watch(func() error { return m.store.Trim(room, m.isExtra) }); err != nil {
-		m.cfg.Log.Warn("could not remove old boards", "err", err)
-	}
+	return errors.Join(err, m.store.Trim(room, m.isExtra))
 }
 
 // Look says what there is of a round, as files.Boards requires. It starts no work.

@@ -18,7 +18,7 @@ import (
 // also serves as its checksum.
 const summaryFile = "summary"
 
-// A summaryStore keeps the signed summaries of the last day's rounds. They are on disk as well as
+// A summaryStore keeps the signed summaries of the last week's rounds. They are on disk as well as
 // in memory, so that boards can be read after a restart even if the ledger is down or was replaced.
 // A summary that does not verify counts as missing, and so is fetched again.
 //
