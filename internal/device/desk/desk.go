@@ -162,6 +162,7 @@ func Load(c Config, set records.Set) *Desk {
 	}
 	d.AssignRows()
 	d.showTips(func() {})
+	d.showPayments(func() {})
 	d.ShowRequests(func() {})
 	d.showPosts(func() {})
 	d.Prune() // a crash may have left answered knocks in the log

@@ -126,6 +126,7 @@ func (f *Filer) Show() {
 	showsNews := !f.unsaved && !f.shownAll
 	if showsNews {
 		f.shownAll = f.showTips(f.pace)
+		f.showPayments(f.pace)
 	}
 	f.ShowRequests(f.pace) // even if the store is full, because declining requests frees it
 	if showsNews && f.shownAll {
@@ -253,6 +254,9 @@ func (d *Desk) AddKnock(found client.OpenedKnock, round uint64) (k knocklog.Knoc
 	id, isNew := d.requestID(name, round)
 	if c := d.Inbox.Contact(id); c != nil && c.Now().IsSource() && d.Network.Deadline(round).After(c.Now().Added) {
 		d.Knocks.AddRepeatedKnock(id, round)
+	}
+	if usable && !isNew && found.Paid && d.isUnpaid(id) {
+		d.Knocks.AddPayment(id)
 	}
 	if !usable || !isNew {
 		return k, false

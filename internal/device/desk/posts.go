@@ -141,7 +141,7 @@ func (d *Desk) showAdditions(shown *shownPosts, pace func()) {
 		pace()
 		name, _ := convo.AdditionTo(k.Note)
 		id := d.find(name)
-		if k.Kind != knocklog.WholeTip || (id == "" && shown.through >= k.Round) {
+		if k.Kind != knocklog.WholeTip || (id == "" && shown.through >= k.Round+d.awaitsRequestFor(k, name)) {
 			d.Knocks.Erase(k.ID)
 			continue
 		}
@@ -164,6 +164,17 @@ func (d *Desk) showAdditions(shown *shownPosts, pace func()) {
 		d.added[k.ID] = id
 		d.mu.Unlock()
 	}
+}
+
+// awaitsRequestFor is for how many rounds an addition is kept while the desk lacks its request. A flood may have cost
+// that knock, and its source can repeat it. Nobody can decline such an addition, so it must have paid.
+func (d *Desk) awaitsRequestFor(addition knocklog.Knock, name convo.ID) uint64 {
+	for id := range d.localIDs(name) {
+		if !addition.Paid || d.Inbox.Standing(id).Removed {
+			return 0
+		}
+	}
+	return d.Keys().TipRounds()
 }
 
 // maxArriving is how many unfinished additions to one conversation a full log keeps. A source makes no more without cancelling some.
