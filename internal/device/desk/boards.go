@@ -173,6 +173,7 @@ func (d *Desk) runPipeline(running context.Context, slots quiet.Slots, dial quie
 			unopened.Add(-int64(f.Len()))
 		}
 	})
+	tasks.Go(func() { d.readAgain(ctx, client.NewBoards(d.Network, dial), filer.again) })
 	d.Read(ctx, client.NewBoards(d.Network, dial), waiting, func(f Fetched) {
 		unopened.Add(int64(f.Len()))
 		queue <- f

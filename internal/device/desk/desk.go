@@ -73,6 +73,8 @@ type Progress struct {
 	Created uint64 `json:",omitzero"`
 
 	Attendance attendance
+	Formats    int          // the pieceFormats of the release that has read the boards; zero before that was kept
+	Again      secondSearch `json:",omitzero"`
 
 	Missed   span      `json:",omitzero"` // covers the boards that were lately found gone
 	MissedAt time.Time `json:",omitzero"` // when the last of those was
@@ -128,7 +130,7 @@ func Create(set records.Set, n *client.Network, name string, round uint64) (stri
 		return "", err
 	}
 	set[KeysRecord] = records.Encode(keys)
-	set[ProgressRecord] = records.Encode(Progress{Next: round, PricedFrom: 1, Created: round, Attendance: attendance{Round: round, Tried: round}})
+	set[ProgressRecord] = records.Encode(Progress{Next: round, PricedFrom: 1, Created: round, Formats: pieceFormats, Attendance: attendance{Round: round, Tried: round}})
 	return keys.Name, nil
 }
 
@@ -147,6 +149,7 @@ func Load(c Config, set records.Set) *Desk {
 	if p.Attendance == (attendance{}) { // an earlier version wrote it
 		p.Attendance = attendance{Round: p.Next, Ran: c.Clock.TimerStart().Ran, Tried: p.Next}
 	}
+	p.noteUpgrade(c.Clock.Round(), keys.TipRounds(), c.Clock.TimerStart().Ran)
 
 	d := &Desk{Config: c, Limits: Limits{unpaidRoom, paidRoom, maxSpool}, Knocks: knocklog.Load(c.Storage, set), shown: map[string]bool{}}
 	d.added = map[string]string{}

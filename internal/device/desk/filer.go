@@ -27,8 +27,8 @@ const (
 	unpaidRoom = MaxRequests + MaxOverflow
 	paidRoom   = unpaidRoom + 9*MaxRequests
 
-	// maxEntries is the most that the log can hold: a knock and 60 pieces for each source.
-	maxEntries = paidRoom * (1 + 60)
+	// maxEntries is the most that the log can hold: a knock and its pieces for each source.
+	maxEntries = paidRoom * (1 + knocklog.MaxPieces)
 
 	// maxUnpaidNotes is how many different unpaid notes are examined between two saves. It is enough to fill
 	// the log even if every note that the desk already knows is among them.
@@ -53,6 +53,9 @@ type Filer struct {
 	newsMu sync.Mutex
 	news   *Reach // from the opener; nil once it has been taken
 
+	again  chan rereading // from readAgain
+	reread *rereading     // taken from there, and not searched yet
+
 	reach    Reach
 	reached  Progress // ahead of desk.progress until it is saved
 	shownAll bool     // the inbox has every tip and post that has been filed
@@ -70,7 +73,7 @@ func (d *Desk) NewFiler(waiting *spool.Spool, pace func()) *Filer {
 	d.logFull.Store(false)
 	d.spoolUnreadable.Store(false)
 	return &Filer{
-		Desk: d, spool: waiting, pace: pace, reached: *d.progress.Load(),
+		Desk: d, spool: waiting, pace: pace, again: make(chan rereading, 1), reached: *d.progress.Load(),
 		searched: map[spool.Entry]bool{}, unpaid: map[convo.Note]bool{}, unsaved: len(waiting.Entries()) > 0,
 	}
 }
@@ -104,6 +107,7 @@ func (f *Filer) run(ctx context.Context, slots quiet.Slots) error {
 	for slots.Next(ctx) {
 		f.spoolFull.Store(f.spool.Size() >= f.Limits.Spool)
 		f.TakeNews()
+		f.takeRereading()
 		if f.logFull.Load() && f.Knocks.Count() <= f.resumeAt {
 			f.logFull.Store(false)
 			f.unsaved = true
@@ -140,6 +144,7 @@ func (f *Filer) File(ctx context.Context) error {
 	f.shownAll = false
 	tips := f.Knocks.Arriving()
 	defer func() { clear(tips) }()
+	f.searchRereading(tips)
 
 	// A late board can call for another search of the entries before it, so there are two passes.
 	entries := f.spool.Entries()
@@ -274,7 +279,7 @@ func (f *Filer) addPieces(tips []knocklog.Knock, board convo.TipBoard) {
 	for some := range slices.Chunk(tips, 100) {
 		f.pace()
 		for i := range some {
-			if piece, found := board.Find((*convo.TipKey)(&some[i].Key)); found {
+			if piece, found := board.FindAny((*convo.TipKey)(&some[i].Key)); found {
 				f.Knocks.AddPiece(some[i].ID, piece)
 			}
 		}
@@ -356,7 +361,7 @@ func (f *Filer) endTips(tips []knocklog.Knock, through uint64) {
 	for _, tip := range tips {
 		f.pace()
 		if !f.Knocks.HasAllPieces(tip.ID) {
-			if through >= tip.Round+keys.TipRounds() {
+			if f.isPastHope(tip, through) {
 				f.Knocks.EndTip(tip.ID, knocklog.IncompleteTip, convo.TextKey{})
 			}
 			continue
@@ -370,6 +375,16 @@ func (f *Filer) endTips(tips []knocklog.Knock, through uint64) {
 			f.Knocks.EndTip(tip.ID, knocklog.WholeTip, textKey)
 		}
 	}
+}
+
+// isPastHope reports whether a tip that lacks pieces can get no more. One in a format of a later
+// release keeps its key for some weeks, in which the desk can be upgraded.
+func (f *Filer) isPastHope(tip knocklog.Knock, through uint64) bool {
+	last := tip.Round + f.keys.Load().TipRounds()
+	if f.Knocks.HasUnknownPieces(tip.ID) {
+		last += uint64(awaitsUpgrade / f.Network.Period())
+	}
+	return through >= last && tip.Round > f.reached.Again.Rounds.Last
 }
 
 // lastRead says how much of the reader's progress is certain. It never goes past a round that is
