@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/deaddrop/internal/host/sleep"
@@ -22,7 +24,8 @@ const minStall = 15 * time.Second
 
 // Upload sends a block to a server of each position in turn, from a random one. It returns nil once servers of two
 // positions have the block on their disks, since one may fail, be cut off or have just been revoked. If the other
-// two positions fail, one server that shows its permit is enough. Upload gives up at the timetable's UploadEnds. It starts at once,
+// two positions fail, one server that shows its permit is enough. Each position may lose a zone, so
+// it also tries a second zone of one of those positions. Upload gives up at the timetable's UploadEnds. It starts at once,
 // so call it at the timetable's Upload, and not when the block happens to be ready.
 func (c *Client) Upload(ctx context.Context, identity ed25519.PrivateKey, b *table.Block) error {
 	if c.cfg.Net.Expired(c.round()) {
@@ -32,21 +35,22 @@ func (c *Client) Upload(ctx context.Context, identity ed25519.PrivateKey, b *tab
 	ctx, cancel := context.WithTimeout(ctx, times.UploadEnds(b.Issue).Sub(c.cfg.Now()))
 	defer cancel()
 
+	stall := max(times.Step(), minStall)
 	var used servers
-	confirmed := map[int]bool{} // by position
+	confirmed := map[int]netconf.ID{} // by position
 	permitted := false
 	err := ErrLate
 	first := c.uploads.IntN(table.Servers)
 	for tries := 0; ctx.Err() == nil && (!permitted || tries < table.Servers); tries++ {
 		p := (first + tries) % table.Servers
 		var failure error
-		used[p], failure = c.uploadTo(ctx, c.order(c.uploads, p+1, used[p]), identity, b, max(times.Step(), minStall))
+		used[p], failure = c.uploadTo(ctx, c.order(c.uploads, p+1, used[p]), identity, b, stall)
 		permitted = permitted || failure == nil
 		if failure == nil || failure == errNoPermit {
-			confirmed[p] = true
+			confirmed[p] = used[p]
 		}
 		if len(confirmed) == 2 {
-			return nil
+			break
 		}
 		if permitted {
 			continue
@@ -57,10 +61,24 @@ func (c *Client) Upload(ctx context.Context, identity ed25519.PrivateKey, b *tab
 		}
 		sleep.For(ctx, times.Step()/8)
 	}
-	if permitted {
-		return nil
+	if !permitted && len(confirmed) < 2 {
+		return err
 	}
-	return err
+
+	for _, p := range slices.Sorted(maps.Keys(confirmed)) {
+		if others := c.otherZones(confirmed[p]); len(others) > 0 {
+			if _, err := c.uploadTo(ctx, others, identity, b, stall); err == nil {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// otherZones returns some servers of a server's position that would not be lost with it.
+func (c *Client) otherZones(holder netconf.ID) []server {
+	e := c.cfg.Net.Located(c.round())
+	return slices.DeleteFunc(c.order(c.uploads, holder.Position, holder), func(s server) bool { return e.Zone(s.id) == e.Zone(holder) })
 }
 
 // uploadTo makes one attempt, and returns the server that agreed to it.
