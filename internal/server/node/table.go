@@ -37,17 +37,21 @@ func (s server) runTable(ctx context.Context) error {
 
 	limitTableServer()
 	position := clock.New(s.cfg.Net, s.cfg.ID.Position)
+	inContact := func() bool {
+		_, healthy := position.Contact()
+		return healthy
+	}
 	t := table.New(table.Config{
 		Net: s.cfg.Net, Self: s.cfg.ID, Client: s.client, Disk: durable.Dir(s.cfg.Data), Now: position.Now, Log: s.log,
 		TLS:         s.cfg.Present(streams.TLS(s.cfg.TLS)),
 		Web:         web,
+		InContact:   inContact,
 		Certificate: s.cfg.Certificate,
 		MaxConns:    min(table.MaxConns, openFileLimit()/2),
 		Processors:  runtime.GOMAXPROCS(0),
 	})
 	s.recorder.SetServer(position.Now, func(r *health.Report) {
-		_, healthy := position.Contact()
-		r.Majority = healthy && position.HasAgreed()
+		r.Majority = inContact() && position.HasAgreed()
 		t.Report(r)
 	})
 	serveStatus(t.Mux, s.recorder)

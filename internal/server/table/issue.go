@@ -21,9 +21,14 @@ const (
 
 // followIssues gets the manifest and the permit of the present issue, and of the next once that is due.
 func (s *Server) followIssues(ctx context.Context) {
-	started := time.Now()
+	started, looked := time.Now(), time.Now()
 	for ctx.Err() == nil {
 		times := table.TimetableOf(s.Net)
+		if time.Since(looked) > max(2*times.Step(), time.Second) || !s.InContact() {
+			started = time.Now() // it was paused or cut off, so it knows as little as after a start
+		}
+		looked = time.Now()
+
 		now := s.Now()
 		issue := times.IssueAt(now)
 		for s.store.isLogged(issue) {

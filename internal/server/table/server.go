@@ -43,6 +43,8 @@ type Config struct {
 	Disk   durable.Folder
 	Now    func() time.Time // the position's time
 	Log    *slog.Logger
+	// InContact reports whether the position's replicas have answered lately.
+	InContact func() bool
 
 	TLS         *tls.Config             // for clients
 	Certificate func() *tls.Certificate // the one that TLS presents now

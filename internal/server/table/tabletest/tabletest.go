@@ -45,6 +45,7 @@ type node struct {
 	disk    *Disk
 
 	revoked  bool
+	isolated atomic.Bool
 	server   *table.Server // nil while it is stopped
 	listener *listener
 	stop     func()
@@ -104,6 +105,7 @@ func (s *Servers) start(id netconf.ID) {
 		Net: s.Net, Self: id, Client: rpc.NewClient(rpctest.Peers(call)), Disk: n.disk, Now: time.Now,
 		Log: slog.New(slog.DiscardHandler), MaxConns: s.MaxConns, Processors: 1,
 		TLS:         &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{n.cert}, SessionTicketsDisabled: true},
+		InContact:   func() bool { return !n.isolated.Load() },
 		Certificate: func() *tls.Certificate { return &n.cert },
 	})
 
@@ -145,6 +147,9 @@ func (s *Servers) CutOff(position int) {
 	s.cutOff = position
 }
 
+// Isolate cuts a server off from all other nodes, its replicas included, or ends that. Clients still reach it.
+func (s *Servers) Isolate(id netconf.ID, isolated bool) { s.nodes[id].isolated.Store(isolated) }
+
 // A Filter decides whether a call between two table servers arrives. It may also delay the call.
 type Filter func(ctx context.Context, from netconf.ID, call rpc.Call) bool
 
@@ -175,7 +180,8 @@ func (s *Servers) Call(ctx context.Context, from netconf.ID, call rpc.Call) []by
 	var handler http.Handler
 	s.mu.Lock()
 	switch to := s.nodes[call.To]; {
-	case s.nodes[from] != nil && s.nodes[from].revoked:
+	case s.nodes[from] != nil && (s.nodes[from].revoked || s.nodes[from].isolated.Load()):
+	case to != nil && to.isolated.Load():
 	case (from.Position == s.cutOff) != (call.To.Position == s.cutOff):
 	case call.To.Role == netconf.Replica:
 		handler = s.replicas[call.To.Position-1]
