@@ -17,8 +17,14 @@ type Health struct {
 	Warnings []string     `json:"warnings"`
 }
 
-// faultTopics are those of the warnings that last only while the messenger cannot do its job.
-var faultTopics = []string{"boards", "desk", "disk", "table"}
+// faultTopics are those of the warnings that last only while the messenger cannot do its job. A desk's job needs no read
+// of the table, and the warning about one stays for hours, until the next.
+func (m *Messenger) faultTopics() []string {
+	if m.origin.Desk != "" {
+		return []string{"boards", "desk", "disk"}
+	}
+	return []string{"disk", "table"}
+}
 
 // Health returns the present health. It changes nothing, and starts no message's lifetime.
 func (m *Messenger) Health() Health {
@@ -38,7 +44,7 @@ func (m *Messenger) Health() Health {
 func (m *Messenger) hasFault() bool {
 	m.mu.Lock()
 	lines := m.lines
-	warned := slices.ContainsFunc(faultTopics, func(topic string) bool { return m.warnings[topic] != "" })
+	warned := slices.ContainsFunc(m.faultTopics(), func(topic string) bool { return m.warnings[topic] != "" })
 	m.mu.Unlock()
 
 	return warned || slices.ContainsFunc(lines, func(l *line) bool {
