@@ -33,6 +33,7 @@ type published struct {
 	Uploaded   uint64 // the latest issue whose block a server has taken
 	UploadedAt time.Time
 	Offers     convo.Offers
+	Unsent     bool `json:",omitzero"` // no part of the block of Built has left this machine
 	Restored   bool `json:",omitzero"` // the store comes from a backup, and has built no block since
 }
 
@@ -44,6 +45,7 @@ func MarkRestored(set records.Set) {
 	var p published
 	set.Decode(publishedRecord, &p)
 	p.Restored = true
+	p.Unsent = false
 	set[publishedRecord] = records.Encode(p)
 }
 
@@ -131,6 +133,7 @@ func (d *Desk) assignRows(rows int) []*contact.Contact {
 // Publish builds and uploads the desk's blocks until ctx ends.
 func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.Client) {
 	n := d.Network.Configuration()
+	d.publishAfterRestart(ctx, slots, servers)
 	for ctx.Err() == nil {
 		times := table.TimetableOf(n)
 		issue := nextBuild(times, d.Clock.Now())
@@ -155,11 +158,43 @@ func (d *Desk) Publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 			d.eraseOldOffers()
 		}
 		if ctx.Err() == nil {
-			d.mu.Lock()
-			d.publishErr = err
-			d.mu.Unlock()
-			d.Changed()
+			d.notePublishing(err)
 		}
+	}
+}
+
+func (d *Desk) notePublishing(err error) {
+	d.mu.Lock()
+	d.publishErr = err
+	d.mu.Unlock()
+	d.Changed()
+}
+
+// publishAfterRestart makes the upload that a restart has interrupted, or reports that it was missed.
+// A desk that had not built the block before either was out of service, as its user knows.
+func (d *Desk) publishAfterRestart(ctx context.Context, slots quiet.Slots, servers *lookup.Client) {
+	n := d.Network.Configuration()
+	times := table.TimetableOf(n)
+	issue := d.latestIssue()
+	p := d.published.Load()
+	listed, isListed := n.At(issue).Desk(d.Key())
+	if !isListed || p.Restored || p.Uploaded >= issue || p.Built > issue {
+		return
+	}
+
+	inTime := func() bool { return d.Clock.Now().Before(times.UploadEnds(issue)) }
+	mayBuild := p.Built < issue || p.Unsent
+	for mayBuild && inTime() && !d.Clock.Agrees() && sleep.For(ctx, n.Period/10) {
+	}
+	var err error
+	if mayBuild && inTime() {
+		slots.Await(ctx)
+		err = d.publish(ctx, slots, servers, issue, listed.Rows)
+	} else if p.Built != 0 && p.Built+times.Rounds >= issue {
+		err = lookup.ErrLate
+	}
+	if ctx.Err() == nil {
+		d.notePublishing(err)
 	}
 }
 
@@ -182,12 +217,18 @@ func (d *Desk) publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 	}
 
 	times := table.TimetableOf(d.Network.Configuration())
-	sleep.For(ctx, times.Upload(issue).Sub(d.Clock.Now()))
+	if !sleep.For(ctx, times.Upload(issue).Sub(d.Clock.Now())) {
+		return ctx.Err()
+	}
+	p := *d.published.Load()
+	p.Unsent = false
+	if err := d.savePublished(p); err != nil {
+		return err
+	}
 	if err := servers.Upload(ctx, d.Keys().Signer(), block); err != nil {
 		return err
 	}
 
-	p := *d.published.Load()
 	p.Uploaded = issue
 	p.UploadedAt = d.Clock.Now().UTC().Truncate(time.Second)
 	slots.Await(ctx)
@@ -195,19 +236,21 @@ func (d *Desk) publish(ctx context.Context, slots quiet.Slots, servers *lookup.C
 	return d.savePublished(p)
 }
 
-// Build makes the block for an issue. It must be called only once for each, because a source that has read one block
-// could not open an answer that only the other has. Publish sees to that by starting a build only at its fixed time.
+// Build makes the block for an issue. It refuses once a block of that issue may have been sent, because a source
+// that has read one block could not open an answer that only the other has.
 func (d *Desk) Build(issue uint64, rows int, pace func()) (*table.Block, error) {
 	p := *d.published.Load()
 	previous := min(p.Built, issue-1) // a restore goes by the machine's clock
-	if p.Built == issue {
+	if p.Built == issue && !p.Unsent {
 		return nil, errors.New("this store, or the one that it was restored from, has built the block already")
 	}
 	b := convo.Build{Issue: issue}
 	shown := d.posts.Load()
 	b.Offers, _ = p.Offers.For(issue, d.savedThrough())
 	p.Offers = b.Offers
-	p.Built, p.Restored = issue, false
+	p.Built = issue
+	p.Unsent = true
+	p.Restored = false
 	if err := d.savePublished(p); err != nil {
 		return nil, err
 	}
