@@ -58,7 +58,7 @@ func TestALostReplyIsReportedAndEndsItsClientsWait(t *testing.T) {
 	})
 }
 
-// Promise: a board is kept exactly as long as its commit record, on its workers and on its homes, however
+// Promise: a board that is a week old is kept exactly as long as its commit record, on its workers and on its homes, however
 // little room the gateways have for extra copies, and however long the network stalls.
 func TestABoardLapsesOnlyWithItsCommitRecord(t *testing.T) {
 	effort.SkipUnlessFull(t)
@@ -78,7 +78,7 @@ func TestABoardLapsesOnlyWithItsCommitRecord(t *testing.T) {
 
 		w.knockInBulk(1, 40)
 		w.sleepUntil(period + period/2)
-		w.skip(72 * time.Hour)
+		w.skip(netconf.BoardsArchived + time.Hour)
 		w.wipeGateways()
 		time.Sleep(4 * period)
 		w.commitOnions(ctx, fewCommits-1)
