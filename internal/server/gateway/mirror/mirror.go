@@ -106,6 +106,8 @@ type Mirror struct {
 	// missing holds every closed round that has not lapsed, and whose board is not whole here. Only the
 	// loop writes to it, so the loop reads it without the lock.
 	missing map[uint64]missingBoard
+	// final holds those of which nothing more can be fetched, in place of missing. Most of a new gateway's week is here.
+	final   map[uint64]missingBoard
 	changed chan struct{} // closed and replaced when a reader may have its answer
 }
 
@@ -115,7 +117,6 @@ type missingBoard struct {
 	// lost with an earlier ledger, and other gateways may then still have the board.
 	end      relay.Ending
 	gone     bool // the workers have said that they no longer have the board
-	final    bool // see Mirror.isFinal
 	owed     bool // this gateway is its home, and was running in the period after its deadline
 	unread   int  // for how many rounds in a row a file that may hold the board could not be read
 	failures int
@@ -126,7 +127,7 @@ type missingBoard struct {
 // pass, so it leaves that in doubt, but only for a while, because a desk waits for the answer.
 func (b missingBoard) isLost() bool {
 	inDoubt := b.unread > 0 && b.unread <= netconf.RecentRounds
-	return (b.gone || b.final || b.end.Status == wire.Expired) && !inDoubt
+	return (b.gone || b.end.Status == wire.Expired) && !inDoubt
 }
 
 // New returns a Mirror that touches nothing until Run.
@@ -257,17 +258,20 @@ func (m *Mirror) listMissing(ctx context.Context, open uint64) {
 		rounds = append(rounds, round)
 	}
 
-	missing := map[uint64]missingBoard{}
+	missing, final := map[uint64]missingBoard{}, map[uint64]missingBoard{}
 	for _, round := range rounds {
 		if _, whole := m.whole(round); !whole && !m.lapsed(round) {
 			b := m.missing[round]
 			b.owed = b.owed || (round+1 == open && m.isHome(round))
-			b.final = m.isFinal(round)
-			b.unread++
+			b.unread = max(b.unread, m.final[round].unread) + 1
 			if unswept == nil && !m.store.Unread(round) {
 				b.unread = 0
 			}
-			missing[round] = b
+			if m.isFinal(round) {
+				final[round] = missingBoard{gone: true, unread: b.unread}
+			} else {
+				missing[round] = b
+			}
 		}
 	}
 	for round := m.cfg.Net.Oldest(m.cfg.Relay.Now()); round < open; round++ {
@@ -277,6 +281,7 @@ func (m *Mirror) listMissing(ctx context.Context, open uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.missing = missing
+	m.final = final
 	m.wakeReaders()
 }
 
@@ -328,8 +333,6 @@ func (m *Mirror) next() (best uint64, ok bool) {
 	for round, b := range m.missing {
 		rank := [2]int64{int64(b.failures), -int64(round)}
 		switch {
-		case b.final:
-			continue
 		case b.owed && b.failures < owedFailures && round+netconf.RecentRounds >= open:
 			rank = [2]int64{-1, int64(round)}
 		case round >= recent:
@@ -550,7 +553,10 @@ func (m *Mirror) Look(ctx context.Context, round uint64) files.Sight {
 	}
 
 	m.mu.Lock()
-	b := m.missing[round]
+	b, isFinal := m.final[round]
+	if !isFinal {
+		b = m.missing[round]
+	}
 	changed := m.changed
 	m.mu.Unlock()
 
