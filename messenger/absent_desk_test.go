@@ -59,6 +59,7 @@ func TestADeskThatWasOffForSixDaysGetsEveryTipAndPost(t *testing.T) {
 		b.comeBack()
 		card := must(b.desk.Card())
 		check(b.desk.Close())
+		b.servers.Close() // or they would spend the week asking each other for blocks
 		left := time.Now()
 
 		var tips []string

@@ -152,7 +152,9 @@ func TestAnIncompleteTipIsReportedAndSentAgain(t *testing.T) {
 		// The boards of two days are skipped, because reading them takes the test too long.
 		check(desk.Close())
 		time.Sleep(3 * 24 * time.Hour)
-		check(desk.reopen().put(boardsRecord, encode(progress{Next: desk.round()})))
+		skipped := desk.reopen().desk.Progress()
+		skipped.Next = desk.round()
+		check(desk.put(boardsRecord, encode(skipped)))
 		desk.reopen().start()
 		b.rounds(4)
 		if c := desk.sees(toSource); c.Tip.State != TipIncomplete || c.Last != nil || !strings.Contains(c.Problem, "incomplete") {
