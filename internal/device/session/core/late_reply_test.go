@@ -91,3 +91,24 @@ func TestTheFirstClaimOfAClientThatHasMovedLeavesItsZone(t *testing.T) {
 		t.Errorf("%d clients moved and %d claimed, %d of them in the zone that had their onion", len(acceptedBy), len(claimedAt), inZone)
 	}
 }
+
+// The client is in a quick network, and everything that it sends in the first half of the period is lost.
+func TestAClientThatHasLostHalfAPeriodsClaimsSoonClaimsAgain(t *testing.T) {
+	const round = 2
+	for _, expected := range []time.Duration{0, period / 20} {
+		w := newCrowd(network(period, 3, 3))
+		w.expected = expected
+		w.add(200, core.Config{Gateway: -1}, true, 0)
+		deadline := w.net.Deadline(round)
+		w.latency = func(uint64) time.Duration {
+			w.at(deadline.Add(time.Second), func() { w.round(round).committed = true }) // and no outcome comes unasked
+			return 0
+		}
+		w.script = func(r *request) bool { return r.Message == core.Claim && w.now.Before(deadline.Add(period/2)) }
+		w.play(round, round)
+
+		if r := w.round(round); len(r.included) != len(w.members) || r.percentile(1000) > period*3/4+time.Second {
+			t.Errorf("with E at %v, %d clients were accepted, and the last had its reply after %v", expected, len(r.included), r.percentile(1000))
+		}
+	}
+}
