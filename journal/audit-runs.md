@@ -42,7 +42,7 @@ No run lost, doubled or misdelivered a message. A run of `crowd` has about 41,00
 - **Run 169 failed in the same way,** five to seven rounds after the overload, and it too shared its cores with a run of `crowd` by then. No gateway had lowered its share. The load process noted its own misses 1.3 to 3.1 s late in rounds 114 to 120, against under 0.1 s before, so it was short of processor time itself.
   Everybody was back from round 122. The standard plan has thus passed once on this release, on cores of its own, and not on the final servers. **A slower recovery from an overload is not ruled out.**
 - **Run 170 failed in the product.** The overload ended at 73.8, with a share of 101, which then rose by 32 a round. So 237, 141 and 23 lines were left out of rounds 78 to 80, and two uploads were refused as *busy*. Everybody was back from round 81.
-  That is within the documented seven to ten rounds, but the audit allows four periods, and three earlier runs of the plan met that. We did not find out whether a late change or the seed made the difference. It counts against P23 and P94. The browsers broke no rule.
+  That is within the documented seven to ten rounds, but the audit allows four periods, and three earlier runs of the plan met that. The cause was [bug 835](bugs/bug-835-a-starved-small-gateway-remembers-a-jam.md). It counts against P23 and P94. The browsers broke no rule.
 - **In run 153** a page that had just been unlocked called a stored text *Not saved yet* until the next write. The text was there. The rule took that for a loss, and now looks at all of the page's texts. The page errs on the safe side, and we left it.
 - **Run 157** had a gateway that told eight times the crowd, and a site whose tabs shared neither their lock nor their files. It broke *wrong crowd*, and the browsers' *two onions*, *saved survives*, *delivered means stored*, *all arrives* and *equal storage*.
   The other new rules have failed only on planted records, in `go test`.

@@ -56,7 +56,7 @@ const (
 // enoughCores is what a gateway needs for its quota. With so many, it sheds nobody for lack of processor time.
 func enoughCores(quota int, period time.Duration) float64 {
 	if float64(quota) < smallQuota*period.Seconds() {
-		return math.SmallestNonzeroFloat64
+		return overload.AnyCores
 	}
 	return float64(quota) * quotaCost.Seconds() / period.Seconds()
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// FarMore is how many times its known cores a probe must find to be believed. A probe is short, and so it is rough.
 	FarMore = 1.5
+	// AnyCores is enough for a small quota. Such a gateway never counts as short, so it cannot tell its own delays from the logs'.
+	AnyCores = math.SmallestNonzeroFloat64
 	// usable is the part of its cores that a gateway plans to use.
 	usable = 0.88
 	// creep is the growth of the cores that a gateway takes itself to have, in each round without queues.
@@ -230,6 +232,8 @@ func (c *Controller) learn(in intake) {
 	}
 	c.wary = max(c.wary-1, 0)
 	switch {
+	case in.jammed && !in.LinkFull && in.Enough == AnyCores: // this may be no jam, so its cut lasts only while it does
+		c.wary = max(c.wary, 1)
 	case in.jammed:
 		c.wary = waryRounds
 		c.step = mostStep

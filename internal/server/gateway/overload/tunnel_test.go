@@ -192,3 +192,36 @@ func TestTheShareReturnsAtOnceToALoadThatIsLight(t *testing.T) {
 		t.Errorf("with enough cores again, the share went from %.2f to %.2f", cut, share)
 	}
 }
+
+// A small gateway is starved for some rounds. It then sees late logs, and no shortage of cores, since any are enough for it.
+func TestAStarvedSmallGatewayLetsEverybodyBackAtOnce(t *testing.T) {
+	calm := Round{Share: 1, Taken: 1500, Confirmed: 1500, Capacity: 2000, Used: 0.1, Enough: AnyCores}
+	calm.Before = Mixing{Commit: 0.1, Finish: 0.1, Load: 0.5, Light: 5}
+	starved := calm
+	starved.Confirmed = 300
+	starved.Queue = LastingQueue
+	starved.Got = 0.005
+	starved.Probed = 0.005
+	starved.LogsLag = true
+	starved.LogsLate = true
+
+	for rounds := 2; rounds <= 6; rounds++ {
+		c := Controller{}.Next(calm)
+		for range rounds {
+			starved.Share = c.Share()
+			c = c.Next(starved)
+		}
+		cut := c.Share()
+
+		for range 2 {
+			r := calm
+			r.Share = c.Share()
+			r.Taken = int(1500 * r.Share)
+			r.Confirmed = r.Taken
+			c = c.Next(r)
+		}
+		if cut == 1 || c.Share() != 1 || c.Wary() {
+			t.Errorf("%d starved rounds cut the share to %.2f, and two rounds later it is %.2f", rounds, cut, c.Share())
+		}
+	}
+}
