@@ -44,7 +44,7 @@ func startChromium(p *proxy) *chromium {
 		cmd.Args = append(cmd.Args, "--no-sandbox") // it refuses to start as root otherwise
 	}
 	cmd.Env = append(os.Environ(), "HOME="+profile)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = pausable()
 
 	theirRequests, requests, err := os.Pipe()
 	must(0, err)
