@@ -29,13 +29,16 @@ const (
 	first  release = "cadb7796"
 	second release = "0695a79b" // from here on, the network also has zones, table servers, and an answer that waits on those
 	third  release = "6c501405" // from here on, there is also an unlisted desk with files, a note and a spool
+	fourth release = "358ee502"
 )
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, r := range []release{first, second, third} {
+	for _, r := range []release{first, second, third, fourth} {
 		t.Run(string(r), func(t *testing.T) { test(t, r) })
 	}
 }
+
+func (r release) hasFiles() bool { return r != first && r != second }
 
 // nodes returns how many nodes each position has.
 func (r release) nodes() []int {

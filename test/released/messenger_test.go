@@ -166,7 +166,14 @@ func TestAReleasedDeskKnowsItsJournalists(t *testing.T) {
 // The desk was killed after it had fetched a tip's boards. It has no network now, so only its spool has them.
 func TestAReleasedDeskKeepsItsFileItsNoteAndItsSpool(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	f := third.unpack(t, "unlisted")
+	forEachRelease(t, func(t *testing.T, r release) {
+		if r.hasFiles() {
+			wantFileNoteAndSpool(t, r.unpack(t, "unlisted"))
+		}
+	})
+}
+
+func wantFileNoteAndSpool(t *testing.T, f folder) {
 	f.after(t, time.Hour, func(t *testing.T) {
 		m := open(t, f.path("unlisted"), passphrase)
 		hasTip := func(c messenger.Contact) bool {

@@ -31,7 +31,7 @@ func TestAnUpgradeLosesNothing(t *testing.T) {
 				n.wantWaitingAnswer()
 			}
 			n.wantTipsAndMessages(r)
-			if r == third {
+			if r.hasFiles() {
 				n.wantHalfSentFile()
 			}
 		})
