@@ -36,7 +36,7 @@ We also suspected `TestAnUpgradeLosesNothing`, for which the kernel counted 570 
 
 | option | |
 |---|---|
-| sync after CI's builds, and keep four packages' unit tests in memory | Done, as a precaution. One of those tests alone makes 5,000 writes a second, and another 150 MB. |
+| sync after CI's builds, and keep four packages' unit tests in memory | Done, as a precaution. The files later went back to the disk, and now have [a file system of their own](bugs/bug-837-the-disk-stalls-for-minutes.md). One of those tests alone makes 5,000 writes a second, and another 150 MB. |
 | keep the networks with rounds of 1 s apart | It gains nothing that we could measure. |
 | keep the cluster lane's files in memory | It would remove the risk, but would ease the timing of every fault test. |
 

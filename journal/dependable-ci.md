@@ -19,6 +19,11 @@ Three later changes:
 - `.ci/explore` began with the 29 long stories, so a short run reached no new seed. Now schedules, properties and fuzzing take turns in short jobs, and the stories come last.
 - A test on a fake clock has new keys and a new order of goroutines in each run, and [seeding does not cure that](chance-failures.md#seeding-cryptorand-does-not-give-a-commit-one-verdict). So `.ci/explore` also repeats such tests, picked at random, for ten seconds each.
 
+Two changes came from failures that nobody could read or explain:
+
+- A failed job prints its own assertions first, without the nodes' logs, and the run's last lines repeat them. Before, the nodes' logs filled the excerpt.
+- Tests with real stores on a fake clock have [a file system of their own](bugs/bug-837-the-disk-stalls-for-minutes.md), and the disk's counters are recorded.
+
 ## Not done
 
 - Only [some limits on real time](twins.md) have a twin in simulated time. The simulator's [budgets](simulated-budgets.md) make twins of the overload tests possible.
@@ -42,5 +47,8 @@ Three later changes:
 | 358ee502 | Passed: 5,005 jobs in 1,228 s on 32 cores, alone. |
 | e71e5139 | Void, on 24 cores. The unit and simulator lanes passed. The cluster lane then stalled, and we stopped the run. We had read its pipe of free processors by mistake, and the next row's test must have hung too. |
 | dcfcf752 | **Failed** on 32 cores, in one job. `TestNodeSaysWhyItCannotStart` planted a board in a format that no release wrote, whose check had been deleted, so its node started and the test hung. It now plants the format of 4cd39cd. |
+| f243f780 | **Failed** 1 job, on 32 cores, alone. That was [bug 832](bugs/bug-832-two-sources-with-one-short-id.md). |
+| f243f780 | **Failed** 1 of 5,084 jobs, in 1,269 s on 32 cores. That was [bug 833](bugs/bug-833-the-table-test-reads-an-unconfirmed-block.md). |
+| 358ee502 | **Failed** 3 jobs, on 24 cores, with other work on the machine. One was [bug 834](bugs/bug-834-a-long-wait-after-lost-claims.md), and two were [bug 837](bugs/bug-837-the-disk-stalls-for-minutes.md). |
 
 An idle network with rounds of 1 s takes about 1.8 cores, with or without the workers' probe, and that job had three. It now has six, as do the scripts `answers` and `files`, which use the same period. An independent reviewer, a model, found no assertion in them that limits speed. On six cores, `tip` passed one run beside a process that took half of each, with four aborted rounds.
