@@ -1,5 +1,7 @@
 # Scans in black and white
 
+The rules under "Which pictures" lost evidence, and [were replaced](scans-checked-mark-by-mark.md). The threshold and the format remain.
+
 ## The problem
 
 A file moves at 71 bytes a round. An A4 page in 11-point type was [illegible](bugs/bug-445-a-scan-is-illegible.md) as the default JPEG, and a legible one took 16 hours or more. The aim was that Tesseract reads 43 of the 45 five-digit amounts on a full page, in no more than the 556 rounds (4 h 38 min) that the program estimated for the illegible picture in the first trial.

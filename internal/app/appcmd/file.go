@@ -30,7 +30,7 @@ type fileFlags struct {
 	Original bool   `group:"Files" help:"Send the file's bytes unchanged, up to 256 KiB, with everything hidden in them."`
 	Name     string `group:"Files" help:"The name that the other person sees. The default, such as document.txt, says nothing."`
 
-	Size     string        `group:"Files" enum:",small,medium,large,page" default:"" help:"A picture's longer side: small (320 pixels), medium (640), large (1280), or page (1440, in black and white). The default is medium, unless the picture shows text."`
+	Size     string        `group:"Files" enum:",small,medium,large,page" default:"" help:"A picture's longer side: small (320 pixels), medium (640), large (1280), or page (as its print needs, mostly in black and white). The default is medium, unless the picture shows text."`
 	Grey     bool          `group:"Files" help:"Send a picture without colour, which is faster."`
 	Crop     *extract.Box  `group:"Files" placeholder:"L,T,R,B" help:"Keep only this box of a picture: its left, top, right and bottom edges, in per cent of the upright picture."`
 	BlackOut []extract.Box `group:"Files" placeholder:"L,T,R,B" sep:"none" help:"Black out this box, in per cent of the picture before cropping. Repeat it for several."`
@@ -51,11 +51,15 @@ func (f *fileFlags) convert(ctx context.Context) (web.Request, error) {
 		return web.Request{}, err
 	}
 
+	if result.Refusal != "" && f.Size == "" {
+		return web.Request{}, errors.New(result.Refusal)
+	}
+
 	file := result.Files[0]
 	if i := slices.IndexFunc(result.Files, func(one extract.File) bool { return one.Scale == cmp.Or(f.Size, result.Scale) }); i >= 0 {
 		file = result.Files[i]
 	} else if result.Scale != "" {
-		return web.Request{}, errors.New("only a sharp scan of text without shades can be sent in black and white; crop the picture to its text, or use --size large")
+		return web.Request{}, errors.New("only a scan of dark text without photographs can be sent as a page; crop the picture to its text, or use --size large")
 	} else if f.Size != "" {
 		return web.Request{}, errors.New("--size is only for a picture that is encoded again")
 	}

@@ -77,6 +77,9 @@ type Result struct {
 	Files []File
 	Scale string   // of the file that suits a picture best, which is sent unless the source chooses another
 	Notes []string // sentences for the source about what was left out or changed
+
+	// Refusal is set if a picture's print is legible in none of the files. Then one is sent only if the source chooses it.
+	Refusal string
 }
 
 var (

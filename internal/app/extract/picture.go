@@ -2,6 +2,7 @@ package extract
 
 // A picture is decoded, cropped and blacked out as it is stored, then scaled, turned upright and
 // encoded. Blacking out comes before scaling, so that no covered pixel contributes to its neighbours.
+// A box is transparent black, which every encoder here writes as black, and which scan.go can tell from ink.
 
 import (
 	"bytes"
@@ -91,46 +92,30 @@ func convertPicture(format pictureFormat, data []byte, o Options) (Result, error
 	draw.Draw(canvas, canvas.Rect, image.White, image.Point{}, draw.Src) // or what is transparent could show
 	draw.Draw(canvas, canvas.Rect, stored, canvas.Rect.Min, draw.Over)
 	for _, box := range o.BlackOut {
-		draw.Draw(canvas, turn.stored(box, stored.Bounds()), image.Black, image.Point{}, draw.Src)
+		draw.Draw(canvas, turn.stored(box, stored.Bounds()), image.Transparent, image.Point{}, draw.Src)
 	}
 
 	result := Result{Notes: []string{"The picture is made anew from its pixels, without its location, its time or its camera's name. What it shows can still identify you."}}
-	largest := turn.upright(shrink(canvas, pageSide))
+	return suit(result, canvas, turn, o.Grey)
+}
+
+// jpegsOf encodes a picture at each of the Scales.
+func jpegsOf(largest *image.RGBA, grey bool) (files []File, err error) {
 	for _, scale := range Scales {
 		var picture image.Image = shrink(largest, scale.Side)
 		area := picture.Bounds()
-		if o.Grey {
-			grey := image.NewGray(area)
-			draw.Draw(grey, area, picture, area.Min, draw.Src)
-			picture = grey
+		if grey {
+			levels := image.NewGray(area)
+			draw.Draw(levels, area, picture, area.Min, draw.Src)
+			picture = levels
 		}
 		var encoded bytes.Buffer
 		if err := jpeg.Encode(&encoded, picture, &jpeg.Options{Quality: jpegQuality}); err != nil {
-			return Result{}, err
+			return nil, err
 		}
-		result.Files = append(result.Files, File{Name: "picture.jpg", Type: JPEG, Data: encoded.Bytes(), Scale: scale.Name, Width: area.Dx(), Height: area.Dy()})
+		files = append(files, File{Name: "picture.jpg", Type: JPEG, Data: encoded.Bytes(), Scale: scale.Name, Width: area.Dx(), Height: area.Dy()})
 	}
-	return suit(result, binarise(largest))
-}
-
-// suit chooses the scale of a picture. Print cannot be read at the one that is enough for a photograph.
-func suit(result Result, s scan) (Result, error) {
-	switch {
-	case !s.showsText() || result.Files[1].Width == result.Files[2].Width: // the large size may be no larger
-		result.Scale = "medium"
-	case !s.isFaithful():
-		result.Scale = "large"
-		result.Notes = append(result.Notes, "The picture seems to show text, which may be illegible below the large size. A sharp scan that is cropped to the text can go in black and white, which is much faster.")
-	default:
-		page, err := s.file()
-		if err != nil {
-			return Result{}, err
-		}
-		result.Files = append(result.Files, page)
-		result.Scale = PageScale
-		result.Notes = append(result.Notes, "The picture seems to be a page of text, which may be illegible at the small and medium sizes. Black and white is sharper, but loses colours and pale marks, so check the preview.")
-	}
-	return result, nil
+	return files, nil
 }
 
 func (f pictureFormat) read(data []byte) (image.Image, error) {
@@ -185,7 +170,22 @@ func shrink(picture *image.RGBA, side int) *image.RGBA {
 	}
 	scaled := func(n int) int { return max(1, int(math.Round(float64(n)*float64(side)/float64(longer)))) }
 	smaller := image.NewRGBA(image.Rect(0, 0, scaled(size.X), scaled(size.Y)))
-	draw.CatmullRom.Scale(smaller, smaller.Rect, picture, picture.Rect, draw.Src, nil)
+	if side <= pageSide {
+		draw.CatmullRom.Scale(smaller, smaller.Rect, picture, picture.Rect, draw.Src, nil)
+		return smaller
+	}
+
+	// The scaler needs 32 bytes for each new column in each old row, so a large result is made in strips.
+	const strip = 256
+	narrower := image.NewRGBA(image.Rect(0, 0, smaller.Rect.Dx(), size.Y))
+	for y := 0; y < size.Y; y += strip {
+		rows := image.Rect(0, y, size.X, min(y+strip, size.Y))
+		draw.CatmullRom.Scale(narrower, rows.Intersect(narrower.Rect), picture, rows.Add(picture.Rect.Min), draw.Src, nil)
+	}
+	for x := 0; x < smaller.Rect.Dx(); x += strip {
+		columns := image.Rect(x, 0, min(x+strip, smaller.Rect.Dx()), size.Y)
+		draw.CatmullRom.Scale(smaller, columns.Intersect(smaller.Rect), narrower, columns, draw.Src, nil)
+	}
 	return smaller
 }
 

@@ -1,150 +1,303 @@
 package extract
 
-// A scanned page needs more pixels than a photograph, and only two colours. So it is binarised against
-// the local brightness of its paper, and sent as a PNG of one bit a pixel. That format is lossless, so
-// unlike JBIG2's symbol matching it cannot put one digit in place of another.
+// A scanned page needs more pixels than a photograph, and few colours. So it is binarised against the local
+// brightness of its paper, and sent as a PNG. That format is lossless, so unlike JBIG2's symbol matching it
+// cannot put one digit in place of another.
 //
-// A threshold can make plain what could hardly be seen, such as print under a grey marker. So the result is
-// used only if black meets white nowhere but at edges that are strong in the picture itself. That also keeps
-// photographs out, since their shades cross any threshold gradually. See journal/scans-in-black-and-white.md.
+// Each connected mark on the paper is then compared with its black-and-white form, and keeps its colours if
+// that form loses or merges a stroke. So a doubt costs a few bytes, and no evidence. Two things are removed on
+// purpose, because they can expose a source: faint print under a marker, and a printer's tracking dots.
+// See journal/scans-in-black-and-white.md.
 
 import (
-	"bytes"
 	"image"
 	"image/color"
-	"image/png"
-
-	"golang.org/x/image/draw"
+	"slices"
 )
 
-// PageScale names the black-and-white form of a page of text, which is offered besides the Scales.
-const PageScale = "page"
+const inkBelow = 0.72 // of the paper's brightness
 
-// pageSide is in pixels, and gives A4 123 to the inch. A full page is then about as large as its medium JPEG.
-const pageSide = 1440
-
-// These are shares of the paper's brightness.
+// These are levels of a picture that is evenly lit, and whose paper has 255.
 const (
-	paperAbove = 0.85
-	inkBelow   = 0.72
-	blackBelow = 0.30
+	blackBelow = 77
+	strongEdge = 40 // print with less contrast than this is faint
+	visible    = 10 // above the paper's own grain
+	tint       = 64 // between two channels, above which ink has a colour
 )
 
+// These are in pixels.
 const (
-	paperCell  = 32 // pixels: the side of the squares in which the paper's brightness is measured
-	edgeReach  = 2  // pixels: how far from a pixel its contrast is measured
-	strongEdge = 40 // levels of 255
-	tint       = 64 // levels of 255 between two channels, above which a pixel has a colour
+	paperCell = 32 // the side of the squares in which the paper's brightness is measured
+	edgeReach = 2  // how far from a pixel its contrast is measured
+	haloReach = 5  // how far blur and compression can darken the paper around ink
+	dotReach  = 4  // more than a tracking dot is wide
+	speck     = 8  // a difference in fewer pixels is no stroke
 )
 
-// A scan is a picture in black and white, with counts of its pixels that say whether that form suits it.
+// A scan is a picture that is divided into ink and paper. Its slices have an element for each pixel.
 type scan struct {
-	picture *image.Paletted
+	grid
+	lit    []color.RGBA // as under even light; the source's boxes are transparent
+	ink    []bool
+	flat   []bool  // no strong edge is near
+	stain  []uint8 // how far the colour is from the paper's
+	paper  color.RGBA
+	shown  int // the pixels outside the source's boxes
+	inked  int // those that are ink
+	ground int // those that are close to the paper's colour
 
-	paper     int // bright and colourless
-	shaded    int // neither paper nor black, and not at the edge of ink
-	edges     int // where black meets white, and the picture has a strong edge
-	weakEdges int // where it has none
+	edges     int // where ink meets paper, and the picture has a strong edge
+	weakEdges int // where it has none, as in a photograph
 }
 
-// showsText reports whether the picture is mostly paper with fine marks on it.
-func (s scan) showsText() bool {
-	pixels := len(s.picture.Pix)
-	least := pixels / 100 // four lines or so
-	if s.weakEdges == 0 {
-		least /= 10 // nothing suggests a photograph
-	}
-	return s.paper > pixels/2 && s.edges > least
-}
-
-// isFaithful reports whether black and white shows what the picture does, and nothing more.
-func (s scan) isFaithful() bool {
-	size := s.picture.Rect.Size()
-	fineEnough := max(size.X, size.Y) == pageSide // coarser print needs its shades to be legible
-	return fineEnough && s.weakEdges == 0 && s.shaded < len(s.picture.Pix)/200
-}
-
-func (s scan) file() (File, error) {
-	var encoded bytes.Buffer
-	err := (&png.Encoder{CompressionLevel: png.BestCompression}).Encode(&encoded, s.picture)
-	size := s.picture.Rect.Size()
-	return File{Name: "page.png", Type: PNG, Data: encoded.Bytes(), Scale: PageScale, Width: size.X, Height: size.Y}, err
-}
-
-// binarise takes a picture whose corner is at the origin.
-func binarise(picture *image.RGBA) scan {
-	area := picture.Rect
-	grey := image.NewGray(area)
-	draw.Draw(grey, area, picture, area.Min, draw.Src)
-	paper := paperOf(grey)
-
-	s := scan{picture: image.NewPaletted(area, color.Palette{color.White, color.Black})}
-	for i, level := range grey.Pix {
-		if float64(level) <= inkBelow*float64(paper.Pix[i]) {
-			s.picture.Pix[i] = 1
+func newScan(picture *image.RGBA) *scan {
+	s := &scan{grid: grid{picture.Rect.Dx(), picture.Rect.Dy()}, lit: pixelsOf(picture, 1)}
+	s.removeTrackingDots()
+	levels := each(s.lit, luma)
+	s.ink = make([]bool, len(levels))
+	hue := medianOf(s.lit)
+	full := 255 * (int(luma(hue)) + 1) / (int(brightness(hue)) + 1) // which keeps the paper's own channels in range
+	for i, white := range s.paperOf(levels) {
+		light := func(level uint8) uint8 { return uint8(min(255, int(level)*full/max(1, int(white)))) }
+		c := s.lit[i]
+		s.lit[i] = color.RGBA{light(c.R), light(c.G), light(c.B), c.A}
+		s.ink[i] = float64(levels[i]) <= inkBelow*float64(white)
+		if !isBoxed(c) {
+			s.shown++
+		}
+		if !isBoxed(c) && s.ink[i] {
+			s.inked++
 		}
 	}
+	s.paper = medianOf(s.lit)
+	s.stain = each(s.lit, func(c color.RGBA) uint8 { return max(apart(luma(c), luma(s.paper)), distance(c, s.paper)/2) })
 
-	for y := range area.Dy() {
-		for x := range area.Dx() {
-			c := picture.RGBAAt(x, y)
-			level, white := float64(grey.GrayAt(x, y).Y), float64(paper.GrayAt(x, y).Y)
-			isPaper := level > paperAbove*white && max(c.R, c.G, c.B)-min(c.R, c.G, c.B) <= tint
-			if isPaper {
-				s.paper++
-			}
-			isEdge := s.isEdge(x, y)
-			if !isEdge && (isPaper || level < blackBelow*white) {
-				continue
-			}
-
-			darkest, brightest := levelsIn(grey, image.Rect(x, y, x+1, y+1).Inset(-edgeReach))
-			isStrong := brightest-darkest >= strongEdge
-			switch {
-			case isEdge && isStrong:
-				s.edges++
-			case isEdge:
-				s.weakEdges++
-			case !isStrong || float64(darkest) > inkBelow*white:
-				s.shaded++
-			}
+	contrast, brightest := s.contrastOf(s.lit)
+	s.flat = make([]bool, len(levels))
+	for i, c := range s.lit {
+		s.flat[i] = contrast[i] < faintOn(brightest[i])
+		isEdge := (i%s.width > 0 && s.ink[i] != s.ink[i-1]) || (i >= s.width && s.ink[i] != s.ink[i-s.width])
+		switch {
+		case isBoxed(c):
+		case isEdge && contrast[i] < strongEdge:
+			s.weakEdges++
+		case isEdge:
+			s.edges++
+		case s.stain[i] < strongEdge:
+			s.ground++
 		}
 	}
 	return s
 }
 
-// isEdge reports whether a pixel differs from the one to its left, or the one above.
-func (s scan) isEdge(x, y int) bool {
-	own := s.picture.ColorIndexAt(x, y)
-	return own != s.picture.ColorIndexAt(max(x-1, 0), y) || own != s.picture.ColorIndexAt(x, max(y-1, 0))
+// faintOn gives the contrast below which print on such a ground is taken to be under a marker.
+func faintOn(ground uint8) uint8 {
+	if ground < 128 {
+		return blackBelow
+	}
+	return strongEdge
 }
 
-func levelsIn(grey *image.Gray, area image.Rectangle) (darkest, brightest uint8) {
-	area = area.Intersect(grey.Rect)
-	darkest = 255
-	for y := area.Min.Y; y < area.Max.Y; y++ {
-		for _, level := range grey.Pix[grey.PixOffset(area.Min.X, y):][:area.Dx()] {
-			darkest = min(darkest, level)
-			brightest = max(brightest, level)
-		}
+// showsText reports whether the picture is mostly one colour with fine marks on it.
+func (s *scan) showsText() bool {
+	least := s.shown / 100 // four lines or so
+	if !s.hasPhotograph() {
+		least /= 20
 	}
-	return darkest, brightest
+	onWhite := !s.isDark() && chroma(s.paper) <= tint/2
+	return s.ground > s.shown/2 && s.edges > least && (onWhite || s.isMostlyPrint())
 }
 
-// paperOf estimates how bright the paper is under each pixel, since a photographed page is lit unevenly.
-// An area with less than two thirds of the greatest brightness is not taken for paper in a shadow.
-func paperOf(grey *image.Gray) *image.Gray {
-	_, overall := levelsIn(grey, grey.Rect)
-	cells := image.NewGray(image.Rect(0, 0, grey.Rect.Dx()/paperCell+1, grey.Rect.Dy()/paperCell+1))
-	for y := range cells.Rect.Dy() {
-		for x := range cells.Rect.Dx() {
-			around := image.Rect(x*paperCell, y*paperCell, (x+1)*paperCell, (y+1)*paperCell).Inset(-paperCell)
-			_, brightest := levelsIn(grey, around)
-			cells.SetGray(x, y, color.Gray{max(brightest, overall/3*2)})
+func (s *scan) isMostlyPrint() bool { return s.edges > 20*s.weakEdges }
+
+// hasPhotograph relies on gradual shades crossing any threshold. The edges of a highlight cross it in a few pixels.
+func (s *scan) hasPhotograph() bool { return s.weakEdges > 100 }
+
+func (s *scan) isDark() bool { return s.inked > s.shown/2 }
+
+// isFaded reports whether even the darkest ink is so pale that a threshold breaks thin strokes.
+func (s *scan) isFaded() bool {
+	var levels histogram
+	for i, c := range s.lit {
+		if s.ink[i] && !isBoxed(c) {
+			levels[luma(c)]++
+		}
+	}
+	return levels.quantile(0.1) > 100
+}
+
+// removeTrackingDots takes the yellow out of each bright pixel that has more of it than a whole ring around it.
+func (s *scan) removeTrackingDots() {
+	yellow := each(s.lit, func(c color.RGBA) int16 { return int16(min(c.R, c.G)) - int16(c.B) })
+	for i, c := range s.lit {
+		if max(c.R, c.G) < 128 {
+			continue
+		}
+		around := int16(-255)
+		for step := -dotReach; step <= dotReach && around+visible*2 < yellow[i]; step++ {
+			around = max(around, yellow[s.beside(i, step, -dotReach)], yellow[s.beside(i, step, dotReach)],
+				yellow[s.beside(i, -dotReach, step)], yellow[s.beside(i, dotReach, step)])
+		}
+		if around+visible*2 < yellow[i] {
+			s.lit[i].B = uint8(min(255, int16(c.B)+yellow[i]-around))
+		}
+	}
+}
+
+// grain measures the noise of the paper, in small squares of which a quarter at least are taken to be blank.
+func (s *scan) grain() uint8 {
+	var squares histogram
+	for i, darkest := range s.spread(s.stain, 3) {
+		if !isBoxed(s.lit[i]) {
+			squares[darkest]++
+		}
+	}
+	return min(squares.quantile(0.25), strongEdge-visible)
+}
+
+// misshown marks the pixels that black and white gets wrong: a colour or a shade that becomes black, and a
+// stain that becomes white although it is darker than is usual at its distance from ink.
+func (s *scan) misshown(toInk []uint8, blank uint8) []bool {
+	toPaper := s.distanceTo(each(s.ink, func(ink bool) bool { return !ink }), edgeReach+1)
+	var halos [haloReach + 1]histogram
+	for i, stain := range s.stain {
+		halos[toInk[i]][stain]++
+	}
+	var usual [haloReach + 1]int
+	for d := range usual {
+		usual[d] = int(blank)
+		if d < haloReach {
+			usual[d] += min(2*int(halos[d].quantile(0.75)), strongEdge)
 		}
 	}
 
-	paper := image.NewGray(grey.Rect)
-	draw.ApproxBiLinear.Scale(paper, paper.Rect, cells, cells.Rect, draw.Src, nil)
-	return paper
+	wrong := make([]bool, len(s.ink))
+	for i, c := range s.lit {
+		if s.ink[i] {
+			wrong[i] = brightness(c) >= blackBelow && (toPaper[i] > edgeReach || s.flat[i] || s.hasColour(c))
+		} else {
+			wrong[i] = toInk[i] > 1 && int(s.stain[i]) > usual[toInk[i]]
+		}
+	}
+	return wrong
+}
+
+// hasColour reports whether a pixel is more than a mixture of the paper and black.
+func (s *scan) hasColour(c color.RGBA) bool {
+	dim := func(level uint8) uint8 { return uint8(min(255, int(level)*int(luma(c))/max(1, int(luma(s.paper))))) }
+	return distance(c, color.RGBA{dim(s.paper.R), dim(s.paper.G), dim(s.paper.B), 255}) > tint/2 && chroma(c) > tint
+}
+
+// needColours chooses the marks of which black and white gets a stroke wrong. A speck beside one of those goes
+// with it, and so does a clear speck beside ink, because either may be a decimal point.
+func (s *scan) needColours(marked []bool, blank uint8, frail bool) []bool {
+	coloured := make([]bool, len(marked))
+	keep := func(mark []int) {
+		for _, i := range mark {
+			coloured[i] = true
+		}
+	}
+	toInk := s.distanceTo(s.ink, haloReach)
+	wrong := s.misshown(toInk, blank)
+	for mark := range s.regions(marked) {
+		if count(mark, wrong) >= speck || (frail && count(mark, s.ink) > 0) {
+			keep(mark)
+		}
+	}
+
+	toColour := s.distanceTo(coloured, speck)
+	for mark := range s.regions(marked) {
+		isPoint := func(i int) bool {
+			return toColour[i] < speck || (toInk[i] < haloReach && s.stain[i] >= strongEdge)
+		}
+		if count(mark, s.ink) == 0 && slices.ContainsFunc(mark, isPoint) {
+			keep(mark)
+		}
+	}
+	return coloured
+}
+
+// page draws the picture in black and white, except for the marks that need their colours. All do if the print is frail.
+// It returns nil if that would falsify the picture's shades.
+func (s *scan) page(frail bool) *image.Paletted {
+	if s.hasPhotograph() || s.isDark() {
+		return nil
+	}
+	page := image.NewPaletted(image.Rect(0, 0, s.width, s.height), color.Palette{color.RGBA{255, 255, 255, 255}, blackInk})
+	if chroma(s.paper) > tint/2 {
+		page.Palette[0] = s.paper
+	}
+	blank := s.grain() + visible
+	marked := make([]bool, len(s.ink))
+	for i, ink := range s.ink {
+		marked[i] = ink || s.stain[i] > blank
+		if ink {
+			page.Pix[i] = 1
+		}
+	}
+
+	coloured := s.needColours(marked, blank, frail)
+	areas := make([]bool, len(s.ink))
+	for i := range areas {
+		areas[i] = coloured[i] && s.flat[i]
+	}
+
+	// An area without strong edges gets one colour, which erases whatever is faint in it.
+	erased := 0
+	for area := range s.regions(areas) {
+		mean := meanOf(area, s.lit)
+		index := paletteIndex(page, mean, visible/2)
+		for _, i := range area {
+			page.Pix[i] = index
+			gap := distance(s.lit[i], mean)
+			coloured[i] = gap >= faintOn(max(brightness(mean), brightness(s.lit[i])))
+			if gap > 2*visible && brightness(mean) >= blackBelow {
+				erased++
+			}
+		}
+	}
+	if erased > len(s.ink)/200 {
+		return nil
+	}
+
+	for i, c := range s.lit {
+		if coloured[i] {
+			page.Pix[i] = paletteIndex(page, c, min(s.stain[i]/2, strongEdge*3/4))
+		}
+	}
+	return page
+}
+
+// paletteIndex finds a colour within a tolerance, or adds it while there is room. All that is nearly black is black.
+func paletteIndex(page *image.Paletted, c color.RGBA, tolerance uint8) uint8 {
+	if brightness(c) < blackBelow {
+		return 1
+	}
+	c.A = 255
+	best, gap := 0, uint8(255)
+	for i, known := range page.Palette {
+		if d := distance(c, known.(color.RGBA)); d < gap {
+			best, gap = i, d
+		}
+	}
+	if gap > tolerance && len(page.Palette) < 256 {
+		page.Palette = append(page.Palette, c)
+		best = len(page.Palette) - 1
+	}
+	return uint8(best)
+}
+
+// blackenMarkers erases the faint print in each area that is nearly black throughout, before a JPEG can keep it.
+func (s *scan) blackenMarkers(picture *image.RGBA) {
+	if s.isDark() {
+		return
+	}
+	dark := each(s.lit, func(c color.RGBA) bool { return brightness(c) < blackBelow })
+	for area := range s.regions(s.flat) {
+		if count(area, dark) > len(area)*9/10 {
+			for _, i := range area {
+				picture.SetRGBA(i%s.width, i/s.width, blackInk)
+			}
+		}
+	}
 }

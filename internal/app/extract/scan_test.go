@@ -69,25 +69,49 @@ func TestAPageOfTextIsSentInBlackAndWhite(t *testing.T) {
 
 func TestOnlyAPageWithoutShadesIsSentInBlackAndWhite(t *testing.T) {
 	effort.SkipUnlessFull(t)
-	word, paragraph := image.Pt(60, 30), image.Pt(700, 400)
-	for name, change := range map[string]func(*image.RGBA){
-		"a word that a grey marker nearly hides": func(page *image.RGBA) { copyPrint(page, word, 178, 188) },
-		"pale print":                             func(page *image.RGBA) { copyPrint(page, paragraph, 190, 255) },
-		"a photograph": func(page *image.RGBA) {
-			photo, _ := png.Decode(bytes.NewReader(fixture(t, "photo.png")))
-			draw.Draw(page, image.Rect(100, 900, 400, 1100), photo, image.Pt(300, 200), draw.Src)
-		},
-	} {
-		page := scanned(t)
-		change(page)
-		if result, last := convertPage(t, page, Options{}); result.Scale != "large" || last.Type != JPEG {
-			t.Errorf("a page with %s is sent as %s, and offered as %s", name, result.Scale, last.Type)
+	pale := scanned(t)
+	copyPrint(pale, image.Pt(700, 400), 190, 255)
+	faded := scanned(t)
+	for i, level := range faded.Pix {
+		faded.Pix[i] = 128 + level/2
+	}
+	coloured := scanned(t)
+	photo, _ := png.Decode(bytes.NewReader(fixture(t, "photo.png")))
+	draw.Draw(coloured, image.Rect(100, 900, 400, 1100), photo, image.Pt(300, 200), draw.Src)
+	for name, page := range map[string]*image.RGBA{"pale print": pale, "colours": coloured, "coarse print": shrink(scanned(t), 1000), "faded print": faded} {
+		_, file := convertPage(t, page, Options{})
+		sent, _, err := image.Decode(bytes.NewReader(file.Data))
+		if err != nil || sent.Bounds() != page.Rect {
+			t.Fatalf("a page with %s is not sent at its own size: %v", name, err)
+		}
+		for i, was := range pixelsOf(page, 1) {
+			x, y := i%file.Width, i/file.Width
+			now := color.RGBAModel.Convert(sent.At(x, y)).(color.RGBA)
+			if (y >= 900 || page == faded || name == "coarse print") && brightness(was) >= blackBelow && distance(was, now) > strongEdge {
+				t.Fatalf("on a page with %s, the pixel at %d, %d was %v, and is %v", name, x, y, was, now)
+			}
 		}
 	}
 
-	if result, _ := convertPage(t, shrink(scanned(t), 1000), Options{}); result.Scale != "large" {
-		t.Errorf("a coarse scan is sent as %s", result.Scale)
+	// Gradual shades need a JPEG, whether or not they cross the threshold.
+	for _, darkest := range []int{130, 188} {
+		page := scanned(t)
+		for i := range 70 {
+			shade := image.NewUniform(color.Gray{uint8(darkest + i*(245-darkest)/70)})
+			draw.Draw(page, image.Rect(100, 900+i, 900, 901+i), shade, image.Point{}, draw.Src)
+		}
+		if result, last := convertPage(t, page, Options{}); result.Scale != "large" || last.Type != JPEG {
+			t.Errorf("a page with shades from %d is sent as %s, and offered as %s", darkest, result.Scale, last.Type)
+		}
 	}
+
+	// A threshold would make this word plain.
+	marked := scanned(t)
+	copyPrint(marked, image.Pt(60, 30), 178, 188)
+	if _, file := convertPage(t, marked, Options{}); file.Type != JPEG && levelsOf(t, file, image.Rect(103, 903, 157, 927)) > 1 {
+		t.Error("a word that a grey marker nearly hides is brought out")
+	}
+
 	if result, err := convert("", fixture(t, "photo.jpg"), Options{}); err != nil || result.Scale != "medium" {
 		t.Errorf("a photograph is sent as %s (%v)", result.Scale, err)
 	}
@@ -102,4 +126,16 @@ func TestABlackedOutPartOfAPageDoesNotChangeOneByte(t *testing.T) {
 	if _, covered := convertPage(t, page, o); covered.Scale != PageScale || !bytes.Equal(covered.Data, blank.Data) {
 		t.Errorf("the covered print shows in the scale %s", covered.Scale)
 	}
+}
+
+func levelsOf(t *testing.T, f File, area image.Rectangle) int {
+	picture, _, err := image.Decode(bytes.NewReader(f.Data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	levels := map[color.Color]bool{}
+	for i := range area.Dx() * area.Dy() {
+		levels[color.GrayModel.Convert(picture.At(area.Min.X+i%area.Dx(), area.Min.Y+i/area.Dx()))] = true
+	}
+	return len(levels)
 }

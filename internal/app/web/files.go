@@ -85,7 +85,7 @@ func (a *api) convert(w http.ResponseWriter, r *http.Request) {
 		}
 		files = append(files, c)
 	}
-	reply(w, http.StatusOK, map[string]any{"files": files, "scale": result.Scale, "notes": result.Notes})
+	reply(w, http.StatusOK, map[string]any{"files": files, "scale": result.Scale, "notes": result.Notes, "refusal": result.Refusal})
 }
 
 func (r Request) attachment() messenger.Attachment {

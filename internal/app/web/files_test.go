@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"image"
+	"image/draw"
 	"image/jpeg"
+	"image/png"
 	"os"
 	"strings"
 	"testing"
@@ -200,11 +203,42 @@ func TestThePageChoosesBlackAndWhiteForAScan(t *testing.T) {
 	b.press("Port source")
 	b.attach("page.png")
 	b.sees("#scales label:has(:checked)", "black and white")
+	b.until("document.querySelector('canvas').clientWidth > 0.7 * Math.min(innerWidth, 1018)") // so that it can be read
+	b.screen("file-page")
 	b.finish("Send this")
 	b.sees(".mine .file", "page.png")
 	if sent := b.saveLast(".mine"); !bytes.HasPrefix(sent, []byte("\x89PNG")) {
 		t.Errorf("the file begins with %.8q", sent)
 	}
+}
+
+func TestAnIllegiblePictureIsShownAndSentOnlyOnceItIsCropped(t *testing.T) {
+	chromium := browser(t)
+	page, err := png.Decode(bytes.NewReader(sample(t, "page.png")))
+	must(t, err)
+	tall := image.NewGray(image.Rect(0, 0, 1018, 3000))
+	for y := 0; y < 3000; y += 600 {
+		draw.Draw(tall, image.Rect(0, y, 1018, y+600), page, image.Point{}, draw.Src)
+	}
+	for i := range 100 * 1018 { // shades, which only a JPEG keeps
+		tall.Pix[2900*1018+i] = uint8(130 + i/1018)
+	}
+	var file bytes.Buffer
+	must(t, png.Encode(&file, tall))
+
+	server, _, _ := sharedDesk(t)
+	b := newTab(t, chromium, server.URL())
+	b.press("Port source")
+	b.open("files")
+	b.choose("#files [name=file]", file.Bytes())
+	b.sees("#files .error", "illegible")
+	if !b.holds("document.querySelector('#send-file').disabled && !document.querySelector('#scales :checked')") {
+		t.Error("it can be sent without a choice of size")
+	}
+	b.tick("[name=tool][value=crop]")
+	b.typeBox("0, 0, 100, 40")
+	b.previewed()
+	b.sees("#scales label:has(:checked)", "black and white")
 }
 
 func (b tab) typeBox(box string) {

@@ -29,6 +29,8 @@ const decode = base64 => Uint8Array.from(atob(base64), character => character.ch
 const path = (id, verb) => `contacts/${encodeURIComponent(id)}/${verb}`;
 const crop = () => edits.findLast(edit => edit.tool === "crop")?.box ?? whole;
 const chosen = () => converted?.files.find(f => !f.scale || f.scale === scale) ?? converted?.files.find(f => f.scale === converted.scale);
+/** @returns {string} why the picture on show, which can still be cropped, is not sent unless the user chooses its size */
+const refusal = () => (chosen()?.scale === scale ? "" : converted.refusal ?? "");
 
 export async function fetchFile(id, number) {
   const { name, warning = "", data } = await send(path(id, "peek"), { number });
@@ -159,8 +161,8 @@ async function show() {
   const isText = file.type.startsWith("text/") && !!file.data;
   $("#file-text").hidden = !isText;
   put($("#file-text"), isText ? new TextDecoder("utf-8", { ignoreBOM: true }).decode(decode(file.data)) : "");
-  complain(form, fromProgram(file.refusal ?? ""));
-  $("#send-file").disabled = !file.data;
+  complain(form, fromProgram(file.refusal ?? refusal()));
+  $("#send-file").disabled = !file.data || !!refusal();
   drawFileDialog();
 }
 
@@ -171,15 +173,15 @@ export function drawFileDialog() {
   drawScales();
   const notes = fields.original.checked ? [] : converted.notes ?? [];
   reconcile($("#file-notes"), notes, note => note, () => document.createElement("p"), (line, note) => put(line, fromProgram(note)));
-  put($("#file-state"), file.data ? t("This is sent as {name}: {cost}, while you are both online.", { name: file.name, cost: cost(file) }) : "");
+  put($("#file-state"), file.data && !refusal() ? t("This is sent as {name}: {cost}, while you are both online.", { name: file.name, cost: cost(file) }) : "");
 }
 
 const cost = f => t("{size}, about {time}", { size: words.size(0.75 * f.data.length), time: words.span(words.seconds(f.time)) });
 
 function drawScales() {
-  const names = { small: t("Small"), medium: t("Medium"), large: t("Large"), page: t("Page, in black and white") };
+  const names = { small: t("Small"), medium: t("Medium"), large: t("Large"), page: t("Page, mostly black and white") };
   reconcile($("#scales"), converted.files.filter(f => f.scale), f => f.scale, () => clone("#choice"), (row, f) => {
-    Object.assign($("input", row), { type: "radio", name: "scale", value: f.scale, checked: f === chosen() });
+    Object.assign($("input", row), { type: "radio", name: "scale", value: f.scale, checked: f === chosen() && !refusal() });
     put($("b", row), names[f.scale]);
     put($("span", row), `${f.width} × ${f.height} · ${f.data ? cost(f) : t("too large")}`);
   });

@@ -1,0 +1,15 @@
+# Bug 931: a pale stamp or a pencil line vanished from a scan
+
+**Fixed.**
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A page with VOID in pale red was sent as the same bytes as the valid page. A sentence that was struck out in pencil arrived standing.
+
+**Cause.** Up to 0.5% of the pixels could be lost, which is more than a stamp has. Any grey above 85% counted as paper.
+
+**Fix.** It is that of [bug 930](bug-930-highlight-turns-black.md). A mark counts if 8 of its pixels differ from the paper by 10 levels more than its grain.
+
+**Tests.** `extract.TestPagesThatDifferVisiblyAreSentAsDifferentPictures` and `extract.TestOnlyAPageWithoutShadesIsSentInBlackAndWhite`.
+
+**Cost.** Visible dirt and shadows are sent too, and so is a pale watermark that names the source, which the preview shows. A mark within the grain of the paper is still lost.
