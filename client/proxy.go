@@ -10,7 +10,7 @@ import (
 
 // DialFromEnvironment returns a function for Config.Dial and NewBoards that connects only through the SOCKS5 proxy which ALL_PROXY,
 // HTTPS_PROXY or a similar variable names, or nil if none does. If it returns an error, they name a proxy that
-// cannot be used. Do not connect then, because the user may believe that all traffic is hidden.
+// cannot be used, or the program runs under a wrapper such as torsocks, which cannot redirect it. Do not connect then, because the user may believe that all traffic is hidden.
 //
 // Nothing else in this package reads the environment, so call it unless the user has chosen a route in another way.
 func DialFromEnvironment() (func(ctx context.Context, network, address string) (net.Conn, error), error) {

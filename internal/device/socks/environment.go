@@ -11,12 +11,16 @@ import (
 const defaultPort = "1080"
 
 // FromEnvironment returns the proxy that an environment, in the form of os.Environ, names for all programs, or
-// "" if it names none. If that is a proxy that Dial cannot use, or there are two, it returns an error, and the caller
-// must not connect: the user may believe that all traffic is hidden. NO_PROXY makes no exception.
+// "" if it names none. If that is a proxy that Dial cannot use, or there are two, or it loads a wrapper such as
+// torsocks, it returns an error, and the caller must not connect: the user may believe that all traffic is hidden.
+// NO_PROXY makes no exception.
 func FromEnvironment(environment []string) (found Proxy, _ error) {
 	var foundIn string
 	for _, variable := range environment {
 		name, value, _ := strings.Cut(variable, "=")
+		if wrapper := preloadedWrapper(name, value); wrapper != "" {
+			return "", fmt.Errorf("%s loads %s, which cannot redirect deaddrop's connections", name, wrapper)
+		}
 		if !namesProxy(name) || value == "" {
 			continue
 		}
@@ -32,6 +36,22 @@ func FromEnvironment(environment []string) (found Proxy, _ error) {
 		foundIn = name
 	}
 	return found, nil
+}
+
+// wrappers send a program's connections through a proxy by replacing the C library's calls, which Go does not use.
+var wrappers = []string{"torsocks", "tsocks", "proxychains", "dsocks"}
+
+// preloadedWrapper returns the wrapper that a variable loads into each program, if any. Dante's socksify loads dsocks.
+func preloadedWrapper(name, value string) string {
+	if name != "LD_PRELOAD" && name != "DYLD_INSERT_LIBRARIES" {
+		return ""
+	}
+	for _, wrapper := range wrappers {
+		if strings.Contains(value, "lib"+wrapper) {
+			return wrapper
+		}
+	}
+	return ""
 }
 
 func namesProxy(variable string) bool {

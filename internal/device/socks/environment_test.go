@@ -16,11 +16,17 @@ func TestAProxyInTheEnvironmentIsUsedOrRefused(t *testing.T) {
 		"all_proxy=socks5h://127.0.0.1:9050 HTTPS_PROXY=socks5://127.0.0.1:9050 NO_PROXY=*": "127.0.0.1:9050",
 		"ALL_PROXY=socks5h://127.0.0.1:9050 all_proxy=socks5h://127.0.0.1:9150":             refused,
 		"ALL_PROXY=socks5h://127.0.0.1:9050 HTTPS_PROXY=http://127.0.0.1:8118":              refused,
-		"HTTP_PROXY=127.0.0.1:8118":                     refused,
-		"SOCKS_PROXY=socks4a://127.0.0.1:9050":          refused,
-		"ALL_PROXY=socks5h://me:hunter2@127.0.0.1:9050": refused,
-		"ALL_PROXY=socks5h://":                          refused,
-		"ALL_PROXY=socks5h://127.0.0.1:90500":           refused,
+		"LD_PRELOAD=/usr/lib/libjemalloc.so.2 PATH=/opt/libtorsocks":                        "",
+		"LD_PRELOAD=/usr/lib/torsocks/libtorsocks.so":                                       refused,
+		"LD_PRELOAD=libjemalloc.so.2:libproxychains.so.4":                                   refused,
+		"ALL_PROXY=socks5h://127.0.0.1:1080 LD_PRELOAD=/usr/lib/libtsocks.so":               refused,
+		"LD_PRELOAD=libdl.so.2:libdsocksd.so.0":                                             refused,
+		"DYLD_INSERT_LIBRARIES=/opt/lib/torsocks/libtorsocks.dylib":                         refused,
+		"HTTP_PROXY=127.0.0.1:8118":                                                         refused,
+		"SOCKS_PROXY=socks4a://127.0.0.1:9050":                                              refused,
+		"ALL_PROXY=socks5h://me:hunter2@127.0.0.1:9050":                                     refused,
+		"ALL_PROXY=socks5h://":                                                              refused,
+		"ALL_PROXY=socks5h://127.0.0.1:90500":                                               refused,
 	} {
 		got, err := FromEnvironment(strings.Fields(environment))
 		if err != nil && got == "" && !strings.Contains(err.Error(), "hunter2") {
