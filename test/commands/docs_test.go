@@ -39,3 +39,14 @@ func TestEveryKeyIsDocumented(t *testing.T) {
 		}
 	}
 }
+
+// Inside location, these lines would not cover a failed handshake or another path.
+func TestTheManualsProxyLogsNothing(t *testing.T) {
+	_, block, _ := strings.Cut(string(checked(os.ReadFile("../../docs/operating.md"))), "```nginx")
+	forTheServer, _, _ := strings.Cut(block, "location ")
+	for _, line := range []string{"access_log off;", "error_log /dev/null;", "ssl_session_tickets off;"} {
+		if !strings.Contains(forTheServer, "\n"+line+"\n") {
+			t.Errorf("the nginx block lacks %q", line)
+		}
+	}
+}
