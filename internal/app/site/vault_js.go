@@ -33,6 +33,8 @@ func (w *vault) calls() map[string]call {
 		"post": func(a []js.Value) (any, error) {
 			return nil, w.v.Post(a[0].String(), a[1].Int(), a[2].String(), a[3].Int())
 		},
+		"drafts":     func([]js.Value) (any, error) { return w.v.Drafts(), nil },
+		"keepDrafts": func(a []js.Value) (any, error) { return nil, w.v.KeepDrafts(a[0].String()) },
 		"knockAgain": func(a []js.Value) (any, error) { return nil, w.v.KnockAgain(a[0].String()) },
 		"markRead":   func(a []js.Value) (any, error) { return nil, w.v.MarkRead(a[0].String()) },
 		"remove":     func(a []js.Value) (any, error) { return nil, w.v.Remove(a[0].String()) },
