@@ -90,3 +90,104 @@ func TestATipThatCannotLeaveDoesNotKeepThePageUnlocked(t *testing.T) {
 		t.Error("the tip is still on the screen")
 	}
 }
+
+func TestClearingTheBrowsersDataReachesAnOpenPage(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	n.start()
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	send := func(text string) {
+		t.Helper()
+		p.createVault()
+		p.writeBriefTip(text)
+		p.press("Send")
+		p.sees(".mine .text", text)
+		p.until("!" + shown(".meta", "Not saved"))
+	}
+
+	send("The first tip")
+	p.eval(`fetch("` + clearPath + `")`)
+	p.sees("#banners", "has been cleared")
+	if p.holds(`document.body.textContent.includes("The first tip")`) {
+		t.Error("the page still shows the conversation")
+	}
+	p.unlock(passphrase)
+	p.sees("#open .error", "passphrase")
+	p.press("Back")
+
+	send("The second tip")
+	p.reload(h.URL)
+	p.unlock(passphrase)
+	p.sees(".mine .text", "The second tip")
+}
+
+func TestWhatIsBeingWrittenIsKeptInTheVault(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	n.start()
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	const wouldWarn = `!dispatchEvent(new Event("beforeunload", { cancelable: true }))`
+	requireText := func(selector, want string) {
+		t.Helper()
+		p.sees(selector, "")
+		if got := p.eval(shown(selector, "") + ".value"); got != want {
+			t.Fatalf("%s has %q, and not %q", selector, got, want)
+		}
+	}
+
+	p.createVault()
+	p.until("!" + wouldWarn)
+	if !p.holds(`(document.querySelector("#tip textarea").focus(), document.execCommand("insertText", false, "I work"), ` + wouldWarn + `)`) {
+		t.Error("the page could be left without a warning before the text is saved")
+	}
+	p.until("!" + wouldWarn)
+	p.reload(h.URL)
+	p.unlock(passphrase)
+	requireText("#tip textarea", "I work")
+
+	p.writeBriefTip(tip)
+	p.press("Lock")
+	p.awaitRunning()
+	p.unlock(passphrase)
+	requireText("#tip textarea", tip)
+	p.press("A brief tip")
+	p.press("Send")
+	p.persistUntil("the tip", n.shows(tip))
+	n.reply(tip, answer)
+	p.awaitAnswer(h.URL)
+
+	p.fill("article textarea", reply)
+	p.press("Español")
+	p.sees("[value=remove]", "Eliminar")
+	p.press("English")
+	p.passTime(time.Hour)
+	p.awaitRunning()
+	p.unlock(passphrase)
+	requireText("article textarea", reply)
+
+	p.writeBack(reply)
+	p.press("Lock")
+	p.awaitRunning()
+	p.unlock(passphrase)
+	p.sees(".mine .text", reply)
+	if left := p.eval(`[...document.querySelectorAll("textarea")].map(field => field.value).join("")`); left != "" {
+		t.Errorf("what was sent is a draft again: %q", left)
+	}
+}
+
+// The network is never started here.
+func TestAVisitWithoutANetworkSavesAndLocks(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	p.createVault()
+	p.writeBriefTip(tip)
+	p.press("Send")
+	p.sees(".mine .text", tip)
+	p.press("Lock")
+	p.awaitRunning()
+
+	p.reload(h.URL)
+	p.unlock(passphrase)
+	p.sees(".mine .text", tip)
+}

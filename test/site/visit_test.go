@@ -163,3 +163,22 @@ func TestBadCasesAreExplained(t *testing.T) {
 		other.kill()
 	}
 }
+
+func TestAConversationThatAwaitsItsTurnSaysSo(t *testing.T) {
+	n := newNewsroom(t, 2*time.Second, shortIssues)
+	n.start()
+	h := n.serve()
+	p := n.visitor(h.URL).start().open(h.URL)
+	p.createVault()
+	for i, text := range []string{"The first tip", "The second tip"} {
+		if i > 0 {
+			p.press("Send another tip")
+		}
+		p.writeBriefTip(text)
+		p.press("Send")
+		p.sees(".mine .text", text)
+		p.persistUntil(text, n.shows(text))
+		p.until("!" + shown(".stage", "being posted"))
+	}
+	p.sees(".stage", "this one's turn has not come")
+}

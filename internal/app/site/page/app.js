@@ -2,13 +2,14 @@
 // The page's screens, and the drawing of all of them from the states of the shell and the vault.
 // The address never changes, so that the browser's history is the same for a reader and a source.
 
-import { stayAwake } from "./awake.js";
+import { maySleep, stayAwake } from "./awake.js";
 import { drawConversations, forgetConversations } from "./conversations.js";
-import { $, $$, empty, onSubmit, put, reconcile } from "./dom.js";
+import { $, $$, complain, empty, emptyLists, onSubmit, put, reconcile } from "./dom.js";
+import { drafts, forgetDrafts, loadDrafts } from "./drafts.js";
 import { caveat, fromProgram, language, t, useLanguage } from "./language.js";
 import "./press.js";
 import { setOff, shell, start } from "./shell.js";
-import { drawTip, forgetTip, setUpTip } from "./tip.js";
+import { drawTip, forgetTip, resumeTip, setUpTip } from "./tip.js";
 import { isSending, lock, suggestPassphrase, unlock, vault } from "./vault.js";
 import * as wording from "./wording.js";
 
@@ -28,7 +29,10 @@ function show(next) {
   if (screen === "home") lastTouch = Date.now(); // a screen reader presses a button without a key or a pointer
   screen = next;
   if (next === "home" || next === "locking") forgetSecrets();
-  if (next === "home") lock();
+  if (next === "home") {
+    forgetDrafts();
+    lock();
+  }
   draw();
   scrollTo(0, 0);
   $(`#${screen} h1`).focus({ preventScroll: true });
@@ -41,7 +45,7 @@ function forgetSecrets() {
 }
 
 /** Undo must bring back no passphrase or tip. A new field has no history in any browser, even one that we cannot test.
- * @param {Element} part */
+ * @param {any} part */
 function forget(part) {
   empty(part);
   for (const field of $$("[type=password], textarea", part)) field.replaceWith(field.cloneNode());
@@ -59,7 +63,7 @@ function forcedScreen() {
   if (!shell.running) return "home";
   if (screen === "create" || screen === "open") return Date.now() - lastTouch > lockAfter ? "home" : undefined;
   if (!view) return "home";
-  if (screen === "locking") return view.saved ? "home" : undefined;
+  if (screen === "locking") return view.saved && !drafts.pending ? "home" : undefined;
   if (isUnattended(view)) return "locking";
   if (screen === "conversations" && !view.conversations.length) return "tip";
 }
@@ -77,7 +81,10 @@ function draw() {
   $("#language").lang = language === "en" ? "es" : "en";
   $("#lock").hidden = !vault.view || screen === "locking";
   drawBanners();
-  stayAwake(!!vault.view?.conversations.some(isSending));
+  const sending = !!vault.view?.conversations.some(isSending);
+  stayAwake(sending);
+  $("#may-sleep").hidden = !sending || !maySleep();
+  $("#evictable").hidden = shell.persistent;
 
   if (screen === "home") drawHome();
   if (screen === "tip") drawTip();
@@ -93,7 +100,9 @@ function drawBanners() {
   const view = screen === "locking" ? null : vault.view;
   const texts = [
     wording.trouble(shell.phase, shell.status),
+    shell.cleared && t("This browser's data has been cleared, so the page has started afresh. Any conversation that it held is gone."),
     vault.failure,
+    view && drafts.failure && `${t("What you are writing cannot be saved, and is lost if the page locks.")} ${drafts.failure}`,
     ...(view?.warnings ?? []).map(fromProgram),
   ].filter(Boolean);
   reconcile($("#banners"), texts, String, () => Object.assign(document.createElement("p"), { className: "caution" }), put);
@@ -107,16 +116,20 @@ function drawHome() {
   put($("#fingerprint"), status ? t("This network's fingerprint is {network} (edition {edition}). Compare it with the one that its operators publish.", status) : "");
   put($("#caveat"), caveat());
   for (const button of $$("#begin, #return")) button.disabled = !shell.running;
+  $("#other-tab").hidden = phase !== "elsewhere";
+  $("#needs-running").hidden = !!shell.running || phase === "loading";
 }
 
 /** @param {"open" | "create"} how @param {string} passphrase */
 async function enter(how, passphrase) {
   await unlock(how, passphrase);
+  await loadDrafts();
+  shell.cleared = false;
   forget($(`#${how}`));
-  show("conversations");
+  show(resumeTip() ? "tip" : "conversations");
 }
 
-useLanguage("");
+useLanguage(history.state ?? "");
 shell.changed = draw;
 vault.changed = draw;
 setUpTip(() => show("conversations"));
@@ -129,13 +142,28 @@ for (const type of ["pointerdown", "keydown", "input"]) {
   });
 }
 document.addEventListener("visibilitychange", draw);
-addEventListener("beforeunload", event => vault.view && !vault.view.saved && event.preventDefault());
+addEventListener("input", ({ target }) => target instanceof HTMLTextAreaElement && complain(target.form, ""));
+
+// A phone keeps a picture of a tab that is left. That may be taken before the page is hidden, so losing the focus counts too.
+const isPhone = matchMedia("(pointer: coarse)");
+/** @param {boolean} away */
+const cover = away => document.body.classList.toggle("away", away);
+document.addEventListener("visibilitychange", () => cover(document.hidden));
+addEventListener("blur", () => cover(document.hidden || isPhone.matches));
+for (const type of ["focus", "pointerdown"]) addEventListener(type, () => cover(false));
+
+addEventListener("beforeunload", event => {
+  if (vault.view && (!vault.view.saved || drafts.pending || drafts.failure)) event.preventDefault();
+});
 
 $("#switch").addEventListener("click", () => setOff(shell.phase !== "off"));
 $("#lock").addEventListener("click", () => show("locking"));
 $("#lock-now").addEventListener("click", () => show("home"));
 $("#language").addEventListener("click", () => {
   useLanguage(language === "en" ? "es" : "en");
+  history.replaceState(language, ""); // for a reload
+  emptyLists();
+  for (const form of $$("form")) complain(form, "");
   draw();
 });
 $("#suggest").addEventListener("click", async () => put($("#suggestion"), await suggestPassphrase().catch(() => "")));

@@ -7,17 +7,39 @@ const linger = (1 + (4 * crypto.getRandomValues(new Uint32Array(1))[0]) / 2 ** 3
 let until = 0;
 /** @type {Promise<WakeLockSentinel | null> | null} */
 let held = null;
+let refused = !navigator.wakeLock;
 
-/** It must be called often. A browser that has no such lock, or refuses it, is left to its user.
+/** Whether the browser has no such lock, or refused the last request. The user must then be told. */
+export const maySleep = () => refused;
+
+/** It must be called often, since each call asks again for a lock that was refused, or that the system has released.
  * @param {boolean} sending */
 export function stayAwake(sending) {
   if (sending) until = Date.now() + linger;
 
-  // The browser releases the lock of a hidden page, so it is asked for again when the page returns.
   if (Date.now() < until && !document.hidden) {
-    held ??= navigator.wakeLock?.request().catch(() => null);
+    held ??= request();
   } else {
     held?.then(lock => lock?.release());
     held = null;
   }
 }
+
+function request() {
+  const lost = () => {
+    if (held === asked) held = null;
+    return null;
+  };
+  const asked = navigator.wakeLock?.request().then(lock => {
+    refused = false;
+    lock.addEventListener("release", lost);
+    return lock;
+  }, () => {
+    refused = true;
+    return lost();
+  });
+  return asked;
+}
+
+// WebKit grants a page's first lock only just after a touch, and sending may begin long after the touch on Unlock.
+addEventListener("submit", () => navigator.wakeLock?.request().then(lock => lock.release(), () => {}));

@@ -2,6 +2,7 @@
 // A source's conversations, one under another. Whatever posts or deletes is first confirmed in a dialog.
 
 import { $, $$, clone, complain, onSubmit, put, reconcile } from "./dom.js";
+import { draftOf, keepDraft } from "./drafts.js";
 import { fromProgram, t } from "./language.js";
 import { change, costOf, isSaved, isSending, vault } from "./vault.js";
 import * as wording from "./wording.js";
@@ -44,7 +45,9 @@ async function post(c, { number = 0, field }) {
 
   confirm({ title, purpose, price, button: t("Post it"), posts: c }, async () => {
     await change("post", c.id, number, text, cost.mostKnocks);
-    if (field) field.value = "";
+    if (!field) return;
+    field.value = "";
+    keepDraft(c.id, { text: "" });
   });
 }
 
@@ -63,7 +66,10 @@ const actions = {
   remove: c => confirm({
     title: t("Remove this conversation?"), button: t("Remove"), posts: null,
     purpose: t("Its messages and keys are erased from this browser, and no answer can reach you any more. The newsroom keeps what it has."),
-  }, () => change("remove", c.id)),
+  }, async () => {
+    await change("remove", c.id);
+    keepDraft(c.id, { text: "" });
+  }),
 };
 
 /** @param {Element} part of a conversation's article */
@@ -76,6 +82,7 @@ function makeThread() {
   const article = clone("#thread");
   const form = $("form", article);
   onSubmit(form, (/** @type {unknown} */ _, /** @type {HTMLButtonElement} */ button) => actions[button.value](conversationOf(form), form.text));
+  form.addEventListener("input", () => keepDraft(article.dataset.key, { text: form.text.value }));
   return article;
 }
 
@@ -89,11 +96,13 @@ function makeMessage() {
 
 /** @param {any} article @param {Conversation} c */
 function drawThread(article, c) {
+  if (!article.isConnected) $("textarea", article).value = draftOf(c.id).text;
   put($("h2", article), c.name);
   reconcile($("ol", article), c.messages ?? [], (/** @type {Message} */ m) => m.number, makeMessage, (/** @type {any} */ item, /** @type {Message} */ m) => {
     item.className = m.mine ? "mine" : "theirs";
     put($(".text", item), m.text);
     put($(".meta", item), wording.fate(m, isSaved(c, m)));
+    put($(".stripped", item), wording.stripped(m.stripped));
     $("button", item).hidden = !m.canPost;
   });
   if (c.unread && !document.hidden) {

@@ -18,6 +18,10 @@ export const shell = {
   /** What is set once the phase is "running".
    * @type {{thread: Thread, program: import("./threads.js").Program, settings: Settings} | null} */
   running: null,
+  /** The browser's data was cleared while the page was open, and no vault has been opened since. */
+  cleared: false,
+  /** The browser has promised not to clear the storage to make room. */
+  persistent: false,
   changed: () => {},
 };
 
@@ -64,6 +68,14 @@ function stop(phase) {
   enter(phase);
 }
 
+/** An installed page is granted this without a question. It keeps the browser from clearing the vault to make room.
+ * An installed page on an iPhone matches fullscreen, and not standalone. */
+async function askToPersist() {
+  const installed = matchMedia("(display-mode: standalone), (display-mode: fullscreen)").matches || Reflect.get(navigator, "standalone");
+  const { storage } = navigator;
+  shell.persistent = !!(await (installed ? storage.persist?.() : storage.persisted?.())?.catch(() => false));
+}
+
 export async function start() {
   stop("loading");
   if (isOff()) return enter("off");
@@ -71,8 +83,7 @@ export async function start() {
   visit = new AbortController();
   const { signal } = visit;
 
-  // An installed page is granted this without a question. It keeps the browser from clearing the vault to make room.
-  if (matchMedia("(display-mode: standalone)").matches) navigator.storage.persist?.().catch(() => {});
+  askToPersist();
 
   bundle ??= Promise.all([loadProgram(), download("site.json").then(response => response.json())]);
   const loaded = await bundle.catch(() => null);
@@ -110,6 +121,10 @@ async function run(program, settings, signal) {
 
   // The status is read at one pace, whatever the user does, since each call takes a little of the reader's thread.
   while (!signal.aborted) {
+    if (await thread.call("cleared")) {
+      shell.cleared = true;
+      return void start(); // both Workers still hold what the user meant to erase
+    }
     shell.status = JSON.parse(await thread.call("status"));
     shell.running = { thread, program, settings };
     enter("running");

@@ -2,6 +2,7 @@
 // The form for a tip. It shows what each of the two kinds would take, and the source chooses.
 
 import { $, onSubmit, put, sentence } from "./dom.js";
+import { draftOf, keepDraft } from "./drafts.js";
 import { t } from "./language.js";
 import { shell } from "./shell.js";
 import { change, costOf } from "./vault.js";
@@ -31,9 +32,14 @@ async function price() {
   pricing = false;
 }
 
-export function drawTip() {
+function listDesks() {
   if (!form.desk.length) form.desk.append(...desks().map(desk => new Option(desk.name)));
-  put($("#desk"), wording.desk(desks()[form.desk.selectedIndex]));
+}
+
+export function drawTip() {
+  listDesks();
+  const desk = desks()[form.desk.selectedIndex];
+  put($("#desk"), desk ? wording.desk(desk) : "");
   price();
 }
 
@@ -42,12 +48,26 @@ export function forgetTip() {
   form.reset();
 }
 
+/** Brings back an unsent tip with its newsroom, and reports whether there is one. It chooses no other newsroom in that one's place. */
+export function resumeTip() {
+  const { text, desk } = draftOf("tip");
+  if (!text) return false;
+  listDesks();
+  form.text.value = text;
+  form.desk.selectedIndex = desks().findIndex(({ fingerprint }) => fingerprint === desk);
+  return true;
+}
+
 /** @param {() => void} sent */
 export function setUpTip(sent) {
-  form.addEventListener("input", drawTip);
+  form.addEventListener("input", () => {
+    keepDraft("tip", { text: form.text.value, desk: desks()[form.desk.selectedIndex]?.fingerprint });
+    drawTip();
+  });
   onSubmit(form, async (/** @type {Record<string, string>} */ { text, kind }) => {
     if (!text.trim()) throw new Error(t("Write your tip first."));
     await change("tip", desks()[form.desk.selectedIndex].card, text, kind === "brief");
+    keepDraft("tip", { text: "" });
     forgetTip();
     sent();
   });

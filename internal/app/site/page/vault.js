@@ -6,10 +6,10 @@ import { fromProgram, t } from "./language.js";
 import { shell } from "./shell.js";
 import { Thread } from "./threads.js";
 
-/** @typedef {{number: number, mine: boolean, text: string, state: string, label: string, at: string, canPost?: boolean}} Message a messenger.Message */
+/** @typedef {{number: number, mine: boolean, text: string, state: string, label: string, at: string, stripped?: number, canPost?: boolean}} Message a messenger.Message */
 /** @typedef {{canPost?: boolean, posting?: {left: number}, confirmDue?: boolean, reconnectDue?: boolean, blockMissing?: boolean, needLine?: number}} Offline */
 /** @typedef {{state: string, pieces: number, total: number, brief?: boolean, keptUntil?: string}} Tip */
-/** @typedef {{id: string, name: string, state: string, unread: number, problem?: string, tip?: Tip, offline?: Offline, messages: Message[] | null}} Conversation a messenger.Contact */
+/** @typedef {{id: string, name: string, state: string, unread: number, awaitsTurn?: boolean, problem?: string, tip?: Tip, offline?: Offline, messages: Message[] | null}} Conversation a messenger.Contact */
 /** @typedef {{saved: boolean, closed?: boolean, warnings?: string[], conversations: Conversation[]}} View a messenger.VaultView */
 /** @typedef {{knocks: number, mostKnocks: number, time: number, hidden: boolean, renews?: boolean, addition?: boolean}} Cost a messenger.TipCost or PostCost */
 
@@ -93,7 +93,10 @@ export function lock() {
 /** @param {"tipCost" | "postCost"} name @param {unknown[]} args @returns {Promise<Cost>} */
 export const costOf = async (name, ...args) => JSON.parse(await ask(name, ...args));
 
-/** @param {"tip" | "post" | "knockAgain" | "markRead" | "remove"} name @param {unknown[]} args */
+/** @returns {Promise<string>} */
+export const storedDrafts = () => ask("drafts");
+
+/** @param {"keepDrafts" | "tip" | "post" | "knockAgain" | "markRead" | "remove"} name @param {unknown[]} args */
 export async function change(name, ...args) {
   await ask(name, ...args);
   await refresh();

@@ -41,7 +41,18 @@ export const trouble = (phase, status) => pick({
   table: t("The servers that hold newsrooms' answers cannot be read, so an answer may be late."),
 }, status?.trouble);
 
-export { crowd, crowdIsSmall, crowdSize } from "./words.js";
+export { crowdIsSmall, stripped } from "./words.js";
+
+// The network counts programs and other newsrooms' visitors too, and nobody may count by site. So the count is
+// shown only when it is small, since a source's own crowd is then small too.
+
+/** @param {Status | null} status */
+export const crowdSize = status => (words.crowdIsSmall(status) ? words.crowdSize(status) : "");
+
+/** @param {Status | null} status */
+export const crowd = status => (words.crowdIsSmall(status)
+  ? words.crowd(status)
+  : t("You hide only among this site's visitors who are online with you, and nobody counts those. Each further visit in which you post narrows your crowd."));
 
 /** @param {import("./vault.js").Cost} cost */
 export const cost = ({ time, hidden }) => [
@@ -56,10 +67,11 @@ export const desk = ({ fingerprint, until }) => (Date.parse(until) < Date.now()
 
 /** Stage says what is happening in a conversation, and what the source should do.
  * @param {Conversation} c @param {boolean} sending */
-export function stage({ tip, offline }, sending) {
+export function stage({ tip, offline, awaitsTurn }, sending) {
   const stay = t("Keep this page open, unlocked and on the screen. If you leave, it goes on when you next unlock it.");
   if (offline?.posting) return `${t("Posting, with about {time} left.", { time: words.span(words.seconds(offline.posting.left)) })} ${stay}`;
   if (sending) return `${t("Your tip is being posted: {pieces} of {total} pieces are out.", { pieces: tip?.pieces ?? 0, total: tip?.total ?? 1 })} ${stay}`;
+  if (awaitsTurn) return t("Your conversations take turns at being checked, and this one's turn has not come, so an answer may already be waiting. Unlock the page again in a later visit, since a turn can take hours. If you have just posted, lock the page and leave it open for a while: closing it at once would single you out.");
   if (tip?.keptUntil) {
     return t("Your tip is posted, but only an answer shows that it has arrived. The newsroom can collect it until {time}. If it has not answered by then, knock again. Lock the page, and leave it open for a while: closing it at once would single you out.", { time: moment(tip.keptUntil) });
   }

@@ -40,6 +40,13 @@ async function openFile(name) {
   return file;
 }
 
+/** Chromium leaves a file that is open working after the user has cleared the browser's data, so only its name shows that.
+ * @param {string} name */
+async function isCleared(name) {
+  const folder = await navigator.storage.getDirectory();
+  return folder.getFileHandle(name, { create: false }).then(() => false, error => error.name === "NotFoundError");
+}
+
 const storage = {
   /** @param {string} name */
   async load(name) {
@@ -55,6 +62,7 @@ const storage = {
     if (file.write(data, { at: 0 }) !== data.length) throw new Error("a write was cut short");
     file.truncate(data.length);
     file.flush();
+    if (await isCleared(name)) throw new Error("the storage has been cleared");
   },
 };
 
@@ -83,6 +91,7 @@ const extras = {
   },
   /** @param {string} network @param {string} desks */
   start: (network, desks) => callGo("start", network, desks, storage),
+  cleared: async () => (await Promise.all([...files.keys()].map(name => isCleared(name).catch(() => false)))).includes(true),
 
   /** @param {MessagePort} port */
   attach(port) {
