@@ -39,6 +39,10 @@ func (m *Messenger) all() []*contact.Contact {
 	return slices.Collect(maps.Values(m.contacts))
 }
 
+func (m *Messenger) nameTaken(name string) bool {
+	return slices.ContainsFunc(m.all(), func(c *contact.Contact) bool { return c.Now().Name == name })
+}
+
 // known reports whether there is such a contact, or one was recently removed.
 func (m *Messenger) known(id ID) bool {
 	m.mu.Lock()
@@ -113,31 +117,14 @@ func (m *Messenger) Inspect(card string) (Claim, error) {
 }
 
 // Knock asks a card's desk for a conversation. An empty name means the name on the card. The
-// knock is tried until it reaches a board, but three times at most.
+// knock is tried until it reaches a board, but three times at most. If no line is free, it starts parked, and
+// borrows the first that is.
 func (m *Messenger) Knock(name, card string) (ID, error) {
 	desk, err := convo.ParseCard(m.net, card)
 	if err != nil {
 		return "", err
 	}
 	return m.add(name, desk.Name, contact.Snapshot{Fingerprint: desk.Fingerprint}, desk, func() (*convo.Conversation, error) { return convo.Knock(m.net, card, m.clock.Round()) })
-}
-
-// KnockAgain allows three more tries. The desk still sees one request. A parked conversation stays
-// parked, and borrows a free line.
-func (m *Messenger) KnockAgain(id ID) error {
-	defer m.writer.Begin()()
-	return m.doAsOwner(func() error {
-		c, err := m.find(id)
-		if err != nil {
-			return err
-		}
-		return m.startOnLine(c, func(s *contact.Snapshot) error {
-			if err := s.Usable(); err != nil {
-				return err
-			}
-			return s.Talk.KnockAgain(m.clock.Round())
-		})
-	})
 }
 
 // add makes a contact whose record begins as s. Desk is nil unless it begins with a knock.
@@ -168,6 +155,7 @@ func (m *Messenger) add(name, otherwise string, s contact.Snapshot, desk *convo.
 		s.Name = name
 		s.Added = m.clock.Now()
 		s.Talk = t
+		s.InQueue = desk != nil
 		c := contact.New(&m.env, m.localID(t.ID()), s)
 		if desk != nil {
 			c.KeepCard(desk.Keys())
@@ -348,6 +336,7 @@ func (m *Messenger) Park(id ID) error {
 		park := func(s *contact.Snapshot) error {
 			s.Borrows = s.Line > 0
 			s.OnlyTipped = false
+			s.InQueue = false
 			return nil
 		}
 		if s := c.Now(); s.Line > 0 && s.Posting() {

@@ -12,7 +12,7 @@ func (m *Messenger) BriefTipCost(text string) (TipCost, error) { return m.costOf
 
 // KnockWithBriefTip is like KnockWithTip for a short text, which takes 4 to 8 rounds and no proof of work. It gives up
 // two things, which the user must be told. A future quantum computer could read the text, and whatever is written
-// until the keys have been renewed. And a flooded desk drops it, in which case it stays posted until KnockAgain has got an answer.
+// until the keys have been renewed. And a flooded desk drops it, in which case it stays posted until KnockAgainWithTip has got an answer.
 //
 // Like KnockOnce, it refuses a tip that has been written to that desk already.
 func (m *Messenger) KnockWithBriefTip(name, card, text string) (ID, error) {

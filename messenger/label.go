@@ -10,6 +10,8 @@ func (m Message) label() string {
 		return "delivered, but possibly missing after a restore"
 	case m.State == Queued && m.MayHaveArrived:
 		return "queued, and not confirmed yet"
+	case m.State == Queued && m.isTip && (m.Next == NeedsKnock || m.Next == NeedsNewStart):
+		return "not posted in full"
 	case m.State == Failed && m.refusal == refusedAsUnknown:
 		return "failed, because their deaddrop is too old to receive files"
 	case m.State == Failed && m.refusal == refusedForRoom:

@@ -43,6 +43,8 @@ type Message struct {
 	Stripped int `json:"stripped,omitempty"`
 	// Label puts State, MayBeMissing and MayHaveArrived into English, for the user.
 	Label string `json:"label"`
+	// Next is what moves it next. It is empty once it is finished.
+	Next Step `json:"next,omitempty"`
 	// By is the journalist who wrote it, at a desk that several share.
 	By string `json:"by,omitempty"`
 	// Sent is how many of the message's Total bytes have been sent. Left is how long the rest
@@ -68,7 +70,9 @@ type Message struct {
 	// Expires is when the message disappears, once its timer has started.
 	Expires time.Time `json:"expires,omitzero"`
 
-	refusal convo.Verdict // for the Label
+	// These are for the Label.
+	refusal convo.Verdict
+	isTip   bool
 }
 
 // Messages lists a contact's messages, oldest first. It starts no lifetime, so call MarkShownTo or
@@ -142,11 +146,13 @@ func (m *Messenger) message(c *contact.Contact, s *contact.Snapshot, e *history.
 		Sent: f.Sent, Total: f.Total, Left: time.Duration(f.Rounds) * m.net.Period(),
 	}
 	v.NeedsLine = f.NeedsLine
+	v.Next = c.NextOf(s, e, transits[e.Item])
 	v.MayBeMissing = v.MayBeMissing || (v.State == Delivered && c.CutOff(s))
 	if v.State == Queued && s.Fingerprint != "" {
 		_, err := m.planPost(c, s, contact.PostWish{Number: e.Number})
 		v.CanPost = err == nil
 	}
+	v.isTip = s.Talk != nil && s.Talk.IsTip(e.Item)
 	v.Label = v.label()
 	return v
 }
@@ -219,7 +225,14 @@ func (m *Messenger) Cancel(id ID, number uint64) error {
 // Confirm sends a Held message, or with the number zero all that are held for the contact. If the partner
 // already has one from the original store, it is not shown again.
 func (m *Messenger) Confirm(id ID, number uint64) error {
-	return m.edit(id, func(s *contact.Snapshot) error { return s.Release(number) })
+	return m.edit(id, func(s *contact.Snapshot) error {
+		tip := s.TipProgress()
+		err := s.Release(number)
+		if err == nil && tip != nil && tip.State == TipHeld && s.Line == 0 {
+			s.InQueue = true
+		}
+		return err
+	})
 }
 
 // DeleteMessage overwrites one message in this store. The partner keeps their copy, and is not

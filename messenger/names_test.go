@@ -2,21 +2,24 @@ package messenger
 
 import (
 	"testing"
-	"time"
 
-	"github.com/harborline/deaddrop/internal/device/contact"
+	"github.com/harborline/deaddrop/internal/device/desk"
 	"github.com/harborline/deaddrop/internal/protocol/convo"
 )
 
 func TestSourcesWithDifferentIDsHaveDifferentNames(t *testing.T) {
-	const zero = "000000000000"
-	names := map[string]bool{}
-	for digit := range zero {
-		id := ID(zero[:digit] + "1" + zero[digit+1:])
-		name := contact.NewRequest(new(contact.Env), id, convo.Note{}, time.Time{}, true, contact.Tip{}, contact.TipContent{}).Now().Name
-		if names[name] {
-			t.Errorf("the source %s is not the first that is called %q", id, name)
+	withFixtureOver(t, false, func(b fixture) {
+		const zero = "000000000000"
+		u := b.create(Options{Desk: "Desk"})
+		names := map[string]bool{}
+		for digit := range zero {
+			id := zero[:digit] + "1" + zero[digit+1:]
+			inbox{u.Messenger}.AddRequest(desk.Knock{ID: id, Note: convo.Note{byte(digit)}})
+			name := u.sees(ID(id)).Name
+			if names[name] {
+				b.Errorf("the source %s is not the first that is called %q", id, name)
+			}
+			names[name] = true
 		}
-		names[name] = true
-	}
+	})
 }

@@ -25,7 +25,7 @@ var (
 	ErrRenewFirst     = convo.ErrRenewFirst
 	ErrCannotRenew    = convo.ErrCannotRenew
 	ErrCostChanged    = errors.New("this post now costs more than was shown; look at its cost again")
-	ErrPostOverBudget = errors.New("what is left of this store's knock budget cannot hide this post; shorten it, or leave it to be sent when the desk gives you a line")
+	ErrPostOverBudget = errors.New("what is left of this store's knock budget cannot hide this post, so nothing was posted; shorten it")
 
 	errOtherDesk = errors.New("this card is of another desk than the one that you wrote to")
 )
@@ -77,7 +77,7 @@ func (m *Messenger) offline(c *contact.Contact, s *contact.Snapshot) *Offline {
 	}
 	o.BlockMissing = o.Answered && row.Issue > 0 && !slices.Contains(m.reads.Load().Served, s.Fingerprint)
 
-	if p, ok := s.Talk.Posting(); ok {
+	if p, ok := s.Talk.Posting(); ok && c.NextOfKnock(s) == Goes {
 		o.Posting = &Posting{Pieces: p.Posted, Total: p.Pieces, Left: time.Duration(p.Pieces-p.Posted) * m.net.Period()}
 		for _, e := range s.Recent {
 			if e.Item != 0 && e.Item == p.Item {

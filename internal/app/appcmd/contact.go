@@ -129,7 +129,7 @@ type knockCommand struct {
 	Card  string        `arg:"" optional:"" help:"The desk's card, or a file that holds it. Leave it out to use standard input."`
 	Name  string        `help:"What to call the desk. The default is the name on its card."`
 	Check bool          `xor:"check" help:"Only show the card's name and fingerprint, and the size of the crowd."`
-	Again string        `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered."`
+	Again string        `xor:"check" placeholder:"CONTACT" help:"Knock once more at a desk that has not answered, and post the tip again, if there is one."`
 	Tip   string        `nonempty:"" placeholder:"FILE" help:"Post the text in this file, or - for standard input, as a tip of up to 4,000 characters. With --check, only show its cost."`
 	Brief bool          `help:"Post the tip as a brief one, of up to about 400 characters. It takes minutes, but a future quantum computer could read it, and a flooded desk may drop it."`
 	Wait  time.Duration `placeholder:"TIME" help:"Wait this long for all of the tip to be posted, and fail if it is not. Posting goes on when the time runs out."`
@@ -160,7 +160,7 @@ func (c *knockCommand) Run(ctx context.Context) error {
 		if c.Card != "" {
 			return c.Print(cli.Answer{}, errors.New("give a card or --again, not both"))
 		}
-		return c.use(ctx, func(s *store) (cli.Answer, error) { return s.change(c.Again, "knock", web.Request{}) })
+		return c.use(ctx, func(s *store) (cli.Answer, error) { return c.knockAgain(s) })
 	}
 	card, err := readToken(ctx, c.Card, "card")
 	if err != nil {

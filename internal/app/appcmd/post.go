@@ -183,6 +183,8 @@ func adviseOffline(c conversation, table *messenger.TableStatus) (lines []string
 		add("The desk's answers can no longer be read. To start a new conversation, run: deaddrop reconnect %s CARD", c.ID)
 	case slices.ContainsFunc(c.Messages, func(m messenger.Message) bool { return m.CanPost }):
 		add("To send a queued message without waiting for a line, run: deaddrop post %s", c.ID)
+	case c.Next == messenger.AwaitPost:
+		add("Another post is under way. You can post here once it has ended.")
 	case o.ConfirmDue:
 		add("Further answers wait until you post. If you have nothing to write, run: deaddrop post %s --receipt", c.ID)
 	}

@@ -110,6 +110,11 @@ func (c *sendCommand) send(s *store, to messenger.Contact, r web.Request) (cli.A
 		return cli.Answer{}, err
 	}
 	noteStripped(messenger.Stripped(r.Text))
+	if to.Fingerprint != "" && to.Parked { // only now can it say what the message needs
+		if now, err := s.find(string(to.ID)); err == nil {
+			to = now
+		}
+	}
 	s.warnIfOffline(to)
 	wait := c.Wait
 	if c.Post {

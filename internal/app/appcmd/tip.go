@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/deaddrop/internal/app/web"
+	"github.com/harborline/deaddrop/internal/host/cli"
 	"github.com/harborline/deaddrop/messenger"
 )
 
@@ -44,6 +45,21 @@ func (c *knockCommand) readTip(ctx context.Context) (string, error) {
 	}
 	noteStripped(messenger.Stripped(text))
 	return text, nil
+}
+
+func (c *knockCommand) knockAgain(s *store) (cli.Answer, error) {
+	to, err := s.find(c.Again)
+	if err != nil {
+		return cli.Answer{}, err
+	}
+	var cost messenger.AgainCost
+	if err := s.post("contacts/"+string(to.ID)+"/knockcost", web.Request{}, &cost); err != nil {
+		return cli.Answer{}, err
+	}
+	if cost.Tip && !c.agrees(s.ctx, "This posts your tip once more. "+describeCost("tip", cost.TipCost)) {
+		return cli.Answer{}, errNotPosted
+	}
+	return s.change(string(to.ID), "knock", web.Request{})
 }
 
 func describeCrowd(crowd messenger.Crowd) string {
@@ -103,10 +119,8 @@ func (s *store) awaitTip(c messenger.Contact, wait time.Duration) (messenger.Con
 		if exists = i >= 0; exists {
 			c = state.Contacts[i]
 		}
-		// The tip is the first message. It is queued only while it waits for the user.
-		stuck := c.Problem != "" && len(state.Messages) > 0 && state.Messages[0].State == messenger.Queued
 		delivered = slices.ContainsFunc(state.Messages, func(m messenger.Message) bool { return m.Number == 1 && m.State == messenger.Delivered })
-		return !exists || !sending() || stuck
+		return !exists || !sending()
 	})
 
 	posted := c.Tip != nil && c.Tip.State == messenger.TipPosted

@@ -30,7 +30,7 @@ func TestAWaitForATipEndsOnlyIfItNeedsTheUser(t *testing.T) {
 	if err := wait(state(messenger.TipSending, messenger.Sending, "This conversation could not be saved.")); err != nil {
 		t.Errorf("a failed write ended the wait: %v", err)
 	}
-	for _, tip := range []messenger.TipState{messenger.TipSending, messenger.TipFailed} {
+	for _, tip := range []messenger.TipState{messenger.TipWaiting, messenger.TipFailed} {
 		if err := wait(state(tip, messenger.Queued, "Knock again.")); err == nil || !strings.Contains(err.Error(), "do not send it again") {
 			t.Errorf("a tip that is %s and waits for the user gave the error %v", tip, err)
 		}

@@ -52,6 +52,11 @@ type Env struct {
 	Changed func()    // is called after a change that no caller asked for
 	AtDesk  bool
 	Listed  func(fingerprint string) bool // whether a desk's answers wait in the table
+	Supply  func() Supply
+	// NameTaken reports whether any contact or request has a name.
+	NameTaken func(string) bool
+	// Lineless says that its contacts stay parked for good, as in a vault.
+	Lineless bool
 	// Find is set at a desk. It returns the ID of a conversation, or none, and its snapshot if it is a contact or a request.
 	Find func(convo.ID) (ID, *Snapshot)
 
@@ -130,6 +135,8 @@ type Snapshot struct {
 	// Borrows says that it is parked, and has the line only for a post. It keeps the line afterwards, until
 	// another contact needs that, because giving it back would be a write that shows when the post ended.
 	Borrows bool `json:",omitzero"`
+	// InQueue says that its user has sent a knock or a tip for which no line was free, and has not parked it since.
+	InQueue bool `json:",omitzero"`
 	// OnlyTipped says that the user has sent nothing but a tip, and has neither parked nor resumed the conversation. It
 	// is parked as soon as its desk is listed, because whoever seizes a desk can find those who visit its mailboxes.
 	OnlyTipped bool `json:",omitzero"`

@@ -78,8 +78,10 @@ func (s *Snapshot) StopSending(number uint64) error {
 	if e == nil || e.Item == 0 || s.Talk == nil {
 		return convo.ErrNotPending
 	}
+	isTip := s.Talk.IsTip(e.Item)
 	certain, err := s.Talk.Cancel(e.Item)
 	if err == nil {
+		s.InQueue = s.InQueue && !isTip // or its bare knock would leave later
 		s.Cancel(number, certain)
 	}
 	return err
@@ -219,6 +221,7 @@ func (s *Snapshot) apply(events convo.Events, now time.Time) {
 		}
 		s.Add(entryOf(item), now)
 	}
+	s.forgetMissedTip()
 	s.receiveFile(events.File, now)
 }
 

@@ -17,6 +17,16 @@ const readSize = PaddedSize + 3*filelog.PageSize
 // ErrCannotPost is the error for a conversation that has no way but a line.
 var ErrCannotPost = errors.New("nothing can be posted in this conversation; your messages are sent when you are both online")
 
+// ErrTooLongToPost is convo.ErrNeedsLine for a text that has not been queued, and so will not go on a line either.
+var ErrTooLongToPost error = tooLongToPost{}
+
+type tooLongToPost struct{}
+
+func (tooLongToPost) Unwrap() error { return convo.ErrNeedsLine }
+func (tooLongToPost) Error() string {
+	return "this text is too long to post, and nothing was sent; shorten it, or post it in parts"
+}
+
 var errParkedKnock = errors.New("this conversation was parked before its knock or tip was posted; knock again first")
 
 // HandleCell applies the cell that a read has brought, which may be anybody's. It makes three writes of one size,
@@ -69,11 +79,14 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 	switch {
 	case s.Usable() != nil:
 		return p, s.Usable()
-	case s.Reconnecting() && (s.Line == 0 || !t.Knocking()):
+	case s.Reconnecting() && !s.WantsLine() && (s.Line == 0 || !t.Knocking()):
 		return p, errReconnectionWaits
 	case s.Fingerprint == "":
 		return p, ErrCannotPost
 	case wish.Packed != nil:
+		if len(wish.Packed) > convo.MaxPostBody {
+			return p, ErrTooLongToPost
+		}
 		t = t.Clone()
 		if p.Item, err = t.SayPacked(wish.Packed); err != nil {
 			return p, err
@@ -86,7 +99,7 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 		p.Item = e.Item
 	}
 
-	if s.Line == 0 && t.Knocking() { // that would never finish
+	if s.Line == 0 && t.Knocking() && !s.WantsLine() { // that would never finish
 		if s.State() != Active {
 			return p, errParkedKnock
 		}
@@ -95,7 +108,7 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 	}
 
 	p.Addition = s.State() != Active && p.Item != 0
-	if p.Addition && (c.card == nil || c.card.Identity == nil) { // it began in the first release
+	if p.Addition && !c.canAdd() {
 		return p, ErrCannotPost
 	}
 	if p.Addition {
@@ -110,8 +123,25 @@ func (c *Contact) PlanPost(s *Snapshot, wish PostWish) (p PostPlan, err error) {
 	return p, err
 }
 
-// explainLostAddition says what to do about an addition to a tip that cannot be posted again until the keys are renewed.
-func (c *Contact) explainLostAddition(s *Snapshot) string {
+// canAdd is false for a conversation that began in the first release, or whose card could not be saved.
+func (c *Contact) canAdd() bool { return c.card != nil && c.card.Identity != nil }
+
+// RepeatCost is how many knocks RepeatTip would spend if every round commits, and at most.
+func (c *Contact) RepeatCost(s *Snapshot) (usual, most int, err error) {
+	usual, most, err = s.Talk.RepeatCost()
+	if err == nil && !c.canAdd() {
+		err = ErrCannotPost
+	}
+	return usual, most, err
+}
+
+// RepeatTip knocks again, and posts the tip's text once more. Call it within Update.
+func (c *Contact) RepeatTip(s *Snapshot) error {
+	return s.Talk.RepeatTip(c.env.Network, c.card, c.env.Clock.Round())
+}
+
+// explainLostText says what to do about a tip or a later text that cannot be posted again until the keys are renewed.
+func (c *Contact) explainLostText(s *Snapshot) string {
 	if s.Fingerprint == "" || s.State() != Active {
 		return ""
 	}
@@ -119,7 +149,10 @@ func (c *Contact) explainLostAddition(s *Snapshot) string {
 		if p.Post != convo.PostLost {
 			continue
 		}
-		if _, _, err := s.Talk.PostCost(convo.Post{Item: p.Number}, c.env.Clock.Round()); errors.Is(err, convo.ErrRenewFirst) {
+		_, _, err := s.Talk.PostCost(convo.Post{Item: p.Number}, c.env.Clock.Round())
+		if errors.Is(err, convo.ErrRenewFirst) && s.Talk.IsTip(p.Number) {
+			return tipUnconfirmed
+		} else if errors.Is(err, convo.ErrRenewFirst) {
 			return "The desk has answered without confirming something that you added to your tip, so it may lack it. Post any other message, which renews your keys. " +
 				"If the addition is still queued after the desk's next answer or receipt, post it too."
 		}

@@ -34,8 +34,8 @@ var errNoticeChanged = errors.New("the notice has changed; read it again")
 
 // Problem is what the user should know or fix about one of the contact's snapshots, in sentences.
 func (c *Contact) Problem(s *Snapshot) string {
-	tip := cmp.Or(s.explainTip(), c.explainLostAddition(s)) // if both are lost, the advice is the same
-	return strings.Join(strings.Fields(c.problem(s)+" "+tip+" "+s.explain()), " ")
+	tip := cmp.Or(s.explainTip(), c.explainLostText(s)) // if both are lost, the advice is the same
+	return strings.Join(strings.Fields(c.problem(s)+" "+c.explainNext(s)+" "+tip+" "+s.explain()), " ")
 }
 
 // Dismissible reports whether some of the Problem is about the past.
@@ -74,6 +74,8 @@ func (c *Contact) problem(s *Snapshot) string {
 		return "Messages that were waiting in the backup are held, since you may have cancelled them later. Confirm or cancel each one."
 	case unread >= MaxUnread:
 		return "So much is unread that this conversation waits until you have looked at it."
+	case c.env.Lineless && (state == Active || c.awaitsFirstAnswer(s)) && !c.env.Listed(s.Fingerprint):
+		return "This desk is no longer listed, so its answers cannot reach you here."
 	case s.OnlyTipped && s.Parked() && (state == Active || c.awaitsFirstAnswer(s)) && !c.env.Listed(s.Fingerprint):
 		return "This desk is not listed, so its answers come only on a line, which this conversation gets when you write in it."
 	case state == Active && s.Talk.LineDue():
@@ -91,7 +93,7 @@ func (c *Contact) problem(s *Snapshot) string {
 	case state == Waiting && c.env.Clock.Since(s.Knocked) > client.BoardsKept:
 		advice := "The desk has not answered for a day. It may be busy, or may never have seen your knock, which is gone by now. Knock again. " +
 			"If the desk had already answered and you have since restored a backup, remove this contact and knock afresh."
-		if s.OnlyTipped && s.Parked() {
+		if s.OnlyTipped && s.Parked() && !c.env.Lineless {
 			advice += " A desk that has too many sources answers only on a line, which this conversation gets when you write in it."
 		}
 		return advice

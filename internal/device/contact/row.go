@@ -110,9 +110,15 @@ func (c *Contact) ShowPost(pieces []convo.PostPiece, round uint64, offers convo.
 	})
 }
 
-// ShowAddition adds a text that the source sent after its tip, with a knock in the given round.
-func (c *Contact) ShowAddition(tip convo.TipContent, round uint64) {
+// ShowAddition adds a text that the source of a conversation sent after its tip, in so many pieces, with a knock in the given
+// round. It may be the tip itself, once more.
+func (c *Contact) ShowAddition(to convo.ID, tip convo.TipContent, pieces int, round uint64) {
 	c.show(func(s *Snapshot) {
+		isTip := tip.Record == convo.TipRecord(to)
+		if isTip && s.Tip.State == TipWhole {
+			return
+		}
+
 		isNew := false
 		if s.Note != nil && !slices.Contains(s.Additions, tip.Record) {
 			s.Additions = append(slices.Clip(s.Additions), tip.Record)
@@ -123,6 +129,9 @@ func (c *Contact) ShowAddition(tip convo.TipContent, round uint64) {
 		if isNew {
 			c.takeClaim(s, tip.Continues)
 			s.Add(entryOf(tip.Item), c.env.Network.Deadline(round))
+		}
+		if isNew && isTip {
+			s.Tip = Tip{State: TipWhole, Pieces: pieces, Total: pieces}
 		}
 	})
 }
@@ -169,6 +178,7 @@ func (c *Contact) Tend(searched uint64) error {
 		s.Tended = c.env.Clock.Over()
 		s.Talk.Advance(s.Tended)
 		s.Talk.Searched(searched)
+		s.forgetMissedTip() // an earlier version went on waiting after a post
 		return nil
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ type TipState string
 // The states of a tip, at its source and at a desk.
 const (
 	TipSending TipState = "sending"
+	TipWaiting TipState = "waiting"
 	TipHeld    TipState = "held"
 	TipPosted  TipState = "posted"
 	TipFailed  TipState = "failed"
@@ -43,11 +44,19 @@ type TipContent struct {
 }
 
 // NewRequest returns a source's request, which has no record until the user changes it. The tip is zero if
-// there is none, and its text and secret matter only if it is whole. The name holds all of the ID, so no two sources have the same.
+// there is none, and its text and secret matter only if it is whole.
 func NewRequest(env *Env, id ID, note convo.Note, posted time.Time, paid bool, tip Tip, content TipContent) *Contact {
-	s := Snapshot{Name: "Source " + string(id), Added: posted, Note: &note, Unpaid: !paid}
+	s := Snapshot{Name: nameSource(env, id), Added: posted, Note: &note, Unpaid: !paid}
 	s.showTip(tip, content)
 	return New(env, id, s)
+}
+
+// nameSource uses six digits of an ID, or all of it if that name is taken. IDs are unique.
+func nameSource(env *Env, id ID) string {
+	if short := "Source " + string(id[:6]); !env.NameTaken(short) {
+		return short
+	}
+	return "Source " + string(id)
 }
 
 // ShowTip brings an arriving tip up to date, without a write. It reports false, and does not wait, if the
@@ -117,6 +126,13 @@ func (s *Snapshot) confirmTip() {
 	s.EarlierLifetime = convo.LifetimeChoice{}
 }
 
+// forgetMissedTip ends a desk's wait for a tip whose text has come by another way.
+func (s *Snapshot) forgetMissedTip() {
+	if s.Tip.State != "" && s.Tip.State != TipWhole && s.Talk.HoldsTip() {
+		s.Tip = Tip{}
+	}
+}
+
 // AwaitsTip is false once the source has been met, because it then sends the text again.
 func (s *Snapshot) AwaitsTip() bool {
 	return s.Tip.State == TipArriving && (s.State() == Request || s.State() == Joining)
@@ -171,6 +187,8 @@ func (s *Snapshot) missedTip() bool {
 	return s.Tip.State != "" && s.Tip.State != TipWhole && s.State() == Active
 }
 
+const tipUnconfirmed = "The desk has answered without confirming your tip, so it may lack it. Post any message, which renews your keys. If the tip is still queued after the desk's next answer, post it too."
+
 // explainTip says what is wrong with a contact's tip, if anything.
 func (s *Snapshot) explainTip() string {
 	if s.reconnectionFailed() {
@@ -194,9 +212,9 @@ func (s *Snapshot) explainTip() string {
 
 	switch {
 	case (t.State == TipPosted || t.State == TipFailed) && s.State() == Active:
-		return "The desk has answered without confirming your tip, so it may lack it. Post any message, which renews your keys. If the tip is still queued after the desk's next answer, post it too."
+		return tipUnconfirmed
 	case t.State == TipFailed && s.Parked():
-		return "The tip could not be posted in full, so the desk may not be able to read it yet. Once the desk has accepted, post it again, or give this conversation a line."
+		return "The tip could not be posted in full, so the desk may not be able to read it yet. Knock again, which posts it once more."
 	case t.State == TipFailed:
 		return "The tip could not be posted in full, so the desk may not be able to read it yet. It is sent as your first message once the desk has accepted and you are both online."
 	case t.State == TipDamaged:

@@ -158,7 +158,7 @@ func (d *Desk) showAdditions(shown *shownPosts, pace func()) {
 		}
 		k, _ = d.Knocks.Get(k.ID)
 		if addition := d.unpack(k); addition.Kind == knocklog.WholeTip {
-			c.ShowAddition(addition.Content, k.Round)
+			c.ShowAddition(name, addition.Content, addition.Total, k.Round)
 		}
 		d.mu.Lock()
 		d.added[k.ID] = id

@@ -15,7 +15,8 @@ import (
 // ErrOtherDesk is an error of AddToTip.
 var ErrOtherDesk = errors.New("this needs a current card of the desk that you wrote to")
 
-var errKnockFirst = errors.New("your knock may not have reached the desk; knock again before you add to it")
+// ErrKnockFirst is an error of AddToTip.
+var ErrKnockFirst = errors.New("your knock may not have reached the desk; knock again before you add to it")
 
 // additionMark ends the note of an addition, once the tip's flag is cleared. The note then ends in a number that no
 // X25519 public key is, except with a chance of 2⁻¹²⁷.
@@ -63,9 +64,9 @@ func (c *Conversation) addition(item uint64) (tipPlain, error) {
 		return tipPlain{}, errTipHeld
 	case c.knocks(0):
 		return tipPlain{}, ErrPosting
-	case s.Meeting.Tip.Item == 0 && (!s.Meeting.Posted || s.Meeting.Unpaid): // the desk discards an addition to nothing
-		return tipPlain{}, errKnockFirst
-	case s.TipNeeded > 0 && item == TipItem:
+	case s.Meeting.Tip.AfterNote, s.Meeting.Unpaid, s.Meeting.Tip.Item == 0 && !s.Meeting.Posted: // the desk discards an addition to nothing
+		return tipPlain{}, ErrKnockFirst
+	case s.isTip(item):
 		return tipPlain{}, ErrNoRow
 	}
 
@@ -82,7 +83,10 @@ func (c *Conversation) addition(item uint64) (tipPlain, error) {
 
 func (s *saved) additionOf(r *outgoing) tipPlain {
 	seconds, packed := cutLifetime(r.body())
-	return tipPlain{packed: packed, trailer: slices.Concat([]byte{trailerAddition}, r.ID[:], binary.BigEndian.AppendUint32(nil, seconds), s.Out.Continues)}
+	t := tipPlain{packed: packed, trailer: slices.Concat([]byte{trailerAddition}, r.ID[:], binary.BigEndian.AppendUint32(nil, seconds), s.Out.Continues)}
+	t.brief = s.isTip(r.Number) && IsBrief(s.TipNeeded)
+	t.brief = t.brief && t.needed() <= maxBrief // the trailer may not fit
+	return t
 }
 
 // AdditionCost is how many knocks AddToTip would spend if every round commits, and at most.
@@ -97,14 +101,14 @@ func (c *Conversation) AdditionCost(item uint64) (usual, most int, err error) {
 // AddToTip sends a queued text to a desk that has not answered yet, as a knock and a tip. Round is the present
 // one. Call it only when the user asks. It changes c.
 func (c *Conversation) AddToTip(n Network, card *CardKeys, item, round uint64) error {
-	s, m := &c.s, c.s.Meeting
-	text, err := c.addition(item)
-	if err == nil {
-		_, _, err = text.knocks()
-	}
-	if err != nil {
+	if _, _, err := c.AdditionCost(item); err != nil {
 		return err
 	}
+	return c.startAddition(n, card, item, round)
+}
+
+func (c *Conversation) startAddition(n Network, card *CardKeys, item, round uint64) error {
+	s, m := &c.s, c.s.Meeting
 	if card == nil || !card.valid() || newSeed(n.ID(), card.Identity, &m.Note).id() != s.ID {
 		return ErrOtherDesk
 	}
@@ -118,10 +122,9 @@ func (c *Conversation) AddToTip(n Network, card *CardKeys, item, round uint64) e
 	note[len(note)-1] |= tipFlag
 	_, key := splitTipNote(n.ID(), desk.identity, note)
 
-	if m.Tip.Item == 0 {
-		m.Tip.finish()
-		m.FirstTip = m.Tip
-	}
+	m.Tip.finish()
+	m.FirstTip = *s.firstTip()
+	text := s.additionOf(s.Out.pointerTo(item))
 	m.Tip = newTip(note, key, text)
 	m.Tip.Item = item
 	m.Tip.First = !s.Out.find(item).OffLine

@@ -39,5 +39,5 @@ func KnockWithBriefTip(n Network, card string, packed []byte, round uint64) (*Co
 // KnocksUnpaid reports whether a round's knock announces a brief tip, and so goes without a proof of work. Any
 // later knock is paid for, so that a source whose tip a flooded desk has dropped can still reach it.
 func (c *Conversation) KnocksUnpaid(round uint64) bool {
-	return c.sendsTip(round) && c.s.Meeting.Unpaid && c.s.Meeting.Tip.Since == 0
+	return c.sendsTip(round) && c.s.Meeting.Unpaid && c.s.Meeting.Tip.Item == 0 && c.s.Meeting.Tip.Since == 0
 }

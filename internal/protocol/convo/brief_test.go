@@ -91,7 +91,7 @@ func TestABriefTipTakesAnAdditionOnlyAfterAPaidKnock(t *testing.T) {
 			l.play(exchange.Posted)
 		}
 		item := must(l.source.Say("There is more."))
-		if _, _, err := l.source.AdditionCost(item); pieces > 1 && !errors.Is(err, errKnockFirst) {
+		if _, _, err := l.source.AdditionCost(item); pieces > 1 && !errors.Is(err, ErrKnockFirst) {
 			t.Errorf("an addition after only an unpaid knock: %v", err)
 		}
 

@@ -52,7 +52,7 @@ type State string
 const (
 	Invited  State = "invited"  // nobody has used our invitation yet
 	Joining  State = "joining"  // we have taken an invitation or a knock, and not yet met its maker
-	Knocking State = "knocking" // our knock is not on a board yet
+	Knocking State = "knocking" // our knock is not on a board yet, or is followed by a repeat of the tip that is not
 	Waiting  State = "waiting"  // the knock is on a board, or its tries are used up (see Posted); the desk has not answered
 	Active   State = "active"
 	Expired  State = "expired" // the invitation ran out before we met
@@ -217,7 +217,7 @@ func (c *Conversation) State() State {
 		return Joining
 	case m.Desk == nil:
 		return Invited
-	case c.s.Tries > 0:
+	case c.s.Tries > 0 || c.RepeatingTip():
 		return Knocking
 	}
 	return Waiting

@@ -30,7 +30,22 @@ function purpose({ number, renew }) {
   return [t("Post this message?"), t("The newsroom is not online for you now. A posted message reaches it anyway, and uses some of your privacy budget. If you do not post it, it waits here until the newsroom comes online for you, which may never happen.")];
 }
 
+// withdrawStaleOffer closes the dialog of a post once its message goes, or has gone, by another way.
+export function withdrawStaleOffer(c, messages) {
+  const offered = $("#post").open && messages.find(m => m.number === offer?.number);
+  if (offered && (c.present || offered.state !== "queued")) $("#post").close();
+}
+
 export const postDialogs = {
+  reknock: {
+    async fill(_, c) {
+      put($("#reknock-cost"), "");
+      const cost = await send(`contacts/${encodeURIComponent(c.id)}/knockcost`);
+      if (model.state && cost.tip) put($("#reknock-cost"), `${t("This posts your tip once more. The newsroom is shown it only once.")} ${describeCost(cost)}`);
+    },
+    submit: (_, c) => tell(c.id, "knock"),
+  },
+
   post: {
     fill(fields, c) {
       const wish = { number: +fields.number.value, renew: !!fields.renew.value };

@@ -141,7 +141,12 @@ export function pace(c, { status: { table }, contacts }) {
 }
 
 // draftCost says what sending a draft would take, given the server's answer about it.
-export function draftCost(c, { rounds, post, needsLine }, { status, period }) {
+export function draftCost(c, answer, state) {
+  const unparks = c.onlyTipped && t("Sending this gives the conversation a line. While it has one, someone who seizes the newsroom's computer can find you by cutting off connections. To avoid that, park it first in its options.");
+  return [timeToSend(c, answer, state), unparks].filter(Boolean).join(" · ");
+}
+
+function timeToSend(c, { rounds, post, needsLine }, { status, period }) {
   if (!rounds) return "";
   if (!answered(c) || c.present || !status.table) return t("About {time} to send", { time: span(rounds * seconds(period)) });
   if (needsLine) return t("This is so long that it needs a line. Send it in parts.");
@@ -161,7 +166,7 @@ export function presence(c) {
   if (c.offline?.posting && !c.present) return t("Posting…");
   if (c.restored && c.state === "active" && !cutOff(c)) return t("Restored, and not heard from since");
   if (waitsForLine(c)) return t("Parked");
-  if (c.tip?.state === "sending" && !tipIsStuck(c)) return t("Posting your tip…");
+  if (c.tip?.state === "sending") return t("Posting your tip…");
   if (c.state === "request" && c.tip?.state === "arriving") return t("Has begun a tip");
   if (c.state === "request" && c.tip?.state === "whole") return t("Has sent a tip");
   if (c.state === "joining" && c.accepted) return cutOff(c) ? t("Parked") : t("Accepted, and not heard from yet");
@@ -218,7 +223,8 @@ export function preview(c, draft, journalist) {
 export function stage(c, { status, listing }) {
   if (c.offline?.posting) return ["", ""];
   if (waitsForLine(c)) return [t("Parked"), t("This conversation is parked: it has no line, so nothing comes or goes.")];
-  if (c.tip?.state === "sending" && !tipIsStuck(c)) {
+  if (c.next === "goes" && c.parked && !c.borrowsLine) return [t("Next in turn"), t("This goes out by itself once the post that has the line has ended.")];
+  if (c.tip?.state === "sending") {
     return [t("Your tip is being posted"), t("One piece goes out in each round, and looks like any other packet. The newsroom can read it once it is whole.")];
   }
   if (c.tip?.state === "held") return [t("Your tip is held"), t("It comes from a backup. No more of it goes out until you confirm it.")];
@@ -235,7 +241,7 @@ export function stage(c, { status, listing }) {
     case "knocking":
       return [t("Knocking…"), t("Your knock goes out in a coming round, and looks like any other packet. You can write your message now.")];
     case "waiting":
-      if (c.problem) return [t("Your knock may not have arrived"), t("If the desk does not answer, knock again.")];
+      if (c.problem && c.next !== "freeLine") return [t("Your knock may not have arrived"), t("If the desk does not answer, knock again.")];
       if (answered(c)) return [t("Your knock is out"), t("Someone at the desk has to accept it, which may take hours or days.")];
       return [t("Your knock is out"), t("Someone at the desk has to accept it, which may take hours or days. Leave deaddrop running. What you write now goes out once they answer.")];
     case "request":
@@ -248,11 +254,8 @@ const accepting = ({ freeLines }) => (freeLines
   ? t("Accepting gives them the last free line, so that you can answer.|Accepting gives them one of the {n} free lines, so that you can answer.", { n: freeLines })
   : t("Every line is taken. If you accept, this conversation starts parked, and nothing comes or goes until you give it a line."));
 
-// A tip goes no further while its knock has used up its tries.
-const tipIsStuck = c => c.state === "waiting" && c.problem;
-
-// waitsForLine is true of a knock or a tip that has yet to go out, and has no line to go on.
-export const waitsForLine = c => c.parked && !c.borrowsLine && (c.state === "knocking" || c.tip?.state === "sending");
+// waitsForLine is true if something has yet to go out, and gets no line unless the user acts.
+export const waitsForLine = c => c.parked && c.next !== "goes" && (c.state === "knocking" || c.next === "freeLine");
 
 export const unfinished = m => ["queued", "held", "sending", "published"].includes(m.state);
 
@@ -265,6 +268,7 @@ function advice(c, messages) {
   const { reconnectDue, posting, confirmDue } = c.offline;
   if (reconnectDue) return t("This newsroom's answers can no longer be read, probably because one of you has restored a backup.");
   if (posting) return t("Posting, with about {time} left. Leave deaddrop running for your usual hours.", { time: span(seconds(posting.left)) });
+  if (c.next === "later") return t("Another post is under way. You can post here once it has ended.");
   if (confirmDue) return t("Further answers wait until you post a message, or confirm what you have received.");
   if (messages.some(m => m.canPost)) return t("A message is waiting here. Press Post under it to send it now.");
   return lacksLine(c, messages) ? t("A file or a very long message is waiting. It moves only while the conversation has a line on both sides, and you are both online.") : "";
@@ -282,7 +286,7 @@ export function notice(c, status, messages, contacts) {
   if (urgent || c.state === "request" || c.state === "expired") return urgent;
   if (answered(c) && !c.present && !waitsForLine(c)) return "";
   const waiting = messages.some(unfinished);
-  if (c.parked && !c.borrowsLine) return t("This conversation is parked: it has no line, so nothing comes or goes.");
+  if (c.parked && !c.borrowsLine && c.next !== "goes") return t("This conversation is parked: it has no line, so nothing comes or goes.");
   if (!waiting) return "";
   if (lastRound(status) || c.state !== "active" || c.present || status.state !== "connected") return lastRound(status);
   if (status.desk) return t("They are not online now. The desk delivers your message when they are.");
