@@ -22,6 +22,7 @@ func TestMain(m *testing.M) { testnet.Main(m) }
 func TestRunningNetwork(t *testing.T) {
 	network := smallNetwork
 	network.Retention = time.Hour // for a day, the doctor fails a disk with less than about 20 GB free
+	network.Capacity = 100        // likewise, since a gateway needs room for a day's flood whatever the retention
 	c := testnet.New(t, network)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
