@@ -305,10 +305,10 @@ func TestALateAnswerShowsNoCardOnALockedPage(t *testing.T) {
 func TestThePageDoesNotSayThatAStuckTipIsBeingPosted(t *testing.T) {
 	b, _ := alone(t)
 	for contact, want := range map[string]string{
-		`state: "knocking"`:                     "Your tip is being posted",
-		`state: "waiting", problem: "no knock"`: "Your knock may not have arrived",
-		`state: "knocking", parked: true`:       "Parked",
-		`state: "waiting", problem: "no knock", tip: {state: "sending", pieces: 7}`: "Your knock may not have arrived",
+		`state: "knocking"`: "Your tip is being posted",
+		`state: "waiting", problem: "no knock", next: "knock", tip: {state: "waiting", pieces: 0}`: "Your knock may not have arrived",
+		`state: "knocking", parked: true`: "Parked",
+		`state: "waiting", problem: "no knock", next: "knock", tip: {state: "waiting", pieces: 7}`: "Your knock may not have arrived",
 	} {
 		got := b.await(`import("./words.js").then(words => words.stage({tip: {state: "sending", pieces: 0}, ` + contact + `}, {})[0])`)
 		if got != want {
