@@ -19,8 +19,8 @@ import (
 // A round that is lost to an outage looks to position 1 like one that is lost to its load, but shedding clients would
 // not have saved it. So while a round is overdue, position 1's replicas check the health of all three positions.
 //
-// A position is up if its ledger has a majority, one of its workers answers, and it reaches the next position.
-// That asks for little, so that a position which is only overloaded still passes. The check involves no round's data.
+// A position is up if its ledger has a majority, a third of its workers answer, and it reaches the next position.
+// Rounds need that many, but it is few, so that a position which is only overloaded still passes. The check involves no round's data.
 
 // maxUpWait is the longest wait for one check, however long the period is.
 const maxUpWait = 5 * time.Second
@@ -35,23 +35,24 @@ func (r *Replica) awaitUp(ctx context.Context) error {
 
 	p := r.Self.Position
 	ping := rpc.Call{Path: rpc.PingPath}
-	groups := [][]rpc.Call{ping.Each(r.Net.Current().Serving(p, netconf.Worker))}
+	workers := r.Net.Current().Serving(p, netconf.Worker)
+	groups := []rpc.Broadcast{{Calls: ping.Each(workers), Need: (len(workers) + 2) / 3}}
 	if p < onion.Positions {
-		groups = append(groups, ping.Each(r.Net.All(p+1, netconf.Replica)))
+		groups = append(groups, rpc.Broadcast{Calls: ping.Each(r.Net.All(p+1, netconf.Replica))})
 	}
-	return r.askOneOfEach(ctx, groups)
+	return r.askEach(ctx, groups)
 }
 
 func (r *Replica) serveUp(ctx context.Context, _ rpc.Request, _ api.None) ([]byte, error) {
 	return nil, r.awaitUp(ctx)
 }
 
-// askOneOfEach returns nil once a call of each group has been answered.
-func (r *Replica) askOneOfEach(ctx context.Context, groups [][]rpc.Call) error {
+// askEach returns nil once each group has the answers that it needs.
+func (r *Replica) askEach(ctx context.Context, groups []rpc.Broadcast) error {
 	var g errgroup.Group
-	for _, calls := range groups {
+	for _, group := range groups {
 		g.Go(func() error {
-			_, err := r.Client.Broadcast(ctx, rpc.Broadcast{Calls: calls})
+			_, err := r.Client.Broadcast(ctx, group)
 			return err
 		})
 	}
@@ -61,15 +62,15 @@ func (r *Replica) askOneOfEach(ctx context.Context, groups [][]rpc.Call) error {
 // findOutage checks all positions again and again, from when a round is overdue. It returns
 // true as soon as one fails to show in time that it is up, and false if ctx ends first.
 func (r *Replica) findOutage(ctx context.Context, round uint64) bool {
-	var others [][]rpc.Call
+	var others []rpc.Broadcast
 	for p := 2; p <= onion.Positions; p++ {
-		others = append(others, api.Up.Call(api.None{}, nil).Each(r.Net.All(p, netconf.Replica)))
+		others = append(others, rpc.Broadcast{Calls: api.Up.Call(api.None{}, nil).Each(r.Net.All(p, netconf.Replica))})
 	}
 
 	r.clock.SleepUntil(ctx, r.Net.Overdue(round))
 	for ctx.Err() == nil {
 		checking, cancel := context.WithTimeout(ctx, min(r.Net.Period/4, maxUpWait))
-		up := r.awaitUp(checking) == nil && r.askOneOfEach(checking, others) == nil
+		up := r.awaitUp(checking) == nil && r.askEach(checking, others) == nil
 		cancel()
 		if !up {
 			return ctx.Err() == nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -23,6 +24,7 @@ type trouble struct {
 	silent  func(from, to netconf.ID) bool // which calls get no answer
 	stalled int                            // the position whose ledger has no majority
 	noInput bool
+	workers int // added to each position's two
 	// The trouble lasts from and until these parts of the period after each deadline. An until of zero is the round's end.
 	from, until float64
 	delay       time.Duration // of every call
@@ -30,6 +32,13 @@ type trouble struct {
 
 func down(position int, roles ...netconf.Role) func(_, to netconf.ID) bool {
 	return func(_, to netconf.ID) bool { return to.Position == position && (roles == nil || to.Role == roles[0]) }
+}
+
+// allBut silences a position's workers, except for the first few.
+func allBut(left, position int) func(_, to netconf.ID) bool {
+	return func(_, to netconf.ID) bool {
+		return to.Position == position && to.Role == netconf.Worker && to.Index >= left
+	}
 }
 
 func cut(a, b int) func(from, to netconf.ID) bool {
@@ -108,6 +117,11 @@ func (tr trouble) lowestShare(t *testing.T, uploads int) (lowest float64) {
 			d.Genesis = time.Now()
 			d.Period = 30 * time.Second
 			d.Capacity = uploads
+			for i := range d.Positions {
+				for k := range tr.workers {
+					d.Positions[i].Workers = append(d.Positions[i].Workers, netconf.Node{Address: fmt.Sprintf("more%d.p%d:7000", k, i)})
+				}
+			}
 		})
 		r := tr.replicas(t, n, uploads)[netconf.ID{Position: 1, Role: netconf.Replica}]
 
@@ -139,20 +153,22 @@ func (tr trouble) lowestShare(t *testing.T, uploads int) (lowest float64) {
 // P83: without overload nobody is shed.
 func TestAnOutageShedsNobody(t *testing.T) {
 	for name, tr := range map[string]trouble{
-		"position 2":                 {silent: down(2)},
-		"position 3":                 {silent: down(3)},
-		"position 1's workers":       {silent: down(1, netconf.Worker)},
-		"position 2's workers":       {silent: down(2, netconf.Worker)},
-		"position 3's workers":       {silent: down(3, netconf.Worker)},
-		"position 1's ledger":        {stalled: 1},
-		"position 2's ledger":        {stalled: 2},
-		"position 3's ledger":        {stalled: 3},
-		"the links from 1 to 2":      {silent: cut(1, 2)},
-		"the links from 1 to 3":      {silent: cut(1, 3)},
-		"the links from 2 to 3":      {silent: cut(2, 3)},
-		"the first half of a round":  {silent: down(3, netconf.Worker), until: 0.45},
-		"the second half of a round": {silent: down(3, netconf.Worker), from: 0.5},
-		"a round that has no input":  {noInput: true},
+		"position 2":                   {silent: down(2)},
+		"position 3":                   {silent: down(3)},
+		"position 1's workers":         {silent: down(1, netconf.Worker)},
+		"position 2's workers":         {silent: down(2, netconf.Worker)},
+		"position 3's workers":         {silent: down(3, netconf.Worker)},
+		"8 of position 3's 9 workers":  {silent: allBut(1, 3), workers: 7},
+		"7 of position 2's 10 workers": {silent: allBut(3, 2), workers: 8},
+		"position 1's ledger":          {stalled: 1},
+		"position 2's ledger":          {stalled: 2},
+		"position 3's ledger":          {stalled: 3},
+		"the links from 1 to 2":        {silent: cut(1, 2)},
+		"the links from 1 to 3":        {silent: cut(1, 3)},
+		"the links from 2 to 3":        {silent: cut(2, 3)},
+		"the first half of a round":    {silent: down(3, netconf.Worker), until: 0.45},
+		"the second half of a round":   {silent: down(3, netconf.Worker), from: 0.5},
+		"a round that has no input":    {noInput: true},
 	} {
 		for _, uploads := range []int{busyUploads, heavyUploads} {
 			if share := tr.lowestShare(t, uploads); share < 1 {
@@ -168,6 +184,7 @@ func TestAnOverloadIsNotTakenForAnOutage(t *testing.T) {
 		"slow answers":                 {delay: time.Second},
 		"a machine of each position":   {silent: func(_, to netconf.ID) bool { return to.Index == 0 }},
 		"all workers but one, in each": {silent: func(_, to netconf.ID) bool { return to.Role == netconf.Worker && to.Index != 1 }},
+		"6 of position 3's 9 workers":  {silent: allBut(3, 3), workers: 7},
 		"a short pause":                {silent: down(2), from: 0.2, until: 0.3},
 	} {
 		for _, uploads := range []int{busyUploads, heavyUploads} {
