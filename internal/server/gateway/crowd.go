@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborline/deaddrop/internal/protocol/wire"
 )
@@ -14,7 +13,7 @@ const crowdRounds = 10
 // position 1's logged input, which has no noise yet, and whose length anyone who watches the links knows.
 // The caller must hold l.mu.
 func (l *load) countCrowd() wire.Count {
-	open := l.net.RoundAt(time.Now())
+	open := l.net.RoundAt(l.now())
 	var uploads []int
 	for _, s := range l.replicas {
 		if s.mixed.Round > 0 && s.mixed.Round+crowdRounds >= open {

@@ -38,3 +38,26 @@ func TestTheCrowdIsWhatAMajorityHasLatelyCounted(t *testing.T) {
 		}
 	})
 }
+
+// P28. The replicas' time is 20 periods behind this machine's.
+func TestAGatewayWithAFastClockTellsTheCrowd(t *testing.T) {
+	withFixture(t, 1, 1000, func(f *fixture) {
+		const ahead = 20 * period
+		time.Sleep(ahead)
+		s := f.start(0, through(rpctest.Peers(func(ctx context.Context, _ netconf.ID, at string, body []byte) []byte {
+			if at != api.Poll.Pattern {
+				return f.answer(ctx, at, body)
+			}
+			var answer api.PollAnswer
+			json.Unmarshal(f.answer(ctx, at, body), &answer)
+			answer.UnixNano -= int64(ahead)
+			answer.Mixed = api.Mixed{Round: 1, Uploads: 7, Latency: 0.1}
+			return nt.Must(json.Marshal(answer))
+		})))
+
+		time.Sleep(time.Until(f.net.Opens(3).Add(ahead + period/2)))
+		if got := s.newClient(0).ask(s, keysOf(3))[0].answer.Crowd; got != wire.CountOf(7) {
+			f.Errorf("the crowd is %d, and not %d", got, wire.CountOf(7))
+		}
+	})
+}

@@ -41,6 +41,7 @@ func shareOf(fraction float64) uint8 {
 
 // A load is safe for concurrent use.
 type load struct {
+	now  func() time.Time // the position's clock
 	net  *netconf.Network
 	link linkState
 
@@ -74,8 +75,8 @@ type datedShare struct {
 	heard time.Time
 }
 
-func newLoad(n *netconf.Network) *load {
-	l := &load{net: n, replicas: map[netconf.ID]datedShare{}}
+func newLoad(n *netconf.Network, now func() time.Time) *load {
+	l := &load{net: n, now: now, replicas: map[netconf.ID]datedShare{}}
 	l.highest = [2]uint8{wire.Everybody, wire.Everybody}
 	l.wish.Store(wire.Everybody)
 	l.share.Store(wire.Everybody)
