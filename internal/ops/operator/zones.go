@@ -13,6 +13,7 @@ import (
 func checkZoneNames(inv Inventory, ids []netconf.ID) error {
 	spellings := map[string]string{}
 	firstOn := map[string]string{} // a node of each machine
+	unzoned := map[string]string{} // the node of each role and machine that keeps copies of data, and names no zone
 	for _, id := range ids {
 		name := ShortName(id)
 		e := inv.Nodes[name]
@@ -29,6 +30,13 @@ func checkZoneNames(inv Inventory, ids []netconf.ID) error {
 		spellings[strings.ToLower(e.Zone)] = e.Zone
 
 		machine := layout.Machine(id, e.Address)
+		if keepsCopies := id.Role == netconf.Replica || (id.Role == netconf.Worker && id.Position == 1); keepsCopies && e.Zone == "" {
+			place := string(id.Role) + " on " + machine
+			if other, seen := unzoned[place]; seen {
+				return fmt.Errorf("%s and %s are both on the machine %s, and would count as two zones; name a zone for that machine", other, name, machine)
+			}
+			unzoned[place] = name
+		}
 		if other, seen := firstOn[machine]; !seen {
 			firstOn[machine] = name
 		} else if inv.Nodes[other].Zone != e.Zone {

@@ -63,10 +63,14 @@ func TestALayoutMustSurviveEachZoneThatItNames(t *testing.T) {
 		"most gateways in a zone": {1, zoned("abc", "abc", "aaab"), "less than the capacity; put at most two thirds"},
 		"a drained worker":        {1, strings.Replace(good, "'worker2:1'", "'worker2:1', drained = true", 1), "fewer than two zones"},
 
-		"a machine in two zones":    {1, strings.Replace(good, "'worker1:1'", "'Replica0:3'", 1), "replica0 and worker1 are both on the machine replica0"},
-		"a node's zone is left out": {1, good + "worker3 = { address = 'replica0:3' }", "give them the same zone"},
-		"two spellings of a zone":   {1, zoned("aAbbc", "abc", "abc"), "differ only in case"},
-		"a name with a space":       {1, good + "worker3 = { address = 'w:3', zone = 'rack 1' }", `worker3: zone "rack 1"`},
+		"a machine in two zones":               {1, strings.Replace(good, "'worker1:1'", "'Replica0:3'", 1), "replica0 and worker1 are both on the machine replica0"},
+		"a node's zone is left out":            {1, good + "worker3 = { address = 'replica0:3' }", "give them the same zone"},
+		"two workers on a machine":             {1, zoned("---", "---", "-") + "worker3 = { address = 'worker0:3' }", "worker0 and worker3 are both on the machine worker0, and would count as two zones"},
+		"two replicas on a machine":            {2, strings.Replace(zoned("---", "--", ""), "'replica1:1'", "'replica0:3'", 1), "would count as two zones"},
+		"the same, in a named zone":            {1, good + "worker3 = { address = 'worker0:3', zone = 'a' }", ""},
+		"the same, where workers keep no data": {2, zoned("---", "---", "") + "worker3 = { address = 'worker0:3' }", ""},
+		"two spellings of a zone":              {1, zoned("aAbbc", "abc", "abc"), "differ only in case"},
+		"a name with a space":                  {1, good + "worker3 = { address = 'w:3', zone = 'rack 1' }", `worker3: zone "rack 1"`},
 	} {
 		_, err := initWith(t, c.position, c.inventory)
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
