@@ -1,6 +1,6 @@
 # Bug 219: an office file's text was sent although a shape covered it
 
-**Open in part.** Visible text near a floating shape can be left out. Text that only just overflows [a column](bug-368-cell-cut-short.md), a box or [a page](bug-355-shape-in-a-header.md) is sent, and so is a number that shows as ### (`extract.TestBugExactlyWhatALayoutWouldShowIsSent`). So is dark text on a small dark patch of a picture behind it, unless the patch is a black rectangle. Telling those apart needs a layout with the real fonts.
+**Open in part.** Visible text near a floating shape can be left out (`extract.TestBugExactlyWhatALayoutWouldShowIsSent`), which only a layout with the real fonts could avoid. Text that only just overflows, or lies on a dark patch, is [now left out](bug-936-doubt-sent-hidden-text.md). A patch is placed as if its picture were not cropped or flipped, and only a nearly black one counts.
 
 **Found by** [an earlier test of conversion](../files-tried.md#what-remains).
 
@@ -33,9 +33,9 @@ The first version also marked short lines beside a logo, and the body of a lette
 In at least 9 of those 29, LibreOffice really hides some text when it opens the exported file. Most of the others are templates whose address frames become opaque boxes on export.
 One sheet has automatic text on black, and one PDF has a heading that is filled with a gradient. The bounds were adjusted on these same files, and no file from Word or Excel was available.
 
-**Bars.** `backdrop.go` treats each black rectangle in a picture behind the text as a shape of its own, unless the picture is in a header or a footer (`extract.TestAPicturesPixelsDecideWhatItHides`). It does not follow a crop or a flip. If the text reaches a bar, the paragraphs after it can be left out too.
+**Bars.** `backdrop.go` treats each black patch in a picture behind the text as a shape of its own (`extract.TestAPicturesPixelsDecideWhatItHides`). If the text reaches one, the paragraphs after it can be left out too.
 
-**A failed attempt at boxes.** Measuring a box's text with the least width of its font, and with lines of 1.15 ems, caught two more of four hidden last words. But it sent 12 hidden words of Georgian ([bug 387](bug-387-guesses-in-conversion.md)), and was undone. One line too many is still sent (`extract.TestBugOneLineTooManyForABoxIsLeftOut`).
+**A failed attempt at boxes.** Measuring a box's text with the least width of its font, and with lines of 1.15 ems, caught two more of four hidden last words. But it sent 12 hidden words of Georgian ([bug 387](bug-387-guesses-in-conversion.md)), and was undone. [A later attempt](bug-936-doubt-sent-hidden-text.md) takes the greatest width.
 
 **Latest figures.** Of the 181 ordinary files, 21 (12%) are marked and 3 (2%) refused. Their text is the same before and after the fixes for bars, cut cells and second pages. The 210 random documents send no word that their PDFs hide, and lose 30% of their visible words to marks.
 

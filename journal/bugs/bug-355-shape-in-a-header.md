@@ -1,6 +1,6 @@
 # Bug 355: text under a shape that is anchored in a header was sent
 
-**Open in part,** as a case of [bug 219](bug-219-text-under-a-shape.md). If a file does not say that it has a second page, and its text is estimated to fit on one, text under the shape on that page is sent (`extract.TestBugExactlyWhatALayoutWouldShowIsSent`). A header's or footer's *picture* is taken to cover text only where the file shows that a page begins, and a small black bar in it is ignored (`extract.TestBugAHeadersOrFootersPictureHidesText`).
+**Fixed.** Pictures, bars and a second page in a tall font were the last cases, and are in [bug 936](bug-936-doubt-sent-hidden-text.md).
 
 **Found by** an independent test of conversion, with files that LibreOffice 7.4 and Chromium saved.
 

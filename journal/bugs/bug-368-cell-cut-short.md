@@ -1,6 +1,6 @@
 # Bug 368: the end of a cell was sent although its column cut it off
 
-**Open in part.** These cases remain under [bug 219](bug-219-text-under-a-shape.md). A text that overflows by less than the doubt about its font is sent whole. That doubt is a letter or so in Arial, and about a quarter of the text in an unknown font. A number that shows as ### is sent, and so is Hebrew or Arabic that has room on either side. Neither was attempted (`extract.TestBugExactlyWhatALayoutWouldShowIsSent`). A General number keeps all its decimals (`extract.TestBugAGeneralNumberHasOnlyTheDecimalsThatShow`).
+**Open in part.** An unknown font is taken to be at most a tenth wider than Arial, so a word that a still wider one pushes out is sent (`extract.TestBugAVeryWideFontHidesNoWordThatIsSent`). Slight overflow, numbers, Hebrew and Arabic were fixed in [bug 936](bug-936-doubt-sent-hidden-text.md).
 
 **Found by** an independent test of conversion, with files that LibreOffice 7.4 and Chromium saved.
 

@@ -110,6 +110,13 @@ func (d *document) unread(l look, m mark) {
 	}
 }
 
+// picture marks one that is large enough to be a scanned page: a quarter of A4, or twice that behind the text.
+func (d *document) picture(l look, f *float) {
+	if area := f.width * f.height; area > 250_000 || (area > 125_000 && f.layer != behind) {
+		d.unread(l, scanMark)
+	}
+}
+
 // legible returns what a visible text's font draws, without the letters that have a size of their own and are too small.
 func (d *document) legible(l look, text string) string {
 	return strings.Map(func(r rune) rune {
@@ -249,7 +256,7 @@ func (d *document) result() (Result, error) {
 	if !d.shown && slices.Contains(d.notes, hiddenMark.note) {
 		return Result{}, errAllHidden
 	}
-	if strings.TrimSpace(text) == "" {
+	if strings.TrimSpace(strings.ReplaceAll(text, scanMark.text, "")) == "" {
 		return Result{}, errNoText
 	}
 

@@ -214,7 +214,7 @@ func (w *docx) drawing(n *node, l look) {
 
 func (w *docx) shape(n *node, f *float, l look) {
 	w.paint(f, n)
-	if n.name == "pic" && f.layer == behind {
+	if n.name == "pic" && (f.layer == behind || w.isMargin) {
 		f.depict(w.archive.backdrop(w.linked[n.find("blip").attr("embed")]))
 	}
 	w.within(f, func() {
@@ -231,6 +231,8 @@ func (w *docx) shape(n *node, f *float, l look) {
 						x: spanAt(emus(at.attr("x")), emus(size.attr("cx"))), y: spanAt(emus(at.attr("y")), emus(size.attr("cy")))}, l)
 				}
 			}
+		case "pic":
+			w.picture(l, f)
 		case "graphicFrame", "contentPart", "sp":
 			w.unread(l, objectMark)
 		}
@@ -252,6 +254,9 @@ func (w *docx) oldShape(n *node, l look) {
 		return
 	}
 	l.ink = w.paper.ink
+	if n.child("imagedata") != nil {
+		w.picture(l, f)
+	}
 	if n.name == "group" { // its members have units of their own
 		if n.find("t") != nil {
 			w.unread(l, objectMark)

@@ -55,6 +55,7 @@ type float struct {
 	width, height float64 // zero if they are not known
 	fill          colour
 	bars          [][2]span // of its backdrop
+	solid         [2]span   // of its picture
 	isBar         bool      // it stands for one of those
 	cell          bool      // it is a table's cell, which a float in it can reach out of
 	clips         bool      // it does not grow with its text
@@ -63,7 +64,8 @@ type float struct {
 	parent *float  // the nearest of those that is not a cell
 	line   int     // the paragraph or table row that it is anchored to
 	filled float64 // the least height of its paragraphs so far
-	needed float64 // the same, up to the middle of the last line of text
+	likely float64 // their height in the widest of their fonts
+	needed float64 // that, up to the middle of the last line of text
 	shelter
 
 	anchor paragraph // as far as it had been read
@@ -118,6 +120,7 @@ type page struct {
 	headerRoom, footerRoom float64  // about how much each takes beyond its margin
 	statedPages            int      // how many the file says that it has, if it does
 	columns                bool
+	tallFont               float64 // the share by which the lines of its tallest font may exceed the usual
 	papers                 shelter // the colours that the page may have, if that is in doubt
 
 	floats     []*float

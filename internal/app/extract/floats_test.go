@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/harborline/deaddrop/internal/lab/knownbug"
 )
 
 // floating is a picture of 100 by 30 points, at a distance in points from the left margin.
@@ -159,6 +157,10 @@ func TestAHeadersShapeCoversASecondPageThatTheFileDoesNotShow(t *testing.T) {
 func rtfPicture(words string, ink image.Rectangle) string {
 	picture := image.NewRGBA(image.Rect(0, 0, 200, 200))
 	draw.Draw(picture, ink, image.Black, image.Point{}, draw.Src)
+	return rtfPictureOf(words, picture)
+}
+
+func rtfPictureOf(words string, picture image.Image) string {
 	var file strings.Builder
 	png.Encode(&file, picture)
 	return fmt.Sprintf(`{\shp{\*\shpinst\shpright8000\shpbottom8000\shpwr3%s{\sp{\sn shapeType}{\sv 75}}{\sp{\sn pib}{\sv{\pict\pngblip %x}}}}}`, words, file.String())
@@ -168,10 +170,7 @@ func rtfFooterPicture(ink image.Rectangle) []byte {
 	return []byte(`{\rtf1{\footer` + rtfPicture(`\shptop-7400\shpbottom600`, ink) + `\par}a` + strings.Repeat(`\par`, 88) + ` b\par}`)
 }
 
-func TestBugAHeadersOrFootersPictureHidesText(t *testing.T) {
-	if knownbug.Fails(t, "(?s)opaque in the body gave.*bar behind the text gave") {
-		return
-	}
+func TestAHeadersOrFootersPictureHidesText(t *testing.T) {
 	samples{"opaque in the body": {rtfFooterPicture(image.Rect(0, 0, 200, 200)), "a\n" + gone + "\n"}}.check(t)
 	bar := rtfPicture(`\shpfblwtxt1\shpbymargin`, image.Rect(0, 0, 20, 6))
 	samples{"bar behind the text": {[]byte(`{\rtf1{\header` + bar + `\par}PLANTED\par\par\par a\par}`), gone + "\na\n"}}.check(t)
@@ -204,9 +203,36 @@ func TestABoxOverflowsInAnyAlphabet(t *testing.T) {
 	}.check(t)
 }
 
-func TestBugOneLineTooManyForABoxIsLeftOut(t *testing.T) {
-	if knownbug.Fails(t, "overflows gave") {
-		return
-	}
+func TestOneLineTooManyForABoxIsLeftOut(t *testing.T) {
 	samples{"overflows": {odtBox(strings.Repeat("<p/>", 8) + "<p>b</p>"), "a\n" + gone + "\n"}}.check(t)
+}
+
+func TestADarkPatchOfAnyShapeMayHideText(t *testing.T) {
+	picture := image.NewRGBA(image.Rect(0, 0, 200, 200))
+	for y := range 7 { // a slanted stroke, of which no two rows have the same ends
+		draw.Draw(picture, image.Rect(y, y, 20+y, y+1), image.Black, image.Point{}, draw.Src)
+	}
+	samples{"slanted": {[]byte(`{\rtf1\pard a\par` + rtfPictureOf(`\shpfblwtxt1`, picture) + `PLANTED\par}`), "a\n" + gone + "\n"}}.check(t)
+}
+
+func TestAPictureOfAPagesSizeLeavesAMark(t *testing.T) {
+	word := func(points int) string {
+		return wordParagraph(fmt.Sprintf(`<r><drawing><inline><extent cx="%d" cy="%[1]d"/><graphic><graphicData><pic/></graphicData></graphic></inline></drawing></r>`, points*emusInPoint))
+	}
+	odt := func(points int) []byte {
+		return odfOf("text", "", fmt.Sprintf(`<p>a</p><p><frame anchor-type="as-char" width="%dpt" height="%[1]dpt"><image/></frame></p>`, points))
+	}
+	const want = "a\n[left out: scanned page]\n"
+	samples{
+		"DOCX":      {docxOf(wordParagraph("a")+word(450), ""), want},
+		"old DOCX":  {docxOf(wordParagraph("a")+wordParagraph(`<r><pict><shape style="width:450pt;height:600pt"><imagedata/></shape></pict></r>`), ""), want},
+		"ODT":       {odt(450), want},
+		"RTF":       {[]byte(`{\rtf1 a\par{\*\shppict{\pict\picwgoal9000\pichgoal9000 00}}\par}`), want},
+		"RTF logo":  {[]byte(`{\rtf1 a\par{\pict\picscalex20\picscaley20\picwgoal9000\pichgoal9000 00}\par}`), "a\n"},
+		"DOCX logo": {docxOf(wordParagraph("a")+word(100), ""), "a\n"},
+		"ODT logo":  {odt(100), "a\n"},
+	}.check(t)
+	if _, err := convert("", docxOf(word(450), ""), Options{}); err != errNoText {
+		t.Errorf("a file that is only a scan gave the error %v", err)
+	}
 }

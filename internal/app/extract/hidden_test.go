@@ -228,25 +228,41 @@ func TestTextRunsTowardsTheFirstColumnOfARightToLeftSheet(t *testing.T) {
 	}.check(t)
 }
 
-func TestBugAGeneralNumberHasOnlyTheDecimalsThatShow(t *testing.T) {
-	if knownbug.Fails(t, "General gave") {
+func TestWhatMayHaveNoRoomIsLeftOut(t *testing.T) {
+	const cut = "[left out: cut off]"
+	row := func(cells string) string { return "<sheetData><row>" + cells + "</row></sheetData>" }
+	ods := func(number string) []byte {
+		return odfOf("spreadsheet", "", `<table><table-row><table-cell value="`+number+`"><p>`+number+"</p></table-cell></table-row></table>")
+	}
+	tall := rtfBanner + `{\fonttbl{\f1 Segoe UI;}}\f1\fs24`
+	samples{
+		"General":                {styledBook("n", "1234.56789012345", "", "", "General").bytes(), "a,1234.567890" + cut + "\n"},
+		"General in an ODS":      {ods("1234.56789012345"), "1234.567890" + cut + "\n"},
+		"General that fits":      {ods("1234.5678"), "1234.5678\n"},
+		"long whole number":      {ods("123456789012345"), cut + "\n"},
+		"number with no room":    {styledBook("n", "123456789012345", "", "", "0.00").bytes(), "a," + cut + "\n"},
+		"decimals with no room":  {styledBook("n", "1.23456789012345", "", "", "0.00000000000000").bytes(), "a," + cut + "\n"},
+		"unknown font":           {book{sheet: row(textCell("Seen by Ann Lee") + textCell("b")), styles: `<fonts><font><name val="Tahoma"/></font></fonts>`}.bytes(), "Seen by Ann " + cut + ",b\n"},
+		"Hebrew":                 {book{sheet: row(textCell("a") + textCell("אושר על ידי מועצת המנהלים"))}.bytes(), "a," + cut + "\n"},
+		"wrapped":                {book{sheet: `<sheetData><row ht="26">` + textCell("a") + textCell("aaaaaa aaaaaa PLANTED") + "</row></sheetData>", styles: `<cellXfs><xf><alignment wrapText="1"/></xf></cellXfs>`}.bytes(), "a," + gone + "\n"},
+		"Hebrew that fits":       {book{sheet: row(textCell("a") + textCell("אושר על"))}.bytes(), "a,אושר על\n"},
+		"top of the second page": {[]byte(tall + `\par\par\par\par\par a` + strings.Repeat(`\par`, 35) + ` PLANTED\par}`), "a\n" + gone + "\n"},
+	}.check(t)
+}
+
+func TestBugAVeryWideFontHidesNoWordThatIsSent(t *testing.T) {
+	if knownbug.Fails(t, "PLANT") {
 		return
 	}
-	samples{"General": {styledBook("n", "1234.56789012345", "", "", "General").bytes(), "a,1234.56789\n"}}.check(t)
+	wide := book{sheet: "<sheetData><row>" + textCell("Seen PLANT") + textCell("b") + "</row></sheetData>", styles: `<fonts><font><name val="Wide Latin"/></font></fonts>`}
+	samples{"Wide Latin": {wide.bytes(), "Seen [left out: cut off],b\n"}}.check(t)
 }
 
 func TestBugExactlyWhatALayoutWouldShowIsSent(t *testing.T) {
-	if knownbug.Fails(t, "(?s)number with no room.*unknown font.*Hebrew.*beside the picture.*top of the second page") {
+	if knownbug.Fails(t, "beside the picture gave") {
 		return
 	}
-	samples{"number with no room": {styledBook("n", "123456789012345", "", "", "0.00").bytes(), "a,[left out: cut off]\n"}}.check(t)
-	wide := book{sheet: "<sheetData><row>" + textCell("Seen by Ann Lee") + textCell("b") + "</row></sheetData>", styles: `<fonts><font><name val="Tahoma"/></font></fonts>`}
-	samples{"unknown font": {wide.bytes(), "Seen by Ann [left out: cut off],b\n"}}.check(t)
-	hebrew := book{sheet: "<sheetData><row>" + textCell("a") + textCell("אושר על ידי מועצת המנהלים") + "</row></sheetData>"}
-	samples{"Hebrew": {hebrew.bytes(), "a,אושר על [left out: cut off]\n"}}.check(t)
 	samples{"centred line beside the picture": {docxOf(wordParagraph(floating(350, ""), "a")+wordParagraph(`<pPr><jc val="center"/></pPr>`, "b"), ""), "a\nb\n"}}.check(t)
-	tall := rtfBanner + `{\fonttbl{\f1 Segoe UI;}}\f1\fs24`
-	samples{"top of the second page": {[]byte(tall + `\par\par\par\par\par a` + strings.Repeat(`\par`, 35) + ` PLANTED\par}`), "a\n" + gone + "\n"}}.check(t)
 }
 
 func TestLabelsAndFramesCanBeHiddenToo(t *testing.T) {

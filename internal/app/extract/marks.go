@@ -27,7 +27,8 @@ var (
 		"An equation is replaced by a mark. Type it on one line, or send it as a picture."}
 	objectMark = mark{"[left out: object]",
 		"A text box, a chart or another object that cannot be read is replaced by a mark. To send its text, save the file as PDF."}
-	scanMark = mark{text: "[left out: scanned page]"}
+	scanMark = mark{"[left out: scanned page]",
+		"A large picture, which may be a scanned page, is replaced by a mark. Save it as JPEG or PNG and send it as a picture."}
 )
 
 const (

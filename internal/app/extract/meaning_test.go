@@ -31,7 +31,9 @@ func TestNumbersAreSentAsTheyAreShown(t *testing.T) {
 		{"h:mm", "-0.25", "[left out: value]"},
 		{"[new]0", "5.25", "[left out: value]"},
 	} {
-		samples{c.format: {styledBook("n", c.value, "", "", c.format).bytes(), "a," + c.want + "\n"}}.check(t)
+		wide := styledBook("n", c.value, "", "", c.format)
+		wide.sheet = `<cols><col min="2" max="2" width="30"/></cols>` + wide.sheet
+		samples{c.format: {wide.bytes(), "a," + c.want + "\n"}}.check(t)
 	}
 	samples{"built-in date": {book{sheet: "<sheetData><row><c><v>45000</v></c></row></sheetData>", styles: `<cellXfs><xf numFmtId="31"/></cellXfs>`}.bytes(), "2023-03-15\n"}}.check(t)
 }

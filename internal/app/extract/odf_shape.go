@@ -111,11 +111,11 @@ func (o *odf) shape(n *node, at place) {
 		f.layer = beside
 	case style("run-through") == "background":
 		f.layer = behind
-		if picture := n.child("image"); picture != nil {
-			f.depict(o.archive.backdrop(picture.attr("href")))
-		}
 	default:
 		f.layer = inFront
+	}
+	if picture := n.child("image"); picture != nil && (f.layer == behind || o.isMargin) {
+		f.depict(o.archive.backdrop(picture.attr("href")))
 	}
 	if !at.inGroup {
 		o.placeShape(n, f, style, anchor)
@@ -138,6 +138,7 @@ func (o *odf) shape(n *node, at place) {
 		case object != nil:
 			o.unread(at.look, objectMark)
 		case n.child("image") != nil:
+			o.picture(at.look, f)
 			if image := n.child("image"); strings.TrimSpace(image.child("p").content()) != "" {
 				o.walk(image, inside)
 			}

@@ -116,6 +116,7 @@ func (s *odsSheet) row(row *node) {
 				clips: fixed || c.rows > 1, aligned: setting("text-align"), indent: max(length(setting("margin-left"), 0), 0),
 			}
 			c.turned = !slices.Contains([]string{"", "0"}, property("rotation-angle")) || property("direction") == "ttb"
+			c.rounds = !c.spills && (s.formatOf(style) == "" || s.isGeneral(s.formatOf(style)))
 			c.repeats = property("repeat-content") == "true"
 			c.wraps = c.wraps || justifies(c.aligned)
 			cells = append(cells, c)
@@ -141,10 +142,9 @@ func odsValue(n *node) string {
 
 func (s *odsSheet) cellText(n *node, style string, at cellRange) string {
 	value := decimal(n.attr("value"), unknown)
-	format := ""
+	format := s.formatOf(style)
 	var rules []rule
 	for _, ancestor := range s.ancestry("table-cell", style) {
-		format = cmp.Or(format, ancestor.attr("data-style-name"))
 		for condition := range ancestor.all("map") {
 			rules = append(rules, s.rule(condition.attr("condition"), condition.attr("apply-style-name")))
 		}
@@ -178,6 +178,13 @@ func (s *odsSheet) cellText(n *node, style string, at cellRange) string {
 		return signed(text)
 	}
 	return text
+}
+
+func (s *odsSheet) formatOf(style string) (format string) {
+	for _, ancestor := range s.ancestry("table-cell", style) {
+		format = cmp.Or(format, ancestor.attr("data-style-name"))
+	}
+	return format
 }
 
 func (s *odsSheet) isGeneral(format string) bool {

@@ -180,6 +180,9 @@ func (b bulk) at(width float64) float64 {
 // usualLeading is the height of a line in ems, in Arial and in Times. Most other fonts take more.
 const usualLeading = 1.15
 
+// tallness is the share by which the lines of a font may exceed that.
+var tallness = map[fontKind]float64{slimFont: 0.06, otherFont: 0.2}
+
 // bulk takes the least height of a line.
 func (p *paragraph) bulk(line float64) bulk {
 	if p.leading == 0 {
@@ -235,11 +238,10 @@ func (p *page) measure(points float64) {
 	likely := p.likelyHeight(cmp.Or(p.leading, p.spacing*size, size))
 	points = cmp.Or(p.points, points, usualPoints)
 	line := cmp.Or(p.leading, p.spacing*points, points)
+	p.tallFont = max(p.tallFont, tallness[p.font])
 	if f := p.inside; f != nil {
 		f.filled += line * p.lines(usualLetter*points, f.width)
-		if p.runes > 0 {
-			f.needed = f.filled - line/2
-		}
+		p.fill(f, line, points)
 	} else if p.aside == 0 {
 		b := block{height: line * p.lines(narrowLetter*points, p.right-p.left), right: anywhere.to, isRow: p.isRow, likely: likely, most: most, turns: p.turns}
 		b.left = min(p.indent, p.indent+p.firstLine, 0)
@@ -254,4 +256,23 @@ func (p *page) measure(points float64) {
 		p.blocks = append(p.blocks, b)
 	}
 	p.paragraph = paragraph{}
+}
+
+// fill adds a paragraph to a box. It takes the widest font and the usual padding, which cannot hide a first line.
+func (p *paragraph) fill(f *float, line, points float64) {
+	const padding = 10
+	line = p.bulk(line).line * (1 + tallness[p.font])
+	width := max(cmp.Or(f.width, longestPage)-padding, 4*points)
+	lines := p.lines(usualLetter*points, f.width)
+	if length := p.extent.to - p.blankEnd.to; length > width {
+		lines = max(lines, math.Ceil(length/(width-2*points))) // a line ends about half a word early
+	}
+	f.likely += max(p.before, 0) + lines*line
+	if p.runes > 0 {
+		f.needed = f.likely - line/2
+	}
+	if p.runes > 0 && f.needed > line {
+		f.needed += padding
+	}
+	f.likely += float64(p.trailing)*line + max(p.after, 0)
 }

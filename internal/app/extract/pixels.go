@@ -1,6 +1,6 @@
 package extract
 
-// The arithmetic of pictures that scan.go and scan_size.go use. A picture is a slice of its pixels, row by row.
+// The arithmetic of pictures that scans and backdrops use. A picture is a slice of its pixels, row by row.
 
 import (
 	"image"
@@ -179,6 +179,13 @@ func (g grid) regions(set []bool) iter.Seq[[]int] {
 			}
 		}
 	}
+}
+
+func (g grid) bounds(region []int) (box image.Rectangle) {
+	for _, i := range region {
+		box = box.Union(image.Rect(i%g.width, i/g.width, i%g.width+1, i/g.width+1))
+	}
+	return box
 }
 
 // paperOf estimates how bright the paper is under each pixel, since a photographed page is lit unevenly.

@@ -35,6 +35,8 @@ type rtfGroup struct {
 	fallback            int    // how many characters follow \u for older readers
 	style               string // the one that a group in the style sheet defines
 	ending              func()
+
+	pictureScale, pictureWidth float64
 }
 
 type rtf struct {
@@ -196,6 +198,13 @@ func (r *rtf) control(data []byte) int {
 		return min(len(match[0])+max(value, 0), len(data))
 	case word == "nofpages":
 		r.statedPages = value
+	case word == "picscalex" || word == "picscaley":
+		r.pictureScale = float64(value) / 100
+	case word == "picwgoal":
+		r.pictureWidth = float64(value) / 20
+	case word == "pichgoal" && len(r.outer) > 0 && !r.deleted && r.outer[max(len(r.outer)-2, 0)].destination == "": // one group may wrap it
+		scale := cmp.Or(r.pictureScale, 1)
+		r.picture(r.look(), &float{width: r.pictureWidth * scale, height: float64(value) / 20 * scale})
 	case r.destination != rtfSkipped:
 		r.flush()
 		r.skip = 0

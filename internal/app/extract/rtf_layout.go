@@ -362,7 +362,7 @@ func (r *rtf) placeShape() {
 	const line, connector, picture = 20, 32, 75
 	bgr := int(get("fillColor", 0xffffff))
 	switch kind := get("shapeType", 0); {
-	case kind == picture && s.layer == behind:
+	case kind == picture && (s.layer == behind || r.isMargin):
 		data, _ := hex.AppendDecode(nil, s.picture)
 		s.depict(backdropOf(data))
 	case kind == picture || s.words["shpgrp"] != 0:

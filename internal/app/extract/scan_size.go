@@ -114,10 +114,7 @@ func printSize(picture *image.RGBA) float64 {
 
 	var sides histogram
 	for letter := range g.regions(ink) {
-		var box image.Rectangle
-		for _, i := range letter {
-			box = box.Union(image.Rect(i%g.width, i/g.width, i%g.width+1, i/g.width+1))
-		}
+		box := g.bounds(letter)
 		if side := min(box.Dx(), box.Dy()); side > 1 && side < len(sides) && max(box.Dx(), box.Dy()) < 8*side {
 			sides[side] += min(side, 2*amplePrint)
 		}

@@ -14,6 +14,7 @@ import (
 // A fit says what becomes of a text that is too long for its cell.
 type fit struct {
 	spills  bool // it runs on into empty neighbours
+	rounds  bool // it is a number in the General format, which shows the decimals that fit
 	wraps   bool
 	shrinks bool
 	clips   bool   // its row does not grow
@@ -42,14 +43,14 @@ func (c *cell) setText(d *document, read func() string) {
 	c.width = d.extent.plus(d.blankStart.plus(d.blankEnd).times(-1))
 }
 
-// isCut reports whether a whole line of a cell is outside it.
+// isCut reports whether a whole line of a cell may be outside it.
 func (c cell) isCut(width, height float64) bool {
 	lines := 0.0
 	for line := range strings.Lines(c.text) {
 		lines++
 		used := 0.0
 		for word := range strings.FieldsSeq(line) {
-			size := 0.9 * usualWidth(word) * c.points // in a narrow font
+			size := c.font.width(word).to * c.points
 			if c.wraps && used > 0 && used+size > width {
 				lines++
 				used = 0
@@ -142,7 +143,8 @@ func (s *sheet) hideCovered(row []cell) {
 		x := span{s.left(c.column), s.left(c.column + c.columns)}
 		y := span{s.top(row[0].row), s.top(row[0].row + c.rows)}
 		speck := c.shrinks && isTiny((x.to-x.from)/usualLetter/float64(utf8.RuneCountInString(c.text)))
-		cut := c.isCut(x.to-x.from, y.to-y.from)
+		_, stretch := s.stretch(&c)
+		cut := c.isCut(stretch*(x.to-x.from), y.to-y.from)
 		typed := 0.6 * float64(utf8.RuneCountInString(c.text)) // ems in a typewriter's font
 		x = s.reach(c, max(1.2*usualWidth(c.text), typed)*c.points)
 		sliver := y.to-y.from <= thickLine || (x.to-x.from < 3*pointsInCharacter && utf8.RuneCountInString(c.text) > 4 && y.to-y.from < 2*usualRow)

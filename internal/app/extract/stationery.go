@@ -63,6 +63,9 @@ func (p *page) readMargin(m margin, read func(*document)) {
 	}
 
 	for _, f := range d.floats {
+		if f.solid != ([2]span{}) {
+			f.x, f.y = f.x.part(f.solid[0]), f.y.part(f.solid[1])
+		}
 		if f.onPage {
 			f.y = f.y.moved(p.form.marginTop)
 		} else {
@@ -85,14 +88,13 @@ func (p *page) likelyFeet() []float64 {
 	feet := make([]float64, len(p.blocks))
 	y, after := 0.0, 0.0
 	for i, b := range p.blocks {
-		y += max(after, b.before) + b.likely
+		y += max(after, b.before) + b.likely*(1+p.tallFont)
 		feet[i], after = y, b.after
 	}
 	return feet
 }
 
-// shelterFromStationery knows where the text is only near the start of a page. Elsewhere a plain shape may cover
-// any of it. A picture is taken to lie behind it there, since nobody writes on paper whose logo hides words on every page.
+// shelterFromStationery knows where the text is only near the start of a page. Elsewhere a shape may cover any of it.
 // A file's count of pages can be missing or stale, so an estimate of the text's height can also show a second page.
 func (p *page) shelterFromStationery() {
 	isLong := p.statedPages > 1 || p.tops()[len(p.blocks)] > p.shortest-p.top || slices.ContainsFunc(p.blocks[1:], func(b block) bool { return b.turns })
@@ -110,11 +112,10 @@ func (p *page) shelterFromStationery() {
 				y = 0
 			}
 			across := s.x.meets(span{b.left, p.right - p.left}) && (p.columns || s.x.from < b.right)
-			near := s.y.meets(span{y, b.deepest})
+			near := s.y.meets(span{y, b.deepest}) && (!s.isBar || p.columns || heightDoubt*feet[i] > s.y.from)
 			adrift := (isLong && b.deepest > p.shortest-p.top) || (seemsLong && heightDoubt*feet[i] > room)
 			if across && (near || (adrift && !s.once)) {
-				atTop := near && s.y.from <= y+b.height
-				p.shelters[i].add(s.fill, s.layer == inFront && (s.fill.known || atTop))
+				p.shelters[i].add(s.fill, s.layer == inFront)
 			}
 			if !turns {
 				y += b.height + b.after
@@ -124,7 +125,7 @@ func (p *page) shelterFromStationery() {
 		for _, f := range p.floats {
 			apart := f.onPage && !s.y.meets(span{f.y.from - (p.lowestTop - p.top), f.y.to})
 			if f.parent == nil && f.layer != inline && f.fill == automatic && f.line >= s.line && f.line < s.end && f.x.meets(s.x) && !apart {
-				f.add(s.fill, s.layer == inFront && s.fill.known)
+				f.add(s.fill, s.layer == inFront)
 			}
 		}
 	}

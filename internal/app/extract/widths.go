@@ -64,6 +64,8 @@ func (f fontKind) width(text string) (ems span) {
 			ems = ems.plus(ofArial.times(arialWidths['i']))
 		case unicode.In(r, unicode.Cyrillic, unicode.Greek):
 			ems = ems.plus(span{0.45 * ofArial.from, 0.65 * ofArial.to})
+		case isRightToLeft(r):
+			ems = ems.plus(span{0.28, 0.6})
 		default:
 			ems = ems.plus(span{0.28, 0.7})
 		}

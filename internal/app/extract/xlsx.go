@@ -168,6 +168,7 @@ func (s *xlsxSheet) readRows(usual float64) {
 				indent: 2 * pointsInCharacter * float64(alignment.number("indent", 0)), // a step is three spaces
 			}
 			c.wraps = c.wraps || justifies(c.aligned) || justifies(alignment.attr("vertical"))
+			c.rounds = !c.spills && strings.EqualFold(cmp.Or(s.codes[style.number("numFmtId", 0)], builtInFormats[style.number("numFmtId", 0)]), "General")
 			c.turned = alignment.number("textRotation", 0) != 0
 			c.repeats = c.aligned == "fill"
 			c.clips = c.wraps && (row.attr("ht") != "" || c.rows > 1 || c.columns > 1)

@@ -633,6 +633,7 @@ export default {
     "A form's fields are replaced by a mark. To send the answers, print the form to a PDF file and send that.": "Los campos de un formulario se sustituyen por una marca. Para enviar las respuestas, imprima el formulario en un archivo PDF y envíelo.",
     "An equation is replaced by a mark. Type it on one line, or send it as a picture.": "Una ecuación se sustituye por una marca. Escríbala en una línea, o envíela como imagen.",
     "A text box, a chart or another object that cannot be read is replaced by a mark. To send its text, save the file as PDF.": "Un cuadro de texto, un gráfico u otro objeto que no se puede leer se sustituye por una marca. Para enviar su texto, guarde el archivo como PDF.",
+    "A large picture, which may be a scanned page, is replaced by a mark. Save it as JPEG or PNG and send it as a picture.": "Una imagen grande, que puede ser una página escaneada, se sustituye por una marca. Guárdela como JPEG o PNG y envíela como imagen.",
     "[left out: scanned page]": "[omitido: página escaneada]",
     "Text that is struck out is sent, and is marked as struck out.": "El texto tachado se envía, y se marca como tachado.",
     "A symbol that only its font can show is replaced by a question mark in a diamond.": "Un símbolo que solo su tipo de letra puede mostrar se sustituye por un signo de interrogación dentro de un rombo.",
